@@ -1,0 +1,128 @@
+package clock
+
+import (
+	"container/heap"
+	"time"
+)
+
+// Scheduler holds one node's current time and its timers. It never reads a system clock: the
+// event loop or the simulator supplies the time. It is not safe for concurrent use.
+type Scheduler struct {
+	now      Time
+	timers   timerHeap
+	armCount uint64
+}
+
+// NewScheduler returns a Scheduler whose current time is now.
+func NewScheduler(now Time) *Scheduler { return &Scheduler{now: now} }
+
+// Now returns the latest time passed to SetTime or Advance.
+func (s *Scheduler) Now() Time { return s.now }
+
+// Since returns the time elapsed since earlier.
+func (s *Scheduler) Since(earlier Time) time.Duration { return s.now.Sub(earlier) }
+
+// SetTime moves the current time forward without running timers.
+func (s *Scheduler) SetTime(now Time) { s.now = max(s.now, now) }
+
+// Advance moves the current time forward and runs every due timer, ordered by deadline and then
+// by the order of arming. A callback observes now, not its own deadline.
+func (s *Scheduler) Advance(now Time) {
+	s.SetTime(now)
+	for len(s.timers) > 0 && s.timers[0].deadline <= s.now {
+		timer := s.timers[0]
+		timer.Stop()
+		timer.callback()
+	}
+}
+
+// NextDeadline returns the earliest deadline of an armed timer, or Never.
+func (s *Scheduler) NextDeadline() Time {
+	if len(s.timers) == 0 {
+		return Never
+	}
+	return s.timers[0].deadline
+}
+
+// NewTimer returns a stopped timer that runs callback each time it fires.
+func (s *Scheduler) NewTimer(callback func()) *Timer {
+	return &Timer{scheduler: s, callback: callback, heapIndex: -1}
+}
+
+// AfterFunc returns a timer that is armed to run callback after delay.
+func (s *Scheduler) AfterFunc(delay time.Duration, callback func()) *Timer {
+	timer := s.NewTimer(callback)
+	timer.ResetAfter(delay)
+	return timer
+}
+
+// Timer is a reusable one-shot timer. Arming it does not allocate.
+type Timer struct {
+	scheduler *Scheduler
+	callback  func()
+	deadline  Time
+	armOrder  uint64
+	heapIndex int
+}
+
+// IsArmed reports whether the timer is waiting to fire.
+func (t *Timer) IsArmed() bool { return t.heapIndex >= 0 }
+
+// ResetAt arms the timer for deadline, replacing any earlier setting.
+func (t *Timer) ResetAt(deadline Time) {
+	t.scheduler.armCount++
+	t.deadline, t.armOrder = deadline, t.scheduler.armCount
+	if t.IsArmed() {
+		heap.Fix(&t.scheduler.timers, t.heapIndex)
+	} else {
+		heap.Push(&t.scheduler.timers, t)
+	}
+}
+
+// ResetAfter arms the timer to fire after delay, replacing any earlier setting.
+func (t *Timer) ResetAfter(delay time.Duration) { t.ResetAt(t.scheduler.now.Add(delay)) }
+
+// ResetIfEarlier arms the timer for deadline unless it is already armed to fire by then.
+func (t *Timer) ResetIfEarlier(deadline Time) {
+	if !t.IsArmed() || deadline < t.deadline {
+		t.ResetAt(deadline)
+	}
+}
+
+// Stop disarms the timer. Stopping a stopped timer has no effect.
+func (t *Timer) Stop() {
+	if t.IsArmed() {
+		heap.Remove(&t.scheduler.timers, t.heapIndex)
+	}
+}
+
+type timerHeap []*Timer
+
+func (h timerHeap) Len() int { return len(h) }
+
+func (h timerHeap) Less(i, j int) bool {
+	if h[i].deadline != h[j].deadline {
+		return h[i].deadline < h[j].deadline
+	}
+	return h[i].armOrder < h[j].armOrder
+}
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *timerHeap) Push(element any) {
+	timer := element.(*Timer)
+	timer.heapIndex = len(*h)
+	*h = append(*h, timer)
+}
+
+func (h *timerHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	timer := (*h)[lastIndex]
+	(*h)[lastIndex] = nil
+	*h = (*h)[:lastIndex]
+	timer.heapIndex = -1
+	return timer
+}

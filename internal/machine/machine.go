@@ -1,0 +1,54 @@
+// Package machine is the boundary between the deterministic protocol code and whatever drives it:
+// an event loop on real sockets, or the simulator.
+package machine
+
+import (
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/clock"
+)
+
+// MaxDatagramSize is the largest UDP payload that a node sends or accepts, in bytes.
+const MaxDatagramSize = 1200
+
+// Machine is a server or a handset without I/O. All calls come from one goroutine.
+//
+// The driver calls Advance after each batch of HandleDatagram calls, before and after any other
+// call into the machine, and whenever NextDeadline has passed.
+type Machine interface {
+	// HandleDatagram processes one datagram. It may modify datagram and does not retain it.
+	HandleDatagram(now clock.Time, source netip.AddrPort, datagram []byte)
+	// Advance runs the due timers and passes all pending output to the Sender.
+	Advance(now clock.Time)
+	// NextDeadline returns when Advance is next required, or clock.Never.
+	NextDeadline() clock.Time
+}
+
+// Sender transmits datagrams without blocking.
+type Sender interface {
+	// SendDatagram copies datagram before it returns. Delivery is not guaranteed.
+	SendDatagram(destination netip.AddrPort, datagram []byte)
+}
+
+// Environment is everything that a Machine takes from its driver.
+type Environment struct {
+	// Scheduler belongs to this machine alone.
+	Scheduler *clock.Scheduler
+	Sender    Sender
+	// Random supplies jitter and identifiers that need not be secret.
+	Random *rand.Rand
+	// Entropy supplies key material.
+	Entropy io.Reader
+	// WallClock dates certificates and log records. No lease, expiry or timeout depends on it.
+	WallClock func() time.Time
+	Logger    *slog.Logger
+}
+
+// AddJitter returns a uniformly distributed duration between 75% and 125% of interval.
+func (e Environment) AddJitter(interval time.Duration) time.Duration {
+	return interval*3/4 + time.Duration(e.Random.Int64N(int64(interval/2)+1))
+}

@@ -1,0 +1,28 @@
+package wire
+
+// ProtocolVersion is the version of the wire format. Every handshake checks it.
+const ProtocolVersion = 1
+
+// Kind is the type of one message inside a session. Each layer owns a block of values, and
+// declares its kinds beside its message formats.
+type Kind uint8
+
+// First value of each layer's block of kinds.
+const (
+	firstTransportKind Kind = 1
+	firstOverlayKind   Kind = 32
+	firstReplicaKind   Kind = 64
+	firstDirectoryKind Kind = 96
+	firstFloorKind     Kind = 128
+	firstMediaKind     Kind = 160
+	firstOperationKind Kind = 192
+)
+
+// Module identifies one of the state machines that share a range's log. The values are stored.
+type Module uint8
+
+// The state machines of a range.
+const (
+	ModuleDirectory Module = 1
+	ModuleFloor     Module = 2
+)
