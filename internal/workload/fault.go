@@ -1,0 +1,78 @@
+package workload
+
+import "slices"
+
+// Action is what a fault does.
+type Action string
+
+// The fault actions.
+const (
+	ActionKill        Action = "kill"
+	ActionPause       Action = "pause"
+	ActionIsolate     Action = "isolate"
+	ActionDrain       Action = "drain"
+	ActionAdd         Action = "add"
+	ActionWipe        Action = "wipe"
+	ActionRollback    Action = "rollback"
+	ActionRoam        Action = "roam"
+	ActionRelayDrop   Action = "relay_drop"
+	ActionRelayDelay  Action = "relay_delay"
+	ActionRelayReplay Action = "relay_replay"
+	ActionRelayAlter  Action = "relay_alter"
+)
+
+// Target selects the nodes that a fault affects.
+type Target string
+
+// The fault targets. Those from TargetController on refer to the busiest group.
+const (
+	TargetRandom     Target = "random"
+	TargetSite       Target = "site"
+	TargetAll        Target = "all"
+	TargetRelay      Target = "relay"
+	TargetHandset    Target = "handset"
+	TargetController Target = "controller"
+	TargetFollower   Target = "follower"
+	TargetMajority   Target = "majority"
+	TargetFanout     Target = "fanout"
+	TargetTalker     Target = "talker"
+)
+
+var (
+	serverTargets = []Target{
+		TargetRandom, TargetSite, TargetAll, TargetController, TargetFollower, TargetMajority, TargetFanout,
+	}
+	handsetTargets = []Target{TargetHandset, TargetRelay, TargetTalker}
+	allTargets     = slices.Concat(serverTargets, handsetTargets)
+
+	// targetsByAction lists the valid targets of each action, with the default first.
+	targetsByAction = map[Action][]Target{
+		ActionKill:        allTargets,
+		ActionPause:       allTargets,
+		ActionDrain:       allTargets,
+		ActionIsolate:     serverTargets,
+		ActionWipe:        serverTargets,
+		ActionRollback:    serverTargets,
+		ActionAdd:         {TargetRandom, TargetSite},
+		ActionRoam:        handsetTargets,
+		ActionRelayDrop:   {TargetRelay},
+		ActionRelayDelay:  {TargetRelay},
+		ActionRelayReplay: {TargetRelay},
+		ActionRelayAlter:  {TargetRelay},
+	}
+)
+
+// Fault is one entry of a workload's fault schedule.
+type Fault struct {
+	At     Seconds `json:"at_s" required:"true"`
+	Action Action  `json:"action" required:"true"`
+	Target Target  `json:"target"`
+	// Count is the number of targets; for TargetSite, the number of sites.
+	Count int `json:"count"`
+	// Duration of zero makes the fault last until the end of the run, except that ActionWipe and
+	// ActionRollback then restart the server at once.
+	Duration Seconds `json:"duration_s"`
+}
+
+// AffectsHandsets reports whether the targets are handsets rather than servers.
+func (f Fault) AffectsHandsets() bool { return slices.Contains(handsetTargets, f.Target) }
