@@ -1,0 +1,143 @@
+// Package floor is the replicated floor state machine: holder, token, priority queue and recent
+// outcomes. It knows nothing of time; package controller decides when to grant and to expire.
+package floor
+
+import (
+	"slices"
+
+	"ringtalk/internal/wire"
+)
+
+const (
+	// EmergencyPriority pre-empts a holder of a lower priority.
+	EmergencyPriority = 3
+
+	// maxOutcomeCount bounds the outcomes kept per group. A retransmission that outlasts its
+	// outcome is queued again, and its handset cancels it on the first answer.
+	maxOutcomeCount = 128
+	// maxEmergencyCount bounds the unacknowledged emergencies listed per group.
+	maxEmergencyCount = 256
+	// generationTokenShift leaves 2^20 tokens per group between consecutive generations, which
+	// are at least Unix seconds, and keeps tokens exact in JSON.
+	generationTokenShift = 20
+)
+
+// Status is the progress of one request.
+type Status struct {
+	Phase wire.FloorPhase
+	// Position is 1 for the head of the queue.
+	Position int
+	Reason   wire.Reason
+}
+
+// GetStatus returns the progress of the request in state, which may be nil.
+func GetStatus(state *wire.FloorState, request *wire.FloorEntry) Status {
+	latest, status := findLatestRequest(state, request)
+	switch {
+	case latest == nil || latest.Request < request.Request:
+		return Status{}
+	case latest.Request > request.Request:
+		return Status{Phase: wire.FloorPhase_FLOOR_PHASE_ENDED, Reason: wire.Reason_REASON_CANCELLED}
+	}
+	return status
+}
+
+// findLatestRequest returns the newest known request of the same handset instance as request.
+// An instance appears at most once among the holder, the queue and the outcomes.
+func findLatestRequest(state *wire.FloorState, request *wire.FloorEntry) (*wire.FloorEntry, Status) {
+	if state.GetHeld() && isSameInstance(state.Grantee, request) {
+		if state.Revocation != wire.Reason_REASON_UNSPECIFIED {
+			return state.Grantee, Status{Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: state.Revocation}
+		}
+		return state.Grantee, Status{Phase: wire.FloorPhase_FLOOR_PHASE_GRANTED}
+	}
+	for index, queued := range state.GetQueue() {
+		if isSameInstance(queued, request) {
+			return queued, Status{Phase: wire.FloorPhase_FLOOR_PHASE_QUEUED, Position: index + 1}
+		}
+	}
+	for _, outcome := range state.GetOutcomes() {
+		if isSameInstance(outcome.Entry, request) {
+			return outcome.Entry, Status{Phase: wire.FloorPhase_FLOOR_PHASE_ENDED, Reason: outcome.Reason}
+		}
+	}
+	return nil, Status{}
+}
+
+func isSameInstance(a, b *wire.FloorEntry) bool {
+	return a.GetInstance() == b.GetInstance() && a.GetHandset() == b.GetHandset()
+}
+
+// removeInstance removes every trace of request's handset instance. A handset has one open press
+// per group, so a newer request proves that the older one is over.
+func removeInstance(state *wire.FloorState, request *wire.FloorEntry) {
+	if state.Held && isSameInstance(state.Grantee, request) {
+		state.Held, state.Revocation = false, wire.Reason_REASON_UNSPECIFIED
+	}
+	state.Queue = slices.DeleteFunc(state.Queue, func(queued *wire.FloorEntry) bool {
+		return isSameInstance(queued, request)
+	})
+	state.Outcomes = slices.DeleteFunc(state.Outcomes, func(outcome *wire.FloorOutcome) bool {
+		return isSameInstance(outcome.Entry, request)
+	})
+}
+
+func endRequest(state *wire.FloorState, request *wire.FloorEntry, reason wire.Reason) {
+	if GetStatus(state, request).Phase == wire.FloorPhase_FLOOR_PHASE_ENDED {
+		return
+	}
+	removeInstance(state, request)
+	if len(state.Outcomes) >= maxOutcomeCount {
+		state.Outcomes = slices.Delete(state.Outcomes, 0, 1)
+	}
+	state.Outcomes = append(state.Outcomes, &wire.FloorOutcome{Entry: request, Reason: reason})
+}
+
+// IsQueueFull reports whether a request of the given priority finds no room. Emergencies have
+// twice the limit, so that ordinary requests cannot lock them out.
+func IsQueueFull(state *wire.FloorState, priority uint32, queueLimit int) bool {
+	if priority >= EmergencyPriority {
+		queueLimit *= 2
+	}
+	return len(state.GetQueue()) >= queueLimit
+}
+
+func enqueueRequest(state *wire.FloorState, request *wire.FloorEntry, queueLimit int) {
+	if GetStatus(state, request).Phase != wire.FloorPhase_FLOOR_PHASE_UNKNOWN {
+		return
+	}
+	removeInstance(state, request)
+	isEmergency := request.Priority >= EmergencyPriority
+	if isEmergency && len(state.Emergencies) < maxEmergencyCount && !slices.Contains(state.Emergencies, request.Handset) {
+		state.Emergencies = append(state.Emergencies, request.Handset)
+	}
+	if IsQueueFull(state, request.Priority, queueLimit) {
+		endRequest(state, request, wire.Reason_REASON_QUEUE_FULL)
+		return
+	}
+	index := len(state.Queue)
+	for index > 0 && state.Queue[index-1].Priority < request.Priority {
+		index--
+	}
+	state.Queue = slices.Insert(state.Queue, index, request)
+	if isEmergency && state.Grantee.GetPriority() < EmergencyPriority {
+		revokeHolder(state, state.Token, wire.Reason_REASON_PREEMPTED)
+	}
+}
+
+// grantHead reports whether it gave the floor to the head of the queue.
+func grantHead(state *wire.FloorState, previousToken, generation uint64) bool {
+	if state.Held || state.Token != previousToken || len(state.Queue) == 0 {
+		return false
+	}
+	state.Token = max(state.Token, generation<<generationTokenShift) + 1
+	state.Grantee, state.Held = state.Queue[0], true
+	state.Queue = slices.Delete(state.Queue, 0, 1)
+	return true
+}
+
+func revokeHolder(state *wire.FloorState, token uint64, reason wire.Reason) {
+	if state.Held && state.Token == token && state.Revocation == wire.Reason_REASON_UNSPECIFIED {
+		state.Revocation = reason
+	}
+}

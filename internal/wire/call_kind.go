@@ -1,0 +1,25 @@
+package wire
+
+// Floor control messages.
+const (
+	KindFloorRequest = firstFloorKind + iota // FloorRequest
+	KindFloorStatus                          // FloorStatus
+)
+
+// Subscription and media messages.
+const (
+	KindSubscribe        = firstMediaKind + iota // Subscribe
+	KindSubscribeReply                           // SubscribeReply
+	KindRouteChanged                             // RouteChanged
+	KindAuthorizeRequest                         // AuthorizeRequest
+	KindAuthorizeReply                           // AuthorizeReply
+	KindTalk                                     // FrameBatch, from the talker toward a replica
+	KindTalkAck                                  // FrameRange that a replica accepted
+	KindFrames                                   // FrameBatch, toward the listeners
+	KindBurstAck                                 // FrameRange whose token the subscriber has seen
+	KindNack                                     // FrameRange to send again
+	KindRelayOffer                               // RelayOffer
+	KindRelayProbe                               // RelayProbe
+	KindRelayBundle                              // RelayBundle, from a server to a relay
+	KindRelayedFrames                            // RelayBundle with one tag, from a relay to its child
+)
