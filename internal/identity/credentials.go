@@ -1,0 +1,118 @@
+package identity
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"time"
+)
+
+const keySize = 32
+
+// PublicKey is an X25519 public key.
+type PublicKey [keySize]byte
+
+// GenerateKey returns an X25519 private key that depends only on the bytes read from entropy.
+func GenerateKey(entropy io.Reader) (*ecdh.PrivateKey, error) {
+	seed, err := readSeed(entropy)
+	if err != nil {
+		return nil, err
+	}
+	return ecdh.X25519().NewPrivateKey(seed)
+}
+
+// GetPublicKey returns the public key of an X25519 private key.
+func GetPublicKey(key *ecdh.PrivateKey) PublicKey { return PublicKey(key.PublicKey().Bytes()) }
+
+func readSeed(entropy io.Reader) ([]byte, error) {
+	seed := make([]byte, keySize)
+	if _, err := io.ReadFull(entropy, seed); err != nil {
+		return nil, fmt.Errorf("read entropy: %w", err)
+	}
+	return seed, nil
+}
+
+// Credentials is everything that a node needs to authenticate itself and its peers. It is immutable.
+// The fields of Identity are promoted: credentials.ID, credentials.Name, credentials.Identity.
+type Credentials struct {
+	Certificate
+	PrivateKey *ecdh.PrivateKey
+	// AuthorityKeys are the trusted CA keys: one, or two during a rotation.
+	AuthorityKeys []ed25519.PublicKey
+}
+
+// NewCredentials combines the parts, and checks that certificate is for privateKey and is signed
+// by one of authorityKeys. It does not check expiry.
+func NewCredentials(certificate Certificate, privateKey *ecdh.PrivateKey, authorityKeys []ed25519.PublicKey) (*Credentials, error) {
+	for _, key := range authorityKeys {
+		if len(key) != ed25519.PublicKeySize {
+			return nil, fmt.Errorf("authority key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
+		}
+	}
+	if GetPublicKey(privateKey) != certificate.PublicKey {
+		return nil, fmt.Errorf("private key does not match the certificate of %s %q", certificate.Kind, certificate.Name)
+	}
+	if err := certificate.verifySignature(authorityKeys); err != nil {
+		return nil, err
+	}
+	return &Credentials{certificate, privateKey, authorityKeys}, nil
+}
+
+// VerifyPeer checks that peer belongs to the same overlay, is signed by a trusted key and has not
+// expired. The issue date is not checked, so a slow wall clock does not reject a new certificate.
+func (c *Credentials) VerifyPeer(peer Certificate, now time.Time) error {
+	if peer.OverlayID != c.OverlayID {
+		return fmt.Errorf("%w: %s %q belongs to overlay %s, expected %s",
+			ErrWrongOverlay, peer.Kind, peer.Name, peer.OverlayID, c.OverlayID)
+	}
+	if err := peer.verifySignature(c.AuthorityKeys); err != nil {
+		return err
+	}
+	return peer.CheckExpiry(now)
+}
+
+// Marshal returns the credentials as PEM text, which includes the private key.
+func (c *Credentials) Marshal() []byte {
+	text := fmt.Appendf(nil, "Ringtalk credentials of %s %q, valid until %s. Keep this file secret.\n",
+		c.Kind, c.Name, c.ExpiresAt.Format(time.RFC3339))
+	text = appendBlock(text, certificateBlock, c.encoded)
+	text = appendBlock(text, privateKeyBlock, c.PrivateKey.Bytes())
+	for _, key := range c.AuthorityKeys {
+		text = appendBlock(text, authorityKeyBlock, key)
+	}
+	return text
+}
+
+// ParseCredentials decodes the output of Credentials.Marshal.
+func ParseCredentials(text []byte) (*Credentials, error) {
+	encodedCertificate, err := findSingleBlock(text, certificateBlock)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := ParseCertificate(encodedCertificate)
+	if err != nil {
+		return nil, err
+	}
+	encodedKey, err := findSingleBlock(text, privateKeyBlock)
+	if err != nil {
+		return nil, err
+	}
+	privateKey, err := ecdh.X25519().NewPrivateKey(encodedKey)
+	if err != nil {
+		return nil, fmt.Errorf("parse private key: %w", err)
+	}
+	var authorityKeys []ed25519.PublicKey
+	for _, key := range findBlocks(text, authorityKeyBlock) {
+		authorityKeys = append(authorityKeys, key)
+	}
+	return NewCredentials(certificate, privateKey, authorityKeys)
+}
+
+// LoadCredentials reads a file written by Credentials.Save.
+func LoadCredentials(path string) (*Credentials, error) {
+	return loadFile(path, "credentials", ParseCredentials)
+}
+
+// Save replaces the file at path atomically and durably. Only its owner can read it.
+func (c *Credentials) Save(path string) error { return WriteSecretFile(path, c.Marshal()) }

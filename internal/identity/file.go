@@ -1,0 +1,72 @@
+package identity
+
+import (
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// PEM block types.
+const (
+	certificateBlock  = "RINGTALK CERTIFICATE"
+	privateKeyBlock   = "RINGTALK X25519 PRIVATE KEY"
+	authorityKeyBlock = "RINGTALK AUTHORITY ED25519 PUBLIC KEY"
+	authorityBlock    = "RINGTALK AUTHORITY PRIVATE KEYS"
+)
+
+func appendBlock(text []byte, blockType string, content []byte) []byte {
+	return append(text, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})...)
+}
+
+func findBlocks(text []byte, blockType string) (contents [][]byte) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == blockType {
+			contents = append(contents, block.Bytes)
+		}
+	}
+	return contents
+}
+
+func findSingleBlock(text []byte, blockType string) ([]byte, error) {
+	contents := findBlocks(text, blockType)
+	if len(contents) != 1 {
+		return nil, fmt.Errorf("found %d PEM blocks of type %q, expected 1", len(contents), blockType)
+	}
+	return contents[0], nil
+}
+
+func loadFile[T any](path, description string, parse func([]byte) (*T, error)) (*T, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", description, err)
+	}
+	value, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("load %s from %s: %w", description, path, err)
+	}
+	return value, nil
+}
+
+// WriteSecretFile replaces the file at path atomically and durably, with mode 0600.
+func WriteSecretFile(path string, content []byte) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer directory.Close()
+	temporary, err := os.CreateTemp(directory.Name(), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer os.Remove(temporary.Name())
+	_, err = temporary.Write(content)
+	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if err := os.Rename(temporary.Name(), path); err != nil {
+		return err
+	}
+	return directory.Sync()
+}

@@ -1,0 +1,55 @@
+package transport
+
+import "net/netip"
+
+// handleData authenticates a data packet and delivers its messages. No session state changes
+// before the authentication tag and the replay window have accepted the packet.
+func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []byte) {
+	keys := e.keysByIndex[index]
+	if keys == nil {
+		e.handleDataWithoutKeys(source, index, datagram)
+		return
+	}
+	counter, records, err := keys.open(&e.nonceBuffer, datagram)
+	if err != nil {
+		e.CountDrop(DropUnauthenticated)
+		return
+	}
+	if !keys.replay.accept(counter) {
+		e.CountDrop(DropReplayed)
+		return
+	}
+	s := keys.session
+	s.lastReceived = e.now()
+	if packetType(datagram[0]) == packetDataWithClock {
+		clockOffset := len(records) - clockRecordSize
+		s.peerClock.handleRecord(records[clockOffset:], e.now())
+		records = records[:clockOffset]
+	}
+	if keys == s.newestKeys {
+		if s.IsDialed() {
+			s.dialer.handleKeyConfirmation()
+		}
+		if counter == keys.replay.highest {
+			s.observeSource(source, len(datagram))
+		}
+	}
+	s.checkCounter(keys, counter)
+	s.dispatchRecords(records)
+}
+
+func (e *Endpoint) handleDataWithoutKeys(source netip.AddrPort, index uint32, datagram []byte) {
+	if handshake := e.findInboundHandshake(index); handshake == nil {
+		e.reportUnknownSession(source, index)
+	} else if !handshake.bufferEarlyDatagram(datagram) {
+		e.CountDrop(DropOverloaded)
+	}
+}
+
+// reportUnknownSession tells a dialer that this endpoint has no keys for index.
+func (e *Endpoint) reportUnknownSession(source netip.AddrPort, index uint32) {
+	e.CountDrop(DropUnknownSession)
+	if e.config.AcceptInbound {
+		e.sendDatagram(source, appendPrefix(nil, packetUnknownSession, index))
+	}
+}

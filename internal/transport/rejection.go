@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"ringtalk/internal/identity"
+	"ringtalk/internal/wire"
+)
+
+// Reasons for which a handshake is rejected, besides those of package identity.
+var (
+	// ErrUnauthorized means that Config.Authorize of either side returned an error, as it does for
+	// a revoked certificate.
+	ErrUnauthorized = errors.New("not authorized")
+	// ErrWrongVersion means that the peer uses another wire.ProtocolVersion.
+	ErrWrongVersion = errors.New("wrong protocol version")
+	// ErrUnexpectedPeer means that the node at the dialed address is not the one passed to Dial.
+	ErrUnexpectedPeer = errors.New("unexpected peer")
+)
+
+const maxRejectionTextSize = 512
+
+// rejectionCauses is indexed by the first byte of a wire.KindSessionReject message.
+var rejectionCauses = []error{
+	ErrUnauthorized, identity.ErrExpired, identity.ErrUntrusted, identity.ErrWrongOverlay, identity.ErrMalformed,
+}
+
+// encodeRejection returns the cause of err, followed by the text that err adds to its cause.
+func encodeRejection(err error) []byte {
+	code := max(slices.IndexFunc(rejectionCauses, func(cause error) bool { return errors.Is(err, cause) }), 0)
+	text := strings.TrimPrefix(err.Error(), rejectionCauses[code].Error()+": ")
+	return append([]byte{byte(code)}, text[:min(len(text), maxRejectionTextSize)]...)
+}
+
+func (s *Session) handleReject(payload []byte) {
+	if !s.IsDialed() || len(payload) == 0 || int(payload[0]) >= len(rejectionCauses) {
+		s.endpoint.CountDrop(DropMalformed)
+		return
+	}
+	s.discardKeys()
+	s.dialer.reportRejection(fmt.Errorf("%s %q rejected the handshake: %w: %s",
+		s.peer.Kind, s.peer.Name, rejectionCauses[payload[0]], strings.ToValidUTF8(string(payload[1:]), "")))
+}
+
+// checkCompatibility checks the version and the overlay ID that follow the prefix of an initiation
+// or a refusal.
+func (e *Endpoint) checkCompatibility(fields []byte) error {
+	if version := fields[0]; version != wire.ProtocolVersion {
+		return fmt.Errorf("%w: the peer uses version %d, expected %d", ErrWrongVersion, version, wire.ProtocolVersion)
+	}
+	if overlayID, expected := wire.ID(fields[1:]), e.config.Credentials.OverlayID; overlayID != expected {
+		return fmt.Errorf("%w: the peer belongs to overlay %s, expected %s", identity.ErrWrongOverlay, overlayID, expected)
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/machine"
+	"ringtalk/internal/wire"
+)
+
+// maxUnflushedSessions bounds the datagram buffers of an endpoint. Reaching it flushes early.
+const maxUnflushedSessions = 1024
+
+// Send queues one message and does not retain payload. Messages to one session share a datagram
+// until the next flush. They may be lost or reordered, but are never duplicated, and are dropped
+// while the session is not established.
+//
+// A payload above MaxUnfragmentedSize is fragmented and retransmitted. Such messages arrive in
+// order among themselves, and are lost only if the peer restarts or stops acknowledging.
+func (s *Session) Send(kind wire.Kind, payload []byte) {
+	switch {
+	case !s.IsEstablished():
+		s.endpoint.CountDrop(DropUndeliverable)
+	case len(payload) > MaxUnfragmentedSize:
+		s.sendFragmented(kind, payload)
+	default:
+		if len(s.buffer)+maxRecordHeaderSize+len(payload) > maxUnsealedSize {
+			s.Flush()
+		}
+		s.beginDatagram()
+		s.buffer = appendRecord(s.buffer, kind, payload)
+	}
+}
+
+// SendProto encodes message and passes it to Send.
+func (s *Session) SendProto(kind wire.Kind, message proto.Message) {
+	e := s.endpoint
+	payload, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(e.protoBuffer[:0], message)
+	if err != nil {
+		e.env.Logger.Error("cannot encode message", "kind", kind, "error", err)
+		e.CountDrop(DropMalformed)
+		return
+	}
+	if len(payload) <= MaxUnfragmentedSize {
+		e.protoBuffer = payload
+	}
+	s.Send(kind, payload)
+}
+
+// Flush ends the current datagram now, so that the next message travels in another one.
+func (s *Session) Flush() {
+	buffer := s.buffer
+	if buffer == nil {
+		return
+	}
+	s.buffer = nil
+	e := s.endpoint
+	if keys := s.sendKeys; keys != nil && keys.sendCounter < maxCounter {
+		s.transmit(keys, buffer)
+	} else {
+		e.CountDrop(DropUndeliverable)
+	}
+	e.freeBuffers = append(e.freeBuffers, buffer)
+}
+
+func (s *Session) transmit(keys *sessionKeys, buffer []byte) {
+	e := s.endpoint
+	packetType := packetData
+	if s.peerClock.isRecordDue(e.now()) {
+		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(buffer, e.now())
+	}
+	datagram := keys.seal(&e.nonceBuffer, packetType, buffer)
+	e.sendDatagram(s.selectDestination(len(datagram)), datagram)
+	s.checkCounter(keys, keys.sendCounter)
+}
+
+// checkCounter starts a rekey once counter, which was used with keys, reaches rekeyCounter.
+func (s *Session) checkCounter(keys *sessionKeys, counter uint32) {
+	if counter >= rekeyCounter && s.IsDialed() && keys == s.newestKeys {
+		s.dialer.requestHandshake()
+	}
+}
+
+// beginDatagram makes the next flush send a datagram, even one without messages.
+func (s *Session) beginDatagram() {
+	if s.buffer != nil {
+		return
+	}
+	e := s.endpoint
+	if len(e.unflushed) == maxUnflushedSessions {
+		e.flushSessions()
+	}
+	e.unflushed = append(e.unflushed, s)
+	if lastIndex := len(e.freeBuffers) - 1; lastIndex >= 0 {
+		s.buffer, e.freeBuffers = e.freeBuffers[lastIndex][:dataHeaderSize], e.freeBuffers[:lastIndex]
+	} else {
+		s.buffer = newDatagramBuffer()
+	}
+}
+
+func newDatagramBuffer() []byte { return make([]byte, dataHeaderSize, machine.MaxDatagramSize) }
+
+func (e *Endpoint) flushSessions() {
+	for _, session := range e.unflushed {
+		session.Flush()
+	}
+	clear(e.unflushed)
+	e.unflushed = e.unflushed[:0]
+}

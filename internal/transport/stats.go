@@ -1,0 +1,61 @@
+package transport
+
+// DropReason says why a datagram or a message was discarded.
+type DropReason uint8
+
+// The reasons for a drop.
+const (
+	// DropMalformed is input that does not parse.
+	DropMalformed DropReason = iota
+	// DropUnauthorized is a handshake or a message that the peer is not permitted to send.
+	DropUnauthorized
+	// DropUnauthenticated is a datagram whose authentication tag is wrong.
+	DropUnauthenticated
+	// DropReplayed is a duplicate, or a datagram older than the replay window.
+	DropReplayed
+	// DropOversized is a datagram or a fragmented message above its size limit.
+	DropOversized
+	// DropUnknownSession is a datagram for keys that this endpoint does not have.
+	DropUnknownSession
+	// DropUnknownKind is a message without a handler.
+	DropUnknownKind
+	// DropIncompatible is a handshake of another overlay or protocol version.
+	DropIncompatible
+	// DropOverloaded is input or output that exceeds a queue limit.
+	DropOverloaded
+	// DropUndeliverable is output on a session that is not established or not acknowledging.
+	DropUndeliverable
+	// DropReasonCount is the number of reasons.
+	DropReasonCount
+)
+
+var dropReasonNames = [DropReasonCount]string{
+	"malformed", "unauthorized", "unauthenticated", "replayed", "oversized",
+	"unknown_session", "unknown_kind", "incompatible", "overloaded", "undeliverable",
+}
+
+// String returns the reason as a metric label value.
+func (r DropReason) String() string { return dropReasonNames[r] }
+
+// Stats holds the counters of an Endpoint since its creation.
+type Stats struct {
+	// SessionCount is the current number of open sessions, established or not.
+	SessionCount        int
+	HandshakesCompleted uint64
+	DatagramsSent       uint64
+	DatagramsReceived   uint64
+	BytesSent           uint64
+	BytesReceived       uint64
+	// Drops is indexed by DropReason.
+	Drops [DropReasonCount]uint64
+}
+
+// Stats returns a copy of the counters.
+func (e *Endpoint) Stats() Stats {
+	stats := e.stats
+	stats.SessionCount = len(e.sessions)
+	return stats
+}
+
+// CountDrop records one drop. Higher layers call it for the messages that they discard.
+func (e *Endpoint) CountDrop(reason DropReason) { e.stats.Drops[reason]++ }
