@@ -1,0 +1,63 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// maxSummaryMisses is the number of miss samples in a summary. The JSON report has more.
+const maxSummaryMisses = 5
+
+// FormatSummary returns the verdict and the main figures as lines of text.
+func (r *Report) FormatSummary() string {
+	var summary strings.Builder
+	addLine := func(label, format string, arguments ...any) {
+		fmt.Fprintf(&summary, "%-20s%s\n", label, fmt.Sprintf(format, arguments...))
+	}
+	addMissRate := func(label string, figures *Figures) {
+		if figures.ExpectedPairs > 0 {
+			addLine(label, "%.4f%% (%d of %d pairs; %d frames lost)",
+				100*figures.MissedBurstRate, figures.MissedPairs, figures.ExpectedPairs, figures.LostFrames)
+		}
+	}
+	addDistribution := func(label string, distribution Distribution) {
+		if distribution.Count > 0 {
+			addLine(label, "%v", distribution)
+		}
+	}
+	addLine("violations", "%s", formatCounts(r.Violations))
+	for _, violation := range r.ViolationSamples {
+		fmt.Fprintf(&summary, "  %v\n", violation)
+	}
+	addMissRate("missed bursts", &r.Figures)
+	addMissRate("  standing groups", &r.Standing)
+	addMissRate("  incident groups", &r.Incident)
+	addMissRate("  fault windows", &r.FaultWindows)
+	addLine("  causes", "%s", formatCounts(r.MissesByCause))
+	for _, miss := range r.MissSamples[:min(len(r.MissSamples), maxSummaryMisses)] {
+		fmt.Fprintf(&summary, "  %v\n", miss)
+	}
+	addDistribution("press to grant", r.PressToGrant)
+	addDistribution("press to ear", r.PressToEar)
+	addDistribution("release to grant", r.ReleaseToGrant)
+	addDistribution("emergency to grant", r.EmergencyToGrant)
+	addDistribution("join to audio", r.JoinToAudio)
+	addDistribution("frame delay", r.FrameDelay)
+	addLine("longest gap", "planned %.0f  failure %.0f  no fault %.0f ms", r.MaxGap.Planned, r.MaxGap.Failure, r.MaxGap.NoFault)
+	addLine("load", "%.0f listener-frames/s, %.1f grants/s, relay share %.2f", r.ListenerFramesPerSecond, r.GrantsPerSecond, r.RelayShare)
+	addLine("requests", "%d, granted %d, refused: %s", r.Requests, r.Grants, formatCounts(r.Refusals))
+	return summary.String()
+}
+
+func formatCounts(counts map[string]int) string {
+	if len(counts) == 0 {
+		return "none"
+	}
+	var fields []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		fields = append(fields, fmt.Sprintf("%s=%d", key, counts[key]))
+	}
+	return strings.Join(fields, " ")
+}

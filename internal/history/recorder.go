@@ -1,0 +1,145 @@
+package history
+
+import (
+	"slices"
+	"strconv"
+
+	"ringtalk/internal/handset"
+)
+
+// Recorder turns the actions, events and frames of one handset into records. One Recorder serves
+// all restarts of its handset. It is not safe for concurrent use.
+type Recorder struct {
+	sink       Sink
+	handset    string
+	pressCount int
+	presses    []openPress
+	runs       []openRun
+}
+
+// openPress is a press that has been neither refused nor ended. A group has at most one.
+type openPress struct {
+	group, request      string
+	isQueued, isGranted bool
+	leaseDeadline       Time
+	frameCount          int
+}
+
+// NewRecorder returns a recorder for the named handset.
+func NewRecorder(handsetName string, sink Sink) *Recorder {
+	return &Recorder{sink: sink, handset: handsetName}
+}
+
+// RecordJoin records that the user asks to join group.
+func (r *Recorder) RecordJoin(now Time, group string, isIncident bool) {
+	r.sink.Add(&Record{Type: TypeJoin, Time: now, Handset: r.handset, Group: group, Incident: isIncident})
+}
+
+// RecordLeave records that the user leaves group.
+func (r *Recorder) RecordLeave(now Time, group string) {
+	r.sink.Add(&Record{Type: TypeLeave, Time: now, Handset: r.handset, Group: group})
+}
+
+// HasOpenPress reports whether the last press in group has been neither refused nor ended.
+func (r *Recorder) HasOpenPress(group string) bool { return r.findPress(group) != nil }
+
+// RecordPress records a press in a group that has no open press. Call it before Handset.Press,
+// which may report an event at once.
+func (r *Recorder) RecordPress(now Time, group string, priority handset.Priority) {
+	r.pressCount++
+	request := r.handset + "/" + strconv.Itoa(r.pressCount)
+	r.presses = append(r.presses, openPress{group: group, request: request})
+	r.sink.Add(&Record{Type: TypeRequest, Time: now, Handset: r.handset, Group: group, Request: request, Priority: int(priority)})
+}
+
+// RecordCancel records that the user gives up the open press in group, unless it has been granted.
+// Call it before Handset.Release.
+func (r *Recorder) RecordCancel(now Time, group string) {
+	if press := r.findPress(group); press != nil && !press.isGranted {
+		r.sink.Add(&Record{Type: TypeCancel, Time: now, Request: press.request})
+	}
+}
+
+// CountCapturedFrame counts a frame that Handset.SendFrame accepted. The count is used if the hold
+// ends while the handset is offline, and therefore without an event.
+func (r *Recorder) CountCapturedFrame(group string) {
+	if press := r.findPress(group); press != nil {
+		press.frameCount++
+	}
+}
+
+// RecordEvent records an event that concerns an open press, and ignores any other.
+func (r *Recorder) RecordEvent(now Time, event handset.Event) {
+	press := r.findPress(event.Group)
+	if press == nil {
+		return
+	}
+	switch event.Type {
+	case handset.EventQueued:
+		if !press.isQueued {
+			press.isQueued = true
+			r.sink.Add(&Record{Type: TypeQueued, Time: now, Request: press.request})
+		}
+	case handset.EventGranted:
+		press.isGranted, press.leaseDeadline = true, now+ConvertDuration(event.Lease)
+		r.sink.Add(&Record{Type: TypeGranted, Time: now, Request: press.request, Token: event.Token})
+	case handset.EventLeaseRenewed:
+		press.leaseDeadline = now + ConvertDuration(event.Lease)
+	case handset.EventRefused:
+		r.closePress(*press, Record{Type: TypeRefused, Time: now, Reason: string(event.Reason)})
+	case handset.EventFloorEnded:
+		press.frameCount = event.FrameCount
+		r.endHold(now, *press, event.Reason)
+	}
+}
+
+// RecordOffline records that the handset is killed or removed. Its holds end now, and later events
+// of its open presses are ignored.
+func (r *Recorder) RecordOffline(now Time) {
+	r.Flush()
+	r.sink.Add(&Record{Type: TypeOffline, Time: now, Handset: r.handset})
+	for _, press := range slices.Clone(r.presses) {
+		if press.isGranted {
+			r.endHold(now, press, handset.ReasonOffline)
+		}
+	}
+	r.presses = nil
+}
+
+// RecordSuspend records that the handset is paused or out of coverage. Its presses stay open.
+func (r *Recorder) RecordSuspend(now Time) {
+	r.sink.Add(&Record{Type: TypeOffline, Time: now, Handset: r.handset, Suspended: true})
+}
+
+// RecordOnline records the end of RecordOffline or RecordSuspend; call it before the handset runs.
+// A paused handset cannot report that its lease expired, so such a hold ends at its deadline.
+func (r *Recorder) RecordOnline(now Time) {
+	r.sink.Add(&Record{Type: TypeOnline, Time: now, Handset: r.handset})
+	for _, press := range slices.Clone(r.presses) {
+		if press.isGranted && press.leaseDeadline+maxLeaseDrift < now {
+			r.endHold(press.leaseDeadline, press, handset.ReasonLeaseExpired)
+		}
+	}
+}
+
+// maxLeaseDrift bounds how much later than by the run's clock a lease expires by the handset's.
+const maxLeaseDrift Time = 2000
+
+func (r *Recorder) findPress(group string) *openPress {
+	for index := range r.presses {
+		if r.presses[index].group == group {
+			return &r.presses[index]
+		}
+	}
+	return nil
+}
+
+func (r *Recorder) endHold(endTime Time, press openPress, reason handset.Reason) {
+	r.closePress(press, Record{Type: TypeFloorEnd, Time: endTime, Reason: string(reason), FrameCount: press.frameCount})
+}
+
+func (r *Recorder) closePress(press openPress, outcome Record) {
+	outcome.Request = press.request
+	r.sink.Add(&outcome)
+	r.presses = slices.DeleteFunc(r.presses, func(other openPress) bool { return other.request == press.request })
+}
