@@ -24,7 +24,7 @@ func (a *analysis) checkOutcome(request *request) {
 // canReceiveOutcome reports whether the requester kept its state and is online at the end.
 func (a *analysis) canReceiveOutcome(request *request) bool {
 	return !slices.ContainsFunc(request.handset.resets, interval{request.pressTime, never}.overlaps) &&
-		!request.handset.isOfflineDuring(interval{a.endTime, never})
+		!request.handset.isOfflineDuring(interval{a.endTime + 1, never})
 }
 
 func (a *analysis) isRefusalPermitted(request *request) bool {
