@@ -13,7 +13,7 @@ import (
 
 const (
 	certificateVersion    = 1
-	certificateHeaderSize = 79
+	certificateHeaderSize = 111
 	issuerPrefixSize      = 4
 
 	// MaxCertificateSize is the longest encoded certificate, in bytes.
@@ -26,9 +26,10 @@ var (
 	ErrWrongOverlay = errors.New("wrong overlay")
 	ErrUntrusted    = errors.New("certificate is not signed by a trusted authority")
 	ErrExpired      = errors.New("certificate expired")
+	ErrRevoked      = errors.New("certificate revoked")
 )
 
-// Certificate binds an Identity to an X25519 public key. It is immutable.
+// Certificate binds an Identity to a PublicKey. It is immutable.
 type Certificate struct {
 	Identity
 	PublicKey PublicKey
@@ -81,6 +82,12 @@ func ParseCertificate(encoded []byte) (Certificate, error) {
 // Marshal returns the encoding that ParseCertificate accepts.
 func (c Certificate) Marshal() []byte { return bytes.Clone(c.encoded) }
 
+// VerifySignature reports whether signature is the result of Credentials.Sign(message) by the
+// subject of the certificate. It does not verify the certificate itself.
+func (c Certificate) VerifySignature(message, signature []byte) bool {
+	return ed25519.Verify(c.PublicKey[keySize:], message, signature)
+}
+
 func signCertificate(header certificateHeader, name string, key ed25519.PrivateKey) (Certificate, error) {
 	header.Version = certificateVersion
 	copy(header.IssuerPrefix[:], key.Public().(ed25519.PublicKey))
@@ -92,7 +99,7 @@ func signCertificate(header certificateHeader, name string, key ed25519.PrivateK
 	return ParseCertificate(append(signed, ed25519.Sign(key, signed)...))
 }
 
-func (c Certificate) verifySignature(authorityKeys []ed25519.PublicKey) error {
+func (c Certificate) verifyIssuer(authorityKeys []ed25519.PublicKey) error {
 	signedSize := len(c.encoded) - ed25519.SignatureSize
 	for _, key := range authorityKeys {
 		if signedSize > 0 && bytes.HasPrefix(key, c.issuerPrefix[:]) &&

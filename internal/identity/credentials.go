@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"time"
@@ -10,8 +11,11 @@ import (
 
 const keySize = 32
 
-// PublicKey is an X25519 public key.
-type PublicKey [keySize]byte
+// PublicKey is a node's X25519 key, for handshakes, followed by its Ed25519 key, for signatures.
+type PublicKey [2 * keySize]byte
+
+// HandshakeKey returns the X25519 key.
+func (k PublicKey) HandshakeKey() []byte { return k[:keySize] }
 
 // GenerateKey returns an X25519 private key that depends only on the bytes read from entropy.
 func GenerateKey(entropy io.Reader) (*ecdh.PrivateKey, error) {
@@ -22,8 +26,15 @@ func GenerateKey(entropy io.Reader) (*ecdh.PrivateKey, error) {
 	return ecdh.X25519().NewPrivateKey(seed)
 }
 
-// GetPublicKey returns the public key of an X25519 private key.
-func GetPublicKey(key *ecdh.PrivateKey) PublicKey { return PublicKey(key.PublicKey().Bytes()) }
+// GetPublicKey returns both public keys that belong to key.
+func GetPublicKey(key *ecdh.PrivateKey) PublicKey {
+	return PublicKey(append(key.PublicKey().Bytes(), deriveSigningKey(key).Public().(ed25519.PublicKey)...))
+}
+
+func deriveSigningKey(key *ecdh.PrivateKey) ed25519.PrivateKey {
+	seed := sha256.Sum256(append([]byte("ringtalk signing key\x00"), key.Bytes()...))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
 
 func readSeed(entropy io.Reader) ([]byte, error) {
 	seed := make([]byte, keySize)
@@ -53,7 +64,7 @@ func NewCredentials(certificate Certificate, privateKey *ecdh.PrivateKey, author
 	if GetPublicKey(privateKey) != certificate.PublicKey {
 		return nil, fmt.Errorf("private key does not match the certificate of %s %q", certificate.Kind, certificate.Name)
 	}
-	if err := certificate.verifySignature(authorityKeys); err != nil {
+	if err := certificate.verifyIssuer(authorityKeys); err != nil {
 		return nil, err
 	}
 	return &Credentials{certificate, privateKey, authorityKeys}, nil
@@ -66,10 +77,15 @@ func (c *Credentials) VerifyPeer(peer Certificate, now time.Time) error {
 		return fmt.Errorf("%w: %s %q belongs to overlay %s, expected %s",
 			ErrWrongOverlay, peer.Kind, peer.Name, peer.OverlayID, c.OverlayID)
 	}
-	if err := peer.verifySignature(c.AuthorityKeys); err != nil {
+	if err := peer.verifyIssuer(c.AuthorityKeys); err != nil {
 		return err
 	}
 	return peer.CheckExpiry(now)
+}
+
+// Sign returns the node's Ed25519 signature of message.
+func (c *Credentials) Sign(message []byte) []byte {
+	return ed25519.Sign(deriveSigningKey(c.PrivateKey), message)
 }
 
 // Marshal returns the credentials as PEM text, which includes the private key.

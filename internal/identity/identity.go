@@ -6,7 +6,9 @@ package identity
 
 import (
 	"fmt"
+	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"ringtalk/internal/wire"
@@ -93,16 +95,22 @@ func (i Identity) CheckExpiry(now time.Time) error {
 	return nil
 }
 
+// ValidateName checks that a certificate can carry name.
+func ValidateName(name string) error {
+	if name == "" || len(name) > MaxNameLength || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("name %q is not 1 to %d bytes of UTF-8 without control characters", name, MaxNameLength)
+	}
+	return nil
+}
+
 func (i Identity) validate() error {
 	switch {
-	case i.Name == "" || len(i.Name) > MaxNameLength || !utf8.ValidString(i.Name):
-		return fmt.Errorf("name %q is not 1 to %d bytes of UTF-8", i.Name, MaxNameLength)
 	case i.Kind != KindServer && i.Kind != KindHandset:
 		return fmt.Errorf("unknown node kind %d", i.Kind)
 	case int(i.Role) >= len(roleNames):
 		return fmt.Errorf("unknown role %d", i.Role)
 	}
-	return nil
+	return ValidateName(i.Name)
 }
 
 func deriveNodeID(kind Kind, name string) wire.ID {

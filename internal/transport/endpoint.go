@@ -50,6 +50,7 @@ type Endpoint struct {
 	dialersByRemote map[remoteIndex]*dialer
 	// acceptor is nil until the first inbound handshake.
 	acceptor *acceptor
+	loopback loopback
 
 	// unflushed lists the sessions that received a datagram buffer since the last flush.
 	unflushed   []*Session

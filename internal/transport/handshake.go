@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"io"
 
@@ -59,7 +60,7 @@ func (e *Endpoint) verifyPeer(encodedCertificate, staticKey []byte) (identity.Id
 	if err != nil {
 		return identity.Identity{}, err
 	}
-	if !bytes.Equal(certificate.PublicKey[:], staticKey) {
+	if !bytes.Equal(certificate.PublicKey.HandshakeKey(), staticKey) {
 		return identity.Identity{}, fmt.Errorf("%w: the handshake key is not the key of %s %q",
 			identity.ErrUntrusted, certificate.Kind, certificate.Name)
 	}
@@ -67,7 +68,9 @@ func (e *Endpoint) verifyPeer(encodedCertificate, staticKey []byte) (identity.Id
 		return identity.Identity{}, err
 	}
 	if e.config.Authorize != nil {
-		if err := e.config.Authorize(certificate.Identity); err != nil {
+		if err := e.config.Authorize(certificate.Identity); errors.Is(err, identity.ErrRevoked) {
+			return identity.Identity{}, err
+		} else if err != nil {
 			return identity.Identity{}, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 		}
 	}

@@ -51,6 +51,9 @@ type peerClock struct {
 // peer. The true value is guaranteed to lie within uncertainty of local. The result is meaningless
 // before the first handshake, and for a reading taken before the peer's latest restart.
 func (s *Session) ConvertPeerTime(peer clock.Time) (local clock.Time, uncertainty time.Duration) {
+	if s.isLoopback() {
+		return peer, 0
+	}
 	earliest, latest := s.peerClock.lower.projectLower(peer), s.peerClock.upper.projectUpper(peer)
 	width := latest.Sub(earliest)
 	return earliest.Add(width / 2), width.Abs()/2 + 1

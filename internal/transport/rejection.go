@@ -12,8 +12,8 @@ import (
 
 // Reasons for which a handshake is rejected, besides those of package identity.
 var (
-	// ErrUnauthorized means that Config.Authorize of either side returned an error, as it does for
-	// a revoked certificate.
+	// ErrUnauthorized means that Config.Authorize of either side returned an error other than
+	// identity.ErrRevoked.
 	ErrUnauthorized = errors.New("not authorized")
 	// ErrWrongVersion means that the peer uses another wire.ProtocolVersion.
 	ErrWrongVersion = errors.New("wrong protocol version")
@@ -25,12 +25,13 @@ const maxRejectionTextSize = 512
 
 // rejectionCauses is indexed by the first byte of a wire.KindSessionReject message.
 var rejectionCauses = []error{
-	ErrUnauthorized, identity.ErrExpired, identity.ErrUntrusted, identity.ErrWrongOverlay, identity.ErrMalformed,
+	identity.ErrRevoked, identity.ErrExpired, identity.ErrUntrusted, identity.ErrWrongOverlay, identity.ErrMalformed,
+	ErrUnauthorized,
 }
 
-// encodeRejection returns the cause of err, followed by the text that err adds to its cause.
+// encodeRejection returns the cause of an error of verifyPeer, followed by the rest of its text.
 func encodeRejection(err error) []byte {
-	code := max(slices.IndexFunc(rejectionCauses, func(cause error) bool { return errors.Is(err, cause) }), 0)
+	code := slices.IndexFunc(rejectionCauses, func(cause error) bool { return errors.Is(err, cause) })
 	text := strings.TrimPrefix(err.Error(), rejectionCauses[code].Error()+": ")
 	return append([]byte{byte(code)}, text[:min(len(text), maxRejectionTextSize)]...)
 }

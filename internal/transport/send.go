@@ -18,6 +18,8 @@ const maxUnflushedSessions = 1024
 // order among themselves, and are lost only if the peer restarts or stops acknowledging.
 func (s *Session) Send(kind wire.Kind, payload []byte) {
 	switch {
+	case s.isLoopback():
+		s.endpoint.queueLoopbackMessage(kind, payload)
 	case !s.IsEstablished():
 		s.endpoint.CountDrop(DropUndeliverable)
 	case len(payload) > MaxUnfragmentedSize:

@@ -78,7 +78,12 @@ func (s *Session) IsDialed() bool { return s.dialer != nil }
 func (s *Session) IsClosed() bool { return s.isClosed }
 
 // LastReceived returns when the latest authentic datagram arrived, or zero if none has.
-func (s *Session) LastReceived() clock.Time { return s.lastReceived }
+func (s *Session) LastReceived() clock.Time {
+	if s.isLoopback() {
+		return s.endpoint.now()
+	}
+	return s.lastReceived
+}
 
 // ComputeTag returns a MAC of digest that only the two sides of the session can compute. The key
 // survives rekeying, and changes when the accepting side restarts.
@@ -96,6 +101,9 @@ func (s *Session) ComputeTag(digest [32]byte) [16]byte {
 // Close sends the pending datagram with a notice to the peer, discards unacknowledged fragments and
 // runs the OnClosed observers. Closing a closed session has no effect.
 func (s *Session) Close() {
+	if s.isLoopback() {
+		return
+	}
 	if s.IsEstablished() {
 		s.Send(wire.KindSessionClose, nil)
 		s.Flush()

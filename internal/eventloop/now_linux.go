@@ -1,0 +1,5 @@
+package eventloop
+
+import "golang.org/x/sys/unix"
+
+const suspendAwareClockID = unix.CLOCK_BOOTTIME

@@ -1,0 +1,99 @@
+package eventloop
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+)
+
+// socketBufferSize is the requested size of each socket's kernel buffers. The kernel may grant less.
+const socketBufferSize = 4 << 20
+
+// socket is a UDP socket with either one port or, if it is shared, one port per local IP address.
+type socket struct {
+	socketHandle
+	address        netip.AddrPort
+	port           *Port
+	portsByAddress map[netip.Addr]*Port
+}
+
+func (s *socket) isShared() bool { return s.portsByAddress != nil }
+
+// listenUDP opens the socket at s.address, and updates s.address to the bound address.
+func (s *socket) listenUDP() (*net.UDPConn, error) {
+	network := "udp"
+	if s.address.Addr().Is4() {
+		network = "udp4"
+	}
+	connection, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(s.address))
+	if err != nil {
+		return nil, err
+	}
+	// Smaller buffers only make loss in a burst more likely.
+	_ = connection.SetReadBuffer(socketBufferSize)
+	_ = connection.SetWriteBuffer(socketBufferSize)
+	s.address = unmapAddress(connection.LocalAddr().(*net.UDPAddr).AddrPort())
+	return connection, nil
+}
+
+func unmapAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// Rebind moves the port to another address, which is interpreted like PortConfig.Address. Datagrams
+// to the old address are lost. After an error the port keeps the old address.
+func (p *Port) Rebind(address netip.AddrPort) error {
+	if p.socket == nil {
+		return net.ErrClosed
+	}
+	return p.bind(address)
+}
+
+func (p *Port) bind(address netip.AddrPort) error {
+	if p.config.ShareSocket {
+		if SupportsSharedSocket {
+			return p.bindShared(address.Addr())
+		}
+		address = netip.MustParseAddrPort("127.0.0.1:0")
+	}
+	opened := &socket{address: address, port: p}
+	if err := p.loop.poller.openSocket(opened); err != nil {
+		return err
+	}
+	p.unbind()
+	p.socket, p.address = opened, opened.address
+	return nil
+}
+
+func (p *Port) bindShared(address netip.Addr) error {
+	l := p.loop
+	if !address.Is4() || !address.IsLoopback() {
+		return fmt.Errorf("shared socket: %s is not an IPv4 loopback address", address)
+	}
+	if l.sharedSocket == nil {
+		opened := &socket{address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), portsByAddress: map[netip.Addr]*Port{}}
+		if err := l.poller.openSocket(opened); err != nil {
+			return err
+		}
+		l.sharedSocket = opened
+	}
+	if l.sharedSocket.portsByAddress[address] != nil {
+		return fmt.Errorf("shared socket: %s is already in use", address)
+	}
+	p.unbind()
+	l.sharedSocket.portsByAddress[address] = p
+	p.socket, p.address = l.sharedSocket, netip.AddrPortFrom(address, l.sharedSocket.address.Port())
+	return nil
+}
+
+func (p *Port) unbind() {
+	if p.socket == nil {
+		return
+	}
+	if p.socket.isShared() {
+		delete(p.socket.portsByAddress, p.address.Addr())
+	} else {
+		p.loop.poller.closeSocket(p.socket)
+	}
+	p.socket = nil
+}
