@@ -1,0 +1,120 @@
+package deployment
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
+
+	"ringtalk/internal/datadirectory"
+	"ringtalk/internal/identity"
+	"ringtalk/internal/overlay"
+	"ringtalk/internal/replica"
+	"ringtalk/internal/storage"
+	"ringtalk/internal/wire"
+)
+
+const (
+	rangesPerFounder     = 16
+	minDefaultRangeCount = 256
+	maxDefaultRangeCount = 4096
+	// initializationConcurrency overlaps the fsync calls of many founders.
+	initializationConcurrency = 16
+)
+
+// Initialize creates a new overlay in directory, which must be empty or absent. It writes the
+// first replicas into the founders' data directories. No server ever creates a range by itself, so
+// a founder that loses its disk cannot start a second history.
+func Initialize(directory string, spec Spec) (*Deployment, error) {
+	authority, err := identity.NewAuthority(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	defaultRangeCount := min(max(1<<bits.Len(uint(rangesPerFounder*len(spec.Founders))), minDefaultRangeCount), maxDefaultRangeCount)
+	spec.RangeCount = cmp.Or(spec.RangeCount, defaultRangeCount)
+	d := &Deployment{Spec: spec, Directory: directory, Authority: authority}
+	for _, step := range []func() error{d.validateFounders, d.createDirectory, d.IssueOperatorCredentials, d.enrollFounders, d.saveSpec} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+func (d *Deployment) validateFounders() error {
+	if len(d.Founders) == 0 {
+		return errors.New("an overlay requires at least one server")
+	}
+	isUsed := map[string]bool{}
+	for _, founder := range d.Founders {
+		if _, err := d.buildConfig(founder, []string{founder.Address}); err != nil {
+			return err
+		}
+		for _, key := range []string{"name " + founder.Name, "address " + founder.Address} {
+			if isUsed[key] {
+				return fmt.Errorf("two servers have the %s", key)
+			}
+			isUsed[key] = true
+		}
+	}
+	return nil
+}
+
+func (d *Deployment) createDirectory() error {
+	if entries, _ := os.ReadDir(d.Directory); len(entries) > 0 {
+		return fmt.Errorf("directory %s is not empty; an overlay is initialized only once", d.Directory)
+	}
+	if err := os.MkdirAll(d.Directory, 0o700); err != nil {
+		return err
+	}
+	return d.Authority.Save(filepath.Join(d.Directory, authorityFileName))
+}
+
+func (d *Deployment) saveSpec() error {
+	content, err := yaml.Marshal(overlayFile{FormatVersion: formatVersion, Spec: d.Spec})
+	if err != nil {
+		return err
+	}
+	return identity.WriteSecretFile(filepath.Join(d.Directory, overlayFileName), content)
+}
+
+func (d *Deployment) enrollFounders() error {
+	var members []overlay.Member
+	var storedMembers []datadirectory.Member
+	for _, founder := range d.Founders {
+		members = append(members, overlay.Member{Name: founder.Name, Site: founder.Site})
+		storedMembers = append(storedMembers, datadirectory.Member{Name: founder.Name, Site: founder.Site, Address: founder.Address})
+	}
+	placements := overlay.PlaceRanges(members, d.RangeCount)
+	var group errgroup.Group
+	group.SetLimit(initializationConcurrency)
+	for _, founder := range d.Founders {
+		group.Go(func() error {
+			if err := d.EnrollServer(founder, nil); err != nil {
+				return err
+			}
+			dataDirectory := filepath.Join(d.GetServerDirectory(founder.Name), dataDirectoryName)
+			if err := initializeStore(dataDirectory, founder.Name, placements); err != nil {
+				return fmt.Errorf("initialize %s: %w", dataDirectory, err)
+			}
+			return datadirectory.SaveMembers(dataDirectory, storedMembers)
+		})
+	}
+	return group.Wait()
+}
+
+func initializeStore(dataDirectory, name string, placements [][]wire.ID) error {
+	disk, err := storage.OpenPebble(datadirectory.GetStorePath(dataDirectory), nil, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	err = replica.InitializeDisk(disk, wire.ServerID(name), len(placements), func(id wire.RangeID) []wire.ID { return placements[id] })
+	return errors.Join(err, disk.Close())
+}

@@ -1,0 +1,50 @@
+package deployment
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"ringtalk/internal/serverconfig"
+)
+
+// ServerSpec describes one server to enroll.
+type ServerSpec struct {
+	Name string `yaml:"name"`
+	Site string `yaml:"site"`
+	// Address is the UDP host:port. The server listens on all interfaces unless the host is loopback.
+	Address string `yaml:"address"`
+	// URL is the base URL of the HTTP listener. Empty means the TCP port with the number of the UDP
+	// port, with TLS unless the host is loopback.
+	URL string `yaml:"url,omitempty"`
+	// OmitsAuthority withholds the CA key, so the server neither enrolls handsets nor renews certificates.
+	OmitsAuthority bool `yaml:"omits_authority,omitempty"`
+}
+
+// GetURL returns URL or its default.
+func (s ServerSpec) GetURL() string {
+	if serverconfig.IsLoopback(s.Address) {
+		return cmp.Or(s.URL, "http://"+s.Address)
+	}
+	return cmp.Or(s.URL, "https://"+s.Address)
+}
+
+// ParseServerList parses one "NAME SITE HOST:PORT [URL]" per line. Commas also separate fields,
+// and '#' starts a comment.
+func ParseServerList(text string) ([]ServerSpec, error) {
+	var specs []ServerSpec
+	for index, line := range strings.Split(text, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.FieldsFunc(line, func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
+		switch len(fields) {
+		case 0:
+		case 3, 4:
+			fields = append(fields, "")
+			specs = append(specs, ServerSpec{Name: fields[0], Site: fields[1], Address: fields[2], URL: fields[3]})
+		default:
+			return nil, fmt.Errorf("line %d is %q, expected NAME SITE HOST:PORT [URL]", index+1, line)
+		}
+	}
+	return specs, nil
+}

@@ -1,0 +1,108 @@
+// Package serverconfig reads, validates and writes a server's configuration file.
+package serverconfig
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Config is the content of the file. docs/operations.md describes each key.
+type Config struct {
+	Site string `yaml:"site"`
+	// Address is the host:port at which servers and handsets reach the UDP socket.
+	Address string `yaml:"address"`
+	// Listen is the local ip:port of the UDP socket. Empty means the port of Address, on all
+	// interfaces unless Address is a loopback address.
+	Listen     string   `yaml:"listen,omitempty"`
+	Bootstrap  []string `yaml:"bootstrap,omitempty"`
+	RangeCount int      `yaml:"range_count"`
+
+	// Relative paths start at the directory of the configuration file.
+	CredentialsFile string `yaml:"credentials_file"`
+	// AuthorityFile enables handset enrollment and certificate renewal on this server.
+	AuthorityFile string `yaml:"authority_file,omitempty"`
+	DataDirectory string `yaml:"data_directory"`
+
+	HTTP    HTTP `yaml:"http"`
+	Options `yaml:",inline"`
+}
+
+// HTTP configures the listener of the admin API, the metrics and the browser gateway.
+type HTTP struct {
+	// URL is the base URL that clients use. Its scheme is https unless its host is loopback.
+	URL string `yaml:"url"`
+	// Listen defaults as Config.Listen does, from URL.
+	Listen string `yaml:"listen,omitempty"`
+	// CertificateFile and KeyFile are PEM files for browsers. They are reloaded when they change.
+	CertificateFile string `yaml:"certificate_file,omitempty"`
+	KeyFile         string `yaml:"key_file,omitempty"`
+	// Plaintext serves without TLS on any interface, for a proxy that terminates TLS.
+	Plaintext bool `yaml:"plaintext,omitempty"`
+}
+
+// Options holds the settings that are usually equal on all servers.
+type Options struct {
+	// HoldDown is overlay.Config.HoldDown.
+	HoldDown time.Duration `yaml:"hold_down,omitempty"`
+	// LogLevel is debug, info (the default), warn or error.
+	LogLevel string `yaml:"log_level,omitempty"`
+	// LogFormat is json (the default) or text.
+	LogFormat string `yaml:"log_format,omitempty"`
+	// Profiling serves /debug/pprof to loopback clients. It is off because a profile costs CPU and
+	// needs no credentials; turn it on to find a bottleneck (journal/operations.md).
+	Profiling bool `yaml:"profiling,omitempty"`
+	// FaultInjection lets an operator isolate the server, and delays traffic between sites. It is
+	// off because it causes outages; only test clusters turn it on (journal/operations.md).
+	FaultInjection *FaultInjection `yaml:"fault_injection,omitempty"`
+}
+
+// FaultInjection configures the impairment of traffic between servers.
+type FaultInjection struct {
+	// SiteDelay is added to each datagram sent to a server in another site.
+	SiteDelay time.Duration `yaml:"site_delay"`
+}
+
+// Load reads and validates the file at path, and resolves its relative paths.
+func Load(path string) (Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("read configuration: %w", err)
+	}
+	config, err := Parse(content)
+	if err != nil {
+		return Config{}, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	for _, field := range []*string{
+		&config.CredentialsFile, &config.AuthorityFile, &config.DataDirectory, &config.HTTP.CertificateFile, &config.HTTP.KeyFile,
+	} {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return config, nil
+}
+
+// Parse decodes and validates YAML. An unknown key is an error.
+func Parse(content []byte) (Config, error) {
+	var config Config
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&config); err != nil {
+		return Config{}, err
+	}
+	return config, config.Validate()
+}
+
+// Save writes the configuration to path.
+func (c Config) Save(path string) error {
+	content, err := yaml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
+}

@@ -1,0 +1,82 @@
+package serverconfig
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"ringtalk/internal/overlay"
+)
+
+const maxURLSize = 255
+
+var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// ValidateLabel checks the name of a server or a site.
+func ValidateLabel(key, value string) error {
+	return require(labelPattern.MatchString(value), key, value, "1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit")
+}
+
+// Validate returns one error per invalid key.
+func (c Config) Validate() error {
+	problems := []error{
+		ValidateLabel("site", c.Site),
+		validateHostPort("address", c.Address),
+		validateListen("listen", c.Listen),
+		require(c.RangeCount >= 1 && c.RangeCount <= overlay.MaxRangeCount, "range_count", c.RangeCount, fmt.Sprint("1 to ", overlay.MaxRangeCount)),
+		require(c.CredentialsFile != "", "credentials_file", "", "a path"),
+		require(c.DataDirectory != "", "data_directory", "", "a path"),
+		require(c.HoldDown == 0 || c.HoldDown >= time.Second, "hold_down", c.HoldDown, "at least 1s"),
+		require(slices.Contains([]string{"", "debug", "info", "warn", "error"}, c.LogLevel), "log_level", c.LogLevel, "debug, info, warn or error"),
+		require(slices.Contains([]string{"", "json", "text"}, c.LogFormat), "log_format", c.LogFormat, "json or text"),
+		c.HTTP.validate(),
+	}
+	for _, address := range c.Bootstrap {
+		problems = append(problems, validateHostPort("bootstrap", address))
+	}
+	if faults := c.FaultInjection; faults != nil {
+		problems = append(problems, require(faults.SiteDelay >= 0 && faults.SiteDelay <= time.Second, "fault_injection.site_delay", faults.SiteDelay, "0s to 1s"))
+	}
+	return errors.Join(problems...)
+}
+
+func (h HTTP) validate() error {
+	parsed, err := url.Parse(h.URL)
+	if err != nil || parsed.Hostname() == "" || len(h.URL) > maxURLSize || (h.URL != "http://"+parsed.Host && h.URL != "https://"+parsed.Host) {
+		return require(false, "http.url", h.URL, "https://HOST:PORT without a path")
+	}
+	if err := errors.Join(validateHostPort("http.url", h.getHostPort()), validateListen("http.listen", h.Listen)); err != nil {
+		return err
+	}
+	return errors.Join(
+		require(h.UsesTLS() || h.Plaintext || IsLoopback(h.GetListenAddress()), "http.url", h.URL,
+			"https on an interface other than loopback (set http.plaintext behind a TLS proxy)"),
+		require((h.CertificateFile == "") == (h.KeyFile == ""), "http.key_file", h.KeyFile, "a path exactly if http.certificate_file is set"),
+		require(h.CertificateFile == "" || h.UsesTLS(), "http.certificate_file", h.CertificateFile, "no value on a listener without TLS"),
+	)
+}
+
+func validateHostPort(key, address string) error {
+	host, portText, _ := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	isValid := host != "" && portErr == nil && port != 0 && !net.ParseIP(host).IsUnspecified()
+	return require(isValid, key, address, "a reachable HOST:PORT")
+}
+
+func validateListen(key, address string) error {
+	parsed, err := netip.ParseAddrPort(address)
+	return require(address == "" || (err == nil && parsed.Port() != 0), key, address, "IP:PORT, such as 0.0.0.0:7400")
+}
+
+func require(isValid bool, key string, value any, expected string) error {
+	if isValid {
+		return nil
+	}
+	return fmt.Errorf("%s is %q, expected %s", key, fmt.Sprint(value), expected)
+}
