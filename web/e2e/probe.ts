@@ -1,0 +1,112 @@
+/** What a page did, as observed at the browser APIs. The product has no test hooks. */
+export interface Probe {
+  /** The RMS level of each 10 ms of live voice output, without tones. Exactly 0 means that nothing was played. */
+  outputLevels: number[];
+  /** The same for the latest replay. */
+  replayLevels: number[];
+  /** The frames that reached the jitter buffer. */
+  frames: { group: string; token: string; sequence: number }[];
+  encodedFrameCount: number;
+  /** Date.now() of the first encoder input and of the first voice output. */
+  firstCaptureAt?: number;
+  firstOutputAt?: number;
+  /** The frequencies of all notes of all tones. */
+  notes: number[];
+  /** How often the microphone's track was enabled. */
+  microphoneOpenCount: number;
+}
+
+declare global {
+  interface Window {
+    probe: Probe;
+    resetProbe(): void;
+    microphoneTrack?: MediaStreamTrack;
+  }
+}
+
+/** Runs in the page before its own scripts, so it must not refer to anything outside itself. */
+export function installProbe(): void {
+  const WINDOW_SAMPLES = 480;
+  const computeLevel = (samples: ArrayLike<number>) =>
+    Math.hypot(...Array.from(samples)) / Math.sqrt(WINDOW_SAMPLES);
+  window.resetProbe = () => {
+    window.probe = {
+      outputLevels: [],
+      replayLevels: [],
+      frames: [],
+      encodedFrameCount: 0,
+      notes: [],
+      microphoneOpenCount: 0,
+    };
+  };
+  window.resetProbe();
+
+  function recordOutput(node: AudioNode) {
+    type TrackProcessor = new (options: object) => { readable: ReadableStream<AudioData> };
+    const TrackProcessor = Reflect.get(window, "MediaStreamTrackProcessor") as TrackProcessor;
+    const destination = new MediaStreamAudioDestinationNode(node.context as AudioContext);
+    node.connect(destination);
+    const processor = new TrackProcessor({ track: destination.stream.getTracks()[0], maxBufferSize: 5000 });
+    const pending: number[] = [];
+    const write = (data: AudioData) => {
+      const samples = new Float32Array(data.numberOfFrames);
+      data.copyTo(samples, { planeIndex: 0 });
+      data.close();
+      pending.push(...samples);
+      while (pending.length >= WINDOW_SAMPLES)
+        window.probe.outputLevels.push(computeLevel(pending.splice(0, WINDOW_SAMPLES)));
+      if (samples.some(Boolean)) window.probe.firstOutputAt ??= Date.now();
+    };
+    void processor.readable.pipeTo(new WritableStream({ write }));
+    // Without a reference, the recording ends at the next garbage collection.
+    Object.assign(node, { destination, processor });
+  }
+
+  window.AudioWorkletNode = class extends AudioWorkletNode {
+    constructor(context: AudioContext, name: string, options?: AudioWorkletNodeOptions) {
+      super(context, name, options);
+      if (name !== "playout") return;
+      recordOutput(this);
+      const postMessage = this.port.postMessage.bind(this.port);
+      this.port.postMessage = (frame: { group: string; token: bigint; sequence: number }) => {
+        window.probe.frames.push({
+          group: frame.group,
+          token: String(frame.token),
+          sequence: frame.sequence,
+        });
+        postMessage(frame);
+      };
+    }
+  };
+  window.AudioEncoder = class extends AudioEncoder {
+    override encode(data: AudioData) {
+      window.probe.firstCaptureAt ??= Date.now();
+      window.probe.encodedFrameCount++;
+      super.encode(data);
+    }
+  };
+  window.OscillatorNode = class extends OscillatorNode {
+    override start(time?: number) {
+      window.probe.notes.push(this.frequency.value);
+      super.start(time);
+    }
+  };
+  window.AudioBufferSourceNode = class extends AudioBufferSourceNode {
+    override start() {
+      const samples = this.buffer?.getChannelData(0) ?? new Float32Array();
+      window.probe.replayLevels = Array.from({ length: samples.length / WINDOW_SAMPLES }, (_, index) =>
+        computeLevel(samples.subarray(index * WINDOW_SAMPLES, (index + 1) * WINDOW_SAMPLES)),
+      );
+      super.start();
+    }
+  };
+  const enabled = Object.getOwnPropertyDescriptor(MediaStreamTrack.prototype, "enabled");
+  Object.defineProperty(MediaStreamTrack.prototype, "enabled", {
+    ...enabled,
+    set(this: MediaStreamTrack, isEnabled: boolean) {
+      window.microphoneTrack = this;
+      if (isEnabled) window.probe.microphoneOpenCount++;
+      enabled?.set?.call(this, isEnabled);
+    },
+  });
+}

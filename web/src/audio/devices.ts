@@ -1,0 +1,26 @@
+import { OPUS_CONFIG, SAMPLE_RATE } from "./format";
+import { Microphone } from "./microphone";
+import { Speaker } from "./speaker";
+
+export interface AudioDevices {
+  speaker: Speaker;
+  microphone: Microphone;
+}
+
+/** Builds the audio graph, or throws an error that tells the user what the browser lacks. */
+export async function createAudioDevices(): Promise<AudioDevices> {
+  if (!isSecureContext) {
+    throw new Error(
+      `Browsers allow voice only over HTTPS or on localhost. This page is at ${location.origin}.`,
+    );
+  }
+  if (!("AudioEncoder" in window) || !(await AudioEncoder.isConfigSupported(OPUS_CONFIG)).supported) {
+    throw new Error("This browser has no WebCodecs Opus encoder. Use a current version of Chrome or Edge.");
+  }
+  const context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
+  await context.audioWorklet.addModule("/assets/worklet.js");
+  for (const gesture of ["pointerdown", "pointerup", "keydown"]) {
+    addEventListener(gesture, () => void context.resume(), { capture: true });
+  }
+  return { speaker: new Speaker(context), microphone: new Microphone(context) };
+}

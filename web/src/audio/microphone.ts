@@ -1,0 +1,115 @@
+import { readClock } from "../core/clock";
+import { FRAME_DURATION_MS } from "../core/protocol";
+import { FRAME_SAMPLES, OPUS_CONFIG, type CapturedSamples } from "./format";
+
+const ENCODER_CONFIG = {
+  ...OPUS_CONFIG,
+  bitrate: 24_000,
+  opus: { frameDuration: 20_000, application: "voip" },
+};
+const CONSTRAINTS = {
+  channelCount: 1,
+  echoCancellation: true,
+  noiseSuppression: true,
+  autoGainControl: true,
+};
+/** The device stays acquired, with its track disabled, for this long after a press, so that a reply starts at once. */
+const DEVICE_IDLE_TIMEOUT_MS = 30_000;
+
+/** Captures and encodes speech. The track is enabled only between startCapture and stopCapture. */
+export class Microphone {
+  /** Carries the input, for level meters. */
+  readonly analyser: AnalyserNode;
+  private readonly capture: AudioWorkletNode;
+  private acquisition: Promise<void> | undefined;
+  private track: MediaStreamTrack | undefined;
+  private source: MediaStreamAudioSourceNode | undefined;
+  private encoder: AudioEncoder | undefined;
+  private onFailure: (() => void) | undefined;
+  private idleTimer: number | undefined;
+
+  constructor(private readonly context: AudioContext) {
+    this.analyser = new AnalyserNode(context, { fftSize: 512 });
+    this.capture = new AudioWorkletNode(context, "capture", { numberOfOutputs: 0 });
+    this.analyser.connect(this.capture);
+  }
+
+  /** Resolves when the device is ready or has failed. Calls onFailure if it is refused, or fails later. */
+  acquireDevice(onFailure: () => void): Promise<void> {
+    clearTimeout(this.idleTimer);
+    this.onFailure = onFailure;
+    return (this.acquisition ??= this.openTrack().catch(() => this.handleFailure()));
+  }
+
+  /** Passes each 20 ms Opus packet to onPacket, with the readClock() time of its first sample. */
+  startCapture(onPacket: (packet: Uint8Array, capturedAt: number) => void): void {
+    const captureTimes: number[] = [];
+    const encoder = new AudioEncoder({
+      output: (chunk) => {
+        const packet = new Uint8Array(chunk.byteLength);
+        chunk.copyTo(packet);
+        // flush() can emit one packet more than the number of frames, for the encoder's look-ahead.
+        onPacket(packet, captureTimes.shift() ?? readClock() - FRAME_DURATION_MS);
+      },
+      error: () => this.handleFailure(),
+    });
+    encoder.configure(ENCODER_CONFIG);
+    let frameCount = 0;
+    this.capture.port.onmessage = ({ data }: MessageEvent<CapturedSamples>) => {
+      captureTimes.push(readClock() - Math.max(0, Date.now() - data.wallTime) - FRAME_DURATION_MS);
+      const timestamp = frameCount++ * FRAME_DURATION_MS * 1000;
+      const audio = new AudioData({
+        ...OPUS_CONFIG,
+        format: "f32-planar",
+        numberOfFrames: FRAME_SAMPLES,
+        timestamp,
+        data: data.samples,
+      });
+      encoder.encode(audio);
+      audio.close();
+    };
+    this.encoder = encoder;
+    this.setEnabled(true);
+  }
+
+  /** Disables the track at once, and resolves when the encoder has delivered its last packet. */
+  async stopCapture(): Promise<void> {
+    this.setEnabled(false);
+    this.capture.port.onmessage = null;
+    clearTimeout(this.idleTimer);
+    this.idleTimer = window.setTimeout(
+      () => void this.acquisition?.then(() => this.releaseDevice()),
+      DEVICE_IDLE_TIMEOUT_MS,
+    );
+    const encoder = this.encoder;
+    this.encoder = undefined;
+    // An encoding error rejects flush() and closes the codec; the error callback has reported it.
+    await encoder?.flush().catch(() => undefined);
+    if (encoder?.state === "configured") encoder.close();
+  }
+
+  private async openTrack(): Promise<void> {
+    const stream = await navigator.mediaDevices.getUserMedia({ audio: CONSTRAINTS });
+    this.track = stream.getAudioTracks()[0];
+    this.track?.addEventListener("ended", () => this.handleFailure());
+    this.setEnabled(false);
+    this.source = this.context.createMediaStreamSource(stream);
+    this.source.connect(this.analyser);
+  }
+
+  private setEnabled(isEnabled: boolean): void {
+    if (this.track) this.track.enabled = isEnabled;
+    this.capture.port.postMessage(isEnabled);
+  }
+
+  private handleFailure(): void {
+    this.releaseDevice();
+    this.onFailure?.();
+  }
+
+  private releaseDevice(): void {
+    this.track?.stop();
+    this.source?.disconnect();
+    this.track = this.source = this.acquisition = undefined;
+  }
+}

@@ -1,0 +1,56 @@
+import { expect, test } from "vitest";
+import { FRAME_SAMPLES } from "./format";
+import { Mixer, type DecodedFrame } from "./mixer";
+
+/** Returns a mixer that received frames at index 0. All samples of a frame equal its sequence. */
+function createMixer(...frames: (Partial<DecodedFrame> & { sequence: number })[]): Mixer {
+  const mixer = new Mixer();
+  const defaults = {
+    group: "north",
+    token: 1n,
+    gain: 1,
+    expiryIndex: 20 * FRAME_SAMPLES,
+    expiryWallTime: 400,
+  };
+  for (const frame of frames) {
+    mixer.addFrame(
+      { ...defaults, samples: new Float32Array(FRAME_SAMPLES).fill(frame.sequence), ...frame },
+      0,
+    );
+  }
+  return mixer;
+}
+
+/** Returns the last sample of each of the first eight 20 ms periods. */
+function renderPeriods(mixer: Mixer, wallTime = 0): (number | undefined)[] {
+  return Array.from({ length: 8 }, (_, period) => {
+    const output = new Float32Array(FRAME_SAMPLES);
+    mixer.render(output, period * FRAME_SAMPLES, wallTime);
+    return output.at(-1);
+  });
+}
+
+test("playout follows the jitter buffer delay and leaves silence for a lost frame", () => {
+  expect(renderPeriods(createMixer({ sequence: 1 }, { sequence: 2 }, { sequence: 4 }))).toEqual([
+    0, 0, 0, 0, 1, 2, 0, 4,
+  ]);
+});
+
+test("a short lifetime shortens the delay, and no frame ends after its expiry", () => {
+  const frames = [1, 2, 3].map((sequence) => ({ sequence, expiryIndex: 3 * FRAME_SAMPLES }));
+  expect(renderPeriods(createMixer(...frames))).toEqual([0, 1, 2, 0, 0, 0, 0, 0]);
+});
+
+test("frames that expired while the audio context was suspended are not played", () => {
+  expect(renderPeriods(createMixer({ sequence: 1 }), 5000)).not.toContain(1);
+});
+
+test("a higher token discards the buffered frames of its group only", () => {
+  const mixer = createMixer(
+    { sequence: 1 },
+    { group: "south", sequence: 10 },
+    { token: 2n, sequence: 5 },
+    { sequence: 6 },
+  );
+  expect(renderPeriods(mixer)).toEqual([0, 0, 0, 0, 15, 0, 0, 0]);
+});

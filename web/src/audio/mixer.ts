@@ -1,0 +1,72 @@
+import { FRAME_SAMPLES } from "./format";
+
+/** Playout starts 80 ms after the first frame of a burst or an underrun, or sooner if its expiry requires. */
+const JITTER_BUFFER_SAMPLES = 4 * FRAME_SAMPLES;
+/** Playout starts this much before it must, because the expiry of successive frames varies. */
+const EXPIRY_MARGIN_SAMPLES = FRAME_SAMPLES;
+
+export interface DecodedFrame {
+  group: string;
+  token: bigint;
+  sequence: number;
+  gain: number;
+  /** The expiry as a sample index of the audio context, which stops counting while it is suspended. */
+  expiryIndex: number;
+  /** The expiry as a Date.now() value, which does not. */
+  expiryWallTime: number;
+  samples: Float32Array;
+}
+
+interface Stream {
+  token: bigint;
+  nextSequence: number;
+  /** The sample index at which frame nextSequence starts. */
+  nextIndex: number;
+  /** Bounded by the frame lifetime: frames do not overlap, and each ends before its expiry. */
+  queue: (DecodedFrame & { startIndex: number })[];
+}
+
+/** The jitter buffers of all groups. It runs on the audio thread, and checks expiry at each render quantum. */
+export class Mixer {
+  private readonly streams = new Map<string, Stream>();
+
+  /** Schedules frame at or after the sample index currentIndex, or drops it if it cannot end in time. */
+  addFrame(frame: DecodedFrame, currentIndex: number): void {
+    let stream = this.streams.get(frame.group);
+    if (!stream || frame.token > stream.token) {
+      stream = { token: frame.token, nextSequence: frame.sequence, nextIndex: -Infinity, queue: [] };
+      this.streams.set(frame.group, stream);
+    }
+    if (frame.token < stream.token) return;
+    const latestIndex = frame.expiryIndex - frame.samples.length;
+    let startIndex = stream.nextIndex + (frame.sequence - stream.nextSequence) * FRAME_SAMPLES;
+    if (startIndex < currentIndex || startIndex > latestIndex) {
+      const preferredIndex = Math.min(
+        currentIndex + JITTER_BUFFER_SAMPLES,
+        latestIndex - EXPIRY_MARGIN_SAMPLES,
+      );
+      startIndex = Math.max(currentIndex, stream.nextIndex, preferredIndex);
+    }
+    stream.nextSequence = frame.sequence + 1;
+    if (startIndex > latestIndex) return;
+    stream.nextIndex = startIndex + frame.samples.length;
+    stream.queue.push({ ...frame, startIndex });
+  }
+
+  /** Adds the samples from currentIndex onward to output. wallTime is Date.now(). */
+  render(output: Float32Array, currentIndex: number, wallTime: number): void {
+    for (const stream of this.streams.values()) {
+      if (stream.queue.length === 0) continue;
+      stream.queue = stream.queue.filter(
+        (frame) => frame.startIndex + frame.samples.length > currentIndex && wallTime < frame.expiryWallTime,
+      );
+      for (const { startIndex, samples, gain } of stream.queue) {
+        const offset = startIndex - currentIndex;
+        const endIndex = Math.min(output.length, offset + samples.length);
+        for (let index = Math.max(0, offset); index < endIndex; index++) {
+          output[index] = (output[index] ?? 0) + gain * (samples[index - offset] ?? 0);
+        }
+      }
+    }
+  }
+}

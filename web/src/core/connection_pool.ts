@@ -1,0 +1,104 @@
+import { readClock } from "./clock";
+import { Connection, type ConnectionListener } from "./connection";
+import type { Server } from "./protocol";
+
+/** The page listens through this many gateways at once, so that the failure of one loses no frame. */
+const CONNECTION_COUNT = 2;
+const IDLE_PING_INTERVAL_MS = 1000;
+const PRESS_PING_INTERVAL_MS = 80;
+/** A longer interval between ticks means that the page stalled, which must not count against a gateway. */
+const MAX_TICK_INTERVAL_MS = 100;
+/** A gateway is replaced when it has been detached, or has lacked a group that another receives, for this long. */
+const DEGRADED_TIMEOUT_MS = 5000;
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 3000;
+
+/** Keeps connections to two gateways, in different sites if possible, and chooses the primary one. */
+export class ConnectionPool {
+  connections: Connection[] = [];
+  /** Carries presses and admin calls. */
+  primary: Connection | undefined;
+  private readonly lastHealthyAt = new WeakMap<Connection, number>();
+  private readonly lastDialedAt = new Map<string, number>();
+  private lastTickAt = readClock();
+  private nextDialAt = 0;
+  private backoff = MIN_BACKOFF_MS;
+
+  constructor(
+    private origin: Server,
+    public servers: Server[],
+    private readonly listener: ConnectionListener,
+  ) {}
+
+  /** Detects failures and replaces connections. carriesPress tells which connections an open press uses. */
+  maintainConnections(carriesPress: (connection: Connection) => boolean): void {
+    const now = readClock();
+    const elapsedTime = Math.min(now - this.lastTickAt, MAX_TICK_INTERVAL_MS);
+    this.lastTickAt = now;
+    for (const connection of this.connections) {
+      const isBusy = carriesPress(connection);
+      connection.checkLiveness(elapsedTime, isBusy ? PRESS_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS);
+      if (connection.server.url === this.origin.url) this.origin = connection.server;
+      if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
+      const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
+      if (!isBusy && (isDegraded || this.isDrained(connection))) connection.close();
+    }
+    this.connections = this.connections.filter((connection) => !connection.isClosed);
+    const lasting = this.connections.filter((connection) => !connection.isDraining);
+    if (lasting.length < CONNECTION_COUNT) this.dialServer(now);
+    else if (lasting.every((connection) => connection.isUsable)) this.backoff = MIN_BACKOFF_MS;
+  }
+
+  /** Changes the primary connection only if another one serves group strictly better. */
+  choosePrimary(group: string): void {
+    if (this.primary?.isClosed) this.primary = undefined;
+    for (const connection of this.connections) {
+      if (rankConnection(connection, group) > rankConnection(this.primary, group)) this.primary = connection;
+    }
+  }
+
+  close(): void {
+    this.connections.forEach((connection) => connection.close());
+  }
+
+  private isHealthy(connection: Connection): boolean {
+    return connection.isAttached && this.connections.every((other) => hasAllGroups(connection, other));
+  }
+
+  private isDrained(connection: Connection): boolean {
+    const canReplace = (other: Connection) =>
+      other.isUsable && !other.isDraining && hasAllGroups(other, connection);
+    return connection.isDraining && this.connections.some(canReplace);
+  }
+
+  /** Dials the least recently dialed server; among new ones, a server in an unused site. */
+  private dialServer(now: number): void {
+    if (now < this.nextDialAt) return;
+    const isUsed = (server: Server, key: keyof Server) =>
+      this.connections.some((connection) => connection.server[key] === server[key]);
+    const getDialTime = (server: Server) => this.lastDialedAt.get(server.url) ?? -1;
+    const [server] = [this.origin, ...this.servers]
+      .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
+      // A page that was loaded over HTTPS may not open an unencrypted WebSocket.
+      .filter((candidate) => candidate.url.startsWith("https:") || this.origin.url.startsWith("http:"))
+      .sort(
+        (a, b) => getDialTime(a) - getDialTime(b) || Number(isUsed(a, "site")) - Number(isUsed(b, "site")),
+      );
+    if (!server) return;
+    const connection = new Connection(server, this.listener);
+    this.connections.push(connection);
+    this.lastHealthyAt.set(connection, now);
+    this.lastDialedAt.set(server.url, now);
+    this.nextDialAt = now + this.backoff * (0.5 + Math.random());
+    this.backoff = Math.min(this.backoff * 1.5, MAX_BACKOFF_MS);
+  }
+}
+
+function hasAllGroups(connection: Connection, other: Connection): boolean {
+  return [...other.joinedGroups].every((group) => connection.joinedGroups.has(group));
+}
+
+function rankConnection(connection: Connection | undefined, group: string): number {
+  if (!connection?.isUsable) return 0;
+  return 1 + (connection.joinedGroups.has(group) ? 2 : 0) + (connection.isDraining ? 0 : 1);
+}

@@ -1,0 +1,165 @@
+import { readClock } from "./clock";
+import type { Connection } from "./connection";
+import type { HandsetEvent, Priority } from "./protocol";
+
+/** A press that no gateway has answered is refused after this long. Tick latency keeps it under 2 s. */
+const ANSWER_TIMEOUT_MS = 1900;
+/** Frames younger than this are sent again when the press moves; listeners discard the duplicates. */
+const RESEND_WINDOW_MS = 300;
+/** Covers more than one lease, which bounds the duration of a move. */
+const MAX_RETAINED_FRAMES = 250;
+
+export type PressConnection = Pick<Connection, "send" | "sendFrame" | "offset">;
+
+/** "releasing": the hold is over for the user, but no gateway has confirmed the release yet. */
+export type PressPhase = "requesting" | "queued" | "holding" | "releasing" | "ended";
+
+interface CapturedFrame {
+  sequence: number;
+  capturedAt: number;
+  payload: Uint8Array;
+}
+
+/** One press of the talk button. It enforces the lease on the local clock and can move between gateways. */
+export class Press {
+  phase: PressPhase = "requesting";
+  position = 0;
+  /** Why the press ended, unless the user ended it. */
+  reason: string | undefined;
+  /** Zero until granted. */
+  token = 0n;
+  private leaseExpiry = -Infinity;
+  private readonly pressedAt = readClock();
+  private target: PressConnection | undefined;
+  /** The target and, until it answers, its predecessors: a planned move is make-before-break. */
+  private readonly routes = new Map<PressConnection, { isGranted: boolean; nextSequence: number }>();
+  private readonly frames: CapturedFrame[] = [];
+  private nextSequence = 0;
+
+  constructor(
+    readonly group: string,
+    private readonly request: number,
+    readonly priority: Priority,
+    private readonly onPhaseChange: () => void,
+  ) {}
+
+  get isOpen(): boolean {
+    return this.phase !== "releasing" && this.phase !== "ended";
+  }
+
+  usesConnection(connection: PressConnection): boolean {
+    return this.routes.has(connection);
+  }
+
+  /** Opens the press on connection, under the same request ID, so that it keeps its token or queue position. */
+  moveTo(connection: PressConnection): void {
+    if (this.phase === "ended" || connection === this.target) return;
+    const { group, request, priority } = this;
+    if (this.routes.has(connection)) connection.send({ type: "abandon", group });
+    const resendFrom = readClock() - RESEND_WINDOW_MS;
+    const nextSequence =
+      this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.nextSequence;
+    this.target = connection;
+    this.routes.set(connection, { isGranted: false, nextSequence });
+    connection.send({ type: "press", group, request, priority, nextSequence });
+    this.sendPendingRelease();
+  }
+
+  /** Sends one Opus packet, unless the hold is over. */
+  sendFrame(payload: Uint8Array, capturedAt: number): void {
+    this.checkDeadlines();
+    if (this.phase !== "holding") return;
+    this.frames.push({ sequence: this.nextSequence++, capturedAt, payload });
+    if (this.frames.length > MAX_RETAINED_FRAMES) this.frames.shift();
+    this.sendPendingFrames();
+  }
+
+  /** Releases the floor or cancels the request. This is final: a later grant does not start a hold. */
+  release(): void {
+    if (!this.isOpen) return;
+    this.setPhase("releasing");
+    this.sendPendingRelease();
+  }
+
+  /** Ends the press without waiting for a gateway. The controller frees the floor only after this release. */
+  end(reason?: string): void {
+    if (this.phase === "ended") return;
+    if (this.isOpen) this.reason = reason;
+    this.setPhase("ended");
+    for (const connection of this.routes.keys()) connection.send({ type: "release", group: this.group });
+    this.routes.clear();
+  }
+
+  checkDeadlines(): void {
+    const now = readClock();
+    if (this.token !== 0n && now >= this.leaseExpiry) this.end("lease_expired");
+    if (this.phase === "requesting" && now - this.pressedAt >= ANSWER_TIMEOUT_MS) {
+      this.end(this.target ? "no_quorum" : "offline");
+    }
+  }
+
+  handleEvent(connection: PressConnection, event: HandsetEvent): void {
+    // Expiry is final, so it is checked before a renewal can extend the lease.
+    this.checkDeadlines();
+    const route = this.routes.get(connection);
+    if (!route || event.request !== this.request) return;
+    if (event.leaseExpiry !== undefined) {
+      this.leaseExpiry = Math.max(this.leaseExpiry, connection.offset.convertToLocal(event.leaseExpiry));
+    }
+    if (connection !== this.target) return;
+    if (event.type === "granted") {
+      route.isGranted = true;
+      this.handleGrant(BigInt(event.token));
+    } else if (event.type === "queued") {
+      this.position = event.position ?? 0;
+      this.abandonPreviousRoutes();
+      if (this.phase === "requesting") this.setPhase("queued");
+    } else if (event.type === "refused" || event.type === "floor_ended") {
+      this.end(event.reason);
+    }
+  }
+
+  private handleGrant(token: bigint): void {
+    if (readClock() >= this.leaseExpiry || (this.token !== 0n && token !== this.token)) {
+      this.end("lease_expired");
+      return;
+    }
+    this.token = token;
+    this.sendPendingFrames();
+    this.abandonPreviousRoutes();
+    this.sendPendingRelease();
+    if (this.phase === "requesting" || this.phase === "queued") this.setPhase("holding");
+  }
+
+  private sendPendingFrames(): void {
+    for (const [connection, route] of this.routes) {
+      if (!route.isGranted) continue;
+      for (const { sequence, capturedAt, payload } of this.frames) {
+        if (sequence < route.nextSequence) continue;
+        const time = connection.offset.convertToGateway(capturedAt);
+        connection.sendFrame({ group: this.group, token: this.token, sequence, time, payload });
+      }
+      route.nextSequence = this.nextSequence;
+    }
+  }
+
+  /** The release follows the last frame, which during a move waits for the target's grant. */
+  private sendPendingRelease(): void {
+    if (this.phase !== "releasing" || !this.target) return;
+    if (this.routes.get(this.target)?.nextSequence !== this.nextSequence) return;
+    this.target.send({ type: "release", group: this.group });
+  }
+
+  private abandonPreviousRoutes(): void {
+    for (const connection of this.routes.keys()) {
+      if (connection === this.target) continue;
+      connection.send({ type: "abandon", group: this.group });
+      this.routes.delete(connection);
+    }
+  }
+
+  private setPhase(phase: PressPhase): void {
+    this.phase = phase;
+    this.onPhaseChange();
+  }
+}

@@ -1,0 +1,12 @@
+import { render } from "preact";
+import { createAudioDevices } from "./audio/devices";
+import { App } from "./ui/App";
+import { Unsupported } from "./ui/SignIn";
+import { describeError } from "./ui/text";
+
+const root = document.getElementById("root") ?? document.body;
+try {
+  render(<App devices={await createAudioDevices()} />, root);
+} catch (error) {
+  render(<Unsupported reason={describeError(error)} />, root);
+}

@@ -1,0 +1,76 @@
+import { useEffect, useMemo, useState } from "preact/hooks";
+import type { AudioDevices } from "../audio/devices";
+import { Console } from "../console/Console";
+import { deleteAccount, loadAccount, type Account } from "../core/account";
+import { Session } from "../core/session";
+import { Handset } from "./Handset";
+import { Banners, Header } from "./Header";
+import { SignIn } from "./SignIn";
+import { useTalkKeys } from "./TalkControls";
+
+/** Returns the enrollment code of a sign-in link, and removes it from the address bar and the history. */
+function takeLinkCode(): string {
+  const code = new URLSearchParams(location.hash.slice(1)).get("code") ?? "";
+  history.replaceState(null, "", location.pathname);
+  return code;
+}
+
+export function App({ devices }: { devices: AudioDevices }) {
+  const [linkCode, setLinkCode] = useState(takeLinkCode);
+  const [account, setAccount] = useState(loadAccount);
+  useEffect(() => addEventListener("hashchange", () => setLinkCode(takeLinkCode())), []);
+
+  const signIn = (signedInAccount: Account) => {
+    setAccount(signedInAccount);
+    setLinkCode("");
+  };
+  if (linkCode || !account)
+    return <SignIn key={linkCode} linkCode={linkCode} previous={account} onSignIn={signIn} />;
+
+  const signOut = () => {
+    if (!confirm(`Sign out ${account.name}? Signing in again requires a new enrollment code.`)) return;
+    deleteAccount(account);
+    setAccount(undefined);
+  };
+  return <SignedIn account={account} devices={devices} onSignOut={signOut} />;
+}
+
+function SignedIn(props: { account: Account; devices: AudioDevices; onSignOut: () => void }) {
+  const { account, devices, onSignOut } = props;
+  const session = useMemo(
+    () => new Session(account, devices.speaker, devices.microphone),
+    [account, devices],
+  );
+  const [, setChangeCount] = useState(0);
+  useEffect(() => {
+    session.onChange = () => setChangeCount((count) => count + 1);
+    session.onChange();
+    return () => session.close();
+  }, [session]);
+  useTalkKeys(session);
+  useWakeLock();
+  return (
+    <div class="app">
+      <Header session={session} onSignOut={onSignOut} />
+      <Banners session={session} />
+      {session.isDispatcher ? <Console session={session} /> : <Handset session={session} />}
+    </div>
+  );
+}
+
+/** Keeps the screen on, because a locked phone suspends the page. A refusal, as on low battery, is ignored. */
+function useWakeLock(): void {
+  useEffect(() => {
+    if (!("wakeLock" in navigator)) return;
+    let lock: Promise<WakeLockSentinel | undefined>;
+    const acquireLock = () => {
+      lock = navigator.wakeLock.request().catch(() => undefined);
+    };
+    acquireLock();
+    document.addEventListener("visibilitychange", acquireLock);
+    return () => {
+      document.removeEventListener("visibilitychange", acquireLock);
+      void lock.then((sentinel) => sentinel?.release());
+    };
+  }, []);
+}

@@ -1,0 +1,35 @@
+import { useEffect, useRef } from "preact/hooks";
+
+/** With 94 Hz per frequency bin, the bars cover the speech band. */
+const BAR_COUNT = 36;
+const BAR_PITCH = 18;
+const BAR_WIDTH = 8;
+const HEIGHT = 72;
+
+/** Shows the spectrum of analyser, or a flat line without one. */
+export function LevelMeter({ analyser, state }: { analyser: AnalyserNode | undefined; state: string }) {
+  const canvas = useRef<HTMLCanvasElement>(null);
+  useEffect(() => {
+    const context = canvas.current?.getContext("2d");
+    if (!context) return;
+    context.fillStyle = getComputedStyle(context.canvas).color;
+    const levels = new Uint8Array(BAR_COUNT);
+    let animation = 0;
+    const drawBars = () => {
+      analyser?.getByteFrequencyData(levels);
+      context.clearRect(0, 0, BAR_COUNT * BAR_PITCH, HEIGHT);
+      context.beginPath();
+      levels.forEach((level, index) => {
+        const height = Math.max(BAR_WIDTH, (level / 255) ** 2 * HEIGHT);
+        context.roundRect(index * BAR_PITCH, (HEIGHT - height) / 2, BAR_WIDTH, height, BAR_WIDTH / 2);
+      });
+      context.fill();
+      if (analyser) animation = requestAnimationFrame(drawBars);
+    };
+    drawBars();
+    return () => cancelAnimationFrame(animation);
+  }, [analyser, state]);
+  return (
+    <canvas ref={canvas} class="level-meter" width={BAR_COUNT * BAR_PITCH} height={HEIGHT} aria-hidden />
+  );
+}

@@ -1,0 +1,75 @@
+import { useEffect, useState } from "preact/hooks";
+import { enrollAccount, type Account } from "../core/account";
+import { Brand } from "./Header";
+import { describeError } from "./text";
+
+interface SignInProps {
+  /** Submitted at once if not empty. */
+  linkCode: string;
+  /** The stored account, offered if linkCode fails. */
+  previous: Account | undefined;
+  onSignIn: (account: Account) => void;
+}
+
+export function SignIn({ linkCode, previous, onSignIn }: SignInProps) {
+  const [code, setCode] = useState(linkCode);
+  const [isPending, setPending] = useState(false);
+  const [error, setError] = useState("");
+  const submitCode = (event?: Event) => {
+    event?.preventDefault();
+    setPending(true);
+    enrollAccount(code).then(onSignIn, (failure: unknown) => {
+      setError(describeError(failure));
+      setPending(false);
+    });
+  };
+  useEffect(() => {
+    if (linkCode) submitCode();
+  }, [linkCode]);
+  return (
+    <form class="sign-in" onSubmit={submitCode}>
+      <Brand />
+      <h1>Sign in to talk</h1>
+      <p class="muted">
+        Enter the code from your dispatcher. It works once, and this device then stays signed in.
+      </p>
+      <label class="field">
+        Enrollment code
+        <input
+          required
+          autofocus
+          autocomplete="one-time-code"
+          autocapitalize="off"
+          spellcheck={false}
+          value={code}
+          onInput={(event) => setCode(event.currentTarget.value)}
+        />
+      </label>
+      {error && (
+        <p class="error" role="alert">
+          {error}
+        </p>
+      )}
+      <button class="button primary" disabled={isPending}>
+        {isPending ? "Signing in…" : "Sign in"}
+      </button>
+      {error && previous && (
+        <button type="button" class="button" onClick={() => onSignIn(previous)}>
+          Continue as {previous.name}
+        </button>
+      )}
+    </form>
+  );
+}
+
+export function Unsupported({ reason }: { reason: string }) {
+  return (
+    <div class="sign-in">
+      <Brand />
+      <h1>Voice is unavailable</h1>
+      <p class="error" role="alert">
+        {reason}
+      </p>
+    </div>
+  );
+}
