@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+
+	"ringtalk/internal/httpapi"
+	"ringtalk/internal/identity"
+)
+
+// EnrollmentConfig says how to reach the servers that issue certificates.
+type EnrollmentConfig struct {
+	// URLs are the servers' base URLs, such as https://talk1.example.org:7443. They are tried in order.
+	URLs []string
+	// HTTPClient may be nil.
+	HTTPClient *http.Client
+}
+
+// Enroll exchanges a single-use enrollment code for credentials, which the caller must save. The
+// private key is generated here and is never sent.
+func Enroll(ctx context.Context, config EnrollmentConfig, code string) (*Credentials, error) {
+	credentials, err := config.requestCredentials(ctx, httpapi.EnrollmentPath, nil, code)
+	if err != nil {
+		return nil, fmt.Errorf("enroll: %w", err)
+	}
+	return credentials, nil
+}
+
+// Renew returns credentials with a new key, a new expiry date and the handset's current role. It
+// fails if current is expired or revoked. current stays valid until its own expiry.
+func Renew(ctx context.Context, config EnrollmentConfig, current *Credentials) (*Credentials, error) {
+	credentials, err := config.requestCredentials(ctx, httpapi.RenewalPath, current, "")
+	if err != nil {
+		return nil, fmt.Errorf("renew certificate: %w", err)
+	}
+	return credentials, nil
+}
+
+func (c EnrollmentConfig) requestCredentials(ctx context.Context, path string, current *Credentials, code string) (*Credentials, error) {
+	caller, err := c.newCaller(current)
+	if err != nil {
+		return nil, err
+	}
+	privateKey, err := identity.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	publicKey := identity.GetPublicKey(privateKey)
+	request, response := httpapi.CertificateRequest{Code: code, PublicKey: publicKey[:]}, httpapi.CertificateResponse{}
+	err = caller.Call(ctx, http.MethodPost, path, request, &response)
+	if err != nil && !httpapi.IsRefusal(err) {
+		// The code may have been used up although the response was lost. Only this key can use it again.
+		err = caller.Call(ctx, http.MethodPost, path, request, &response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := identity.ParseCertificate(response.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	return identity.NewCredentials(certificate, privateKey, response.AuthorityKeys)
+}
+
+func (c EnrollmentConfig) newCaller(credentials *Credentials) (*httpapi.Caller, error) {
+	caller, err := httpapi.NewCaller(httpapi.CallerConfig{URLs: c.URLs, Credentials: credentials, HTTPClient: c.HTTPClient})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	return caller, nil
+}

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringtalk/internal/directory"
+)
+
+var groupCommand = newParentCommand("group", "Manage talk groups")
+
+func init() {
+	groupCommand.AddCommand(
+		newGroupChangeCommand(directory.ModeCreate, "created",
+			cobra.Command{Use: "create GROUP [HANDSET...]", Short: "Create a group with its first members", Args: cobra.MinimumNArgs(1)}),
+		newGroupChangeCommand(directory.ModeUpdate, "updated",
+			cobra.Command{Use: "set GROUP", Short: "Change a group's settings", Args: cobra.ExactArgs(1)}),
+		newAdminCommand(cobra.Command{Use: "delete GROUP", Short: "Delete a group", Args: cobra.ExactArgs(1)}, deleteGroup),
+		newAdminCommand(cobra.Command{Use: "list", Short: "List the groups", Args: cobra.NoArgs}, listGroups),
+	)
+	rootCommand.AddCommand(groupCommand)
+}
+
+func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.Command) *cobra.Command {
+	change := directory.GroupChange{Mode: mode}
+	var maxBurst time.Duration
+	command := newAdminCommand(template, func(s *adminSession, args []string) error {
+		change.Name, change.Members, change.MaxBurstMillis = args[0], directory.NewMembers(args[1:]...), int(maxBurst.Milliseconds())
+		return s.confirmChange(s.client.ChangeGroup(s.ctx, change), "group", change.Name, outcome)
+	})
+	command.Flags().DurationVar(&maxBurst, "max-burst", 0, fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))
+	command.Flags().IntVar(&change.QueueLimit, "queue-limit", 0, fmt.Sprintf("most queued floor requests (initially %d)", directory.DefaultQueueLimit))
+	if mode == directory.ModeUpdate {
+		command.MarkFlagsOneRequired("max-burst", "queue-limit")
+	}
+	return command
+}
+
+func deleteGroup(s *adminSession, args []string) error {
+	return s.confirmChange(s.client.DeleteGroup(s.ctx, args[0]), "group", args[0], "deleted")
+}
+
+func listGroups(s *adminSession, _ []string) error {
+	groups, err := s.client.ListGroups(s.ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(groups, func(w io.Writer) {
+		fmt.Fprintln(w, "GROUP\tMEMBERS\tMAX BURST\tQUEUE LIMIT\tINCIDENT")
+		for _, group := range groups {
+			maxBurst := time.Duration(group.MaxBurstMillis) * time.Millisecond
+			fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%t\n", group.Name, group.MemberCount, maxBurst, group.QueueLimit, group.IsIncident)
+		}
+	})
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringtalk/internal/directory"
+)
+
+func init() {
+	command := newParentCommand("incident", "Open, show and close incidents")
+	command.AddCommand(
+		newIncidentOpenCommand(),
+		newAdminCommand(cobra.Command{Use: "show INCIDENT", Short: "Show an incident and the members not reached", Args: cobra.ExactArgs(1)}, showIncident),
+		newAdminCommand(cobra.Command{Use: "close INCIDENT", Short: "Close an incident", Args: cobra.ExactArgs(1)}, closeIncident),
+		newAdminCommand(cobra.Command{Use: "list", Short: "List the open incidents", Args: cobra.NoArgs}, listIncidents),
+	)
+	rootCommand.AddCommand(command)
+}
+
+func newIncidentOpenCommand() *cobra.Command {
+	var spec directory.IncidentSpec
+	var wait time.Duration
+	template := cobra.Command{Use: "open INCIDENT", Short: "Open an incident, or add handsets to an open one", Args: cobra.ExactArgs(1)}
+	command := newAdminCommand(template, func(s *adminSession, args []string) error {
+		spec.Name = args[0]
+		incident, err := s.client.OpenIncident(s.ctx, spec, wait)
+		if err != nil {
+			return err
+		}
+		return printIncident(s, incident)
+	})
+	command.Flags().StringSliceVar(&spec.Groups, "group", nil, "select the members of these groups")
+	command.Flags().StringSliceVar(&spec.Tags, "tag", nil, "select the handsets with one of these tags")
+	command.Flags().StringSliceVar(&spec.Handsets, "handset", nil, "select these handsets")
+	command.Flags().DurationVar(&wait, "wait", 3*time.Second, "longest wait for acknowledgements before listing the handsets not reached")
+	command.MarkFlagsOneRequired("group", "tag", "handset")
+	return command
+}
+
+func showIncident(s *adminSession, args []string) error {
+	incident, err := s.client.GetIncident(s.ctx, args[0])
+	if err != nil {
+		return err
+	}
+	return printIncident(s, incident)
+}
+
+func printIncident(s *adminSession, incident directory.IncidentInfo) error {
+	return s.printResult(incident, func(w io.Writer) {
+		fmt.Fprintf(w, "incident %q, opened by %s at %s: %d of %d members reached\n",
+			incident.Name, incident.OpenedBy, incident.OpenedAt.Format(time.RFC3339), incident.ReachedCount, incident.MemberCount)
+		for _, name := range incident.NotReached {
+			fmt.Fprintln(w, "not reached:", name)
+		}
+	})
+}
+
+func closeIncident(s *adminSession, args []string) error {
+	return s.confirmChange(s.client.CloseIncident(s.ctx, args[0]), "incident", args[0], "closed")
+}
+
+func listIncidents(s *adminSession, _ []string) error {
+	groups, err := s.client.ListGroups(s.ctx)
+	if err != nil {
+		return err
+	}
+	incidents := slices.DeleteFunc(groups, func(group directory.GroupInfo) bool { return !group.IsIncident })
+	return s.printResult(incidents, func(w io.Writer) {
+		fmt.Fprintln(w, "INCIDENT\tMEMBERS\tOPENED AT\tOPENED BY")
+		for _, group := range incidents {
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", group.Name, group.MemberCount, group.CreatedAt.Format(time.RFC3339), group.CreatedBy)
+		}
+	})
+}

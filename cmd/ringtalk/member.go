@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"ringtalk/internal/directory"
+)
+
+func init() {
+	command := newParentCommand("member", "Manage the members of a group")
+	command.AddCommand(
+		newMemberAddCommand(),
+		newAdminCommand(cobra.Command{Use: "remove GROUP HANDSET...", Short: "Remove members", Args: cobra.MinimumNArgs(2)}, removeMembers),
+		newAdminCommand(cobra.Command{Use: "list GROUP", Short: "List the members", Args: cobra.ExactArgs(1)}, listMembers),
+	)
+	rootCommand.AddCommand(command)
+}
+
+func newMemberAddCommand() *cobra.Command {
+	var member directory.MemberSpec
+	template := cobra.Command{Use: "add GROUP HANDSET...", Short: "Add members, or replace their permissions", Args: cobra.MinimumNArgs(2)}
+	command := newAdminCommand(template, func(s *adminSession, args []string) error {
+		change := directory.GroupChange{Mode: directory.ModeUpdate, Name: args[0]}
+		for _, member.Name = range args[1:] {
+			change.Members = append(change.Members, member)
+		}
+		return s.confirmChange(s.client.ChangeGroup(s.ctx, change), "group", change.Name, "updated")
+	})
+	command.Flags().BoolVar(&member.ReceiveOnly, "receive-only", false, "let the members listen but not talk")
+	command.Flags().IntVar(&member.MaxPriority, "max-priority", directory.DefaultMaxPriority, "highest priority: 1 normal, 2 high, 3 emergency")
+	return command
+}
+
+// removeMembers refuses a name that is not a member, since a misspelling would leave the intended
+// handset in the group.
+func removeMembers(s *adminSession, args []string) error {
+	group, err := s.client.GetGroup(s.ctx, args[0])
+	if err != nil {
+		return err
+	}
+	for _, name := range args[1:] {
+		if !slices.ContainsFunc(group.Members, func(member directory.MemberSpec) bool { return member.Name == name }) {
+			return fmt.Errorf("handset %q is not a member of group %q; nothing was changed", name, group.Name)
+		}
+	}
+	change := directory.GroupChange{Mode: directory.ModeUpdate, Name: group.Name, RemovedMembers: args[1:]}
+	return s.confirmChange(s.client.ChangeGroup(s.ctx, change), "group", group.Name, "updated")
+}
+
+func listMembers(s *adminSession, args []string) error {
+	group, err := s.client.GetGroup(s.ctx, args[0])
+	if err != nil {
+		return err
+	}
+	return s.printResult(group, func(w io.Writer) {
+		fmt.Fprintln(w, "HANDSET\tRECEIVE ONLY\tMAX PRIORITY")
+		for _, member := range group.Members {
+			fmt.Fprintf(w, "%s\t%t\t%d\n", member.Name, member.ReceiveOnly, member.MaxPriority)
+		}
+	})
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ringtalk/internal/roster"
+)
+
+// rosterImport holds the flags of `roster import`.
+type rosterImport struct {
+	codesPath, encoding     string
+	isDryRun, reissuesCodes bool
+}
+
+func init() {
+	flags := &rosterImport{}
+	importCommand := newAdminCommand(
+		cobra.Command{Use: "import FILE", Short: "Make handsets and memberships agree with a CSV file", Args: cobra.ExactArgs(1)}, flags.importFile)
+	importCommand.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "show what would change; with --json, every change")
+	importCommand.Flags().StringVar(&flags.codesPath, "codes", "", "`file` to which enrollment codes are appended (default FILE with the ending -codes.csv)")
+	importCommand.Flags().BoolVar(&flags.reissuesCodes, "reissue-codes", false, "issue a new code for each pending handset that has none in the codes file")
+	importCommand.Flags().StringVar(&flags.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
+	command := newParentCommand("roster", "Import and export handsets and memberships as CSV")
+	command.AddCommand(importCommand,
+		newAdminCommand(cobra.Command{Use: "export", Short: "Print the roster as CSV", Args: cobra.NoArgs}, exportRoster))
+	rootCommand.AddCommand(command)
+}
+
+func (f *rosterImport) importFile(s *adminSession, args []string) error {
+	path := args[0]
+	codes := roster.CodeFile{Path: cmp.Or(f.codesPath, strings.TrimSuffix(path, filepath.Ext(path))+"-codes.csv")}
+	plan, err := f.buildPlan(s, path, codes)
+	if err != nil {
+		return fmt.Errorf("import %s: nothing was applied:\n%w", path, err)
+	}
+	if f.isDryRun {
+		return s.printResult(plan, func(w io.Writer) {
+			printImportSummary(w, plan.Summary)
+			fmt.Fprintln(w, "dry run: nothing was applied")
+		})
+	}
+	err = plan.Apply(s.ctx, s.client, codes, func(appliedCount, totalCount int) {
+		fmt.Fprintf(s.command.ErrOrStderr(), "applied %d of %d changes\n", appliedCount, totalCount)
+	})
+	if err != nil {
+		return fmt.Errorf("import %s is incomplete; run it again with --reissue-codes to finish: %w", path, err)
+	}
+	return s.printResult(plan, func(w io.Writer) {
+		printImportSummary(w, plan.Summary)
+		if plan.Summary.CodesIssued > 0 {
+			fmt.Fprintln(w, "the enrollment codes are in", codes.Path)
+		}
+	})
+}
+
+func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.CodeFile) (roster.Plan, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return roster.Plan{}, err
+	}
+	parsed, err := roster.Parse(content, f.encoding)
+	if err != nil {
+		return roster.Plan{}, err
+	}
+	for _, column := range parsed.IgnoredColumns {
+		fmt.Fprintf(s.command.ErrOrStderr(), "warning: column %q is unknown and is ignored\n", column)
+	}
+	hasCode, err := codes.ListHandsets()
+	if err != nil {
+		return roster.Plan{}, err
+	}
+	current, err := roster.FetchSnapshot(s.ctx, s.client)
+	if err != nil {
+		return roster.Plan{}, err
+	}
+	return roster.BuildPlan(parsed.Rows, current, func(handset string) bool { return f.reissuesCodes && !hasCode[handset] })
+}
+
+func printImportSummary(w io.Writer, summary roster.Summary) {
+	fmt.Fprintf(w, "handsets:\t%d listed, %d created, %d updated\n", summary.Rows, summary.HandsetsCreated, summary.HandsetsUpdated)
+	fmt.Fprintf(w, "enrollment codes:\t%d issued\n", summary.CodesIssued)
+	fmt.Fprintf(w, "groups:\t%d created\n", summary.GroupsCreated)
+	fmt.Fprintf(w, "memberships:\t%d added, %d modified, %d removed\n", summary.MembershipsAdded, summary.MembershipsModified, summary.MembershipsRemoved)
+}
+
+func exportRoster(s *adminSession, _ []string) error {
+	current, err := roster.FetchSnapshot(s.ctx, s.client)
+	if err != nil {
+		return err
+	}
+	if s.isJSON {
+		return s.printResult(current.ExportRows(), nil)
+	}
+	return roster.Write(s.command.OutOrStdout(), current.ExportRows())
+}

@@ -1,0 +1,40 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrorCode classifies a refused request. The values are stored and appear in the HTTP API.
+type ErrorCode string
+
+// The error codes.
+const (
+	CodeInvalid   ErrorCode = "invalid"
+	CodeNotFound  ErrorCode = "not_found"
+	CodeConflict  ErrorCode = "conflict"
+	CodeForbidden ErrorCode = "forbidden"
+)
+
+// Error is a definite refusal: nothing was changed. After any other error from a change, such as
+// replica.ErrNoQuorum, the outcome is unknown.
+type Error struct {
+	Code    ErrorCode
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func newError(code ErrorCode, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newStandingGroupError(name string) *Error {
+	return newError(CodeConflict, "group %q is a standing group, not an incident", name)
+}
+
+// IsRefusal reports whether err is an *Error.
+func IsRefusal(err error) bool {
+	_, isRefusal := errors.AsType[*Error](err)
+	return isRefusal
+}

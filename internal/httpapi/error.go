@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+// Error is the body of every unsuccessful response.
+type Error struct {
+	// Status is the HTTP status code. After a status below 500, nothing was changed.
+	Status  int    `json:"status"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// NewError returns an Error with a formatted message.
+func NewError(status int, format string, arguments ...any) *Error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// GetStatus returns the HTTP status code of err, or zero if no server responded with it.
+func GetStatus(err error) int {
+	if response, isResponse := errors.AsType[*Error](err); isResponse {
+		return response.Status
+	}
+	return 0
+}
+
+// IsRefusal reports whether err is a response after which nothing was changed.
+func IsRefusal(err error) bool {
+	status := GetStatus(err)
+	return status != 0 && status < http.StatusInternalServerError
+}

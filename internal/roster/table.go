@@ -1,0 +1,130 @@
+package roster
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+)
+
+// maxTitleRows is how many rows may precede the header.
+const maxTitleRows = 20
+
+var (
+	lineEndNormalizer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	headingNormalizer = strings.NewReplacer(" ", "_", "-", "_")
+)
+
+// table is a CSV reader positioned after the header.
+type table struct {
+	reader *csv.Reader
+	// header holds the normalized headings.
+	header []string
+}
+
+// decodeText converts content to UTF-8. A byte order mark overrides encodingName.
+func decodeText(content []byte, encodingName string) (string, error) {
+	encoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
+	if err != nil {
+		return "", fmt.Errorf("encoding %q is unknown, expected a name such as utf-8 or windows-1252", encodingName)
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), content)
+	return lineEndNormalizer.Replace(norm.NFC.String(string(text))), err
+}
+
+// openTable chooses the delimiter and the header row that give the most known columns.
+func openTable(text string) (table, error) {
+	var best table
+	for _, delimiter := range ",;\t|" {
+		for titleRowCount := range maxTitleRows + 1 {
+			if candidate := readHeader(text, delimiter, titleRowCount); candidate.isBetterThan(best) {
+				best = candidate
+			}
+		}
+	}
+	if best.reader == nil {
+		return best, fmt.Errorf("no header row has the column %q; the columns are %s", columnName, strings.Join(columns, ", "))
+	}
+	for index, heading := range best.header {
+		if slices.Contains(columns, heading) && slices.Index(best.header, heading) < index {
+			return best, fmt.Errorf("the header has the column %q twice", heading)
+		}
+	}
+	return best, nil
+}
+
+func readHeader(text string, delimiter rune, titleRowCount int) table {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+	for range titleRowCount {
+		// A title need not be valid CSV.
+		if _, err := reader.Read(); errors.Is(err, io.EOF) {
+			break
+		}
+	}
+	cells, err := reader.Read()
+	if err != nil {
+		return table{}
+	}
+	return table{reader: reader, header: normalizeHeadings(cells)}
+}
+
+func normalizeHeadings(cells []string) (headings []string) {
+	for _, cell := range cells {
+		headings = append(headings, headingNormalizer.Replace(strings.ToLower(strings.TrimSpace(cell))))
+	}
+	return headings
+}
+
+func (t table) isBetterThan(other table) bool {
+	return slices.Contains(t.header, columnName) && t.countKnownColumns() > other.countKnownColumns()
+}
+
+func (t table) countKnownColumns() (count int) {
+	for _, column := range columns {
+		if slices.Contains(t.header, column) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t table) listUnknownColumns() []string {
+	return slices.DeleteFunc(slices.Clone(t.header), func(heading string) bool { return heading == "" || slices.Contains(columns, heading) })
+}
+
+// isDataRow reports whether cells is neither blank nor a repetition of the header.
+func (t table) isDataRow(cells []string) bool {
+	return strings.TrimSpace(strings.Join(cells, "")) != "" && !slices.Equal(normalizeHeadings(cells), t.header)
+}
+
+// getCell returns the row's trimmed cell of a column. Spreadsheets may omit trailing empty cells.
+func (t table) getCell(cells []string, column string) (cell string, hasColumn bool) {
+	index := slices.Index(t.header, column)
+	if index >= 0 && index < len(cells) {
+		cell = strings.TrimSpace(cells[index])
+	}
+	return cell, index >= 0
+}
+
+// checkCells detects a value outside the named columns, and text in another encoding.
+func (t table) checkCells(cells []string) error {
+	for index, cell := range cells {
+		hasHeading := index < len(t.header) && t.header[index] != ""
+		if !hasHeading && index > 0 && strings.TrimSpace(cell) != "" {
+			return fmt.Errorf("cell %d, %q, has no column heading; a cell that contains %q must be quoted", index+1, cell, t.reader.Comma)
+		}
+		if hasHeading && slices.Contains(columns, t.header[index]) && strings.ContainsRune(cell, '\ufffd') {
+			return fmt.Errorf("cell %q is not valid in the file's encoding; save it as CSV UTF-8, or pass for example --encoding windows-1252", cell)
+		}
+	}
+	return nil
+}
