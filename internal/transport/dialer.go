@@ -132,10 +132,15 @@ func (d *dialer) transmit() {
 }
 
 func (d *dialer) handleTimeout() {
-	if d.phase == phaseIdle {
+	switch s := d.session; d.phase {
+	case phaseIdle:
 		d.restart()
-	} else {
+	case phaseInitiating:
 		d.transmit()
+	case phaseConfirming:
+		d.transmit()
+		// If the local address has changed, only a datagram under the new keys redirects the reply.
+		s.transmit(s.newestKeys, newDatagramBuffer())
 	}
 }
 

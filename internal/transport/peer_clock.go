@@ -110,12 +110,21 @@ func (c *peerClock) handleRecord(record []byte, now clock.Time) {
 		c.upper = upper
 	}
 	if echo := parseTime(record[2*timeSize:]); echo > 0 {
-		c.addRoundTripSample(min(max(now.Sub(echo), 0), maxRetryInterval))
+		c.addRoundTripSample(max(now.Sub(echo), 0))
+	} else {
+		c.nextRecordAt = now // The peer has no recent record.
 	}
 }
 
 // addRoundTripSample averages the first samples with equal weights, and later ones exponentially.
+// Samples are rare, so it limits the effect of a paused peer and corrects an overestimate quickly.
 func (c *peerClock) addRoundTripSample(sample time.Duration) {
+	if c.roundTripSampleCount > 0 {
+		sample = min(sample, 2*c.roundTripTime+retransmissionMargin)
+		if sample < c.roundTripTime/2 {
+			c.roundTripSampleCount = 1
+		}
+	}
 	c.roundTripSampleCount = min(c.roundTripSampleCount+1, roundTripSmoothing)
 	c.roundTripTime += (sample - c.roundTripTime) / time.Duration(c.roundTripSampleCount)
 }

@@ -55,17 +55,16 @@ func (s *Session) Flush() {
 		return
 	}
 	s.buffer = nil
-	e := s.endpoint
-	if keys := s.sendKeys; keys != nil && keys.sendCounter < maxCounter {
-		s.transmit(keys, buffer)
-	} else {
-		e.CountDrop(DropUndeliverable)
-	}
-	e.freeBuffers = append(e.freeBuffers, buffer)
+	s.transmit(s.sendKeys, buffer)
+	s.endpoint.freeBuffers = append(s.endpoint.freeBuffers, buffer)
 }
 
 func (s *Session) transmit(keys *sessionKeys, buffer []byte) {
 	e := s.endpoint
+	if keys == nil || keys.sendCounter == maxCounter {
+		e.CountDrop(DropUndeliverable)
+		return
+	}
 	packetType := packetData
 	if s.peerClock.isRecordDue(e.now()) {
 		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(buffer, e.now())
