@@ -1,7 +1,10 @@
 package handset
 
 import (
+	"strings"
 	"time"
+
+	"ringtalk/internal/wire"
 )
 
 // Priority orders floor requests; a higher value wins.
@@ -37,6 +40,10 @@ const (
 	ReasonOffline      Reason = "offline"       // The handset was closed.
 )
 
+func convertReason(reason wire.Reason) Reason {
+	return Reason(strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_")))
+}
+
 // EventType says what an Event reports.
 type EventType string
 
@@ -71,7 +78,9 @@ type Event struct {
 	Talker   string
 	Priority Priority
 	// Lease is how long from now the hold may last without a further EventLeaseRenewed.
-	Lease      time.Duration
+	Lease time.Duration
+	// MaxBurst is the group's maximum duration of a hold, in EventGranted.
+	MaxBurst   time.Duration
 	FrameCount int
 	Err        error
 }

@@ -52,3 +52,9 @@ type Environment struct {
 func (e Environment) AddJitter(interval time.Duration) time.Duration {
 	return interval*3/4 + time.Duration(e.Random.Int64N(int64(interval/2)+1))
 }
+
+// ComputeBackoff returns initial doubled retryCount times, at most limit, with AddJitter applied.
+func (e Environment) ComputeBackoff(initial, limit time.Duration, retryCount int) time.Duration {
+	const maxDoublingCount = 16
+	return e.AddJitter(min(initial<<min(max(retryCount, 0), maxDoublingCount), limit))
+}

@@ -18,9 +18,10 @@ const (
 	SequenceLimit = 1 << 30
 	// FrameHeaderSize is what each frame adds to a FrameBatch besides its payload, in bytes.
 	FrameHeaderSize = 8
+	// BatchHeaderSize is the size of a FrameBatch without its talker and frames, in bytes.
+	BatchHeaderSize = IDSize + 24
 
-	batchHeaderSize = IDSize + 24
-	frameRangeSize  = IDSize + 17
+	frameRangeSize = IDSize + 17
 )
 
 // ErrMalformedMedia reports a media message whose length or fields are out of range.
@@ -93,10 +94,10 @@ func (b *FrameBatch) Append(buffer []byte) []byte {
 
 // Parse decodes message into b, reusing b.Frames. Talker and the payloads alias message.
 func (b *FrameBatch) Parse(message []byte) error {
-	if len(message) < batchHeaderSize {
+	if len(message) < BatchHeaderSize {
 		return ErrMalformedMedia
 	}
-	header, rest := message[IDSize:batchHeaderSize], message[batchHeaderSize:]
+	header, rest := message[IDSize:BatchHeaderSize], message[BatchHeaderSize:]
 	b.Group = ID(message)
 	b.Token = binary.BigEndian.Uint64(header)
 	b.FirstSequence = binary.BigEndian.Uint32(header[8:])

@@ -337,7 +337,7 @@ type SubscribeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Nonce int64                  `protobuf:"varint,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The mode in force. SUBSCRIBE_MODE_NONE without a refusal is a redirect to route.
+	// The mode in force.
 	Mode    SubscribeMode `protobuf:"varint,3,opt,name=mode,proto3,enum=ringtalk.SubscribeMode" json:"mode,omitempty"`
 	Refusal Reason        `protobuf:"varint,4,opt,name=refusal,proto3,enum=ringtalk.Reason" json:"refusal,omitempty"`
 	Route   *Route        `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
@@ -346,8 +346,12 @@ type SubscribeReply struct {
 	WarmUpMs uint32 `protobuf:"varint,7,opt,name=warm_up_ms,json=warmUpMs,proto3" json:"warm_up_ms,omitempty"`
 	// The subscriber's address as the parent sees it.
 	ObservedAddress string `protobuf:"bytes,8,opt,name=observed_address,json=observedAddress,proto3" json:"observed_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The parent sends through the relay that the Subscribe named.
+	IsRelayed bool `protobuf:"varint,9,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	// Set by a replica: the version of the group's definition, or zero if it does not exist.
+	GroupVersion  *uint64 `protobuf:"varint,10,opt,name=group_version,json=groupVersion,proto3,oneof" json:"group_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeReply) Reset() {
@@ -434,6 +438,20 @@ func (x *SubscribeReply) GetObservedAddress() string {
 		return x.ObservedAddress
 	}
 	return ""
+}
+
+func (x *SubscribeReply) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
+}
+
+func (x *SubscribeReply) GetGroupVersion() uint64 {
+	if x != nil && x.GroupVersion != nil {
+		return *x.GroupVersion
+	}
+	return 0
 }
 
 // RouteChanged asks a subscriber to refresh its subscription now.
@@ -534,7 +552,7 @@ func (x *AuthorizeRequest) GetHandsets() [][]byte {
 	return nil
 }
 
-// AuthorizeReply answers an AuthorizeRequest. Without handsets it announces the group's version.
+// AuthorizeReply answers an AuthorizeRequest.
 type AuthorizeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -759,7 +777,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\x9e\x02\n" +
+	"usesRelays\"\xf9\x02\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -769,7 +787,12 @@ const file_subscription_proto_rawDesc = "" +
 	"\aboot_id\x18\x06 \x01(\x04R\x06bootId\x12\x1c\n" +
 	"\n" +
 	"warm_up_ms\x18\a \x01(\rR\bwarmUpMs\x12)\n" +
-	"\x10observed_address\x18\b \x01(\tR\x0fobservedAddress\"$\n" +
+	"\x10observed_address\x18\b \x01(\tR\x0fobservedAddress\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\t \x01(\bR\tisRelayed\x12(\n" +
+	"\rgroup_version\x18\n" +
+	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01B\x10\n" +
+	"\x0e_group_version\"$\n" +
 	"\fRouteChanged\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\"D\n" +
 	"\x10AuthorizeRequest\x12\x14\n" +
@@ -846,6 +869,7 @@ func file_subscription_proto_init() {
 		return
 	}
 	file_floor_proto_init()
+	file_subscription_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,38 @@
+package fanout
+
+import "time"
+
+const (
+	// delaySampleWindow is the inverse of the weight of a new sample.
+	delaySampleWindow = 8
+	// minDelayMargin covers timer lateness on a network without jitter.
+	minDelayMargin = 4 * time.Millisecond
+)
+
+// delayEstimator tracks the mean and the mean deviation of the age at which frames arrive.
+type delayEstimator struct {
+	mean, deviation time.Duration
+	sampleCount     int
+}
+
+// restart lets the next samples replace the mean, because each talker has its own path. The
+// estimate is initial until then, unless an earlier burst gave one.
+func (e *delayEstimator) restart(initial time.Duration) {
+	if e.mean == 0 {
+		e.mean, e.deviation = initial, initial/24
+	}
+	e.sampleCount = 0
+}
+
+func (e *delayEstimator) observe(age time.Duration) {
+	difference := age - e.mean
+	if e.sampleCount > 0 {
+		e.deviation += (difference.Abs() - e.deviation) / (2 * delaySampleWindow)
+	}
+	e.sampleCount = min(e.sampleCount+1, delaySampleWindow)
+	e.mean += difference / time.Duration(e.sampleCount)
+}
+
+func (e *delayEstimator) getUpperBound() time.Duration {
+	return e.mean + 3*e.deviation + minDelayMargin
+}

@@ -1,0 +1,86 @@
+package fanout
+
+import (
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+// Short names of the subscription modes.
+const (
+	ModeNone    = wire.SubscribeMode_SUBSCRIBE_MODE_NONE
+	ModeStandby = wire.SubscribeMode_SUBSCRIBE_MODE_STANDBY
+	ModeSource  = wire.SubscribeMode_SUBSCRIBE_MODE_SOURCE
+	ModeAll     = wire.SubscribeMode_SUBSCRIBE_MODE_ALL
+)
+
+const (
+	// unresponsiveAttemptCount is how many Subscribe messages time out before a parent is bypassed.
+	unresponsiveAttemptCount = 3
+	// assumedRoundTrip applies until a session is established.
+	assumedRoundTrip = 120 * time.Millisecond
+)
+
+// Connector supplies sessions to servers.
+type Connector interface {
+	// Connect starts to use a server. Calls are counted.
+	Connect(server wire.ID, address netip.AddrPort)
+	// Disconnect cancels one call of Connect.
+	Disconnect(server wire.ID)
+	// GetSession returns the current session to a server, or nil.
+	GetSession(server wire.ID) *transport.Session
+}
+
+// parent is one server of a Subscription.
+type parent struct {
+	connector Connector
+	id        wire.ID
+	// isAssigned is false for an entry server and for a parent of an earlier route. Such a parent
+	// is kept until the assigned ones deliver.
+	isAssigned bool
+	isLeader   bool
+	// bootID is from the parent itself; reportedBootID is the latest other value that a route gave.
+	bootID, reportedBootID uint64
+
+	requestedMode, confirmedMode wire.SubscribeMode
+	// minNonce is the earliest nonce whose reply confirms the current request.
+	minNonce        clock.Time
+	unansweredCount int
+	nextSend        clock.Time
+	observedAddress string
+
+	// warmAt is when all listeners will have subscribed to this replica.
+	warmAt clock.Time
+	// bypassUntil is set when the parent answers but does not deliver frames.
+	bypassUntil         clock.Time
+	lastFrames          clock.Time
+	acknowledgedToken   uint64
+	talkUnansweredSince clock.Time
+}
+
+// getSession returns the established session to the parent, or nil.
+func (p *parent) getSession() *transport.Session {
+	if session := p.connector.GetSession(p.id); session != nil && session.IsEstablished() {
+		return session
+	}
+	return nil
+}
+
+func (p *parent) getRoundTripTime() time.Duration {
+	if session := p.getSession(); session != nil {
+		return session.RoundTripTime()
+	}
+	return assumedRoundTrip
+}
+
+func (p *parent) isResponsive() bool { return p.unansweredCount <= unresponsiveAttemptCount }
+
+func (p *parent) isUsable(now clock.Time) bool { return p.isResponsive() && now >= p.bypassUntil }
+
+func (p *parent) isConfirmed() bool { return p.isResponsive() && p.confirmedMode != ModeNone }
+
+// scheduleRefresh makes the next update send a Subscribe, and disregards replies to earlier ones.
+func (p *parent) scheduleRefresh(now clock.Time) { p.nextSend, p.minNonce = now, clock.Never }

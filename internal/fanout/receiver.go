@@ -1,0 +1,116 @@
+package fanout
+
+import (
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/machine"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// primarySilenceLimit is how long a fan-out server may deliver nothing while its standby does.
+	primarySilenceLimit = 150 * time.Millisecond
+	// bypassDuration is how long the standby then stays active before the primary is tried again.
+	bypassDuration = 5 * time.Second
+)
+
+// Receiver fills a Buffer from the parents of a Subscription, and requests what is missing.
+type Receiver struct {
+	*Subscription
+	buffer *Buffer
+	delay  delayEstimator
+	// relayDelay is what the relay in use adds to the direct path; zero without a relay.
+	relayDelay time.Duration
+	// source is the parent that most recently delivered something new.
+	source         wire.ID
+	burstStartedAt clock.Time
+	repair         repairState
+}
+
+// NewReceiver subscribes to config.Group.
+func NewReceiver(env machine.Environment, config SubscriptionConfig, buffer *Buffer) *Receiver {
+	r := &Receiver{Subscription: NewSubscription(env, config), buffer: buffer}
+	r.repair.timer = env.Scheduler.NewTimer(r.requestRepair)
+	return r
+}
+
+// Close unsubscribes and stops loss repair.
+func (r *Receiver) Close() {
+	r.repair.timer.Stop()
+	r.Subscription.Close()
+}
+
+// SetRelayDelay says how much later frames arrive because they pass through a relay.
+func (r *Receiver) SetRelayDelay(delay time.Duration) { r.relayDelay = delay }
+
+// ArrivalDelay returns the age by which nearly every frame arrives unless it is lost.
+func (r *Receiver) ArrivalDelay() time.Duration { return r.delay.getUpperBound() + r.relayDelay }
+
+// RepairTime returns how long one retransmission takes.
+func (r *Receiver) RepairTime() time.Duration {
+	if target := r.getRepairTarget(); target != nil {
+		return target.getRoundTripTime()
+	}
+	return assumedRoundTrip
+}
+
+// HandleBatch stores a decoded batch that the peer of session sent, directly or through a relay.
+func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatch, origin Origin) Insertion {
+	now, sender := r.env.Scheduler.Now(), r.findParent(session.Peer().ID)
+	if sender == nil {
+		Unsubscribe(r.issueNonce(), session, batch.Group)
+	} else {
+		sender.lastFrames = now
+		if batch.Flags&wire.BatchRequestsAck != 0 || batch.FirstSequence == 0 && sender.acknowledgedToken != batch.Token {
+			sender.acknowledgedToken = batch.Token
+			SendRange(session, wire.KindBurstAck, wire.FrameRange{Group: batch.Group, Token: batch.Token})
+		}
+	}
+	insertion := r.buffer.Insert(now, batch, origin)
+	if insertion.StartsBurst {
+		r.burstStartedAt = now
+		r.delay.restart(session.RoundTripTime() + getBatchingDelay(batch.FramesPerDatagram))
+	}
+	if insertion.New.IsEmpty() {
+		return insertion
+	}
+	if batch.Flags&(wire.BatchIsRepair|wire.BatchEndsBurst) == 0 {
+		r.observeDelay(now, batch, origin)
+	}
+	if sender != nil {
+		r.source = sender.id
+		r.bypassSilentPrimary(now, sender)
+	}
+	r.requestRepair()
+	return insertion
+}
+
+// getBatchingDelay returns how long the first frame of a full batch waits for the last.
+func getBatchingDelay(framesPerDatagram uint8) time.Duration {
+	return time.Duration(max(framesPerDatagram, 1)-1) * wire.FrameDuration
+}
+
+// observeDelay records the age that the oldest frame of a full batch has on the direct path.
+func (r *Receiver) observeDelay(now clock.Time, batch *wire.FrameBatch, origin Origin) {
+	frames := batch.Frames[max(len(batch.Frames)-int(max(batch.FramesPerDatagram, 1)), 0):]
+	age := max(now.Sub(frames[0].Capture), now.Sub(frames[len(frames)-1].Capture)+getBatchingDelay(batch.FramesPerDatagram))
+	if origin == FromRelay {
+		age -= r.relayDelay
+	}
+	r.delay.observe(age)
+}
+
+// bypassSilentPrimary activates a standby that has frames which the primary parent does not send.
+func (r *Receiver) bypassSilentPrimary(now clock.Time, sender *parent) {
+	if sender.requestedMode != ModeStandby {
+		return
+	}
+	primary := r.getPrimary(now)
+	if primary != nil && primary != sender && now.Sub(max(primary.lastFrames, r.burstStartedAt)) > primarySilenceLimit {
+		primary.bypassUntil = now.Add(bypassDuration)
+		primary.confirmedMode = min(primary.confirmedMode, ModeStandby)
+		r.timer.ResetAt(now)
+	}
+}

@@ -1,0 +1,107 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// talkAckAllowance is added to a round trip before a parent's acknowledgement is overdue.
+	talkAckAllowance = 25 * time.Millisecond
+	// proxyAllowance covers the round trip between a fan-out server and a replica.
+	proxyAllowance = 40 * time.Millisecond
+)
+
+// RoundTripTime returns the longest round trip to a responsive parent.
+func (s *Subscription) RoundTripTime() time.Duration {
+	var longest time.Duration
+	for _, parent := range s.parents {
+		if parent.isResponsive() {
+			longest = max(longest, parent.getRoundTripTime())
+		}
+	}
+	return longest
+}
+
+// SelectTalkTargets passes to send the sessions that must carry a talker's frames: parents in
+// route order, until pathCount of them acknowledge on time and have all their listeners. Audio
+// therefore moves to another replica without a failure detector or an election.
+//
+// expectsAck says that the frames request an acknowledgement. Those for an overdue parent must.
+func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send func(session *transport.Session, isFailover bool)) {
+	now := s.env.Scheduler.Now()
+	isFailover := false
+	for _, parent := range s.parents {
+		session := parent.getSession()
+		if session == nil {
+			continue
+		}
+		timeout := session.RoundTripTime() + talkAckAllowance
+		if !parent.isAssigned || s.route.Delegated {
+			timeout += proxyAllowance
+		}
+		isOverdue := parent.talkUnansweredSince != 0 && now.Sub(parent.talkUnansweredSince) >= timeout
+		isFailover = isFailover || isOverdue
+		if parent.talkUnansweredSince == 0 && (expectsAck || isFailover) {
+			parent.talkUnansweredSince = now
+		}
+		send(session, isFailover)
+		if !isOverdue && parent.isConfirmed() && (now >= parent.warmAt || s.route.GetDelegated()) {
+			if pathCount--; pathCount == 0 {
+				return
+			}
+		}
+	}
+}
+
+// RecordTalkAck notes that server acknowledged a talker's frames.
+func (s *Subscription) RecordTalkAck(server wire.ID) {
+	if parent := s.findParent(server); parent != nil {
+		parent.talkUnansweredSince = 0
+	}
+}
+
+// SendRequest sends a control message to the first parent that answers. If none does, or an
+// earlier copy is overdue, it goes to every parent.
+func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, isOverdue bool) {
+	now, targets := s.env.Scheduler.Now(), s.parents
+	index := slices.IndexFunc(targets, func(parent *parent) bool {
+		// Any parent forwards a floor request, but the leader saves a hop.
+		return kind == wire.KindFloorRequest && parent.isLeader && parent.isConfirmed()
+	})
+	if index < 0 {
+		index = slices.IndexFunc(targets, func(parent *parent) bool { return parent.isConfirmed() && parent.isUsable(now) })
+	}
+	if index >= 0 && !isOverdue {
+		targets = targets[index : index+1]
+	}
+	for _, parent := range targets {
+		if session := parent.getSession(); session != nil {
+			session.SendProto(kind, request)
+		}
+	}
+}
+
+// GetPrimarySession returns the session to the parent that delivers a delegated group, or nil.
+func (s *Subscription) GetPrimarySession() *transport.Session {
+	if primary := s.getPrimary(s.env.Scheduler.Now()); primary != nil {
+		return primary.getSession()
+	}
+	return nil
+}
+
+// ProbeParents refreshes each parent that has been silent for longer than silence, so that one
+// that has failed or restarted is noticed before its next regular refresh.
+func (s *Subscription) ProbeParents(silence time.Duration) {
+	for _, parent := range s.parents {
+		session := parent.getSession()
+		if session != nil && parent.unansweredCount == 0 && s.env.Scheduler.Since(session.LastReceived()) > silence {
+			s.RefreshParent(parent.id)
+		}
+	}
+}

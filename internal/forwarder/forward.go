@@ -1,0 +1,68 @@
+package forwarder
+
+import (
+	"ringtalk/internal/clock"
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/wire"
+)
+
+// burstState is what a stream knows of its latest burst besides the frames.
+type burstState struct {
+	token     uint64
+	talker    wire.ID
+	startedAt clock.Time
+	// isAcceptedHere says that this server has taken frames of the burst from the talker.
+	isAcceptedHere bool
+}
+
+// isBurstFor reports whether this server is responsible for telling child of the current burst.
+func (t *stream) isBurstFor(child *subscriber) bool {
+	return child.mode != fanout.ModeNone && child.id != t.burst.talker && (child.mode != fanout.ModeSource || t.burst.isAcceptedHere)
+}
+
+// forwardFrames copies newly buffered frames to the subscribers. It is the per-frame path: one
+// encoding per batch, and no allocation.
+func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin, flags wire.BatchFlags) {
+	isFromTalker, isNew, span := origin == fanout.FromTalker, !insertion.New.IsEmpty(), insertion.New
+	if isFromTalker {
+		span = insertion.NewFromOrigin
+	}
+	if span.IsEmpty() {
+		return
+	}
+	now, burst := t.getTime(), t.buffer.Burst()
+	// The first batch also goes directly to standby subscribers and to the children of relays, so
+	// that they notice a parent that failed during the silence.
+	isFirst := t.burst.token != burst.Token
+	if isFirst {
+		t.burst = burstState{token: burst.Token, talker: wire.HandsetID(string(burst.Talker)), startedAt: now}
+		if span.First <= maxAnnouncedSequence {
+			t.announceTimer.ResetAfter(firstRepeatDelay)
+		}
+	}
+	t.burst.isAcceptedHere = t.burst.isAcceptedHere || isFromTalker
+	var handsetCount uint64
+	t.service.codec.EncodeSpan(now, &t.buffer, span, flags&wire.BatchIsRepair, func(message []byte) {
+		handsetCount = 0
+		for _, child := range t.subscribers {
+			switch {
+			case child.mode == fanout.ModeSource && !isFromTalker, child.mode == fanout.ModeAll && !isNew, child.mode == fanout.ModeNone:
+				continue
+			case !isFirst && (child.mode == fanout.ModeStandby || child.relay != nil):
+				continue
+			case !isFirst && len(child.children) > 0:
+				t.service.sendBundle(child, message)
+			case child.id == t.burst.talker:
+				continue
+			default:
+				child.session.Send(wire.KindFrames, message)
+			}
+			if !child.isServer {
+				handsetCount++
+			}
+		}
+	})
+	sentCount := handsetCount * uint64(min(span.End, t.buffer.NextSequence())-span.First)
+	t.framesSent += sentCount
+	t.service.stats.FramesSent += sentCount
+}

@@ -1,0 +1,174 @@
+package forwarder
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ringtalk/internal/overlay"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// delegationThreshold is the member count above which fan-out servers serve the listeners.
+	delegationThreshold = 96
+	membersPerServer    = 64
+	// maxFanoutServerCount bounds the copies that a replica sends of each batch.
+	maxFanoutServerCount = 96
+	// relayThreshold is the member count from which a standing group uses relays. A delegated
+	// incident group always does.
+	relayThreshold = 1000
+)
+
+// layout is this server's view of which servers carry a group. Views may differ, since any server
+// can serve any group.
+type layout struct {
+	descriptor overlay.RangeDescriptor
+	// replicas has liveCount servers that are not known to be down, and then the others.
+	replicas  []overlay.Member
+	liveCount int
+	// fanoutServers is empty unless the group is delegated.
+	fanoutServers []overlay.Member
+	usesRelays    bool
+}
+
+func (l layout) isEqual(other layout) bool {
+	return !l.descriptor.Supersedes(other.descriptor) && !other.descriptor.Supersedes(l.descriptor) &&
+		l.liveCount == other.liveCount && l.usesRelays == other.usesRelays &&
+		slices.Equal(l.replicas, other.replicas) && slices.Equal(l.fanoutServers, other.fanoutServers)
+}
+
+// ListFanoutServers returns the servers to which a group of memberCount members is delegated: in
+// each site, the successors of a position derived from the group's ID.
+func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Member {
+	sites := s.ring.Sites()
+	if memberCount <= delegationThreshold || len(sites) == 0 {
+		return nil
+	}
+	serverCount := min((memberCount+membersPerServer-1)/membersPerServer, maxFanoutServerCount)
+	position := wire.HashID("fanout", string(group[:]))
+	var servers []overlay.Member
+	for _, site := range sites {
+		servers = append(servers, s.ring.ListSuccessors(position, site, (serverCount+len(sites)-1)/len(sites))...)
+	}
+	return servers
+}
+
+func (t *stream) computeLayout() layout {
+	ring := t.service.ring
+	result := layout{descriptor: ring.LocateRange(t.rangeID)}
+	if local := t.service.host.GetRange(t.rangeID); t.isSource() && local.Descriptor().Supersedes(result.descriptor) {
+		result.descriptor = local.Descriptor()
+	}
+	var down, stopping []overlay.Member
+	for _, id := range result.descriptor.ListServers() {
+		switch member, isKnown := ring.GetMember(id); {
+		case !isKnown || !member.Address.IsValid():
+		case member.State == overlay.StateStopping:
+			stopping = append(stopping, member)
+		case !ring.IsAlive(id):
+			down = append(down, member)
+		default:
+			result.replicas = append(result.replicas, member)
+		}
+	}
+	if len(result.replicas) == 0 {
+		result.replicas = stopping
+	}
+	result.liveCount = len(result.replicas)
+	result.replicas = append(result.replicas, down...)
+	result.fanoutServers = t.service.ListFanoutServers(t.group, t.definition.memberCount)
+	result.usesRelays = len(result.fanoutServers) > 0 && (t.definition.isIncident || t.definition.memberCount >= relayThreshold)
+	return result
+}
+
+func (t *stream) isDelegated(child *subscriber) bool {
+	return !child.isServer && (child.useHomeServer || len(t.layout.fanoutServers) > 0)
+}
+
+// assignParents returns the servers to which child should subscribe, the preferred one first.
+func (t *stream) assignParents(child *subscriber) []overlay.Member {
+	if !t.isDelegated(child) {
+		return t.listReplicas(child.site)
+	}
+	candidates := t.layout.fanoutServers
+	if child.useHomeServer {
+		candidates = t.service.ListFanoutServers(child.id, delegationThreshold+1)
+	}
+	primary, isFound := selectServer(candidates, child.id, wire.ID{}, func(site string) bool { return site == child.site })
+	if !isFound {
+		return nil
+	}
+	standby, isFound := selectServer(candidates, child.id, primary.ID, func(site string) bool { return site != primary.Site })
+	if !isFound {
+		return []overlay.Member{primary}
+	}
+	return []overlay.Member{primary, standby}
+}
+
+// listReplicas orders the live replicas for a talker in site: those of that site, then the leader.
+func (t *stream) listReplicas(site string) []overlay.Member {
+	getRank := func(member overlay.Member) (rank int) {
+		if member.Site != site {
+			rank += 2
+		}
+		if member.ID != t.layout.descriptor.Leader {
+			rank++
+		}
+		return rank
+	}
+	replicas := slices.Clone(t.layout.replicas)
+	slices.SortStableFunc(replicas[:t.layout.liveCount], func(a, b overlay.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return replicas
+}
+
+// selectServer picks a candidate other than excluded by rendezvous hashing, in a preferred site if
+// there is one. A change of the candidates therefore moves only the handsets that it must.
+func selectServer(candidates []overlay.Member, handset, excluded wire.ID, isPreferred func(site string) bool) (selected overlay.Member, isFound bool) {
+	var key [2 * wire.IDSize]byte
+	copy(key[:], handset[:])
+	var bestScore uint64
+	for _, candidate := range candidates {
+		copy(key[wire.IDSize:], candidate.ID[:])
+		score := xxhash.Sum64(key[:]) >> 1
+		if isPreferred(candidate.Site) {
+			score |= 1 << 63
+		}
+		if candidate.ID != excluded && score >= bestScore {
+			selected, bestScore, isFound = candidate, score, true
+		}
+	}
+	return selected, isFound
+}
+
+func (t *stream) buildRoute(parents []overlay.Member, isDelegated bool) *wire.Route {
+	descriptor := t.layout.descriptor
+	route := &wire.Route{
+		Epoch:       &wire.FloorEpoch{Generation: descriptor.Generation, Term: descriptor.Term},
+		ConfigIndex: descriptor.ConfigIndex, Delegated: isDelegated, UsesRelays: isDelegated && t.layout.usesRelays,
+	}
+	for _, member := range parents {
+		route.Parents = append(route.Parents, &wire.Parent{
+			Id: member.ID.Bytes(), Address: member.Address.String(), BootId: member.BootID,
+			IsLeader: !isDelegated && member.ID == descriptor.Leader,
+		})
+	}
+	return route
+}
+
+// computeFingerprint returns a nonzero hash of what a subscriber acts on in its route.
+func (t *stream) computeFingerprint(parents []overlay.Member) uint64 {
+	content := make([]byte, 0, 128)
+	if t.layout.usesRelays {
+		content = append(content, 'r')
+	}
+	for _, member := range parents {
+		content = binary.BigEndian.AppendUint64(append(content, member.ID[:]...), member.BootID)
+		if member.ID == t.layout.descriptor.Leader {
+			content = append(content, 'l')
+		}
+	}
+	return xxhash.Sum64(append(content, byte(min(len(t.layout.fanoutServers), 1)))) | 1
+}

@@ -1,0 +1,94 @@
+package forwarder
+
+import (
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// A listener cannot request frames of a burst that it has not heard of, so the start of a
+	// burst is repeated until it is acknowledged or too old to play.
+	firstRepeatDelay = 60 * time.Millisecond
+	repeatInterval   = 15 * time.Millisecond
+	repeatDuration   = 330 * time.Millisecond
+	// maxAnnouncedSequence exempts a server that takes over in the middle of a burst.
+	maxAnnouncedSequence = 20
+
+	maxCopyCount = 2
+	// One subscriber gets at most maxRepairsPerWindow datagrams of repairs per repairWindow.
+	maxRepairsPerWindow = 48
+	repairWindow        = 500 * time.Millisecond
+)
+
+type repairBudget struct {
+	windowEnd clock.Time
+	usedCount int
+}
+
+func (b *repairBudget) tryUse(now clock.Time) bool {
+	if now >= b.windowEnd {
+		*b = repairBudget{windowEnd: now.Add(repairWindow)}
+	}
+	b.usedCount++
+	return b.usedCount <= maxRepairsPerWindow
+}
+
+// sendBacklog sends child the buffered frames from first on, in datagrams of their own.
+func (t *stream) sendBacklog(child *subscriber, first uint32, flags wire.BatchFlags) {
+	now := t.getTime()
+	if now.Sub(t.buffer.LastArrival()) > fanout.BurstTimeout {
+		return
+	}
+	t.service.codec.EncodeSpan(now, &t.buffer, fanout.SpanFrom(first), flags|wire.BatchIsRepair, func(message []byte) {
+		if !child.repairBudget.tryUse(now) {
+			t.service.endpoint.CountDrop(transport.DropOverloaded)
+			return
+		}
+		child.session.Send(wire.KindFrames, message)
+		child.session.Flush()
+		t.service.stats.RepairsSent++
+	})
+}
+
+func (s *Service) handleNack(session *transport.Session, nack wire.FrameRange) {
+	child := s.findSubscriber(session, nack.Group)
+	if child == nil || child.mode == fanout.ModeNone {
+		s.endpoint.CountDrop(transport.DropUnauthorized)
+		return
+	}
+	s.stats.NacksReceived++
+	child.acknowledgedToken = max(child.acknowledgedToken, nack.Token)
+	if nack.Token == child.stream.buffer.Burst().Token {
+		for range min(nack.CopyCount, maxCopyCount) {
+			child.stream.sendBacklog(child, nack.First, 0)
+		}
+	}
+}
+
+func (s *Service) handleBurstAck(session *transport.Session, ack wire.FrameRange) {
+	if child := s.findSubscriber(session, ack.Group); child != nil {
+		child.acknowledgedToken = max(child.acknowledgedToken, ack.Token)
+	}
+}
+
+// repeatBurstStart sends the burst so far to each subscriber whose acknowledgement is overdue.
+func (t *stream) repeatBurstStart() {
+	now := t.getTime()
+	if now.Sub(t.burst.startedAt) > repeatDuration {
+		return
+	}
+	for _, child := range t.subscribers {
+		if child.acknowledgedToken >= t.burst.token || !t.isBurstFor(child) {
+			continue
+		}
+		overdueAt := t.burst.startedAt.Add(child.session.RoundTripTime()*9/8 + repeatInterval)
+		if now >= overdueAt {
+			t.sendBacklog(child, 0, wire.BatchRequestsAck)
+		}
+		t.announceTimer.ResetIfEarlier(max(overdueAt, now.Add(repeatInterval)))
+	}
+}

@@ -1,0 +1,144 @@
+package handset
+
+import (
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/floor"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// repeatInterval is how often unacknowledged frames are sent again. A loss on the uplink
+	// delays every listener, so the sender does not wait for a timeout.
+	repeatInterval = 21 * time.Millisecond
+	// failoverOverlap is how many acknowledged frames a substitute replica also gets, so that it
+	// can repair what the failed one sent last.
+	failoverOverlap = 3
+	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links.
+	relayFramesPerDatagram = 2
+)
+
+// burstSender transmits one burst until a replica has acknowledged all of it.
+type burstSender struct {
+	call          *call
+	buffer        fanout.Buffer
+	batch         wire.FrameBatch
+	frameLifetime time.Duration
+	timer         *clock.Timer
+
+	// Frames below acknowledgedEnd are done, those below sentEnd are in transit, and the others
+	// wait for their batch to fill, at the latest until flushAt.
+	acknowledgedEnd, sentEnd uint32
+	flushAt                  clock.Time
+	lastFlush                clock.Time
+}
+
+func (c *call) startSender(hold *press) {
+	if c.sender != nil {
+		c.sender.timer.Stop()
+	}
+	framesPerDatagram := c.handset.config.FramesPerDatagram
+	if c.receiver.Route().GetUsesRelays() {
+		framesPerDatagram = min(framesPerDatagram, relayFramesPerDatagram)
+	}
+	c.sender = &burstSender{
+		call: c, frameLifetime: floor.GetFrameLifetime(hold.entry), flushAt: clock.Never,
+		acknowledgedEnd: hold.firstSequence, sentEnd: hold.firstSequence,
+		batch: wire.FrameBatch{
+			Group: c.group, Token: hold.token, FirstSequence: hold.firstSequence, Priority: uint8(hold.entry.Priority),
+			FramesPerDatagram: uint8(framesPerDatagram), Talker: []byte(c.handset.name),
+		},
+	}
+	c.sender.timer = c.handset.env.Scheduler.NewTimer(c.sender.handleTimer)
+}
+
+func (s *burstSender) addFrame(payload []byte, capture clock.Time) error {
+	now := s.call.getTime()
+	if !s.buffer.HasRoom(now, s.batch.FirstSequence) {
+		return ErrFrameRateTooHigh
+	}
+	s.batch.Frames = append(s.batch.Frames, wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload})
+	isFirst := s.buffer.Insert(now, &s.batch, fanout.FromTalker).StartsBurst
+	s.batch.FirstSequence, s.batch.Frames = s.batch.EndSequence(), s.batch.Frames[:0]
+	// The first frame goes alone, to announce the burst.
+	if isFirst || s.batch.FirstSequence-s.sentEnd >= uint32(s.batch.FramesPerDatagram) {
+		s.flushAt = now
+	}
+	s.flushAt = min(s.flushAt, now.Add(time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration-wire.FrameDuration/2))
+	s.timer.ResetIfEarlier(s.flushAt)
+	return nil
+}
+
+// finish sends the frames that wait, with the end of the burst if endsBurst, and returns the frame count.
+func (s *burstSender) finish(endsBurst bool) int {
+	if endsBurst && s.batch.FirstSequence > 0 {
+		s.batch.Flags = wire.BatchEndsBurst
+		s.buffer.Insert(s.call.getTime(), &s.batch, fanout.FromTalker)
+		s.flushAt = s.call.getTime()
+		s.handleTimer()
+	}
+	return int(s.batch.FirstSequence)
+}
+
+func (s *burstSender) isFinished() bool { return !s.timer.IsArmed() }
+
+func (s *burstSender) handleAck(server wire.ID, ack wire.FrameRange) {
+	if ack.Token != s.batch.Token {
+		return
+	}
+	s.call.receiver.RecordTalkAck(server)
+	oldest := s.buffer.FindPlayable(s.call.getTime(), s.acknowledgedEnd)
+	if oldest == nil || ack.First <= oldest.Sequence {
+		s.acknowledgedEnd = max(s.acknowledgedEnd, ack.End)
+	}
+	if s.acknowledgedEnd >= s.sentEnd {
+		s.armTimer(clock.Never)
+	}
+}
+
+func (s *burstSender) armTimer(repeatAt clock.Time) {
+	if deadline := min(repeatAt, s.flushAt); deadline == clock.Never {
+		s.timer.Stop()
+	} else {
+		s.timer.ResetAt(deadline)
+	}
+}
+
+func (s *burstSender) handleTimer() {
+	now, flags := s.call.getTime(), wire.BatchIsRepair
+	if now >= s.flushAt {
+		flags = wire.BatchRequestsAck
+		s.sentEnd, s.flushAt, s.lastFlush = s.batch.FirstSequence, clock.Never, now
+		if s.buffer.HasEnded() {
+			s.sentEnd++
+		}
+	} else if now.Sub(s.lastFlush) > time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration {
+		flags |= wire.BatchRequestsAck // No further batch will fetch the acknowledgement.
+	}
+	if s.acknowledgedEnd >= s.sentEnd || now.Sub(s.lastFlush) > fanout.PlayoutDeadline {
+		s.armTimer(clock.Never)
+		return
+	}
+	s.transmit(now, flags)
+	s.armTimer(now.Add(repeatInterval))
+}
+
+func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) {
+	// A replica that is cut off from the fan-out servers would still acknowledge, so a delegated
+	// group's frames always enter in two sites.
+	pathCount := 1
+	if s.call.receiver.Route().GetDelegated() && !s.call.handset.config.UseHomeServer {
+		pathCount = 2
+	}
+	s.call.receiver.SelectTalkTargets(pathCount, flags&wire.BatchRequestsAck != 0, func(session *transport.Session, isFailover bool) {
+		span, targetFlags := fanout.Span{First: s.acknowledgedEnd, End: s.sentEnd}, flags
+		if isFailover {
+			span.First -= min(span.First, failoverOverlap)
+			targetFlags |= wire.BatchRequestsAck
+		}
+		s.call.handset.codec.EncodeSpan(now, &s.buffer, span, targetFlags, func(message []byte) { session.Send(wire.KindTalk, message) })
+	})
+}

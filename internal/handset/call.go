@@ -1,0 +1,191 @@
+package handset
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/identity"
+	"ringtalk/internal/playout"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+// relayDepartureTime is how long a departing relay still forwards, while its server learns that
+// it must serve the children itself.
+const relayDepartureTime = 600 * time.Millisecond
+
+// call is the handset's participation in one group.
+type call struct {
+	handset *Handset
+	name    string
+	group   wire.ID
+
+	buffer        fanout.Buffer
+	receiver      *fanout.Receiver
+	reportedState fanout.State
+	player        *playout.Player
+	relayLink     relayLink
+
+	// presses has the open press, if any, and those whose release is not yet confirmed.
+	presses []*press
+	// sender transmits the latest burst of this handset.
+	sender *burstSender
+
+	leftAt     clock.Time
+	leaveTimer *clock.Timer
+}
+
+// Join starts to receive a group. Joining a group again has no effect.
+func (h *Handset) Join(group string) error {
+	if err := identity.ValidateName(group); err != nil {
+		return fmt.Errorf("group: %w", err)
+	}
+	c := h.findCall(wire.GroupID(group))
+	switch {
+	case h.isClosed:
+		return ErrClosed
+	case c == nil && len(h.calls) >= fanout.MaxGroupsPerHandset:
+		return ErrTooManyGroups
+	case c == nil:
+		c = h.addCall(group)
+	case !c.hasLeft():
+		return nil
+	}
+	var path playout.Path
+	if !h.config.ImmediatePlayout {
+		path = c.receiver
+	}
+	c.player = playout.NewPlayer(h.env.Scheduler, &c.buffer, path, c)
+	c.leftAt, c.reportedState = 0, fanout.Joining
+	c.leaveTimer.Stop()
+	c.handleSubscriptionChange()
+	return nil
+}
+
+// Leave ends any press in the group and stops playing it.
+func (h *Handset) Leave(group string) {
+	if c, err := h.findJoinedCall(group); err == nil {
+		c.leave(ReasonReleased)
+	}
+}
+
+func (h *Handset) addCall(name string) *call {
+	c := &call{handset: h, name: name, group: wire.GroupID(name)}
+	c.leaveTimer = h.env.Scheduler.NewTimer(c.finishLeaving)
+	c.relayLink = relayLink{call: c, timer: h.env.Scheduler.NewTimer(c.relayLink.handleTimer)}
+	c.receiver = fanout.NewReceiver(h.env, fanout.SubscriptionConfig{
+		Group: c.group, Connector: h.pool, CompleteRequest: c.completeSubscribe, OnChange: c.handleSubscriptionChange,
+		Discover: func(attempt int) {
+			if session := h.pool.PickEntry(attempt); session != nil {
+				c.receiver.AddEntry(session.Peer().ID, session.RemoteAddress())
+			}
+		},
+	}, &c.buffer)
+	h.calls = append(h.calls, c)
+	return c
+}
+
+func (c *call) getTime() clock.Time { return c.handset.env.Scheduler.Now() }
+
+func (c *call) hasLeft() bool { return c.leftAt != 0 }
+
+func (c *call) leave(reason Reason) {
+	if c.hasLeft() {
+		return
+	}
+	c.leftAt = c.getTime()
+	c.player.Close()
+	if open := c.getOpenPress(); open != nil {
+		open.end(reason)
+	}
+	c.handset.assignRelayCall()
+	c.leaveTimer.ResetAfter(0)
+}
+
+// finishLeaving removes the call once its release, its last frames and its children are taken care of.
+func (c *call) finishLeaving() {
+	h := c.handset
+	isBusy := len(c.presses) > 0 || c.sender != nil && !c.sender.isFinished() || h.relay.isDeparting(c)
+	if isBusy && c.getTime().Sub(c.leftAt) < closeTimeout {
+		c.leaveTimer.ResetAfter(closePollInterval)
+		return
+	}
+	for len(c.presses) > 0 {
+		c.presses[0].remove()
+	}
+	if c.sender != nil {
+		c.sender.timer.Stop()
+	}
+	c.relayLink.disconnect()
+	c.receiver.Close()
+	h.calls = slices.DeleteFunc(h.calls, func(candidate *call) bool { return candidate == c })
+}
+
+func (c *call) emitEvent(event Event) {
+	event.Group = c.name
+	c.handset.emitEvent(event)
+}
+
+func (c *call) completeSubscribe(server wire.ID, request *wire.Subscribe) {
+	request.Site, request.UseHomeServer = c.handset.config.Site, c.handset.config.UseHomeServer
+	request.RelayCapacity = uint32(c.handset.relay.getCapacity(c))
+	c.relayLink.completeSubscribe(server, request)
+}
+
+func (c *call) handleSubscriptionChange() {
+	if c.hasLeft() {
+		return
+	}
+	c.handset.assignRelayCall()
+	if open := c.getOpenPress(); open != nil {
+		open.handleRouteChange()
+	}
+	if c.receiver.State() == c.reportedState {
+		return
+	}
+	switch c.reportedState = c.receiver.State(); c.reportedState {
+	case fanout.Joined:
+		c.emitEvent(Event{Type: EventJoined})
+	case fanout.Interrupted:
+		c.emitEvent(Event{Type: EventInterrupted})
+	case fanout.Refused:
+		c.emitEvent(Event{Type: EventJoinRefused, Reason: convertReason(c.receiver.Refusal())})
+	}
+	c.handset.updateConnection()
+}
+
+// receiveBatch plays a batch whose times have been converted with session.
+func (c *call) receiveBatch(session *transport.Session, batch *wire.FrameBatch, origin fanout.Origin) {
+	if c.hasLeft() || string(batch.Talker) == c.handset.name {
+		return
+	}
+	insertion := c.receiver.HandleBatch(session, batch, origin)
+	c.relayLink.rateDelivery(batch, insertion, origin)
+	if insertion.StartsBurst || !insertion.New.IsEmpty() {
+		c.player.Advance()
+	}
+}
+
+// StartBurst implements playout.Output.
+func (c *call) StartBurst(burst *wire.FrameBatch) {
+	c.emitEvent(Event{Type: EventBurstStarted, Token: burst.Token, Talker: string(burst.Talker), Priority: Priority(burst.Priority)})
+	c.handset.deliverEvents()
+}
+
+// PlayFrame implements playout.Output.
+func (c *call) PlayFrame(token uint64, frame *fanout.Slot) {
+	c.handset.stats.FramesPlayed++
+	if onFrame := c.handset.config.OnFrame; onFrame != nil {
+		now := c.getTime()
+		onFrame(Frame{
+			Group: c.name, Token: token, Sequence: frame.Sequence, Payload: frame.Payload,
+			Delay: now.Sub(frame.Capture), Lifetime: frame.Expiry.Sub(now), Relayed: frame.Origin == fanout.FromRelay,
+		})
+	}
+}
+
+// EndBurst implements playout.Output.
+func (c *call) EndBurst(token uint64) { c.emitEvent(Event{Type: EventBurstEnded, Token: token}) }

@@ -1,0 +1,74 @@
+package handset
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/identity"
+	"ringtalk/internal/sessionpool"
+	"ringtalk/internal/transport"
+)
+
+const (
+	// interruptedSilenceLimit replaces sessionpool.SilenceLimit while every group is interrupted.
+	interruptedSilenceLimit = time.Second
+	connectionPollInterval  = time.Second
+)
+
+// connectionMonitor produces EventConnected and EventDisconnected.
+type connectionMonitor struct {
+	timer       *clock.Timer
+	isConnected bool
+	// rejection is the reported reason why servers refuse the handshake, since rejectedAt.
+	rejection  string
+	rejectedAt clock.Time
+}
+
+func (h *Handset) startConnectionMonitor() {
+	h.connection.timer = h.env.Scheduler.NewTimer(h.updateConnection)
+	h.endpoint.OnRejected(func(session *transport.Session, err error) {
+		isRelay := slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.relayLink.session == session })
+		// A revoked or expired certificate fails at every server. Other errors may concern only one.
+		isGeneral := errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrExpired)
+		if isRelay || h.connection.isConnected && !isGeneral || h.connection.rejection == err.Error() {
+			return
+		}
+		h.connection.isConnected = false
+		h.connection.timer.ResetAfter(connectionPollInterval)
+		h.connection.rejection, h.connection.rejectedAt = err.Error(), h.env.Scheduler.Now()
+		h.emitEvent(Event{Type: EventDisconnected, Err: err})
+	})
+}
+
+func (h *Handset) hasCallInState(state fanout.State) bool {
+	return slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.receiver.State() == state })
+}
+
+func (h *Handset) updateConnection() {
+	if h.isClosed {
+		return
+	}
+	silenceLimit := sessionpool.SilenceLimit
+	if h.hasCallInState(fanout.Interrupted) && !h.hasCallInState(fanout.Joined) {
+		silenceLimit = interruptedSilenceLimit
+	}
+	lastReceived := h.pool.LastReceived()
+	isConnected := lastReceived > h.connection.rejectedAt && h.env.Scheduler.Since(lastReceived) < silenceLimit
+	if isConnected {
+		h.connection.timer.ResetAt(lastReceived.Add(silenceLimit))
+	} else {
+		h.connection.timer.ResetAfter(connectionPollInterval)
+	}
+	if isConnected == h.connection.isConnected {
+		return
+	}
+	h.connection.isConnected, h.connection.rejection = isConnected, ""
+	if isConnected {
+		h.emitEvent(Event{Type: EventConnected})
+	} else {
+		h.emitEvent(Event{Type: EventDisconnected})
+	}
+}

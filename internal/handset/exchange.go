@@ -1,0 +1,68 @@
+package handset
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/floor"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// A user waits for a request or a release, so it is sent eagerCopyCount times, eagerInterval
+	// apart, before the first answer can be overdue. On a fast network the answer comes first.
+	eagerCopyCount = 3
+	eagerInterval  = 15 * time.Millisecond
+	// commitAllowance is added to a round trip for forwarding and replication.
+	commitAllowance = 50 * time.Millisecond
+	// An overdue request is sent every retryInterval for longer than a lease, and then with backoff.
+	retryInterval    = 80 * time.Millisecond
+	steadyRetryCount = 40
+	maxRetryInterval = time.Second
+)
+
+// exchange is the retransmission state of a press's FloorRequest.
+type exchange struct {
+	unansweredCount int
+	overdueAt       clock.Time
+	nextSend        clock.Time
+	// nonces has those that could still start a lease. A grant may echo the nonce of another
+	// handset that shares the request, which means nothing on this clock.
+	nonces []clock.Time
+}
+
+// scheduleExchange treats earlier transmissions as answered, and starts anew at the given time.
+func (p *press) scheduleExchange(start clock.Time) {
+	p.exchange.unansweredCount, p.exchange.nextSend = 0, start
+	p.timer.ResetIfEarlier(start)
+}
+
+func (p *press) transmitIfDue() {
+	now, state := p.call.getTime(), &p.exchange
+	if now >= state.nextSend {
+		if state.unansweredCount == 0 {
+			state.overdueAt = now.Add(p.call.receiver.RoundTripTime() + commitAllowance)
+		}
+		state.unansweredCount++
+		state.nonces = append(slices.DeleteFunc(state.nonces, func(nonce clock.Time) bool { return now.Sub(nonce) > floor.LeaseDuration }), now)
+		request := &wire.FloorRequest{
+			Group: p.call.group.Bytes(), Entry: p.entry, Nonce: int64(now), Overdue: now >= state.overdueAt,
+			Release: p.phase == phaseReleasing, Holding: p.phase == phaseHolding, Acknowledged: p.position != 0 || p.token != 0,
+		}
+		p.call.receiver.SendRequest(wire.KindFloorRequest, request, request.Overdue)
+		state.nextSend = p.computeRetransmissionTime(now)
+	}
+	p.timer.ResetIfEarlier(state.nextSend)
+}
+
+func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
+	state := &p.exchange
+	switch {
+	case state.unansweredCount < eagerCopyCount && (p.phase == phaseRequesting || p.phase == phaseReleasing):
+		return now.Add(eagerInterval)
+	case now < state.overdueAt:
+		return state.overdueAt
+	}
+	return now.Add(p.call.handset.env.ComputeBackoff(retryInterval, maxRetryInterval, state.unansweredCount-steadyRetryCount))
+}

@@ -1,0 +1,109 @@
+package handset
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/wire"
+)
+
+// Press requests the floor of a joined group. Events with the returned ID report the outcome.
+func (h *Handset) Press(group string, priority Priority) (RequestID, error) {
+	if _, err := h.startPress(group, h.lastRequest+1, priority); err != nil {
+		return 0, err
+	}
+	return h.lastRequest, nil
+}
+
+// Resume is Press for a gateway whose user numbers its own requests, in increasing order. If
+// another handset with the same credentials and Config.Instance made the request, this one takes
+// it over with its queue position or token, and continues the burst at nextSequence.
+//
+// Only Release ends such a request at the controller, because only the user knows when it has
+// stopped talking.
+func (h *Handset) Resume(group string, request RequestID, priority Priority, nextSequence uint32) error {
+	started, err := h.startPress(group, request, priority)
+	if err == nil {
+		h.hasResumed, started.firstSequence = true, nextSequence%wire.SequenceLimit
+	}
+	return err
+}
+
+func (h *Handset) startPress(group string, request RequestID, priority Priority) (*press, error) {
+	c, err := h.findJoinedCall(group)
+	switch {
+	case err != nil:
+		return nil, err
+	case priority < PriorityNormal || priority > PriorityEmergency:
+		return nil, ErrInvalidPriority
+	case c.getOpenPress() != nil:
+		return nil, ErrAlreadyPressed
+	}
+	h.lastRequest = max(h.lastRequest, request)
+	return c.addPress(request, priority), nil
+}
+
+// Release ends the hold in a group, or cancels the request. Without either it has no effect.
+func (h *Handset) Release(group string) {
+	if c, err := h.findJoinedCall(group); err == nil && len(c.presses) > 0 {
+		latest := c.presses[len(c.presses)-1]
+		if open := c.getOpenPress(); open != nil {
+			latest = open
+			open.end(ReasonReleased)
+		}
+		latest.startRelease()
+	}
+}
+
+// Abandon forgets the open request in a group without an event or a message, because another
+// handset has taken it over with Resume.
+func (h *Handset) Abandon(group string) {
+	if c, err := h.findJoinedCall(group); err == nil && c.getOpenPress() != nil {
+		c.getOpenPress().remove()
+	}
+}
+
+// SendFrame transmits 20 ms of audio captured now. It does not retain payload.
+func (h *Handset) SendFrame(group string, payload []byte) error {
+	return h.SendFrameCapturedAt(group, payload, 0)
+}
+
+// SendFrameCapturedAt is SendFrame for audio captured age ago. A frame too old to be played still
+// takes its sequence number.
+func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Duration) error {
+	c, err := h.findJoinedCall(group)
+	if err != nil {
+		return err
+	}
+	if open := c.getOpenPress(); open == nil || !open.checkHold() {
+		return ErrNotHolder
+	}
+	if len(payload) > wire.MaxFramePayloadSize {
+		return ErrFrameTooLarge
+	}
+	return c.sender.addFrame(payload, c.getTime().Add(-max(age, 0)))
+}
+
+func (c *call) getOpenPress() *press {
+	if index := slices.IndexFunc(c.presses, (*press).isOpen); index >= 0 {
+		return c.presses[index]
+	}
+	return nil
+}
+
+func (c *call) findPress(request RequestID) *press {
+	if index := slices.IndexFunc(c.presses, func(candidate *press) bool { return candidate.id == request }); index >= 0 {
+		return c.presses[index]
+	}
+	return nil
+}
+
+func (c *call) handleFloorStatus(status *wire.FloorStatus) {
+	request := RequestID(status.Entry.Request)
+	if known := c.findPress(request); known != nil {
+		known.handleStatus(status)
+	} else if status.Phase != wire.FloorPhase_FLOOR_PHASE_ENDED && !c.handset.hasResumed {
+		// A delayed copy of a refused request has reached the queue.
+		c.addPress(request, PriorityNormal).startRelease()
+	}
+}

@@ -1,0 +1,68 @@
+package handset
+
+import (
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+// registerHandlers passes each message to the call of its group.
+func (h *Handset) registerHandlers() {
+	h.endpoint.OnEstablished(h.handleEstablished)
+	h.endpoint.Handle(wire.KindFrames, transport.FromServers, h.handleFrames)
+	h.endpoint.Handle(wire.KindRelayBundle, transport.FromServers, h.handleRelayBundle)
+	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
+	transport.HandleProto(h.endpoint, wire.KindRelayProbe, transport.FromHandsets, h.handleRelayProbe)
+	transport.HandleProto(h.endpoint, wire.KindSubscribeReply, transport.FromServers, func(session *transport.Session, reply *wire.SubscribeReply) {
+		if c := h.findCall(wire.ParseID(reply.Group)); c != nil && c.receiver.HandleReply(session.Peer().ID, reply) {
+			c.relayLink.handleSubscribeReply(session, reply)
+		}
+	})
+	transport.HandleProto(h.endpoint, wire.KindRouteChanged, transport.FromServers, func(session *transport.Session, notice *wire.RouteChanged) {
+		group := wire.ParseID(notice.Group)
+		if c := h.findCall(group); c == nil || !c.receiver.RefreshParent(session.Peer().ID) {
+			fanout.Unsubscribe(h.env.Scheduler.Now(), session, group)
+		}
+	})
+	transport.HandleProto(h.endpoint, wire.KindFloorStatus, transport.FromServers, func(_ *transport.Session, status *wire.FloorStatus) {
+		if c := h.findCall(wire.ParseID(status.Group)); c != nil && status.Entry.GetInstance() == h.config.Instance {
+			c.handleFloorStatus(status)
+		}
+	})
+	transport.HandleProto(h.endpoint, wire.KindRelayOffer, transport.FromServers, func(session *transport.Session, offer *wire.RelayOffer) {
+		if c := h.findCall(wire.ParseID(offer.Group)); c != nil && !c.hasLeft() {
+			c.relayLink.handleOffer(session, offer)
+		}
+	})
+	fanout.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
+		if c := h.findCall(ack.Group); c != nil && c.sender != nil {
+			c.sender.handleAck(session.Peer().ID, ack)
+		}
+	})
+}
+
+func (h *Handset) handleEstablished(session *transport.Session) {
+	peer := session.Peer()
+	for _, c := range h.calls {
+		if peer.IsServer() {
+			c.receiver.HandleEstablished(peer.ID)
+		} else if c.relayLink.session == session {
+			c.relayLink.sendProbe()
+		}
+	}
+	h.updateConnection()
+}
+
+func (h *Handset) handleFrames(session *transport.Session, message []byte) {
+	now := h.env.Scheduler.Now()
+	batch, err := h.codec.Decode(now, session, message)
+	if err != nil {
+		h.endpoint.CountDrop(transport.DropMalformed)
+		return
+	}
+	if c := h.findCall(batch.Group); c != nil {
+		c.receiveBatch(session, batch, fanout.FromParent)
+	} else {
+		fanout.Unsubscribe(now, session, batch.Group)
+	}
+}

@@ -1,0 +1,163 @@
+// Package handset is the protocol of one handset: it joins groups, requests the floor, sends,
+// plays and relays frames. It is deterministic and does no I/O; package client runs it on a socket.
+package handset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/identity"
+	"ringtalk/internal/machine"
+	"ringtalk/internal/registration"
+	"ringtalk/internal/sessionpool"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// closeTimeout bounds the wait of Close for releases and last frames to be acknowledged.
+	closeTimeout      = 900 * time.Millisecond
+	closePollInterval = 10 * time.Millisecond
+)
+
+// Handset implements machine.Machine. It is not safe for concurrent use.
+type Handset struct {
+	machine.Machine
+	env          machine.Environment
+	config       Config
+	name         string
+	endpoint     *transport.Endpoint
+	pool         *sessionpool.Pool
+	registration *registration.Registration
+	profile      registration.Profile
+
+	// calls includes those that were left and are finishing.
+	calls       []*call
+	lastRequest RequestID
+	// hasResumed means that presses belong to a user behind a gateway; see Resume.
+	hasResumed bool
+	relay      relayRole
+	connection connectionMonitor
+	codec      fanout.Codec
+	stats      Stats
+	isClosed   bool
+
+	// Events wait here until the protocol code has returned, so that callbacks see a consistent state.
+	pendingEvents []Event
+	eventTimer    *clock.Timer
+}
+
+// New returns a handset that starts to connect at the scheduler's next Advance.
+func New(env machine.Environment, config Config) (*Handset, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config.FramesPerDatagram = cmp.Or(config.FramesPerDatagram, DefaultFramesPerDatagram)
+	config.Instance = cmp.Or(config.Instance, env.Random.Uint64())
+	endpoint := transport.NewEndpoint(env, transport.Config{Credentials: config.Credentials})
+	h := &Handset{Machine: endpoint, env: env, config: config, name: config.Credentials.Name, endpoint: endpoint}
+	h.eventTimer = env.Scheduler.NewTimer(h.deliverEvents)
+	h.pool = sessionpool.New(env, endpoint, config.Servers)
+	h.registration = registration.New(env, endpoint, h.pool, h.handleProfile)
+	h.startConnectionMonitor()
+	h.registerHandlers()
+	h.SetRelay(config.Relay)
+	return h, nil
+}
+
+// Profile returns the groups and incidents that the directory last reported.
+func (h *Handset) Profile() registration.Profile { return h.profile }
+
+func (h *Handset) handleProfile(profile registration.Profile) {
+	h.profile = profile
+	h.emitEvent(Event{Type: EventProfileChanged})
+	for _, refused := range h.calls {
+		if refused.receiver.State() == fanout.Refused {
+			refused.receiver.Refresh()
+		}
+	}
+}
+
+// Stats returns the counters.
+func (h *Handset) Stats() Stats {
+	stats, traffic := h.stats, h.endpoint.Stats()
+	stats.DatagramsSent, stats.DatagramsReceived = traffic.DatagramsSent, traffic.DatagramsReceived
+	stats.BytesSent, stats.BytesReceived = traffic.BytesSent, traffic.BytesReceived
+	return stats
+}
+
+// SetCredentials replaces the certificate with a renewed one of the same name. Calls continue.
+func (h *Handset) SetCredentials(credentials *identity.Credentials) {
+	h.endpoint.SetCredentials(credentials)
+}
+
+// NotifyNetworkChange tells every peer the handset's new address at once, instead of at the next
+// refresh. Call it when the address changes or coverage returns.
+func (h *Handset) NotifyNetworkChange() {
+	if h.isClosed {
+		return
+	}
+	h.registration.Refresh()
+	for _, moved := range h.calls {
+		moved.receiver.Refresh()
+		moved.relayLink.sendProbe()
+	}
+}
+
+// Close leaves every group in an orderly way and closes the sessions. It calls done within a second.
+func (h *Handset) Close(done func()) {
+	if !h.isClosed {
+		h.isClosed = true
+		h.registration.Close()
+		h.connection.timer.Stop()
+		for _, open := range h.calls {
+			open.leave(ReasonOffline)
+		}
+	}
+	h.env.Scheduler.AfterFunc(closePollInterval, func() {
+		if len(h.calls) > 0 {
+			h.Close(done)
+			return
+		}
+		h.endpoint.CloseSessions(func(identity.Identity) bool { return true })
+		done()
+	})
+}
+
+// findCall returns the call of a group, even one that was left and is finishing, or nil.
+func (h *Handset) findCall(group wire.ID) *call {
+	for _, candidate := range h.calls {
+		if candidate.group == group {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (h *Handset) findJoinedCall(group string) (*call, error) {
+	if h.isClosed {
+		return nil, ErrClosed
+	}
+	index := slices.IndexFunc(h.calls, func(candidate *call) bool { return candidate.name == group && !candidate.hasLeft() })
+	if index < 0 {
+		return nil, ErrNotJoined
+	}
+	return h.calls[index], nil
+}
+
+func (h *Handset) emitEvent(event Event) {
+	if h.config.OnEvent != nil {
+		h.pendingEvents = append(h.pendingEvents, event)
+		h.eventTimer.ResetIfEarlier(0)
+	}
+}
+
+func (h *Handset) deliverEvents() {
+	for index := 0; index < len(h.pendingEvents); index++ {
+		h.config.OnEvent(h.pendingEvents[index])
+	}
+	h.pendingEvents = nil
+}

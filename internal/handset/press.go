@@ -1,0 +1,210 @@
+package handset
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/floor"
+	"ringtalk/internal/mutation"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// noQuorumTimeout is how long a request may go unacknowledged. The promise is 2 s.
+	noQuorumTimeout = 1850 * time.Millisecond
+	// pollInterval applies to a queued request. A grant from the queue echoes the latest poll.
+	pollInterval = time.Second
+	// renewalInterval leaves the rest of the lease for a failover.
+	renewalInterval = 700 * time.Millisecond
+	// minInitialLease is the least of a lease that must remain for a hold to start.
+	minInitialLease = 1500 * time.Millisecond
+	// releaseTimeout is how long an unconfirmed release or cancellation is retransmitted. After
+	// that the controller's lease expiry removes the request.
+	releaseTimeout = time.Minute
+	// maxPressCount bounds the presses per group whose release is unconfirmed. A newer request
+	// ends all older ones at the controller.
+	maxPressCount = 4
+)
+
+type pressPhase uint8
+
+const (
+	phaseRequesting pressPhase = iota
+	phaseQueued
+	phaseHolding
+	// phaseStopped is a resumed press that has ended and waits for Handset.Release.
+	phaseStopped
+	phaseReleasing
+)
+
+// press is one floor request, from the button to the controller's confirmation of its end.
+type press struct {
+	call  *call
+	id    RequestID
+	entry *wire.FloorEntry
+	timer *clock.Timer
+
+	phase      pressPhase
+	phaseStart clock.Time
+	position   int
+	// epoch is the highest that has answered.
+	epoch         *wire.FloorEpoch
+	token         uint64
+	firstSequence uint32
+	leaseEnd      clock.Time
+	maxBurstEnd   clock.Time
+
+	exchange exchange
+}
+
+func (c *call) addPress(id RequestID, priority Priority) *press {
+	if earlier := c.findPress(id); earlier != nil {
+		earlier.remove()
+	}
+	if len(c.presses) >= maxPressCount {
+		c.presses[slices.IndexFunc(c.presses, func(candidate *press) bool { return !candidate.isOpen() })].remove()
+	}
+	// Receivers shorten the lifetime by about half of the talker's round trip and half of their own.
+	frameLifetime := fanout.PlayoutDeadline + c.receiver.RoundTripTime()
+	p := &press{call: c, id: id, phaseStart: c.getTime(), entry: &wire.FloorEntry{
+		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
+		FrameLifetimeMs: uint32(frameLifetime.Milliseconds()),
+	}}
+	p.timer = c.handset.env.Scheduler.AfterFunc(0, p.update)
+	c.presses = append(c.presses, p)
+	return p
+}
+
+func (p *press) isOpen() bool { return p.phase <= phaseHolding }
+
+func (p *press) remove() {
+	p.timer.Stop()
+	p.call.presses = slices.DeleteFunc(p.call.presses, func(candidate *press) bool { return candidate == p })
+}
+
+func (p *press) emitEvent(event Event) {
+	event.Request, event.Token, event.Priority = p.id, p.token, Priority(p.entry.Priority)
+	p.call.emitEvent(event)
+}
+
+// update ends the press if its time is up, and transmits the request if that is due.
+func (p *press) update() {
+	now := p.call.getTime()
+	switch {
+	case p.phase == phaseRequesting && now.Sub(p.phaseStart) >= noQuorumTimeout:
+		p.end(ReasonNoQuorum)
+	case p.phase == phaseRequesting:
+		p.timer.ResetAt(p.phaseStart.Add(noQuorumTimeout))
+	case p.phase == phaseReleasing && now.Sub(p.phaseStart) >= releaseTimeout:
+		p.remove()
+		return
+	case p.checkHold():
+		p.timer.ResetAt(min(p.leaseEnd, p.maxBurstEnd))
+	}
+	if p.phase != phaseStopped {
+		p.transmitIfDue()
+	}
+}
+
+// checkHold reports whether the handset may talk now, and ends a hold whose time is up.
+func (p *press) checkHold() bool {
+	switch now := p.call.getTime(); {
+	case p.phase != phaseHolding:
+	case now >= p.leaseEnd:
+		p.end(ReasonLeaseExpired)
+	case now >= p.maxBurstEnd:
+		p.end(ReasonMaxBurst)
+	}
+	return p.phase == phaseHolding
+}
+
+// end reports the outcome of an open press, which is final, and tells the controller.
+func (p *press) end(reason Reason) {
+	switch {
+	case p.phase == phaseHolding:
+		// A resumed burst may continue on another gateway unless its user ends it.
+		frameCount := p.call.sender.finish(!p.call.handset.hasResumed || reason != ReasonOffline && reason != ReasonLeaseExpired)
+		p.emitEvent(Event{Type: EventFloorEnded, Reason: reason, FrameCount: frameCount})
+	case reason == ReasonReleased:
+		p.emitEvent(Event{Type: EventRefused, Reason: ReasonCancelled})
+	default:
+		p.emitEvent(Event{Type: EventRefused, Reason: reason})
+	}
+	p.phase = phaseStopped
+	if !p.call.handset.hasResumed {
+		p.startRelease()
+	}
+}
+
+func (p *press) startRelease() {
+	if p.phase != phaseReleasing {
+		p.phase, p.phaseStart = phaseReleasing, p.call.getTime()
+		p.scheduleExchange(p.phaseStart)
+	}
+}
+
+// handleRouteChange makes a request known to a new controller without waiting for the next poll.
+func (p *press) handleRouteChange() {
+	if p.epoch != nil && p.exchange.unansweredCount == 0 && p.call.receiver.Route().GetEpoch().Compare(p.epoch) > 0 {
+		p.scheduleExchange(p.call.getTime())
+	}
+}
+
+func (p *press) handleStatus(status *wire.FloorStatus) {
+	if status.Epoch.Compare(p.epoch) < 0 && !mutation.IsRemoved(mutation.EpochFence) {
+		return
+	}
+	p.epoch = status.Epoch
+	p.checkHold()
+	switch status.Phase {
+	case wire.FloorPhase_FLOOR_PHASE_QUEUED:
+		p.handleQueued(int(status.Position))
+	case wire.FloorPhase_FLOOR_PHASE_GRANTED:
+		p.handleGrant(status)
+	case wire.FloorPhase_FLOOR_PHASE_REVOKED, wire.FloorPhase_FLOOR_PHASE_ENDED:
+		if p.isOpen() {
+			p.end(convertReason(status.Reason))
+		}
+		if status.Phase == wire.FloorPhase_FLOOR_PHASE_ENDED {
+			p.remove()
+		}
+	}
+}
+
+func (p *press) handleQueued(position int) {
+	if p.phase > phaseQueued {
+		return
+	}
+	p.scheduleExchange(p.call.getTime().Add(pollInterval))
+	if position != p.position {
+		p.phase, p.position = phaseQueued, position
+		p.emitEvent(Event{Type: EventQueued, Position: position})
+	}
+}
+
+func (p *press) handleGrant(status *wire.FloorStatus) {
+	now, nonce := p.call.getTime(), clock.Time(status.Nonce)
+	leaseEnd := nonce.Add(floor.LeaseDuration)
+	if !p.isOpen() || leaseEnd <= p.leaseEnd {
+		return
+	}
+	if !slices.Contains(p.exchange.nonces, nonce) || p.phase != phaseHolding && leaseEnd.Sub(now) < minInitialLease {
+		if p.exchange.unansweredCount == 0 {
+			p.scheduleExchange(now)
+		}
+		return
+	}
+	p.leaseEnd = leaseEnd
+	p.scheduleExchange(nonce.Add(renewalInterval))
+	if p.phase == phaseHolding {
+		p.emitEvent(Event{Type: EventLeaseRenewed, Lease: leaseEnd.Sub(now)})
+		return
+	}
+	maxBurst := time.Duration(status.MaxBurstMs) * time.Millisecond
+	p.phase, p.token, p.entry, p.maxBurstEnd = phaseHolding, status.Token, status.Entry, now.Add(maxBurst)
+	p.timer.ResetIfEarlier(p.maxBurstEnd)
+	p.call.startSender(p)
+	p.emitEvent(Event{Type: EventGranted, Lease: leaseEnd.Sub(now), MaxBurst: maxBurst})
+}

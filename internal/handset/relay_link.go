@@ -1,0 +1,171 @@
+package handset
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/fanout"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// An offered relay must answer within probeAttemptCount probes.
+	probeInterval     = 250 * time.Millisecond
+	probeAttemptCount = 5
+	// maxRelayedAge is the age beyond which a relayed frame counts as delayed.
+	maxRelayedAge = 300 * time.Millisecond
+	// Each batch that the relay misses or delays adds missPenalty to its score, and each timely
+	// one subtracts 1. Three in a row, or more than a fifth over time, reach bypassScore.
+	missPenalty = 4
+	bypassScore = 3 * missPenalty
+)
+
+// relayLink is a listener's use of a relay. The listener stays subscribed to its server, which
+// authenticates each batch, repairs losses, and resumes delivery if the relay is bypassed.
+type relayLink struct {
+	call  *call
+	timer *clock.Timer
+
+	relay wire.ID
+	// session is to the relay, and server is the session on which the relay was offered.
+	session, server *transport.Session
+	probeCount      int
+	// isReachable is set once the relay has answered; the next Subscribe then names it.
+	isReachable bool
+	score       int
+	rejected    wire.ID
+}
+
+func (l *relayLink) handleOffer(server *transport.Session, offer *wire.RelayOffer) {
+	address, err := netip.ParseAddrPort(offer.Address)
+	if err != nil || server != l.call.receiver.GetPrimarySession() {
+		return
+	}
+	l.disconnect()
+	l.relay, l.server, l.rejected = wire.ParseID(offer.Relay), server, wire.ID{}
+	l.session = l.call.handset.endpoint.Dial(address, l.relay)
+	l.timer.ResetAfter(probeInterval)
+}
+
+func (l *relayLink) disconnect() {
+	if l.session != nil {
+		l.session.Close()
+	}
+	l.timer.Stop()
+	l.call.receiver.SetRelayDelay(0)
+	*l = relayLink{call: l.call, timer: l.timer, rejected: l.rejected}
+}
+
+// reject returns to direct delivery, and tells the server not to offer the relay for a while.
+func (l *relayLink) reject() {
+	if l.isReachable {
+		l.call.handset.stats.RelaysBypassed++
+	}
+	l.rejected = l.relay
+	l.call.receiver.RefreshParent(l.server.Peer().ID)
+	l.disconnect()
+}
+
+// sendProbe checks reachability, keeps the session open, and tells the relay a new address.
+func (l *relayLink) sendProbe() {
+	if l.session != nil {
+		l.session.SendProto(wire.KindRelayProbe, &wire.RelayProbe{Group: l.call.group.Bytes()})
+	}
+}
+
+func (l *relayLink) handleTimer() {
+	switch l.probeCount++; {
+	case l.isReachable:
+		l.timer.ResetAfter(l.call.handset.env.AddJitter(fanout.RefreshInterval))
+	case l.probeCount < probeAttemptCount:
+		l.timer.ResetAfter(probeInterval)
+	default:
+		l.reject()
+	}
+	l.sendProbe()
+}
+
+func (h *Handset) handleRelayProbe(session *transport.Session, probe *wire.RelayProbe) {
+	switch c := h.findCall(wire.ParseID(probe.Group)); {
+	case c == nil:
+	case !probe.IsReply:
+		h.relay.acceptChild(session, c)
+	case c.relayLink.session == session && !c.relayLink.isReachable:
+		c.relayLink.attach()
+	}
+}
+
+// attach asks the server to send through the relay, unless a repair would then miss the deadline.
+func (l *relayLink) attach() {
+	// The direct path takes about one round trip, if the talker's link is like this one.
+	relayDelay, roundTrip := l.session.RoundTripTime()/2, l.server.RoundTripTime()
+	relayedAge := roundTrip + relayFramesPerDatagram*wire.FrameDuration + relayDelay
+	if relayedAge > maxRelayedAge || relayedAge+roundTrip+2*wire.FrameDuration > fanout.PlayoutDeadline {
+		l.disconnect()
+		return
+	}
+	l.isReachable = true
+	l.call.receiver.SetRelayDelay(relayDelay)
+	l.call.receiver.RefreshParent(l.server.Peer().ID)
+}
+
+func (l *relayLink) completeSubscribe(server wire.ID, request *wire.Subscribe) {
+	if l.isReachable && server == l.server.Peer().ID {
+		request.Relay = l.relay.Bytes()
+	} else if !l.rejected.IsZero() {
+		request.RejectedRelay = l.rejected.Bytes()
+	}
+}
+
+// handleSubscribeReply drops the relay once a server delivers directly.
+func (l *relayLink) handleSubscribeReply(server *transport.Session, reply *wire.SubscribeReply) {
+	if l.isReachable && !reply.IsRelayed && (server == l.server || server == l.call.receiver.GetPrimarySession()) {
+		l.disconnect()
+	}
+}
+
+func (h *Handset) handleRelayedFrames(session *transport.Session, message []byte) {
+	for _, c := range h.calls {
+		if c.relayLink.session == session {
+			c.relayLink.receiveMessage(message)
+			return
+		}
+	}
+	h.endpoint.CountDrop(transport.DropUnauthorized)
+}
+
+func (l *relayLink) receiveMessage(message []byte) {
+	h := l.call.handset
+	bundle := &h.relay.bundle
+	if bundle.Parse(message) == nil && len(bundle.Tags) == 1 {
+		expected := l.server.ComputeTag(sha256.Sum256(bundle.Batch))
+		if subtle.ConstantTimeCompare(expected[:], bundle.Tags[0].Tag[:]) == 1 {
+			if batch, err := h.codec.Decode(l.call.getTime(), l.server, bundle.Batch); err == nil && batch.Group == l.call.group {
+				l.call.receiveBatch(l.server, batch, fanout.FromRelay)
+				return
+			}
+		}
+	}
+	h.endpoint.CountDrop(transport.DropUnauthenticated)
+	l.reject()
+}
+
+// rateDelivery bypasses a relay whose frames keep coming from the server instead, or come late.
+func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion fanout.Insertion, origin fanout.Origin) {
+	if !l.isReachable || insertion.StartsBurst || len(batch.Frames) == 0 {
+		return
+	}
+	isLate := l.call.getTime().Sub(batch.Frames[0].Capture) > maxRelayedAge && batch.Flags&wire.BatchIsRepair == 0
+	switch {
+	case origin == fanout.FromRelay && isLate, origin != fanout.FromRelay && !insertion.New.IsEmpty():
+		if l.score += missPenalty; l.score >= bypassScore {
+			l.reject()
+		}
+	case origin == fanout.FromRelay && !insertion.NewFromOrigin.IsEmpty():
+		l.score = max(l.score-1, 0)
+	}
+}

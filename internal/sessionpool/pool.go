@@ -1,0 +1,193 @@
+// Package sessionpool shares a handset's sessions to servers among its groups, and finds a first
+// server from the bootstrap addresses.
+package sessionpool
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/machine"
+	"ringtalk/internal/transport"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// SilenceLimit exceeds the interval of every refresh that a server answers.
+	SilenceLimit = 22 * time.Second
+
+	// retention is how long an unused session stays open.
+	retention = 5 * time.Second
+	// A further bootstrap address is dialed at most once per bootstrapInterval.
+	bootstrapInterval     = 250 * time.Millisecond
+	maxBootstrapDialCount = 3
+	// minDialDuration gives a busy server time to admit a handshake before it is abandoned.
+	minDialDuration = 2 * time.Second
+)
+
+type pooledSession struct {
+	server      wire.ID
+	session     *transport.Session
+	userCount   int
+	unusedSince clock.Time
+}
+
+// Pool holds at most one session per server. It is not safe for concurrent use.
+type Pool struct {
+	env      machine.Environment
+	endpoint *transport.Endpoint
+	entries  []*pooledSession
+	// owners also has the sessions that were replaced after a server changed its address.
+	owners     map[*transport.Session]*pooledSession
+	closeTimer *clock.Timer
+
+	bootstrap      []netip.AddrPort
+	bootstrapIndex int
+	bootstrapDials []*transport.Session
+	nextBootstrap  clock.Time
+}
+
+// New returns a pool that dials the bootstrap addresses, of which there must be one, in turn from
+// a random index.
+func New(env machine.Environment, endpoint *transport.Endpoint, bootstrap []netip.AddrPort) *Pool {
+	p := &Pool{
+		env: env, endpoint: endpoint, owners: map[*transport.Session]*pooledSession{},
+		bootstrap: bootstrap, bootstrapIndex: env.Random.IntN(len(bootstrap)),
+	}
+	p.closeTimer = env.Scheduler.NewTimer(p.closeUnused)
+	endpoint.OnEstablished(p.adoptBootstrapSession)
+	return p
+}
+
+func (p *Pool) findEntry(server wire.ID) *pooledSession {
+	for _, entry := range p.entries {
+		if entry.server == server {
+			return entry
+		}
+	}
+	return nil
+}
+
+// GetSession returns the session to server, or nil if the pool has none.
+func (p *Pool) GetSession(server wire.ID) *transport.Session {
+	if entry := p.findEntry(server); entry != nil {
+		return entry.session
+	}
+	return nil
+}
+
+// Acquire returns the session to server, which it dials if required. Each call needs one Release.
+func (p *Pool) Acquire(server wire.ID, address netip.AddrPort) *transport.Session {
+	entry := p.findEntry(server)
+	if entry == nil {
+		entry = p.addEntry(server, p.endpoint.Dial(address, server))
+	} else if entry.session.RemoteAddress() != address && p.env.Scheduler.Since(entry.session.LastReceived()) > retention {
+		entry.session.Close()
+		entry.session = p.endpoint.Dial(address, server)
+		p.owners[entry.session] = entry
+	}
+	entry.userCount++
+	return entry.session
+}
+
+func (p *Pool) addEntry(server wire.ID, session *transport.Session) *pooledSession {
+	entry := &pooledSession{server: server, session: session}
+	p.entries, p.owners[session] = append(p.entries, entry), entry
+	return entry
+}
+
+// Release cancels one call of Acquire.
+func (p *Pool) Release(session *transport.Session) {
+	entry := p.owners[session]
+	if entry.userCount--; entry.userCount == 0 {
+		p.markUnused(entry)
+	}
+}
+
+// Connect implements fanout.Connector.
+func (p *Pool) Connect(server wire.ID, address netip.AddrPort) { p.Acquire(server, address) }
+
+// Disconnect implements fanout.Connector.
+func (p *Pool) Disconnect(server wire.ID) { p.Release(p.GetSession(server)) }
+
+func (p *Pool) markUnused(entry *pooledSession) {
+	entry.unusedSince = p.env.Scheduler.Now()
+	p.closeTimer.ResetIfEarlier(entry.unusedSince.Add(retention))
+}
+
+func (p *Pool) closeUnused() {
+	p.entries = slices.DeleteFunc(p.entries, func(entry *pooledSession) bool {
+		if entry.userCount > 0 {
+			return false
+		}
+		if closeAt := entry.unusedSince.Add(retention); p.env.Scheduler.Now() < closeAt {
+			p.closeTimer.ResetIfEarlier(closeAt)
+			return false
+		}
+		entry.session.Close()
+		maps.DeleteFunc(p.owners, func(_ *transport.Session, owner *pooledSession) bool { return owner == entry })
+		return true
+	})
+}
+
+// LastReceived returns when any server was last heard, or zero.
+func (p *Pool) LastReceived() (latest clock.Time) {
+	for _, entry := range p.entries {
+		latest = max(latest, entry.session.LastReceived())
+	}
+	return latest
+}
+
+// PickEntry returns a session to some server that has answered recently: the nearest for attempt
+// 0, and others in turn for later attempts. Once they are exhausted it also dials a bootstrap
+// address. It returns nil if there is no such session yet.
+func (p *Pool) PickEntry(attempt int) *transport.Session {
+	var candidates []*transport.Session
+	for _, entry := range p.entries {
+		if entry.session.IsEstablished() && p.env.Scheduler.Since(entry.session.LastReceived()) < SilenceLimit {
+			candidates = append(candidates, entry.session)
+		}
+	}
+	if attempt >= len(candidates) {
+		p.dialBootstrap()
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(candidates, func(a, b *transport.Session) int { return cmp.Compare(a.RoundTripTime(), b.RoundTripTime()) })
+	return candidates[attempt%len(candidates)]
+}
+
+func (p *Pool) dialBootstrap() {
+	now := p.env.Scheduler.Now()
+	if now < p.nextBootstrap || len(p.bootstrapDials) >= len(p.bootstrap) {
+		return
+	}
+	p.nextBootstrap = now.Add(bootstrapInterval)
+	if len(p.bootstrapDials) == maxBootstrapDialCount {
+		p.bootstrapDials[0].Close()
+		p.bootstrapDials = slices.Delete(p.bootstrapDials, 0, 1)
+		p.nextBootstrap = now.Add(minDialDuration / maxBootstrapDialCount)
+	}
+	p.bootstrapIndex = (p.bootstrapIndex + 1) % len(p.bootstrap)
+	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(p.bootstrap[p.bootstrapIndex], wire.ID{}))
+}
+
+// adoptBootstrapSession keeps the first bootstrap session that is established, and closes the rest.
+func (p *Pool) adoptBootstrapSession(session *transport.Session) {
+	if !slices.Contains(p.bootstrapDials, session) {
+		return
+	}
+	dials := p.bootstrapDials
+	p.bootstrapDials = nil
+	for _, dial := range dials {
+		if dial == session && p.findEntry(session.Peer().ID) == nil {
+			p.markUnused(p.addEntry(session.Peer().ID, session))
+		} else {
+			dial.Close()
+		}
+	}
+}
