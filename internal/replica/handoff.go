@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"ringtalk/internal/overlay"
+	"ringtalk/internal/wire"
+)
+
+const (
+	// warmUpPeriod is how long a new or restarted replica is published and caught up before it
+	// replaces a voter or takes the leadership. Handsets subscribe to it meanwhile.
+	warmUpPeriod        = 2 * time.Second
+	handoffPollInterval = 50 * time.Millisecond
+	// A server adds one learner per plannedHandoffInterval to the ranges that it leads, or one per
+	// replacementInterval to replace a failed server. It can save up handoffBurstPeriod.
+	plannedHandoffInterval = 5 * time.Millisecond
+	replacementInterval    = 100 * time.Millisecond
+	handoffBurstPeriod     = 200 * time.Millisecond
+)
+
+// HandoffPhase is the step of a handoff that a replica observes.
+type HandoffPhase uint8
+
+// The phases of a handoff. Only the leader observes PhaseTransfer.
+const (
+	PhaseStable HandoffPhase = iota
+	PhaseLearner
+	PhaseJoint
+	PhaseTransfer
+)
+
+// HandoffPhase returns the current step of the range's handoff.
+func (r *Range) HandoffPhase() HandoffPhase {
+	switch {
+	case r.leadership != nil && r.leadership.transferTarget != raft.None:
+		return PhaseTransfer
+	case r.configuration.isJoint():
+		return PhaseJoint
+	case slices.ContainsFunc(r.configuration.members, member.isLearner):
+		return PhaseLearner
+	default:
+		return PhaseStable
+	}
+}
+
+func (r *Range) scheduleHandoffStep(delay time.Duration) {
+	if r.leadership != nil {
+		r.leadership.handoffTimer.ResetIfEarlier(r.host.env.Scheduler.Now().Add(delay))
+	}
+}
+
+// advanceHandoff takes one step toward the overlay's placement. Each step is derived from the
+// committed configuration, so any leader continues the handoff of its predecessor.
+func (r *Range) advanceHandoff() {
+	switch l := r.leadership; {
+	case l.transferTarget != raft.None:
+		r.continueTransfer()
+	case r.host.writer.isStalled:
+		r.transferIfPreferred(0)
+	case !l.isEstablished:
+	case r.Term() < r.Generation():
+		// Receivers may remember the epochs of the cluster from which the state was imported.
+		r.restartTerm(r.Generation())
+	case r.applied.index < l.changeIndex:
+		r.scheduleHandoffStep(handoffPollInterval)
+	case r.host.overlay.IsJoined():
+		if next, isChanged := r.planConfiguration(); isChanged {
+			r.proposeConfiguration(next)
+		} else {
+			r.transferIfPreferred(warmUpPeriod)
+		}
+	}
+	r.processReady()
+	if r.HandoffPhase() != PhaseStable {
+		r.scheduleHandoffStep(handoffPollInterval)
+	}
+}
+
+func (r *Range) proposeConfiguration(next configuration) {
+	change := r.configuration.buildConfChange(next)
+	change.Context = mustMarshal(next.encode())
+	l := r.leadership
+	r.callRaft(func(node *raft.RawNode) {
+		if node.ProposeConfChange(change) == nil {
+			r.host.stats.ConfigurationChanges++
+		}
+	})
+	r.scheduleRetransmission()
+	r.processReady()
+	l.changeIndex = r.log.getLast().index
+}
+
+func (r *Range) planConfiguration() (next configuration, isChanged bool) {
+	current, placement := r.configuration, r.host.overlay.PlaceRange(r.id)
+	if current.isJoint() {
+		// An outgoing leader transfers its leadership first.
+		self, _ := current.findMember(r.replicaID)
+		return current.leaveJoint(), self.isVoter || len(r.listLeaderCandidates()) == 0
+	}
+	for _, m := range current.members {
+		if m.isLearner() && !r.isPlaced(m, placement) {
+			return current.removeMember(m.id), true
+		}
+	}
+	for _, server := range placement {
+		if !r.hasReplicaOn(current.members, server) && r.host.canLead(server) && len(current.members) < maxMemberCount && r.acquireHandoffPermit() {
+			record, _ := r.host.overlay.GetMember(server)
+			return current.addMember(member{server: server, bootID: record.BootID}), true
+		}
+	}
+	if voters := r.selectVoters(placement); !slices.Equal(voters, current.listVoters()) {
+		next = current.enterJoint(voters)
+		return next, next.hasQuorum(r.canAcknowledge)
+	}
+	return current, false
+}
+
+// selectVoters adds the learners that are ready to the voters, and drops the voters that they
+// replace. A range shrinks only when a server leaves an overlay that has no other to take over.
+func (r *Range) selectVoters(placement []wire.ID) []member {
+	voters := slices.DeleteFunc(slices.Clone(r.configuration.members), func(m member) bool {
+		return m.isLearner() && !r.isPromotable(m)
+	})
+	isPlacementCovered := !slices.ContainsFunc(placement, func(server wire.ID) bool { return !r.hasReplicaOn(voters, server) })
+	dropVoters := func(minCount int, isSelected func(member) bool) {
+		for index := len(voters) - 1; index >= 0 && len(voters) > minCount; index-- {
+			if !r.isPlaced(voters[index], placement) && isSelected(voters[index]) {
+				voters = slices.Delete(voters, index, index+1)
+			}
+		}
+	}
+	dropVoters(overlay.ReplicaCount, r.isLost)
+	dropVoters(overlay.ReplicaCount, func(m member) bool { return !r.canAcknowledge(m) })
+	dropVoters(overlay.ReplicaCount, r.isLeaving)
+	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
+	if isPlacementCovered && len(placement) > 0 {
+		dropVoters(len(placement), func(m member) bool { return r.isLost(m) || r.isLeaving(m) })
+	}
+	return voters
+}
+
+// isPromotable reports whether a learner may become a voter. The range is one failure away from
+// losing its majority while it has a lost voter, so then the learner skips the warm-up.
+func (r *Range) isPromotable(learner member) bool {
+	period := warmUpPeriod
+	if slices.ContainsFunc(r.configuration.members, func(m member) bool { return m.server == learner.server && r.isLost(m) }) {
+		period = 0
+	}
+	return r.hasBeenCaughtUp(learner, period) && r.host.canLead(learner.server)
+}
+
+func (r *Range) isPlaced(m member, placement []wire.ID) bool {
+	return slices.Contains(placement, m.server) && !r.isLost(m)
+}
+
+func (r *Range) hasReplicaOn(members []member, server wire.ID) bool {
+	return slices.ContainsFunc(members, func(m member) bool { return m.server == server && !r.isLost(m) })
+}
+
+func (r *Range) isLeaving(m member) bool {
+	record, _ := r.host.overlay.GetMember(m.server)
+	return record.State == overlay.StateDraining || record.State == overlay.StateLeft
+}
+
+func (r *Range) canAcknowledge(m member) bool {
+	return r.isReachable(m) && !r.host.overlay.IsDiskStalled(m.server)
+}
+
+// acquireHandoffPermit applies the server's rate limit to the addition of a learner. If it refuses,
+// it schedules another attempt.
+func (r *Range) acquireHandoffPermit() bool {
+	h, now := r.host, r.host.env.Scheduler.Now()
+	if now < h.nextHandoffAt {
+		r.scheduleHandoffStep(handoffPollInterval)
+		return false
+	}
+	interval := plannedHandoffInterval
+	for _, m := range r.configuration.members {
+		if record, _ := h.overlay.GetMember(m.server); record.IsFailed {
+			interval = replacementInterval
+		}
+	}
+	h.nextHandoffAt = max(h.nextHandoffAt, now.Add(-handoffBurstPeriod)).Add(interval)
+	return true
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// transferTimeout, plus three round trips, is how long a leadership transfer may hold proposals.
+const transferTimeout = 250 * time.Millisecond
+
+// transferIfPreferred transfers the leadership to the most preferred voter that ranks above this
+// replica and has been caught up for minWarmUp. All candidates rank above a leader that is
+// stopping, draining, stalled or outgoing.
+func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
+	if !r.configuration.hasQuorum(r.canAcknowledge) {
+		return
+	}
+	for _, candidate := range r.listLeaderCandidates() {
+		if candidate.id == r.replicaID {
+			return
+		}
+		isReplicating := r.getProgress(candidate.id).State == tracker.StateReplicate && r.measureSilence(candidate) < transferTimeout
+		if isReplicating && r.hasBeenCaughtUp(candidate, minWarmUp) {
+			r.startTransfer(candidate.id)
+			return
+		}
+		r.scheduleHandoffStep(handoffPollInterval)
+	}
+}
+
+func (r *Range) startTransfer(target uint64) {
+	r.leadership.transferTarget = target
+	r.leadership.transferDeadline = r.host.env.Scheduler.Now().Add(transferTimeout + 3*r.estimateRoundTrip())
+	r.host.stats.LeadershipTransfers++
+	r.callRaft(func(node *raft.RawNode) { node.TransferLeader(target) })
+	r.host.notifyObservers(r.id)
+}
+
+// continueTransfer repeats the transfer's message, or abandons the transfer after its deadline.
+func (r *Range) continueTransfer() {
+	l := r.leadership
+	// A transfer to the leader itself cancels the transfer in progress.
+	r.callRaft(func(node *raft.RawNode) { node.TransferLeader(r.replicaID) })
+	if r.host.env.Scheduler.Now() < l.transferDeadline {
+		r.callRaft(func(node *raft.RawNode) { node.TransferLeader(l.transferTarget) })
+		return
+	}
+	r.probeFollower(l.transferTarget)
+	if r.leadership != l {
+		return
+	}
+	held := l.heldProposals
+	l.transferTarget, l.heldProposals = raft.None, nil
+	for _, pending := range held {
+		r.appendProposal(pending, pending.data)
+	}
+}

@@ -1,0 +1,133 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// The store is read only at startup, so the block cache is nearly useless.
+	blockCacheBytes = 256 << 10
+	memTableBytes   = 1 << 20
+	maxOpenFiles    = 64
+	// closeTimeout bounds how long Close waits for a stalled or full disk.
+	closeTimeout = 3 * time.Second
+)
+
+// ErrCloseTimeout means that Close abandoned a store whose disk is stalled or full.
+var ErrCloseTimeout = errors.New("storage: timeout while closing the store")
+
+// PebbleDisk is a Disk in one Pebble store. One goroutine performs the writes.
+type PebbleDisk struct {
+	database *pebble.DB
+	lineage  *lineageTracker
+	post     func(func())
+	// requests has capacity for the one outstanding Write.
+	requests chan writeRequest
+	closed   chan error
+}
+
+// OpenPebble opens the store in directory, and creates it if necessary. post must run its argument
+// on the machine's goroutine; it may be nil if Write is never called.
+func OpenPebble(directory string, post func(func()), logger *slog.Logger) (*PebbleDisk, error) {
+	return openPebbleOn(vfs.Default, directory, post, logger)
+}
+
+func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger *slog.Logger) (*PebbleDisk, error) {
+	retrying := &retryingFS{FS: fileSystem, logger: logger}
+	database, err := pebble.Open(directory, &pebble.Options{
+		FS:                 retrying,
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		CacheSize:          blockCacheBytes,
+		MemTableSize:       memTableBytes,
+		MaxOpenFiles:       maxOpenFiles,
+		Logger:             pebbleLogger{logger},
+		// With small memtables, the default of 2 blocks writes whenever one flush is slow.
+		MemTableStopWritesThreshold: 8,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", directory, err)
+	}
+	retrying.isEnabled.Store(true)
+	disk := &PebbleDisk{database: database, lineage: newLineageTracker(), post: post, requests: make(chan writeRequest, 1), closed: make(chan error, 1)}
+	go disk.serveWrites()
+	return disk, nil
+}
+
+// Load implements Disk.
+func (d *PebbleDisk) Load(visit func(key, value []byte) error) error {
+	iterator, err := d.database.NewIter(&pebble.IterOptions{UpperBound: []byte(lineageKey)})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = visit(iterator.Key(), iterator.Value())
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// Commit implements Disk.
+func (d *PebbleDisk) Commit(batch *Batch) error {
+	pebbleBatch := d.database.NewBatch()
+	defer pebbleBatch.Close()
+	for _, change := range batch.operations {
+		var err error
+		if change.isDeletion {
+			err = pebbleBatch.Delete(change.key, nil)
+		} else {
+			err = pebbleBatch.Set(change.key, change.value, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !batch.Sync {
+		return pebbleBatch.Commit(pebble.NoSync)
+	}
+	return d.lineage.commitBatch(pebbleBatch)
+}
+
+// Write implements Disk.
+func (d *PebbleDisk) Write(batch *Batch, done func(error)) { d.requests <- writeRequest{batch, done} }
+
+// Close finishes the outstanding Write and closes the store. The machine must have stopped.
+func (d *PebbleDisk) Close() error {
+	close(d.requests)
+	select {
+	case err := <-d.closed:
+		return err
+	case <-time.After(closeTimeout):
+		return ErrCloseTimeout
+	}
+}
+
+func (d *PebbleDisk) serveWrites() {
+	for request := range d.requests {
+		err := d.Commit(request.batch)
+		d.post(func() { request.done(err) })
+	}
+	d.closed <- errors.Join(d.database.Close(), d.lineage.closeMarker())
+}
+
+// pebbleLogger sends Pebble's messages to a structured logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf reports corruption or a failed fsync, after which Pebble must not continue. It blocks
+// forever instead of exiting: the server reports a stalled disk and keeps forwarding frames.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.logger.Error("the store has failed; repair the disk and restart the server", "detail", fmt.Sprintf(format, arguments...))
+	select {}
+}

@@ -1,0 +1,8 @@
+package wire
+
+// Kinds of the replicated ranges' messages, which only servers exchange.
+const (
+	KindRangeEnvelope Kind = firstReplicaKind + iota
+	KindRangeRequest
+	KindRangeResponse
+)
