@@ -3,6 +3,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ type Options struct {
 	ClockError time.Duration
 	// Duration is the divisor of the report's rates. Zero means from the first press to the last.
 	Duration time.Duration
+	// LoadEnd, if not zero, excludes later grants and frames from the rates.
+	LoadEnd history.Time
 }
 
 // Checker is a history.Sink that indexes records for Check. It is not safe for concurrent use.
@@ -60,6 +63,7 @@ func (c *Checker) Check(options Options) (*Report, error) {
 	run := &analysis{
 		clockError: history.ConvertDuration(options.ClockError),
 		endTime:    c.endTime,
+		loadEnd:    cmp.Or(options.LoadEnd, never),
 		faults:     newFaultIndex(c.faults, c.handsets),
 		report:     newReport(),
 		presses:    interval{never, -never},
@@ -79,6 +83,7 @@ func (c *Checker) Check(options Options) (*Report, error) {
 type analysis struct {
 	clockError history.Time
 	endTime    history.Time
+	loadEnd    history.Time
 	faults     *faultIndex
 	report     *Report
 	// presses spans all request records.

@@ -66,6 +66,9 @@ func (a *analysis) measureMissedPress(request *request) {
 // The wait for a silent holder's lease is none of these.
 func (a *analysis) measureGrant(hold, previous *request) {
 	hold.tallies.addCount(counterGrants, 1)
+	if hold.grantTime <= a.loadEnd {
+		hold.tallies.addCount(counterGrantsUnderLoad, 1)
+	}
 	idleTime, wasSilent := -never, false
 	if previous != nil {
 		idleTime = previous.endTime + history.MaxFrameDelay
@@ -91,6 +94,9 @@ func (a *analysis) measureRuns(hold *request, listener *member, runs []playRun) 
 		hold.tallies.addCount(counterPlayedFrames, run.countFrames())
 		hold.tallies.addCount(counterRelayedFrames, int(run.relayedFrames))
 		hold.tallies.addSample(latencyFrameDelay, run.maxDelay, run.countFrames())
+		if run.start <= a.loadEnd {
+			hold.tallies.addCount(counterFramesUnderLoad, min(run.countFrames(), int((a.loadEnd-run.start)/frameDuration)+1))
+		}
 	}
 	captureEnd := hold.getCaptureTime(hold.frameCount)
 	for _, membership := range listener.memberships {

@@ -17,6 +17,8 @@ const (
 	counterLostFrames
 	counterPlayedFrames
 	counterRelayedFrames
+	counterGrantsUnderLoad
+	counterFramesUnderLoad
 	counterCount
 )
 
@@ -82,10 +84,10 @@ func (t *tally) computeFigures(duration time.Duration) Figures {
 		LostFramesByFault:       t.lostFrames,
 		ListenerFrames:          t.counts[counterPlayedFrames],
 		RelayedFrames:           t.counts[counterRelayedFrames],
-		ListenerFramesPerSecond: computeRatio(t.counts[counterPlayedFrames], duration.Seconds()),
+		ListenerFramesPerSecond: computeRatio(t.counts[counterFramesUnderLoad], duration.Seconds()),
 		Requests:                t.counts[counterRequests],
 		Grants:                  t.counts[counterGrants],
-		GrantsPerSecond:         computeRatio(t.counts[counterGrants], duration.Seconds()),
+		GrantsPerSecond:         computeRatio(t.counts[counterGrantsUnderLoad], duration.Seconds()),
 		Refusals:                t.refusals,
 	}
 	if figures.Refusals == nil {

@@ -1,0 +1,58 @@
+package history
+
+import "encoding/binary"
+
+// A payload is the low 32 bits of its capture time, followed by a pattern that depends on that
+// time and on the FrameKey. A listener thus detects an altered or misattributed frame by itself.
+const (
+	captureTimeSize = 4
+	// patternIncrement is 2^64 divided by the golden ratio.
+	patternIncrement = 0x9e3779b97f4a7c15
+)
+
+// FrameKey identifies a frame within a run.
+type FrameKey struct {
+	Group    int
+	Token    uint64
+	Sequence uint32
+}
+
+func (k FrameKey) computePatternSeed(captureBits uint32) uint64 {
+	seed := uint64(k.Group)
+	for _, input := range [...]uint64{0, k.Token, uint64(k.Sequence)<<32 | uint64(captureBits), 0} {
+		seed = (seed + input + 1) * patternIncrement
+		seed ^= seed >> 32
+	}
+	return seed
+}
+
+// FillPayload writes the payload of a generated frame. It must be longer than 4 bytes.
+func FillPayload(payload []byte, key FrameKey, captureTime Time) {
+	binary.LittleEndian.PutUint32(payload, uint32(captureTime))
+	word := key.computePatternSeed(uint32(captureTime))
+	for pattern := payload[captureTimeSize:]; len(pattern) > 0; word += patternIncrement {
+		var encoded [8]byte
+		binary.LittleEndian.PutUint64(encoded[:], word)
+		pattern = pattern[copy(pattern, encoded[:]):]
+	}
+}
+
+// VerifyPayload returns the capture time, which must be within 35 minutes of now. For a payload
+// that is not intact it returns now.
+func VerifyPayload(payload []byte, key FrameKey, now Time) (captureTime Time, isIntact bool) {
+	if len(payload) <= captureTimeSize {
+		return now, false
+	}
+	captureBits, pattern := binary.LittleEndian.Uint32(payload), payload[captureTimeSize:]
+	word, difference := key.computePatternSeed(captureBits), uint64(0)
+	for ; len(pattern) >= 8; pattern, word = pattern[8:], word+patternIncrement {
+		difference |= binary.LittleEndian.Uint64(pattern) ^ word
+	}
+	for index, value := range pattern {
+		difference |= uint64(value ^ byte(word>>(8*index)))
+	}
+	if difference != 0 {
+		return now, false
+	}
+	return now - Time(int32(uint32(now)-captureBits)), true
+}
