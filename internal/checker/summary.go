@@ -27,7 +27,7 @@ func (r *Report) FormatSummary() string {
 			addLine(label, "%v", distribution)
 		}
 	}
-	addLine("violations", "%s", formatCounts(r.Violations))
+	addLine("violations", "%s", FormatCounts(r.Violations))
 	for _, violation := range r.ViolationSamples {
 		fmt.Fprintf(&summary, "  %v\n", violation)
 	}
@@ -35,7 +35,7 @@ func (r *Report) FormatSummary() string {
 	addMissRate("  standing groups", &r.Standing)
 	addMissRate("  incident groups", &r.Incident)
 	addMissRate("  fault windows", &r.FaultWindows)
-	addLine("  causes", "%s", formatCounts(r.MissesByCause))
+	addLine("  causes", "%s", FormatCounts(r.MissesByCause))
 	for _, miss := range r.MissSamples[:min(len(r.MissSamples), maxSummaryMisses)] {
 		fmt.Fprintf(&summary, "  %v\n", miss)
 	}
@@ -47,11 +47,12 @@ func (r *Report) FormatSummary() string {
 	addDistribution("frame delay", r.FrameDelay)
 	addLine("longest gap", "planned %.0f  failure %.0f  no fault %.0f ms", r.MaxGap.Planned, r.MaxGap.Failure, r.MaxGap.NoFault)
 	addLine("load", "%.0f listener-frames/s, %.1f grants/s, relay share %.2f", r.ListenerFramesPerSecond, r.GrantsPerSecond, r.RelayShare)
-	addLine("requests", "%d, granted %d, refused: %s", r.Requests, r.Grants, formatCounts(r.Refusals))
+	addLine("requests", "%d, granted %d, refused: %s", r.Requests, r.Grants, FormatCounts(r.Refusals))
 	return summary.String()
 }
 
-func formatCounts(counts map[string]int) string {
+// FormatCounts returns counts as key=count fields, ordered by key.
+func FormatCounts(counts map[string]int) string {
 	if len(counts) == 0 {
 		return "none"
 	}

@@ -16,11 +16,6 @@ type Packet struct {
 	Datagram []byte
 }
 
-// Counters are the totals of one host over all of its boots.
-type Counters struct {
-	PacketsSent, BytesSent, PacketsReceived, BytesReceived int64
-}
-
 type route struct{ source, destination *Host }
 
 // Block drops what source sends to destination, until as many Unblock calls or a Heal call.
