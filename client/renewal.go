@@ -40,7 +40,7 @@ func (c *RenewalConfig) validate() error {
 func (h *Handset) renewAutomatically(config Config) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
-		<-h.closed
+		<-h.loop.stopped
 		cancel()
 	}()
 	current, retryInterval := config.Credentials, time.Duration(0)
@@ -71,7 +71,7 @@ func (h *Handset) waitUntilRenewalDue(current *Credentials, minDelay time.Durati
 	checkInterval := min(renewalCheckInterval, lifetime/20)
 	for delay := max(minDelay, checkInterval); ; delay = checkInterval {
 		select {
-		case <-h.closed:
+		case <-h.loop.stopped:
 			return false
 		case <-time.After(delay):
 		}

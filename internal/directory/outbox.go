@@ -2,54 +2,72 @@ package directory
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"strings"
 
 	"ringtalk/internal/wire"
 )
 
-// maxOutboxEntries bounds a range's outbox. A group change that would exceed it is refused.
+// maxOutboxEntries bounds a range's outbox. A group change that would exceed it is refused. A
+// revocation never is.
 const maxOutboxEntries = 3 * MaxGroupSize
 
 // outbox holds the changes that a range must still deliver to other ranges. It is replicated with
 // the change that caused them, so a crash cannot separate a group from its members' records.
 type outbox map[wire.RangeID]*outboxQueue
 
-// outboxQueue holds the entries for one destination. A newer entry replaces one with the same key.
+// outboxQueue holds the entries for one destination, in the order of their versions.
 type outboxQueue struct {
-	entries       map[outboxKey]*wire.DirectoryChange
+	entries       []outboxEntry
 	latestVersion uint64
 	// deliveredVersion is not replicated. If it is not zero, this server has delivered the entries
 	// up to it, and their receipt is not yet in the log.
 	deliveredVersion uint64
 }
 
-// outboxKey identifies a membership, or a handset's revocation if group is empty.
-type outboxKey struct{ handset, group string }
-
-func compareOutboxKeys(a, b outboxKey) int {
-	return cmp.Or(strings.Compare(a.handset, b.handset), strings.Compare(a.group, b.group))
+// outboxEntry is a revocation, or an assignment of handset. Entries share immutable assignments.
+type outboxEntry struct {
+	handset    string
+	assignment *wire.Assignment
+	revocation *wire.Revocation
 }
 
-func getEntryVersion(entry *wire.DirectoryChange) uint64 {
-	return max(entry.GetAssignment().GetAssignment().GetVersion(), entry.GetRevocation().GetVersion())
+func (e outboxEntry) getVersion() uint64 {
+	return max(e.assignment.GetVersion(), e.revocation.GetVersion())
 }
 
-// add queues an assignment or a revocation.
-func (o outbox) add(rangeCount int, entry *wire.DirectoryChange) {
-	key, destination := outboxKey{handset: entry.GetRevocation().GetHandset()}, revocationRange
-	if change := entry.GetAssignment(); change != nil {
-		key = outboxKey{handset: change.Handset, group: change.Assignment.GetGroup()}
-		destination = wire.HandsetID(change.Handset).Range(rangeCount)
+func (e outboxEntry) encode() *wire.DirectoryChange {
+	if e.revocation != nil {
+		return wrapRevocation(e.revocation)
 	}
+	change := &wire.AssignmentChange{Handset: e.handset, Assignment: e.assignment}
+	return &wire.DirectoryChange{Change: &wire.DirectoryChange_Assignment{Assignment: change}}
+}
+
+func (o outbox) add(destination wire.RangeID, entry outboxEntry) {
 	queue := o[destination]
 	if queue == nil {
-		queue = &outboxQueue{entries: map[outboxKey]*wire.DirectoryChange{}}
+		queue = &outboxQueue{}
 		o[destination] = queue
 	}
-	queue.entries[key] = entry
-	queue.latestVersion = max(queue.latestVersion, getEntryVersion(entry))
+	queue.entries, queue.latestVersion = append(queue.entries, entry), entry.getVersion()
+}
+
+// restoreEntry adds an entry of a snapshot.
+func (o outbox) restoreEntry(change *wire.DirectoryChange, rangeCount int) {
+	if assigned := change.GetAssignment(); assigned != nil {
+		o.add(wire.HandsetID(assigned.Handset).Range(rangeCount), outboxEntry{handset: assigned.Handset, assignment: assigned.Assignment})
+	} else {
+		o.add(revocationRange, outboxEntry{revocation: change.GetRevocation()})
+	}
+}
+
+// checkCapacity reports whether addedCount more entries fit.
+func (o outbox) checkCapacity(addedCount int) *Error {
+	if count := o.countEntries(); count+addedCount > maxOutboxEntries {
+		return newError(CodeConflict, "the range has %d undelivered changes and cannot take %d more, the limit is %d; retry later",
+			count, addedCount, maxOutboxEntries)
+	}
+	return nil
 }
 
 func (o outbox) applyReceipt(receipt *wire.OutboxReceipt) {
@@ -58,9 +76,7 @@ func (o outbox) applyReceipt(receipt *wire.OutboxReceipt) {
 	if queue == nil {
 		return
 	}
-	maps.DeleteFunc(queue.entries, func(_ outboxKey, entry *wire.DirectoryChange) bool {
-		return getEntryVersion(entry) <= receipt.Version
-	})
+	queue.entries = slices.DeleteFunc(queue.entries, func(entry outboxEntry) bool { return entry.getVersion() <= receipt.Version })
 	if queue.deliveredVersion <= receipt.Version {
 		queue.deliveredVersion = 0
 	}
@@ -91,12 +107,12 @@ func (q *outboxQueue) hasUndeliveredEntries() bool {
 	return q != nil && q.latestVersion > q.deliveredVersion
 }
 
-// appendEntries appends the entries that are newer than afterVersion, ordered by key.
-func (q *outboxQueue) appendEntries(entries []*wire.DirectoryChange, afterVersion uint64) []*wire.DirectoryChange {
-	for _, key := range slices.SortedFunc(maps.Keys(q.entries), compareOutboxKeys) {
-		if entry := q.entries[key]; getEntryVersion(entry) > afterVersion {
-			entries = append(entries, entry)
+// appendEntries appends the entries that are newer than afterVersion.
+func (q *outboxQueue) appendEntries(changes []*wire.DirectoryChange, afterVersion uint64) []*wire.DirectoryChange {
+	for _, entry := range q.entries {
+		if entry.getVersion() > afterVersion {
+			changes = append(changes, entry.encode())
 		}
 	}
-	return entries
+	return changes
 }

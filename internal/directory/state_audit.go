@@ -2,7 +2,6 @@ package directory
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"ringtalk/internal/wire"
@@ -41,15 +40,26 @@ func formatMember(member Member) string {
 	return member.Name
 }
 
-// summarizeNames sorts names and returns one audit detail that lists them, or none for no names.
-func summarizeNames(verb string, names []string) []string {
-	if len(names) == 0 {
+// nameSummary counts names and keeps the first maxAuditNames of them.
+type nameSummary struct {
+	names []string
+	count int
+}
+
+func (s *nameSummary) add(name string) {
+	if s.count++; s.count <= maxAuditNames {
+		s.names = append(s.names, name)
+	}
+}
+
+// describe returns one audit detail, or none if there are no names.
+func (s *nameSummary) describe(verb string) []string {
+	if s.count == 0 {
 		return nil
 	}
-	slices.Sort(names)
-	detail := verb + " " + strings.Join(names[:min(len(names), maxAuditNames)], ", ")
-	if len(names) > maxAuditNames {
-		detail += fmt.Sprintf(" and %d more", len(names)-maxAuditNames)
+	detail := verb + " " + strings.Join(s.names, ", ")
+	if s.count > maxAuditNames {
+		detail += fmt.Sprintf(" and %d more", s.count-maxAuditNames)
 	}
 	return []string{detail}
 }

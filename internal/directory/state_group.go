@@ -9,10 +9,12 @@ import (
 	"ringtalk/internal/wire"
 )
 
-// memberEdit is the effect of a GroupChange on the members.
-type memberEdit struct {
-	stored  map[wire.ID]Member
-	removed map[wire.ID]Member
+// memberEdit is the effect of a GroupChange on the members. No handset occurs twice.
+type memberEdit struct{ stored, removed []identifiedMember }
+
+type identifiedMember struct {
+	id wire.ID
+	Member
 }
 
 func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
@@ -32,11 +34,11 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	if count := edit.countResultingMembers(group); count > MaxGroupSize {
 		return newError(CodeInvalid, "group %q would have %d members, the limit is %d", group.Name, count, MaxGroupSize)
 	}
-	if count := t.outbox.countEntries(); count+len(edit.stored)+len(edit.removed) > maxOutboxEntries {
-		return newError(CodeConflict, "the range of group %q has %d undelivered membership changes, the limit is %d; retry later",
-			group.Name, count, maxOutboxEntries)
+	if err := t.outbox.checkCapacity(len(edit.stored) + len(edit.removed)); err != nil {
+		return err
 	}
-	details := slices.Concat(group.applySettings(change), t.applyMemberEdit(group, edit))
+	details := slices.Concat(group.applySettings(change), group.applyMemberEdit(edit))
+	t.sendAssignments(group, edit)
 	if change.Mode == wire.GroupChange_MODE_DELETE {
 		action = "delete"
 		delete(t.groups, groupID)
@@ -83,31 +85,41 @@ func (g *Group) applySettings(change *wire.GroupChange) (details []string) {
 	return details
 }
 
-func planMemberEdit(group *Group, change *wire.GroupChange) memberEdit {
-	edit := memberEdit{removed: map[wire.ID]Member{}}
-	if change.Mode != wire.GroupChange_MODE_DELETE {
-		edit.stored = decodeMembers(change.Group.Members)
+func planMemberEdit(group *Group, change *wire.GroupChange) (edit memberEdit) {
+	records := change.Group.Members
+	if change.Mode == wire.GroupChange_MODE_DELETE {
+		records = nil
 	}
-	if change.Mode == wire.GroupChange_MODE_REPLACE || change.Mode == wire.GroupChange_MODE_DELETE {
-		for id, member := range group.members {
-			if _, isStored := edit.stored[id]; !isStored {
-				edit.removed[id] = member
-			}
+	isPlanned := make(map[wire.ID]bool, len(records))
+	appendOnce := func(members []identifiedMember, member Member) []identifiedMember {
+		if id := wire.HandsetID(member.Name); !isPlanned[id] {
+			isPlanned[id] = true
+			members = append(members, identifiedMember{id, member})
 		}
+		return members
 	}
 	for _, name := range change.RemovedMembers {
-		id := wire.HandsetID(name)
-		edit.removed[id] = Member{Name: name}
-		delete(edit.stored, id)
+		edit.removed = appendOnce(edit.removed, Member{Name: name})
+	}
+	edit.stored = make([]identifiedMember, 0, len(records))
+	for _, record := range records {
+		edit.stored = appendOnce(edit.stored, decodeMember(record))
+	}
+	if change.Mode == wire.GroupChange_MODE_REPLACE || change.Mode == wire.GroupChange_MODE_DELETE {
+		for _, id := range wire.SortedIDs(group.members) {
+			if !isPlanned[id] {
+				edit.removed = append(edit.removed, identifiedMember{id, group.members[id]})
+			}
+		}
 	}
 	return edit
 }
 
 func (e memberEdit) countResultingMembers(group *Group) int {
 	count := len(group.members) + len(e.stored)
-	for _, members := range []map[wire.ID]Member{e.stored, e.removed} {
-		for id := range members {
-			if _, isMember := group.members[id]; isMember {
+	for _, members := range [][]identifiedMember{e.stored, e.removed} {
+		for _, member := range members {
+			if _, isMember := group.members[member.id]; isMember {
 				count--
 			}
 		}
@@ -115,36 +127,45 @@ func (e memberEdit) countResultingMembers(group *Group) int {
 	return count
 }
 
-// applyMemberEdit changes the members and returns audit details. It sends an assignment even for
-// an unchanged member, so that repeating a change repairs a handset record that lost data in a
-// forced recovery. The resulting state does not depend on the order of iteration.
-func (t *transaction) applyMemberEdit(group *Group, edit memberEdit) (details []string) {
-	var added, modified, removed []string
-	for id, member := range edit.stored {
-		if previous, isMember := group.members[id]; !isMember {
-			added = append(added, formatMember(member))
-		} else if previous != member {
-			modified = append(modified, formatMember(member))
-		}
-		group.members[id] = member
-		assignment := &wire.Assignment{Group: group.Name, Version: t.version, ReceiveOnly: member.ReceiveOnly}
-		if group.IsIncident {
-			assignment.IncidentOpenedAtMs = group.createdAtMillis
-		}
-		t.sendAssignment(member.Name, assignment)
+// applyMemberEdit changes the members and returns audit details.
+func (g *Group) applyMemberEdit(edit memberEdit) (details []string) {
+	if len(g.members) == 0 {
+		g.members = make(map[wire.ID]Member, len(edit.stored))
 	}
-	for id, member := range edit.removed {
-		if _, isMember := group.members[id]; isMember {
-			removed = append(removed, member.Name)
+	var added, modified, removed nameSummary
+	for _, member := range edit.stored {
+		if previous, isMember := g.members[member.id]; !isMember {
+			added.add(formatMember(member.Member))
+		} else if previous != member.Member {
+			modified.add(formatMember(member.Member))
 		}
-		delete(group.members, id)
-		t.sendAssignment(member.Name, &wire.Assignment{Group: group.Name, Version: t.version, RemovedAtMs: t.timeMillis})
+		g.members[member.id] = member.Member
 	}
-	return slices.Concat(summarizeNames("added", added), summarizeNames("modified", modified), summarizeNames("removed", removed))
+	for _, member := range edit.removed {
+		if _, isMember := g.members[member.id]; isMember {
+			removed.add(member.Name)
+		}
+		delete(g.members, member.id)
+	}
+	return slices.Concat(added.describe("added"), modified.describe("modified"), removed.describe("removed"))
 }
 
-func (t *transaction) sendAssignment(handset string, assignment *wire.Assignment) {
-	t.outbox.add(t.rangeCount, &wire.DirectoryChange{Change: &wire.DirectoryChange_Assignment{
-		Assignment: &wire.AssignmentChange{Handset: handset, Assignment: assignment},
-	}})
+// sendAssignments queues an assignment even for an unchanged member, so that repeating a change
+// repairs a handset record that lost data in a forced recovery.
+func (t *transaction) sendAssignments(group *Group, edit memberEdit) {
+	var openedAtMillis int64
+	if group.IsIncident {
+		openedAtMillis = group.createdAtMillis
+	}
+	byReceiveOnly := map[bool]*wire.Assignment{
+		false: {Group: group.Name, Version: t.version, IncidentOpenedAtMs: openedAtMillis},
+		true:  {Group: group.Name, Version: t.version, IncidentOpenedAtMs: openedAtMillis, ReceiveOnly: true},
+	}
+	tombstone := &wire.Assignment{Group: group.Name, Version: t.version, RemovedAtMs: t.timeMillis}
+	for _, member := range edit.stored {
+		t.outbox.add(member.id.Range(t.rangeCount), outboxEntry{handset: member.Name, assignment: byReceiveOnly[member.ReceiveOnly]})
+	}
+	for _, member := range edit.removed {
+		t.outbox.add(member.id.Range(t.rangeCount), outboxEntry{handset: member.Name, assignment: tombstone})
+	}
 }

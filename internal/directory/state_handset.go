@@ -88,7 +88,7 @@ func (t *transaction) sendRevocation(record *wire.HandsetRecord) {
 	if record.IsRevoked {
 		revocation.MinIssuedAtS = math.MaxInt64
 	}
-	t.outbox.add(t.rangeCount, wrapRevocation(revocation))
+	t.outbox.add(revocationRange, outboxEntry{revocation: revocation})
 	t.result.Revocations = append(t.result.Revocations, revocation)
 }
 

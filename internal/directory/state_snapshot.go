@@ -50,7 +50,7 @@ func decodeSnapshot(encoded []byte, rangeCount int) (*state, error) {
 		s.revocations[wire.HandsetID(revocation.Handset)] = revocation
 	}
 	for _, entry := range snapshot.Outbox {
-		s.outbox.add(rangeCount, entry)
+		s.outbox.restoreEntry(entry, rangeCount)
 	}
 	return s, nil
 }

@@ -36,10 +36,13 @@ type Registration struct {
 	// candidates are the untried servers of the latest redirect.
 	candidates []*wire.RegistrarAddress
 	revision   *wire.DirectoryRevision
-	// attemptCount counts the requests since the last success; serverAttemptCount, those to registrar.
+	// attemptCount counts the requests sent since the last success, and serverAttemptCount the
+	// attempts to reach registrar.
 	attemptCount       int
 	serverAttemptCount int
-	isClosed           bool
+	// lacksSession is set if the latest attempt found no session to any server.
+	lacksSession bool
+	isClosed     bool
 }
 
 // New starts to register. onProfile receives the first profile and each newer one.
@@ -48,8 +51,9 @@ func New(env machine.Environment, endpoint *transport.Endpoint, pool *sessionpoo
 	r.timer = env.Scheduler.AfterFunc(0, r.sendRequest)
 	transport.HandleProto(endpoint, wire.KindRegistrationResponse, transport.FromServers, r.handleResponse)
 	endpoint.OnEstablished(func(session *transport.Session) {
-		if session == r.registrar || r.registrar == nil && session.Peer().IsServer() {
-			r.Refresh()
+		if !r.isClosed && (session == r.registrar || r.lacksSession && session.Peer().IsServer()) {
+			r.serverAttemptCount = 0
+			r.timer.ResetAfter(0)
 		}
 	})
 	return r
@@ -78,12 +82,13 @@ func (r *Registration) sendRequest() {
 	if session == nil {
 		session = r.pool.PickEntry(r.attemptCount)
 	}
-	if session != nil {
+	r.lacksSession = session == nil
+	if session != nil && session.IsEstablished() {
 		session.SendProto(wire.KindRegistrationRequest, &wire.RegistrationRequest{ProfileRevision: r.revision})
+		r.attemptCount++
 	}
-	r.attemptCount++
 	r.serverAttemptCount++
-	r.timer.ResetAfter(r.env.AddJitter(min(minRetryInterval*time.Duration(r.attemptCount), maxRetryInterval)))
+	r.timer.ResetAfter(r.env.AddJitter(min(minRetryInterval*time.Duration(max(r.attemptCount, 1)), maxRetryInterval)))
 }
 
 // acquireCandidate returns a session to the next candidate, or nil if none is left.
