@@ -2,13 +2,10 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -85,23 +82,9 @@ func (f *connectionFlags) loadClientConfig() (config admin.ClientConfig, err err
 		}
 	}
 	if f.tlsCAPath != "" {
-		config.HTTPClient, err = loadHTTPSClient(f.tlsCAPath)
+		config.HTTPClient, err = httpapi.LoadHTTPSClient(f.tlsCAPath)
 	}
 	return config, err
-}
-
-func loadHTTPSClient(caPath string) (*http.Client, error) {
-	content, err := os.ReadFile(caPath)
-	if err != nil {
-		return nil, fmt.Errorf("read --tls-ca: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("--tls-ca file %s contains no PEM certificate", caPath)
-	}
-	transport := httpapi.NewTransport()
-	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
-	return &http.Client{Transport: transport}, nil
 }
 
 // printResult prints value under --json. Otherwise it runs printText, and aligns its output at tabs.

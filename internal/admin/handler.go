@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/directory"
 	"ringtalk/internal/httpapi"
 	"ringtalk/internal/identity"
+	"ringtalk/internal/operations"
 )
 
 // Limits on the requests in progress and on the size of a body in bytes. Handsets enroll and renew
@@ -28,6 +29,10 @@ const (
 // Config connects a Handler to its server.
 type Config struct {
 	Directory *directory.Service
+	// Operations serves the routes about servers, ranges and floors. If it is nil, they are absent.
+	Operations *operations.Service
+	// SetIsolation runs on the event loop. It is nil unless the server permits fault injection.
+	SetIsolation func(Isolation)
 	// Post runs a function on the event loop that owns Directory.
 	Post func(func()) error
 	// Credentials are the server's. They say which certificates to trust.
@@ -67,6 +72,11 @@ func NewHandler(config Config) *Handler {
 	h.addIncidentRoutes()
 	h.addAuditRoutes()
 	h.addEnrollmentRoutes()
+	if config.Operations != nil {
+		h.addServerRoutes()
+		h.addRangeRoutes()
+		h.addFloorRoutes()
+	}
 	return h
 }
 

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
 	"ringtalk/internal/datadirectory"
@@ -29,6 +28,11 @@ const (
 	initializationConcurrency = 16
 )
 
+// SelectRangeCount returns the default range count of an overlay with founderCount founders.
+func SelectRangeCount(founderCount int) int {
+	return min(max(1<<bits.Len(uint(rangesPerFounder*founderCount)), minDefaultRangeCount), maxDefaultRangeCount)
+}
+
 // Initialize creates a new overlay in directory, which must be empty or absent. It writes the
 // first replicas into the founders' data directories. No server ever creates a range by itself, so
 // a founder that loses its disk cannot start a second history.
@@ -37,10 +41,17 @@ func Initialize(directory string, spec Spec) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	defaultRangeCount := min(max(1<<bits.Len(uint(rangesPerFounder*len(spec.Founders))), minDefaultRangeCount), maxDefaultRangeCount)
-	spec.RangeCount = cmp.Or(spec.RangeCount, defaultRangeCount)
+	return InitializeWithAuthority(directory, spec, authority)
+}
+
+// InitializeWithAuthority is Initialize with the CA of an earlier overlay, whose handset
+// certificates thereby stay valid after a restore.
+func InitializeWithAuthority(directory string, spec Spec, authority *identity.Authority) (*Deployment, error) {
+	spec.RangeCount = cmp.Or(spec.RangeCount, SelectRangeCount(len(spec.Founders)))
 	d := &Deployment{Spec: spec, Directory: directory, Authority: authority}
-	for _, step := range []func() error{d.validateFounders, d.createDirectory, d.IssueOperatorCredentials, d.enrollFounders, d.saveSpec} {
+	for _, step := range []func() error{
+		d.validateFounders, d.createDirectory, d.createTLSAuthority, d.IssueOperatorCredentials, d.enrollFounders, d.saveSpec,
+	} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -71,18 +82,14 @@ func (d *Deployment) createDirectory() error {
 	if entries, _ := os.ReadDir(d.Directory); len(entries) > 0 {
 		return fmt.Errorf("directory %s is not empty; an overlay is initialized only once", d.Directory)
 	}
-	if err := os.MkdirAll(d.Directory, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Join(d.Directory, enrolledDirectoryName), 0o700); err != nil {
 		return err
 	}
 	return d.Authority.Save(filepath.Join(d.Directory, authorityFileName))
 }
 
 func (d *Deployment) saveSpec() error {
-	content, err := yaml.Marshal(overlayFile{FormatVersion: formatVersion, Spec: d.Spec})
-	if err != nil {
-		return err
-	}
-	return identity.WriteSecretFile(filepath.Join(d.Directory, overlayFileName), content)
+	return writeYAML(filepath.Join(d.Directory, overlayFileName), overlayFile{FormatVersion: formatVersion, Spec: d.Spec})
 }
 
 func (d *Deployment) enrollFounders() error {

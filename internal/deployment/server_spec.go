@@ -2,7 +2,9 @@ package deployment
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -46,5 +48,21 @@ func ParseServerList(text string) ([]ServerSpec, error) {
 			return nil, fmt.Errorf("line %d is %q, expected NAME SITE HOST:PORT [URL]", index+1, line)
 		}
 	}
+	if len(specs) == 0 {
+		return nil, errors.New("no server is given; expected at least one NAME,SITE,HOST:PORT")
+	}
 	return specs, nil
+}
+
+// RestrictAuthority sets OmitsAuthority on all servers but the named ones. "none" names no server.
+func RestrictAuthority(servers []ServerSpec, names []string) error {
+	for _, name := range names {
+		if name != "none" && !slices.ContainsFunc(servers, func(server ServerSpec) bool { return server.Name == name }) {
+			return fmt.Errorf("server %q is to get the CA key, but is not in the list of servers", name)
+		}
+	}
+	for index := range servers {
+		servers[index].OmitsAuthority = !slices.Contains(names, servers[index].Name)
+	}
+	return nil
 }

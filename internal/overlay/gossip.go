@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -54,25 +53,23 @@ func (o *Overlay) selectNeighbors() {
 	}
 	previous := o.neighborCandidates
 	o.neighbors, o.neighborCandidates, o.areNeighborsStale = nil, nil, false
-	o.addNeighborAfter(o.self.ID)
-	for index := 1; index < neighborCount; index++ {
-		o.addNeighborAfter(wire.HashID("neighbor"+strconv.Itoa(index), o.self.Name))
+	isEligible := func(entry *memberEntry) bool {
+		return entry != o.self && entry.State != StateLeft && !entry.IsFailed && !slices.Contains(o.neighborCandidates, entry.ID)
+	}
+	o.addNeighbor(o.ring.listFollowing(o.self.ID, maxNeighborCandidates, isEligible))
+	for index := uint64(1); index < neighborCount; index++ {
+		o.addNeighbor(o.ring.findSuccessors(hashValues(getPosition(&o.self.ID), index), maxNeighborCandidates, isEligible))
 	}
 	for _, id := range previous {
 		o.Unwatch(id)
 	}
 }
 
-func (o *Overlay) addNeighborAfter(position wire.ID) {
-	start, candidateCount := o.ring.findIndex(position), 0
-	for offset := 0; offset < len(o.ring) && candidateCount < maxNeighborCandidates; offset++ {
-		entry := o.ring[(start+offset)%len(o.ring)]
-		if entry == o.self || entry.State == StateLeft || entry.IsFailed || slices.Contains(o.neighborCandidates, entry.ID) {
-			continue
-		}
+// addNeighbor watches the candidates up to the first that is alive, which becomes a neighbor.
+func (o *Overlay) addNeighbor(candidates []*memberEntry) {
+	for _, entry := range candidates {
 		o.neighborCandidates = append(o.neighborCandidates, entry.ID)
 		o.Watch(entry.ID)
-		candidateCount++
 		if o.IsAlive(entry.ID) {
 			o.neighbors = append(o.neighbors, entry.ID)
 			return

@@ -27,6 +27,16 @@ func (r ring) findIndex(id wire.ID) int {
 	return index
 }
 
+// listFollowing returns the first count members from id, in order of Node-ID, that satisfy isEligible.
+func (r ring) listFollowing(id wire.ID, count int, isEligible func(*memberEntry) bool) (entries []*memberEntry) {
+	for offset, start := 0, r.findIndex(id); offset < len(r) && len(entries) < count; offset++ {
+		if entry := r[(start+offset)%len(r)]; isEligible(entry) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
 // mixBits is the finalizer of SplitMix64. Placement depends on it, so it must never change.
 func mixBits(value uint64) uint64 {
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9

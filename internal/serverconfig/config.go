@@ -3,6 +3,7 @@ package serverconfig
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,6 +28,10 @@ type Config struct {
 	// AuthorityFile enables handset enrollment and certificate renewal on this server.
 	AuthorityFile string `yaml:"authority_file,omitempty"`
 	DataDirectory string `yaml:"data_directory"`
+	// RuntimeDirectory holds the marker which proves that DataDirectory is not an old copy. It must
+	// never be backed up or restored. Empty means $RUNTIME_DIRECTORY, which systemd sets; without
+	// either, a restarted replica must consult both of its peers.
+	RuntimeDirectory string `yaml:"runtime_directory,omitempty"`
 
 	HTTP    HTTP `yaml:"http"`
 	Options `yaml:",inline"`
@@ -49,6 +54,8 @@ type HTTP struct {
 type Options struct {
 	// HoldDown is overlay.Config.HoldDown.
 	HoldDown time.Duration `yaml:"hold_down,omitempty"`
+	// CertificateLifetime applies to the handset certificates that it issues. Zero means one year.
+	CertificateLifetime time.Duration `yaml:"certificate_lifetime,omitempty"`
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string `yaml:"log_level,omitempty"`
 	// LogFormat is json (the default) or text.
@@ -77,8 +84,10 @@ func Load(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("configuration %s: %w", path, err)
 	}
+	config.RuntimeDirectory = cmp.Or(config.RuntimeDirectory, os.Getenv("RUNTIME_DIRECTORY"))
 	for _, field := range []*string{
-		&config.CredentialsFile, &config.AuthorityFile, &config.DataDirectory, &config.HTTP.CertificateFile, &config.HTTP.KeyFile,
+		&config.CredentialsFile, &config.AuthorityFile, &config.DataDirectory, &config.RuntimeDirectory,
+		&config.HTTP.CertificateFile, &config.HTTP.KeyFile,
 	} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)

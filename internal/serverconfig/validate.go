@@ -32,6 +32,7 @@ func (c Config) Validate() error {
 		require(c.RangeCount >= 1 && c.RangeCount <= overlay.MaxRangeCount, "range_count", c.RangeCount, fmt.Sprint("1 to ", overlay.MaxRangeCount)),
 		require(c.CredentialsFile != "", "credentials_file", "", "a path"),
 		require(c.DataDirectory != "", "data_directory", "", "a path"),
+		require(c.CertificateLifetime == 0 || c.CertificateLifetime >= time.Second, "certificate_lifetime", c.CertificateLifetime, "at least 1s"),
 		require(c.HoldDown == 0 || c.HoldDown >= time.Second, "hold_down", c.HoldDown, "at least 1s"),
 		require(slices.Contains([]string{"", "debug", "info", "warn", "error"}, c.LogLevel), "log_level", c.LogLevel, "debug, info, warn or error"),
 		require(slices.Contains([]string{"", "json", "text"}, c.LogFormat), "log_format", c.LogFormat, "json or text"),
@@ -57,8 +58,8 @@ func (h HTTP) validate() error {
 	return errors.Join(
 		require(h.UsesTLS() || h.Plaintext || IsLoopback(h.GetListenAddress()), "http.url", h.URL,
 			"https on an interface other than loopback (set http.plaintext behind a TLS proxy)"),
-		require((h.CertificateFile == "") == (h.KeyFile == ""), "http.key_file", h.KeyFile, "a path exactly if http.certificate_file is set"),
-		require(h.CertificateFile == "" || h.UsesTLS(), "http.certificate_file", h.CertificateFile, "no value on a listener without TLS"),
+		require((h.CertificateFile != "") == h.UsesTLS(), "http.certificate_file", h.CertificateFile, "a path exactly if the listener serves TLS"),
+		require((h.KeyFile != "") == h.UsesTLS(), "http.key_file", h.KeyFile, "a path exactly if the listener serves TLS"),
 	)
 }
 

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringtalk/internal/backup"
+	"ringtalk/internal/identity"
+	"ringtalk/internal/wire"
+)
+
+func init() {
+	var options backup.RestoreOptions
+	restoreCommand := newAdminCommand(cobra.Command{
+		Use: "restore FILE", Short: "Restore a backup into a running, empty overlay; no token is issued again", Args: cobra.ExactArgs(1),
+	}, func(s *adminSession, args []string) error { return restoreBackup(s, args[0], options) })
+	restoreCommand.Flags().BoolVar(&options.Overwrites, "overwrite", false, "also replace ranges that hold groups or handsets")
+	restoreCommand.Flags().Func("range", "restore only the range with this `number`; may be repeated", func(text string) error {
+		rangeID, err := strconv.ParseUint(text, 10, 32)
+		options.Ranges = append(options.Ranges, wire.RangeID(rangeID))
+		return err
+	})
+	rootCommand.AddCommand(restoreCommand, newAdminCommand(cobra.Command{
+		Use: "backup FILE", Short: "Write all groups, handsets, revocations and the audit log to a file", Args: cobra.ExactArgs(1),
+	}, writeBackup))
+}
+
+func writeBackup(s *adminSession, args []string) error {
+	created, err := backup.Create(s.ctx, s.client)
+	if err != nil {
+		return err
+	}
+	content, err := created.Encode()
+	if err != nil {
+		return err
+	}
+	if err := identity.WriteSecretFile(args[0], content); err != nil {
+		return err
+	}
+	return s.printResult(created.Manifest, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %d ranges to %s (%d bytes). It does not hold the CA key; keep a copy of authority.key too.\n", created.RangeCount, args[0], len(content))
+	})
+}
+
+func restoreBackup(s *adminSession, path string, options backup.RestoreOptions) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoded, err := backup.Decode(content)
+	if err != nil {
+		return fmt.Errorf("%s is not a valid backup: %w", path, err)
+	}
+	if err := decoded.Restore(s.ctx, s.client, options); err != nil {
+		return err
+	}
+	return s.printResult(decoded.Manifest, func(w io.Writer) {
+		fmt.Fprintf(w, "Restored the state of %s. Repeat later changes, revocations above all.\n", decoded.CreatedAt.Format(time.RFC3339))
+	})
+}

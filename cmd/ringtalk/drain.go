@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"ringtalk/internal/operations"
+)
+
+func init() {
+	var isCancel bool
+	drainCommand := newAdminCommand(cobra.Command{
+		Use:   "drain SERVER...",
+		Short: "Remove running servers from the overlay, and wait until their shutdown is safe",
+		Long: "Hand over the servers' controllers, replicas and subscribers without interrupting a call. A drain is refused if a\n" +
+			"range would lose its majority. It continues if this command is interrupted. A restart needs only SIGTERM, no drain.",
+		Args: cobra.MinimumNArgs(1),
+	}, func(s *adminSession, names []string) error {
+		if isCancel {
+			return changeServers(s, names, "is active", func(name string) error { return s.client.CancelDrain(s.ctx, name) })
+		}
+		return changeServers(s, names, "is drained; shutdown is safe", func(name string) error { return drainServer(s, name) })
+	})
+	drainCommand.Flags().BoolVar(&isCancel, "cancel", false, "return draining or drained servers to service")
+	rootCommand.AddCommand(drainCommand, newAdminCommand(cobra.Command{
+		Use: "remove-server SERVER...", Short: "Remove servers that are permanently down, and replace their replicas now", Args: cobra.MinimumNArgs(1),
+	}, func(s *adminSession, names []string) error {
+		return changeServers(s, names, "is removed", func(name string) error { return s.client.RemoveServer(s.ctx, name) })
+	}))
+}
+
+func drainServer(s *adminSession, name string) error {
+	progress := rate.Sometimes{Interval: 2 * time.Second}
+	return s.client.DrainServer(s.ctx, name, func(status operations.ServerStatus) {
+		progress.Do(func() {
+			fmt.Fprintf(s.command.ErrOrStderr(), "%s holds %d replicas, leads %d ranges and has %d subscriptions\n",
+				name, status.ReplicaCount, status.LeaderCount, status.SubscriptionCount)
+		})
+	})
+}
+
+// changeServers runs change for all servers at once, and prints outcome for each that succeeded.
+func changeServers(s *adminSession, names []string, outcome string, change func(name string) error) error {
+	failures := make([]error, len(names))
+	var group sync.WaitGroup
+	for index, name := range names {
+		group.Go(func() { failures[index] = change(name) })
+	}
+	group.Wait()
+	changed := []string{}
+	for index, name := range names {
+		if failures[index] == nil {
+			changed = append(changed, name)
+		}
+	}
+	printErr := s.printResult(map[string][]string{"servers": changed}, func(w io.Writer) {
+		for _, name := range changed {
+			fmt.Fprintln(w, name, outcome)
+		}
+	})
+	return errors.Join(append(failures, printErr)...)
+}

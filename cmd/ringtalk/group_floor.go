@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ringtalk/internal/operations"
+)
+
+func init() {
+	groupCommand.AddCommand(
+		newAdminCommand(cobra.Command{
+			Use: "show GROUP", Short: "Show a group's controller, epoch, holder, queue and tree", Args: cobra.ExactArgs(1),
+		}, showGroup),
+		newAdminCommand(cobra.Command{
+			Use: "revoke-holder GROUP", Short: "Take the floor from the current talker", Args: cobra.ExactArgs(1),
+		}, revokeHolder),
+		newAdminCommand(cobra.Command{
+			Use: "acknowledge GROUP", Short: "Acknowledge a group's emergencies", Args: cobra.ExactArgs(1),
+		}, func(s *adminSession, args []string) error {
+			return s.confirmChange(s.client.AcknowledgeEmergency(s.ctx, args[0]), "group", args[0], "acknowledged")
+		}),
+	)
+}
+
+func showGroup(s *adminSession, args []string) error {
+	status, err := s.client.ShowGroup(s.ctx, args[0])
+	if err != nil {
+		return err
+	}
+	return s.printResult(status, func(w io.Writer) {
+		fmt.Fprintf(w, "Group:\t%s\nReplicas:\t%s\n", status.Name, formatRange(status.Range))
+		if status.HasMajority {
+			printFloor(w, status)
+		} else {
+			fmt.Fprintln(w, "Controller:\tnone: no majority answers, so new floor requests are refused")
+		}
+		fmt.Fprintln(w, "\nSERVER\tSITE\tROLE\tREACHABLE\tLISTENERS\tSTANDBYS\tRELAYS\tFRAMES SENT")
+		for _, node := range status.Tree {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%d\t%d\t%d\t%d\n",
+				node.Server, node.Site, node.Role, node.IsReachable, node.ListenerCount, node.StandbyCount, node.RelayCount, node.FramesSent)
+		}
+	})
+}
+
+func printFloor(w io.Writer, status operations.GroupStatus) {
+	formatRequest := func(request operations.FloorRequest) string {
+		return fmt.Sprintf("%s (priority %d)", request.Handset, request.Priority)
+	}
+	holder := "none"
+	if status.Holder != nil {
+		holder = formatRequest(*status.Holder)
+	}
+	var queue []string
+	for _, request := range status.Queue {
+		queue = append(queue, formatRequest(request))
+	}
+	fmt.Fprintf(w, "Controller:\t%s\nEpoch:\t%d\nToken:\t%d\nHolder:\t%s\n", status.Controller, status.Epoch, status.Token, holder)
+	fmt.Fprintf(w, "Queue:\t%s\nEmergencies:\t%s\n", cmp.Or(strings.Join(queue, ", "), "empty"), cmp.Or(strings.Join(status.Emergencies, ", "), "none"))
+	fmt.Fprintf(w, "Members:\t%d, of which %d connected\n", status.MemberCount, len(status.Connected))
+}
+
+func revokeHolder(s *adminSession, args []string) error {
+	status, err := s.client.ShowGroup(s.ctx, args[0])
+	switch {
+	case err != nil:
+		return err
+	case !status.HasMajority:
+		return fmt.Errorf("group %q has no majority; a hold in it ends when its lease expires", args[0])
+	case status.Holder == nil:
+		return fmt.Errorf("no handset holds the floor of group %q", args[0])
+	default:
+		return s.confirmChange(s.client.RevokeHolder(s.ctx, args[0], status.Token), "holder", status.Holder.Handset, "lost the floor")
+	}
+}

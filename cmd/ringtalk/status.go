@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ringtalk/internal/operations"
+)
+
+// maxListedItems bounds each list in the text form of a status. --json gives all items.
+const maxListedItems = 20
+
+func init() {
+	rootCommand.AddCommand(newAdminCommand(cobra.Command{
+		Use: "status", Short: "Show the servers, handoffs, under-replicated ranges and groups without a majority", Args: cobra.NoArgs,
+	}, func(s *adminSession, _ []string) error {
+		status, err := s.client.GetStatus(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.printResult(status, func(w io.Writer) { printClusterStatus(w, status) })
+	}))
+}
+
+func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
+	fmt.Fprintln(w, "SERVER\tSITE\tADDRESS\tSTATE\tHEALTH\tREPLICAS\tLEADS\tSUBSCRIPTIONS\tPACKETS/S")
+	slices.SortFunc(status.Servers, func(left, right operations.ServerStatus) int {
+		return cmp.Or(cmp.Compare(left.Site, right.Site), cmp.Compare(len(left.Name), len(right.Name)), cmp.Compare(left.Name, right.Name))
+	})
+	for _, server := range status.Servers {
+		load := "-\t-\t-\t-"
+		if server.IsReachable {
+			load = fmt.Sprintf("%d\t%d\t%d\t%d", server.ReplicaCount, server.LeaderCount, server.SubscriptionCount, server.DatagramsPerSecond)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", server.Name, server.Site, server.Address, server.State, formatHealth(server), load)
+	}
+	fmt.Fprintf(w, "\n%d ranges: %d in handoff, %d under-replicated, %d without a majority\n",
+		status.RangeCount, len(status.Handoffs), len(status.UnderReplicated), len(status.WithoutMajority))
+	printSection(w, "Groups without a majority", status.GroupsWithoutMajority, strings.Clone)
+	printSection(w, "Ranges without a majority", status.WithoutMajority, formatRange)
+	printSection(w, "Under-replicated ranges", status.UnderReplicated, formatRange)
+	printSection(w, "Handoffs", status.Handoffs, formatRange)
+}
+
+func formatHealth(server operations.ServerStatus) string {
+	switch {
+	case server.IsDiskStalled:
+		return "disk stalled"
+	case server.IsFailed:
+		return "failed"
+	case !server.IsReachable:
+		return "unreachable"
+	case !server.IsReady:
+		return "not ready"
+	default:
+		return "ready"
+	}
+}
+
+func printSection[T any](w io.Writer, title string, items []T, format func(T) string) {
+	if len(items) > 0 {
+		fmt.Fprintf(w, "\n%s:\n", title)
+	}
+	for _, item := range items[:min(len(items), maxListedItems)] {
+		fmt.Fprintf(w, "  %s\n", format(item))
+	}
+	if len(items) > maxListedItems {
+		fmt.Fprintf(w, "  and %d more (--json lists all)\n", len(items)-maxListedItems)
+	}
+}
+
+func formatRange(status operations.RangeStatus) string {
+	text := fmt.Sprintf("range %d on %s", status.ID, strings.Join(status.Voters, ", "))
+	appendNames := func(label string, names []string) {
+		if len(names) > 0 {
+			text += "; " + label + " " + strings.Join(names, ", ")
+		}
+	}
+	appendNames("unhealthy:", status.Unhealthy)
+	appendNames("leaving", status.From)
+	appendNames("moving to", status.To)
+	return text
+}

@@ -1,0 +1,56 @@
+package server
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringtalk/internal/admin"
+	"ringtalk/internal/eventloop"
+	"ringtalk/internal/netem"
+	"ringtalk/internal/overlay"
+	"ringtalk/internal/wire"
+)
+
+// faultInjector impairs the datagrams to and from other servers. It belongs to the event loop.
+type faultInjector struct {
+	memberByAddress map[netip.AddrPort]*overlay.Member
+	site            string
+	isolation       admin.Isolation
+	directLink      netem.Link
+	interSiteLink   netem.Link
+}
+
+func installFaultInjector(port *eventloop.Port, ring *overlay.Overlay, siteDelay time.Duration) *faultInjector {
+	injector := &faultInjector{
+		memberByAddress: map[netip.AddrPort]*overlay.Member{},
+		site:            ring.Self().Site,
+		interSiteLink:   netem.Link{Profile: netem.Profile{Delay: siteDelay}},
+	}
+	recordMember := func(id wire.ID) {
+		member, _ := ring.GetMember(id)
+		injector.memberByAddress[member.Address] = &member
+	}
+	for _, member := range ring.Members() {
+		recordMember(member.ID)
+	}
+	ring.OnMemberChange(recordMember)
+	port.SetImpairment(eventloop.Impairment{
+		Inbound:  func(source netip.AddrPort) netem.Delivery { return injector.transmit(source, &injector.directLink) },
+		Outbound: func(peer netip.AddrPort) netem.Delivery { return injector.transmit(peer, &injector.interSiteLink) },
+	})
+	return injector
+}
+
+func (f *faultInjector) setIsolation(isolation admin.Isolation) { f.isolation = isolation }
+
+func (f *faultInjector) transmit(peer netip.AddrPort, linkToOtherSite *netem.Link) netem.Delivery {
+	switch member := f.memberByAddress[peer]; {
+	case member != nil && f.isolation.IsIsolated && !slices.Contains(f.isolation.Reachable, member.Name):
+		return netem.Delivery{}
+	case member != nil && member.Site != f.site:
+		return linkToOtherSite.Transmit()
+	default:
+		return f.directLink.Transmit()
+	}
+}

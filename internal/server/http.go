@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"ringtalk/internal/admin"
+	"ringtalk/internal/serverconfig"
+)
+
+const (
+	maxHTTPConnections = 4096
+	maxHeaderBytes     = 16 << 10
+	readHeaderTimeout  = 10 * time.Second
+	idleTimeout        = time.Minute
+	// probeTimeout is how long the event loop may take to answer a health or readiness request.
+	probeTimeout = 2 * time.Second
+)
+
+func (s *server) buildHTTPHandler() http.Handler {
+	adminHandler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.adminHandler.Load().ServeHTTP(w, r) })
+	mux := http.NewServeMux()
+	mux.Handle("/", s.mountGateway(adminHandler))
+	mux.Handle("/v1/", adminHandler)
+	mux.Handle("GET /healthz", s.buildProbe(func() error { return nil }))
+	mux.Handle("GET /readyz", s.buildProbe(s.node.CheckReadiness))
+	mux.Handle("GET /metrics", s.buildMetricsHandler())
+	if s.config.Profiling {
+		mux.Handle("GET /debug/pprof/", restrictToLoopback(pprof.Index))
+		mux.Handle("GET /debug/pprof/profile", restrictToLoopback(pprof.Profile))
+		mux.Handle("GET /debug/pprof/trace", restrictToLoopback(pprof.Trace))
+	}
+	return mux
+}
+
+func (s *server) replaceAdminHandler() {
+	s.adminHandler.Store(admin.NewHandler(admin.Config{
+		Directory: s.node.Directory, Operations: s.node.Service, SetIsolation: s.setIsolation, Post: s.port.Post,
+		Credentials: s.keys.credentials, Authority: s.keys.authority, CertificateLifetime: s.config.CertificateLifetime,
+		Logger: s.logger,
+	}))
+}
+
+// buildProbe returns a handler that runs check on the event loop, and answers 200 or 503.
+func (s *server) buildProbe(check func() error) http.Handler {
+	return http.TimeoutHandler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		var checkErr error
+		callErr := s.port.Call(func() { checkErr = check() })
+		if err := errors.Join(callErr, checkErr); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}), probeTimeout, "the event loop does not respond")
+}
+
+func restrictToLoopback(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !serverconfig.IsLoopback(r.RemoteAddr) {
+			http.Error(w, "profiles are served only to loopback clients", http.StatusForbidden)
+			return
+		}
+		handler(w, r)
+	}
+}
+
+func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	httpServer := &http.Server{
+		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo),
+	}
+	listener = netutil.LimitListener(listener, maxHTTPConnections)
+	if s.config.HTTP.UsesTLS() {
+		listener = tls.NewListener(listener, &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.keys.tlsCertificate.Load(), nil },
+		})
+	}
+	context.AfterFunc(ctx, func() { httpServer.Close() })
+	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+// Package server is the server process. It runs a node.Node on a UDP socket and a Pebble store,
+// and serves the admin API, the metrics and the browser gateway over HTTP.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringtalk/internal/admin"
+	"ringtalk/internal/datadirectory"
+	"ringtalk/internal/eventloop"
+	"ringtalk/internal/node"
+	"ringtalk/internal/overlay"
+	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/storage"
+)
+
+const (
+	// handoverTimeout bounds the handover at shutdown, which cannot finish without a majority.
+	handoverTimeout      = 10 * time.Second
+	handoverPollInterval = 50 * time.Millisecond
+)
+
+// server holds what the goroutines share. Only the event loop may use node.
+type server struct {
+	config       serverconfig.Config
+	logger       *slog.Logger
+	keys         *keyring
+	loop         *eventloop.Loop
+	port         *eventloop.Port
+	node         *node.Node
+	setIsolation func(admin.Isolation)
+	adminHandler atomic.Pointer[admin.Handler]
+}
+
+// Run serves until ctx ends, and then hands over its controllers and subscribers before it returns.
+func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) error {
+	keys, err := loadKeyring(config)
+	if err != nil {
+		return err
+	}
+	s := &server{config: config, keys: keys, logger: logger.With("server", keys.credentials.Name)}
+	listener, err := net.Listen("tcp", config.HTTP.GetListenAddress())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	disk, err := s.openDisk()
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	overlayConfig, err := s.loadOverlayConfig(ctx)
+	if err != nil {
+		return err
+	}
+	if s.loop, err = eventloop.New(eventloop.Config{CoalesceInterval: eventloop.DefaultCoalesceInterval}); err != nil {
+		return err
+	}
+	if err := s.createNode(disk, overlayConfig); err != nil {
+		s.loop.Stop()
+		_ = s.loop.Run(ctx) // It only releases the loop's resources.
+		return err
+	}
+	return s.serve(ctx, listener)
+}
+
+func (s *server) openDisk() (*storage.PebbleDisk, error) {
+	for _, directory := range []string{s.config.DataDirectory, cmp.Or(s.config.RuntimeDirectory, s.config.DataDirectory)} {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	// A completion that arrives after the loop has stopped is discarded, as in a crash.
+	postCompletion := func(call func()) { _ = s.port.Post(call) }
+	disk, err := storage.OpenPebble(datadirectory.GetStorePath(s.config.DataDirectory), postCompletion, s.logger)
+	if err != nil || s.config.RuntimeDirectory == "" {
+		return disk, err
+	}
+	markerName := fmt.Sprintf("%s-%s.marker", s.keys.credentials.OverlayID, s.keys.credentials.Name)
+	if err := disk.AttachMarker(filepath.Join(s.config.RuntimeDirectory, markerName)); err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
+	return disk, nil
+}
+
+func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (err error) {
+	address := s.config.GetListenAddress(overlayConfig.Address)
+	if s.port, err = s.loop.Listen(eventloop.PortConfig{Address: address, Logger: s.logger}); err != nil {
+		return fmt.Errorf("listen on UDP %s: %w", address, err)
+	}
+	if s.node, err = node.New(s.port.Environment(), node.Config{Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig}); err != nil {
+		return err
+	}
+	if s.config.FaultInjection != nil {
+		s.logger.Warn("fault injection is enabled", "site_delay", s.config.FaultInjection.SiteDelay.String())
+		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, s.config.FaultInjection.SiteDelay).setIsolation
+	}
+	s.port.Attach(s.node)
+	s.logger.Info("server started", "site", s.config.Site, "address", overlayConfig.Address.String(),
+		"url", s.config.HTTP.URL, "state", overlayConfig.State.String(), "replica_count", s.node.Host.Stats().ReplicaCount)
+	return nil
+}
+
+// serve runs all goroutines until the handover has ended or one of them fails.
+func (s *server) serve(ctx context.Context, listener net.Listener) error {
+	s.replaceAdminHandler()
+	handler := s.buildHTTPHandler()
+	memberChanges := s.watchMembers()
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	group, lifetime := errgroup.WithContext(lifetime)
+	group.Go(func() error { return s.loop.Run(lifetime) })
+	group.Go(func() error { return s.serveHTTP(lifetime, listener, handler) })
+	group.Go(func() error { s.maintainKeys(lifetime); return nil })
+	group.Go(func() error { s.persistMembers(lifetime, memberChanges); return nil })
+	select {
+	case <-ctx.Done():
+		s.handOver()
+	case <-lifetime.Done():
+	}
+	stop()
+	return group.Wait()
+}
+
+func (s *server) handOver() {
+	start, isHandedOver := time.Now(), false
+	poll := func() {
+		s.node.BeginStop()
+		isHandedOver = s.node.IsHandedOver()
+	}
+	for s.port.Call(poll) == nil && !isHandedOver && time.Since(start) < handoverTimeout {
+		time.Sleep(handoverPollInterval)
+	}
+	if isHandedOver {
+		s.logger.Info("handover complete; exiting", "duration_ms", time.Since(start).Milliseconds())
+	} else {
+		s.logger.Warn("handover incomplete; exiting", "timeout", handoverTimeout.String())
+	}
+}
