@@ -1,6 +1,10 @@
 package workload
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
 
 // Action is what a fault does.
 type Action string
@@ -73,6 +77,19 @@ type Fault struct {
 	// ActionRollback then restart the server at once.
 	Duration Seconds `json:"duration_s"`
 }
+
+// Describe returns a line of progress output for the fault and the names of its targets.
+func (f Fault) Describe(targets []string) string {
+	const maxListedTargets = 5
+	names := strings.Join(targets[:min(len(targets), maxListedTargets)], ", ")
+	if len(targets) > maxListedTargets {
+		names += fmt.Sprintf(" and %d more", len(targets)-maxListedTargets)
+	}
+	return fmt.Sprintf("fault at %g s: %s %s (%s)", f.At, f.Action, f.Target, names)
+}
+
+// IsPlanned reports whether the fault is a planned change rather than a failure.
+func (f Fault) IsPlanned() bool { return f.Action == ActionAdd || f.Action == ActionDrain }
 
 // AffectsHandsets reports whether the targets are handsets rather than servers.
 func (f Fault) AffectsHandsets() bool { return slices.Contains(handsetTargets, f.Target) }

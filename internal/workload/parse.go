@@ -29,6 +29,7 @@ func Parse(content []byte) (*Workload, error) {
 		Groups:          Groups{MinSize: 2, PerHandset: 1},
 		Talk:            Talk{BurstMedian: 3900, FrameBytes: 60},
 		IdleDuration:    2,
+		FinishDuration:  30,
 		RelayUplinkKbps: 512,
 	}
 	if err := json.Unmarshal(content, workload); err != nil {
@@ -44,7 +45,7 @@ func Parse(content []byte) (*Workload, error) {
 	for index := range workload.Faults {
 		applyFaultDefaults(&workload.Faults[index])
 	}
-	if err := workload.validate(); err != nil {
+	if err := workload.Validate(); err != nil {
 		return nil, err
 	}
 	return workload, nil

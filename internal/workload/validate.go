@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/wire"
 )
 
 // Limits that keep a plan within the memory of one machine.
@@ -16,11 +19,8 @@ const (
 	maxPressCount              = 50_000_000
 )
 
-// The smallest payload holds a capture time and a check value.
-const (
-	minFrameBytes = 8
-	maxFrameBytes = 400
-)
+// minFrameBytes holds a capture time and a check value.
+const minFrameBytes = 8
 
 // checkRange returns an error unless minimum <= value <= maximum.
 func checkRange[T ~int | ~float64](key string, value, minimum, maximum T) error {
@@ -30,7 +30,8 @@ func checkRange[T ~int | ~float64](key string, value, minimum, maximum T) error 
 	return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
 }
 
-func (w *Workload) validate() error {
+// Validate returns an error for each value that is out of range.
+func (w *Workload) Validate() error {
 	failures := []error{
 		checkRange("length of name", len(w.Name), 1, 200),
 		checkRange("duration_s", w.Duration, 0.001, maxDuration),
@@ -39,8 +40,9 @@ func (w *Workload) validate() error {
 		checkRange("handsets", w.Handsets, 1, maxHandsetCount),
 		checkRange("relay_fraction", w.RelayFraction, 0, 1),
 		checkRange("idle_s", w.IdleDuration, 0.1, 3600),
+		checkRange("finish_s", w.FinishDuration, 0, 3600),
 		checkRange("ranges", w.Ranges, 0, 65536),
-		checkRange("frames_per_datagram", w.FramesPerDatagram, 0, 10),
+		checkRange("frames_per_datagram", w.FramesPerDatagram, 0, handset.MaxFramesPerDatagram),
 		checkRange("relay_uplink_kbps", w.RelayUplinkKbps, 1, 1_000_000),
 		checkRange("relay_churn.percent_per_min", w.RelayChurn.PercentPerMinute, 0, 6000),
 		checkRange("relay_churn.silent_fraction", w.RelayChurn.SilentFraction, 0, 1),
@@ -70,7 +72,7 @@ func (g Groups) validate(handsetCount int) error {
 		checkRange("groups.size_zipf", g.SizeZipf, 0, 20),
 		checkRange("groups.min_size", g.MinSize, 1, max(handsetCount, 1)),
 		maxSizeFailure,
-		checkRange("groups.per_handset", g.PerHandset, 0, 1000),
+		checkRange("groups.per_handset", g.PerHandset, 0, 200),
 	)
 }
 
@@ -84,7 +86,7 @@ func (t Talk) validate() error {
 		checkRange("talk.activity_zipf", t.ActivityZipf, 0, 20),
 		checkRange("talk.burst_ms_median", t.BurstMedian, 1, 3_600_000),
 		burstP99Failure,
-		checkRange("talk.frame_bytes", t.FrameBytes, minFrameBytes, maxFrameBytes),
+		checkRange("talk.frame_bytes", t.FrameBytes, minFrameBytes, wire.MaxFramePayloadSize),
 		checkRange("talk.emergency_fraction", t.EmergencyFraction, 0, 1),
 		checkRange("talk.cancel_after_ms", t.CancelAfter, 0, Milliseconds(maxDuration*1000)),
 		checkRange("talk.simultaneous_fraction", t.SimultaneousFraction, 0, 1),

@@ -3,7 +3,11 @@
 // docs/benchmarking.md describes every key.
 package workload
 
-import "time"
+import (
+	"time"
+
+	"ringtalk/internal/netem"
+)
 
 // Seconds is a time span in a workload file.
 type Seconds float64
@@ -37,6 +41,8 @@ type Workload struct {
 
 	// IdleDuration is the silent period before the load, in which idle costs are measured.
 	IdleDuration Seconds `json:"idle_s"`
+	// FinishDuration limits how long after Duration presses and faults may continue.
+	FinishDuration Seconds `json:"finish_s"`
 	// Ranges is the overlay's range count. Zero derives it from Servers.
 	Ranges int `json:"ranges"`
 	// FramesPerDatagram is the talkers' packetization. Zero selects the client's default.
@@ -45,6 +51,11 @@ type Workload struct {
 	UseHomeServer bool `json:"home_server"`
 	// RelayUplinkKbps is the uplink budget of each handset that can relay.
 	RelayUplinkKbps int `json:"relay_uplink_kbps"`
+}
+
+// GetFinishDeadline returns the time at which the remaining presses are released.
+func (w *Workload) GetFinishDeadline() time.Duration {
+	return (w.Duration + w.FinishDuration).Duration()
 }
 
 // Groups describes the standing groups.
@@ -79,6 +90,17 @@ type Network struct {
 	HandsetLossBurst   float64      `json:"handset_loss_burst"`
 	DuplicatePercent   float64      `json:"duplicate_percent"`
 	SiteDelay          Milliseconds `json:"site_delay_ms"`
+}
+
+// BuildHandsetProfile returns the impairment of each direction of a handset's link.
+func (n Network) BuildHandsetProfile() netem.Profile {
+	return netem.Profile{
+		Delay:            n.HandsetDelay.Duration(),
+		Jitter:           n.HandsetJitter.Duration(),
+		LossPercent:      n.HandsetLossPercent,
+		LossBurst:        n.HandsetLossBurst,
+		DuplicatePercent: n.DuplicatePercent,
+	}
 }
 
 // RelayChurn describes the relays that leave. A new relay joins the groups of each.

@@ -1,0 +1,67 @@
+package client
+
+import "bytes"
+
+const (
+	// maxPendingCallbacks bounds the events and frames that wait for Handset.Run.
+	maxPendingCallbacks = 1024
+	// maxPendingFrames is the queue length from which frames are dropped, to keep room for events.
+	// It holds the unexpired frames of 25 simultaneous bursts.
+	maxPendingFrames = 512
+)
+
+// pendingCallback is an event or, if event is nil, a frame.
+type pendingCallback struct {
+	queuedAt Time
+	event    *Event
+	frame    Frame
+}
+
+// callbackQueue carries events and frames from the loop to the goroutine that runs the callbacks.
+type callbackQueue struct {
+	pending chan pendingCallback
+	onEvent func(Event)
+	onFrame func(Frame)
+	// deliveredAt is when the latest callback started.
+	deliveredAt Time
+}
+
+func newCallbackQueue(config Config) *callbackQueue {
+	return &callbackQueue{pending: make(chan pendingCallback, maxPendingCallbacks), onEvent: config.OnEvent, onFrame: config.OnFrame}
+}
+
+// pushEvent returns false if the queue is full.
+func (q *callbackQueue) pushEvent(now Time, event Event) bool {
+	select {
+	case q.pending <- pendingCallback{queuedAt: now, event: &event}:
+		return true
+	default:
+		return false
+	}
+}
+
+// pushFrame never blocks, because the loop is the only producer.
+func (q *callbackQueue) pushFrame(now Time, frame Frame) {
+	if len(q.pending) < maxPendingFrames {
+		frame.Payload = bytes.Clone(frame.Payload)
+		q.pending <- pendingCallback{queuedAt: now, frame: frame}
+	}
+}
+
+// deliver runs one callback. Time spent in the queue counts against leases and frame lifetimes,
+// and an expired frame is dropped because its token may have been superseded.
+func (q *callbackQueue) deliver(callback pendingCallback) {
+	q.deliveredAt = Now()
+	queueDelay := q.deliveredAt.Sub(callback.queuedAt)
+	if event := callback.event; event != nil {
+		event.Lease = max(0, event.Lease-queueDelay)
+		q.onEvent(*event)
+		return
+	}
+	frame := callback.frame
+	frame.Delay += queueDelay
+	frame.Lifetime -= queueDelay
+	if frame.Lifetime > 0 {
+		q.onFrame(frame)
+	}
+}

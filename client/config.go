@@ -1,0 +1,103 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+
+	"ringtalk/internal/handset"
+)
+
+// Config describes one handset. Credentials and Servers are required.
+type Config struct {
+	Credentials *Credentials
+	// Servers lists the UDP "host:port" of some servers, preferably one in each site. The handset
+	// learns the others. Names are resolved once, and at least one must resolve.
+	Servers []string
+	// Site names the site whose servers are nearest. Empty means no preference.
+	Site string
+	// FramesPerDatagram is how many frames the talker sends together. Zero selects the default, 3.
+	FramesPerDatagram int
+	// UseHomeServer receives all groups through one server. It saves sessions and adds a hop, so
+	// it is off by default; it exists for comparison by the benchmark.
+	UseHomeServer bool
+	// Selection is the initial Selection of a Handset. With the zero value, it joins and selects
+	// each incident that a dispatcher assigns it to. An InlineHandset has no Selection.
+	Selection Selection
+	// Instance identifies one run of a gateway's user; see Handset.Resume. Zero selects a random value.
+	Instance uint64
+	// ImmediatePlayout delivers frames in order as soon as possible, for an application that has
+	// its own jitter buffer.
+	ImmediatePlayout bool
+	// Relay offers uplink capacity for forwarding frames to other handsets.
+	Relay RelayConfig
+	// OnEvent and OnFrame are called one at a time, in the order of occurrence. They may call any
+	// method of the handset. Either may be nil.
+	OnEvent func(Event)
+	OnFrame func(Frame)
+	// Renewal, if not nil, makes a Handset renew its certificate after half of its lifetime.
+	Renewal *RenewalConfig
+	// Logger receives diagnostics. Nil discards them.
+	Logger *slog.Logger
+}
+
+// buildCoreConfig validates c and converts it for the protocol core.
+func (c Config) buildCoreConfig() (handset.Config, error) {
+	if c.Credentials == nil {
+		return handset.Config{}, fmt.Errorf("%w: Credentials is nil", ErrInvalidConfig)
+	}
+	servers, err := resolveServers(c.Servers)
+	if err != nil {
+		return handset.Config{}, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	return handset.Config{
+		Credentials:       c.Credentials,
+		Servers:           servers,
+		Site:              c.Site,
+		FramesPerDatagram: c.FramesPerDatagram,
+		UseHomeServer:     c.UseHomeServer,
+		Instance:          c.Instance,
+		ImmediatePlayout:  c.ImmediatePlayout,
+		Relay:             c.Relay,
+		OnEvent:           c.OnEvent,
+		OnFrame:           c.OnFrame,
+	}, nil
+}
+
+// applyDefaults replaces the nil callbacks and logger.
+func (c *Config) applyDefaults() {
+	if c.OnEvent == nil {
+		c.OnEvent = func(Event) {}
+	}
+	if c.OnFrame == nil {
+		c.OnFrame = func(Frame) {}
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
+// resolveServers skips the names that do not resolve, so that the loss of one site's name service
+// does not stop a handset. Malformed addresses are always an error.
+func resolveServers(servers []string) ([]netip.AddrPort, error) {
+	var addresses []netip.AddrPort
+	failure := errors.New("the list Servers is empty")
+	for _, server := range servers {
+		resolved, err := net.ResolveUDPAddr("udp", server)
+		if _, isLookupError := errors.AsType[*net.DNSError](err); isLookupError {
+			failure = fmt.Errorf("server address %q: %w", server, err)
+			continue
+		}
+		if err != nil || resolved.IP == nil || resolved.Port == 0 {
+			return nil, fmt.Errorf("server address %q is not of the form host:port", server)
+		}
+		address := resolved.AddrPort()
+		addresses = append(addresses, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
+	}
+	if len(addresses) == 0 {
+		return nil, failure
+	}
+	return addresses, nil
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+)
+
+// Handset is one connected handset with its own socket. It is safe for concurrent use, also from
+// its callbacks. After Close, methods return ErrClosed or a zero value.
+type Handset struct {
+	loop      *Loop
+	inline    *InlineHandset
+	callbacks *callbackQueue
+	// scanner and hasOverflowed belong to the loop's goroutine.
+	scanner       *scanner
+	hasOverflowed bool
+
+	closeOnce  sync.Once
+	closeCause error
+}
+
+// Connect starts a handset and returns without waiting for a server; EventConnected follows. The
+// caller must call Run to receive callbacks.
+func Connect(config Config) (*Handset, error) {
+	if config.Renewal != nil {
+		if err := config.Renewal.validate(); err != nil {
+			return nil, err
+		}
+	}
+	loop, err := StartLoop(LoopConfig{})
+	if err != nil {
+		return nil, err
+	}
+	config.applyDefaults()
+	h := &Handset{loop: loop, callbacks: newCallbackQueue(config)}
+	h.scanner = newScanner(h.queueEvent, h.queueFrame)
+	config.OnEvent, config.OnFrame = h.scanner.handleEvent, h.scanner.handleFrame
+	err = loop.Call(func() (err error) {
+		if h.inline, err = loop.AddHandset(config, Link{}); err != nil {
+			return err
+		}
+		h.scanner.subscriber = h.inline
+		h.inline.Invoke(func() { err = h.scanner.setSelection(config.Selection) })
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, loop.Close())
+	}
+	if config.Renewal != nil {
+		go h.renewAutomatically(config)
+	}
+	return h, nil
+}
+
+// Run calls OnEvent and OnFrame on the calling goroutine until the handset is closed and its last
+// event is delivered. Cancelling ctx closes the handset. Run returns nil, ErrSlowConsumer or a
+// socket error, and must be called only once.
+func (h *Handset) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, h.Close)()
+	for {
+		select {
+		case callback := <-h.callbacks.pending:
+			h.callbacks.deliver(callback)
+		case <-h.loop.stopped:
+			if len(h.callbacks.pending) == 0 {
+				h.Close()
+				return h.closeCause
+			}
+		}
+	}
+}
+
+// CallbackTime returns the reading of Now from which the current callback's Event.Lease or
+// Frame.Lifetime counts. Only callbacks may use it.
+func (h *Handset) CallbackTime() Time { return h.callbacks.deliveredAt }
+
+// Join starts to receive group, whatever the Selection. EventJoined or EventJoinRefused follows.
+func (h *Handset) Join(group string) error {
+	return h.callInline(func() error { return h.scanner.joinGroup(group, true) })
+}
+
+// Leave stops receiving group and ends any open press in it.
+func (h *Handset) Leave(group string) { h.runOnLoop(func() { h.scanner.leaveGroup(group) }) }
+
+// Press requests the floor of a joined group. A handset has at most one open press per group.
+// Unless Press is called from a callback, events of the request can precede its return.
+func (h *Handset) Press(group string, priority Priority) (request RequestID, err error) {
+	err = h.callInline(func() (err error) {
+		request, err = h.inline.Press(group, priority)
+		if err == nil {
+			h.scanner.setPressOpen(group, true)
+		}
+		return err
+	})
+	return request, err
+}
+
+// Release gives up the floor of group, or cancels the press if it has not been granted.
+func (h *Handset) Release(group string) {
+	h.runOnLoop(func() {
+		h.inline.Release(group)
+		h.scanner.setPressOpen(group, false)
+	})
+}
+
+// SendFrame sends one frame of at most 400 bytes, captured now. The holder calls it once per
+// FrameDuration. It does not retain payload.
+func (h *Handset) SendFrame(group string, payload []byte) error {
+	return h.callInline(func() error { return h.inline.SendFrame(group, payload) })
+}
+
+// SetRelay changes the relay budget. The zero value opts out, for example on a low battery.
+func (h *Handset) SetRelay(relay RelayConfig) { h.runOnLoop(func() { h.inline.SetRelay(relay) }) }
+
+// NotifyNetworkChange makes the handset contact its servers at once from its new address.
+func (h *Handset) NotifyNetworkChange() { h.runOnLoop(h.inline.NotifyNetworkChange) }
+
+// Profile returns the latest profile. EventProfileChanged reports each change.
+func (h *Handset) Profile() (profile Profile) {
+	h.runOnLoop(func() { profile = h.inline.Profile() })
+	return profile
+}
+
+// Stats returns the handset's counters.
+func (h *Handset) Stats() (stats Stats) {
+	h.runOnLoop(func() { stats = h.inline.Stats() })
+	return stats
+}
+
+// Close ends all presses, hands over any relay children, leaves all groups and closes the socket.
+// It takes at most about 1 s, does not wait for callbacks, and may be called repeatedly.
+func (h *Handset) Close() { h.closeWithCause(nil) }
+
+func (h *Handset) closeWithCause(cause error) {
+	h.closeOnce.Do(func() {
+		departed := make(chan struct{})
+		h.runOnLoop(func() { h.inline.Close(func() { close(departed) }) })
+		select {
+		case <-departed:
+		case <-h.loop.stopped:
+		}
+		h.closeCause = errors.Join(cause, h.loop.Close())
+	})
+}
+
+func (h *Handset) queueEvent(event Event) {
+	if !h.hasOverflowed && !h.callbacks.pushEvent(h.inline.Now(), event) {
+		h.hasOverflowed = true
+		go h.closeWithCause(ErrSlowConsumer)
+	}
+}
+
+func (h *Handset) queueFrame(frame Frame) { h.callbacks.pushFrame(h.inline.Now(), frame) }
+
+// runOnLoop runs operation unless the handset is closed.
+func (h *Handset) runOnLoop(operation func()) {
+	_ = h.callInline(func() error {
+		operation()
+		return nil
+	})
+}
+
+// callInline runs operation, which may use h.inline, on the loop and returns its result or ErrClosed.
+func (h *Handset) callInline(operation func() error) error {
+	return h.loop.Call(func() (err error) {
+		h.inline.Invoke(func() { err = operation() })
+		return err
+	})
+}

@@ -1,0 +1,108 @@
+package generator
+
+import (
+	"net/netip"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/eventloop"
+)
+
+const lagProbeInterval = 10 * time.Millisecond
+
+// shard is one event loop with its handsets. Its fields belong to the loop's goroutine.
+type shard struct {
+	generator *Generator
+	loop      *client.Loop
+	handsets  []*simulatedHandset
+	// schedule holds the steps that have not run, in order.
+	schedule    []step
+	openPresses map[*membership]struct{}
+	// siteCache has an entry for each remote address that the shard's handsets have used.
+	siteCache map[netip.AddrPort]int
+	payload   []byte
+
+	counters       Counters
+	skippedPresses int64
+	frameDelays    Histogram
+	lags           Histogram
+	// failure is the first error of a handset.
+	failure error
+}
+
+func startShard(generator *Generator) (*shard, error) {
+	loop, err := client.StartLoop(client.LoopConfig{CoalesceInterval: eventloop.DefaultCoalesceInterval})
+	if err != nil {
+		return nil, err
+	}
+	return &shard{
+		generator:   generator,
+		loop:        loop,
+		openPresses: map[*membership]struct{}{},
+		siteCache:   map[netip.AddrPort]int{},
+		payload:     make([]byte, generator.config.Plan.Workload.Talk.FrameBytes),
+	}, nil
+}
+
+// call runs operation on the loop. If the loop has failed, Generator.Close returns its error.
+func (s *shard) call(operation func()) {
+	_ = s.loop.Call(func() error {
+		operation()
+		return nil
+	})
+}
+
+func (s *shard) recordFailure(err error) {
+	if s.failure == nil {
+		s.failure = err
+	}
+}
+
+// startSchedule runs each step at its time after origin.
+func (s *shard) startSchedule(origin client.Time, steps []step) {
+	s.schedule = steps
+	var timer *client.Timer
+	timer = s.loop.NewTimer(func() {
+		for len(steps) > 0 && origin.Add(steps[0].at) <= client.Now() {
+			steps[0].run()
+			steps = steps[1:]
+		}
+		if s.schedule = steps; len(steps) > 0 {
+			timer.ResetAt(origin.Add(steps[0].at))
+		}
+	})
+	timer.ResetAt(origin)
+}
+
+// startLagProbe samples how late the loop runs its timers. The deadlines are fixed, so a stall
+// yields a sample for each interval that it covers.
+func (s *shard) startLagProbe(start client.Time) {
+	s.startTicker(start, lagProbeInterval, func(deadline client.Time) { s.lags.AddSample(client.Now().Sub(deadline)) })
+}
+
+func (s *shard) startRelayMeter(start client.Time) {
+	s.startTicker(start, time.Second, func(client.Time) {
+		for _, handset := range s.handsets {
+			if handset.plan.CanRelay && handset.state == stateOnline {
+				total := handset.instance.Stats().RelayBytesSent
+				handset.peakRelayRate, handset.relayedBytes = max(handset.peakRelayRate, total-handset.relayedBytes), total
+			}
+		}
+	})
+}
+
+func (s *shard) startTicker(deadline client.Time, interval time.Duration, callback func(deadline client.Time)) {
+	var timer *client.Timer
+	timer = s.loop.NewTimer(func() {
+		callback(deadline)
+		deadline = deadline.Add(interval)
+		timer.ResetAt(deadline)
+	})
+	timer.ResetAt(deadline)
+}
+
+func (s *shard) releaseOpenPresses() {
+	for membership := range s.openPresses {
+		membership.handset.invoke(membership.release)
+	}
+}

@@ -1,0 +1,88 @@
+// Package supervisor carries out a workload's faults on the servers of one host, and measures them.
+//
+// It takes no commands. When a run spans hosts, each one selects a fault's targets by the same
+// rule from the workload's seed and the admin API, and acts on those that are its own.
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"ringtalk/internal/bench/adminpool"
+	"ringtalk/internal/bench/runclock"
+	"ringtalk/internal/localcluster"
+	"ringtalk/internal/workload"
+)
+
+// Config describes one host's servers.
+type Config struct {
+	Plan    *workload.Plan
+	Cluster *localcluster.Cluster
+	Admin   *adminpool.Pool
+	// AddedAddresses maps the name of each server that a fault adds on this host to its address.
+	// An empty address selects a free loopback port.
+	AddedAddresses map[string]string
+	// SelectionLead is how long before a fault its targets are selected. With several hosts it must
+	// exceed the time that selection takes, or a slow host would see the controller's successor.
+	SelectionLead time.Duration
+	// Logf prints progress.
+	Logf func(format string, arguments ...any)
+}
+
+// Supervisor is safe for concurrent use.
+type Supervisor struct {
+	config Config
+	// impaired holds the names of the local servers that are under a fault.
+	impaired sync.Map
+
+	mutex  sync.Mutex
+	meters map[string]*meter
+}
+
+// New returns the supervisor of running servers. It copies their disks if the workload has a rollback.
+func New(config Config) (*Supervisor, error) {
+	s := &Supervisor{config: config, meters: map[string]*meter{}}
+	config.Admin.IsImpaired = s.isImpaired
+	var err error
+	if slices.ContainsFunc(config.Plan.Workload.Faults, func(f workload.Fault) bool { return f.Action == workload.ActionRollback }) {
+		err = applyToServers(config.Cluster.Servers(), (*localcluster.Server).SaveDisk)
+	}
+	return s, err
+}
+
+// RunFaults injects the faults that target servers, and returns when all have ended, or at the
+// workload's finish deadline.
+func (s *Supervisor) RunFaults(ctx context.Context, clock runclock.Clock) []*Injection {
+	ctx, cancel := context.WithTimeout(ctx, s.config.Plan.Workload.GetFinishDeadline()-clock.ReadPlanTime())
+	defer cancel()
+	var injections []*Injection
+	var group sync.WaitGroup
+	for index, fault := range s.config.Plan.Workload.Faults {
+		if !fault.AffectsHandsets() {
+			injector := &injector{Supervisor: s, clock: clock, fault: fault, result: Injection{FaultIndex: index}}
+			injections = append(injections, &injector.result)
+			group.Go(func() { injector.run(ctx) })
+		}
+	}
+	group.Wait()
+	return injections
+}
+
+func (s *Supervisor) isImpaired(serverName string) bool {
+	_, isImpaired := s.impaired.Load(serverName)
+	return isImpaired
+}
+
+// applyToServers runs operation on all servers at once.
+func applyToServers[Server any](servers []Server, operation func(Server) error) error {
+	failures := make([]error, len(servers))
+	var group sync.WaitGroup
+	for index, server := range servers {
+		group.Go(func() { failures[index] = operation(server) })
+	}
+	group.Wait()
+	return errors.Join(failures...)
+}
