@@ -20,6 +20,8 @@ declare global {
   interface Window {
     probe: Probe;
     resetProbe(): void;
+    /** Holds back all incoming WebSocket messages, as a stalled TCP connection does. */
+    setDownlinkStalled(isStalled: boolean): void;
     microphoneTrack?: MediaStreamTrack;
   }
 }
@@ -63,7 +65,7 @@ export function installProbe(): void {
   }
 
   window.AudioWorkletNode = class extends AudioWorkletNode {
-    constructor(context: AudioContext, name: string, options?: AudioWorkletNodeOptions) {
+    constructor(context: BaseAudioContext, name: string, options?: AudioWorkletNodeOptions) {
       super(context, name, options);
       if (name !== "playout") return;
       recordOutput(this);
@@ -109,4 +111,24 @@ export function installProbe(): void {
       enabled?.set?.call(this, isEnabled);
     },
   });
+}
+
+/** Defines window.setDownlinkStalled. Like installProbe, it runs in the page. */
+export function installDownlinkStall(): void {
+  let heldDeliveries: (() => void)[] | undefined;
+  window.setDownlinkStalled = (isStalled) => {
+    const deliveries = heldDeliveries;
+    heldDeliveries = isStalled ? [] : undefined;
+    deliveries?.forEach((deliverMessage) => deliverMessage());
+  };
+  window.WebSocket = class extends WebSocket {
+    constructor(url: string | URL) {
+      super(url);
+      this.addEventListener("message", (event: MessageEvent<unknown>) => {
+        if (!heldDeliveries) return;
+        event.stopImmediatePropagation();
+        heldDeliveries.push(() => this.dispatchEvent(new MessageEvent("message", { data: event.data })));
+      });
+    }
+  };
 }

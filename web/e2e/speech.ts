@@ -2,6 +2,8 @@ import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 
 export const WINDOW_MS = 10;
+export const MIN_SIMILARITY = 0.8;
+const SEGMENT_WINDOWS = 130;
 const WAV_HEADER_SIZE = 44;
 const SENTENCE =
   "Dispatch this is truck twelve we have a line down across Mill Road near the bridge and need a second crew " +
@@ -29,8 +31,16 @@ export function trimSilence(levels: number[]): number[] {
   return levels.slice(Math.max(0, levels.findIndex(Boolean)), levels.findLastIndex(Boolean) + 1);
 }
 
-/** Returns the highest Pearson correlation of levels with any part of reference, which the microphone loops. */
+/** Returns the median correlation of the segments of levels. Each is aligned by itself, since an underrun shifts the rest. */
 export function computeSimilarity(levels: number[], reference: number[]): number {
+  const correlations = Array.from({ length: levels.length / SEGMENT_WINDOWS }, (_, index) =>
+    computeBestCorrelation(levels.slice(index * SEGMENT_WINDOWS, (index + 1) * SEGMENT_WINDOWS), reference),
+  );
+  return correlations.sort((a, b) => a - b)[Math.floor(correlations.length / 2)] ?? 0;
+}
+
+/** Returns the highest Pearson correlation of levels with any part of reference, which the microphone loops. */
+function computeBestCorrelation(levels: number[], reference: number[]): number {
   const looped = [...reference, ...reference];
   const actual = normalizeSeries(levels);
   const correlations = reference.map((_, offset) =>

@@ -2,7 +2,7 @@ const VOLUME = 0.16;
 const RAMP_SECONDS = 0.005;
 
 /** Each tone is a series of notes of equal duration. They differ in contour, rhythm and timbre. 0 Hz is a rest. */
-const TONES = {
+export const TONES = {
   granted: { waveform: "sine", noteSeconds: 0.04, frequencies: [1050, 1320, 1580] },
   queued: { waveform: "sine", noteSeconds: 0.08, frequencies: [660, 0, 660] },
   refused: { waveform: "sawtooth", noteSeconds: 0.45, frequencies: [220] },

@@ -64,8 +64,9 @@ export class AdminApi {
     this.call("POST", formatGroupPath(group), { mode: "update", members: [{ name }] });
   /** token makes sure that a later holder is not revoked by mistake. */
   revokeHolder = (group: string, token: string) =>
-    this.call("POST", `${formatGroupPath(group)}/revoke?token=${token}`);
-  acknowledgeEmergency = (group: string) => this.call("POST", `${formatGroupPath(group)}/acknowledge`);
+    this.call("POST", `${formatGroupPath(group)}/revoke-holder`, { token: JSON.rawJSON(token) });
+  acknowledgeEmergency = (group: string) =>
+    this.call("POST", `${formatGroupPath(group)}/acknowledge-emergency`);
   openIncident = (spec: IncidentSpec) => this.call("POST", "/v1/incidents", spec);
   fetchIncident = (name: string) => this.call<IncidentStatus>("GET", formatIncidentPath(name));
   closeIncident = (name: string) => this.call("DELETE", formatIncidentPath(name));

@@ -11,6 +11,8 @@ export interface Account {
   servers: Server[];
   /** Undefined until the first profile has arrived. */
   selection?: Selection;
+  /** The groups of the latest profile. */
+  knownGroups?: string[];
 }
 
 /** Exchanges a single-use enrollment code for an account, and stores it. */

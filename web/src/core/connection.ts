@@ -1,6 +1,14 @@
 import { ClockOffset, readClock } from "./clock";
-import { decodeFrame, encodeFrame, PROTOCOL_VERSION } from "./protocol";
-import type { Frame, GatewayMessage, HandsetEvent, PageMessage, Selection, Server } from "./protocol";
+import { decodeFrame, encodeFrame, parseMessage, PROTOCOL_VERSION } from "./protocol";
+import type {
+  Frame,
+  GatewayMessage,
+  HandsetEvent,
+  PageMessage,
+  Profile,
+  Selection,
+  Server,
+} from "./protocol";
 
 /** A gateway is unresponsive when a ping is unanswered for this long plus two round trips. */
 const RESPONSE_TIMEOUT_MS = 200;
@@ -25,6 +33,7 @@ export class Connection {
   isClosed = false;
   private readonly socket: WebSocket;
   private readonly pendingCalls = new Map<number, (reply: { body?: unknown; error?: string }) => void>();
+  private unreadProfile: Profile | undefined;
   private lastCallId = 0;
   private selectionRevision = 0;
   private lastPingAt = readClock();
@@ -52,8 +61,16 @@ export class Connection {
     this.sendData(JSON.stringify(message));
   }
 
+  /** Returns the gateway's latest profile once. Each sendSelection is answered with a new one. */
+  takeProfile(): Profile | undefined {
+    const profile = this.unreadProfile;
+    this.unreadProfile = undefined;
+    return profile;
+  }
+
   sendSelection(selection: Selection): void {
     if (this.socket.readyState !== WebSocket.OPEN) return;
+    this.unreadProfile = undefined;
     this.send({ type: "selection", selection, revision: ++this.selectionRevision });
   }
 
@@ -105,8 +122,7 @@ export class Connection {
       this.listener.handleFrame(frame, this.offset.convertToLocal(frame.time));
       return;
     }
-    const message = JSON.parse(data) as GatewayMessage;
-    if (message.type === "selection" && message.revision < this.selectionRevision) return;
+    const message = parseMessage(data);
     this.applyMessage(message);
     if (message.type !== "pong" && message.type !== "reply") this.listener.handleMessage(this, message);
   }
@@ -123,6 +139,9 @@ export class Connection {
       case "servers":
         // The gateway lists its own server first. The URL in use is known to be reachable, so it is kept.
         this.server = { ...this.server, ...message.servers[0], url: this.server.url };
+        break;
+      case "profile":
+        if (message.revision === this.selectionRevision) this.unreadProfile = message;
         break;
       case "draining":
         this.isDraining = true;

@@ -55,7 +55,6 @@ export class Press {
   moveTo(connection: PressConnection): void {
     if (this.phase === "ended" || connection === this.target) return;
     const { group, request, priority } = this;
-    if (this.routes.has(connection)) connection.send({ type: "abandon", group });
     const resendFrom = readClock() - RESEND_WINDOW_MS;
     const nextSequence =
       this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.nextSequence;
@@ -114,6 +113,10 @@ export class Press {
       this.position = event.position ?? 0;
       this.abandonPreviousRoutes();
       if (this.phase === "requesting") this.setPhase("queued");
+    } else if (event.reason === "no_quorum" && (this.phase === "queued" || this.phase === "holding")) {
+      // After a move, the target does not know that the request was acknowledged, so its refusal is not final.
+      this.target = undefined;
+      this.moveTo(connection);
     } else if (event.type === "refused" || event.type === "floor_ended") {
       this.end(event.reason);
     }

@@ -52,12 +52,22 @@ export interface HandsetEvent {
   error?: string;
 }
 
+export interface Profile {
+  /** Empty if the directory has no record of the handset. */
+  role: Role | "";
+  /** Incidents first. */
+  groups: string[];
+  receiveOnly: string[];
+  selection: Selection;
+  /** The revision of the page's latest selection that the gateway has applied. */
+  revision: number;
+}
+
 export type GatewayMessage =
   | { type: "pong"; sentAt: number; now: number }
   | { type: "servers"; servers: Server[] }
   | { type: "event"; event: HandsetEvent }
-  | { type: "profile"; role: Role | ""; groups: string[]; receiveOnly: string[] }
-  | { type: "selection"; selection: Selection; revision: number }
+  | ({ type: "profile" } & Profile)
   | { type: "credentials"; credentials: string }
   | { type: "reply"; id: number; body?: unknown; error?: string }
   | { type: "draining" }
@@ -77,6 +87,20 @@ export type PageMessage =
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
   | { type: "release" | "abandon"; group: string }
   | { type: "call"; id: number; method: string; path: string; body?: unknown };
+
+// JSON source text access, which TypeScript's library does not declare yet.
+declare global {
+  interface JSON {
+    rawJSON(text: string): unknown;
+  }
+}
+
+/** Parses a control message. A token in a reply from the admin API is a number, and becomes a string. */
+export function parseMessage(text: string): GatewayMessage {
+  return JSON.parse(text, (key, value: unknown, context?: { source: string }) =>
+    key === "token" && typeof value === "number" ? context?.source : value,
+  ) as GatewayMessage;
+}
 
 /** One Opus packet. */
 export interface Frame {

@@ -6,7 +6,7 @@ import type { Connection, ConnectionListener } from "./connection";
 import { ConnectionPool } from "./connection_pool";
 import { GroupReceiver } from "./group_receiver";
 import type { Press } from "./press";
-import type { Frame, GatewayMessage, HandsetEvent, Priority, Selection } from "./protocol";
+import type { Frame, GatewayMessage, HandsetEvent, Priority, Profile, Selection } from "./protocol";
 import { Transmitter } from "./transmitter";
 
 /** Equals client.MaxScannedGroups. */
@@ -132,14 +132,6 @@ export class Session implements ConnectionListener {
         this.transmitter.press?.handleEvent(connection, message.event);
         this.handleEvent(message.event);
         break;
-      case "profile":
-        this.groups = message.groups;
-        this.receiveOnlyGroups = message.receiveOnly;
-        if (message.role) this.account.role = message.role;
-        break;
-      case "selection":
-        this.handleSelection(message.selection);
-        break;
       case "servers":
         this.pool.servers = this.account.servers = message.servers;
         saveAccount(this.account);
@@ -151,21 +143,27 @@ export class Session implements ConnectionListener {
       case "rejected":
         this.rejection = message.error;
     }
-    this.routePress();
+    this.updatePrimary();
     this.onChange?.();
   }
 
-  /** Adopts a gateway's selection, and corrects it if it does not match the profile. */
-  private handleSelection(selection: Selection): void {
-    const isNewConsole = this.isDispatcher && !selection.mixesAudio;
-    this.storeSelection(selection);
-    const groups = this.groups ?? [];
+  /** Adopts a gateway's selection, and corrects it to match the profile. A console monitors each new group. */
+  private applyProfile({ role, groups, receiveOnly, selection }: Profile): void {
+    this.groups = groups;
+    this.receiveOnlyGroups = receiveOnly;
+    if (role) this.account.role = role;
+    const newGroups = groups.filter((group) => !this.account.knownGroups?.includes(group));
+    const retainedGroups = selection.scanned?.filter((group) => groups.includes(group)) ?? [];
+    const scanned = [...new Set([...retainedGroups, ...(this.isDispatcher ? newGroups : [])])].slice(
+      0,
+      MAX_SCANNED_GROUPS,
+    );
     const selected = groups.find((group) => group === selection.selected) ?? groups[0];
-    const candidates = isNewConsole ? groups : (selection.scanned ?? []);
-    const scanned = candidates.filter((group) => groups.includes(group)).slice(0, MAX_SCANNED_GROUPS);
+    this.account.knownGroups = groups;
+    this.storeSelection(selection);
     const isCorrect =
       selected === selection.selected &&
-      scanned.length === (selection.scanned?.length ?? 0) &&
+      scanned.join() === (selection.scanned ?? []).join() &&
       this.isDispatcher === (selection.mixesAudio ?? false);
     if (!isCorrect) this.changeSelection({ selected, scanned, mixesAudio: this.isDispatcher });
   }
@@ -189,22 +187,26 @@ export class Session implements ConnectionListener {
   }
 
   private handlePressChange(press: Press): void {
-    if (press.phase === "requesting") this.routePress();
+    if (press.phase === "requesting") this.updatePrimary();
     if (press.phase === "holding") this.getReceiver(press.group).fenceOwnToken(press.token);
     this.onChange?.();
   }
 
-  private routePress(): void {
+  private updatePrimary(): void {
     const press = this.transmitter.press;
     this.pool.choosePrimary((press?.isOpen ? press.group : this.selection.selected) ?? "");
-    if (this.pool.primary) press?.moveTo(this.pool.primary);
+    if (!this.pool.primary) return;
+    press?.moveTo(this.pool.primary);
+    // Only the primary's profile counts, because a standby that is cut off has an outdated one.
+    const profile = this.pool.primary.takeProfile();
+    if (profile) this.applyProfile(profile);
   }
 
   private handleTick(): void {
     const press = this.transmitter.press;
     press?.checkDeadlines();
     this.pool.maintainConnections((connection) => press?.usesConnection(connection) ?? false);
-    this.routePress();
+    this.updatePrimary();
     this.updateStatus();
     for (const [group, receiver] of this.receivers) {
       if (!this.isJoined(group)) receiver.endBurst();

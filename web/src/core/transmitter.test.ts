@@ -130,6 +130,14 @@ test("a hold does not continue under another token", async () => {
   expect(press.phase).toBe("ended");
 });
 
+test("no_quorum does not end an acknowledged request that has moved", async () => {
+  await first.emitEvent("queued", { position: 1 });
+  press.moveTo(second);
+  await second.emitEvent("refused", { reason: "no_quorum" });
+  expect(press.phase).toBe("queued");
+  expect(second.log).toEqual(["press 1 from 0", "press 1 from 0"]);
+});
+
 test("the grant of an earlier press is ignored", async () => {
   await transmitter.releaseButton();
   transmitter.pressButton("north", Priority.normal);

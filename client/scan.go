@@ -1,0 +1,147 @@
+package client
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+)
+
+// The events that only a Handset reports, and an InlineHandset does not.
+const (
+	EventSelectionChanged EventType = "selection_changed" // The Selection changed; Group is now selected.
+	EventLeft             EventType = "left"              // Group was left because the Selection no longer has it.
+)
+
+// subscriber is the part of a handset that a scanner controls.
+type subscriber interface {
+	Join(group string) error
+	Leave(group string)
+	Profile() Profile
+}
+
+// scannedGroup is a joined group.
+type scannedGroup struct {
+	// isExplicit marks a group that was passed to Handset.Join. Neither selection nor scan affects it.
+	isExplicit   bool
+	hasOpenPress bool
+	// burst is the EventBurstStarted of the burst in progress, or nil.
+	burst *Event
+}
+
+// scanner applies a Selection. It belongs to the loop's goroutine.
+type scanner struct {
+	subscriber subscriber
+	onEvent    func(Event)
+	onFrame    func(Frame)
+
+	selection Selection
+	// priorityOrder caches selection.listGroups().
+	priorityOrder []string
+	// hasProfile is false until the first profile, before which no incident counts as closed.
+	hasProfile bool
+	groups     map[string]*scannedGroup
+}
+
+func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
+	return &scanner{onEvent: onEvent, onFrame: onFrame, groups: map[string]*scannedGroup{}}
+}
+
+func (s *scanner) setSelection(selection Selection) error {
+	if err := selection.validate(); err != nil {
+		return err
+	}
+	selection = selection.clone()
+	if s.hasProfile {
+		selection.followIncidents(s.subscriber.Profile().Incidents)
+	}
+	if reflect.DeepEqual(selection, s.selection) {
+		return nil
+	}
+	s.selection, s.priorityOrder = selection, selection.listGroups()
+	s.onEvent(Event{Type: EventSelectionChanged, Group: selection.Selected})
+	s.leaveUnusedGroups()
+	var failure error
+	for _, name := range s.priorityOrder {
+		failure = errors.Join(failure, s.joinGroup(name, false))
+	}
+	return failure
+}
+
+func (s *scanner) joinGroup(name string, isExplicit bool) error {
+	if err := s.subscriber.Join(name); err != nil {
+		return err
+	}
+	if s.groups[name] == nil {
+		s.groups[name] = &scannedGroup{}
+	}
+	s.groups[name].isExplicit = s.groups[name].isExplicit || isExplicit
+	return nil
+}
+
+// leaveGroup leaves name even if the selection has it; the next change of selection joins it again.
+func (s *scanner) leaveGroup(name string) {
+	delete(s.groups, name)
+	s.subscriber.Leave(name)
+}
+
+func (s *scanner) leaveUnusedGroups() {
+	for name, group := range s.groups {
+		if !group.isExplicit && !group.hasOpenPress && !slices.Contains(s.priorityOrder, name) {
+			s.leaveGroup(name)
+			s.onEvent(Event{Type: EventLeft, Group: name})
+		}
+	}
+}
+
+// setPressOpen keeps a group joined during a press, so that a new incident does not end the burst.
+func (s *scanner) setPressOpen(name string, isOpen bool) {
+	if group := s.groups[name]; group != nil {
+		group.hasOpenPress = isOpen
+		s.leaveUnusedGroups()
+	}
+}
+
+func (s *scanner) handleEvent(event Event) {
+	s.onEvent(event)
+	if event.Type == EventProfileChanged {
+		s.hasProfile = true
+		if err := s.setSelection(s.selection); err != nil {
+			s.onEvent(Event{Type: EventJoinRefused, Group: s.selection.Selected, Reason: ReasonOverloaded, Err: err})
+		}
+	}
+	group := s.groups[event.Group]
+	if group == nil {
+		return
+	}
+	if event.Type == EventBurstStarted {
+		group.burst = &event
+	} else if event.Type == EventBurstEnded && group.burst != nil && group.burst.Token == event.Token {
+		group.burst = nil
+	}
+}
+
+func (s *scanner) handleFrame(frame Frame) {
+	if s.isAudible(frame.Group) {
+		s.onFrame(frame)
+	}
+}
+
+// isAudible depends only on the bursts in progress, not on which started first, so that two
+// handsets with the same Selection make the same choice.
+func (s *scanner) isAudible(name string) bool {
+	if group := s.groups[name]; s.selection.MixesAudio || (group != nil && group.isExplicit) {
+		return true
+	}
+	firstActive := ""
+	for _, candidate := range s.priorityOrder {
+		group := s.groups[candidate]
+		hasBurst := group != nil && group.burst != nil
+		if hasBurst && group.burst.Priority == PriorityEmergency {
+			return candidate == name
+		}
+		if firstActive == "" && (hasBurst || candidate == name) {
+			firstActive = candidate
+		}
+	}
+	return firstActive == name
+}

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/registration"
+)
+
+// scanFixture is a scanner with a subscriber that only records the joined groups.
+type scanFixture struct {
+	*scanner
+	joined  map[string]bool
+	profile Profile
+}
+
+func newScanFixture(t *testing.T, selection Selection) *scanFixture {
+	f := &scanFixture{scanner: newScanner(func(Event) {}, func(Frame) {}), joined: map[string]bool{}}
+	f.subscriber = f
+	require.NoError(t, f.setSelection(selection))
+	return f
+}
+
+func (f *scanFixture) Join(group string) error {
+	f.joined[group] = true
+	return nil
+}
+
+func (f *scanFixture) Leave(group string) { delete(f.joined, group) }
+
+func (f *scanFixture) Profile() Profile { return f.profile }
+
+func (f *scanFixture) listJoinedGroups() []string { return slices.Sorted(maps.Keys(f.joined)) }
+
+func (f *scanFixture) setIncidents(names ...string) {
+	f.profile.Incidents = nil
+	for _, name := range names {
+		f.profile.Incidents = append(f.profile.Incidents, registration.Membership{Name: name})
+	}
+	f.handleEvent(Event{Type: EventProfileChanged})
+}
+
+func (f *scanFixture) startBurst(group string, priority Priority) {
+	f.handleEvent(Event{Type: EventBurstStarted, Group: group, Token: 1, Priority: priority})
+}
+
+// listAudibleBursts returns the groups that have a burst in progress whose frames are delivered.
+func (f *scanFixture) listAudibleBursts() []string {
+	return slices.DeleteFunc(f.listJoinedGroups(), func(name string) bool {
+		return f.groups[name].burst == nil || !f.isAudible(name)
+	})
+}
+
+func TestScanDeliversTheHighestPriorityBurst(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "selected", Scanned: []string{"first", "second", "third"}})
+	for _, group := range []string{"second", "first", "selected"} {
+		f.startBurst(group, PriorityNormal)
+		require.Equal(t, []string{group}, f.listAudibleBursts())
+	}
+	f.startBurst("third", PriorityEmergency)
+	for _, group := range []string{"third", "selected", "first", "second"} {
+		require.Equal(t, []string{group}, f.listAudibleBursts())
+		f.handleEvent(Event{Type: EventBurstEnded, Group: group, Token: 1})
+	}
+}
+
+func TestMixesAudioDisablesScan(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "a", Scanned: []string{"b"}, MixesAudio: true})
+	f.startBurst("a", PriorityEmergency)
+	f.startBurst("b", PriorityNormal)
+	require.Equal(t, []string{"a", "b"}, f.listAudibleBursts())
+}
+
+func TestExplicitJoinIsIndependentOfSelection(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "a", Scanned: []string{"b"}})
+	require.NoError(t, f.joinGroup("b", true))
+	f.startBurst("a", PriorityNormal)
+	f.startBurst("b", PriorityNormal)
+	require.Equal(t, []string{"a", "b"}, f.listAudibleBursts())
+	require.NoError(t, f.setSelection(Selection{}))
+	require.Equal(t, []string{"b"}, f.listJoinedGroups())
+}
+
+func TestClosingIncidentsInAnyOrderRestoresSelection(t *testing.T) {
+	for _, remaining := range []string{"fire", "flood"} {
+		f := newScanFixture(t, Selection{Selected: "north"})
+		f.setIncidents("fire", "flood")
+		require.Equal(t, "flood", f.selection.Selected)
+		require.Equal(t, []string{"fire", "flood"}, f.listJoinedGroups())
+		f.setIncidents(remaining)
+		require.Equal(t, remaining, f.selection.Selected)
+		f.setIncidents()
+		require.Equal(t, "north", f.selection.Selected)
+		require.Equal(t, []string{"north"}, f.listJoinedGroups())
+	}
+}
+
+func TestManualSelectionSurvivesRestartAndIncidentClosure(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "south", Incidents: []Incident{{Group: "fire", Previous: "north"}}})
+	f.setIncidents("fire")
+	require.Equal(t, "south", f.selection.Selected)
+	require.Equal(t, []string{"fire", "south"}, f.listJoinedGroups())
+	f.setIncidents()
+	require.Equal(t, []string{"south"}, f.listJoinedGroups())
+}
+
+func TestIgnoresIncidents(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "north", IgnoresIncidents: true})
+	f.setIncidents("fire")
+	require.Equal(t, []string{"north"}, f.listJoinedGroups())
+}
+
+func TestIncidentDoesNotEndAnOpenPress(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "north"})
+	f.setPressOpen("north", true)
+	f.setIncidents("fire")
+	require.Equal(t, []string{"fire", "north"}, f.listJoinedGroups())
+	f.setPressOpen("north", false)
+	require.Equal(t, []string{"fire"}, f.listJoinedGroups())
+}
+
+func TestOversizedScanListIsRejected(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "north"})
+	require.ErrorIs(t, f.setSelection(Selection{Scanned: make([]string, MaxScannedGroups+1)}), ErrInvalidConfig)
+	require.Equal(t, []string{"north"}, f.listJoinedGroups())
+}

@@ -1,0 +1,122 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"ringtalk/internal/registration"
+)
+
+// MaxScannedGroups is the maximum length of Selection.Scanned.
+const MaxScannedGroups = 32
+
+// Selection says which group the user talks on and which others are scanned. The handset joins
+// and leaves groups to match it. The zero value selects nothing and follows incidents.
+//
+// Priority scan delivers the frames of one group at a time. An emergency burst wins; otherwise the
+// order is Selected, then Incidents from the newest, then Scanned.
+type Selection struct {
+	// Selected is the group that the talk button should use, or empty.
+	Selected string `json:"selected,omitempty"`
+	// Scanned lists further groups to listen to, in descending priority.
+	Scanned []string `json:"scanned,omitempty"`
+	// MixesAudio disables priority scan: the frames of all groups are delivered, as for a console.
+	MixesAudio bool `json:"mixesAudio,omitempty"`
+	// IgnoresIncidents stops the handset from joining and selecting the incidents of its profile.
+	IgnoresIncidents bool `json:"ignoresIncidents,omitempty"`
+	// Incidents lists the open incidents, oldest first. The handset maintains it. An application
+	// that stores a Selection keeps this field, so that a restart does not select them again.
+	Incidents []Incident `json:"incidents,omitempty"`
+}
+
+// Incident is an open incident that the handset has been assigned to.
+type Incident struct {
+	Group string `json:"group"`
+	// Previous is selected again if Group is the selected group when the incident closes.
+	Previous string `json:"previous,omitempty"`
+}
+
+// Selection returns the current selection. EventSelectionChanged reports each change.
+func (h *Handset) Selection() (selection Selection) {
+	h.runOnLoop(func() { selection = h.scanner.selection.clone() })
+	return selection
+}
+
+// SetSelection replaces the selection. A group with an open press stays joined until Release.
+func (h *Handset) SetSelection(selection Selection) error {
+	return h.callInline(func() error { return h.scanner.setSelection(selection) })
+}
+
+// SelectGroup changes only Selection.Selected.
+func (h *Handset) SelectGroup(group string) error {
+	return h.callInline(func() error {
+		selection := h.scanner.selection
+		selection.Selected = group
+		return h.scanner.setSelection(selection)
+	})
+}
+
+func (s Selection) validate() error {
+	if len(s.Scanned) > MaxScannedGroups {
+		return fmt.Errorf("%w: Selection.Scanned has %d groups; the limit is %d",
+			ErrInvalidConfig, len(s.Scanned), MaxScannedGroups)
+	}
+	return nil
+}
+
+func (s Selection) clone() Selection {
+	s.Scanned, s.Incidents = slices.Clone(s.Scanned), slices.Clone(s.Incidents)
+	return s
+}
+
+// listGroups returns the groups to join, in descending priority. It may repeat a group.
+func (s Selection) listGroups() []string {
+	var groups []string
+	if s.Selected != "" {
+		groups = append(groups, s.Selected)
+	}
+	if !s.IgnoresIncidents {
+		for _, incident := range slices.Backward(s.Incidents) {
+			groups = append(groups, incident.Group)
+		}
+	}
+	return append(groups, s.Scanned...)
+}
+
+// followIncidents makes s.Incidents match openIncidents, which is ordered oldest first.
+func (s *Selection) followIncidents(openIncidents []registration.Membership) {
+	for index := len(s.Incidents) - 1; index >= 0; index-- {
+		group := s.Incidents[index].Group
+		if !slices.ContainsFunc(openIncidents, func(open registration.Membership) bool { return open.Name == group }) {
+			s.closeIncident(index)
+		}
+	}
+	for _, open := range openIncidents {
+		if slices.ContainsFunc(s.Incidents, func(known Incident) bool { return known.Group == open.Name }) {
+			continue
+		}
+		incident := Incident{Group: open.Name}
+		if s.Selected != open.Name {
+			incident.Previous = s.Selected
+		}
+		s.Incidents = append(s.Incidents, incident)
+		if !s.IgnoresIncidents {
+			s.Selected = open.Name
+		}
+	}
+}
+
+// closeIncident removes s.Incidents[index] and every reference to its group.
+func (s *Selection) closeIncident(index int) {
+	closed := s.Incidents[index]
+	s.Incidents = slices.Delete(s.Incidents, index, index+1)
+	s.Scanned = slices.DeleteFunc(s.Scanned, func(group string) bool { return group == closed.Group })
+	if s.Selected == closed.Group {
+		s.Selected = closed.Previous
+	}
+	for i := range s.Incidents {
+		if s.Incidents[i].Previous == closed.Group {
+			s.Incidents[i].Previous = closed.Previous
+		}
+	}
+}

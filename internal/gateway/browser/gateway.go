@@ -1,0 +1,122 @@
+// Package browser serves the browser handset and dispatcher console, and runs one client.Handset
+// for each WebSocket that a page opens.
+//
+// A gateway stores nothing. The page holds its credentials and selection, listens through two
+// gateways at once, and enforces the lease, the token fence and frame expiry on its own clock.
+package browser
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/sync/semaphore"
+
+	"ringtalk/web"
+)
+
+const (
+	// maxPages bounds the WebSockets of one gateway. Each has a UDP socket and an event loop.
+	maxPages = 1024
+	// drainTimeout is how long Drain waits for pages to move.
+	drainTimeout = 3 * time.Second
+
+	contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; frame-ancestors 'none'"
+)
+
+// Server is a server that a page can attach to.
+type Server struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// URL is "http://host:port" or "https://host:port", as a browser reaches the server.
+	URL string `json:"url"`
+	// Address is the server's UDP address.
+	Address netip.AddrPort `json:"-"`
+}
+
+// Config describes a gateway. All fields are required.
+type Config struct {
+	Site string
+	// ListServers returns the servers in service, the local one first. It must be safe for
+	// concurrent use.
+	ListServers func() []Server
+	// AdminHandler is the local admin API, which authenticates each request itself.
+	AdminHandler http.Handler
+	Logger       *slog.Logger
+}
+
+// Gateway is the http.Handler for "/", "/assets/" and "/browser/". It is safe for concurrent use.
+type Gateway struct {
+	config Config
+	routes *http.ServeMux
+	// pageSlots has one unit acquired for each open WebSocket.
+	pageSlots *semaphore.Weighted
+	drainOnce sync.Once
+	draining  chan struct{}
+	// lifetime ends when Drain returns, which closes the remaining WebSockets.
+	lifetime context.Context
+	stop     context.CancelFunc
+}
+
+// New returns a gateway that accepts pages until Drain is called.
+func New(config Config) *Gateway {
+	g := &Gateway{
+		config:    config,
+		routes:    http.NewServeMux(),
+		pageSlots: semaphore.NewWeighted(maxPages),
+		draining:  make(chan struct{}),
+	}
+	g.lifetime, g.stop = context.WithCancel(context.Background())
+	g.routes.HandleFunc("GET /{$}", serveBundle)
+	g.routes.HandleFunc("GET /assets/{name}", serveBundle)
+	g.routes.HandleFunc("POST /browser/enroll", g.serveEnrollment)
+	g.routes.HandleFunc("GET /browser/socket", g.serveSocket)
+	return g
+}
+
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	g.routes.ServeHTTP(w, r)
+}
+
+// Drain refuses new pages and tells the attached ones to move. It returns when they have left, or
+// disconnects them when ctx ends or after drainTimeout. It may be called repeatedly.
+func (g *Gateway) Drain(ctx context.Context) {
+	g.drainOnce.Do(func() {
+		defer g.stop()
+		close(g.draining)
+		ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+		defer cancel()
+		if err := g.pageSlots.Acquire(ctx, maxPages); err != nil {
+			g.config.Logger.Warn("disconnecting browser pages that did not move to another server", "error", err)
+		}
+	})
+}
+
+func serveBundle(w http.ResponseWriter, r *http.Request) {
+	http.ServeFileFS(w, r, web.Bundle, path.Join("dist", r.URL.Path))
+}
+
+func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
+	// TryAcquire also fails while Drain waits for all slots.
+	if g.lifetime.Err() != nil || !g.pageSlots.TryAcquire(1) {
+		http.Error(w, "this server is draining or has reached its limit of browser pages", http.StatusServiceUnavailable)
+		return
+	}
+	defer g.pageSlots.Release(1)
+	// Pages that any server of the overlay served connect here. Allowing every origin is safe
+	// because authority comes only from the credentials in the hello, never from a cookie.
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
+	if err != nil {
+		return
+	}
+	err = newPage(g, socket, r.RemoteAddr).serve(g.lifetime)
+	g.config.Logger.Debug("browser page disconnected", "remote_address", r.RemoteAddr, "cause", err)
+}

@@ -1,0 +1,134 @@
+package browser
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/clock"
+)
+
+// The page's side of this protocol is web/src/core/protocol.ts. Control messages are JSON text and
+// frames are binary. Times are milliseconds on the gateway's clock, client.Now.
+const (
+	protocolVersion = 1
+	// frameHeaderSize covers token (8 bytes), sequence (4), time (8) and group name length (1).
+	frameHeaderSize = 21
+)
+
+// pageMessage is a control message from a page. Type selects which embedded struct is set.
+type pageMessage struct {
+	Type string `json:"type"`
+	// SentAt is the page's clock in a "hello" or "ping". The pong echoes it.
+	SentAt float64 `json:"sentAt"`
+	helloFields
+	selectionFields
+	pressFields
+	callFields
+}
+
+type helloFields struct {
+	Version     int    `json:"version"`
+	Credentials string `json:"credentials"`
+	Instance    uint64 `json:"instance,string"`
+}
+
+// selectionFields belong to "hello" and "selection".
+type selectionFields struct {
+	Selection client.Selection `json:"selection"`
+	// Revision counts the page's changes, so that it can ignore a report that predates its latest one.
+	Revision int `json:"revision"`
+}
+
+// pressFields belong to "press". "release" and "abandon" set only Group.
+type pressFields struct {
+	Group        string           `json:"group"`
+	Request      client.RequestID `json:"request"`
+	Priority     client.Priority  `json:"priority"`
+	NextSequence uint32           `json:"nextSequence"`
+}
+
+type callFields struct {
+	ID     int             `json:"id"`
+	Method string          `json:"method"`
+	Path   string          `json:"path"`
+	Body   json.RawMessage `json:"body"`
+}
+
+func parsePageMessage(content []byte) (pageMessage, error) {
+	var message pageMessage
+	if err := json.Unmarshal(content, &message); err != nil {
+		return pageMessage{}, fmt.Errorf("malformed control message: %w", err)
+	}
+	return message, nil
+}
+
+// gatewayMessage is a control message to a page, with a "type" key.
+type gatewayMessage map[string]any
+
+// eventFields is a client.Event whose lease is an absolute time.
+type eventFields struct {
+	Type        client.EventType `json:"type"`
+	Group       string           `json:"group"`
+	Token       uint64           `json:"token,string"`
+	Request     client.RequestID `json:"request,omitempty"`
+	Position    int              `json:"position,omitempty"`
+	Reason      client.Reason    `json:"reason,omitempty"`
+	Talker      string           `json:"talker,omitempty"`
+	Priority    client.Priority  `json:"priority,omitempty"`
+	LeaseExpiry int64            `json:"leaseExpiry,omitempty"`
+	Error       string           `json:"error,omitempty"`
+}
+
+// describeEvent converts event, whose Lease counts from occurredAt.
+func describeEvent(event client.Event, occurredAt clock.Time) eventFields {
+	fields := eventFields{
+		Type: event.Type, Group: event.Group, Token: event.Token, Request: event.Request,
+		Position: event.Position, Reason: event.Reason, Talker: event.Talker, Priority: event.Priority,
+	}
+	if event.Lease > 0 {
+		fields.LeaseExpiry = convertToMillis(occurredAt.Add(event.Lease))
+	}
+	if event.Err != nil {
+		fields.Error = event.Err.Error()
+	}
+	return fields
+}
+
+func convertToMillis(instant clock.Time) int64 { return time.Duration(instant).Milliseconds() }
+
+// frame is one Opus packet, in either direction.
+type frame struct {
+	group    string
+	token    uint64
+	sequence uint32
+	// timeMillis is the capture time of a frame from the page, and the expiry of a frame to it.
+	timeMillis int64
+	payload    []byte
+}
+
+func (f frame) encode() []byte {
+	message := make([]byte, 0, frameHeaderSize+len(f.group)+len(f.payload))
+	message = binary.BigEndian.AppendUint64(message, f.token)
+	message = binary.BigEndian.AppendUint32(message, f.sequence)
+	message = binary.BigEndian.AppendUint64(message, uint64(f.timeMillis))
+	message = append(message, byte(len(f.group)))
+	return append(append(message, f.group...), f.payload...)
+}
+
+// parseFrame returns a frame whose payload aliases message.
+func parseFrame(message []byte) (frame, error) {
+	if len(message) < frameHeaderSize || len(message) < frameHeaderSize+int(message[frameHeaderSize-1]) {
+		return frame{}, fmt.Errorf("frame message of %d bytes is truncated", len(message))
+	}
+	payloadOffset := frameHeaderSize + int(message[frameHeaderSize-1])
+	return frame{
+		token:      binary.BigEndian.Uint64(message),
+		sequence:   binary.BigEndian.Uint32(message[8:]),
+		timeMillis: int64(binary.BigEndian.Uint64(message[12:])),
+		group:      string(message[frameHeaderSize:payloadOffset]),
+		payload:    message[payloadOffset:],
+	}, nil
+}

@@ -1,0 +1,37 @@
+package browser
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/clock"
+)
+
+func FuzzParseFrame(f *testing.F) {
+	f.Add(frame{group: "north", token: 1 << 62, sequence: 7, timeMillis: -5, payload: []byte{0xf8}}.encode())
+	f.Add(frame{group: "north"}.encode()[:frameHeaderSize+1])
+	f.Fuzz(func(t *testing.T, message []byte) {
+		if parsed, err := parseFrame(message); err == nil {
+			require.Equal(t, message, parsed.encode())
+		}
+	})
+}
+
+func FuzzParsePageMessage(f *testing.F) {
+	f.Add([]byte(`{"type":"hello","version":1,"instance":"18446744073709551615","selection":{"scanned":["a"]}}`))
+	f.Add([]byte(`{"type":"press","request":-1}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if message, err := parsePageMessage(content); err != nil {
+			require.Zero(t, message)
+		}
+	})
+}
+
+func TestLeaseExpiryIsRoundedDown(t *testing.T) {
+	occurredAt := clock.Time(0).Add(time.Second + 999*time.Microsecond)
+	require.EqualValues(t, 4000, describeEvent(client.Event{Lease: 3 * time.Second}, occurredAt).LeaseExpiry)
+	require.Zero(t, describeEvent(client.Event{Type: client.EventGranted}, occurredAt).LeaseExpiry)
+}

@@ -1,0 +1,114 @@
+package browser
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ringtalk/client"
+)
+
+const (
+	// authenticationTimeout bounds how long a page can hold a slot with credentials that no server accepts.
+	authenticationTimeout = 10 * time.Second
+	serverListInterval    = 3 * time.Second
+	// maxListedServers bounds the servers that a page or its handset is told about.
+	maxListedServers = 12
+)
+
+// reportGatewayState sends the server list periodically and announces a drain, until ctx ends.
+func (s *session) reportGatewayState(ctx context.Context) error {
+	select {
+	case <-s.authenticated:
+	case <-time.After(authenticationTimeout):
+		return fmt.Errorf("no server accepted the credentials within %s", authenticationTimeout)
+	case <-ctx.Done():
+	}
+	draining := s.page.gateway.draining
+	for ctx.Err() == nil {
+		servers := sampleServers(s.page.gateway.config.ListServers())
+		s.page.sendMessage(gatewayMessage{"type": "servers", "servers": servers})
+		select {
+		case <-time.After(serverListInterval):
+		case <-draining:
+			draining = nil
+			s.page.sendMessage(gatewayMessage{"type": "draining"})
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// sampleServers returns the local server, servers[0], and others in random order, which spreads
+// the pages' standby connections over the overlay.
+func sampleServers(servers []Server) []Server {
+	servers = slices.Clone(servers)
+	others := servers[min(1, len(servers)):]
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return servers[:min(len(servers), maxListedServers)]
+}
+
+func (s *session) reportEvent(event client.Event) {
+	if event.Reason == client.ReasonOffline {
+		return // Only this gateway's handset is closing. The page continues its press through another.
+	}
+	if event.Type == client.EventConnected {
+		s.markAuthenticated()
+	}
+	switch event.Type {
+	case client.EventProfileChanged:
+		s.reportProfile()
+	case client.EventSelectionChanged:
+		// Its only causes are a profile and the page's command, and both report the selection.
+	default:
+		s.page.sendMessage(gatewayMessage{"type": "event", "event": describeEvent(event, s.handset.CallbackTime())})
+	}
+}
+
+// reportProfile sends the profile with the selection that results from it.
+func (s *session) reportProfile() {
+	s.selectionMutex.Lock()
+	defer s.selectionMutex.Unlock()
+	s.hasProfile = true
+	s.reportProfileLocked()
+}
+
+// reportProfileLocked reads the profile after the selection, so that the profile lists every
+// incident that the selection has just followed.
+func (s *session) reportProfileLocked() {
+	if !s.hasProfile {
+		return
+	}
+	selection, profile := s.handset.Selection(), s.handset.Profile()
+	groups, receiveOnly := []string{}, []string{}
+	for _, membership := range slices.Concat(profile.Incidents, profile.Groups) {
+		groups = append(groups, membership.Name)
+		if membership.ReceiveOnly {
+			receiveOnly = append(receiveOnly, membership.Name)
+		}
+	}
+	s.page.sendMessage(gatewayMessage{
+		"type": "profile", "role": profile.Role, "groups": groups, "receiveOnly": receiveOnly,
+		"selection": selection, "revision": s.selectionRevision,
+	})
+}
+
+// reportCredentials gives the page its renewed credentials. If they are lost, the previous ones
+// are still valid, and are renewed again.
+func (s *session) reportCredentials(credentials *client.Credentials) error {
+	s.admin.credentials.Store(credentials)
+	s.page.sendMessage(gatewayMessage{"type": "credentials", "credentials": string(credentials.Marshal())})
+	return nil
+}
+
+func (s *session) reportFrame(received client.Frame) {
+	s.page.sendFrame(frame{
+		group:      received.Group,
+		token:      received.Token,
+		sequence:   received.Sequence,
+		timeMillis: convertToMillis(s.handset.CallbackTime().Add(received.Lifetime)),
+		payload:    received.Payload,
+	})
+}

@@ -1,0 +1,111 @@
+import { expect, test } from "vitest";
+import { checkLayout, Fixture, PHONE } from "./fixture";
+
+const DISTRICTS = [
+  "Airport",
+  "Bayside",
+  "Downtown",
+  "Eastfield",
+  "Harbor",
+  "Hillcrest",
+  "Lakeview",
+  "Mill Road",
+  "Old Town",
+  "Riverside",
+];
+
+const fixture = new Fixture(5);
+const { cluster } = fixture;
+
+test("a dispatcher monitors 20 groups, revokes a talker, acknowledges an emergency and talks", async () => {
+  for (const district of DISTRICTS) {
+    for (const trade of ["lines", "trees"])
+      await cluster.runCommand("group", "create", `${district} ${trade}`, "Dispatch 1");
+  }
+  await cluster.runCommand("member", "add", "Downtown lines", "Truck 12", "Truck 7", "Truck 31", "Bucket 4");
+  await cluster.runCommand("member", "add", "Harbor trees", "Chipper 3", "Chipper 5");
+  const [dispatcher, holder, queued, distressed] = await Promise.all([
+    fixture.signIn("Dispatch 1", { role: "dispatcher" }),
+    fixture.signIn("Truck 12"),
+    fixture.signIn("Truck 7"),
+    fixture.signIn("Chipper 3"),
+  ]);
+  await expect.poll(() => dispatcher.page.locator(".tile[data-state=idle]").count()).toBe(20);
+  await dispatcher.clickButton("Select Downtown lines");
+  await holder.pressTalkKey();
+  await queued.pressTalkKey("Queued, position 1");
+  await distressed.holdButton("Emergency");
+  await dispatcher.waitForText("[aria-label=Floor]", "Truck 12Revoke1Truck 7");
+  await dispatcher.waitForText("[aria-label=Members]", "3 of 5 connected");
+  await dispatcher.waitForText(".banner", "Emergency in Harbor trees: Chipper 3");
+  expect(await dispatcher.listAudibleGroups(100)).toEqual(["Downtown lines", "Harbor trees"]);
+  await checkLayout(dispatcher.page, "console");
+
+  await distressed.page.mouse.up();
+  await dispatcher.clickButton("Revoke");
+  await holder.waitForText(".display", "A dispatcher revoked the floor");
+  await queued.waitForText(".display", "You are talking");
+  await queued.releaseTalkKey();
+
+  await dispatcher.page.reload();
+  await dispatcher.waitForText(".tile[data-state=emergency]", "Harbor treesFloor is free");
+  await dispatcher.clickButton("Acknowledge");
+  await expect.poll(() => dispatcher.page.locator(".banner, [data-state=emergency]").count()).toBe(0);
+
+  await dispatcher.pressTalkKey();
+  await queued.waitForText(".display", "Dispatch 1is talking");
+  await dispatcher.page.setViewportSize(PHONE.viewport);
+  await checkLayout(dispatcher.page, "console-phone");
+});
+
+test("an incident moves the chosen crews without their action, and closing it moves them back", async () => {
+  await cluster.runCommand("group", "create", "Substations", "Dispatch 2", "Truck 20", "Truck 21");
+  await cluster.runCommand("group", "create", "Warehouse", "Crane 1");
+  const [dispatcher, member, tagged] = await Promise.all([
+    fixture.signIn("Dispatch 2", { role: "dispatcher" }),
+    fixture.signIn("Truck 20"),
+    fixture.signIn("Crane 1", { tag: "crane" }),
+  ]);
+  await dispatcher.clickButton("New incident");
+  await dispatcher.page.getByLabel("Incident name").pressSequentially("Pole fire");
+  await dispatcher.clickButton("Substations");
+  await dispatcher.page.getByLabel("Handsets with these tags").fill("crane");
+  await checkLayout(dispatcher.page, "console-new-incident");
+  await dispatcher.clickButton("Open incident");
+  for (const user of [dispatcher, member, tagged])
+    await user.waitForText(".display", "Pole fireIncidentFloor is free");
+  expect((await dispatcher.readProbe()).microphoneOpenCount).toBe(0);
+  await dispatcher.waitForText("[aria-label=Incident]", "3 of 4 reached");
+  await dispatcher.waitForText("[aria-label=Incident]", "Truck 21");
+  await tagged.pressTalkKey();
+  expect(await member.listAudibleGroups()).toEqual(["Pole fire"]);
+  await checkLayout(dispatcher.page, "console-incident");
+  await tagged.releaseTalkKey();
+
+  await dispatcher.clickButton("Close incident");
+  await member.waitForText(".display", "SubstationsFloor is free");
+  await tagged.waitForText(".display", "WarehouseFloor is free");
+
+  await dispatcher.clickButton("Add groups");
+  await dispatcher.clickButton("Warehouse");
+  await dispatcher.clickButton("Add");
+  await tagged.pressTalkKey();
+  await dispatcher.waitForText(".tile[data-state=receiving]", "WarehouseCrane 1");
+});
+
+test("a group without a majority is shown, refuses presses, and recovers by itself", async () => {
+  await cluster.runCommand("group", "create", "Metering", "Dispatch 3");
+  const dispatcher = await fixture.signIn("Dispatch 3", { role: "dispatcher" });
+  await dispatcher.waitForText(".ring", "5 / 5");
+  const failedServers = (await cluster.showGroup("Metering")).range.voters.slice(0, 2);
+  await Promise.all(failedServers.map((name) => cluster.stopServer(name, "SIGKILL")));
+  await dispatcher.waitForText(".ring", "3 / 5");
+  await dispatcher.waitForText(".ring-panel [role=alert]", "Metering");
+  await dispatcher.waitForText(".tile", "No majority");
+  await dispatcher.pressTalkKey("No majority of this group's servers is reachable");
+  await checkLayout(dispatcher.page, "console-no-majority");
+  await dispatcher.releaseTalkKey();
+  await cluster.startServers(...failedServers);
+  await dispatcher.waitForText("[aria-label=Floor]", "No holder");
+  await dispatcher.pressTalkKey();
+});

@@ -1,0 +1,89 @@
+import { expect, test } from "vitest";
+import { FRAME_DURATION_MS } from "../src/core/protocol";
+import { Fixture } from "./fixture";
+import { computeSimilarity, MIN_SIMILARITY, trimSilence, WINDOW_MS } from "./speech";
+
+const MAX_FAILURE_LOSS_MS = 1000;
+const MAX_PLANNED_LOSS_MS = 200;
+/** Longer than a lease, so a hold that is no longer renewed ends within it. */
+const FRAMES_AFTER_FAULT = 200;
+
+const fixture = new Fixture(5);
+const { cluster } = fixture;
+
+/** Signs in a talker and a listener, both attached to the server that controls their group. */
+async function startCall(group: string) {
+  await cluster.runCommand("group", "create", group, `${group} talker`, `${group} listener`);
+  const server = (await cluster.showGroup(group)).controller;
+  const [talker, listener] = await Promise.all([
+    fixture.signIn(`${group} talker`, { server }),
+    fixture.signIn(`${group} listener`, { server }),
+  ]);
+  expect([await talker.findPrimaryServer(), await listener.findPrimaryServer()]).toEqual([server, server]);
+  await talker.pressTalkKey();
+  await talker.keepTalking(50);
+  return { server, talker, listener };
+}
+
+/** Ends the burst, and checks that it kept its token and order, and lost at most maxLossMs. */
+async function checkBurst({ talker, listener }: Awaited<ReturnType<typeof startCall>>, maxLossMs: number) {
+  await talker.keepTalking(FRAMES_AFTER_FAULT);
+  await talker.releaseTalkKey();
+  const [heard, sent] = [await listener.waitForSilence(), await talker.readProbe()];
+  const sequences = heard.frames.map((frame) => frame.sequence);
+  const levels = trimSilence(heard.outputLevels);
+  const lostMs = Math.max(
+    0,
+    sent.encodedFrameCount * FRAME_DURATION_MS - levels.filter(Boolean).length * WINDOW_MS,
+  );
+  const silenceMs = levels.filter((level) => level === 0).length * WINDOW_MS;
+  const similarity = computeSimilarity(levels, fixture.speechLevels);
+  console.info({
+    sentFrames: sent.encodedFrameCount,
+    receivedFrames: sequences.length,
+    lostMs,
+    silenceMs,
+    similarity,
+  });
+  expect(sent.microphoneOpenCount).toBe(1);
+  expect(new Set(heard.frames.map((frame) => frame.token)).size).toBe(1);
+  expect(sequences).toEqual([...new Set(sequences)].sort((a, b) => a - b));
+  // The encoder adds one packet when it is flushed. Any more would be audio repeated under new sequence numbers.
+  expect(sequences.at(-1)).toBeLessThanOrEqual(sent.encodedFrameCount);
+  expect(Math.max(lostMs, silenceMs)).toBeLessThanOrEqual(maxLossMs);
+  expect(similarity).toBeGreaterThan(MIN_SIMILARITY);
+}
+
+test("a burst and a queued press survive a crash of their controller and gateway", async () => {
+  const call = await startCall("Crash");
+  await call.listener.pressTalkKey("Queued, position 1");
+  await cluster.stopServer(call.server, "SIGKILL");
+  await checkBurst(call, MAX_FAILURE_LOSS_MS);
+  await call.talker.waitForText(".display", "Crash listeneris talking");
+  expect(await call.talker.findPrimaryServer()).not.toBe(call.server);
+  await cluster.startServers(call.server);
+});
+
+test("a burst survives a pause of its controller and gateway, and their return", async () => {
+  const call = await startCall("Pause");
+  cluster.signalServer(call.server, "SIGSTOP");
+  await call.talker
+    .keepTalking(FRAMES_AFTER_FAULT)
+    .finally(() => cluster.signalServer(call.server, "SIGCONT"));
+  await checkBurst(call, MAX_FAILURE_LOSS_MS);
+});
+
+test("a burst continues through a planned restart of its controller and gateway", async () => {
+  const call = await startCall("Restart");
+  await cluster.stopServer(call.server, "SIGTERM");
+  await cluster.startServers(call.server);
+  await checkBurst(call, MAX_PLANNED_LOSS_MS);
+});
+
+test("a burst continues through a drain of its controller and gateway", async () => {
+  const call = await startCall("Drain");
+  await cluster.runCommand("drain", call.server);
+  expect(await call.talker.findPrimaryServer()).not.toBe(call.server);
+  await cluster.stopServer(call.server, "SIGKILL");
+  await checkBurst(call, MAX_PLANNED_LOSS_MS);
+});

@@ -1,0 +1,172 @@
+import { expect, test } from "vitest";
+import { TONES, type Tone } from "../src/audio/tones";
+import { checkLayout, DESKTOP, Fixture } from "./fixture";
+import { computeSimilarity, MIN_SIMILARITY, trimSilence } from "./speech";
+import type { User } from "./user";
+
+const fixture = new Fixture(3);
+const { cluster } = fixture;
+
+async function signInPair(group: string, first: string, second: string) {
+  await cluster.runCommand("group", "create", group, first, second);
+  return Promise.all([fixture.signIn(first), fixture.signIn(second)]);
+}
+
+async function expectTones(user: User, ...tones: Tone[]) {
+  const notes = tones.flatMap((tone) => TONES[tone].frequencies.filter(Boolean));
+  await expect.poll(async () => (await user.readProbe()).notes).toEqual(notes);
+}
+
+test("an enrollment code signs in once, and the sign-in survives a reload", async () => {
+  const code = await cluster.addHandset("Truck 1");
+  const [user, other] = await Promise.all([
+    fixture.openPage(cluster.getUrl()),
+    fixture.openPage(cluster.getUrl()),
+  ]);
+  const submitCode = async (submitter: User, text: string) => {
+    await submitter.page.getByLabel("Enrollment code").fill(text);
+    await submitter.clickButton("Sign in");
+  };
+  await submitCode(user, "not a code");
+  await user.waitForText("[role=alert]", "enrollment code");
+  await checkLayout(user.page, "sign-in");
+  await submitCode(user, ` ${code} `);
+  await user.waitForText("main", "Truck 1 is not a member of any group");
+  await submitCode(other, code);
+  await other.waitForText("[role=alert]", "enrollment code");
+
+  await user.page.reload();
+  await cluster.runCommand("group", "create", "Équipe <b>/1", "Truck 1");
+  await user.waitForText(".display", "Équipe <b>/1Floor is free");
+  await user.clickButton("Sign out");
+  await user.page.reload();
+  await user.waitForText("h1", "Sign in to talk");
+});
+
+test("speech enters one page's microphone, leaves another's speaker, and can be replayed", async () => {
+  const [talker, listener] = await signInPair("Speech", "Truck 2", "Truck 3");
+  await talker.holdButton("Hold to talk");
+  await listener.waitForText(".display", "Truck 2is talking");
+  await talker.keepTalking(200);
+  await talker.page.mouse.up();
+  const [heard, sent] = [await listener.waitForSilence(), await talker.readProbe()];
+  const levels = trimSilence(heard.outputLevels);
+  const similarity = computeSimilarity(levels, fixture.speechLevels);
+  const reversedSimilarity = computeSimilarity(levels.toReversed(), fixture.speechLevels);
+  console.info({
+    similarity,
+    reversedSimilarity,
+    encodeToOutputMs: Number(heard.firstOutputAt) - Number(sent.firstCaptureAt),
+  });
+  expect(similarity).toBeGreaterThan(MIN_SIMILARITY);
+  expect(reversedSimilarity).toBeLessThan(MIN_SIMILARITY);
+  expect(sent.frames).toEqual([]);
+  expect(await talker.isMicrophoneOpen()).toBe(false);
+  await expectTones(talker, "granted");
+
+  await listener.clickButton("Replay");
+  await expect
+    .poll(async () => computeSimilarity((await listener.readProbe()).replayLevels, fixture.speechLevels))
+    .toBeGreaterThan(MIN_SIMILARITY);
+});
+
+test("a second press is queued and then granted, and an emergency pre-empts it", async () => {
+  const [first, second] = await signInPair("Queue", "Truck 4", "Truck 5");
+  await first.pressTalkKey();
+  await second.pressTalkKey("Queued, position 1");
+  await checkLayout(second.page, "handset-queued");
+  expect(await second.isMicrophoneOpen()).toBe(false);
+  await first.releaseTalkKey();
+  await first.waitForText(".display", "Truck 5is talking");
+  await first.holdButton("Emergency");
+  await second.waitForText(".display", "Pre-empted by an emergency");
+  expect(await second.isMicrophoneOpen()).toBe(false);
+  await expectTones(second, "queued", "granted", "revoked", "emergency");
+  await checkLayout(second.page, "handset-preempted");
+});
+
+test("a receive-only member is refused, and a revoked handset is told why", async () => {
+  await cluster.runCommand("group", "create", "Bulletins");
+  await cluster.runCommand("member", "add", "Bulletins", "Truck 6", "--receive-only");
+  const user = await fixture.signIn("Truck 6");
+  await user.pressTalkKey("You can only listen in this group");
+  await cluster.runCommand("handset", "revoke", "Truck 6");
+  await user.waitForText(".banner", "revoked");
+  await expectTones(user, "refused", "disconnected");
+});
+
+test("losing focus releases the floor", async () => {
+  const [talker, listener] = await signInPair("Focus", "Truck 7", "Truck 8");
+  await talker.pressTalkKey();
+  await listener.waitForText(".display", "Truck 7is talking");
+  // A headless page never loses the focus by itself.
+  await talker.page.evaluate(() => dispatchEvent(new Event("blur")));
+  expect(await talker.isMicrophoneOpen()).toBe(false);
+  await expect.poll(async () => (await cluster.showGroup("Focus")).holder).toBeNull();
+});
+
+test("a grant that arrives after the release never opens the microphone", async () => {
+  const [talker, listener] = await signInPair("Late grant", "Truck 9", "Truck 10");
+  await talker.page.evaluate(() => window.setDownlinkStalled(true));
+  await talker.page.keyboard.down("Space");
+  await expect.poll(async () => (await cluster.showGroup("Late grant")).holder?.handset).toBe("Truck 9");
+  await talker.releaseTalkKey();
+  await talker.page.evaluate(() => window.setDownlinkStalled(false));
+  await expect.poll(async () => (await cluster.showGroup("Late grant")).holder).toBeNull();
+  expect(await talker.readProbe()).toMatchObject({ microphoneOpenCount: 0, encodedFrameCount: 0 });
+  expect((await listener.readProbe()).frames).toEqual([]);
+});
+
+test("a talker that hears nothing from the servers stops before the next holder starts", async () => {
+  const [talker, other] = await signInPair("Lease", "Truck 11", "Truck 13");
+  await talker.pressTalkKey();
+  await talker.keepTalking(5);
+  await talker.page.evaluate(() => window.setDownlinkStalled(true));
+  await other.holdButton("Emergency");
+  expect(await talker.isMicrophoneOpen()).toBe(false);
+  await talker.waitForText(".display", "Connection lost while talking");
+  await talker.waitForText(".banner", "No server is reachable");
+  await checkLayout(talker.page, "handset-offline");
+  await talker.page.evaluate(() => window.setDownlinkStalled(false));
+  expect(await talker.listAudibleGroups()).toEqual(["Lease"]);
+});
+
+test("frames that were delayed until another handset holds the floor are not played", async () => {
+  const [first, second] = await signInPair("Expiry", "Truck 14", "Truck 15");
+  await cluster.runCommand("member", "add", "Expiry", "Truck 16");
+  const listener = await fixture.signIn("Truck 16");
+  await listener.page.evaluate(() => window.setDownlinkStalled(true));
+  await first.pressTalkKey();
+  await first.keepTalking(10);
+  await first.releaseTalkKey();
+  await second.pressTalkKey();
+  await listener.page.evaluate(() => window.setDownlinkStalled(false));
+  const readTokens = async (user: User) => (await user.readProbe()).frames.map((frame) => frame.token);
+  await expect.poll(() => readTokens(listener)).not.toEqual([]);
+  const [supersededToken] = await readTokens(second);
+  expect(supersededToken).toBeDefined();
+  expect(await readTokens(listener)).not.toContain(supersededToken);
+});
+
+test("scan plays another group only while the selected group is silent", async () => {
+  await cluster.runCommand("group", "create", "North district", "Truck 12", "Truck 17");
+  await cluster.runCommand("group", "create", "Tree crews", "Chipper 3", "Truck 17");
+  await cluster.runCommand("group", "create", "Switching", "Truck 17");
+  const [selected, scanned, listener] = await Promise.all([
+    fixture.signIn("Truck 12"),
+    fixture.signIn("Chipper 3"),
+    fixture.signIn("Truck 17"),
+  ]);
+  await scanned.pressTalkKey();
+  await listener.clickButton("Scan Tree crews");
+  expect(await listener.listAudibleGroups()).toEqual(["Tree crews"]);
+  await selected.pressTalkKey();
+  await selected.keepTalking(25);
+  expect(await listener.listAudibleGroups()).toEqual(["North district"]);
+  await checkLayout(listener.page, "handset");
+  await checkLayout(selected.page, "handset-talking");
+  await selected.releaseTalkKey();
+  await listener.waitForText(".display", "Chipper 3is talking in Tree crews");
+  await listener.page.setViewportSize(DESKTOP.viewport);
+  await checkLayout(listener.page, "handset-desktop");
+});
