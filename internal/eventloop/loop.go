@@ -97,13 +97,16 @@ func (l *Loop) Run(ctx context.Context) error {
 
 // receiveDatagrams waits for the next event, and passes the datagrams that have arrived to their ports.
 func (l *Loop) receiveDatagrams() error {
-	now := Now()
+	now, deadline := Now(), l.pacer.limitDeadline(l.scheduler.NextDeadline())
 	if delay := l.pacer.computeDelay(now); delay > 0 {
 		l.poller.sleep(delay)
 		now = Now()
+		deadline = now
 	}
-	datagramCount, err := l.poller.poll(max(l.scheduler.NextDeadline().Sub(now), 0))
-	l.pacer.recordWakeUp(Now(), datagramCount)
+	datagramCount, err := l.poller.poll(now, deadline)
+	if l.pacer.recordWakeUp(now, datagramCount) {
+		l.poller.setLoaded(l.pacer.isLoaded())
+	}
 	return err
 }
 

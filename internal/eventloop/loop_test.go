@@ -2,7 +2,10 @@ package eventloop
 
 import (
 	"bytes"
+	"errors"
+	"net"
 	"net/netip"
+	"runtime"
 	"strconv"
 	"sync"
 	"testing"
@@ -201,4 +204,32 @@ func TestConcurrentCallsRunOnceOrReportErrStopped(t *testing.T) {
 	callers.Wait()
 	require.Len(t, succeeded, executedCount)
 	require.ErrorIs(t, f.Post(func() {}), ErrStopped)
+}
+
+// A loop that blocks outside the Go scheduler must not stall garbage collection, the runtime's
+// network poller or its timers.
+func TestLoadedLoopLetsOtherGoroutinesRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, processorCount := range []int{1, 2} {
+		for _, period := range []time.Duration{1, time.Millisecond} {
+			runtime.GOMAXPROCS(processorCount)
+			f := startLoop(t)
+			r := f.addRecorder(loopbackConfig)
+			var timer *clock.Timer
+			require.NoError(t, r.port.Post(func() { timer = r.AfterFunc(0, func() { timer.ResetAfter(period) }) }))
+			time.Sleep(2 * loadWindow)
+			runtime.GC()
+
+			connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(r.port.Address()))
+			require.NoError(t, err)
+			require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+			require.NoError(t, r.port.Post(func() {
+				r.AfterFunc(20*time.Millisecond, func() { r.port.SendDatagram(connection.LocalAddr().(*net.UDPAddr).AddrPort(), []byte{1}) })
+			}))
+			_, err = connection.Read(make([]byte, 1))
+			require.NoError(t, errors.Join(err, connection.Close()))
+			f.Stop()
+			receiveValue(t, f.Done())
+		}
+	}
 }

@@ -3,14 +3,14 @@
 package eventloop
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
-	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"ringtalk/internal/clock"
 )
 
 // SupportsSharedSocket reports whether PortConfig.ShareSocket has an effect in this build.
@@ -20,28 +20,17 @@ const (
 	// maxBatchesPerPoll bounds the input from one socket between two runs of the timers.
 	maxBatchesPerPoll = 16
 	maxEventsPerPoll  = 1024
-	eventCounterSize  = 8
-)
-
-// Indexes into poller.watched.
-const (
-	wakeIndex = iota
-	primaryIndex
-	epollIndex
-	watchedCount
 )
 
 type socketHandle struct{ descriptor int }
 
-// poller waits in ppoll on an eventfd, on its first socket, and on an epoll instance with all other
-// sockets. A socket in an epoll set pays for a callback on every datagram sent or received.
+// poller moves batches of datagrams between sockets and ports. It watches its first socket directly
+// and only the others through epoll, which adds a callback to every datagram sent or received.
 type poller struct {
-	wakeDescriptor  int
-	epollDescriptor int
-	watched         [watchedCount]unix.PollFd
-	primary         *socket
-	sockets         map[int32]*socket
-	events          []unix.EpollEvent
+	*waiter
+	primary *socket
+	sockets map[int32]*socket
+	events  []unix.EpollEvent
 
 	input, output *batch
 	// outputSocket is the socket of all datagrams in output.
@@ -49,23 +38,12 @@ type poller struct {
 }
 
 func newPoller() (*poller, error) {
-	wakeDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	waiter, err := newWaiter()
 	if err != nil {
-		return nil, os.NewSyscallError("eventfd", err)
-	}
-	epollDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		unix.Close(wakeDescriptor)
-		return nil, os.NewSyscallError("epoll_create1", err)
+		return nil, err
 	}
 	return &poller{
-		wakeDescriptor:  wakeDescriptor,
-		epollDescriptor: epollDescriptor,
-		watched: [...]unix.PollFd{
-			wakeIndex:    {Fd: int32(wakeDescriptor), Events: unix.POLLIN},
-			primaryIndex: {Fd: -1, Events: unix.POLLIN},
-			epollIndex:   {Fd: int32(epollDescriptor), Events: unix.POLLIN},
-		},
+		waiter:  waiter,
 		sockets: map[int32]*socket{},
 		events:  make([]unix.EpollEvent, maxEventsPerPoll),
 		input:   newBatch(),
@@ -73,19 +51,20 @@ func newPoller() (*poller, error) {
 	}, nil
 }
 
-func (p *poller) openSocket(s *socket) error {
+func (p *poller) openSocket(s *socket) (err error) {
 	if err := s.openDescriptor(); err != nil {
 		return err
 	}
-	descriptor := int32(s.descriptor)
+	p.sockets[int32(s.descriptor)] = s
 	if p.primary == nil {
-		p.primary, p.watched[primaryIndex].Fd = s, descriptor
-	} else if err := unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_ADD, s.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: descriptor}); err != nil {
-		unix.Close(s.descriptor)
-		return os.NewSyscallError("epoll_ctl", err)
+		p.primary, err = s, p.setPrimary(s.descriptor)
+	} else {
+		err = setEpollMembership(int(p.watched[secondaryIndex].Fd), s.descriptor, true)
 	}
-	p.sockets[descriptor] = s
-	return nil
+	if err != nil {
+		p.closeSocket(s)
+	}
+	return err
 }
 
 // openDescriptor keeps only a duplicate of the descriptor that package net opens, which removes the
@@ -101,6 +80,8 @@ func (s *socket) openDescriptor() error {
 		return err
 	}
 	controlErr := rawConnection.Control(func(descriptor uintptr) {
+		// With fragmentation forbidden, the kernel skips generating an IP identifier per datagram.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 		if s.isShared() {
 			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
 		}
@@ -116,10 +97,11 @@ func (s *socket) openDescriptor() error {
 
 func (p *poller) closeSocket(s *socket) {
 	p.flush()
+	// Closing the descriptor removes it from epoll even if these calls fail.
 	if s == p.primary {
-		p.primary, p.watched[primaryIndex].Fd = nil, -1
+		p.primary, _ = nil, p.setPrimary(-1)
 	} else {
-		_ = unix.EpollCtl(p.epollDescriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil)
+		_ = setEpollMembership(int(p.watched[secondaryIndex].Fd), s.descriptor, false)
 	}
 	delete(p.sockets, int32(s.descriptor))
 	unix.Close(s.descriptor)
@@ -136,29 +118,18 @@ func (p *poller) send(s *socket, source netip.Addr, destination netip.AddrPort, 
 
 func (p *poller) flush() { p.output.sendTo(p.outputSocket) }
 
-func (p *poller) sleep(duration time.Duration) {
-	timeout := unix.NsecToTimespec(int64(duration))
-	_, _ = unix.Ppoll(p.watched[:primaryIndex], &timeout, nil)
-}
-
-// poll waits for a datagram, a wake call or the timeout, and dispatches the datagrams that have arrived.
-func (p *poller) poll(timeout time.Duration) (datagramCount int, err error) {
-	timespec := unix.NsecToTimespec(int64(min(timeout, time.Second)))
-	if _, err := unix.Ppoll(p.watched[:], &timespec, nil); errors.Is(err, unix.EINTR) {
-		return 0, nil
-	} else if err != nil {
-		return 0, os.NewSyscallError("ppoll", err)
+// poll waits for a datagram, a wake call or deadline, and dispatches the datagrams that have arrived.
+func (p *poller) poll(now, deadline clock.Time) (datagramCount int, err error) {
+	if err := p.wait(now, deadline); err != nil {
+		return 0, err
 	}
-	if p.watched[wakeIndex].Revents != 0 {
-		var counter [eventCounterSize]byte
-		_, _ = unix.Read(p.wakeDescriptor, counter[:])
-	}
-	if p.watched[primaryIndex].Revents != 0 {
+	if p.isReadable(primaryIndex) {
 		datagramCount += p.drainSocket(p.primary)
 	}
-	if p.watched[epollIndex].Revents != 0 {
-		eventCount, _ := unix.EpollWait(p.epollDescriptor, p.events, 0)
-		for _, event := range p.events[:max(eventCount, 0)] {
+	if p.isReadable(secondaryIndex) {
+		eventCount, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.watched[secondaryIndex].Fd),
+			uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+		for _, event := range p.events[:max(int(eventCount), 0)] {
 			if s := p.sockets[event.Fd]; s != nil {
 				datagramCount += p.drainSocket(s)
 			}
@@ -188,17 +159,9 @@ func (p *poller) drainSocket(s *socket) (datagramCount int) {
 	return datagramCount
 }
 
-// wake interrupts the current or the next wait. It is safe for concurrent use.
-func (p *poller) wake() {
-	var increment [eventCounterSize]byte
-	binary.NativeEndian.PutUint64(increment[:], 1)
-	_, _ = unix.Write(p.wakeDescriptor, increment[:]) // It fails only if a wake-up is already pending.
-}
-
 func (p *poller) close() {
 	for _, s := range p.sockets {
 		p.closeSocket(s)
 	}
-	unix.Close(p.epollDescriptor)
-	unix.Close(p.wakeDescriptor)
+	p.waiter.close()
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"ringtalk/internal/clock"
 	"ringtalk/internal/machine"
 )
 
@@ -87,15 +88,18 @@ func (p *poller) send(s *socket, _ netip.Addr, destination netip.AddrPort, datag
 // flush has nothing to do, because send does not batch.
 func (p *poller) flush() {}
 
+// setLoaded has nothing to do, because this poller has one way to wait.
+func (p *poller) setLoaded(bool) {}
+
 func (p *poller) sleep(duration time.Duration) { time.Sleep(duration) }
 
-func (p *poller) poll(timeout time.Duration) (datagramCount int, err error) {
+func (p *poller) poll(now, deadline clock.Time) (datagramCount int, err error) {
 	select {
 	case datagram := <-p.received:
 		datagram.dispatch()
 		datagramCount++
 	case <-p.woken:
-	case <-time.After(timeout):
+	case <-time.After(deadline.Sub(now)):
 	}
 	for range len(p.received) {
 		(<-p.received).dispatch()
