@@ -46,20 +46,15 @@ func newRegistrar(service *Service) *registrar {
 	service.endpoint.Handle(wire.KindDeregistration, transport.FromHandsets,
 		func(session *transport.Session, _ []byte) { r.removeBinding(session) })
 	service.endpoint.OnClosed(r.removeBinding)
-	service.overlay.OnMemberChange(func(server wire.ID) {
-		if server == service.overlay.SelfID() && !r.isActive() {
-			r.redirectHandsets(func(wire.ID) bool { return true })
-		}
-	})
 	return r
 }
 
-func (r *registrar) isActive() bool { return r.service.overlay.Self().State == overlay.StateActive }
-
 func (r *registrar) handleRequest(session *transport.Session, request *wire.RegistrationRequest) {
 	rangeID := r.service.findRange(session.Peer().ID)
-	local := r.service.shards[rangeID]
-	if local == nil || !r.isActive() || !r.isReceivingChanges(local) {
+	if !r.canServe(rangeID) {
+		if local := r.service.shards[rangeID]; local != nil && !local.replica.IsCurrent() {
+			local.replica.SuspectLeader()
+		}
 		r.redirect(session, rangeID)
 		return
 	}
@@ -73,16 +68,16 @@ func (r *registrar) handleRequest(session *transport.Session, request *wire.Regi
 	}
 }
 
-// isReceivingChanges reports whether the replica is up to date and in contact with a majority.
-// Otherwise its handsets would miss an incident that is opened on the other side of a partition.
-func (r *registrar) isReceivingChanges(local *shard) bool {
-	if !local.replica.IsCurrent() {
-		local.replica.SuspectLeader()
+// canServe reports whether this server will continue to apply the range's changes. Otherwise its
+// handsets would miss an incident.
+func (r *registrar) canServe(rangeID wire.RangeID) bool {
+	ring, local := r.service.overlay, r.service.shards[rangeID]
+	if local == nil || !local.replica.IsCurrent() || ring.Self().State != overlay.StateActive || ring.IsDiskStalled(ring.SelfID()) {
 		return false
 	}
 	voters, aliveCount := local.replica.Descriptor().ListVoters(), 0
 	for _, server := range voters {
-		if r.service.overlay.IsAlive(server) {
+		if ring.IsAlive(server) {
 			aliveCount++
 		}
 	}
@@ -121,8 +116,11 @@ func (r *registrar) removeBinding(session *transport.Session) {
 func (r *registrar) redirect(session *transport.Session, rangeID wire.RangeID) {
 	r.removeBinding(session)
 	ring, response := r.service.overlay, &wire.RegistrationResponse{}
-	for _, server := range ring.LocateRange(rangeID).ListVoters() {
-		if member, isKnown := ring.GetMember(server); isKnown && server != ring.SelfID() && ring.IsAlive(server) {
+	others := slices.DeleteFunc(ring.LocateRange(rangeID).ListVoters(), func(server wire.ID) bool { return server == ring.SelfID() })
+	// If all seem to be down, it is probably this server that is cut off from them.
+	isAnyAlive := slices.ContainsFunc(others, ring.IsAlive)
+	for _, server := range others {
+		if member, isKnown := ring.GetMember(server); isKnown && (ring.IsAlive(server) || !isAnyAlive) {
 			response.Registrars = append(response.Registrars,
 				&wire.RegistrarAddress{Id: server.Bytes(), Address: member.Address.String()})
 		}
@@ -130,13 +128,13 @@ func (r *registrar) redirect(session *transport.Session, rangeID wire.RangeID) {
 	session.SendProto(wire.KindRegistrationResponse, response)
 }
 
-// redirectRange redirects the handsets of a range whose replica has left this server.
-func (r *registrar) redirectRange(rangeID wire.RangeID) {
-	r.redirectHandsets(func(id wire.ID) bool { return r.service.findRange(id) == rangeID })
+// redirectUnservedHandsets redirects the handsets of every range that this server cannot serve.
+func (r *registrar) redirectUnservedHandsets() {
+	r.redirectRanges(func(rangeID wire.RangeID) bool { return !r.canServe(rangeID) })
 }
 
-func (r *registrar) redirectHandsets(isSelected func(wire.ID) bool) {
-	for _, handsetID := range r.selectHandsets(isSelected) {
+func (r *registrar) redirectRanges(isSelected func(wire.RangeID) bool) {
+	for _, handsetID := range r.selectHandsets(func(id wire.ID) bool { return isSelected(r.service.findRange(id)) }) {
 		for _, b := range slices.Clone(r.bindings[handsetID]) {
 			r.redirect(b.session, r.service.findRange(handsetID))
 		}

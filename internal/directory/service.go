@@ -46,6 +46,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	s := &Service{env: env, endpoint: endpoint, overlay: ring, host: host, shards: map[wire.RangeID]*shard{}}
 	s.outboxSender = newOutboxSender(s)
 	s.registrar = newRegistrar(s)
+	startRegistrarMonitor(s)
 	s.presence = newPresenceCollector(s)
 	s.revocations = newRevocationCache(s)
 	host.Register(wire.ModuleDirectory, s.createShard)

@@ -61,7 +61,7 @@ func (s *shard) HandleStatusChange() {
 func (s *shard) Close() {
 	if s.service.shards[s.replica.ID()] == s {
 		delete(s.service.shards, s.replica.ID())
-		s.service.registrar.redirectRange(s.replica.ID())
+		s.service.registrar.redirectRanges(func(rangeID wire.RangeID) bool { return rangeID == s.replica.ID() })
 	}
 }
 

@@ -42,6 +42,7 @@ type Registration struct {
 	serverAttemptCount int
 	// lacksSession is set if the latest attempt found no session to any server.
 	lacksSession bool
+	isRegistered bool
 	isClosed     bool
 }
 
@@ -50,6 +51,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, pool *sessionpoo
 	r := &Registration{env: env, pool: pool, onProfile: onProfile}
 	r.timer = env.Scheduler.AfterFunc(0, r.sendRequest)
 	transport.HandleProto(endpoint, wire.KindRegistrationResponse, transport.FromServers, r.handleResponse)
+	endpoint.Handle(wire.KindRegistrarHint, transport.FromServers, r.handleHint)
 	endpoint.OnEstablished(func(session *transport.Session) {
 		if !r.isClosed && (session == r.registrar || r.lacksSession && session.Peer().IsServer()) {
 			r.serverAttemptCount = 0
@@ -76,6 +78,10 @@ func (r *Registration) Close() {
 
 func (r *Registration) sendRequest() {
 	if r.registrar == nil || r.serverAttemptCount >= attemptsPerServer {
+		if r.isRegistered {
+			// The search for another registrar starts without backoff.
+			r.isRegistered, r.attemptCount = false, 0
+		}
 		r.replaceRegistrar(r.acquireCandidate())
 	}
 	session := r.registrar
@@ -130,11 +136,18 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 	}
 }
 
+// handleHint brings the next refresh forward if another server suspects the registrar.
+func (r *Registration) handleHint(_ *transport.Session, server []byte) {
+	if r.registrar != nil && r.registrar.Peer().ID == wire.ParseID(server) {
+		r.timer.ResetIfEarlier(r.env.Scheduler.Now().Add(r.env.AddJitter(minRetryInterval)))
+	}
+}
+
 func (r *Registration) handleSuccess(session *transport.Session) {
 	if r.registrar == nil {
 		r.replaceRegistrar(r.pool.Acquire(session.Peer().ID, session.RemoteAddress()))
 	}
-	r.candidates, r.attemptCount, r.serverAttemptCount = nil, 0, 0
+	r.isRegistered, r.candidates, r.attemptCount, r.serverAttemptCount = true, nil, 0, 0
 	r.timer.ResetAfter(r.env.AddJitter(refreshInterval))
 }
 

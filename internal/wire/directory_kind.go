@@ -9,6 +9,7 @@ const (
 	KindRevocationStatus
 	KindRevocationList
 	KindDeregistration // Handset to server, with an empty payload.
+	KindRegistrarHint  // Server to handset. The payload is the ID of a server that may have lost its registrations.
 )
 
 // IsAfter reports whether r is a later revision than other. A nil revision is the earliest.
