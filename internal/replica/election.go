@@ -163,6 +163,9 @@ func (r *Range) startCampaign() {
 	}
 	r.election.attemptCount++
 	switch {
+	case r.isVoteFloorUnreachable():
+		r.stopNode()
+		r.startRecovery(0)
 	case !r.configuration.canVote(r.replicaID):
 		r.broadcastNotice(wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY)
 	case r.isDurable():
@@ -183,7 +186,7 @@ func (r *Range) handlePreVote(message *raftpb.Message) {
 		r.sendHeartbeats()
 	case r.node == nil || r.hasLiveLeader():
 		r.election.deferredPreVote, r.election.deferredAt = message, r.host.env.Scheduler.Now()
-		r.host.overlay.Suspect(r.Leader())
+		r.SuspectLeader()
 	case r.mayVoteFor(message) && !r.hasPrecedenceOver(message):
 		r.stepNode(message)
 		isCandidateBehind := getCandidatePosition(message).compare(r.log.getLast()) < 0

@@ -7,6 +7,9 @@ import (
 	"ringtalk/internal/wire"
 )
 
+// anyReplica addresses a recovery query to whichever replica of the range a server has.
+const anyReplica = maxCounter - 1
+
 // sendEnvelope addresses and sends envelope. The transport coalesces the envelopes of all ranges
 // for one server into shared datagrams.
 func (r *Range) sendEnvelope(receiver member, envelope *wire.RangeEnvelope) {
@@ -37,7 +40,7 @@ func (h *Host) handleEnvelope(server wire.ID, envelope *wire.RangeEnvelope) {
 		return
 	}
 	r := h.ranges[rangeID]
-	if r == nil || r.replicaID != to {
+	if isForAny := to == anyReplica && envelope.GetRecoveryQuery() != nil; r == nil || (r.replicaID != to && !isForAny) {
 		r = h.handleAbsentReplica(server, envelope)
 	}
 	if r != nil && r.admitSender(member{id: from, server: server}, envelope) {
@@ -126,6 +129,7 @@ func (r *Range) dispatchEnvelope(sender member, envelope *wire.RangeEnvelope) {
 func (r *Range) handleNotice(sender member, notice wire.RangeNotice) {
 	switch notice {
 	case wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY:
+		r.forgetLeader(sender.id)
 		if r.leadership != nil {
 			r.sendHeartbeats()
 		} else {

@@ -124,7 +124,7 @@ func (f *forcedRecovery) orderRebuild() {
 
 func (h *Host) inspectReplica(rangeID wire.RangeID) []byte {
 	if r := h.ranges[rangeID]; r != nil {
-		return mustMarshal(r.buildLogReport(r.log.getLast()))
+		return mustMarshal(r.buildLogReport())
 	}
 	return nil
 }

@@ -18,6 +18,9 @@ const (
 	// soleVoterDelay is how long a restarted sole voter, which has no peer to ask, waits for gossip
 	// that shows its configuration to be outdated.
 	soleVoterDelay = 3 * time.Second
+	// maxRestrictedCampaigns is how many campaigns, about 3 s of them, may fail below the vote floor
+	// while all voters are healthy.
+	maxRestrictedCampaigns = 6
 )
 
 // recovery is the state of a restarted replica that asks its peers what its disk may have lost.
@@ -59,11 +62,23 @@ func (r *Range) continueRecovery() {
 	state.timer.ResetAfter(state.retryDelay + r.estimateRoundTrip())
 	state.retryDelay = min(2*state.retryDelay, maxRecoveryRetryDelay)
 	query := &wire.RangeRecoveryQuery{Nonce: state.nonce, Lineage: r.host.disk.Lineage(), IsContinuous: r.isContinuous()}
-	for _, m := range state.newest.members {
-		if m.id != r.replicaID && state.reports[m.id] == nil && r.host.overlay.IsAlive(m.server) {
+	for _, m := range r.listRecoveryPeers() {
+		if m.server != r.host.selfID && state.reports[m.id] == nil && r.host.overlay.IsAlive(m.server) {
 			r.sendEnvelope(m, &wire.RangeEnvelope{Body: &wire.RangeEnvelope_RecoveryQuery{RecoveryQuery: query}})
 		}
 	}
+}
+
+// listRecoveryPeers returns the members of the newest known configuration. All of them may have
+// moved since an old disk was copied, so it adds the servers of a newer published descriptor.
+func (r *Range) listRecoveryPeers() []member {
+	peers, published := slices.Clip(r.recovery.newest.members), r.host.overlay.LocateRange(r.id)
+	if r.recovery.newest.isOlderThan(published.Generation, published.ConfigIndex) {
+		for _, server := range published.ListServers() {
+			peers = append(peers, member{id: anyReplica, server: server})
+		}
+	}
+	return peers
 }
 
 // expediteRecovery repeats the queries at once if server, whose status changed, is a member.
@@ -83,7 +98,7 @@ func (r *Range) handleRecoveryQuery(sender member, query *wire.RangeRecoveryQuer
 		r.recordPeerLineage(sender.id, query.Lineage)
 	}
 	answer := &wire.RangeRecoveryAnswer{
-		Nonce: query.Nonce, Report: r.buildLogReport(selectNewer(r.log.getLast(), r.voteFloor)),
+		Nonce: query.Nonce, Report: r.buildLogReport(),
 		IsLineageSuperseded: query.IsContinuous && recorded != 0 && recorded != query.Lineage,
 	}
 	// An entry that is reported and then lost in a crash would be a vote floor that no log reaches.
@@ -102,7 +117,8 @@ func (r *Range) recordPeerLineage(replicaID, lineage uint64) {
 	r.requireSync()
 }
 
-func (r *Range) buildLogReport(last position) *wire.RangeLogReport {
+func (r *Range) buildLogReport() *wire.RangeLogReport {
+	last := r.log.getLast()
 	return &wire.RangeLogReport{
 		Term: r.Term(), LastTerm: last.term, LastIndex: last.index,
 		Configuration: r.configuration.encode(), IsLeader: r.leadership != nil,
@@ -167,6 +183,7 @@ func (r *Range) canSkipVoteFloor() bool {
 func (r *Range) finishRecovery() {
 	isRestricted := !r.canSkipVoteFloor() && !mutation.IsRemoved(mutation.RecoveryRule)
 	hasLeader := false
+	r.voteFloor = position{}
 	for _, m := range r.recovery.newest.listVoters() {
 		report := r.recovery.reports[m.id]
 		hasLeader = hasLeader || report.GetIsLeader()
@@ -199,6 +216,13 @@ func (r *Range) clearVoteFloorIfReached() {
 	if r.mayVoteForSelf() {
 		r.voteFloor, r.hardState.Lineage = position{}, r.host.disk.Lineage()
 	}
+}
+
+// isVoteFloorUnreachable reports whether recovery must be repeated because no log reaches the vote
+// floor. The peer that reported the entry has then restarted on an old disk.
+func (r *Range) isVoteFloorUnreachable() bool {
+	return !r.mayVoteForSelf() && r.election.attemptCount > maxRestrictedCampaigns &&
+		!slices.ContainsFunc(r.configuration.listVoters(), func(m member) bool { return !r.canAcknowledge(m) })
 }
 
 func (r *Range) mayVoteFor(voteRequest *raftpb.Message) bool {

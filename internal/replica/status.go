@@ -61,7 +61,7 @@ func (h *Host) IsReady() bool {
 		return false
 	}
 	for rangeID, r := range h.ranges {
-		if r == nil && h.overlay.LocateRange(wire.RangeID(rangeID)).HasReplica(h.selfID) && h.isPublishedVoter(wire.RangeID(rangeID)) {
+		if r == nil && h.isPublishedVoter(wire.RangeID(rangeID)) {
 			return false
 		}
 		if r != nil && (!r.IsCurrent() || !r.mayVoteForSelf() || r.isReplacingLostVoter()) {
@@ -130,37 +130,4 @@ func (h *Host) CheckRemoval() error {
 		}
 	}
 	return nil
-}
-
-// RangeStatus is one range as this server sees it.
-type RangeStatus struct {
-	RangeID    wire.RangeID
-	Descriptor overlay.RangeDescriptor
-	// Unreachable lists the voters that are known to be down.
-	Unreachable []wire.ID
-	// HasMajority means that a majority of the voters and the published leader are alive.
-	HasMajority bool
-	// IsUnderReplicated means that a voter is down, or that there are fewer than the placement has.
-	IsUnderReplicated bool
-	// IsInHandoff means that the range has a learner or surplus voter, or lacks a placed server.
-	IsInHandoff bool
-}
-
-// ListRanges describes every range of the ring from the overlay's gossip and failure detection.
-// That a server with no connection to this one is down is known only after the hold-down period.
-func (h *Host) ListRanges() []RangeStatus {
-	statuses := make([]RangeStatus, len(h.ranges))
-	for rangeID := range wire.RangeID(len(h.ranges)) {
-		descriptor, placement := h.overlay.LocateRange(rangeID), h.overlay.PlaceRange(rangeID)
-		voters := descriptor.ListVoters()
-		unreachable := slices.DeleteFunc(slices.Clone(voters), h.overlay.IsAlive)
-		statuses[rangeID] = RangeStatus{
-			RangeID: rangeID, Descriptor: descriptor, Unreachable: unreachable,
-			HasMajority:       2*len(unreachable) < len(voters) && h.overlay.IsAlive(descriptor.Leader),
-			IsUnderReplicated: len(unreachable) > 0 || len(voters) < len(placement),
-			IsInHandoff: len(descriptor.Replicas) > min(len(voters), overlay.ReplicaCount) ||
-				slices.ContainsFunc(placement, func(server wire.ID) bool { return !descriptor.HasReplica(server) }),
-		}
-	}
-	return statuses
 }

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/storage"
+	"ringtalk/internal/wire"
+)
+
+func TestPowerLossOfEveryServerKeepsAcknowledgedCommands(t *testing.T) {
+	c := startCluster(t, 1, 5, 8)
+	for rangeID := range wire.RangeID(c.rangeCount) {
+		c.mustStore(c.servers[0], rangeID)
+		c.powerOffServers(c.servers...)
+		c.bootServers(c.servers...)
+		require.EqualValues(t, 1, c.mustFetch(c.servers[1], rangeID))
+	}
+}
+
+// commitWithoutOneVoter commits a command on two of three voters, and powers off all three. The
+// leader is left with a disk from before the command.
+func commitWithoutOneVoter(t *testing.T) (c *testCluster, restored, intact, lagging *testServer) {
+	c, restored, intact, lagging = startRange(t)
+	oldDisk := restored.memoryDisk.Clone()
+	c.killServers(lagging)
+	c.mustStore(restored, 0)
+	c.powerOffServers(restored, intact)
+	restored.memoryDisk = oldDisk
+	return c, restored, intact, lagging
+}
+
+func (c *testCluster) requireNoLeader() {
+	c.t.Helper()
+	require.False(c.t, c.network.RunUntil(c.hasAllLeaders, 10*time.Second), c.describeReplicas())
+}
+
+func TestOldDiskAndLaggingVoterElectNobody(t *testing.T) {
+	c, restored, intact, lagging := commitWithoutOneVoter(t)
+	c.bootServers(restored, lagging)
+	c.requireNoLeader()
+	require.False(t, restored.IsReady())
+	c.bootServers(intact)
+	require.EqualValues(t, 2, c.mustStore(restored, 0))
+}
+
+func TestVoteFloorHoldsWhenTheWitnessFails(t *testing.T) {
+	c, restored, intact, _ := commitWithoutOneVoter(t)
+	c.bootServers(c.servers...)
+	require.True(t, c.network.RunUntil(func() bool { return restored.GetRange(0).recovery == nil }, time.Second))
+	c.killServers(intact)
+	c.requireNoLeader()
+	c.bootServers(intact)
+	require.EqualValues(t, 1, c.mustFetch(restored, 0))
+}
+
+func TestEmptyDiskAndLaggingVoterElectNobody(t *testing.T) {
+	c, wiped, intact, lagging := startRange(t)
+	c.killServers(lagging)
+	c.mustStore(wiped, 0)
+	c.killServers(intact)
+	c.restartOnDisk(wiped, storage.NewMemoryDisk())
+	c.bootServers(lagging)
+	c.requireNoLeader()
+	require.Nil(t, wiped.GetRange(0), "a wiped founder must not create its ranges again")
+	require.False(t, wiped.IsReady())
+	c.bootServers(intact)
+	c.waitForConvergence(5 * time.Second)
+	require.EqualValues(t, 1, c.mustFetch(wiped, 0))
+}
+
+func TestFollowerOnOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
+	c, leader, follower, _ := startRange(t)
+	oldDisk := follower.memoryDisk.Clone()
+	c.mustStore(leader, 0)
+	c.network.RunFor(time.Second)
+	c.restartOnDisk(follower, oldDisk)
+	c.waitForConvergence(3 * time.Second)
+	require.EqualValues(t, 1, getCounter(follower.GetRange(0)).count)
+	require.Zero(t, follower.Stats().ReplicaRestarts)
+}
+
+func TestEmptyDiskRejoinsWithNewReplicaID(t *testing.T) {
+	c, leader, follower, _ := startRange(t)
+	c.mustStore(leader, 0)
+	oldReplicaID, term := follower.GetRange(0).replicaID, c.sumTerms()
+	c.restartOnDisk(follower, storage.NewMemoryDisk())
+	t.Log("rejoin:", c.waitForConvergence(2*time.Second))
+	require.Greater(t, follower.GetRange(0).replicaID, oldReplicaID)
+	require.EqualValues(t, 1, getCounter(follower.GetRange(0)).count)
+	require.Equal(t, term, c.sumTerms())
+}
+
+func TestProcessRestartNeedsOnlyAMajority(t *testing.T) {
+	c, leader, first, second := startRange(t)
+	c.killServers(second)
+	c.mustStore(leader, 0)
+	c.killServers(leader, first)
+	c.bootServers(leader, first)
+	require.EqualValues(t, 2, c.mustStore(first, 0))
+}
+
+func TestDiskLeftBehindByAMigrationIsNotTrusted(t *testing.T) {
+	c, leader, migrated, lagging := startRange(t)
+	c.network.RunFor(time.Second)
+	originalDisk := migrated.memoryDisk
+	c.restartOnDisk(migrated, originalDisk.Clone())
+	c.waitForConvergence(time.Second)
+	c.killServers(lagging)
+	c.mustStore(leader, 0)
+	c.killServers(leader)
+
+	c.restartOnDisk(migrated, originalDisk)
+	require.True(t, migrated.GetRange(0).isContinuous())
+	c.bootServers(lagging)
+	c.requireNoLeader()
+	c.bootServers(leader)
+	require.EqualValues(t, 1, c.mustFetch(migrated, 0))
+}
+
+func TestSoleFounderOnOldDiskDoesNotLeadAlone(t *testing.T) {
+	c := startCluster(t, 1, 1, 1)
+	founder := c.servers[0]
+	oldDisk := founder.memoryDisk.Clone()
+	c.addServer()
+	c.addServer()
+	c.waitForConvergence(10 * time.Second)
+	c.mustStore(founder, 0)
+	c.restartOnDisk(founder, oldDisk)
+	c.waitForConvergence(10 * time.Second)
+	require.EqualValues(t, 2, c.mustStore(founder, 0))
+}
+
+func TestUnusableStoresAreRefused(t *testing.T) {
+	c, server, other, _ := startRange(t)
+	intact := server.memoryDisk
+	require.ErrorIs(t, InitializeDisk(intact, server.id, 1, server.overlay.PlaceRange), ErrDiskNotEmpty)
+	for expectedError, corrupt := range map[string]func(*storage.Batch){
+		"belongs to server": func(batch *storage.Batch) { batch.Put([]byte(headerKey), encodeHeader(other.id, 1)) },
+		"with 2 ranges":     func(batch *storage.Batch) { batch.Put([]byte(headerKey), encodeHeader(server.id, 2)) },
+		"format version 0":  func(batch *storage.Batch) { batch.Put([]byte(headerKey), make([]byte, 24)) },
+		"unexpected key":    func(batch *storage.Batch) { batch.Delete([]byte(headerKey)) },
+		"decode snapshot":   func(batch *storage.Batch) { batch.Put(encodeKey(0, snapshotTag), []byte{0xff}) },
+		"or inconsistent":   func(batch *storage.Batch) { batch.Delete(encodeKey(0, snapshotTag)) },
+	} {
+		batch := &storage.Batch{Sync: true}
+		corrupt(batch)
+		server.memoryDisk = intact.Clone()
+		require.NoError(t, server.memoryDisk.Commit(batch))
+		require.ErrorContains(t, c.startServer(server), expectedError)
+	}
+}
