@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"ringtalk/internal/overlay"
 	"ringtalk/internal/wire"
 )
 
