@@ -3,6 +3,8 @@ package bench
 import (
 	"slices"
 	"time"
+
+	"ringtalk/internal/bench/generator"
 )
 
 // Costs holds the resource figures of a report. All but the idle ones cover duration_s.
@@ -72,17 +74,17 @@ func (r runResults) computeCosts(timeline []TimelinePoint) Costs {
 
 func (r runResults) computeIdleCosts() (serverCPUPercent, handsetPacketsPerMinute float64) {
 	var cpuTime time.Duration
-	var serverCount, datagramCount int64
+	var serverCount int
+	var traffic generator.IdleTraffic
 	for _, host := range r.hosts {
-		datagramCount += host.IdleSamples[1].Handsets.Datagrams - host.IdleSamples[0].Handsets.Datagrams
-		for _, sample := range host.IdleSamples[1].Servers {
+		traffic.Add(host.Generator.IdleTraffic)
+		for _, sample := range host.IdleSample.Servers {
 			cpuTime += sample.CPUTime
 			serverCount++
 		}
 	}
 	idleDuration := r.plan.Workload.IdleDuration.Duration()
-	return 100 * computeRatio(cpuTime, serverCount) / float64(idleDuration),
-		computeRatio(datagramCount, r.plan.Workload.Handsets) / idleDuration.Minutes()
+	return 100 * computeRatio(cpuTime, serverCount) / float64(idleDuration), 60 * computeRatio(traffic.Datagrams, traffic.Seconds)
 }
 
 func (r runResults) computeRelayUplink() (uplink RelayUplink) {

@@ -23,9 +23,9 @@ func (h *host) getIdleStart() time.Duration {
 // runLoad runs this host's roles through the idle period and the load.
 func (h *host) runLoad(ctx context.Context) {
 	h.logf("measuring idle cost; the load starts in %.1f s", -h.clock.ReadPlanTime().Seconds())
-	for index, planTime := range []time.Duration{h.getIdleStart() + idleMargin, -idleMargin} {
+	for _, planTime := range []time.Duration{h.getIdleStart() + idleMargin, -idleMargin} {
 		h.clock.SleepUntil(ctx, planTime)
-		h.result.IdleSamples[index] = h.takeSample(ctx)
+		h.result.IdleSample = h.takeSample(ctx)
 	}
 	h.result.LoadStart = h.clock.ConvertPlanTime(0)
 	var roles sync.WaitGroup

@@ -34,8 +34,8 @@ type hostResult struct {
 	// Problems make the run invalid.
 	Problems []string `json:"problems"`
 
-	// IdleSamples are taken at the start and the end of the idle period.
-	IdleSamples [2]hostSample `json:"idle_samples"`
+	// IdleSample covers the idle period.
+	IdleSample hostSample `json:"idle_sample"`
 	// Samples[i] is taken i seconds into the load, and the last one at its end.
 	Samples    []hostSample            `json:"samples"`
 	Generator  generator.Report        `json:"generator"`

@@ -23,7 +23,7 @@ func (g *Generator) selectTargets(fault *handsetFault) []*simulatedHandset {
 		for _, handset := range s.handsets {
 			switch {
 			case handset.state != stateOnline:
-			case fault.Target == workload.TargetHandset, handset.relayedBytes > 0:
+			case fault.Target == workload.TargetHandset, handset.traffic.relayedBytes > 0:
 				preferred = append(preferred, handset)
 			case handset.plan.CanRelay:
 				others = append(others, handset)

@@ -101,7 +101,7 @@ func (g *Generator) Run(ctx context.Context, loadStart client.Time) Report {
 	g.callShards(func(s *shard) {
 		s.startSchedule(loadStart, schedules[s])
 		s.startLagProbe(loadStart)
-		s.startRelayMeter(loadStart)
+		s.startTrafficMeters(loadStart)
 	})
 	var faultGroup sync.WaitGroup
 	for _, fault := range g.faults {

@@ -28,12 +28,11 @@ type simulatedHandset struct {
 	shard       *shard
 	recorder    *history.Recorder
 	memberships []*membership
+	traffic     trafficMeter
 
 	index       int
 	plan        *workload.Handset
 	credentials *client.Credentials
-	// relayedBytes is the instance's counter a second ago, and peakRelayRate its largest increase.
-	relayedBytes, peakRelayRate uint64
 }
 
 func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {

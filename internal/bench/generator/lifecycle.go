@@ -28,7 +28,7 @@ func (h *simulatedHandset) goOffline() bool {
 		return false
 	}
 	h.instance.Invoke(func() { h.recorder.RecordOffline(h.readTime()) })
-	h.state, h.relayedBytes = stateStopped, 0
+	h.state, h.traffic.relayedBytes = stateStopped, 0
 	for _, membership := range h.memberships {
 		membership.reset()
 	}

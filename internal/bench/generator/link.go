@@ -58,6 +58,7 @@ func (h *simulatedHandset) buildDirection(seed uint64) func(netip.AddrPort) clie
 	link, siteDelay := netem.NewLink(network.BuildHandsetProfile(), seed), network.SiteDelay.Duration()
 	return func(remote netip.AddrPort) client.Delivery {
 		shard.counters.Datagrams++
+		h.traffic.datagramCount++
 		delivery := link.Transmit()
 		if siteDelay > 0 && shard.findSite(remote) != site {
 			delivery.Delays[0] += siteDelay

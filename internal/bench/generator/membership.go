@@ -62,6 +62,7 @@ func (m *membership) requestJoin() {
 func (m *membership) join() {
 	handset := m.handset
 	m.setState(joinPending)
+	handset.traffic.quietSeconds = 0
 	isIncident := handset.shard.generator.config.Plan.Groups[m.plan.Group].IsIncident
 	handset.recorder.RecordJoin(handset.readTime(), m.groupName, isIncident)
 	if err := handset.instance.Join(m.groupName); err != nil {
@@ -98,6 +99,7 @@ func (m *membership) playFrame(frame client.Frame) {
 	captureTime, isIntact := history.VerifyPayload(frame.Payload, m.getFrameKey(frame.Token, frame.Sequence), now)
 	delay := time.Duration(max(now-captureTime, 0)) * time.Microsecond
 	m.handset.recorder.RecordFrame(now, frame, delay, isIntact && len(frame.Payload) == len(shard.payload))
+	m.handset.traffic.quietSeconds = 0
 	shard.counters.ListenerFrames++
 	shard.frameDelays.AddSample(delay)
 	m.observeTalker(nil, frame.Token, captureTime)

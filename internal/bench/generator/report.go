@@ -25,7 +25,8 @@ type Report struct {
 	// ScheduleLags holds one histogram of timer lateness per event loop.
 	ScheduleLags []Histogram `json:"schedule_lags"`
 	// PeakRelayRates holds, for each handset that relayed anything, the bytes of its busiest second.
-	PeakRelayRates []uint64 `json:"peak_relay_rates"`
+	PeakRelayRates []uint64    `json:"peak_relay_rates"`
+	IdleTraffic    IdleTraffic `json:"idle_traffic"`
 	// SkippedPresses counts planned presses whose handset was offline or had an open press in the group.
 	SkippedPresses int64 `json:"skipped_presses"`
 	// FaultTargetCounts maps the index of a fault in the workload to its number of targets.
@@ -37,11 +38,12 @@ func (g *Generator) collectReport() Report {
 	report := Report{FaultTargetCounts: map[int]int{}}
 	g.callShards(func(s *shard) {
 		report.SkippedPresses += s.skippedPresses
+		report.IdleTraffic.Add(s.idleTraffic)
 		report.FrameDelays.Merge(s.frameDelays)
 		report.ScheduleLags, s.lags = append(report.ScheduleLags, s.lags), nil
 		for _, handset := range s.handsets {
-			if handset.peakRelayRate > 0 {
-				report.PeakRelayRates = append(report.PeakRelayRates, handset.peakRelayRate)
+			if handset.traffic.peakRelayRate > 0 {
+				report.PeakRelayRates = append(report.PeakRelayRates, handset.traffic.peakRelayRate)
 			}
 			handset.recorder.Flush()
 			handset.state = stateRemoved

@@ -24,6 +24,7 @@ type shard struct {
 
 	counters       Counters
 	skippedPresses int64
+	idleTraffic    IdleTraffic
 	frameDelays    Histogram
 	lags           Histogram
 	// failure is the first error of a handset.
@@ -78,17 +79,6 @@ func (s *shard) startSchedule(origin client.Time, steps []step) {
 // yields a sample for each interval that it covers.
 func (s *shard) startLagProbe(start client.Time) {
 	s.startTicker(start, lagProbeInterval, func(deadline client.Time) { s.lags.AddSample(client.Now().Sub(deadline)) })
-}
-
-func (s *shard) startRelayMeter(start client.Time) {
-	s.startTicker(start, time.Second, func(client.Time) {
-		for _, handset := range s.handsets {
-			if handset.plan.CanRelay && handset.state == stateOnline {
-				total := handset.instance.Stats().RelayBytesSent
-				handset.peakRelayRate, handset.relayedBytes = max(handset.peakRelayRate, total-handset.relayedBytes), total
-			}
-		}
-	})
 }
 
 func (s *shard) startTicker(deadline client.Time, interval time.Duration, callback func(deadline client.Time)) {
