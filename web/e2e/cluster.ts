@@ -5,7 +5,7 @@ import net from "node:net";
 import os from "node:os";
 import path from "node:path";
 import { promisify } from "node:util";
-import { expect } from "vitest";
+import { expect, vi } from "vitest";
 
 const runProgram = promisify(execFile);
 const READY_TIMEOUT_MS = 60_000;
@@ -49,9 +49,9 @@ export class Cluster {
       fs.closeSync(log);
     }
     for (const name of this.listServers()) {
-      await expect
-        .poll(async () => (await fetch(`${this.getUrl(name)}/readyz`)).ok, { timeout: READY_TIMEOUT_MS })
-        .toBe(true);
+      const checkReadiness = async () =>
+        expect((await fetch(`${this.getUrl(name)}/readyz`)).status).toBe(200);
+      await vi.waitFor(checkReadiness, READY_TIMEOUT_MS);
     }
   }
 
