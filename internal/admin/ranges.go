@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"ringtalk/internal/httpapi"
 	"ringtalk/internal/identity"
 	"ringtalk/internal/operations"
+	"ringtalk/internal/replica"
 	"ringtalk/internal/wire"
 )
 
@@ -43,7 +45,11 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	if err := r.decodeBody(&snapshot); err != nil {
 		return nil, err
 	}
-	return noContent{}, awaitError(r, func(done func(error)) { h.config.Operations.Host.ImportRange(rangeID, snapshot, done) })
+	err := awaitError(r, func(done func(error)) { h.config.Operations.Host.ImportRange(rangeID, snapshot, done) })
+	if errors.Is(err, replica.ErrInvalidRequest) {
+		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
+	}
+	return noContent{}, err
 }
 
 func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {

@@ -176,7 +176,7 @@ func (c *Cluster) completeSpec(spec deployment.ServerSpec) (deployment.ServerSpe
 	spec.Site = cmp.Or(spec.Site, FormatSiteName(c.nextServerIndex%cmp.Or(c.config.SiteCount, 3)))
 	c.nextServerIndex++
 	if spec.Address == "" {
-		address, reservation, err := reserveAddress()
+		address, reservation, err := ReserveAddress()
 		if err != nil {
 			return spec, err
 		}

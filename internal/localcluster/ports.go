@@ -15,9 +15,9 @@ const (
 	maxPortAttempts = 1000
 )
 
-// reserveAddress returns a loopback address with an odd port that is free for UDP and TCP. The
+// ReserveAddress returns a loopback address with an odd port that is free for UDP and TCP. The
 // reservation is a listener on the preceding even port, which keeps other clusters from choosing it.
-func reserveAddress() (address string, reservation io.Closer, err error) {
+func ReserveAddress() (address string, reservation io.Closer, err error) {
 	for range maxPortAttempts {
 		port := firstPort + 2*rand.IntN(portPairCount)
 		if reservation, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err != nil {

@@ -50,12 +50,14 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 	isUnhealthy := func(id wire.ID) bool { return !reports[id].Server.IsReachable || reports[id].Server.IsDiskStalled }
 	for index, known := range evidence {
 		description := s.describeRange(wire.RangeID(index), isUnhealthy)
-		if !known.isAvailable {
+		// A report may predate a failure that this round of calls has detected.
+		healthyCount := len(description.Voters) - len(description.Unhealthy)
+		if !known.isAvailable || 2*healthyCount <= len(description.Voters) {
 			status.WithoutMajority = append(status.WithoutMajority, description)
 			status.GroupsWithoutMajority = append(status.GroupsWithoutMajority, known.groups...)
 			continue
 		}
-		if len(description.Voters)-len(description.Unhealthy) < overlay.ReplicaCount {
+		if healthyCount < overlay.ReplicaCount {
 			status.UnderReplicated = append(status.UnderReplicated, description)
 		}
 		if known.isInHandoff || len(description.From)+len(description.To) > 0 {

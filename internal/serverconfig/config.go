@@ -93,7 +93,7 @@ func Load(path string) (Config, error) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}
-	return config, nil
+	return config, config.Validate()
 }
 
 // Parse decodes and validates YAML. An unknown key is an error.

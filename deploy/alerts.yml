@@ -1,0 +1,53 @@
+# Prometheus alert rules for a scrape job named "ringtalk". See docs/operations.md.
+groups:
+  - name: ringtalk
+    rules:
+      - alert: RingtalkNoMajority
+        expr: max(ringtalk_replicas_without_majority) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Replicas reach no majority, so groups may refuse the floor. `ringtalk status` names them.
+      - alert: RingtalkDiskStalled
+        expr: ringtalk_disk_stalled == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is stalled or full.
+      - alert: RingtalkServerDown
+        expr: up{job="ringtalk"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Server {{ $labels.instance }} does not answer.
+      - alert: RingtalkServerNotReady
+        expr: ringtalk_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Server {{ $labels.instance }} is not ready. /readyz gives the reason.
+      - alert: RingtalkUnderReplicated
+        expr: sum(ringtalk_ranges_under_replicated) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges have fewer than three healthy replicas."
+      - alert: RingtalkOverloaded
+        expr: rate(ringtalk_drops_total{reason="overloaded"}[2m]) > 1 or rate(process_cpu_seconds_total{job="ringtalk"}[2m]) > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Server {{ $labels.instance }} drops input or is near the one core of its event loop. Add servers.
+      - alert: RingtalkPeersFlapping
+        expr: rate(ringtalk_down_verdicts_total[2m]) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Server {{ $labels.instance }} repeatedly loses contact with other servers.
+      - alert: RingtalkCertificateExpiring
+        expr: >-
+          ringtalk_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+          or ringtalk_tls_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate of {{ $labels.instance }} expires within 30 days. Run `ringtalk authority renew-server`.

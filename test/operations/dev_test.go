@@ -1,0 +1,49 @@
+package operations_test
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/localcluster/clustertest"
+)
+
+func TestBinaryOutsideCheckoutRunsDev(t *testing.T) {
+	t.Parallel()
+	binary, directory := clustertest.BuildBinary(t), t.TempDir()
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	defer output.Close()
+	command := exec.CommandContext(t.Context(), binary, "dev")
+	command.Dir, command.Env = directory, []string{"TMPDIR=" + directory}
+	command.Stdout, command.Stderr = output, output
+	require.NoError(t, command.Start())
+	defer func() { t.Log(readFile(t, output.Name())) }()
+
+	waitUntil(t, "a crew has heard a whole burst", func() bool { return strings.Contains(readFile(t, output.Name()), "heard 120 frames") })
+	text := readFile(t, output.Name())
+	assert.Contains(t, text, "holds the floor with token")
+	fetchPage(t, regexp.MustCompile(`(http://127\.0\.0\.1:\d+/)#code=\w`).FindStringSubmatch(text)[1], http.StatusOK)
+
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	require.NoError(t, command.Wait())
+	processes := regexp.MustCompile(`pid (\d+)`).FindAllStringSubmatch(text, -1)
+	require.Len(t, processes, 5)
+	for _, match := range processes {
+		processID, err := strconv.Atoi(match[1])
+		require.NoError(t, err)
+		assert.ErrorIs(t, syscall.Kill(processID, 0), syscall.ESRCH)
+	}
+	remaining, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	assert.Empty(t, remaining)
+}
