@@ -122,13 +122,13 @@ func (d *distributedHost) openCluster(directory string) error {
 }
 
 func (d *distributedHost) setUpServers(ctx context.Context) error {
-	var founders []placedServer
+	var founders []string
 	config := supervisor.Config{AddedAddresses: map[string]string{}, SelectionLead: selectionLead}
 	for _, server := range d.Layout.placeServers(d.plan) {
 		switch {
 		case server.hostIndex != d.Index-len(d.Layout.GeneratorHosts):
 		case server.isFounder:
-			founders = append(founders, server)
+			founders = append(founders, server.Name)
 		default:
 			config.AddedAddresses[server.Name] = server.Address
 		}
@@ -140,10 +140,8 @@ func (d *distributedHost) setUpServers(ctx context.Context) error {
 		return err
 	}
 	d.logf("starting %d servers", len(founders))
-	for _, founder := range founders {
-		if err := d.cluster.StartServers(founder.Name); err != nil {
-			return err
-		}
+	if err := d.cluster.StartServers(founders...); err != nil {
+		return err
 	}
 	if err := d.cluster.WaitUntilReady(ctx); err != nil {
 		return err

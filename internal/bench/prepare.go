@@ -1,12 +1,14 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"ringtalk/internal/deployment"
+	"ringtalk/internal/identity"
 	"ringtalk/internal/workload"
 )
 
@@ -29,8 +31,8 @@ func buildOverlaySpec(plan *workload.Plan, layout Layout) deployment.Spec {
 	return spec
 }
 
-// copyOverlay copies the overlay's own files and the directories of founders to the work directory.
-func (d *distributedHost) copyOverlay(founders []placedServer) error {
+// copyOverlay copies the overlay directory to the work directory, without other hosts' servers.
+func (d *distributedHost) copyOverlay(localFounders []string) error {
 	source, err := deployment.Open(d.OverlayDirectory)
 	if err != nil {
 		return err
@@ -40,34 +42,29 @@ func (d *distributedHost) copyOverlay(founders []placedServer) error {
 		source.Options.FaultInjection == nil || *source.Options.FaultInjection != *expected.Options.FaultInjection {
 		return fmt.Errorf("%s was prepared for other server hosts, ports, servers, sites, ranges or site delay", d.OverlayDirectory)
 	}
-	destination := deployment.Deployment{Directory: d.getOverlayDirectory()}
-	if err := copyTopLevelFiles(destination.Directory, source.Directory); err != nil {
-		return err
+	excluded := map[string]bool{}
+	for _, founder := range source.Founders {
+		excluded[source.GetServerDirectory(founder.Name)] = !slices.Contains(localFounders, founder.Name)
 	}
-	for _, founder := range founders {
-		if err := os.CopyFS(destination.GetServerDirectory(founder.Name), os.DirFS(source.GetServerDirectory(founder.Name))); err != nil {
-			return err
-		}
-	}
-	return nil
+	return copyDirectory(d.getOverlayDirectory(), source.Directory, excluded)
 }
 
-func copyTopLevelFiles(destination, source string) error {
+// copyDirectory copies recursively and durably, except the source paths in excluded.
+func copyDirectory(destination, source string, excluded map[string]bool) error {
 	entries, err := os.ReadDir(source)
-	if err != nil {
+	if err := errors.Join(err, os.Mkdir(destination, 0o700)); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(destination, 0o700); err != nil {
-		return err
-	}
-	for _, entry := range slices.DeleteFunc(entries, os.DirEntry.IsDir) {
-		content, err := os.ReadFile(filepath.Join(source, entry.Name()))
-		if err != nil {
-			return err
+	for _, entry := range entries {
+		destinationPath, sourcePath := filepath.Join(destination, entry.Name()), filepath.Join(source, entry.Name())
+		switch {
+		case excluded[sourcePath]:
+		case entry.IsDir():
+			err = errors.Join(err, copyDirectory(destinationPath, sourcePath, excluded))
+		default:
+			content, readErr := os.ReadFile(sourcePath)
+			err = errors.Join(err, readErr, identity.WriteSecretFile(destinationPath, content))
 		}
-		if err := os.WriteFile(filepath.Join(destination, entry.Name()), content, 0o600); err != nil {
-			return err
-		}
 	}
-	return nil
+	return err
 }

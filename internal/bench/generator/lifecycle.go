@@ -9,16 +9,25 @@ import (
 // kill stops the handset without notice. It loses all state.
 func (h *simulatedHandset) kill() {
 	if h.goOffline() {
-		h.instance.Abort()
+		h.discardInstance()
 	}
 }
 
 // drain removes the handset for good, after it has handed over its relay children.
 func (h *simulatedHandset) drain() {
 	if h.goOffline() {
-		h.instance.Invoke(func() { h.instance.Close(h.instance.Abort) })
+		h.instance.Invoke(func() { h.instance.Close(h.discardInstance) })
 	}
 	h.state = stateRemoved
+}
+
+// discardInstance stops the instance at once, but keeps its port open for the datagrams that are
+// already on its link.
+func (h *simulatedHandset) discardInstance() {
+	network := h.shard.generator.config.Plan.Workload.Network
+	maxLinkDelay := network.HandsetDelay + network.HandsetJitter + network.SiteDelay
+	h.instance.SetPaused(true)
+	h.shard.loop.NewTimer(h.instance.Abort).ResetAfter(maxLinkDelay.Duration() + client.FrameDuration)
 }
 
 // goOffline records that the running instance stops, and returns false if there is none.

@@ -28,8 +28,11 @@ func (i *injector) addServers(ctx context.Context) error {
 	}
 	i.recordStart()
 	err := applyToServers(specs, func(spec deployment.ServerSpec) error {
-		_, err := i.config.Cluster.AddServer(ctx, spec, i.selectBootstrap()...)
-		return err
+		server, err := i.config.Cluster.AddServer(ctx, spec, i.selectBootstrap()...)
+		if err != nil {
+			return err
+		}
+		return i.prepareRollback(server)
 	})
 	i.result.Applied = i.clock.ReadHistoryTime()
 	if err == nil {

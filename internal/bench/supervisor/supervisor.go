@@ -42,15 +42,19 @@ type Supervisor struct {
 	meters map[string]*meter
 }
 
-// New returns the supervisor of running servers. It copies their disks if the workload has a rollback.
+// New returns the supervisor of running servers.
 func New(config Config) (*Supervisor, error) {
 	s := &Supervisor{config: config, meters: map[string]*meter{}}
 	config.Admin.IsImpaired = s.isImpaired
-	var err error
-	if slices.ContainsFunc(config.Plan.Workload.Faults, func(f workload.Fault) bool { return f.Action == workload.ActionRollback }) {
-		err = applyToServers(config.Cluster.Servers(), (*localcluster.Server).SaveDisk)
+	return s, applyToServers(config.Cluster.Servers(), s.prepareRollback)
+}
+
+// prepareRollback copies the disk of a server that has just started, if any fault can need it.
+func (s *Supervisor) prepareRollback(server *localcluster.Server) error {
+	if slices.ContainsFunc(s.config.Plan.Workload.Faults, func(f workload.Fault) bool { return f.Action == workload.ActionRollback }) {
+		return server.SaveDisk()
 	}
-	return s, err
+	return nil
 }
 
 // RunFaults injects the faults that target servers, and returns when all have ended, or at the

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueueingDelayCountsAgainstLeasesAndLifetimes(t *testing.T) {
+	var events []Event
+	var frames []Frame
+	queue := newCallbackQueue(Config{
+		OnEvent: func(event Event) { events = append(events, event) },
+		OnFrame: func(frame Frame) { frames = append(frames, frame) },
+	})
+	queuedAt := Now().Add(-time.Second)
+	queue.pushFrame(queuedAt, Frame{Sequence: 0, Lifetime: 400 * time.Millisecond})
+	queue.pushEvent(queuedAt, Event{Type: EventGranted, Lease: 500 * time.Millisecond})
+	queue.pushFrame(queuedAt, Frame{Sequence: 1, Lifetime: time.Hour})
+	for len(queue.pending) > 0 {
+		queue.deliver(<-queue.pending)
+	}
+	require.Equal(t, []Event{{Type: EventGranted}}, events)
+	require.Len(t, frames, 1)
+	require.Equal(t, queuedAt.Add(time.Hour), queue.deliveredAt.Add(frames[0].Lifetime))
+}
+
+func TestFramesLeaveRoomForEvents(t *testing.T) {
+	queue := newCallbackQueue(Config{})
+	for range 2 * maxPendingCallbacks {
+		queue.pushFrame(Now(), Frame{})
+	}
+	for range maxPendingCallbacks - maxPendingFrames {
+		require.True(t, queue.pushEvent(Now(), Event{}))
+	}
+	require.False(t, queue.pushEvent(Now(), Event{}))
+}
