@@ -1,0 +1,28 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"ringtalk/internal/gateway/sip"
+)
+
+func init() {
+	command := &cobra.Command{Use: "sip", Short: "Run the gateway for SIP phones and MCPTT consoles", Args: cobra.NoArgs}
+	configPath := command.Flags().String("config", "sip.yaml", "configuration `file`")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config, err := sip.LoadConfig(*configPath)
+		if err != nil {
+			return err
+		}
+		logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+		gateway, err := sip.Listen(config, logger)
+		if err != nil {
+			return err
+		}
+		logger.Info("SIP gateway started", "address", gateway.Address(), "account_count", len(config.Accounts))
+		return gateway.Run(command.Context())
+	}
+	rootCommand.AddCommand(command)
+}

@@ -1,0 +1,103 @@
+package sip
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/emiago/sipgo/sip"
+	"github.com/icholy/digest"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/identity"
+)
+
+// issueCredentials returns credentials of testUser in an overlay without servers.
+func issueCredentials(t testing.TB) *identity.Credentials {
+	authority, err := identity.NewAuthority(rand.Reader)
+	require.NoError(t, err)
+	credentials, err := authority.Issue(rand.Reader, time.Now(), identity.Request{Name: testUser, Kind: identity.KindHandset})
+	require.NoError(t, err)
+	return credentials
+}
+
+// startIsolatedGateway starts a gateway whose only server never answers.
+func startIsolatedGateway(t *testing.T) *Gateway {
+	t.Parallel()
+	gateway, _ := startGateway(t, issueCredentials(t), []string{openTestSocket(t).LocalAddr().String()})
+	return gateway
+}
+
+func TestRequestsOutsideCalls(t *testing.T) {
+	phone := newCaller(t, startIsolatedGateway(t), testGroup)
+	phone.signalling.sendDatagram(t, phone.gateway, []byte("INVITE sip:north@127.0.0.1 SIP/2.0\r\n\r\n"))
+	for method, expected := range map[sip.RequestMethod]int{
+		sip.OPTIONS: sip.StatusOK, sip.INVITE: sip.StatusUnauthorized, sip.REGISTER: sip.StatusUnauthorized,
+		sip.BYE: sip.StatusCallTransactionDoesNotExists, sip.INFO: sip.StatusCallTransactionDoesNotExists,
+		sip.SUBSCRIBE: sip.StatusMethodNotAllowed,
+	} {
+		require.Equal(t, expected, phone.sendRequest(method, "").StatusCode, method)
+	}
+	require.Equal(t, sip.StatusOK, phone.sendAuthenticated(sip.REGISTER, "").StatusCode)
+	require.Equal(t, sip.StatusBadExtension, phone.sendAuthenticated(sip.INVITE, phone.buildOffer(), "Require: 100rel").StatusCode)
+	phone.password = "wrong"
+	require.Equal(t, sip.StatusForbidden, phone.sendAuthenticated(sip.INVITE, phone.buildOffer()).StatusCode)
+	phone.toTag = ";tag=unknown"
+	require.Equal(t, sip.StatusCallTransactionDoesNotExists, phone.sendRequest(sip.INVITE, phone.buildOffer()).StatusCode)
+}
+
+func TestAuthorizationIsValidForOneInvite(t *testing.T) {
+	phone := newCaller(t, startIsolatedGateway(t), testGroup)
+	authorization := phone.fetchAuthorization(sip.INVITE)
+	require.Equal(t, sip.StatusNotAcceptableHere, phone.sendRequest(sip.INVITE, "", authorization).StatusCode)
+	require.Equal(t, sip.StatusUnauthorized, phone.sendRequest(sip.INVITE, "", authorization).StatusCode)
+	require.Equal(t, sip.StatusForbidden, phone.sendRequest(sip.INVITE, "", phone.fetchAuthorization(sip.REGISTER)).StatusCode)
+}
+
+func TestInviteFailsWithoutServers(t *testing.T) {
+	phone := newCaller(t, startIsolatedGateway(t), testGroup)
+	require.Equal(t, sip.StatusServiceUnavailable, phone.sendAuthenticated(sip.INVITE, phone.buildOffer()).StatusCode)
+}
+
+func TestNonceIsBoundToAddressAndExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		verifier := newAuthenticator(map[string]string{testUser: testPassword})
+		request := sip.NewRequest(sip.INVITE, sip.Uri{})
+		request.SetSource("127.0.0.2:5060")
+		challenge, err := digest.ParseChallenge(verifier.buildChallenge(request, false).GetHeader("WWW-Authenticate").Value())
+		require.NoError(t, err)
+		verifyAnswer := func(source, username, password string) error {
+			credentials, err := digest.Digest(challenge, digest.Options{Method: "INVITE", Username: username, Password: password})
+			require.NoError(t, err)
+			answer := request.Clone()
+			answer.SetSource(source)
+			answer.AppendHeader(sip.NewHeader("Authorization", credentials.String()))
+			_, err = verifier.verifyRequest(answer)
+			return err
+		}
+		require.NoError(t, verifyAnswer("127.0.0.2:5062", testUser, testPassword))
+		require.ErrorIs(t, verifyAnswer("127.0.0.2:5060", "unknown", ""), errWrongPassword)
+		require.ErrorIs(t, verifyAnswer("127.0.0.3:5060", testUser, testPassword), errStaleNonce)
+		time.Sleep(nonceLifetime + time.Second)
+		require.ErrorIs(t, verifyAnswer("127.0.0.2:5060", testUser, testPassword), errStaleNonce)
+	})
+}
+
+func FuzzUnauthenticatedDatagram(f *testing.F) {
+	source := openTestSocket(f).LocalAddr()
+	gateway := createGateway(f, issueCredentials(f), []string{source.String()}, slog.New(slog.DiscardHandler))
+	f.Cleanup(func() { gateway.socket.Close() })
+	for _, method := range []string{"INVITE", "ACK", "BYE", "REGISTER"} {
+		f.Add([]byte(method + " sip:north@127.0.0.1 SIP/2.0\r\nVia: SIP/2.0/UDP 127.0.0.1;rport;branch=z9hG4bK1\r\n" +
+			"From: <sip:console@127.0.0.1>;tag=1\r\nTo: <sip:north@127.0.0.1>\r\nCall-ID: 1\r\nCSeq: 1 " + method + "\r\n" +
+			`Authorization: Digest username="console", realm="ringtalk", nonce="1.00", response="00", nc=00000001` + "\r\n\r\n"))
+	}
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		admitted, err := gateway.filterDatagram(sip.TransportReadProps{RemoteAddr: source}, datagram)
+		require.NoError(t, err)
+		require.Empty(t, admitted)
+		require.Empty(t, gateway.admittedSources)
+	})
+}

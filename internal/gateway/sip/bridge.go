@@ -1,0 +1,140 @@
+package sip
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/floorproxy"
+	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/gateway/sip/media"
+)
+
+// bridge connects the media sockets of one call to one group of a handset. It is safe for
+// concurrent use.
+type bridge struct {
+	audio, control *mediaSocket
+
+	mutex sync.Mutex
+	// isRunning is false before setHandset and after the call ended. The caller's input
+	// is ignored then, because another call may be using the handset's group.
+	isRunning bool
+	downlink  *media.Downlink
+	keys      media.KeyDetector
+	proxy     *floorproxy.Proxy
+}
+
+func newBridge(config *Config, group string) (*bridge, error) {
+	audio, control, err := bindMediaSockets(config.Listen.Addr(), config.MediaPorts)
+	if err != nil {
+		return nil, err
+	}
+	downlink := media.NewDownlink(time.Now())
+	proxy := &floorproxy.Proxy{Group: group, PlayTone: downlink.PlayTone, SendMessage: func(message mcptt.Message) {
+		message.SSRC = downlink.SSRC()
+		control.sendPacket(message)
+	}}
+	return &bridge{audio: audio, control: control, downlink: downlink, proxy: proxy}, nil
+}
+
+// run exchanges media until ctx ends.
+func (b *bridge) run(ctx context.Context) {
+	go receivePackets(b.audio, parseAudioPacket, b.handleAudioPacket)
+	go receivePackets(b.control, parseFloorMessages, b.handleFloorMessages)
+	ticker := time.NewTicker(media.FrameDuration)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			b.updateState(func() {
+				b.proxy.Tick()
+				b.sendAudioPacket(b.downlink.GeneratePacket(time.Now()))
+			})
+		case <-ctx.Done():
+			b.updateState(func() { b.isRunning = false })
+			return
+		}
+	}
+}
+
+func (b *bridge) closeSockets() {
+	b.audio.socket.Close()
+	b.control.socket.Close()
+}
+
+func (b *bridge) setHandset(handset floorproxy.Handset) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.proxy.Handset, b.isRunning = handset, true
+}
+
+func (b *bridge) setSession(session media.Session, signalling netip.Addr) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.audio.setRemoteAddress(session.AudioAddress, signalling)
+	b.control.setRemoteAddress(session.FloorAddress, signalling)
+	b.downlink.Session = session
+	b.proxy.SetSession(session)
+}
+
+// updateState runs update under the mutex, if the bridge is running.
+func (b *bridge) updateState(update func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isRunning {
+		update()
+	}
+}
+
+func (b *bridge) announceFloor() { b.updateState(b.proxy.AnnounceFloor) }
+
+func (b *bridge) handleKey(key byte) { b.updateState(func() { b.proxy.HandleKey(key) }) }
+
+func (b *bridge) handleEvent(event client.Event) {
+	b.updateState(func() { b.proxy.HandleEvent(event) })
+}
+
+func (b *bridge) handleFrame(frame client.Frame) {
+	b.updateState(func() {
+		b.sendAudioPacket(b.downlink.ConvertFrame(time.Now(), frame.Token, frame.Sequence, frame.Payload))
+	})
+}
+
+func (b *bridge) handleAudioPacket(packet *rtp.Packet) {
+	b.updateState(func() {
+		b.proxy.HandleAudio(packet)
+		if eventType := b.downlink.Session.EventPayloadType; eventType != 0 && packet.PayloadType == eventType {
+			if key, isNew := b.keys.DetectKey(packet); isNew {
+				b.proxy.HandleKey(key)
+			}
+		}
+	})
+}
+
+func (b *bridge) handleFloorMessages(messages []mcptt.Message) {
+	b.updateState(func() {
+		for _, message := range messages {
+			b.proxy.HandleMessage(message)
+		}
+	})
+}
+
+func (b *bridge) sendAudioPacket(packet *rtp.Packet) {
+	if packet != nil && b.downlink.Session.CallerReceives {
+		b.audio.sendPacket(packet)
+	}
+}
+
+func parseAudioPacket(datagram []byte) (*rtp.Packet, bool) {
+	packet := &rtp.Packet{}
+	return packet, packet.Unmarshal(datagram) == nil && packet.Version == 2
+}
+
+func parseFloorMessages(datagram []byte) ([]mcptt.Message, bool) {
+	messages, err := mcptt.ParseMessages(datagram)
+	return messages, err == nil && len(messages) > 0
+}

@@ -1,0 +1,150 @@
+package sip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/emiago/sipgo"
+	"github.com/emiago/sipgo/sip"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/media"
+)
+
+const joinTimeout = 10 * time.Second
+
+var (
+	errEndedByCaller = errors.New("the caller ended the call")
+	errJoinTimeout   = fmt.Errorf("no Ringtalk server admitted the call within %s", joinTimeout)
+)
+
+// call is the signalling of one SIP dialog. Its bridge carries the audio and the floor control.
+type call struct {
+	config  *Config
+	contact *sip.ContactHeader
+	logger  *slog.Logger
+	group   string
+	dialog  *sipgo.DialogServerSession
+	// end cancels ctx with the reason for ending the call.
+	ctx context.Context
+	end context.CancelCauseFunc
+	// acknowledgedSequence is the CSeq of the latest ACK.
+	acknowledgedSequence atomic.Uint32
+
+	// mutex serializes the caller's requests.
+	mutex          sync.Mutex
+	bridge         *bridge
+	origin         media.Origin
+	answer         []byte
+	remoteSequence uint32
+}
+
+// run returns why the INVITE must be rejected, or else nil once the answered call has ended.
+func (c *call) run(handset *sharedHandset, invite sip.ServerTransaction) error {
+	defer c.end(nil)
+	defer context.AfterFunc(c.dialog.Context(), func() { c.end(errEndedByCaller) })()
+	if err := c.createBridge(); err != nil {
+		return err
+	}
+	defer c.bridge.closeSockets()
+	listener, err := c.joinGroup(handset)
+	if err != nil {
+		return err
+	}
+	c.logger.Info("SIP call started", "source", c.dialog.InviteRequest.Source())
+	var signalling sync.WaitGroup
+	signalling.Go(func() { c.runDialog(invite) })
+	c.bridge.run(c.ctx)
+	handset.detachListener(listener)
+	signalling.Wait()
+	c.logger.Info("SIP call ended", "reason", context.Cause(c.ctx))
+	return nil
+}
+
+func (c *call) createBridge() error {
+	invite := c.dialog.InviteRequest
+	offer, err := media.ParseOffer(invite.Body())
+	if err != nil {
+		return statusError{sip.StatusNotAcceptableHere, err}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.bridge, err = newBridge(c.config, c.group); err != nil {
+		return err
+	}
+	c.remoteSequence = invite.CSeq().SeqNo
+	c.origin = media.Origin{
+		SessionID: rand.Uint32(),
+		Address:   c.config.Advertise,
+		AudioPort: getLocalPort(c.bridge.audio.socket),
+		FloorPort: getLocalPort(c.bridge.control.socket),
+	}
+	c.acceptOffer(offer, invite)
+	return nil
+}
+
+// acceptOffer requires c.mutex.
+func (c *call) acceptOffer(offer *media.Offer, request *sip.Request) {
+	c.bridge.setSession(offer.Session, getSourceAddress(request))
+	c.origin.Version++
+	c.answer = offer.BuildAnswer(c.origin)
+}
+
+// buildAnswerResponse requires c.mutex.
+func (c *call) buildAnswerResponse(invite *sip.Request) *sip.Response {
+	response := sip.NewSDPResponseFromRequest(invite, c.answer)
+	response.AppendHeader(c.contact.Clone())
+	response.AppendHeader(newAllowHeader())
+	return response
+}
+
+// joinGroup returns an attached listener once a server has admitted the handset to the group.
+func (c *call) joinGroup(shared *sharedHandset) (*groupListener, error) {
+	joined := make(chan struct{})
+	signalJoined := sync.OnceFunc(func() { close(joined) })
+	listener := &groupListener{group: c.group, cancel: c.end, onFrame: c.bridge.handleFrame, onEvent: func(event client.Event) {
+		if event.Type == client.EventJoined {
+			signalJoined()
+		} else if err := findPermanentRefusal(event); err != nil {
+			c.end(err)
+		}
+		c.bridge.handleEvent(event)
+	}}
+	handset, err := shared.attachListener(listener)
+	if err != nil {
+		return nil, err
+	}
+	c.bridge.setHandset(handset)
+	if err := handset.Join(c.group); err != nil {
+		c.end(statusError{sip.StatusNotFound, err})
+	}
+	select {
+	case <-joined:
+		return listener, nil
+	case <-time.After(joinTimeout):
+		c.end(errJoinTimeout)
+	case <-c.ctx.Done():
+	}
+	shared.detachListener(listener)
+	return nil, context.Cause(c.ctx)
+}
+
+// findPermanentRefusal returns an error if event means that the account may not hear the group.
+func findPermanentRefusal(event client.Event) error {
+	switch {
+	case event.Type == client.EventDisconnected && event.Err != nil:
+		return statusError{sip.StatusForbidden, event.Err}
+	case event.Type == client.EventJoinRefused && event.Reason == client.ReasonNotMember:
+		return statusError{sip.StatusForbidden, fmt.Errorf("not a member of group %q", event.Group)}
+	case event.Type == client.EventJoinRefused && event.Reason == client.ReasonNoSuchGroup:
+		return statusError{sip.StatusNotFound, fmt.Errorf("group %q does not exist", event.Group)}
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,142 @@
+package sip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/emiago/sipgo/sip"
+
+	"ringtalk/internal/gateway/sip/media"
+)
+
+const (
+	byeTimeout = 2 * time.Second
+	// probeInterval is the time between OPTIONS requests that check whether the caller still has the call.
+	probeInterval = 30 * time.Second
+)
+
+var errMissingAck = errors.New("the caller sent no ACK")
+
+// runDialog answers the INVITE, probes the caller until the call ends, and then sends BYE unless
+// the caller did.
+func (c *call) runDialog(invite sip.ServerTransaction) {
+	c.mutex.Lock()
+	response := c.buildAnswerResponse(c.dialog.InviteRequest)
+	c.mutex.Unlock()
+	// WriteResponse retransmits until the ACK arrives or the transaction terminates.
+	defer context.AfterFunc(c.ctx, invite.Terminate)()
+	if err := c.dialog.WriteResponse(response); err != nil {
+		c.end(errMissingAck)
+	} else {
+		c.bridge.announceFloor()
+		c.end(c.probeCaller())
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), byeTimeout)
+	defer cancel()
+	if err := c.dialog.Bye(ctx); err != nil {
+		c.logger.Debug("SIP BYE failed", "error", err)
+	}
+}
+
+// probeCaller returns when the call has ended, or when the caller is unreachable or has lost the
+// dialog. A media timeout cannot detect that, because a listening console may send no RTP for hours.
+func (c *call) probeCaller() error {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		case <-time.After(probeInterval):
+		}
+		response, err := c.dialog.Do(c.ctx, sip.NewRequest(sip.OPTIONS, c.dialog.InviteRequest.Contact().Address))
+		if response == nil {
+			return errors.Join(errors.New("the caller did not answer OPTIONS"), err)
+		}
+		if status := response.StatusCode; status == sip.StatusCallTransactionDoesNotExists || status == sip.StatusRequestTimeout {
+			return fmt.Errorf("the caller answered OPTIONS with status %d", status)
+		}
+	}
+}
+
+// handleRequest processes an ACK, BYE, INFO or re-INVITE of the dialog.
+func (c *call) handleRequest(request *sip.Request, transaction sip.ServerTransaction) {
+	var err error
+	switch request.Method {
+	case sip.ACK:
+		c.acknowledgedSequence.Store(request.CSeq().SeqNo)
+		_ = c.dialog.ReadAck(request, transaction) // It accepts only the ACK of the first INVITE.
+	case sip.BYE:
+		err = c.dialog.ReadBye(request, transaction)
+	case sip.INFO:
+		err = c.handleInfo(request, transaction)
+	case sip.INVITE:
+		err = c.handleReinvite(request, transaction)
+	default:
+		sendResponse(transaction, buildResponse(request, sip.StatusCallTransactionDoesNotExists))
+	}
+	if err != nil {
+		sendResponse(transaction, buildRejection(request, err))
+	}
+}
+
+// advanceSequence rejects a request that arrives after a later one. It requires c.mutex.
+func (c *call) advanceSequence(request *sip.Request) error {
+	sequence := request.CSeq().SeqNo
+	if sequence <= c.remoteSequence {
+		return statusError{sip.StatusInternalServerError, fmt.Errorf("CSeq %d is not above %d", sequence, c.remoteSequence)}
+	}
+	c.remoteSequence = sequence
+	return nil
+}
+
+func (c *call) handleInfo(request *sip.Request, transaction sip.ServerTransaction) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.advanceSequence(request); err != nil {
+		return err
+	}
+	if key, isKey := media.ParseDTMFRelay(request.Body()); isKey {
+		c.bridge.handleKey(key)
+	}
+	sendResponse(transaction, buildResponse(request, sip.StatusOK))
+	return nil
+}
+
+// handleReinvite answers a session refresh, a hold or another change, and retransmits the answer
+// until it is acknowledged (RFC 3261, section 13.3.1.4).
+func (c *call) handleReinvite(request *sip.Request, transaction sip.ServerTransaction) error {
+	response, err := c.renegotiateSession(request)
+	if err != nil {
+		return err
+	}
+	deadline := time.After(64 * sip.T1)
+	for interval := sip.T1; c.acknowledgedSequence.Load() < request.CSeq().SeqNo; interval = min(2*interval, sip.T2) {
+		sendResponse(transaction, response)
+		select {
+		case <-time.After(interval):
+		case <-deadline:
+			c.end(errMissingAck)
+		case <-c.ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+// renegotiateSession leaves the session unchanged if request has no offer or an unacceptable one.
+func (c *call) renegotiateSession(request *sip.Request) (*sip.Response, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.advanceSequence(request); err != nil {
+		return nil, err
+	}
+	if len(request.Body()) > 0 {
+		offer, err := media.ParseOffer(request.Body())
+		if err != nil {
+			return nil, statusError{sip.StatusNotAcceptableHere, err}
+		}
+		c.acceptOffer(offer, request)
+	}
+	return c.buildAnswerResponse(request), nil
+}

@@ -1,0 +1,137 @@
+package sip
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/emiago/sipgo/sip"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/directory"
+	"ringtalk/internal/gateway/sip/mcptt"
+)
+
+// requireUplink checks that a burst of console reaches the native handset completely.
+func (n *network) requireUplink(t *testing.T, console *caller) {
+	t.Helper()
+	frames := createFrames("console", 20)
+	console.sendFrames(frames)
+	console.sendFloorMessage(mcptt.FloorRelease)
+	for _, frame := range frames {
+		require.Equal(t, frame, receiveValue(t, n.native.frames))
+	}
+}
+
+// requireDownlink checks that frames of the native handset, which holds the floor, reach console.
+func (n *network) requireDownlink(t *testing.T, console *caller) {
+	t.Helper()
+	frames := createFrames("native", 20)
+	n.native.sendFrames(t, frames)
+	console.requireFrames(frames)
+}
+
+func TestConsoleListensQueuesAndTalks(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	console.waitForFloorMessage(mcptt.FloorIdle)
+
+	network.native.acquireFloor(t, client.PriorityNormal)
+	network.requireDownlink(t, console)
+	require.Contains(t, console.waitForFloorMessage(mcptt.FloorTaken).Fields, mcptt.NewField(mcptt.FieldGrantedParty, []byte(nativeUser)...))
+
+	console.sendFloorMessage(mcptt.FloorRequest)
+	require.EqualValues(t, 1, console.waitForFloorMessage(mcptt.FloorQueuePositionInfo).GetUint16(mcptt.FieldQueueInfo)>>8)
+	console.sendFrames(createFrames("before the grant", 5))
+	network.native.Release(testGroup)
+	require.EqualValues(t, directory.DefaultMaxBurst.Seconds(), console.waitForFloorMessage(mcptt.FloorGranted).GetUint16(mcptt.FieldDuration))
+	network.requireUplink(t, console)
+	require.Equal(t, testUser, network.native.waitForEvent(t, client.EventBurstStarted).Talker)
+	console.waitForFloorMessage(mcptt.FloorIdle)
+
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
+}
+
+func TestEmergencyRevokesConsoleAndByeCancelsItsRequest(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	console.acquireFloor()
+	network.native.acquireFloor(t, client.PriorityEmergency)
+	require.EqualValues(t, mcptt.RevokePreempted, console.waitForFloorMessage(mcptt.FloorRevoke).GetUint16(mcptt.FieldRejectCause))
+
+	console.sendFloorMessage(mcptt.FloorRequest)
+	console.waitForFloorMessage(mcptt.FloorQueuePositionInfo)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.BYE, "").StatusCode)
+	network.native.Release(testGroup)
+	network.native.acquireFloor(t, client.PriorityNormal)
+}
+
+func TestCallSurvivesServerCrashAndReportsLostMajority(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	console.acquireFloor()
+	adminClient, err := network.cluster.NewAdminClient()
+	require.NoError(t, err)
+	status, err := adminClient.ShowGroup(t.Context(), testGroup)
+	require.NoError(t, err)
+	network.cluster.GetServer(status.Controller).Kill()
+	network.requireUplink(t, console)
+
+	network.cluster.ListRunningServers()[0].Kill()
+	console.sendFloorMessage(mcptt.FloorRequest)
+	require.Contains(t, console.waitForFloorMessage(mcptt.FloorDeny).Fields, mcptt.NewRejectCause(mcptt.CauseNoResources, "no_quorum"))
+
+	network.stopGateway()
+	console.answerRequest(sip.BYE, sip.StatusOK)
+}
+
+func TestInviteRejections(t *testing.T) {
+	network := startNetwork(t)
+	require.NoError(t, network.cluster.PutGroup(t.Context(), "south", nativeUser))
+	for group, expected := range map[string]int{"south": sip.StatusForbidden, "absent": sip.StatusNotFound} {
+		console := newCaller(t, network.gateway, group)
+		response := console.sendAuthenticated(sip.INVITE, console.buildOffer())
+		require.Equal(t, expected, response.StatusCode)
+		require.Contains(t, response.GetHeader("Warning").Value(), group)
+	}
+}
+
+func TestCallsOfOneAccountShareHandset(t *testing.T) {
+	network := startNetwork(t)
+	require.NoError(t, network.cluster.PutGroup(t.Context(), "line crew", testUser))
+	other := connectCaller(t, network.gateway, "line%20crew")
+	replaced := connectCaller(t, network.gateway, testGroup)
+	replaced.acquireFloor()
+	console := connectCaller(t, network.gateway, testGroup)
+	replaced.answerRequest(sip.BYE, sip.StatusOK)
+	other.acquireFloor()
+
+	adminClient, err := network.cluster.NewAdminClient()
+	require.NoError(t, err)
+	require.NoError(t, adminClient.DeleteGroup(t.Context(), "line crew"))
+	other.answerRequest(sip.BYE, sip.StatusOK)
+	console.acquireFloor()
+	network.requireUplink(t, console)
+}
+
+func TestMediaFollowsOnlyReinvite(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	console.acquireFloor()
+	frames := createFrames("first port", 3)
+	console.sendFrames(frames)
+	for _, frame := range frames {
+		require.Equal(t, frame, receiveValue(t, network.native.frames))
+	}
+
+	unnegotiated := *console
+	unnegotiated.audio = openTestSocket(t)
+	unnegotiated.sendFrames(createFrames("other port", 10))
+	network.requireUplink(t, console)
+
+	console.audio = openTestSocket(t)
+	require.Equal(t, sip.StatusNotAcceptableHere, console.sendRequest(sip.INVITE, strings.Replace(console.buildOffer(), "opus", "AMR", 1)).StatusCode)
+	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INVITE, console.buildOffer()).StatusCode)
+	network.native.acquireFloor(t, client.PriorityNormal)
+	network.requireDownlink(t, console)
+}

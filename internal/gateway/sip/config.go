@@ -1,0 +1,111 @@
+package sip
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	// minPasswordLength resists guessing, online and from a captured digest.
+	minPasswordLength = 12
+
+	defaultListenAddress  = "127.0.0.1:5060"
+	defaultFirstMediaPort = 16384
+	defaultLastMediaPort  = 32767
+)
+
+// Config is the gateway's configuration file. Servers and Accounts are required.
+type Config struct {
+	// Listen is the UDP address for SIP. The default is 127.0.0.1:5060.
+	Listen netip.AddrPort `yaml:"listen"`
+	// Advertise is the IP address at which callers reach the gateway. The default is that of Listen.
+	Advertise netip.Addr `yaml:"advertise"`
+	// MediaPorts supplies an even port and the following one to each call.
+	MediaPorts PortRange `yaml:"media_ports"`
+	// Servers and Site are as in client.Config.
+	Servers []string `yaml:"servers"`
+	Site    string   `yaml:"site"`
+	// RenewalURLs lists HTTP base URLs of servers, at which certificates are renewed during calls.
+	RenewalURLs []string  `yaml:"renewal_urls"`
+	Accounts    []Account `yaml:"accounts"`
+}
+
+// PortRange is an inclusive range of UDP ports. The zero value means 16384 to 32767.
+type PortRange struct {
+	First uint16 `yaml:"first"`
+	Last  uint16 `yaml:"last"`
+}
+
+// Account lets a SIP user act as an enrolled handset. The SIP user name is the handset's name.
+type Account struct {
+	CredentialsFile string `yaml:"credentials_file"`
+	Password        string `yaml:"password"`
+}
+
+// LoadConfig reads a YAML file. An unknown key is an error, and paths are relative to the file.
+func LoadConfig(path string) (config Config, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return config, fmt.Errorf("read SIP configuration: %w", err)
+	}
+	defer file.Close()
+	decoder := yaml.NewDecoder(file)
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&config); err != nil {
+		return config, fmt.Errorf("SIP configuration %s: %w", path, err)
+	}
+	for index, account := range config.Accounts {
+		if account.CredentialsFile != "" && !filepath.IsAbs(account.CredentialsFile) {
+			config.Accounts[index].CredentialsFile = filepath.Join(filepath.Dir(path), account.CredentialsFile)
+		}
+	}
+	return config, nil
+}
+
+func (c *Config) applyDefaults() {
+	if !c.Listen.IsValid() {
+		c.Listen = netip.MustParseAddrPort(defaultListenAddress)
+	}
+	if !c.Advertise.IsValid() {
+		c.Advertise = c.Listen.Addr()
+	}
+	if c.MediaPorts == (PortRange{}) {
+		c.MediaPorts = PortRange{First: defaultFirstMediaPort, Last: defaultLastMediaPort}
+	}
+}
+
+func (c *Config) validate() error {
+	var problems []error
+	if c.Advertise.IsUnspecified() {
+		problems = append(problems, fmt.Errorf("advertise must be set to a specific IP address when listen is %s", c.Listen))
+	}
+	if ports := c.MediaPorts; ports.First == 0 || ports.First%2 != 0 || ports.Last <= ports.First {
+		problems = append(problems, fmt.Errorf("media_ports %d to %d: first must be even, positive and below last", ports.First, ports.Last))
+	}
+	if len(c.Servers) == 0 {
+		problems = append(problems, errors.New("servers is empty"))
+	}
+	for _, server := range c.Servers {
+		if _, _, err := net.SplitHostPort(server); err != nil {
+			problems = append(problems, fmt.Errorf("servers: %w", err))
+		}
+	}
+	if len(c.Accounts) == 0 {
+		problems = append(problems, errors.New("accounts is empty"))
+	}
+	for index, account := range c.Accounts {
+		if account.CredentialsFile == "" {
+			problems = append(problems, fmt.Errorf("accounts[%d].credentials_file is empty", index))
+		}
+		if len(account.Password) < minPasswordLength {
+			problems = append(problems, fmt.Errorf("accounts[%d].password must have at least %d characters", index, minPasswordLength))
+		}
+	}
+	return errors.Join(problems...)
+}

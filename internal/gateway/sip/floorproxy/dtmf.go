@@ -1,0 +1,37 @@
+package floorproxy
+
+import (
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/media"
+)
+
+// HandleKey processes a DTMF key: * requests the floor, 9 requests it for an emergency, and #
+// releases it or cancels the request.
+func (p *Proxy) HandleKey(key byte) {
+	switch key {
+	case '*':
+		p.requestFloor(client.PriorityNormal)
+	case '9':
+		p.requestFloor(client.PriorityEmergency)
+	case '#':
+		p.releaseFloor()
+	}
+}
+
+// toneNotifier reports floor events to a phone without MCPTT.
+type toneNotifier func(media.Tone)
+
+func (playTone toneNotifier) notifyQueued(int, client.Priority) { playTone(media.ToneQueued) }
+
+func (playTone toneNotifier) notifyGranted(client.Priority, time.Duration) {
+	playTone(media.ToneGranted)
+}
+
+func (playTone toneNotifier) notifyRefused(client.Reason) { playTone(media.ToneRefused) }
+
+func (playTone toneNotifier) notifyRevoked(client.Reason) { playTone(media.ToneRevoked) }
+
+// notifyFloor plays no tone, because the caller hears the talker.
+func (toneNotifier) notifyFloor(client.Event) {}

@@ -1,0 +1,40 @@
+package floorproxy
+
+import (
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/mcptt"
+)
+
+// highFloorPriority is the lowest MCPTT Floor Priority that maps to client.PriorityHigh.
+const highFloorPriority = 128
+
+// HandleMessage processes a floor control message from the caller.
+func (p *Proxy) HandleMessage(message mcptt.Message) {
+	switch message.Type {
+	case mcptt.FloorRequest:
+		p.requestFloor(getRequestedPriority(message))
+	case mcptt.FloorRelease:
+		if message.RequiresAcknowledgement {
+			p.messages.sendOnce(mcptt.FloorAck,
+				mcptt.NewUint16Field(mcptt.FieldSource, mcptt.SourceControllingFunction),
+				mcptt.NewField(mcptt.FieldMessageType, byte(message.Type), 0))
+		}
+		p.messages.stopRetransmission()
+		p.releaseFloor()
+		p.AnnounceFloor()
+	case mcptt.FloorQueuePositionRequest:
+		p.messages.notifyQueued(p.queuePosition, p.priority)
+	}
+}
+
+func getRequestedPriority(request mcptt.Message) client.Priority {
+	indicator := request.GetUint16(mcptt.FieldIndicator)
+	switch {
+	case indicator&mcptt.IndicatorEmergency != 0:
+		return client.PriorityEmergency
+	case indicator&mcptt.IndicatorImminentPeril != 0, request.GetUint16(mcptt.FieldPriority)>>8 >= highFloorPriority:
+		return client.PriorityHigh
+	default:
+		return client.PriorityNormal
+	}
+}

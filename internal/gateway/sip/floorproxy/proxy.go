@@ -1,0 +1,243 @@
+// Package floorproxy requests and holds a group's floor on behalf of one SIP caller. Toward the
+// caller it is an MCPTT floor control server or, for a plain phone, a DTMF menu with tones. The
+// group's controller makes every decision. The package does no I/O and counts time in ticks.
+package floorproxy
+
+import (
+	"time"
+
+	"github.com/pion/rtp"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/gateway/sip/media"
+)
+
+const (
+	// mediaTimeout ends a hold without audio packets. It is timer T1 of MCPTT.
+	mediaTimeout = 4 * time.Second
+	// releaseDelay is how long audio that was sent before a release, but arrives after it, is accepted.
+	releaseDelay = 60 * time.Millisecond
+
+	// The reasons for which the proxy itself ends a press.
+	reasonMediaTimeout client.Reason = "media_timeout"
+	reasonFloorTaken   client.Reason = "floor_taken"
+)
+
+// Handset is the part of client.Handset that a Proxy uses. Its methods must not call the Proxy.
+type Handset interface {
+	Press(group string, priority client.Priority) (client.RequestID, error)
+	Release(group string)
+	SendFrame(group string, payload []byte) error
+}
+
+// pressState is the state of the caller's press.
+type pressState int
+
+const (
+	stateIdle      pressState = iota
+	stateRequested            // Waiting for the controller, or in its queue.
+	stateHolding
+	stateDraining  // The caller has released, and its last audio is being forwarded.
+	stateReleasing // The handset has released, and the event that ends the press is awaited.
+)
+
+// notifier reports floor events to the caller.
+type notifier interface {
+	notifyQueued(position int, priority client.Priority)
+	notifyGranted(priority client.Priority, remaining time.Duration)
+	notifyRefused(reason client.Reason)
+	notifyRevoked(reason client.Reason)
+	// notifyFloor reports the EventBurstStarted of the current talker, or an idle floor with the zero event.
+	notifyFloor(burst client.Event)
+}
+
+// Proxy is the floor state of one call. Set the exported fields and call SetSession before any
+// other method. It is not safe for concurrent use.
+type Proxy struct {
+	Handset     Handset
+	Group       string
+	SendMessage func(mcptt.Message)
+	PlayTone    func(media.Tone)
+
+	session  media.Session
+	notifier notifier
+	// messages is the notifier of an MCPTT caller.
+	messages messageNotifier
+	// now is the sum of all ticks.
+	now time.Duration
+	// burst is the EventBurstStarted of the burst being received, or the zero event.
+	burst client.Event
+
+	state    pressState
+	request  client.RequestID
+	priority client.Priority
+	// nextPriority, if not zero, is that of a press to make when the open one has ended.
+	nextPriority client.Priority
+	// queuePosition is zero unless the press is queued.
+	queuePosition int
+	uplink        *media.Uplink
+	// deadline is the end of mediaTimeout in stateHolding, and of releaseDelay in stateDraining.
+	deadline time.Duration
+	// maxBurstEnd is when the controller will revoke the hold.
+	maxBurstEnd time.Duration
+}
+
+// SetSession applies the outcome of an SDP negotiation. Call hold releases the floor, so that the
+// group does not hear music on hold.
+func (p *Proxy) SetSession(session media.Session) {
+	if !session.CallerSends || (p.session.CallerReceives && !session.CallerReceives) {
+		p.releaseFloor()
+	}
+	if session.Codec != p.session.Codec || session.PayloadType != p.session.PayloadType {
+		p.uplink = media.NewUplink(session)
+	}
+	p.session, p.notifier, p.messages.sendMessage = session, toneNotifier(p.PlayTone), p.SendMessage
+	if session.FloorAddress.IsValid() {
+		p.notifier = &p.messages
+	}
+}
+
+// AnnounceFloor tells a caller that does not hold the floor who does.
+func (p *Proxy) AnnounceFloor() {
+	// An idle floor is not announced to a requester, whose client would take it as the answer.
+	if p.state == stateIdle || (p.state == stateRequested && p.queuePosition > 0 && p.burst.Token != 0) {
+		p.notifier.notifyFloor(p.burst)
+	}
+}
+
+// HandleAudio accepts an RTP packet from the caller, and discards it unless the caller holds the floor.
+func (p *Proxy) HandleAudio(packet *rtp.Packet) {
+	if p.state == stateHolding {
+		p.deadline = p.now + mediaTimeout
+		p.messages.confirmMessage(mcptt.FloorGranted)
+	}
+	if p.state == stateHolding || (p.state == stateDraining && p.now < p.deadline) {
+		p.uplink.PushPacket(packet)
+	}
+}
+
+// Tick forwards the audio that is due and runs the timers. Call it once per media.FrameDuration.
+func (p *Proxy) Tick() {
+	p.now += media.FrameDuration
+	p.messages.tick()
+	if p.state != stateHolding && p.state != stateDraining {
+		return
+	}
+	for _, frame := range p.uplink.PopFrames() {
+		// The only errors are the end of the hold and of the handset, and an event reports both.
+		_ = p.Handset.SendFrame(p.Group, frame)
+	}
+	switch {
+	case p.now < p.deadline:
+	case p.state == stateHolding:
+		p.notifier.notifyRevoked(reasonMediaTimeout)
+		p.releasePress()
+	case p.uplink.IsEmpty():
+		p.releasePress()
+	}
+}
+
+// HandleEvent processes an event of the handset in the proxy's group.
+func (p *Proxy) HandleEvent(event client.Event) {
+	switch {
+	case event.Type == client.EventBurstStarted:
+		p.burst = event
+		p.AnnounceFloor()
+		p.refuseUnsupportedQueueing()
+	case event.Type == client.EventBurstEnded && event.Token == p.burst.Token:
+		p.burst = client.Event{}
+		p.AnnounceFloor()
+	case p.state == stateIdle || event.Request != p.request:
+	case event.Type == client.EventQueued && p.state == stateRequested:
+		p.queuePosition = event.Position
+		p.notifyQueuePosition()
+		p.refuseUnsupportedQueueing()
+	case event.Type == client.EventGranted && p.state == stateRequested:
+		p.state, p.queuePosition, p.burst, p.uplink = stateHolding, 0, client.Event{}, media.NewUplink(p.session)
+		p.deadline, p.maxBurstEnd = p.now+mediaTimeout, p.now+event.MaxBurst
+		p.notifier.notifyGranted(p.priority, event.MaxBurst)
+	case event.Type == client.EventRefused || event.Type == client.EventFloorEnded:
+		p.finishPress(event.Reason)
+	}
+}
+
+// requestFloor answers a repeated request with the state of the open press. A request with a
+// higher priority replaces a press that is still waiting.
+func (p *Proxy) requestFloor(priority client.Priority) {
+	switch {
+	case !p.session.CallerSends:
+		p.notifier.notifyRefused(client.ReasonReceiveOnly)
+	case p.state == stateIdle:
+		p.startPress(priority)
+	case p.state == stateHolding:
+		p.notifier.notifyGranted(p.priority, p.maxBurstEnd-p.now)
+	case p.state == stateRequested && priority <= p.priority:
+		p.notifyQueuePosition()
+	case p.state == stateRequested:
+		p.releasePress()
+		p.nextPriority = priority
+	default:
+		p.nextPriority = max(p.nextPriority, priority)
+	}
+}
+
+func (p *Proxy) releaseFloor() {
+	p.nextPriority = 0
+	switch p.state {
+	case stateRequested:
+		p.releasePress()
+	case stateHolding:
+		p.state, p.deadline = stateDraining, p.now+releaseDelay
+	}
+}
+
+func (p *Proxy) startPress(priority client.Priority) {
+	request, err := p.Handset.Press(p.Group, priority)
+	if err != nil {
+		p.notifier.notifyRefused(client.ReasonOffline)
+		return
+	}
+	p.state, p.request, p.priority = stateRequested, request, priority
+	p.messages.stopRetransmission()
+}
+
+func (p *Proxy) releasePress() {
+	p.state, p.queuePosition = stateReleasing, 0
+	p.Handset.Release(p.Group)
+}
+
+func (p *Proxy) finishPress(reason client.Reason) {
+	switch p.state {
+	case stateRequested:
+		p.notifier.notifyRefused(reason)
+	case stateHolding:
+		p.notifier.notifyRevoked(reason)
+	}
+	nextPriority := p.nextPriority
+	p.state, p.queuePosition, p.nextPriority = stateIdle, 0, 0
+	if nextPriority != 0 {
+		p.startPress(nextPriority)
+	}
+	p.AnnounceFloor()
+}
+
+func (p *Proxy) supportsQueueing() bool {
+	return p.session.SupportsQueueing || !p.session.FloorAddress.IsValid()
+}
+
+func (p *Proxy) notifyQueuePosition() {
+	if p.queuePosition > 0 && p.supportsQueueing() {
+		p.notifier.notifyQueued(p.queuePosition, p.priority)
+	}
+}
+
+// refuseUnsupportedQueueing cancels the press of an MCPTT caller without mc_queueing once it waits
+// behind a talker. The short wait after a burst, or for a pre-emption, is not a reason to refuse.
+func (p *Proxy) refuseUnsupportedQueueing() {
+	isPreempting := p.priority == client.PriorityEmergency && p.burst.Priority != client.PriorityEmergency
+	if p.queuePosition > 0 && p.burst.Token != 0 && !p.supportsQueueing() && !isPreempting {
+		p.notifier.notifyRefused(reasonFloorTaken)
+		p.releasePress()
+	}
+}

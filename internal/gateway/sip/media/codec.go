@@ -1,0 +1,113 @@
+// Package media converts between a SIP caller's RTP audio and Ringtalk's frames, which are 20 ms
+// Opus packets, and negotiates the session in SDP. It does no I/O and is not safe for concurrent use.
+package media
+
+import (
+	"errors"
+	"time"
+
+	"github.com/pion/opus"
+	"github.com/zaf/g711"
+)
+
+const (
+	// FrameDuration is the duration of one Ringtalk frame and of one outgoing RTP packet.
+	FrameDuration   = 20 * time.Millisecond
+	framesPerSecond = int(time.Second / FrameDuration)
+	// maxFrameSize is the largest payload that a handset accepts, in bytes.
+	maxFrameSize = 400
+	// maxPacketFrames is the longest incoming RTP packet, in frames. It is the limit of Opus.
+	maxPacketFrames = 6
+
+	narrowbandRate         = 8000
+	narrowbandFrameSamples = narrowbandRate / framesPerSecond
+)
+
+// Codec is an audio format of the SIP side.
+type Codec struct {
+	// Name is the encoding as an SDP rtpmap attribute gives it.
+	Name      string
+	clockRate int
+	// bandwidth is used when the gateway itself encodes the caller's audio as Opus.
+	bandwidth opus.Bandwidth
+	// compressSample and expandSample are set for G.711.
+	compressSample func(int16) uint8
+	expandSample   func(uint8) int16
+}
+
+// The supported codecs.
+var (
+	Opus = &Codec{Name: "opus/48000/2", clockRate: 48000, bandwidth: opus.BandwidthWideband}
+	PCMU = &Codec{"PCMU/8000", narrowbandRate, opus.BandwidthNarrowband, g711.EncodeUlawFrame, g711.DecodeUlawFrame}
+	PCMA = &Codec{"PCMA/8000", narrowbandRate, opus.BandwidthNarrowband, g711.EncodeAlawFrame, g711.DecodeAlawFrame}
+)
+
+// transcoder holds the Opus state of one direction of a call.
+type transcoder struct {
+	encoder   *opus.Encoder
+	decoder   opus.Decoder
+	bandwidth opus.Bandwidth
+}
+
+// newTranscoder panics if the Opus library rejects bandwidth, which is a constant of this package.
+func newTranscoder(bandwidth opus.Bandwidth) *transcoder {
+	encoder, encoderErr := opus.NewEncoder()
+	decoder, decoderErr := opus.NewDecoderWithOutput(bandwidth.SampleRate(), 1)
+	if err := errors.Join(encoderErr, decoderErr); err != nil {
+		panic(err)
+	}
+	return &transcoder{encoder: encoder, decoder: decoder, bandwidth: bandwidth}
+}
+
+func (t *transcoder) countFrameSamples() int { return t.bandwidth.SampleRate() / framesPerSecond }
+
+// decodePayload returns mono samples at the transcoder's rate, or nil for an invalid payload.
+func (t *transcoder) decodePayload(codec *Codec, payload []byte) []int16 {
+	samples := make([]int16, maxPacketFrames*t.countFrameSamples())
+	if codec == Opus {
+		sampleCount, err := t.decoder.DecodeToInt16(payload, samples)
+		if err != nil {
+			return nil
+		}
+		return samples[:sampleCount]
+	}
+	if len(payload) > len(samples) {
+		return nil
+	}
+	for index, compressed := range payload {
+		samples[index] = codec.expandSample(compressed)
+	}
+	return samples[:len(payload)]
+}
+
+// encodeFrame encodes one frame. It returns nil if samples has any other length.
+func (t *transcoder) encodeFrame(codec *Codec, samples []int16) []byte {
+	if len(samples) != t.countFrameSamples() {
+		return nil
+	}
+	payload := make([]byte, maxFrameSize)
+	if codec == Opus {
+		size, err := t.encoder.EncodeSILK(samples, t.bandwidth, payload)
+		if err != nil {
+			return nil
+		}
+		return payload[:size]
+	}
+	for index, sample := range samples {
+		payload[index] = codec.compressSample(sample)
+	}
+	return payload[:len(samples)]
+}
+
+// isNativeFrame reports whether an Opus packet holds one 20 ms frame that a handset accepts
+// unchanged. Its first byte gives the configuration and the frame count (RFC 6716, section 3.1).
+func isNativeFrame(packet []byte) bool {
+	if len(packet) == 0 || len(packet) > maxFrameSize || packet[0]&3 != 0 {
+		return false
+	}
+	switch packet[0] >> 3 {
+	case 1, 5, 9, 13, 15, 19, 23, 27, 31:
+		return true
+	}
+	return false
+}

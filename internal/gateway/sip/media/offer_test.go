@@ -1,0 +1,60 @@
+package media
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var testOrigin = Origin{SessionID: 5, Version: 1, Address: netip.MustParseAddr("127.0.0.1"), AudioPort: 20000, FloorPort: 20001}
+
+var consoleOffer = buildOffer(
+	"m=video 3000 RTP/AVP 31",
+	"m=audio 4000 RTP/AVP 8 96 101 102",
+	"a=rtpmap:96 OPUS/48000/2", "a=rtpmap:101 telephone-event/8000", "a=rtpmap:102 telephone-event/48000",
+	"m=application 4002 udp MCPTT", "c=IN IP4 127.0.0.3", "a=fmtp:MCPTT mc_queueing;mc_priority=5")
+
+func buildOffer(lines ...string) []byte {
+	return []byte("v=0\r\no=- 1 1 IN IP4 127.0.0.2\r\ns=-\r\nc=IN IP4 127.0.0.2\r\nt=0 0\r\n" + strings.Join(lines, "\r\n") + "\r\n")
+}
+
+func TestAnswerPrefersOpusAndKeepsStreamOrder(t *testing.T) {
+	offer, err := ParseOffer(consoleOffer)
+	require.NoError(t, err)
+	require.Equal(t, Session{
+		Codec: Opus, PayloadType: 96, EventPayloadType: 102, CallerSends: true, CallerReceives: true, SupportsQueueing: true,
+		AudioAddress: netip.MustParseAddrPort("127.0.0.2:4000"), FloorAddress: netip.MustParseAddrPort("127.0.0.3:4002"),
+	}, offer.Session)
+	require.Regexp(t, `(?s)m=video 0 RTP/AVP 31\r\nm=audio 20000 RTP/AVP 96 102\r\n.*a=sendrecv\r\n`+
+		`m=application 20001 udp MCPTT\r\na=fmtp:MCPTT mc_queueing\r\n$`, string(offer.BuildAnswer(testOrigin)))
+}
+
+func TestAnswerMirrorsDirection(t *testing.T) {
+	for offered, expected := range map[string]string{
+		"a=sendonly": "a=recvonly", "a=recvonly": "a=sendonly", "a=inactive": "a=inactive", "c=IN IP4 0.0.0.0": "a=recvonly",
+	} {
+		offer, err := ParseOffer(buildOffer("m=audio 4000 RTP/AVP 0", offered))
+		require.NoError(t, err)
+		require.Contains(t, string(offer.BuildAnswer(testOrigin)), expected)
+	}
+}
+
+func TestOfferWithoutUsableAudioIsRejected(t *testing.T) {
+	for _, stream := range []string{
+		"m=audio 4000 RTP/AVP 9", "m=audio 4000 RTP/SAVP 0", "m=audio 0 RTP/AVP 0", "m=audio 4000 RTP/AVP 0\r\nc=IN IP4 224.0.0.9", "x",
+	} {
+		_, err := ParseOffer(buildOffer(stream))
+		require.Error(t, err, stream)
+	}
+}
+
+func FuzzParseOffer(f *testing.F) {
+	f.Add(consoleOffer)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if offer, err := ParseOffer(body); err == nil {
+			require.Contains(t, string(offer.BuildAnswer(testOrigin)), offer.Codec.Name)
+		}
+	})
+}
