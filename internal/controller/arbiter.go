@@ -65,8 +65,8 @@ func (a *arbiter) resetLeaderState() {
 	a.timer.ResetAfter(0)
 }
 
-// observeState notes the time of whatever an applied command changed.
-func (a *arbiter) observeState() {
+// observeState notes the time of whatever command changed. command is nil after a snapshot.
+func (a *arbiter) observeState(command *wire.FloorCommand) {
 	now, state := a.getTime(), a.getState()
 	if a.heldToken != 0 && (!state.Held || state.Token != a.heldToken) {
 		endedAt := now
@@ -74,7 +74,10 @@ func (a *arbiter) observeState() {
 			endedAt = a.endingAt
 		}
 		a.heldToken = 0
-		a.postponeNextHold(endedAt, a.frameLifetime)
+		// A request that was cancelled before its grant arrived has no frames to wait for.
+		if command.GetReason() != wire.Reason_REASON_CANCELLED {
+			a.postponeNextHold(endedAt, a.frameLifetime)
+		}
 	}
 	if state.Held && a.heldToken == 0 {
 		a.heldToken, a.grantedAt, a.frameExpiryLimit = state.Token, now, clock.Never

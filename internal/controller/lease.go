@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A grant from the queue and a revocation answer no recent request, so the leader repeats them.
+	// A user waits for a grant or a revocation, so the leader repeats them without a timeout.
 	// After the last copy, the handset's next poll or renewal fetches them.
-	noticeInterval = 25 * time.Millisecond
+	noticeInterval = 15 * time.Millisecond
 	noticeCount    = 4
 	// revocationGrace is how long the frames of a revoked holder are still forwarded. It covers a
 	// lost notice and the holder's next renewal.
@@ -78,7 +78,7 @@ func (a *arbiter) renewLease(request transmission) {
 
 func (a *arbiter) startGrantNotice(confirmed transmission) {
 	count := noticeCount
-	if a.notice.token == a.heldToken && a.notice.remainingCount == 0 || !confirmed.Acknowledged {
+	if a.notice.token == a.heldToken && a.notice.remainingCount == 0 {
 		count = 1 // The handset is retransmitting.
 	}
 	a.notice = notice{a.heldToken, wire.FloorPhase_FLOOR_PHASE_GRANTED, confirmed, count, a.getEarliestHold()}

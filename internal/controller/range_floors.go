@@ -50,7 +50,7 @@ func (f *rangeFloors) Apply(encoded []byte) []byte {
 	}
 	f.table.Apply(command)
 	if group := wire.ParseID(command.Group); f.table.GetFloor(group) != nil {
-		f.getArbiter(group).observeState()
+		f.getArbiter(group).observeState(command)
 	}
 	return nil
 }
@@ -84,7 +84,7 @@ func (f *rangeFloors) Restore(encoded []byte) error {
 		restored := f.getArbiter(group)
 		// A snapshot does not show when the previous hold ended.
 		restored.postponeNextHold(f.service.env.Scheduler.Now(), floor.MaxFrameLifetime)
-		restored.observeState()
+		restored.observeState(nil)
 	}
 	return nil
 }

@@ -84,11 +84,15 @@ func (a *arbiter) handleOpenRequest(request transmission, status floor.Status, a
 	case sender == nil:
 		a.floors.service.endpoint.CountDrop(transport.DropOverloaded)
 	case sender.isProposing:
-	case request.Release && isHolder:
-		a.markHoldEnding()
-		a.proposeEnd(sender, request, wire.Reason_REASON_RELEASED)
 	case request.Release:
-		a.proposeEnd(sender, request, wire.Reason_REASON_CANCELLED)
+		if isHolder {
+			a.markHoldEnding()
+		}
+		reason := wire.Reason_REASON_CANCELLED
+		if request.Holding {
+			reason = wire.Reason_REASON_RELEASED
+		}
+		a.proposeEnd(sender, request, reason)
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN:
 		a.proposeEnqueue(sender, request, allowed)
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED:

@@ -25,13 +25,15 @@ type Receiver struct {
 	relayDelay time.Duration
 	// source is the parent that most recently delivered something new.
 	source         wire.ID
+	repairTime     time.Duration
+	waitLimit      time.Duration
 	burstStartedAt clock.Time
 	repair         repairState
 }
 
 // NewReceiver subscribes to config.Group.
 func NewReceiver(env machine.Environment, config SubscriptionConfig, buffer *Buffer) *Receiver {
-	r := &Receiver{Subscription: NewSubscription(env, config), buffer: buffer}
+	r := &Receiver{Subscription: NewSubscription(env, config), buffer: buffer, waitLimit: PlayoutDeadline}
 	r.repair.timer = env.Scheduler.NewTimer(r.requestRepair)
 	return r
 }
@@ -49,12 +51,10 @@ func (r *Receiver) SetRelayDelay(delay time.Duration) { r.relayDelay = delay }
 func (r *Receiver) ArrivalDelay() time.Duration { return r.delay.getUpperBound() + r.relayDelay }
 
 // RepairTime returns how long one retransmission takes.
-func (r *Receiver) RepairTime() time.Duration {
-	if target := r.getRepairTarget(); target != nil {
-		return target.getRoundTripTime()
-	}
-	return assumedRoundTrip
-}
+func (r *Receiver) RepairTime() time.Duration { return r.repairTime }
+
+// SetWaitLimit says at what age playback stops waiting for a missing frame.
+func (r *Receiver) SetWaitLimit(age time.Duration) { r.waitLimit = age }
 
 // HandleBatch stores a decoded batch that the peer of session sent, directly or through a relay.
 func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatch, origin Origin) Insertion {
@@ -82,6 +82,10 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	if sender != nil {
 		r.source = sender.id
 		r.bypassSilentPrimary(now, sender)
+	}
+	r.repairTime = session.RoundTripTime()
+	if target := r.getRepairTarget(); target != nil && target != sender {
+		r.repairTime = target.getRoundTripTime()
 	}
 	r.requestRepair()
 	return insertion

@@ -101,7 +101,7 @@ func (r *Receiver) requestRepair() {
 			state.timer.ResetAt(state.nextRound)
 			return
 		}
-		state.startRound(now, missing, roundTime)
+		state.startRound(now, missing, roundTime, r.waitLimit)
 	}
 	if now >= state.nextNack {
 		r.sendNack(missing.sequence)
@@ -111,8 +111,11 @@ func (r *Receiver) requestRepair() {
 	state.timer.ResetAt(state.nextNack)
 }
 
-func (s *repairState) startRound(now clock.Time, missing gap, roundTime time.Duration) {
+func (s *repairState) startRound(now clock.Time, missing gap, roundTime, waitLimit time.Duration) {
 	remainingTime := missing.deadline.Sub(now)
+	if awaited := remainingTime - (PlayoutDeadline - waitLimit); awaited > roundTime/2 {
+		remainingTime = awaited
+	}
 	s.requested, s.nextNack, s.nextRound = missing.sequence, now, now.Add(roundTime)
 	s.remainingNacks, s.copyCount = 2, 2
 	switch {
@@ -132,7 +135,8 @@ func (s *repairState) startRound(now clock.Time, missing gap, roundTime time.Dur
 func (r *Receiver) sendNack(sequence uint32) {
 	state, target := &r.repair, r.getRepairTarget()
 	nack := wire.FrameRange{Group: r.config.Group, Token: state.token, First: sequence, End: SpanFrom(sequence).End, CopyCount: state.copyCount}
-	asksEveryParent := (state.roundCount > 1 || state.remainingNacks > 2) && state.remainingNacks%3 == 1 || target == nil
+	isTargetSilent := target == nil || target.lastFrames < r.burstStartedAt
+	asksEveryParent := (state.roundCount > 1 || state.remainingNacks > 2) && state.remainingNacks%3 == 1 || isTargetSilent
 	for _, parent := range r.parents {
 		if session := parent.getSession(); session != nil && (parent == target || asksEveryParent) {
 			SendRange(session, wire.KindNack, nack)

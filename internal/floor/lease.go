@@ -11,9 +11,9 @@ const (
 	// transmission whose nonce a grant or renewal echoes.
 	LeaseDuration = 3 * time.Second
 
-	// MinFrameLifetime covers the playout deadline plus about 100 ms of clock offset uncertainty,
+	// MinFrameLifetime covers the playout deadline plus 85 ms of clock offset uncertainty,
 	// which receivers subtract. A talker on a slower link asks for more.
-	MinFrameLifetime = 490 * time.Millisecond
+	MinFrameLifetime = 470 * time.Millisecond
 	// MaxFrameLifetime bounds the wait between two holds.
 	MaxFrameLifetime = time.Second
 )

@@ -115,7 +115,7 @@ func (s *burstSender) handleTimer() {
 		if s.buffer.HasEnded() {
 			s.sentEnd++
 		}
-	} else if now.Sub(s.lastFlush) > time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration {
+	} else if s.buffer.HasEnded() || now.Sub(s.lastFlush) > time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration {
 		flags |= wire.BatchRequestsAck // No further batch will fetch the acknowledgement.
 	}
 	if s.acknowledgedEnd >= s.sentEnd || now.Sub(s.lastFlush) > fanout.PlayoutDeadline {

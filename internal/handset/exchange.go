@@ -48,8 +48,10 @@ func (p *press) transmitIfDue() {
 		state.nonces = append(slices.DeleteFunc(state.nonces, func(nonce clock.Time) bool { return now.Sub(nonce) > floor.LeaseDuration }), now)
 		request := &wire.FloorRequest{
 			Group: p.call.group.Bytes(), Entry: p.entry, Nonce: int64(now), Overdue: now >= state.overdueAt,
-			Release: p.phase == phaseReleasing, Holding: p.phase == phaseHolding, Acknowledged: p.position != 0 || p.token != 0,
+			Release: p.phase == phaseReleasing, Acknowledged: p.position != 0 || p.token != 0,
 		}
+		// Another gateway may have held a resumed press.
+		request.Holding = p.token != 0 || request.Release && p.call.handset.hasResumed
 		p.call.receiver.SendRequest(wire.KindFloorRequest, request, request.Overdue)
 		state.nextSend = p.computeRetransmissionTime(now)
 	}

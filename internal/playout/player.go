@@ -12,9 +12,12 @@ import (
 const (
 	// maxDelay is the age at which a frame is played even though its predecessor is missing.
 	maxDelay = fanout.PlayoutDeadline - wire.FrameDuration
-	// adaptationStep is the most that the delay changes per frame: playback runs within 10% of
-	// its nominal speed.
-	adaptationStep = 2 * time.Millisecond
+	// maxPause is the longest that a missing frame delays a later one that has arrived. It keeps
+	// the gap below the 200 ms that are promised during planned changes.
+	maxPause = 190 * time.Millisecond
+	// The delay changes by at most these steps per frame.
+	growthStep    = 3 * time.Millisecond
+	reductionStep = time.Millisecond
 	// repairAllowance is added to a round trip for the time until a loss is noticed.
 	repairAllowance = 25 * time.Millisecond
 )
@@ -25,6 +28,8 @@ type Path interface {
 	ArrivalDelay() time.Duration
 	// RepairTime returns how long one retransmission takes.
 	RepairTime() time.Duration
+	// SetWaitLimit says at what age playback stops waiting for a missing frame.
+	SetWaitLimit(age time.Duration)
 }
 
 // Output receives what a Player plays. Its methods may call Player.Close.
@@ -37,7 +42,7 @@ type Output interface {
 // Player plays the frames of a fanout.Buffer in order and at most once.
 //
 // A burst starts as soon as jitter permits. Its delay then grows until one retransmission fits
-// without a pause. A missing frame is awaited until its deadline.
+// without a pause. A missing frame is awaited until its deadline, or for maxPause.
 type Player struct {
 	scheduler *clock.Scheduler
 	buffer    *fanout.Buffer
@@ -52,6 +57,7 @@ type Player struct {
 	isPlaying    bool
 	nextSequence uint32
 	delay        time.Duration
+	pauseEnd     clock.Time
 }
 
 // NewPlayer returns an idle player. With a nil path it adds no delay, for an output that has its
@@ -101,22 +107,22 @@ func (p *Player) step(now clock.Time) clock.Time {
 		p.startBurst(now, frame)
 		return now
 	}
-	delay := p.delay
+	dueAt := frame.Capture.Add(p.delay)
 	if frame.Sequence != p.nextSequence {
-		delay = maxDelay
+		dueAt = min(frame.Capture.Add(maxDelay), p.pauseEnd)
 	}
-	dueAt := min(frame.Capture.Add(delay), frame.Expiry.Add(-wire.FrameDuration))
+	dueAt = min(dueAt, frame.Expiry.Add(-wire.FrameDuration))
 	if now < dueAt {
 		return dueAt
 	}
-	p.nextSequence = frame.Sequence + 1
+	p.nextSequence, p.pauseEnd = frame.Sequence+1, now.Add(maxPause)
 	p.adaptDelay(max(dueAt, frame.Arrival).Sub(frame.Capture))
 	p.output.PlayFrame(p.token, frame)
 	return now
 }
 
 func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {
-	p.isPlaying = true
+	p.isPlaying, p.pauseEnd = true, clock.Never
 	if p.path != nil {
 		p.delay = min(p.path.ArrivalDelay(), maxDelay)
 	}
@@ -133,7 +139,8 @@ func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {
 func (p *Player) adaptDelay(current time.Duration) {
 	if p.path != nil {
 		target := p.path.ArrivalDelay() + p.path.RepairTime() + repairAllowance
-		p.delay = min(max(target, current-adaptationStep), current+adaptationStep, maxDelay)
+		p.delay = min(max(target, current-reductionStep), current+growthStep, maxDelay)
+		p.path.SetWaitLimit(min(p.delay+maxPause-wire.FrameDuration, fanout.PlayoutDeadline))
 	}
 }
 

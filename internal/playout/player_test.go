@@ -34,6 +34,7 @@ func newFixture() *fixture {
 
 func (f *fixture) ArrivalDelay() time.Duration { return arrivalDelay }
 func (f *fixture) RepairTime() time.Duration   { return repairTime }
+func (f *fixture) SetWaitLimit(time.Duration)  {}
 func (f *fixture) StartBurst(*wire.FrameBatch) {}
 func (f *fixture) EndBurst(uint64)             { f.endCount++ }
 func (f *fixture) PlayFrame(_ uint64, frame *fanout.Slot) {
@@ -61,7 +62,7 @@ func TestDelayStartsLowAndGrowsToFitOneRepair(t *testing.T) {
 		f.scheduleFrame(sequence, 30*time.Millisecond, time.Second)
 	}
 	f.runTimers()
-	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + adaptationStep}, f.delays[:2])
+	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + growthStep}, f.delays[:2])
 	require.Equal(t, arrivalDelay+repairTime+repairAllowance, f.delays[99])
 	require.Equal(t, 1, f.endCount, "a burst whose talker disappears must end")
 }
@@ -73,6 +74,14 @@ func TestReorderedFirstFrameIsAwaited(t *testing.T) {
 	f.scheduleFrame(1, 370*time.Millisecond, time.Second)
 	f.runTimers()
 	require.Equal(t, []uint32{0, 1}, f.sequences)
+}
+
+func TestMissingFrameDelaysItsSuccessorByAtMostMaxPause(t *testing.T) {
+	f := newFixture()
+	f.scheduleFrame(0, 0, time.Second)
+	f.scheduleFrame(2, 0, time.Second)
+	f.runTimers()
+	require.Equal(t, maxPause, f.delays[1]+2*wire.FrameDuration-f.delays[0])
 }
 
 func TestLateAndExpiredFramesAreSkipped(t *testing.T) {

@@ -366,7 +366,7 @@ type FloorRequest struct {
 	Release bool  `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
 	// The handset has seen this request queued or granted, so it must not be queued anew.
 	Acknowledged bool `protobuf:"varint,5,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	// The handset has seen the grant.
+	// The handset has seen the grant. A release without it proves that the hold has no frames.
 	Holding bool `protobuf:"varint,6,opt,name=holding,proto3" json:"holding,omitempty"`
 	// An earlier transmission is overdue, so the leader may have failed.
 	Overdue bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`

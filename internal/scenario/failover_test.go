@@ -1,0 +1,106 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/sim"
+	"ringtalk/internal/workload"
+)
+
+func TestControllerFaultKeepsHolderQueueAndEveryFrame(t *testing.T) {
+	actions := []workload.Action{
+		workload.ActionKill, workload.ActionPause, workload.ActionIsolate, workload.ActionWipe, workload.ActionRollback,
+		sim.ActionIsolateInbound, sim.ActionIsolateOutbound, sim.ActionStallDisk, sim.ActionFillDisk, sim.ActionRestart,
+	}
+	for _, action := range actions {
+		for site := range 3 {
+			t.Run(fmt.Sprintf("%s/talker_site_%d", action, site), func(t *testing.T) {
+				f := startSmallGroup(t)
+				holder, queued := f.startTalking(f.members[site]), f.enqueuePress(f.members[3])
+				f.RunFor(2 * time.Second)
+				f.InjectServerFault(action, f.FindController(f.group)).EndAfter(4 * time.Second)
+				f.RunFor(12 * time.Second)
+				require.False(t, holder.IsEnded() || queued.IsEnded())
+				holder.ReleaseButton()
+				f.requireWithin(700*time.Millisecond, queued.IsGranted)
+				require.Equal(t, holder.Token+1, queued.Token)
+				f.requireEveryFrame()
+			})
+		}
+	}
+}
+
+func TestGrantsResumeWithinOneSecond(t *testing.T) {
+	for _, action := range []workload.Action{workload.ActionKill, workload.ActionPause, workload.ActionIsolate} {
+		t.Run(string(action), func(t *testing.T) {
+			f := startSmallGroup(t)
+			f.InjectServerFault(action, f.FindController(f.group))
+			f.startTalking(f.members[0])
+			f.RunFor(time.Second)
+			f.requireEveryFrame()
+		})
+	}
+}
+
+func TestDrainOfEveryReplicaLosesNoFrame(t *testing.T) {
+	f := startSmallGroup(t)
+	holder := f.startTalking(f.members[0])
+	var drains []*sim.Fault
+	for _, replica := range f.ListReplicas(f.group) {
+		drains = append(drains, f.DrainServer(replica))
+	}
+	for _, drain := range drains {
+		f.requireWithin(20*time.Second, drain.IsEnded)
+	}
+	f.RunFor(time.Second)
+	require.False(t, holder.IsEnded())
+	f.requireEveryFrame()
+}
+
+func TestAddressChangesKeepTheCall(t *testing.T) {
+	f := startSmallGroup(t)
+	holder := f.startTalking(f.members[0])
+	for _, moved := range f.members[:2] {
+		f.RunFor(2 * time.Second)
+		moved.ChangeAddress() // As by a NAT: the handset is not told.
+	}
+	f.RunFor(4 * time.Second)
+	require.False(t, holder.IsEnded())
+	f.requireEveryFrame()
+}
+
+func TestFirstFrameIsPlayedAfterAnIdleHour(t *testing.T) {
+	f := startSmallGroup(t)
+	f.RunFor(time.Hour)
+	f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	require.Less(t, f.requireEveryFrame().PressToEar.Max, 400.0)
+}
+
+func TestListenerUsesAnotherPathWhenTheTalkersReplicaCannotReachIt(t *testing.T) {
+	f := startSmallGroup(t)
+	for _, replica := range f.ListReplicas(f.group) {
+		if replica.Site() == f.members[0].Site() {
+			f.Block(replica.Host, f.members[1].Host)
+		}
+	}
+	f.RunFor(17 * time.Second)
+	f.startTalking(f.members[0])
+	f.RunFor(2 * time.Second)
+	f.requireEveryFrame()
+}
+
+func TestListenerWithoutDownlinkReportsTheFailure(t *testing.T) {
+	f := startSmallGroup(t)
+	var events []handset.EventType
+	f.members[0].OnEvent = func(event handset.Event) { events = append(events, event.Type) }
+	f.InjectHandsetFault(sim.ActionBlockDownlink, f.members[0]).EndAfter(20 * time.Second)
+	f.RunFor(22 * time.Second)
+	require.Equal(t, []handset.EventType{handset.EventInterrupted, handset.EventDisconnected}, events[:2])
+	require.ElementsMatch(t, []handset.EventType{handset.EventJoined, handset.EventConnected}, events[2:])
+}
