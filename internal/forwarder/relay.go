@@ -17,8 +17,9 @@ const (
 	// not taken, or has given up, doubles its wait for the next, up to 2^maxOfferDoublings times.
 	offerDuration     = 1500 * time.Millisecond
 	maxOfferDoublings = 6
-	// relaySuspension is how long a relay gets no new child after one has rejected it.
-	relaySuspension = subscriptionTimeout
+	// relaySuspension is how long a relay gets no new child after one has rejected it. It doubles
+	// in the same way, so a relay that all of its children reject expires before the next offer.
+	relaySuspension = time.Second
 )
 
 // relayState is a subscriber's part in the relay tree, which has one level.
@@ -28,6 +29,7 @@ type relayState struct {
 	children []*subscriber
 
 	relayCapacity  int
+	rejectionCount int
 	suspendedUntil clock.Time
 
 	offeredRelay *subscriber
@@ -67,7 +69,8 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 	// Only the relay of this server's latest offer can be taken or rejected.
 	offered := child.offeredRelay
 	if offered != nil && wire.ParseID(request.RejectedRelay) == offered.id {
-		offered.suspendedUntil, child.offeredRelay = t.getTime().Add(relaySuspension), nil
+		offered.suspendedUntil, child.offeredRelay = t.getTime().Add(relaySuspension<<min(offered.rejectionCount, maxOfferDoublings)), nil
+		offered.rejectionCount++
 	}
 	switch {
 	case !isEligible || capacity > 0 || offered == nil || wire.ParseID(request.Relay) != offered.id:
@@ -123,7 +126,9 @@ func (s *Service) sendBundle(relay *subscriber, batch []byte) {
 	digest := sha256.Sum256(batch)
 	s.bundle.Tags, s.bundle.Batch = s.bundle.Tags[:0], batch
 	for _, child := range relay.children {
-		s.bundle.Tags = append(s.bundle.Tags, wire.ChildTag{Child: child.id, Tag: child.session.ComputeTag(digest)})
+		if child.id != relay.stream.burst.talker {
+			s.bundle.Tags = append(s.bundle.Tags, wire.ChildTag{Child: child.id, Tag: child.session.ComputeTag(digest)})
+		}
 	}
 	s.bundleMessage = s.bundle.Append(s.bundleMessage[:0])
 	relay.session.Send(wire.KindRelayBundle, s.bundleMessage)

@@ -18,10 +18,13 @@ const (
 	probeAttemptCount = 5
 	// maxRelayedAge is the age beyond which a relayed frame counts as delayed.
 	maxRelayedAge = 300 * time.Millisecond
-	// Each batch that the relay misses or delays adds missPenalty to its score, and each timely
-	// one subtracts 1. Three in a row, or more than a fifth over time, reach bypassScore.
-	missPenalty = 4
-	bypassScore = 3 * missPenalty
+	// relaySilenceLimit is longer than almost every burst of losses. The server's repairs carry
+	// the audio meanwhile.
+	relaySilenceLimit = 450 * time.Millisecond
+	// Each gap in the relayed frames and each delayed batch adds missPenalty to the relay's score,
+	// and each other batch subtracts 1. A relay that misses more than a sixth reaches bypassScore.
+	missPenalty = 5
+	bypassScore = 6 * missPenalty
 )
 
 // relayLink is a listener's use of a relay. The listener stays subscribed to its server, which
@@ -35,9 +38,11 @@ type relayLink struct {
 	session, server *transport.Session
 	probeCount      int
 	// isReachable is set once the relay has answered; the next Subscribe then names it.
-	isReachable bool
-	score       int
-	rejected    wire.ID
+	isReachable  bool
+	score        int
+	lastDelivery clock.Time
+	nextSequence uint32
+	rejected     wire.ID
 }
 
 func (l *relayLink) handleOffer(server *transport.Session, offer *wire.RelayOffer) {
@@ -154,18 +159,30 @@ func (l *relayLink) receiveMessage(message []byte) {
 	l.reject()
 }
 
-// rateDelivery bypasses a relay whose frames keep coming from the server instead, or come late.
+// rateDelivery bypasses a relay that is silent while the server has frames, or that drops or delays
+// too many.
 func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion fanout.Insertion, origin fanout.Origin) {
-	if !l.isReachable || insertion.StartsBurst || len(batch.Frames) == 0 {
+	now, delivered := l.call.getTime(), insertion.NewFromOrigin
+	if !l.isReachable || insertion.StartsBurst {
+		l.lastDelivery, l.nextSequence = now, 0
 		return
 	}
-	isLate := l.call.getTime().Sub(batch.Frames[0].Capture) > maxRelayedAge && batch.Flags&wire.BatchIsRepair == 0
-	switch {
-	case origin == fanout.FromRelay && isLate, origin != fanout.FromRelay && !insertion.New.IsEmpty():
-		if l.score += missPenalty; l.score >= bypassScore {
-			l.reject()
+	if delivered.IsEmpty() || len(batch.Frames) == 0 {
+		return
+	}
+	if origin == fanout.FromRelay {
+		hasGap := l.nextSequence != 0 && delivered.First > l.nextSequence
+		switch {
+		case hasGap || now.Sub(batch.Frames[0].Capture) > maxRelayedAge:
+			l.score += missPenalty
+		case delivered.First < l.nextSequence:
+			l.score = max(l.score-missPenalty, 0) // The gap was a reordering.
+		default:
+			l.score = max(l.score-1, 0)
 		}
-	case origin == fanout.FromRelay && !insertion.NewFromOrigin.IsEmpty():
-		l.score = max(l.score-1, 0)
+		l.lastDelivery, l.nextSequence = now, max(l.nextSequence, delivered.End)
+	}
+	if l.score >= bypassScore || now.Sub(l.lastDelivery) > relaySilenceLimit {
+		l.reject()
 	}
 }
