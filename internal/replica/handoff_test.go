@@ -122,3 +122,28 @@ func TestFailedServerIsReplacedAfterTheHoldDown(t *testing.T) {
 	c.bootServers(failed)
 	c.waitForConvergence(10 * time.Second)
 }
+
+// TestLeaderFailureAtEveryStepOfAHandoff kills the leader at each configuration change of a drain,
+// while each subset of the other replicas has missed the latest commit index and entries.
+func TestLeaderFailureAtEveryStepOfAHandoff(t *testing.T) {
+	for changeCount := uint64(1); changeCount <= 4; changeCount++ {
+		for laggingMask := range 1 << 3 {
+			c := startCluster(t, 1, 4, 1)
+			placement := c.servers[0].overlay.PlaceRange(0)
+			leader, draining := c.findServer(placement[0]), c.findServer(placement[2])
+			others := slices.DeleteFunc(slices.Clone(c.servers), func(server *testServer) bool { return server == leader })
+			draining.setState(overlay.StateDraining)
+			require.True(t, c.network.RunUntil(func() bool { return leader.Stats().ConfigurationChanges == changeCount }, 5*time.Second))
+			for index, server := range others {
+				if laggingMask&(1<<index) != 0 {
+					c.network.Block(leader.computer, server.computer)
+				}
+			}
+			c.network.RunFor(3 * testSiteDelay)
+			leader.computer.Call(func() { leader.GetRange(0).Propose(testModule, nil, nil) })
+			c.network.RunFor(testSiteDelay / 3)
+			c.killServers(leader)
+			c.mustStore(draining, 0)
+		}
+	}
+}

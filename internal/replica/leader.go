@@ -102,6 +102,10 @@ func (r *Range) checkReplication() {
 		r.resignLeadership()
 		return
 	}
+	if len(l.reads) == 0 && r.areAnswersInFlight(minRetransmitDelay+roundTrip) {
+		l.retransmitTimer.ResetAfter(minRetransmitDelay)
+		return
+	}
 	l.retransmitDelay = min(2*l.retransmitDelay, maxRetransmitDelay)
 	l.retransmitTimer.ResetAfter(l.retransmitDelay + roundTrip)
 	for _, m := range r.configuration.members {
@@ -118,15 +122,32 @@ func (r *Range) checkReplication() {
 // isReplicationComplete reports whether a majority is reachable and every reachable follower knows
 // that the whole log is committed.
 func (r *Range) isReplicationComplete() bool {
-	lastIndex := r.log.getLast().index
-	isComplete := r.applied.index == lastIndex && len(r.leadership.reads) == 0 && r.configuration.hasQuorum(r.isReachable)
+	isComplete := r.applied.index == r.log.getLast().index && len(r.leadership.reads) == 0 && r.configuration.hasQuorum(r.isReachable)
 	r.visitFollowers(func(m member, progress tracker.Progress) {
-		state := r.getFollower(m.id)
-		if r.isReachable(m) && (progress.State != tracker.StateReplicate || state.commit < lastIndex || state.caughtUpSince == 0) {
-			isComplete = false
-		}
+		isComplete = isComplete && !r.isFollowerBehind(m, progress)
 	})
 	return isComplete
+}
+
+func (r *Range) isFollowerBehind(m member, progress tracker.Progress) bool {
+	state := r.getFollower(m.id)
+	return r.isReachable(m) && (progress.State != tracker.StateReplicate || state.commit < r.log.getLast().index || state.caughtUpSince == 0)
+}
+
+// areAnswersInFlight reports whether some follower is behind, and each of those owes an answer
+// for less than timeout.
+func (r *Range) areAnswersInFlight(timeout time.Duration) bool {
+	behindCount, inFlightCount := 0, 0
+	r.visitFollowers(func(m member, progress tracker.Progress) {
+		if !r.isFollowerBehind(m, progress) {
+			return
+		}
+		behindCount++
+		if progress.State == tracker.StateReplicate && r.getFollower(m.id).awaitedSince != 0 && r.measureSilence(m) < timeout {
+			inFlightCount++
+		}
+	})
+	return behindCount > 0 && inFlightCount == behindCount
 }
 
 // resignLeadership makes the leader a follower in the same term.

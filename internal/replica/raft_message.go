@@ -23,9 +23,8 @@ func (r *Range) sendRaftMessage(message *raftpb.Message) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		// Raft does not use this field of a response. It tells the leader when it can be quiescent.
 		message.Commit = new(r.hardState.Commit)
-	case raftpb.MsgPreVote:
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 		body.ConfigurationIndex, body.ConfigurationTerm = r.configuration.entry.index, r.configuration.entry.term
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgVote:
 		if !message.GetReject() {
 			r.postponeCampaign()
 		}
@@ -83,12 +82,13 @@ func isWellFormed(message *raftpb.Message) bool {
 
 func (r *Range) handleRaftMessage(envelope *wire.RangeEnvelope) {
 	message, _ := r.host.decodeRaftMessage(envelope)
-	switch {
-	case message == nil:
-	case message.GetType() == raftpb.MsgPreVote:
-		r.learnPromotion(position{envelope.GetRaft().ConfigurationTerm, envelope.GetRaft().ConfigurationIndex})
+	if message == nil {
+		return
+	}
+	r.learnConfiguration(envelope.GetRaft())
+	if message.GetType() == raftpb.MsgPreVote {
 		r.handlePreVote(message)
-	case r.node != nil && r.prepareStep(message):
+	} else if r.node != nil && r.prepareStep(message) {
 		r.stepNode(message)
 	}
 }
@@ -126,12 +126,13 @@ func (r *Range) prepareStep(message *raftpb.Message) bool {
 	return true
 }
 
-// learnPromotion commits a candidate's configuration entry on a learner that has it. Otherwise a
-// promoted learner with the longest log would refuse every candidate and never campaign itself.
-func (r *Range) learnPromotion(committed position) {
-	isNews := committed.index > r.hardState.Commit && committed.term != 0 && r.log.getPosition(committed.index) == committed
-	if isNews && !r.configuration.canVote(r.replicaID) {
-		r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.leaderID), Commit: &committed.index})
+// learnConfiguration commits the sender's configuration entry if this replica has it. Raft spreads
+// commit indexes only from a leader. Without this, a replica with the longest log that regards
+// itself as a learner could refuse every candidate that regards it as a voter.
+func (r *Range) learnConfiguration(body *wire.RangeRaftMessage) {
+	committed := position{body.ConfigurationTerm, body.ConfigurationIndex}
+	if r.leadership == nil && committed.index > r.hardState.Commit && committed.term != 0 && r.log.getPosition(committed.index) == committed {
+		r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.leaderID), Term: new(r.Term()), Commit: &committed.index})
 		r.processReady()
 	}
 }

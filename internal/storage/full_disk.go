@@ -18,15 +18,15 @@ const fullDiskRetryInterval = 200 * time.Millisecond
 type retryingFS struct {
 	vfs.FS
 	logger *slog.Logger
-	// isEnabled is false while the store opens, so that startup on a full disk returns an error.
-	isEnabled atomic.Bool
+	// isOpen is false while the store opens, so that startup on a full disk returns an error.
+	isOpen atomic.Bool
 }
 
 func (f *retryingFS) retryWhileFull(attempt func() error) error {
 	for attemptCount := 0; ; attemptCount++ {
 		err := attempt()
 		isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-		if !isFull || !f.isEnabled.Load() {
+		if !isFull || !f.isOpen.Load() {
 			return err
 		}
 		if attemptCount == 0 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,14 +47,14 @@ func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger
 		CacheSize:          blockCacheBytes,
 		MemTableSize:       memTableBytes,
 		MaxOpenFiles:       maxOpenFiles,
-		Logger:             pebbleLogger{logger},
+		Logger:             pebbleLogger{logger, &retrying.isOpen},
 		// With small memtables, the default of 2 blocks writes whenever one flush is slow.
 		MemTableStopWritesThreshold: 8,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", directory, err)
 	}
-	retrying.isEnabled.Store(true)
+	retrying.isOpen.Store(true)
 	disk := &PebbleDisk{database: database, lineage: newLineageTracker(), post: post, requests: make(chan writeRequest, 1), closed: make(chan error, 1)}
 	go disk.serveWrites()
 	return disk, nil
@@ -115,7 +116,10 @@ func (d *PebbleDisk) serveWrites() {
 }
 
 // pebbleLogger sends Pebble's messages to a structured logger.
-type pebbleLogger struct{ logger *slog.Logger }
+type pebbleLogger struct {
+	logger *slog.Logger
+	isOpen *atomic.Bool
+}
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
 	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
@@ -125,9 +129,13 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf reports corruption or a failed fsync, after which Pebble must not continue. It blocks
-// forever instead of exiting: the server reports a stalled disk and keeps forwarding frames.
+// Fatalf reports corruption or a failed fsync, after which Pebble must not continue. Once the store
+// is open it blocks forever instead of exiting: the server reports a stalled disk and keeps
+// forwarding frames.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	if !l.isOpen.Load() {
+		panic(fmt.Sprintf(format, arguments...))
+	}
 	l.logger.Error("the store has failed; repair the disk and restart the server", "detail", fmt.Sprintf(format, arguments...))
 	select {}
 }

@@ -759,7 +759,7 @@ func (*RangeEnvelope_Notice) isRangeEnvelope_Body() {}
 type RangeRaftMessage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Message []byte                 `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
-	// A pre-vote names the committed entry of the sender's configuration.
+	// The messages of an election name the committed entry of the sender's configuration.
 	ConfigurationIndex uint64 `protobuf:"varint,2,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	ConfigurationTerm  uint64 `protobuf:"varint,3,opt,name=configuration_term,json=configurationTerm,proto3" json:"configuration_term,omitempty"`
 	unknownFields      protoimpl.UnknownFields
