@@ -41,11 +41,15 @@ func (s *Service) registerUpstreamHandlers() {
 			fanout.SendRange(t.talker, wire.KindTalkAck, ack)
 		}
 	})
-	s.endpoint.OnEstablished(func(session *transport.Session) {
-		for _, t := range s.upstreamUsers[session.Peer().ID] {
-			t.upstream.HandleEstablished(session.Peer().ID)
-		}
-	})
+	s.endpoint.OnEstablished(func(session *transport.Session) { s.refreshUpstreamUsers(session.Peer().ID) })
+	s.ring.OnMemberChange(s.refreshUpstreamUsers)
+}
+
+// refreshUpstreamUsers ends the backoff toward a server that may have become reachable.
+func (s *Service) refreshUpstreamUsers(server wire.ID) {
+	for _, t := range s.upstreamUsers[server] {
+		t.upstream.RefreshParent(server)
+	}
 }
 
 // findUpstreamUser returns the group's stream if it is subscribed to the replicas, or else nil.

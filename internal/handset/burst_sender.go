@@ -14,6 +14,8 @@ const (
 	// repeatInterval is how often unacknowledged frames are sent again. A loss on the uplink
 	// delays every listener, so the sender does not wait for a timeout.
 	repeatInterval = 21 * time.Millisecond
+	// overdueRepeatInterval applies once the acknowledgement is late, which indicates a loss burst.
+	overdueRepeatInterval = 7 * time.Millisecond
 	// failoverOverlap is how many acknowledged frames a substitute replica also gets, so that it
 	// can repair what the failed one sent last.
 	failoverOverlap = 3
@@ -123,7 +125,20 @@ func (s *burstSender) handleTimer() {
 		return
 	}
 	s.transmit(now, flags)
-	s.armTimer(now.Add(repeatInterval))
+	s.armTimer(now.Add(s.selectRepeatInterval(now)))
+}
+
+func (s *burstSender) selectRepeatInterval(now clock.Time) time.Duration {
+	oldest, primary := s.buffer.FindPlayable(now, s.acknowledgedEnd), s.call.receiver.GetPrimarySession()
+	if oldest == nil || primary == nil {
+		return repeatInterval
+	}
+	// A fast link has time to spare, and its lateness is more often a busy server.
+	ackTime := max(primary.RoundTripTime(), 3*repeatInterval)
+	if now.Sub(oldest.Capture) > time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration+ackTime {
+		return overdueRepeatInterval
+	}
+	return repeatInterval
 }
 
 func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) {

@@ -66,8 +66,9 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 	if len(c.presses) >= maxPressCount {
 		c.presses[slices.IndexFunc(c.presses, func(candidate *press) bool { return !candidate.isOpen() })].remove()
 	}
-	// Receivers shorten the lifetime by about half of the talker's round trip and half of their own.
-	frameLifetime := fanout.PlayoutDeadline + c.receiver.RoundTripTime()
+	// Receivers shorten the lifetime by half of the talker's shortest round trip and half of their
+	// own. The shortest is taken to be four fifths of the mean.
+	frameLifetime := fanout.PlayoutDeadline + c.receiver.RoundTripTime()*4/5
 	p := &press{call: c, id: id, phaseStart: c.getTime(), entry: &wire.FloorEntry{
 		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
 		FrameLifetimeMs: uint32(frameLifetime.Milliseconds()),

@@ -14,7 +14,7 @@ import (
 const (
 	startTime    = clock.Time(time.Hour)
 	arrivalDelay = 50 * time.Millisecond
-	repairTime   = 60 * time.Millisecond
+	repairTime   = 50 * time.Millisecond
 )
 
 type fixture struct {
