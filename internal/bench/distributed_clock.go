@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/eventloop"
 )
 
-// driftMeasurementTimeout bounds the second clock measurement, at the end of the load.
+// driftMeasurementTimeout bounds the second clock measurement, at the end of the run.
 const driftMeasurementTimeout = 5 * time.Second
 
 // synchronizeClock makes history time the coordinator's Unix time. Only the coordinator reads its
@@ -57,15 +57,15 @@ func (d *distributedHost) estimateOrigin(ctx context.Context, timeout time.Durat
 	return runclock.EstimateOrigin(ctx, reference, d.result.RunID)
 }
 
-// measureClockDrift widens the clock error by a second measurement at the end of the load. At a
+// measureClockDrift widens the clock error by a second measurement at the end of the run. At a
 // constant rate of drift, the error is largest at one of the two ends.
 func (d *distributedHost) measureClockDrift(ctx context.Context) error {
-	duration := d.plan.Workload.Duration.Duration()
+	finishDeadline := d.plan.Workload.GetFinishDeadline()
 	if d.isCoordinator() {
-		d.clock.SleepUntil(ctx, duration+driftMeasurementTimeout)
+		d.clock.SleepUntil(ctx, finishDeadline+driftMeasurementTimeout)
 		return nil
 	}
-	d.clock.SleepUntil(ctx, duration)
+	d.clock.SleepUntil(ctx, finishDeadline)
 	estimate, err := d.estimateOrigin(ctx, driftMeasurementTimeout)
 	if err != nil {
 		return fmt.Errorf("host %s: %w", d.getName(), err)

@@ -27,7 +27,7 @@ type Pool struct {
 func New(cluster *localcluster.Cluster) (*Pool, error) {
 	pool := &Pool{IsImpaired: func(string) bool { return false }}
 	for _, founder := range cluster.Deployment.Founders {
-		client, err := admin.NewClient(admin.ClientConfig{URLs: []string{founder.GetURL()}, Credentials: cluster.Operator})
+		client, err := admin.NewClient(admin.ClientConfig{URLs: []string{founder.GetURL()}, Credentials: cluster.Operator, HTTPClient: cluster.HTTPClient})
 		if err != nil {
 			return nil, err
 		}

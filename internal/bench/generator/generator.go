@@ -18,9 +18,9 @@ import (
 const (
 	pollInterval = 50 * time.Millisecond
 	// cancelTimeout bounds the wait for the confirmation of the presses that the end of the run cancels.
-	cancelTimeout = 10 * time.Second
+	cancelTimeout = 5 * time.Second
 	// playoutTimeout is the time after the last release by which every frame has played or expired.
-	playoutTimeout = 500 * time.Millisecond
+	playoutTimeout = time.Second
 	// MaxOverrun is how long Run may continue after the workload's finish deadline.
 	MaxOverrun = cancelTimeout + playoutTimeout
 )
@@ -120,7 +120,11 @@ func (g *Generator) finishPresses(ctx context.Context) {
 		defer cancel()
 		g.waitUntil(ctx, func(s *shard) bool { return len(s.schedule) == 0 && len(s.openPresses) == 0 })
 	}
-	waitForPresses(g.config.Plan.Workload.GetFinishDeadline() - g.clock.ReadPlanTime())
+	finishDeadline := g.config.Plan.Workload.GetFinishDeadline()
+	if g.config.HostCount > 1 {
+		g.clock.SleepUntil(ctx, finishDeadline) // The talkers of other hosts may continue until then.
+	}
+	waitForPresses(finishDeadline - g.clock.ReadPlanTime())
 	g.callShards((*shard).releaseOpenPresses)
 	waitForPresses(cancelTimeout)
 	g.clock.SleepUntil(ctx, g.clock.ReadPlanTime()+playoutTimeout)
