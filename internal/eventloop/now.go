@@ -12,8 +12,8 @@ import (
 // suspended. All processes of one computer read the same clock. It is safe for concurrent use.
 func Now() clock.Time {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(suspendAwareClockID, &reading); err != nil {
-		panic(fmt.Errorf("eventloop: read clock %d: %w", suspendAwareClockID, err))
+	if err := readClock(&reading); err != nil {
+		panic(fmt.Errorf("eventloop: read clock: %w", err))
 	}
 	return clock.Time(reading.Nano())
 }

@@ -2,5 +2,7 @@ package eventloop
 
 import "golang.org/x/sys/unix"
 
-// On macOS this clock is mach_continuous_time.
-const suspendAwareClockID = unix.CLOCK_MONOTONIC_RAW
+// readClock reads mach_continuous_time.
+func readClock(reading *unix.Timespec) error {
+	return unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, reading)
+}

@@ -194,6 +194,9 @@ func (w *waiter) setPrimary(descriptor int) error {
 // sleep ignores sockets and timers for duration, but not wake. It keeps the processor, so duration
 // must be a few milliseconds at most.
 func (w *waiter) sleep(duration time.Duration) {
+	if !w.hasProcessor {
+		runtime.Gosched() // There may be no other processor for the goroutines that the loop has woken.
+	}
 	timeout := unix.NsecToTimespec(int64(duration))
 	pollDescriptors(w.watched[:wakeIndex+1], &timeout)
 }
