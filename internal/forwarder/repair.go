@@ -18,7 +18,9 @@ const (
 	// maxAnnouncedSequence exempts a server that takes over in the middle of a burst.
 	maxAnnouncedSequence = 20
 
-	maxCopyCount = 2
+	// minTransitTime covers the time that a datagram waits in the queues of busy hosts.
+	minTransitTime = 15 * time.Millisecond
+	maxCopyCount   = 2
 	// One subscriber gets at most maxRepairsPerWindow datagrams of repairs per repairWindow.
 	maxRepairsPerWindow = 48
 	repairWindow        = 500 * time.Millisecond
@@ -62,11 +64,23 @@ func (s *Service) handleNack(session *transport.Session, nack wire.FrameRange) {
 	}
 	s.stats.NacksReceived++
 	child.acknowledgedToken = max(child.acknowledgedToken, nack.Token)
-	if nack.Token == child.stream.buffer.Burst().Token {
+	if nack.Token == child.stream.buffer.Burst().Token && !child.stream.isInTransit(child, nack.First) {
 		for range min(nack.CopyCount, maxCopyCount) {
 			child.stream.sendBacklog(child, nack.First, 0)
 		}
 	}
+}
+
+// isInTransit reports whether a frame was sent to child too recently for a NACK to prove its loss,
+// and a later NACK would still be in time. A late talker or server makes every listener ask, and
+// answering them all would multiply the load of a server that is already behind.
+func (t *stream) isInTransit(child *subscriber, sequence uint32) bool {
+	now, roundTrip := t.getTime(), child.session.RoundTripTime()
+	frame := t.buffer.FindPlayable(now, sequence)
+	if frame == nil || child.relay != nil || child.mode == fanout.ModeStandby || child.mode == fanout.ModeSource && frame.Origin != fanout.FromTalker {
+		return false
+	}
+	return now.Sub(frame.Arrival) < max(roundTrip*3/4, minTransitTime) && now.Add(2*roundTrip+repeatInterval) < fanout.GetDeadline(&frame.Frame)
 }
 
 func (s *Service) handleBurstAck(session *transport.Session, ack wire.FrameRange) {

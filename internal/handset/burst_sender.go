@@ -19,7 +19,8 @@ const (
 	// failoverOverlap is how many acknowledged frames a substitute replica also gets, so that it
 	// can repair what the failed one sent last.
 	failoverOverlap = 3
-	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links.
+	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links. A
+	// talker on a fast link has that time anyway.
 	relayFramesPerDatagram = 2
 )
 
@@ -43,7 +44,7 @@ func (c *call) startSender(hold *press) {
 		c.sender.timer.Stop()
 	}
 	framesPerDatagram := c.handset.config.FramesPerDatagram
-	if c.receiver.Route().GetUsesRelays() {
+	if c.receiver.Route().GetUsesRelays() && c.receiver.RoundTripTime() > wire.FrameDuration {
 		framesPerDatagram = min(framesPerDatagram, relayFramesPerDatagram)
 	}
 	c.sender = &burstSender{
