@@ -25,8 +25,10 @@ const (
 	relayInterval = 10
 	relayUplink   = 1_000_000
 	joinTimeout   = time.Minute
-	// settleDuration lets registrations, standby sessions and relay assignments complete.
-	settleDuration = 2 * time.Second
+	// settleDuration lets registrations, standby sessions and relay assignments complete. Handsets
+	// first refresh their subscriptions 9 to 15 s after joining; with this value the default burst
+	// contains about as many refreshes as it would in the steady state.
+	settleDuration = 5 * time.Second
 )
 
 // Variant selects the handsets' options.
