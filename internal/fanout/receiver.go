@@ -118,3 +118,13 @@ func (r *Receiver) bypassSilentPrimary(now clock.Time, sender *parent) {
 		r.timer.ResetAt(now)
 	}
 }
+
+// HandleBurstHint bypasses a replica whose burst does not arrive, so that another forwards it.
+func (r *Receiver) HandleBurstHint(hint *wire.BurstHint) {
+	now, replica := r.env.Scheduler.Now(), r.findParent(wire.ParseID(hint.Replica))
+	isStalled := hint.Token == r.buffer.burst.Token && !r.buffer.HasEnded() && now.Sub(r.buffer.lastArrival) > primarySilenceLimit
+	if replica != nil && replica.isUsable(now) && (hint.Token > r.buffer.burst.Token || isStalled) {
+		replica.bypassUntil = now.Add(bypassDuration)
+		r.RefreshParent(replica.id)
+	}
+}

@@ -66,6 +66,7 @@ type Subscription struct {
 	hasNewRoute    bool
 	settledSince   clock.Time
 	lastNonce      clock.Time
+	refreshPhase   time.Duration
 
 	state            State
 	refusal          wire.Reason
@@ -76,7 +77,7 @@ type Subscription struct {
 
 // NewSubscription returns a subscription that starts at the scheduler's next Advance.
 func NewSubscription(env machine.Environment, config SubscriptionConfig) *Subscription {
-	s := &Subscription{env: env, config: config}
+	s := &Subscription{env: env, config: config, refreshPhase: time.Duration(env.Random.Int64N(int64(RefreshInterval)))}
 	s.timer = env.Scheduler.AfterFunc(0, s.update)
 	return s
 }
@@ -151,11 +152,26 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		}
 	}
 	parent.confirmedMode, parent.bootID, parent.observedAddress = reply.Mode, reply.BootId, reply.ObservedAddress
-	parent.unansweredCount, parent.nextSend = 0, now.Add(s.env.AddJitter(RefreshInterval))
+	parent.unansweredCount, parent.nextSend = 0, s.computeRefreshTime(now, parent)
 	parent.warmAt = now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond)
 	s.refusalCount, s.discoveryAttempt = 0, 0
 	s.considerRoute(parent, reply.Route)
 	return true
+}
+
+// computeRefreshTime spreads the parents' refreshes evenly over RefreshInterval. If all parents
+// restart during a silence, only a refresh reveals it, and the next one is then at most a
+// fraction of the interval away.
+func (s *Subscription) computeRefreshTime(now clock.Time, refreshed *parent) clock.Time {
+	rank, count := 0, 1
+	for _, other := range s.parents {
+		if other.isAssigned && other != refreshed {
+			rank, count = rank+max(refreshed.id.Compare(other.id), 0), count+1
+		}
+	}
+	earliest := now.Add(maxRetryInterval)
+	phase := s.refreshPhase + RefreshInterval*time.Duration(rank)/time.Duration(count)
+	return earliest.Add(RefreshInterval - (time.Duration(earliest)+phase)%RefreshInterval)
 }
 
 func (s *Subscription) findParent(server wire.ID) *parent {

@@ -101,6 +101,7 @@ func (s *Subscription) ProbeParents(silence time.Duration) {
 	for _, parent := range s.parents {
 		session := parent.getSession()
 		if session != nil && parent.unansweredCount == 0 && s.env.Scheduler.Since(session.LastReceived()) > silence {
+			parent.unansweredCount++ // The silence counts as a first attempt.
 			s.RefreshParent(parent.id)
 		}
 	}

@@ -40,7 +40,10 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 			t.announceTimer.ResetAfter(firstRepeatDelay)
 		}
 	}
-	t.burst.isAcceptedHere = t.burst.isAcceptedHere || isFromTalker
+	if isFromTalker && !t.burst.isAcceptedHere {
+		t.burst.isAcceptedHere = true
+		t.hintTimer.ResetAfter(hintInterval)
+	}
 	var handsetCount uint64
 	t.service.codec.EncodeSpan(now, &t.buffer, span, flags&wire.BatchIsRepair, func(message []byte) {
 		handsetCount = 0

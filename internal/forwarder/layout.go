@@ -80,6 +80,11 @@ func (t *stream) computeLayout() layout {
 	result.liveCount = len(result.replicas)
 	result.replicas = append(result.replicas, down...)
 	result.fanoutServers = t.service.ListFanoutServers(t.group, t.definition.memberCount)
+	// A server that reaches no majority of the replicas may be the one that is cut off. It must not
+	// take its listeners away from the servers that it cannot reach.
+	if 2*len(down) > len(result.replicas) && len(result.fanoutServers) > 0 && len(t.layout.fanoutServers) > 0 && ring.Self().State == overlay.StateActive {
+		result.fanoutServers = t.layout.fanoutServers
+	}
 	result.usesRelays = len(result.fanoutServers) > 0 && (t.definition.isIncident || t.definition.memberCount >= relayThreshold)
 	return result
 }

@@ -102,6 +102,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	transport.HandleProto(endpoint, wire.KindSubscribe, transport.FromAnyone, s.handleSubscribe)
 	transport.HandleProto(endpoint, wire.KindAuthorizeRequest, transport.FromServers, s.handleAuthorizeRequest)
 	transport.HandleProto(endpoint, wire.KindAuthorizeReply, transport.FromServers, s.handleAuthorizeReply)
+	transport.HandleProto(endpoint, wire.KindBurstHint, transport.FromServers, s.handleBurstHint)
 	endpoint.Handle(wire.KindTalk, transport.FromAnyone, s.handleTalk)
 	fanout.HandleRange(endpoint, wire.KindNack, transport.FromAnyone, s.handleNack)
 	fanout.HandleRange(endpoint, wire.KindBurstAck, transport.FromAnyone, s.handleBurstAck)

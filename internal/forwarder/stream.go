@@ -47,6 +47,7 @@ type stream struct {
 
 	authorizeTimer *clock.Timer
 	announceTimer  *clock.Timer
+	hintTimer      *clock.Timer
 
 	framesSent, joinsAdmitted uint64
 }
@@ -59,6 +60,7 @@ func (s *Service) getOrCreateStream(group wire.ID) *stream {
 	created.timer = s.env.Scheduler.AfterFunc(updateInterval, created.update)
 	created.authorizeTimer = s.env.Scheduler.NewTimer(created.requestAuthorization)
 	created.announceTimer = s.env.Scheduler.NewTimer(created.repeatBurstStart)
+	created.hintTimer = s.env.Scheduler.NewTimer(created.sendBurstHints)
 	s.streams[group] = created
 	s.rangeStreams[created.rangeID] = append(s.rangeStreams[created.rangeID], created)
 	created.refreshRole()
@@ -118,6 +120,7 @@ func (t *stream) close() {
 	t.timer.Stop()
 	t.authorizeTimer.Stop()
 	t.announceTimer.Stop()
+	t.hintTimer.Stop()
 	delete(t.service.streams, t.group)
 	removeElement(t.service.rangeStreams, t.rangeID, t)
 }

@@ -69,7 +69,7 @@ func (s *Service) handleSubscribe(session *transport.Session, request *wire.Subs
 	}
 	child := s.findSubscriber(session, group)
 	if child == nil && request.Mode != fanout.ModeNone {
-		child = s.addSubscriber(session, group, request.Nonce)
+		child = s.addSubscriber(session, group, request)
 	}
 	switch {
 	case child == nil || child.isReordered(request.Nonce):
@@ -87,13 +87,16 @@ func (c *subscriber) isReordered(nonce int64) bool {
 }
 
 // addSubscriber returns nil if this server takes no further subscription of the session.
-func (s *Service) addSubscriber(session *transport.Session, group wire.ID, nonce int64) *subscriber {
+func (s *Service) addSubscriber(session *transport.Session, group wire.ID, request *wire.Subscribe) *subscriber {
 	peer := session.Peer()
 	if s.stats.SubscriberCount >= maxSubscriberCount || !peer.IsServer() && len(s.subscriptions[session]) >= fanout.MaxGroupsPerHandset {
-		s.sendRefusal(session, group, nonce, wire.Reason_REASON_OVERLOADED)
+		s.sendRefusal(session, group, request.Nonce, wire.Reason_REASON_OVERLOADED)
 		return nil
 	}
 	if s.ring.Self().State != overlay.StateActive && s.host.GetRange(group.Range(s.ring.RangeCount())) == nil {
+		if !peer.IsServer() && request.Mode == fanout.ModeAll {
+			s.getOrCreateStream(group).sendRedirect(session, request)
+		}
 		return nil
 	}
 	parent := s.getOrCreateStream(group)
@@ -123,6 +126,15 @@ func (t *stream) removeSubscriber(child *subscriber) {
 func (s *Service) sendRefusal(session *transport.Session, group wire.ID, nonce int64, reason wire.Reason) {
 	s.stats.JoinsRefused++
 	session.SendProto(wire.KindSubscribeReply, &wire.SubscribeReply{Group: group.Bytes(), Nonce: nonce, Refusal: reason})
+}
+
+// sendRedirect names the replicas to a handset that joins through a server which is leaving.
+func (t *stream) sendRedirect(session *transport.Session, request *wire.Subscribe) {
+	t.refreshRole()
+	session.SendProto(wire.KindSubscribeReply, &wire.SubscribeReply{
+		Group: request.Group, Nonce: request.Nonce, Route: t.buildRoute(t.listReplicas(request.Site), false),
+		BootId: t.service.ring.Self().BootID, ObservedAddress: session.RemoteAddress().String(),
+	})
 }
 
 func (t *stream) applyRequest(child *subscriber, request *wire.Subscribe) {

@@ -24,6 +24,11 @@ func (h *Handset) registerHandlers() {
 			fanout.Unsubscribe(h.env.Scheduler.Now(), session, group)
 		}
 	})
+	transport.HandleProto(h.endpoint, wire.KindBurstHint, transport.FromServers, func(_ *transport.Session, hint *wire.BurstHint) {
+		if c := h.findCall(wire.ParseID(hint.Group)); c != nil {
+			c.receiver.HandleBurstHint(hint)
+		}
+	})
 	transport.HandleProto(h.endpoint, wire.KindFloorStatus, transport.FromServers, func(_ *transport.Session, status *wire.FloorStatus) {
 		if c := h.findCall(wire.ParseID(status.Group)); c != nil && status.Entry.GetInstance() == h.config.Instance {
 			c.handleFloorStatus(status)

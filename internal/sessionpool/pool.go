@@ -19,6 +19,8 @@ const (
 	// SilenceLimit exceeds the interval of every refresh that a server answers.
 	SilenceLimit = 22 * time.Second
 
+	// A server heard within recentContact is a better entry than a nearer one, which may have failed.
+	recentContact = 100 * time.Millisecond
 	// retention is how long an unused session stays open.
 	retention = 5 * time.Second
 	// A further bootstrap address is dialed at most once per bootstrapInterval.
@@ -48,6 +50,7 @@ type Pool struct {
 	bootstrapIndex int
 	bootstrapDials []*transport.Session
 	nextBootstrap  clock.Time
+	bootstrapTimer *clock.Timer
 }
 
 // New returns a pool that dials the bootstrap addresses, of which there must be one, in turn from
@@ -58,6 +61,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, bootstrap []neti
 		bootstrap: bootstrap, bootstrapIndex: env.Random.IntN(len(bootstrap)),
 	}
 	p.closeTimer = env.Scheduler.NewTimer(p.closeUnused)
+	p.bootstrapTimer = env.Scheduler.NewTimer(p.dialBootstrap)
 	endpoint.OnEstablished(p.adoptBootstrapSession)
 	return p
 }
@@ -142,7 +146,7 @@ func (p *Pool) LastReceived() (latest clock.Time) {
 }
 
 // PickEntry returns a session to some server that has answered recently: the nearest for attempt
-// 0, and others in turn for later attempts. Once they are exhausted it also dials a bootstrap
+// 0, and others in turn for later attempts, for which it also dials a bootstrap
 // address. It returns nil if there is no such session yet.
 func (p *Pool) PickEntry(attempt int) *transport.Session {
 	var candidates []*transport.Session
@@ -151,13 +155,19 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 			candidates = append(candidates, entry.session)
 		}
 	}
-	if attempt >= len(candidates) {
+	if attempt > 0 || len(candidates) == 0 {
 		p.dialBootstrap()
 	}
 	if len(candidates) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(candidates, func(a, b *transport.Session) int { return cmp.Compare(a.RoundTripTime(), b.RoundTripTime()) })
+	getCost := func(session *transport.Session) time.Duration {
+		if p.env.Scheduler.Since(session.LastReceived()) > recentContact {
+			return session.RoundTripTime() + SilenceLimit
+		}
+		return session.RoundTripTime()
+	}
+	slices.SortStableFunc(candidates, func(a, b *transport.Session) int { return cmp.Compare(getCost(a), getCost(b)) })
 	return candidates[attempt%len(candidates)]
 }
 
@@ -174,6 +184,9 @@ func (p *Pool) dialBootstrap() {
 	}
 	p.bootstrapIndex = (p.bootstrapIndex + 1) % len(p.bootstrap)
 	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(p.bootstrap[p.bootstrapIndex], wire.ID{}))
+	if len(p.bootstrapDials) < maxBootstrapDialCount {
+		p.bootstrapTimer.ResetAt(p.nextBootstrap)
+	}
 }
 
 // adoptBootstrapSession keeps the first bootstrap session that is established, and closes the rest.
@@ -183,6 +196,7 @@ func (p *Pool) adoptBootstrapSession(session *transport.Session) {
 	}
 	dials := p.bootstrapDials
 	p.bootstrapDials = nil
+	p.bootstrapTimer.Stop()
 	for _, dial := range dials {
 		if dial == session && p.findEntry(session.Peer().ID) == nil {
 			p.markUnused(p.addEntry(session.Peer().ID, session))

@@ -22,4 +22,5 @@ const (
 	KindRelayProbe                               // RelayProbe
 	KindRelayBundle                              // RelayBundle, from a server to a relay
 	KindRelayedFrames                            // RelayBundle with one tag, from a relay to its child
+	KindBurstHint                                // BurstHint
 )

@@ -499,6 +499,77 @@ func (x *RouteChanged) GetGroup() []byte {
 	return nil
 }
 
+// BurstHint says that a replica has a burst which some listeners have not acknowledged. The other
+// replicas pass it to those listeners, which may be unable to reach the first.
+type BurstHint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Token   uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Replica []byte                 `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	// handsets is set only between servers.
+	Handsets      [][]byte `protobuf:"bytes,4,rep,name=handsets,proto3" json:"handsets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BurstHint) Reset() {
+	*x = BurstHint{}
+	mi := &file_subscription_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BurstHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BurstHint) ProtoMessage() {}
+
+func (x *BurstHint) ProtoReflect() protoreflect.Message {
+	mi := &file_subscription_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BurstHint.ProtoReflect.Descriptor instead.
+func (*BurstHint) Descriptor() ([]byte, []int) {
+	return file_subscription_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BurstHint) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *BurstHint) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *BurstHint) GetReplica() []byte {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *BurstHint) GetHandsets() [][]byte {
+	if x != nil {
+		return x.Handsets
+	}
+	return nil
+}
+
 // AuthorizeRequest asks a replica which of the handsets are members of the group.
 type AuthorizeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -510,7 +581,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_subscription_proto_msgTypes[5]
+	mi := &file_subscription_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +593,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[5]
+	mi := &file_subscription_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +606,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{5}
+	return file_subscription_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuthorizeRequest) GetGroup() []byte {
@@ -568,7 +639,7 @@ type AuthorizeReply struct {
 
 func (x *AuthorizeReply) Reset() {
 	*x = AuthorizeReply{}
-	mi := &file_subscription_proto_msgTypes[6]
+	mi := &file_subscription_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +651,7 @@ func (x *AuthorizeReply) String() string {
 func (*AuthorizeReply) ProtoMessage() {}
 
 func (x *AuthorizeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[6]
+	mi := &file_subscription_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +664,7 @@ func (x *AuthorizeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeReply.ProtoReflect.Descriptor instead.
 func (*AuthorizeReply) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{6}
+	return file_subscription_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuthorizeReply) GetGroup() []byte {
@@ -650,7 +721,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_subscription_proto_msgTypes[7]
+	mi := &file_subscription_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +733,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[7]
+	mi := &file_subscription_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +746,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{7}
+	return file_subscription_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayOffer) GetGroup() []byte {
@@ -710,7 +781,7 @@ type RelayProbe struct {
 
 func (x *RelayProbe) Reset() {
 	*x = RelayProbe{}
-	mi := &file_subscription_proto_msgTypes[8]
+	mi := &file_subscription_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +793,7 @@ func (x *RelayProbe) String() string {
 func (*RelayProbe) ProtoMessage() {}
 
 func (x *RelayProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[8]
+	mi := &file_subscription_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +806,7 @@ func (x *RelayProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProbe.ProtoReflect.Descriptor instead.
 func (*RelayProbe) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{8}
+	return file_subscription_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayProbe) GetGroup() []byte {
@@ -794,7 +865,12 @@ const file_subscription_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01B\x10\n" +
 	"\x0e_group_version\"$\n" +
 	"\fRouteChanged\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\fR\x05group\"D\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\"m\n" +
+	"\tBurstHint\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\fR\areplica\x12\x1a\n" +
+	"\bhandsets\x18\x04 \x03(\fR\bhandsets\"D\n" +
 	"\x10AuthorizeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
 	"\bhandsets\x18\x02 \x03(\fR\bhandsets\"\xb6\x01\n" +
@@ -834,7 +910,7 @@ func file_subscription_proto_rawDescGZIP() []byte {
 }
 
 var file_subscription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_subscription_proto_goTypes = []any{
 	(SubscribeMode)(0),       // 0: ringtalk.SubscribeMode
 	(*Subscribe)(nil),        // 1: ringtalk.Subscribe
@@ -842,19 +918,20 @@ var file_subscription_proto_goTypes = []any{
 	(*Route)(nil),            // 3: ringtalk.Route
 	(*SubscribeReply)(nil),   // 4: ringtalk.SubscribeReply
 	(*RouteChanged)(nil),     // 5: ringtalk.RouteChanged
-	(*AuthorizeRequest)(nil), // 6: ringtalk.AuthorizeRequest
-	(*AuthorizeReply)(nil),   // 7: ringtalk.AuthorizeReply
-	(*RelayOffer)(nil),       // 8: ringtalk.RelayOffer
-	(*RelayProbe)(nil),       // 9: ringtalk.RelayProbe
-	(*FloorEpoch)(nil),       // 10: ringtalk.FloorEpoch
-	(Reason)(0),              // 11: ringtalk.Reason
+	(*BurstHint)(nil),        // 6: ringtalk.BurstHint
+	(*AuthorizeRequest)(nil), // 7: ringtalk.AuthorizeRequest
+	(*AuthorizeReply)(nil),   // 8: ringtalk.AuthorizeReply
+	(*RelayOffer)(nil),       // 9: ringtalk.RelayOffer
+	(*RelayProbe)(nil),       // 10: ringtalk.RelayProbe
+	(*FloorEpoch)(nil),       // 11: ringtalk.FloorEpoch
+	(Reason)(0),              // 12: ringtalk.Reason
 }
 var file_subscription_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.Subscribe.mode:type_name -> ringtalk.SubscribeMode
-	10, // 1: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
+	11, // 1: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
 	2,  // 2: ringtalk.Route.parents:type_name -> ringtalk.Parent
 	0,  // 3: ringtalk.SubscribeReply.mode:type_name -> ringtalk.SubscribeMode
-	11, // 4: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
+	12, // 4: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
 	3,  // 5: ringtalk.SubscribeReply.route:type_name -> ringtalk.Route
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
@@ -876,7 +953,7 @@ func file_subscription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subscription_proto_rawDesc), len(file_subscription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
