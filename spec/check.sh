@@ -10,14 +10,14 @@ fi
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-# run_verifier MODEL MACRO prints the output of a breadth-first search with MACRO defined.
+# run_verifier MODEL MACRO prints the output of an exhaustive search with MACRO defined.
 run_verifier() {
   cp "$1" "$work_directory/model.pml"
   (
     cd "$work_directory"
     spin "-D$2" -a model.pml &&
-      cc -O1 -w -DSAFETY -DBFS -DNOREDUCE -DMEMLIM=3000 -o pan pan.c &&
-      ./pan -n -E -w24
+      cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=2000 -o pan pan.c &&
+      ./pan -n -E -w24 -m1000000
   )
 }
 

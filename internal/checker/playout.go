@@ -58,20 +58,32 @@ func (a *analysis) checkRunFrames(group *groupHistory, listener *member, run *pl
 		a.addViolation(violated, run.start, "handset %s played frames %d to %d of token %d in group %s %s",
 			listener.handset.name, run.firstSequence, run.lastSequence, run.token, group.name, problem)
 	}
-	if a.isLate(run) {
+	hold := group.holdsByToken[run.token]
+	if hold == nil {
+		return
+	}
+	if a.isLate(run) && !a.hasFailureOnPath(hold, listener, run.interval) {
 		report(ruleLateFrame, "up to "+run.maxDelay.String()+" after capture")
 	}
 	if run.isCorrupt {
 		report(ruleAlteredFrame, "with an altered payload")
 	}
-	if hold := group.holdsByToken[run.token]; hold != nil && hold.endTime != never && int(run.lastSequence) >= hold.frameCount {
+	if hold.endTime != never && int(run.lastSequence) >= hold.frameCount {
 		report(ruleAlteredFrame, "although the talker captured fewer")
 	}
 }
 
+// hasFailureOnPath reports whether a failure can explain a late frame, which then only counts as lost.
+func (a *analysis) hasFailureOnPath(hold *request, listener *member, period interval) bool {
+	_, failures := a.faults.findCauses(hold, listener, period)
+	return len(failures) > 0
+}
+
 // checkRunOrder checks that run repeats no frame of the previous run and follows it in order (P3).
+// A handset that has lost its state in between is a new listener.
 func (a *analysis) checkRunOrder(group *groupHistory, listener *member, previous, run *playRun) {
-	if previous.token == run.token && (run.firstSequence <= previous.lastSequence || run.start < previous.end) {
+	if previous.token == run.token && (run.firstSequence <= previous.lastSequence || run.start < previous.end) &&
+		!slices.ContainsFunc(listener.handset.resets, interval{previous.end, run.start}.overlaps) {
 		a.addViolation(ruleFrameOrder, run.start, "handset %s played frames %d to %d of token %d in group %s, and frames %d to %d from %v to %v",
 			listener.handset.name, run.firstSequence, run.lastSequence, run.token, group.name,
 			previous.firstSequence, previous.lastSequence, previous.start, previous.end)

@@ -81,6 +81,12 @@ var ruleCases = []struct {
 		b.addRun("c", 0, 49)
 		b.addRun("c", selectValue[uint32](violates, 49, 50), 199)
 	}},
+	{"frame repeats across an interruption", ruleFrameOrder, func(b *historyBuilder, violates bool) {
+		b.addBurst()
+		b.addRun("c", 0, 49)
+		b.addRecord(history.TypeOffline, 1130, "c").Suspended = violates
+		b.addRun("c", 49, 199)
+	}},
 	{"frame is late", ruleLateFrame, func(b *historyBuilder, violates bool) {
 		b.addLossyBurst(1)
 		b.addRun("c", 50, 50).MaxDelay = selectValue[history.Time](violates, 400_001, 400_000)

@@ -156,6 +156,9 @@ func (c *Cluster) CheckHistory(options checker.Options) (*checker.Report, error)
 	for _, handset := range c.Handsets {
 		handset.recorder.Flush()
 	}
+	for _, server := range c.Servers {
+		server.requireNoRaftError()
+	}
 	c.recordFaults()
 	return c.checker.Check(options)
 }

@@ -32,8 +32,14 @@ const (
 	ActionBlockDownlink workload.Action = "block_downlink"
 )
 
-// recoveryDuration is how long after a fault's end its servers may still be unable to vote.
-const recoveryDuration = 3 * time.Second
+const (
+	// recoveryDuration is how long after a fault's end its servers may still be unable to vote.
+	recoveryDuration = 3 * time.Second
+	// A listener whose parents have all restarted subscribes again at its next refresh, within
+	// resubscriptionDuration. The checker allows all but resubscriptionDelay of that after any fault.
+	resubscriptionDuration = 8 * time.Second
+	resubscriptionDelay    = 3 * time.Second
+)
 
 // Fault is an injected failure or planned change. It lasts until End.
 type Fault struct {
@@ -43,8 +49,9 @@ type Fault struct {
 
 	cluster *Cluster
 	// unavailable lists the servers that the fault may keep from voting.
-	unavailable []*Server
-	reverts     []func()
+	unavailable     []*Server
+	restartsServers bool
+	reverts         []func()
 }
 
 func (c *Cluster) beginFault(action workload.Action, targets []string) *Fault {
@@ -91,7 +98,11 @@ func (c *Cluster) recordFaults() {
 		}
 	}
 	for _, fault := range c.faults {
-		c.sink.Add(&fault.Record)
+		record := fault.Record
+		if record.QuorumLoss && fault.IsEnded() && fault.restartsServers {
+			record.EndTime += history.ConvertDuration(resubscriptionDelay)
+		}
+		c.sink.Add(&record)
 	}
 }
 

@@ -129,9 +129,11 @@ func (s *scenario) runFaultPhase() {
 // burst in each group is then granted and heard by all members.
 func (s *scenario) verifyProgress() error {
 	if !s.WaitUntil(func() bool { return s.findObstacle() == nil }, progressTimeout) {
+		s.logReplicas()
 		return fmt.Errorf("no progress %v after the fault phase: %w", progressTimeout, s.findObstacle())
 	}
 	s.releasePresses()
+	s.RunFor(resubscriptionDuration - recoveryDuration)
 	for _, group := range s.groups {
 		if err := s.VerifyBurst(group); err != nil {
 			return fmt.Errorf("no progress after the fault phase: %w", err)
@@ -159,6 +161,19 @@ func (s *scenario) findObstacle() error {
 		return fmt.Errorf("%s does not receive all of its groups", s.Handsets[index].Name())
 	}
 	return nil
+}
+
+func (s *scenario) logReplicas() {
+	for _, server := range selectElements(s.Servers, (*Server).IsRunning) {
+		s.Logger().Info("final state", "host", server.Name(), "readiness", server.Node.CheckReadiness())
+		for _, local := range server.Node.Host.ListLocalRanges() {
+			descriptor := local.Descriptor()
+			replicas := selectElements(s.Servers, func(other *Server) bool { return descriptor.HasReplica(other.ID) })
+			voters := selectElements(replicas, func(other *Server) bool { return slices.Contains(descriptor.ListVoters(), other.ID) })
+			s.Logger().Info("final replica", "host", server.Name(), "range", local.ID(), "term", local.Term(), "is_leader", local.IsLeader(),
+				"is_current", local.IsCurrent(), "configuration", descriptor.ConfigIndex, "replicas", listNames(replicas), "voters", listNames(voters))
+		}
+	}
 }
 
 // VerifyBurst lets a random member of group talk, and returns an error unless the floor is granted

@@ -34,7 +34,10 @@ var (
 // scheduleFaults enables a random subset of the fault kinds, so that some scenarios repeat one kind
 // often enough to reach its rare interleavings.
 func (s *scenario) scheduleFaults() {
-	kinds := []func(){s.failServer, s.failServer, s.failSite, s.loseDisk, s.changeMembership, s.interruptHandoff, s.interruptHandoff}
+	kinds := []func(){
+		s.failServer, s.failServer, s.failServer, s.failSite, s.loseDisk, s.partitionController, s.cutAccess,
+		s.changeMembership, s.interruptHandoff, s.interruptHandoff,
+	}
 	if s.allowsOverlap {
 		kinds = append(kinds, s.failReplicas, s.failReplicas, s.formStaleMajority)
 	}
@@ -59,11 +62,15 @@ func (s *scenario) areServersRecovered() bool {
 	})
 }
 
+func (s *scenario) permitsFailure(targets ...*Server) bool {
+	return s.Now() >= s.exclusiveUntil && (s.allowsOverlap || (s.areServersRecovered() && !s.mayRemoveMajority(targets)))
+}
+
 // injectIfPermitted applies action to the healthy targets for a random duration, and reports
 // whether the scenario permitted that.
 func (s *scenario) injectIfPermitted(action workload.Action, targets ...*Server) bool {
 	targets = selectElements(targets, (*Server).IsHealthy)
-	if len(targets) == 0 || s.Now() < s.exclusiveUntil || (!s.allowsOverlap && (!s.areServersRecovered() || s.mayRemoveMajority(targets))) {
+	if len(targets) == 0 || !s.permitsFailure(targets...) {
 		return false
 	}
 	s.InjectServerFault(action, targets...).EndAfter(s.sampleFaultDuration())
@@ -93,6 +100,22 @@ func (s *scenario) failSite() {
 func (s *scenario) failReplicas() {
 	s.injectIfPermitted(sampleElement(s.random, workload.ActionKill, ActionPowerLoss, workload.ActionPause, ActionCutLinks),
 		sampleElements(s.random, s.sampleReplicas(), 2+s.random.IntN(2))...)
+}
+
+// partitionController leaves a controller with its talker and some other handsets.
+func (s *scenario) partitionController() {
+	group := sampleElement(s.random, s.groups...)
+	if controller, talker := s.FindController(group), s.FindTalker(group); controller.IsHealthy() && s.permitsFailure(controller) {
+		s.InjectPartition([]*Server{controller}, selectElements(s.Handsets, func(user *Handset) bool {
+			return user.IsHealthy() && (user == talker || s.random.IntN(4) == 0)
+		})).EndAfter(s.sampleFaultDuration() + s.sampleFaultDuration())
+	}
+}
+
+func (s *scenario) cutAccess() {
+	if server := s.sampleServer(); s.permitsFailure(server) {
+		s.CutAccess(server, sampleElements(s.random, s.Handsets, 1+s.random.IntN(len(s.Handsets)))).EndAfter(s.sampleFaultDuration())
+	}
 }
 
 // loseDisk overlaps no other failure, because a second lost or restarted replica can require an operator.

@@ -82,8 +82,16 @@ func (s *Server) startNode() {
 
 // stopNode keeps the membership table for the next start, as the server process does.
 func (s *Server) stopNode() {
+	s.requireNoRaftError()
 	s.knownMembers = s.Node.Overlay.Members()
 	s.Crash()
+}
+
+// requireNoRaftError reports a panic in Raft, which a server survives by restarting the replica.
+func (s *Server) requireNoRaftError() {
+	if restartCount := s.Node.Host.Stats().ReplicaRestarts; restartCount > 0 {
+		panic(fmt.Sprintf("%s restarted %d replicas after an error in Raft", s.Name(), restartCount))
+	}
 }
 
 // sampleBootstrapAddresses returns the addresses of a few permanent servers other than excluded.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringtalk/internal/checker"
+	"ringtalk/internal/deployment"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/workload"
 )
@@ -45,7 +46,7 @@ type workloadRun struct {
 func RunWorkload(definition *workload.Workload, options WorkloadOptions) (*WorkloadReport, error) {
 	cluster, err := NewCluster(Config{
 		Output: options.Output, Seed: uint64(definition.Seed),
-		ServerCount: definition.Servers, SiteCount: definition.Sites, RangeCount: cmp.Or(definition.Ranges, min(max(16*definition.Servers, 256), 4096)),
+		ServerCount: definition.Servers, SiteCount: definition.Sites, RangeCount: cmp.Or(definition.Ranges, deployment.SelectRangeCount(definition.Servers)),
 		HandsetLink: definition.Network.BuildHandsetProfile(), SiteDelay: definition.Network.SiteDelay.Duration(),
 		FrameBytes: definition.Talk.FrameBytes, FramesPerDatagram: definition.FramesPerDatagram, UseHomeServer: definition.UseHomeServer,
 	})
