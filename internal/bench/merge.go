@@ -35,14 +35,14 @@ func Merge(options MergeOptions) (*Report, error) {
 	}
 	results := runResults{plan: workload.NewPlan(coordinator.Workload)}
 	historyPaths := options.ExtraHistories
-	var missingHosts []string
+	var missingHosts []int
 	for index, name := range coordinator.Layout.listHosts() {
 		output, isPresent := outputs[index]
 		switch isGenerator := index < len(coordinator.Layout.GeneratorHosts); {
 		case isGenerator && !isPresent:
 			return nil, fmt.Errorf("generator host %s (index %d) has no result, so the history is incomplete", name, index)
 		case !isPresent:
-			missingHosts = append(missingHosts, name)
+			missingHosts = append(missingHosts, index)
 			continue
 		case output.result.RunID != coordinator.RunID:
 			return nil, fmt.Errorf("%s and %s belong to different runs", output.path, outputs[0].path)

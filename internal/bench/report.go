@@ -31,8 +31,8 @@ type Report struct {
 	LoadStart history.Time `json:"load_start_t"`
 	// ClockError bounds the difference between the clocks of any two hosts, in microseconds.
 	ClockError history.Time `json:"clock_error_us"`
-	// MissingHosts names the server hosts without a result. Their servers are absent from Costs.
-	MissingHosts []string `json:"missing_hosts,omitempty"`
+	// MissingHosts holds the indices of the server hosts without a result. Their servers are absent from Costs.
+	MissingHosts []int `json:"missing_hosts,omitempty"`
 	// ScheduleLag holds, for each percentile, the value of the generator's worst loop.
 	ScheduleLag    checker.Distribution `json:"generator_lag_ms"`
 	SkippedPresses int64                `json:"skipped_presses"`
@@ -170,7 +170,7 @@ func (r *Report) FormatSummary() string {
 			incident.Group, 100*incident.MaxServerFrameShare, 100*incident.MaxServerJoinShare, incident.ControllerCPUPercent))
 	}
 	if len(r.MissingHosts) > 0 {
-		lines = append(lines, "missing hosts       "+strings.Join(r.MissingHosts, " "))
+		lines = append(lines, fmt.Sprint("missing hosts       ", r.MissingHosts))
 	}
 	for _, reason := range r.InvalidReasons {
 		lines = append(lines, "INVALID             "+reason)

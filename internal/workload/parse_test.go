@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	workloadDirectory = "../../benchmarks/workloads"
+	workloadDirectory = "../../workloads"
 	minimalWorkload   = `{"name": "test", "duration_s": 10, "servers": 3, "handsets": 20,
 		"groups": {"count": 4}, "talk": {"requests_per_s": 2}}`
 )
