@@ -46,9 +46,10 @@ type link struct {
 type linkTable struct {
 	links map[wire.ID]*link
 	// linkList holds the values of links in order of creation.
-	linkList      []*link
-	pingSequence  uint64
-	isDiskStalled bool
+	linkList        []*link
+	pingSequence    uint64
+	isDiskStalled   bool
+	lateAnswerCount float64
 }
 
 func (o *Overlay) initializeLinks() {

@@ -22,6 +22,10 @@ const (
 	handshakeTimeout = 750 * time.Millisecond
 	// A peer that is down is pinged on every tick for fastRetryPeriod, then every heartbeatInterval.
 	fastRetryPeriod = 30 * time.Second
+	// An answer after the verdict shows overload, which elections would make worse. Beyond the first,
+	// each one stretches probeInterval. Their count halves in about 6 s (journal/overlay.md).
+	maxProbeStretch = 10
+	lateAnswerDecay = 0.97
 )
 
 // liveness is the failure detector's state for one peer.
@@ -39,7 +43,9 @@ type liveness struct {
 	dialedAt          clock.Time
 	restartSeenAt     clock.Time
 	unansweredCount   int
-	probeTimer        *clock.Timer
+	// verdictSequence is sentSequence at the time of the latest verdict.
+	verdictSequence uint64
+	probeTimer      *clock.Timer
 }
 
 // Watch starts heartbeats with a server, which need not be a known member yet. Calls are counted.
@@ -95,7 +101,7 @@ func (o *Overlay) SetDiskStalled(isStalled bool) {
 // a round trip. Frequent calls are cheap: they cause at most one ping per probeInterval.
 func (o *Overlay) Suspect(id wire.ID) {
 	if _, link := o.routeMessage(id); link != nil {
-		o.scheduleProbe(link, max(o.env.Scheduler.Now(), link.confirmedAt.Add(probeInterval)))
+		o.scheduleProbe(link, max(o.env.Scheduler.Now(), link.confirmedAt.Add(o.getProbeInterval())))
 	}
 }
 
@@ -116,12 +122,16 @@ func (o *Overlay) continueProbe(link *link) {
 	default:
 		o.sendPing(link, session, true)
 		link.unansweredCount++
-		delay := probeInterval
+		delay := o.getProbeInterval()
 		if link.unansweredCount == probeCount {
 			delay += estimateRoundTrip(session)
 		}
 		link.probeTimer.ResetAfter(delay)
 	}
+}
+
+func (o *Overlay) getProbeInterval() time.Duration {
+	return time.Duration(max(1, o.lateAnswerCount) * float64(probeInterval))
 }
 
 func estimateRoundTrip(session *transport.Session) time.Duration {
@@ -150,7 +160,7 @@ func (o *Overlay) sendHeartbeatIfDue(link *link) {
 		link.nextHeartbeatAt = now
 	}
 	o.sendPing(link, link.outbound, true)
-	o.scheduleProbe(link, now.Add(probeInterval+estimateRoundTrip(link.outbound)))
+	o.scheduleProbe(link, now.Add(o.getProbeInterval()+estimateRoundTrip(link.outbound)))
 }
 
 func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyRequested bool) {
@@ -180,14 +190,18 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	}
 	link.receivedSequence, link.pingReceivedAt = ping.Sequence, now
 	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence
+	if link.isDown && isRoundTrip && !ping.IsReplyRequested && ping.EchoedSequence <= link.verdictSequence {
+		o.lateAnswerCount = min(o.lateAnswerCount+1, maxProbeStretch)
+	}
 	o.setHealth(link, link.isDown && !isRoundTrip, ping.IsDiskStalled)
 	if isRoundTrip {
 		link.confirmedSequence, link.confirmedAt = ping.EchoedSequence, now
 		link.probeTimer.Stop()
 	}
 	// One exchange per interval serves both sides, so the side that answers defers its own heartbeat
-	// for as long as the peer's arrive on time and echo its latest ping.
-	if ping.IsReplyRequested && ping.EchoedSequence == link.sentSequence {
+	// for as long as the peer's arrive on time and echo its latest ping. If two heartbeats cross,
+	// the higher Node-ID defers.
+	if ping.IsReplyRequested && (ping.EchoedSequence == link.sentSequence || (isRoundTrip && link.id.Compare(o.self.ID) < 0)) {
 		link.nextHeartbeatAt = now.Add(heartbeatInterval + probeInterval)
 	}
 	o.reconcileRecords(session, ping)
@@ -214,7 +228,7 @@ func (o *Overlay) setHealth(link *link, isDown, isDiskStalled bool) {
 	}
 	if isDown && !link.isDown {
 		o.stats.DownVerdicts++
-		link.nextHeartbeatAt = 0
+		link.nextHeartbeatAt, link.verdictSequence = 0, link.sentSequence
 	}
 	link.isDown, link.isDiskStalled = isDown, isDiskStalled
 	if !isDown && !isDiskStalled {

@@ -77,6 +77,31 @@ func TestLossAndWallClockStepsCauseNoVerdict(t *testing.T) {
 	assert.Less(t, watcher.Stats().PingsSent, uint64(2*600*1.3), "expected about one ping per peer and second")
 }
 
+func TestLateAnswersSlowDetectionUntilOverloadEnds(t *testing.T) {
+	ring := startRing(t, newTestNetwork(), 30, 16)
+	watcher, peer := ring.servers[0], ring.servers[1]
+	for _, server := range ring.servers {
+		watcher.Watch(server.SelfID())
+	}
+	ring.network.RunFor(3 * time.Second)
+	// Every second, each other server gets no CPU for 400 ms.
+	for range 60 {
+		for _, server := range ring.servers[1:] {
+			delay := time.Duration(ring.network.Random().IntN(600)) * time.Millisecond
+			ring.network.AfterFunc(delay, server.host.Pause)
+			ring.network.AfterFunc(delay+400*time.Millisecond, server.host.Resume)
+		}
+		ring.network.RunFor(time.Second)
+	}
+	t.Logf("%d wrong verdicts in one minute", watcher.Stats().DownVerdicts)
+	assert.Less(t, watcher.Stats().DownVerdicts, uint64(2*len(ring.servers)))
+
+	ring.network.RunFor(time.Minute)
+	peer.host.Crash()
+	watcher.Suspect(peer.SelfID())
+	assert.Less(t, measureTransition(ring, watcher, peer.SelfID(), false), 300*time.Millisecond)
+}
+
 func TestStalledDiskIsReportedAndReplacedAfterHoldDown(t *testing.T) {
 	ring, watcher, peer := startPair(t)
 	peer.SetDiskStalled(true)

@@ -113,7 +113,11 @@ func (o *Overlay) RangeCount() int { return o.config.RangeCount }
 func (o *Overlay) Stats() Stats { return o.stats }
 
 func (o *Overlay) handleTick() {
-	o.ticker.ResetAfter(tickInterval)
+	// Servers with similar wall clocks tick together, so one wake-up receives many heartbeats. Only
+	// the phase comes from the wall clock: the delay is always 0.5 to 1.5 times tickInterval.
+	wallTime := o.env.WallClock()
+	o.ticker.ResetAfter(wallTime.Add(tickInterval).Round(tickInterval).Sub(wallTime))
+	o.lateAnswerCount *= lateAnswerDecay
 	o.refuteIfRequired()
 	o.confirmFailures()
 	o.continueJoin()

@@ -17,7 +17,8 @@ import (
 const (
 	resolutionTimeout     = 5 * time.Second
 	resolutionConcurrency = 32
-	minMemberSaveInterval = time.Second
+	// memberSaveDelay keeps membership churn from competing with the replicas for fsync.
+	memberSaveDelay = 5 * time.Second
 )
 
 // loadOverlayConfig combines the configuration with the stored membership table. Only the server's
@@ -68,38 +69,44 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 	return config, nil
 }
 
-// watchMembers returns a channel that is ready whenever the table has changed since the last receive.
-func (s *server) watchMembers() <-chan struct{} {
-	changes := make(chan struct{}, 1)
-	s.node.Overlay.OnMemberChange(func(wire.ID) {
+// watchMembers returns a channel that holds the latest table to store. A change of this server's
+// own state is passed on at once, so that a restart resumes a drain.
+func (s *server) watchMembers() <-chan []overlay.Member {
+	tables := make(chan []overlay.Member, 1)
+	ring, scheduler := s.node.Overlay, s.port.Environment().Scheduler
+	timer := scheduler.NewTimer(func() {
 		select {
-		case changes <- struct{}{}:
+		case <-tables:
 		default:
 		}
+		tables <- ring.Members()
 	})
-	return changes
+	ring.OnMemberChange(func(id wire.ID) {
+		if id == ring.SelfID() {
+			timer.ResetAfter(0)
+		} else {
+			timer.ResetIfEarlier(scheduler.Now().Add(memberSaveDelay))
+		}
+	})
+	return tables
 }
 
 // persistMembers stores the table, so that a restart does not depend on the bootstrap servers.
-func (s *server) persistMembers(ctx context.Context, changes <-chan struct{}) {
-	var members, saved []overlay.Member
+func (s *server) persistMembers(ctx context.Context, tables <-chan []overlay.Member) {
+	var saved []overlay.Member
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-changes:
-		}
-		if s.port.Call(func() { members = s.node.Overlay.Members() }) != nil || slices.Equal(members, saved) {
-			continue
-		}
-		if err := saveMembers(s.config.DataDirectory, members); err != nil {
-			s.logger.Warn("cannot store the membership table", "error", err)
-		} else {
-			saved = members
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(minMemberSaveInterval):
+		case members := <-tables:
+			if slices.Equal(members, saved) {
+				continue
+			}
+			if err := saveMembers(s.config.DataDirectory, members); err != nil {
+				s.logger.Warn("cannot store the membership table", "error", err)
+			} else {
+				saved = members
+			}
 		}
 	}
 }
