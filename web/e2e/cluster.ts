@@ -8,6 +8,8 @@ import { promisify } from "node:util";
 import { expect, vi } from "vitest";
 
 const runProgram = promisify(execFile);
+/** One way, between the servers of different sites. */
+const SITE_DELAY = "15ms";
 const READY_TIMEOUT_MS = 60_000;
 
 export interface GroupStatus {
@@ -31,9 +33,13 @@ export class Cluster {
       this.urls.set(name, `http://127.0.0.1:${port}`);
       return `${name},${site},127.0.0.1:${port}`;
     });
-    await runProgram(this.binary, ["init", "--ranges=32", "--hold-down=1h", ...specs], {
-      cwd: this.directory,
-    });
+    await runProgram(
+      this.binary,
+      ["init", "--ranges=32", "--hold-down=1h", `--fault-injection=${SITE_DELAY}`, ...specs],
+      {
+        cwd: this.directory,
+      },
+    );
     await this.startServers(...this.urls.keys());
   }
 

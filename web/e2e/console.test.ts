@@ -109,3 +109,14 @@ test("a group without a majority is shown, refuses presses, and recovers by itse
   await dispatcher.waitForText("[aria-label=Floor]", "No holder");
   await dispatcher.pressTalkKey();
 });
+
+test("the ring shows the handoffs of a drain", async () => {
+  await cluster.runCommand("group", "create", "Planning", "Dispatch 4");
+  const dispatcher = await fixture.signIn("Dispatch 4", { role: "dispatcher" });
+  const drain = cluster.runCommand("drain", "north-2");
+  await dispatcher.page.locator(".ring-handoff").first().waitFor();
+  await dispatcher.waitForText(".servers", "north-2 draining");
+  await checkLayout(dispatcher.page, "console-handoff");
+  await drain;
+  await dispatcher.waitForText(".ring", "4 / 4");
+});

@@ -2,9 +2,11 @@ package browser
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"ringtalk/client"
+	"ringtalk/internal/httpapi"
 )
 
 const maxEnrollmentRequestSize = 4096
@@ -32,8 +34,12 @@ func (g *Gateway) serveEnrollment(w http.ResponseWriter, r *http.Request) {
 	}
 	config := newEnrollmentConfig(newLocalClient(g.config.AdminHandler, r.RemoteAddr))
 	credentials, err := client.Enroll(r.Context(), config, request.Code)
+	if refusal, isRefusal := errors.AsType[*httpapi.Error](err); isRefusal {
+		http.Error(w, refusal.Message, refusal.Status)
+		return
+	}
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusForbidden)
+		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")

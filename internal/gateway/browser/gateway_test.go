@@ -124,7 +124,7 @@ func checkHTTPRoutes(t *testing.T, url string) {
 		{http.MethodGet, "/assets/main.js", "", http.StatusOK, "/browser/socket"},
 		{http.MethodGet, "/assets/absent.js", "", http.StatusNotFound, ""},
 		{http.MethodPost, "/browser/enroll", "{", http.StatusBadRequest, "malformed"},
-		{http.MethodPost, "/browser/enroll", `{"code":"wrong"}`, http.StatusForbidden, "code"},
+		{http.MethodPost, "/browser/enroll", `{"code":"wrong"}`, http.StatusBadRequest, "code"},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), route.method, url+route.path, strings.NewReader(route.body))
 		require.NoError(t, err)

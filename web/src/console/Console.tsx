@@ -12,6 +12,7 @@ import { useGroupStatuses } from "./polling";
 import { RingPanel } from "./RingPanel";
 
 const TOAST_DURATION_MS = 4000;
+const ALARM_INTERVAL_MS = 5000;
 
 /** The dispatcher view. */
 export function Console({ session }: { session: Session }) {
@@ -57,6 +58,16 @@ function listPolledGroups(session: Session): string[] {
 
 function EmergencyBanners({ session, api, statuses, reportOutcome }: ConsoleContext) {
   const alarms = [...statuses].filter(([, status]) => status.emergencies?.length);
+  const hasAlarm = alarms.length > 0;
+  useEffect(() => {
+    if (!hasAlarm) return;
+    const playAlarm = () => {
+      if (session.transmitter.press?.phase !== "holding") session.speaker.playTone("emergency");
+    };
+    playAlarm();
+    const timer = setInterval(playAlarm, ALARM_INTERVAL_MS);
+    return () => clearInterval(timer);
+  }, [session, hasAlarm]);
   return alarms.map(([group, status]) => (
     <div key={group} class="banner" role="alert">
       <Siren />

@@ -9,6 +9,8 @@ export function GroupTile({ session, statuses, group }: ConsoleContext & { group
   const isMonitored = session.isMonitored(group);
   const isSelected = group === session.selection.selected;
   const state = status?.emergencies?.length ? "emergency" : floor.state;
+  const holderText = !isMonitored && status?.holder ? `${status.holder.handset} (muted)` : floor.text;
+  const isUnavailable = floor.state === "idle" && status?.has_majority === false;
   const queueLength = status?.queue?.length ?? 0;
   return (
     <article class="tile card" aria-label={group} aria-current={isSelected} data-state={state}>
@@ -18,9 +20,7 @@ export function GroupTile({ session, statuses, group }: ConsoleContext & { group
         onClick={() => session.changeSelection({ selected: group })}
       >
         <strong class="truncate">{group}</strong>
-        <span class="floor-line truncate">
-          {!isMonitored && status?.holder ? `${status.holder.handset} (muted)` : floor.text}
-        </span>
+        <span class="floor-line truncate">{isUnavailable ? "Unavailable" : holderText}</span>
       </button>
       <div class="tile-badges">
         {state === "emergency" && <span class="badge emergency">Emergency</span>}

@@ -1,7 +1,7 @@
 import { formatCount } from "../ui/text";
 import type { ClusterStatus, ServerStatus } from "./admin_api";
 
-const RING_RADIUS = 112;
+const RING_RADIUS = 104;
 const LABEL_RADIUS = 152;
 const MAX_LABELED_SERVERS = 16;
 const SITE_COLORS = ["#5eb1ff", "#3dd68c", "#bf9bff", "#ff9bd2", "#e9e26b"];

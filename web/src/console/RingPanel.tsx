@@ -80,8 +80,8 @@ function ServerTable({ cluster }: { cluster: ClusterStatus }) {
       <thead>
         <tr>
           <th>Server</th>
-          <th>Ranges led</th>
-          <th>Listeners</th>
+          <th>Ranges</th>
+          <th>Subscriptions</th>
           <th>Packets/s</th>
         </tr>
       </thead>

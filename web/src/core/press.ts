@@ -2,7 +2,7 @@ import { readClock } from "./clock";
 import type { Connection } from "./connection";
 import type { HandsetEvent, Priority } from "./protocol";
 
-/** A press that no gateway has answered is refused after this long. Tick latency keeps it under 2 s. */
+/** A request or release that no gateway has answered ends after this long. Tick latency keeps it under 2 s. */
 const ANSWER_TIMEOUT_MS = 1900;
 /** Frames younger than this are sent again when the press moves; listeners discard the duplicates. */
 const RESEND_WINDOW_MS = 300;
@@ -29,7 +29,7 @@ export class Press {
   /** Zero until granted. */
   token = 0n;
   private leaseExpiry = -Infinity;
-  private readonly pressedAt = readClock();
+  private phaseStartedAt = readClock();
   private target: PressConnection | undefined;
   /** The target and, until it answers, its predecessors: a planned move is make-before-break. */
   private readonly routes = new Map<PressConnection, { isGranted: boolean; nextSequence: number }>();
@@ -53,14 +53,10 @@ export class Press {
 
   /** Opens the press on connection, under the same request ID, so that it keeps its token or queue position. */
   moveTo(connection: PressConnection): void {
+    this.checkDeadlines();
     if (this.phase === "ended" || connection === this.target) return;
-    const { group, request, priority } = this;
-    const resendFrom = readClock() - RESEND_WINDOW_MS;
-    const nextSequence =
-      this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.nextSequence;
     this.target = connection;
-    this.routes.set(connection, { isGranted: false, nextSequence });
-    connection.send({ type: "press", group, request, priority, nextSequence });
+    if (!this.routes.has(connection)) this.openRoute(connection);
     this.sendPendingRelease();
   }
 
@@ -92,7 +88,8 @@ export class Press {
   checkDeadlines(): void {
     const now = readClock();
     if (this.token !== 0n && now >= this.leaseExpiry) this.end("lease_expired");
-    if (this.phase === "requesting" && now - this.pressedAt >= ANSWER_TIMEOUT_MS) {
+    const awaitsAnswer = this.phase === "requesting" || this.phase === "releasing";
+    if (awaitsAnswer && now - this.phaseStartedAt >= ANSWER_TIMEOUT_MS) {
       this.end(this.target ? "no_quorum" : "offline");
     }
   }
@@ -105,20 +102,27 @@ export class Press {
     if (event.leaseExpiry !== undefined) {
       this.leaseExpiry = Math.max(this.leaseExpiry, connection.offset.convertToLocal(event.leaseExpiry));
     }
-    if (connection !== this.target) return;
     if (event.type === "granted") {
       route.isGranted = true;
       this.handleGrant(BigInt(event.token));
     } else if (event.type === "queued") {
       this.position = event.position ?? 0;
-      this.abandonPreviousRoutes();
       if (this.phase === "requesting") this.setPhase("queued");
-    } else if (event.reason === "no_quorum" && (this.phase === "queued" || this.phase === "holding")) {
-      // After a move, the target does not know that the request was acknowledged, so its refusal is not final.
-      this.target = undefined;
-      this.moveTo(connection);
     } else if (event.type === "refused" || event.type === "floor_ended") {
-      this.end(event.reason);
+      this.handleEnd(connection, event.reason);
+      return;
+    }
+    if (connection === this.target) this.abandonPreviousRoutes();
+  }
+
+  private handleEnd(connection: PressConnection, reason: string | undefined): void {
+    if (connection !== this.target) {
+      this.abandonRoute(connection);
+    } else if (reason === "no_quorum" && (this.phase === "queued" || this.phase === "holding")) {
+      // After a move, the target does not know that the request was acknowledged, so its refusal is not final.
+      this.openRoute(connection);
+    } else {
+      this.end(reason);
     }
   }
 
@@ -129,7 +133,6 @@ export class Press {
     }
     this.token = token;
     this.sendPendingFrames();
-    this.abandonPreviousRoutes();
     this.sendPendingRelease();
     if (this.phase === "requesting" || this.phase === "queued") this.setPhase("holding");
   }
@@ -153,16 +156,29 @@ export class Press {
     this.target.send({ type: "release", group: this.group });
   }
 
+  private openRoute(connection: PressConnection): void {
+    const { group, request, priority } = this;
+    const resendFrom = readClock() - RESEND_WINDOW_MS;
+    const nextSequence =
+      this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.nextSequence;
+    this.routes.set(connection, { isGranted: false, nextSequence });
+    connection.send({ type: "press", group, request, priority, nextSequence });
+  }
+
   private abandonPreviousRoutes(): void {
     for (const connection of this.routes.keys()) {
-      if (connection === this.target) continue;
-      connection.send({ type: "abandon", group: this.group });
-      this.routes.delete(connection);
+      if (connection !== this.target) this.abandonRoute(connection);
     }
+  }
+
+  private abandonRoute(connection: PressConnection): void {
+    connection.send({ type: "abandon", group: this.group });
+    this.routes.delete(connection);
   }
 
   private setPhase(phase: PressPhase): void {
     this.phase = phase;
+    this.phaseStartedAt = readClock();
     this.onPhaseChange();
   }
 }

@@ -138,6 +138,23 @@ test("no_quorum does not end an acknowledged request that has moved", async () =
   expect(second.log).toEqual(["press 1 from 0", "press 1 from 0"]);
 });
 
+test("a hold returns to its previous gateway without a new request", async () => {
+  await first.grantFloor();
+  press.moveTo(second);
+  press.moveTo(first);
+  captureFrames(20);
+  await first.emitEvent("lease_renewed", { leaseExpiry: 3020 });
+  expect(first.log).toEqual(["press 1 from 0", 0]);
+  expect(second.log).toEqual(["press 1 from 0", "abandon"]);
+});
+
+test("a press that was cancelled during an outage is not sent after reconnection", async () => {
+  await transmitter.releaseButton();
+  now = 60_000;
+  press.moveTo(second);
+  expect(second.log).toEqual([]);
+});
+
 test("the grant of an earlier press is ignored", async () => {
   await transmitter.releaseButton();
   transmitter.pressButton("north", Priority.normal);

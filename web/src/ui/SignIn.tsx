@@ -39,7 +39,8 @@ export function SignIn({ linkCode, previous, onSignIn }: SignInProps) {
           required
           autofocus
           autocomplete="one-time-code"
-          autocapitalize="off"
+          autocapitalize="characters"
+          placeholder="XXXX-XXXX-XXXX-XXXX-XXXX"
           spellcheck={false}
           value={code}
           onInput={(event) => setCode(event.currentTarget.value)}

@@ -21,7 +21,12 @@ export function describeReception(session: Session, group: string): FloorView {
 
 export function describeFloor(session: Session, group: string): FloorView {
   const press = session.transmitter.press;
-  if (press?.group !== group || !press.isOpen) return describeReception(session, group);
+  const reception = describeReception(session, group);
+  if (press?.group !== group) return reception;
+  if (session.transmitter.recentFailure && reception.state === "idle") {
+    return { state: "unavailable", text: press.token === 0n ? "Refused" : "Floor lost" };
+  }
+  if (!press.isOpen) return reception;
   if (press.phase === "requesting") return { state: "requesting", text: "Requesting…" };
   if (press.phase === "queued") return { state: "queued", text: `Queued, position ${press.position}` };
   return { state: press.priority === Priority.emergency ? "emergency" : "talking", text: "You are talking" };
