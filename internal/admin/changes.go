@@ -14,6 +14,9 @@ import (
 // loop, which also forwards frames.
 const MaxBatchSize = 1000
 
+// maxBatchRetries is how often a client repeats the unanswered changes of a batch.
+const maxBatchRetries = 3
+
 // ChangeResult is the result of one change of a batch.
 type ChangeResult struct {
 	// EnrollmentCode is shown only here: the servers store its hash.
@@ -58,10 +61,29 @@ func takeResult(results []ChangeResult, err error) (ChangeResult, error) {
 	return results[0], FindFailure(results)
 }
 
-func postChanges[Change any](ctx context.Context, c *Client, path string, changes []Change) ([]ChangeResult, error) {
+// postChanges sends a batch, and repeats up to retryCount times the changes whose range did not
+// answer. The server's own timeout spaces the attempts.
+func postChanges[Change any](ctx context.Context, c *Client, path string, changes []Change, retryCount int) ([]ChangeResult, error) {
 	results, err := callForResult[[]ChangeResult](ctx, c, http.MethodPost, path, changes)
-	if err == nil && len(results) != len(changes) {
+	if err != nil {
+		return nil, err
+	}
+	if len(results) != len(changes) {
 		return nil, fmt.Errorf("%s returned %d results for %d changes", path, len(results), len(changes))
 	}
-	return results, err
+	var unanswered []Change
+	var unansweredIndexes []int
+	for index, result := range results {
+		if result.Failure != nil && !httpapi.IsRefusal(result.Failure) {
+			unanswered, unansweredIndexes = append(unanswered, changes[index]), append(unansweredIndexes, index)
+		}
+	}
+	if len(unanswered) > 0 && retryCount > 0 {
+		// If the retry fails as a whole, the first failures stand, and so do the issued codes.
+		retried, _ := postChanges(ctx, c, path, unanswered, retryCount-1)
+		for index, result := range retried {
+			results[unansweredIndexes[index]] = result
+		}
+	}
+	return results, nil
 }

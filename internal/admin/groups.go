@@ -85,7 +85,7 @@ func (c *Client) DeleteGroup(ctx context.Context, name string) error {
 // PutGroups applies any number of changes in batches, and stops after a batch with a failure.
 func (c *Client) PutGroups(ctx context.Context, changes []directory.GroupChange) error {
 	for batch := range slices.Chunk(changes, MaxBatchSize) {
-		results, err := postChanges(ctx, c, groupChangesPath, batch)
+		results, err := postChanges(ctx, c, groupChangesPath, batch, maxBatchRetries)
 		if err = cmp.Or(err, FindFailure(results)); err != nil {
 			return err
 		}

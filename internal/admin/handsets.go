@@ -131,7 +131,7 @@ func (c *Client) ChangeHandset(ctx context.Context, change directory.HandsetChan
 
 // ChangeHandsets applies at most MaxBatchSize changes and returns one result for each.
 func (c *Client) ChangeHandsets(ctx context.Context, changes []directory.HandsetChange) ([]ChangeResult, error) {
-	return postChanges(ctx, c, handsetChangesPath, changes)
+	return postChanges(ctx, c, handsetChangesPath, changes, maxBatchRetries)
 }
 
 // DeleteHandset revokes a handset, deletes its record and removes it from its groups.

@@ -238,3 +238,23 @@ func TestOtherServersReportCrashOfRegistrar(t *testing.T) {
 		s.requireIncidentCount(1, 10*time.Second)
 	})
 }
+
+func TestRevokedChildOfRelayStopsHearing(t *testing.T) {
+	s := startSimulation(t, 1, 100)
+	s.AddHandsets(20, handset.RelayConfig{UplinkBitsPerSecond: 1_000_000})
+	group, err := s.CreateGroup("storm", true, s.Handsets)
+	require.NoError(t, err)
+	s.RunFor(20 * time.Second)
+	s.Handsets[0].PressButton(group, sim.PressConfig{})
+	s.RunFor(3 * time.Second)
+	index := slices.IndexFunc(s.Handsets, func(h *sim.Handset) bool { return h.RelayedFrames > 0 })
+	require.Positive(t, index)
+	child := s.Handsets[index]
+
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeRevoke, Name: child.Name()}))
+	s.RunFor(time.Second)
+	finalCount := child.PlayedFrames
+	s.RunFor(10 * time.Second)
+	assert.Equal(t, finalCount, child.PlayedFrames)
+	assert.Greater(t, s.Handsets[index+1].PlayedFrames, finalCount+400)
+}

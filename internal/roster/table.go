@@ -19,8 +19,8 @@ import (
 const maxTitleRows = 20
 
 var (
-	lineEndNormalizer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
-	headingNormalizer = strings.NewReplacer(" ", "_", "-", "_")
+	whitespaceNormalizer = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
+	headingNormalizer    = strings.NewReplacer(" ", "_", "-", "_")
 )
 
 // table is a CSV reader positioned after the header.
@@ -37,7 +37,7 @@ func decodeText(content []byte, encodingName string) (string, error) {
 		return "", fmt.Errorf("encoding %q is unknown, expected a name such as utf-8 or windows-1252", encodingName)
 	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), content)
-	return lineEndNormalizer.Replace(norm.NFC.String(string(text))), err
+	return whitespaceNormalizer.Replace(norm.NFC.String(string(text))), err
 }
 
 // openTable chooses the delimiter and the header row that give the most known columns.
