@@ -140,8 +140,8 @@ func (c *caller) answerRequest(method sip.RequestMethod, status int) {
 	c.signalling.sendDatagram(c.t, c.gateway, []byte(buildResponse(request.(*sip.Request), status).String()))
 }
 
-func (c *caller) sendFloorMessage(messageType mcptt.MessageType, fields ...mcptt.Field) {
-	datagram, err := mcptt.Message{Type: messageType, Fields: fields}.Marshal()
+func (c *caller) sendFloorMessage(messageType mcptt.MessageType) {
+	datagram, err := mcptt.Message{Type: messageType}.Marshal()
 	require.NoError(c.t, err)
 	c.control.sendDatagram(c.t, c.answer.FloorAddress, datagram)
 }

@@ -138,7 +138,7 @@ func startBaresip(t *testing.T, gateway *Gateway, codec string) *baresipProcess 
 		}
 		exited <- command.Wait()
 	}()
-	t.Cleanup(func() { <-exited })
+	t.Cleanup(func() { t.Log("baresip:", <-exited) })
 	return phone
 }
 
