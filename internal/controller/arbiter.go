@@ -74,8 +74,8 @@ func (a *arbiter) observeState(command *wire.FloorCommand) {
 			endedAt = a.endingAt
 		}
 		a.heldToken = 0
-		// A request that was cancelled before its grant arrived has no frames to wait for.
-		if command.GetReason() != wire.Reason_REASON_CANCELLED {
+		// A request that was cancelled or pre-empted before its grant arrived has no frames to wait for.
+		if command.GetReason() != wire.Reason_REASON_CANCELLED && command.GetOperation() != wire.FloorCommand_OPERATION_REQUEUE {
 			a.postponeNextHold(endedAt, a.frameLifetime)
 		}
 	}

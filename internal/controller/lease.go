@@ -118,7 +118,7 @@ func (a *arbiter) notifyHolder() {
 		if a.notice.phase == wire.FloorPhase_FLOOR_PHASE_GRANTED {
 			a.sendGrant(a.notice.request)
 		} else {
-			a.floors.sendStatus(a.notice.request, floor.Status{Phase: a.notice.phase, Reason: state.Revocation})
+			a.floors.sendStatus(a.notice.request, floor.GetStatus(state, state.Grantee))
 		}
 	}
 }

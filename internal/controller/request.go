@@ -63,7 +63,7 @@ func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
 func (f *rangeFloors) sendStatus(request transmission, status floor.Status) {
 	f.service.sendStatus(request, &wire.FloorStatus{
 		Group: request.Group, Entry: request.Entry, Epoch: f.epoch,
-		Phase: status.Phase, Position: uint32(status.Position), Reason: status.Reason,
+		Phase: status.Phase, Position: uint32(status.Position), Reason: status.Reason, Token: status.Token,
 	})
 }
 
@@ -93,6 +93,8 @@ func (a *arbiter) handleOpenRequest(request transmission, status floor.Status, a
 			reason = wire.Reason_REASON_RELEASED
 		}
 		a.proposeEnd(sender, request, reason)
+	case isHolder && request.DeclinedToken == a.heldToken:
+		a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: a.heldToken})
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN:
 		a.proposeEnqueue(sender, request, allowed)
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED:
@@ -133,15 +135,25 @@ func (a *arbiter) removeEndedContacts() {
 }
 
 func (a *arbiter) proposeEnd(sender *contact, request transmission, reason wire.Reason) {
-	sender.isProposing = true
-	command := &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Group: request.Group, Entry: request.Entry, Reason: reason}
+	a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: request.Entry, Reason: reason})
+}
+
+func (a *arbiter) proposeAndAnswer(sender *contact, request transmission, command *wire.FloorCommand) {
+	sender.isProposing, command.Group = true, request.Group
 	a.floors.propose(command, func(isCommitted bool) {
 		sender.isProposing = false
 		a.timer.ResetAfter(0)
 		if isCommitted {
-			a.floors.sendStatus(request, floor.Status{Phase: wire.FloorPhase_FLOOR_PHASE_ENDED, Reason: reason})
+			a.sendStatusUnlessGranted(request)
 		}
 	})
+}
+
+// sendStatusUnlessGranted leaves grants to sendGrant, which applies the rules of the lease.
+func (a *arbiter) sendStatusUnlessGranted(request transmission) {
+	if status := floor.GetStatus(a.getState(), request.Entry); status.Phase != wire.FloorPhase_FLOOR_PHASE_GRANTED {
+		a.floors.sendStatus(request, status)
+	}
 }
 
 func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed permission) {
@@ -169,9 +181,7 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 		if !isCommitted {
 			return
 		}
-		if status := floor.GetStatus(a.getState(), request.Entry); status.Phase != wire.FloorPhase_FLOOR_PHASE_GRANTED {
-			a.floors.sendStatus(request, status)
-		}
+		a.sendStatusUnlessGranted(request)
 		if command.Operation == wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT {
 			a.deliverGrant(request)
 		}

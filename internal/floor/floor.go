@@ -28,6 +28,8 @@ type Status struct {
 	// Position is 1 for the head of the queue.
 	Position int
 	Reason   wire.Reason
+	// Token is that of a revoked hold.
+	Token uint64
 }
 
 // GetStatus returns the progress of the request in state, which may be nil.
@@ -47,7 +49,7 @@ func GetStatus(state *wire.FloorState, request *wire.FloorEntry) Status {
 func findLatestRequest(state *wire.FloorState, request *wire.FloorEntry) (*wire.FloorEntry, Status) {
 	if state.GetHeld() && isSameInstance(state.Grantee, request) {
 		if state.Revocation != wire.Reason_REASON_UNSPECIFIED {
-			return state.Grantee, Status{Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: state.Revocation}
+			return state.Grantee, Status{Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: state.Revocation, Token: state.Token}
 		}
 		return state.Grantee, Status{Phase: wire.FloorPhase_FLOOR_PHASE_GRANTED}
 	}
@@ -115,13 +117,25 @@ func enqueueRequest(state *wire.FloorState, request *wire.FloorEntry, queueLimit
 		endRequest(state, request, wire.Reason_REASON_QUEUE_FULL)
 		return
 	}
+	insertRequest(state, request, request.Priority)
+	if isEmergency && state.Grantee.GetPriority() < EmergencyPriority {
+		revokeHolder(state, state.Token, wire.Reason_REASON_PREEMPTED)
+	}
+}
+
+// insertRequest queues request behind all those of at least the given priority.
+func insertRequest(state *wire.FloorState, request *wire.FloorEntry, priority uint32) {
 	index := len(state.Queue)
-	for index > 0 && state.Queue[index-1].Priority < request.Priority {
+	for index > 0 && state.Queue[index-1].Priority < priority {
 		index--
 	}
 	state.Queue = slices.Insert(state.Queue, index, request)
-	if isEmergency && state.Grantee.GetPriority() < EmergencyPriority {
-		revokeHolder(state, state.Token, wire.Reason_REASON_PREEMPTED)
+}
+
+func requeueHolder(state *wire.FloorState, token uint64) {
+	if state.Held && state.Token == token {
+		removeInstance(state, state.Grantee)
+		insertRequest(state, state.Grantee, state.Grantee.Priority+1)
 	}
 }
 

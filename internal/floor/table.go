@@ -47,6 +47,8 @@ func (t *Table) Apply(command *wire.FloorCommand) {
 		endRequest(state, command.Entry, command.Reason)
 	case wire.FloorCommand_OPERATION_REVOKE:
 		revokeHolder(state, command.Token, command.Reason)
+	case wire.FloorCommand_OPERATION_REQUEUE:
+		requeueHolder(state, command.Token)
 	case wire.FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES:
 		state.Emergencies = nil
 	}

@@ -73,12 +73,25 @@ func TestEmergencyRevokesOnlyLowerPriorityAndWaitsForRelease(t *testing.T) {
 	var f fixture
 	holder := f.enqueueRequest("holder", 1, 2)
 	emergency := f.enqueueRequest("first", 1, EmergencyPriority)
-	require.Equal(t, Status{Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: wire.Reason_REASON_PREEMPTED}, GetStatus(f.getState(), holder))
+	require.Equal(t, Status{Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: wire.Reason_REASON_PREEMPTED, Token: 1}, GetStatus(f.getState(), holder))
 	require.Equal(t, wire.FloorPhase_FLOOR_PHASE_QUEUED, GetStatus(f.getState(), emergency).Phase)
 	require.Equal(t, "first", f.grantNext())
 	f.enqueueRequest("second", 1, EmergencyPriority)
 	require.Equal(t, wire.FloorPhase_FLOOR_PHASE_GRANTED, GetStatus(f.getState(), emergency).Phase)
 	require.Equal(t, []string{"first", "second"}, f.getState().Emergencies)
+}
+
+func TestDeclinedGrantKeepsItsTurn(t *testing.T) {
+	var f fixture
+	declined := f.enqueueRequest("first", 1, 1)
+	f.enqueueRequest("second", 1, 1)
+	f.enqueueRequest("injured", 1, EmergencyPriority)
+	for range 2 {
+		f.applyCommand(&wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: 1})
+	}
+	require.False(t, f.getState().Held)
+	require.Len(t, f.getState().Queue, 3)
+	require.Equal(t, 2, GetStatus(f.getState(), declined).Position)
 }
 
 func TestFullQueueStillAdmitsEmergencyAndOutcomesAreBounded(t *testing.T) {

@@ -48,7 +48,7 @@ func (p *press) transmitIfDue() {
 		state.nonces = append(slices.DeleteFunc(state.nonces, func(nonce clock.Time) bool { return now.Sub(nonce) > floor.LeaseDuration }), now)
 		request := &wire.FloorRequest{
 			Group: p.call.group.Bytes(), Entry: p.entry, Nonce: int64(now), Overdue: now >= state.overdueAt,
-			Release: p.phase == phaseReleasing, Acknowledged: p.position != 0 || p.token != 0,
+			Release: p.phase == phaseReleasing, Acknowledged: p.position != 0 || p.token != 0, DeclinedToken: p.declinedToken,
 		}
 		// Another gateway may have held a resumed press.
 		request.Holding = p.token != 0 || request.Release && p.call.handset.hasResumed

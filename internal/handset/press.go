@@ -52,6 +52,7 @@ type press struct {
 	// epoch is the highest that has answered.
 	epoch         *wire.FloorEpoch
 	token         uint64
+	declinedToken uint64
 	firstSequence uint32
 	leaseEnd      clock.Time
 	maxBurstEnd   clock.Time
@@ -157,6 +158,9 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 	if status.Epoch.Compare(p.epoch) < 0 && !mutation.IsRemoved(mutation.EpochFence) {
 		return
 	}
+	if status.Token != 0 && status.Token <= p.declinedToken {
+		return
+	}
 	p.epoch = status.Epoch
 	p.checkHold()
 	switch status.Phase {
@@ -165,12 +169,21 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 	case wire.FloorPhase_FLOOR_PHASE_GRANTED:
 		p.handleGrant(status)
 	case wire.FloorPhase_FLOOR_PHASE_REVOKED, wire.FloorPhase_FLOOR_PHASE_ENDED:
-		if p.isOpen() {
+		if p.phase < phaseHolding && status.Reason == wire.Reason_REASON_PREEMPTED && !p.call.handset.hasResumed {
+			p.declineGrant(status.Token)
+		} else if p.isOpen() {
 			p.end(convertReason(status.Reason))
 		}
 		if status.Phase == wire.FloorPhase_FLOOR_PHASE_ENDED {
 			p.remove()
 		}
+	}
+}
+
+func (p *press) declineGrant(token uint64) {
+	if token > p.declinedToken {
+		p.declinedToken = token
+		p.scheduleExchange(p.call.getTime())
 	}
 }
 

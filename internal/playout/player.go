@@ -15,9 +15,10 @@ const (
 	// maxPause is the longest that a missing frame delays a later one that has arrived. It keeps
 	// the gap below the 200 ms that are promised during planned changes.
 	maxPause = 190 * time.Millisecond
-	// The delay changes by at most these steps per frame.
-	growthStep    = 3 * time.Millisecond
-	reductionStep = time.Millisecond
+	// maxTargetDelay leaves time before the deadline for a timer that fires late on a busy device.
+	maxTargetDelay = 280 * time.Millisecond
+	// adaptationStep is the most that the delay changes per frame.
+	adaptationStep = 3 * time.Millisecond
 	// repairAllowance is added to a round trip for the time until a loss is noticed.
 	repairAllowance = 25 * time.Millisecond
 )
@@ -139,14 +140,14 @@ func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {
 func (p *Player) computeStartDelay() time.Duration {
 	arrivalDelay := p.path.ArrivalDelay()
 	repairedAge := min(arrivalDelay+3*p.path.RepairTime()+repairAllowance, maxDelay)
-	return min(max(arrivalDelay, repairedAge-maxPause), maxDelay)
+	return min(max(arrivalDelay, repairedAge-maxPause), maxTargetDelay)
 }
 
 // adaptDelay moves from the delay that the latest frame had toward the target.
 func (p *Player) adaptDelay(current time.Duration) {
 	if p.path != nil {
-		target := p.path.ArrivalDelay() + p.path.RepairTime() + repairAllowance
-		p.delay = min(max(target, current-reductionStep), current+growthStep, maxDelay)
+		target := min(p.path.ArrivalDelay()+p.path.RepairTime()+repairAllowance, maxTargetDelay)
+		p.delay = min(max(target, current-adaptationStep), current+adaptationStep, maxDelay)
 		p.path.SetWaitLimit(min(p.delay+maxPause-wire.FrameDuration, fanout.PlayoutDeadline))
 	}
 }

@@ -62,7 +62,7 @@ func TestDelayStartsLowAndGrowsToFitOneRepair(t *testing.T) {
 		f.scheduleFrame(sequence, 30*time.Millisecond, time.Second)
 	}
 	f.runTimers()
-	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + growthStep}, f.delays[:2])
+	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + adaptationStep}, f.delays[:2])
 	require.Equal(t, arrivalDelay+repairTime+repairAllowance, f.delays[99])
 	require.Equal(t, 1, f.endCount, "a burst whose talker disappears must end")
 }

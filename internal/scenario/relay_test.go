@@ -29,11 +29,14 @@ func (f *fixture) createRelayGroup(memberCount int) *sim.Handset {
 	return busiest
 }
 
-func (f *fixture) countBypasses() (count int) {
+// countDatagramsDuring returns how many datagrams each member sends and receives.
+func (f *fixture) countDatagramsDuring(duration time.Duration) (counts []int) {
+	f.ResetCounters()
+	f.RunFor(duration)
 	for _, member := range f.members {
-		count += int(member.Core.Stats().RelaysBypassed)
+		counts = append(counts, int(member.Counters().CountPackets()))
 	}
-	return count
+	return counts
 }
 
 func TestRelayDepartureLosesNoFrame(t *testing.T) {
@@ -102,23 +105,20 @@ func TestRepairAfterRelayDepartureDoesNotGrowWithGroupSize(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startCluster(t, 30)
 			relay := f.createRelayGroup(memberCount)
-			countRepairMessages := func() (count int) {
-				for _, server := range f.Servers {
-					count += int(server.Node.Forwarder.Stats().NacksReceived + server.Node.Forwarder.Stats().RepairsSent)
-				}
-				return count
-			}
 			f.startTalking(f.members[0])
 			f.RunFor(2 * time.Second)
-			start := countRepairMessages()
-			f.RunFor(time.Second)
-			beforeFault := countRepairMessages()
+			baseline := f.countDatagramsDuring(time.Second)
 			f.InjectHandsetFault(workload.ActionKill, relay)
-			f.RunFor(time.Second)
-			extraCount := countRepairMessages() - beforeFault - (beforeFault - start)
-			t.Logf("%d repair messages above a background of %d; %d children moved", extraCount, beforeFault-start, f.countBypasses())
-			require.Equal(t, 8, f.countBypasses())
+			childCount, extraCount := 0, 0
+			for index, count := range f.countDatagramsDuring(time.Second) {
+				if f.members[index].Core.Stats().RelaysBypassed > 0 {
+					childCount, extraCount = childCount+1, extraCount+count-baseline[index]
+				}
+			}
+			t.Logf("%d children sent and received %d more datagrams than in the second before", childCount, extraCount)
+			require.Equal(t, 8, childCount)
 			require.Less(t, extraCount, 8*60)
+			f.requireEveryFrame()
 		})
 	}
 }

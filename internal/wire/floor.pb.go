@@ -170,6 +170,8 @@ const (
 	// Tell the holder of token to stop, for reason.
 	FloorCommand_OPERATION_REVOKE                  FloorCommand_Operation = 5
 	FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES FloorCommand_Operation = 6
+	// Return the holder of token to the queue, ahead of the others of its priority.
+	FloorCommand_OPERATION_REQUEUE FloorCommand_Operation = 7
 )
 
 // Enum value maps for FloorCommand_Operation.
@@ -182,6 +184,7 @@ var (
 		4: "OPERATION_END",
 		5: "OPERATION_REVOKE",
 		6: "OPERATION_ACKNOWLEDGE_EMERGENCIES",
+		7: "OPERATION_REQUEUE",
 	}
 	FloorCommand_Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":             0,
@@ -191,6 +194,7 @@ var (
 		"OPERATION_END":                     4,
 		"OPERATION_REVOKE":                  5,
 		"OPERATION_ACKNOWLEDGE_EMERGENCIES": 6,
+		"OPERATION_REQUEUE":                 7,
 	}
 )
 
@@ -371,8 +375,11 @@ type FloorRequest struct {
 	// An earlier transmission is overdue, so the leader may have failed.
 	Overdue bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// The server that has the handset's session, if the request was forwarded.
-	Proxy         []byte `protobuf:"bytes,8,opt,name=proxy,proto3" json:"proxy,omitempty"`
-	HopCount      uint32 `protobuf:"varint,9,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	Proxy    []byte `protobuf:"bytes,8,opt,name=proxy,proto3" json:"proxy,omitempty"`
+	HopCount uint32 `protobuf:"varint,9,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	// A grant that was pre-empted before it arrived. The handset will never use it, and the request
+	// returns to the queue.
+	DeclinedToken uint64 `protobuf:"varint,10,opt,name=declined_token,json=declinedToken,proto3" json:"declined_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +473,13 @@ func (x *FloorRequest) GetProxy() []byte {
 func (x *FloorRequest) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
+	}
+	return 0
+}
+
+func (x *FloorRequest) GetDeclinedToken() uint64 {
+	if x != nil {
+		return x.DeclinedToken
 	}
 	return 0
 }
@@ -991,7 +1005,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8b\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb2\x02\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1001,7 +1015,9 @@ const file_floor_proto_rawDesc = "" +
 	"\aholding\x18\x06 \x01(\bR\aholding\x12\x18\n" +
 	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x14\n" +
 	"\x05proxy\x18\b \x01(\fR\x05proxy\x12\x1b\n" +
-	"\thop_count\x18\t \x01(\rR\bhopCount\"\xbb\x02\n" +
+	"\thop_count\x18\t \x01(\rR\bhopCount\x12%\n" +
+	"\x0edeclined_token\x18\n" +
+	" \x01(\x04R\rdeclinedToken\"\xbb\x02\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +
@@ -1012,7 +1028,7 @@ const file_floor_proto_rawDesc = "" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12\x14\n" +
 	"\x05nonce\x18\b \x01(\x03R\x05nonce\x12 \n" +
 	"\fmax_burst_ms\x18\t \x01(\rR\n" +
-	"maxBurstMs\"\xd7\x03\n" +
+	"maxBurstMs\"\xee\x03\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +
@@ -1023,7 +1039,7 @@ const file_floor_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\xc3\x01\n" +
+	"generation\"\xda\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ENQUEUE\x10\x01\x12\x1f\n" +
@@ -1031,7 +1047,8 @@ const file_floor_proto_rawDesc = "" +
 	"\x0fOPERATION_GRANT\x10\x03\x12\x11\n" +
 	"\rOPERATION_END\x10\x04\x12\x14\n" +
 	"\x10OPERATION_REVOKE\x10\x05\x12%\n" +
-	"!OPERATION_ACKNOWLEDGE_EMERGENCIES\x10\x06\"d\n" +
+	"!OPERATION_ACKNOWLEDGE_EMERGENCIES\x10\x06\x12\x15\n" +
+	"\x11OPERATION_REQUEUE\x10\a\"d\n" +
 	"\fFloorOutcome\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12(\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\xb0\x02\n" +
