@@ -1,0 +1,47 @@
+# Restart on an old or empty disk
+
+## Problem
+
+A voter on an old disk and a lagging voter can elect a leader that lacks a committed entry, and repeat a floor
+token. `TestMutationOfRecoveryRuleLosesACommand` shows it. Asking both other voters after every restart prevents
+that, but stops a range whenever one server restarts while another is down.
+
+## Narrowing the rule
+
+The rejected options were rejected by counterexample, not built.
+
+| Option | Result |
+|---|---|
+| Trust one peer if it is the leader | Unsafe. That leader may be partitioned, and the other two may have committed in a later term |
+| A clean shutdown recorded by one peer | Unsafe. The server restarts with the other peer's consent, runs, and is restored to the first shutdown, which the partitioned peer still vouches for |
+| Count an empty disk as an answer | Loses entries when one disk is empty and another old. Stopping is the safer result |
+| A write counter outside the store, valid until reboot | Unsafe alone: the server may have run on another machine meanwhile |
+| That counter, plus a majority that recorded no other lineage | Chosen. Covers crashes and upgrades for one unsynced write per fsync. A reboot still needs both peers |
+
+## New term or not
+
+Starting above the highest reported term would depose the leader at every follower restart. The replica instead
+adopts the highest term with its vote spent. The leader starts a new term only after three rejections of an
+acknowledged entry. That needs one more guard: Raft applies a heartbeat's commit index unchecked, so it is
+ignored unless the log ends in the leader's term.
+
+## Empty disks
+
+Creating a replica from any snapshot that lists it as a learner is unsafe: a deposed leader can send one after
+the learner was promoted and wiped. The configuration therefore binds the replica ID to one boot ID.
+
+## Failures found by random fault schedules
+
+None lost an entry; each left a range or a replica stuck.
+
+- An old disk whose peers had all moved asked nobody who could answer. It now also asks the servers of the
+  published descriptor.
+- Four seeds in 1,200: a peer reported an uncommitted entry and was then itself restored, so no log reached the
+  vote floor. Reports had included the reporter's own floor, which would keep it alive indefinitely. Now they do
+  not, and a replica repeats its recovery after about 3 s of failed campaigns among healthy voters. That is as safe
+  as a second restart.
+
+## Full disks
+
+Pebble treats a failed write to its log as fatal. Exiting would also end the server's frame forwarding, so a
+file system wrapper retries `ENOSPC`. A full disk is then a stalled disk, and one mechanism handles both.
