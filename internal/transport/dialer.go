@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/flynn/noise"
@@ -38,8 +39,8 @@ type dialer struct {
 	session *Session
 	// expectedID is the required peer; zero accepts any server.
 	expectedID wire.ID
-	// registered is this dialer's key in Endpoint.dialersByRemote.
-	registered remoteIndex
+	// registeredIndex is this dialer's key in Endpoint.dialersByRemote.
+	registeredIndex uint32
 	// areKeysSuspect is set by an unknown-session hint, and cleared by the next handshake.
 	areKeysSuspect bool
 	// isPeerExpired is set when the peer's certificate is found expired, and cleared likewise.
@@ -107,15 +108,15 @@ func (d *dialer) reset() {
 
 func (d *dialer) stop() {
 	d.reset()
-	delete(d.session.endpoint.dialersByRemote, d.registered)
+	d.unregisterIndex()
 }
 
-// registerRemoteIndex routes unknown-session hints about the newest keys to this dialer.
-func (d *dialer) registerRemoteIndex() {
-	s := d.session
-	delete(s.endpoint.dialersByRemote, d.registered)
-	d.registered = remoteIndex{s.address, s.newestKeys.remoteIndex}
-	s.endpoint.dialersByRemote[d.registered] = d
+func (d *dialer) unregisterIndex() {
+	table := d.session.endpoint.dialersByRemote
+	table[d.registeredIndex] = slices.DeleteFunc(table[d.registeredIndex], func(other *dialer) bool { return other == d })
+	if len(table[d.registeredIndex]) == 0 {
+		delete(table, d.registeredIndex)
+	}
 }
 
 func (d *dialer) enterPhase(phase dialPhase, packet []byte) {
@@ -233,7 +234,9 @@ func (d *dialer) installKeys(keys *sessionKeys) {
 		s.sendKeys = s.previousKeys
 	}
 	d.areKeysSuspect, d.isPeerExpired = false, false
-	d.registerRemoteIndex()
+	d.unregisterIndex()
+	d.registeredIndex = keys.remoteIndex
+	s.endpoint.dialersByRemote[keys.remoteIndex] = append(s.endpoint.dialersByRemote[keys.remoteIndex], d)
 }
 
 // handleKeyConfirmation is called for each authentic datagram under the newest keys.
@@ -245,17 +248,18 @@ func (d *dialer) handleKeyConfirmation() {
 }
 
 // handleUnknownSession starts a handshake. The hint is not authenticated, so the keys stay in use.
-func (e *Endpoint) handleUnknownSession(remote remoteIndex) {
-	d := e.dialersByRemote[remote]
-	if d == nil {
+func (e *Endpoint) handleUnknownSession(index uint32) {
+	dialers := e.dialersByRemote[index]
+	if len(dialers) == 0 {
 		e.CountDrop(DropUnknownSession)
-		return
 	}
-	d.areKeysSuspect = true
-	if d.phase == phaseConfirming {
-		d.reset()
+	for _, d := range dialers {
+		d.areKeysSuspect = true
+		if d.phase == phaseConfirming {
+			d.reset()
+		}
+		d.requestHandshake()
 	}
-	d.requestHandshake()
 }
 
 // checkPeerCertificate is called periodically. A peer whose certificate has expired has until the

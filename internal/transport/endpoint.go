@@ -43,11 +43,13 @@ type Endpoint struct {
 	rejectedObservers    []func(*Session, error)
 
 	// sessions maps every open session to its creation order.
-	sessions        map[*Session]uint64
-	createdCount    uint64
-	keysByIndex     map[uint32]*sessionKeys
-	dialersByIndex  map[uint32]*dialer
-	dialersByRemote map[remoteIndex]*dialer
+	sessions       map[*Session]uint64
+	createdCount   uint64
+	keysByIndex    map[uint32]*sessionKeys
+	dialersByIndex map[uint32]*dialer
+	// dialersByRemote is keyed by the acceptor's index alone, because a peer with several interfaces
+	// may answer from another address than the dialed one.
+	dialersByRemote map[uint32][]*dialer
 	// acceptor is nil until the first inbound handshake.
 	acceptor *acceptor
 	loopback loopback
@@ -75,7 +77,7 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 		sessions:        map[*Session]uint64{},
 		keysByIndex:     map[uint32]*sessionKeys{},
 		dialersByIndex:  map[uint32]*dialer{},
-		dialersByRemote: map[remoteIndex]*dialer{},
+		dialersByRemote: map[uint32][]*dialer{},
 	}
 	e.readEntropy(e.instanceID[:])
 	e.Handle(wire.KindSessionClose, FromAnyone, (*Session).handleClose)
@@ -112,7 +114,7 @@ func (e *Endpoint) HandleDatagram(now clock.Time, source netip.AddrPort, datagra
 	case packetResponse, packetCookie, packetRefusal:
 		e.handleInitiationReply(packetType, index, datagram[prefixSize:])
 	case packetUnknownSession:
-		e.handleUnknownSession(remoteIndex{source, index})
+		e.handleUnknownSession(index)
 	}
 }
 

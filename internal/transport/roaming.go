@@ -71,8 +71,5 @@ func (s *Session) handlePathChallenge(challenge []byte) {
 func (s *Session) handlePathResponse(response []byte) {
 	if path := s.candidate; path != nil && bytes.Equal(response, path.challenge[:]) {
 		s.address, s.candidate = path.address, nil
-		if s.IsDialed() {
-			s.dialer.registerRemoteIndex()
-		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/clock"
 	"ringtalk/internal/identity"
 	"ringtalk/internal/netem"
+	"ringtalk/internal/simnet"
 )
 
 func TestDialedSessionSurvivesPeerRestart(t *testing.T) {
@@ -25,6 +26,21 @@ func TestDialedSessionSurvivesPeerRestart(t *testing.T) {
 	require.Same(t, session, f.handset.session)
 	require.NotEqual(t, oldTag, session.ComputeTag([32]byte{1}))
 	require.Equal(t, f.server.session.ComputeTag([32]byte{1}), session.ComputeTag([32]byte{1}))
+	f.requireConnectivity()
+}
+
+func TestRestartIsNoticedIfThePeerAnswersFromAnotherAddress(t *testing.T) {
+	f := newFixture(t, 1)
+	secondAddress := f.AddHost(simnet.HostConfig{Name: "second interface"}).Address()
+	f.Filter = func(packet simnet.Packet) bool {
+		if packet.Source == f.server.host {
+			f.Inject(secondAddress, f.handset.host.Address(), packet.Datagram, f.BaseDelay)
+		}
+		return packet.Source != f.server.host
+	}
+	f.connectHandset()
+	f.server.restart()
+	f.exchangeTexts(10)
 	f.requireConnectivity()
 }
 
