@@ -33,8 +33,8 @@ type Config struct {
 	CoalesceInterval time.Duration
 }
 
-// DefaultCoalesceInterval suits servers and load generators.
-const DefaultCoalesceInterval = 2 * time.Millisecond
+// DefaultCoalesceInterval suits servers and load generators; journal/wake-up-cost.md has the trade-off.
+const DefaultCoalesceInterval = 4 * time.Millisecond
 
 // Loop runs any number of machines on one goroutine.
 type Loop struct {

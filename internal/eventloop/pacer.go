@@ -13,8 +13,8 @@ const (
 	// than parking the goroutine.
 	loadedEventRate = 200
 	// minCoalescedEvents is the mean number of events per interval from which coalescing saves
-	// wake-ups. It must exceed 1, because an empty interval counts as an event.
-	minCoalescedEvents = 1.5
+	// CPU time. It must exceed 1, because an empty interval counts as an event.
+	minCoalescedEvents = 3
 )
 
 // pacer measures the rate of events (datagrams, and wake-ups without one) and spaces the iterations
