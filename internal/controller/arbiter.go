@@ -75,7 +75,9 @@ func (a *arbiter) observeState(command *wire.FloorCommand) {
 		}
 		a.heldToken = 0
 		// A request that was cancelled or pre-empted before its grant arrived has no frames to wait for.
-		if command.GetReason() != wire.Reason_REASON_CANCELLED && command.GetOperation() != wire.FloorCommand_OPERATION_REQUEUE {
+		// The cancellation of a holder's later request also ends its hold, which may have frames.
+		isCancelled := command.GetReason() == wire.Reason_REASON_CANCELLED && command.GetEntry().GetRequest() == state.Grantee.GetRequest()
+		if !isCancelled && command.GetOperation() != wire.FloorCommand_OPERATION_REQUEUE {
 			a.postponeNextHold(endedAt, a.frameLifetime)
 		}
 	}

@@ -51,7 +51,7 @@ func (p *press) transmitIfDue() {
 			Release: p.phase == phaseReleasing, Acknowledged: p.position != 0 || p.token != 0, DeclinedToken: p.declinedToken,
 		}
 		// Another gateway may have held a resumed press.
-		request.Holding = p.token != 0 || request.Release && p.call.handset.hasResumed
+		request.Holding = p.token != 0 || request.Release && (p.call.handset.hasResumed || p.wasForgotten)
 		p.call.receiver.SendRequest(wire.KindFloorRequest, request, request.Overdue)
 		state.nextSend = p.computeRetransmissionTime(now)
 	}

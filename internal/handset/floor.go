@@ -104,6 +104,8 @@ func (c *call) handleFloorStatus(status *wire.FloorStatus) {
 		known.handleStatus(status)
 	} else if status.Phase != wire.FloorPhase_FLOOR_PHASE_ENDED && !c.handset.hasResumed {
 		// A delayed copy of a refused request has reached the queue.
-		c.addPress(request, PriorityNormal).startRelease()
+		forgotten := c.addPress(request, PriorityNormal)
+		forgotten.wasForgotten = true
+		forgotten.startRelease()
 	}
 }

@@ -56,6 +56,8 @@ type press struct {
 	firstSequence uint32
 	leaseEnd      clock.Time
 	maxBurstEnd   clock.Time
+	// wasForgotten marks a press that was created again only to end it, and may have held the floor.
+	wasForgotten bool
 
 	exchange exchange
 }

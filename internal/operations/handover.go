@@ -104,9 +104,21 @@ func (s *Service) pollHandover() {
 		s.emptySince = 0
 	case s.emptySince == 0:
 		s.emptySince = s.env.Scheduler.Now()
-	case state == overlay.StateDraining && s.IsHandedOver():
+	case state == overlay.StateDraining && s.hasWitness() && s.IsHandedOver():
 		s.changeState(overlay.StateLeft)
 	}
+}
+
+// hasWitness probes an active server and reports whether it has answered recently. Without one,
+// nobody would learn that this server has left, and placement would count on it until the hold-down.
+func (s *Service) hasWitness() bool {
+	successors := s.Overlay.ListSuccessors(s.Overlay.SelfID(), "", 1)
+	if len(successors) == 0 {
+		return false
+	}
+	s.Overlay.Suspect(successors[0].ID)
+	session := s.Overlay.GetSession(successors[0].ID)
+	return session != nil && session.IsEstablished() && s.env.Scheduler.Since(session.LastReceived()) < settlePeriod/2
 }
 
 // SetDraining starts or cancels the drain of the named server.

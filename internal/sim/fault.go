@@ -98,11 +98,14 @@ func (c *Cluster) recordFaults() {
 		}
 	}
 	for _, fault := range c.faults {
-		record := fault.Record
+		record := &fault.Record
+		c.sink.Add(record)
 		if record.QuorumLoss && fault.IsEnded() && fault.restartsServers {
-			record.EndTime += history.ConvertDuration(resubscriptionDelay)
+			c.sink.Add(&history.Record{
+				Type: history.TypeFault, Action: "resubscription", Targets: record.Targets, QuorumLoss: true,
+				Time: record.EndTime, EndTime: record.EndTime + history.ConvertDuration(resubscriptionDelay),
+			})
 		}
-		c.sink.Add(&record)
 	}
 }
 

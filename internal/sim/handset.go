@@ -74,7 +74,9 @@ func (c *Cluster) AddHandsets(count int, relay handset.RelayConfig) []*Handset {
 func (h *Handset) JoinGroup(group *Group) {
 	h.recorder.RecordJoin(h.cluster.getHistoryTime(), group.Name, group.IsIncident)
 	h.memberships = append(h.memberships, &membership{group: group.Name})
-	h.Call(func() { requireSuccess(h.Core.Join(group.Name)) })
+	if !h.isClosing {
+		h.Call(func() { requireSuccess(h.Core.Join(group.Name)) })
+	}
 }
 
 // LeaveGroup stops receiving group. The handset must have no open press in it.

@@ -1,0 +1,73 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/sim"
+	"ringtalk/internal/workload"
+)
+
+// Each test here is the reduced form of a failure that a random scenario found.
+
+func TestCancelledSecondPressDoesNotSkipFrameExpiry(t *testing.T) {
+	f := startSmallGroup(t)
+	talker := f.members[0]
+	hold := f.startTalking(talker)
+	next := f.enqueuePress(f.members[1])
+	talker.Uplink.Blocked = true
+	hold.ReleaseButton()
+	second := talker.PressButton(f.group, sim.PressConfig{})
+	f.RunFor(50 * time.Millisecond)
+	talker.Uplink.Blocked = false
+	second.ReleaseButton()
+	f.requireWithin(2*time.Second, next.IsGranted)
+	require.Greater(t, next.GrantTime-hold.EndTime, 400*time.Millisecond)
+	f.requirePromises()
+}
+
+func TestListenerThatCannotReachTalkersReplicaHearsBurst(t *testing.T) {
+	f := startSmallGroup(t)
+	talker, replicas := f.members[0], f.ListReplicas(f.group)
+	nearest := replicas[slices.IndexFunc(replicas, func(server *sim.Server) bool { return server.Site() == talker.Site() })]
+	f.CutAccess(nearest, f.members[1:])
+	f.startTalking(talker)
+	f.RunFor(3 * time.Second)
+	require.Less(t, f.requirePromises().MaxGap.Failure, 500.0)
+}
+
+func TestListenersOfIsolatedSiteHearHotGroup(t *testing.T) {
+	f := startCluster(t, 3)
+	f.createGroup(false, f.AddHandsets(120, handset.RelayConfig{}))
+	f.InjectServerFault(workload.ActionIsolate, f.Servers[1])
+	f.RunFor(4 * time.Second)
+	f.startTalking(f.members[0])
+	f.RunFor(3 * time.Second)
+	f.requirePromises()
+}
+
+func TestListenersNoticeRestartOfAllReplicasDuringSilence(t *testing.T) {
+	f := startSmallGroup(t)
+	for _, member := range f.members {
+		member.Core.NotifyNetworkChange() // Refreshes every parent at the same time.
+	}
+	f.RunFor(500 * time.Millisecond)
+	f.InjectServerFault(workload.ActionKill, f.Servers...).End()
+	f.RunFor(6 * time.Second)
+	require.NoError(t, f.VerifyBurst(f.group))
+}
+
+func TestDrainWaitsUntilAnotherServerCanLearnOfIt(t *testing.T) {
+	f := startCluster(t, 15)
+	idle := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server.Node.Host.Stats().ReplicaCount == 0 })]
+	idle.SetDisconnected(true)
+	drain := f.DrainServer(idle)
+	f.RunFor(5 * time.Second)
+	require.False(t, drain.IsEnded())
+	idle.SetDisconnected(false)
+	f.requireWithin(20*time.Second, drain.IsEnded)
+}
