@@ -1,9 +1,6 @@
 package clock
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // Scheduler holds one node's current time and its timers. It never reads a system clock: the
 // event loop or the simulator supplies the time. It is not safe for concurrent use.
@@ -30,7 +27,7 @@ func (s *Scheduler) SetTime(now Time) { s.now = max(s.now, now) }
 func (s *Scheduler) Advance(now Time) {
 	s.SetTime(now)
 	for len(s.timers) > 0 && s.timers[0].deadline <= s.now {
-		timer := s.timers[0]
+		timer := s.timers[0].timer
 		timer.Stop()
 		timer.callback()
 	}
@@ -61,7 +58,6 @@ type Timer struct {
 	scheduler *Scheduler
 	callback  func()
 	deadline  Time
-	armOrder  uint64
 	heapIndex int
 }
 
@@ -71,12 +67,11 @@ func (t *Timer) IsArmed() bool { return t.heapIndex >= 0 }
 // ResetAt arms the timer for deadline, replacing any earlier setting.
 func (t *Timer) ResetAt(deadline Time) {
 	t.scheduler.armCount++
-	t.deadline, t.armOrder = deadline, t.scheduler.armCount
-	if t.IsArmed() {
-		heap.Fix(&t.scheduler.timers, t.heapIndex)
-	} else {
-		heap.Push(&t.scheduler.timers, t)
+	t.deadline = deadline
+	if !t.IsArmed() {
+		t.heapIndex, t.scheduler.timers = len(t.scheduler.timers), append(t.scheduler.timers, heapEntry{})
 	}
+	t.scheduler.timers.replace(t.heapIndex, heapEntry{deadline, t.scheduler.armCount, t})
 }
 
 // ResetAfter arms the timer to fire after delay, replacing any earlier setting.
@@ -92,37 +87,7 @@ func (t *Timer) ResetIfEarlier(deadline Time) {
 // Stop disarms the timer. Stopping a stopped timer has no effect.
 func (t *Timer) Stop() {
 	if t.IsArmed() {
-		heap.Remove(&t.scheduler.timers, t.heapIndex)
+		t.scheduler.timers.remove(t.heapIndex)
+		t.heapIndex = -1
 	}
-}
-
-type timerHeap []*Timer
-
-func (h timerHeap) Len() int { return len(h) }
-
-func (h timerHeap) Less(i, j int) bool {
-	if h[i].deadline != h[j].deadline {
-		return h[i].deadline < h[j].deadline
-	}
-	return h[i].armOrder < h[j].armOrder
-}
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *timerHeap) Push(element any) {
-	timer := element.(*Timer)
-	timer.heapIndex = len(*h)
-	*h = append(*h, timer)
-}
-
-func (h *timerHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	timer := (*h)[lastIndex]
-	(*h)[lastIndex] = nil
-	*h = (*h)[:lastIndex]
-	timer.heapIndex = -1
-	return timer
 }
