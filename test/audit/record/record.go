@@ -1,0 +1,58 @@
+// Package record defines what the audit's driver writes and its checker reads.
+package record
+
+import "time"
+
+// Kind says what an Entry records. An event of package client has its EventType as its kind.
+type Kind string
+
+// What the driver did.
+const (
+	Start   Kind = "start"   // The first entry, with FormatVersion and UnixTime.
+	Finish  Kind = "finish"  // The last entry. Every press was released long before.
+	Press   Kind = "press"   // Handset pressed with Priority.
+	Release Kind = "release" // Handset is about to release or cancel Request.
+	Sent    Kind = "sent"    // Times has the capture time of each frame of Token, by sequence number.
+	Depart  Kind = "depart"  // Handset closes, or vanishes if IsAbrupt.
+	Stall   Kind = "stall"   // The driver's process did not run from Time until Until.
+
+	// An administrative change was requested at Time and confirmed at Until.
+	Admit Kind = "admit" // Handset becomes a member of Group, which has the maximum burst Duration.
+	Expel Kind = "expel" // Handset loses its membership of Group, or its certificate.
+	// Listed says that the final listing of Group has Handset.
+	Listed Kind = "listed"
+)
+
+// What a handset reported.
+const (
+	Joined       Kind = "joined"
+	Queued       Kind = "queued"
+	Granted      Kind = "granted"       // Duration is the lease.
+	LeaseRenewed Kind = "lease_renewed" // Duration is the lease.
+	Refused      Kind = "refused"
+	FloorEnded   Kind = "floor_ended"
+	Played       Kind = "played"  // Sequences and Times list frames of Token in playout order.
+	Altered      Kind = "altered" // A frame of Token had another payload than the talker's.
+)
+
+// Entry is one line of a record. All times are on the driver's monotonic clock, from Start.
+type Entry struct {
+	Kind          Kind            `json:"kind"`
+	Time          time.Duration   `json:"time"`
+	Until         time.Duration   `json:"until,omitempty"`
+	Handset       string          `json:"handset,omitempty"`
+	Group         string          `json:"group,omitempty"`
+	Request       uint64          `json:"request,omitempty"`
+	Token         uint64          `json:"token,omitempty"`
+	Priority      int             `json:"priority,omitempty"`
+	Reason        string          `json:"reason,omitempty"`
+	Duration      time.Duration   `json:"duration,omitempty"`
+	IsAbrupt      bool            `json:"is_abrupt,omitempty"`
+	IsReceiveOnly bool            `json:"is_receive_only,omitempty"`
+	IsRevocation  bool            `json:"is_revocation,omitempty"`
+	Sequences     []uint32        `json:"sequences,omitempty"`
+	Times         []time.Duration `json:"times,omitempty"`
+	RelayedCount  int             `json:"relayed_count,omitempty"`
+	FormatVersion int             `json:"format_version,omitempty"`
+	UnixTime      float64         `json:"unix_time,omitempty"`
+}
