@@ -33,8 +33,9 @@ func (b *historyBuilder) addQueuedPress(time history.Time, name string, priority
 	b.addRecord(history.TypeQueued, time+100, name)
 }
 
-func (b *historyBuilder) addRefusal(time history.Time, name, reason string) {
-	b.addRecord(history.TypeRefused, time, name).Reason = reason
+// addRefusal refuses the request of handset a.
+func (b *historyBuilder) addRefusal(time history.Time, reason string) {
+	b.addRecord(history.TypeRefused, time, "a").Reason = reason
 }
 
 // addHold adds a hold without frames and returns its floor_end record.
@@ -72,9 +73,9 @@ func (b *historyBuilder) addLossyBurst(lostCount uint32) {
 	b.addRun("c", 50+lostCount, 199)
 }
 
-func (b *historyBuilder) addFault(start, end history.Time, action, target string) *history.Record {
+func (b *historyBuilder) addFault(start, end history.Time, action string) *history.Record {
 	fault := b.addRecord(history.TypeFault, start, "")
-	fault.Action, fault.Targets, fault.EndTime = action, []string{target}, end*millisecond
+	fault.Action, fault.Targets, fault.EndTime = action, []string{"server"}, end*millisecond
 	return fault
 }
 

@@ -24,7 +24,7 @@ func TestMissIsDescribedAndCountedInItsSections(t *testing.T) {
 	builder := newHistory()
 	builder.records[0].Incident = true
 	builder.addLossyBurst(5)
-	builder.addFault(900, 0, "kill", "server")
+	builder.addFault(900, 0, "kill")
 	report := builder.requireReport(t)
 	assert.EqualValues(t, 1, report.Incident.MissedPairs)
 	assert.EqualValues(t, 1, report.FaultWindows.MissedPairs)
@@ -53,9 +53,9 @@ func TestRefusedPressIsMissedByAllListeners(t *testing.T) {
 		expectedMisses int64
 	}{{"no_quorum", false, 2}, {"no_quorum", true, 0}, {"overloaded", false, 2}, {"queue_full", false, 0}} {
 		builder := newHistory()
-		builder.addFault(-100, 5000, "kill", "server").QuorumLoss = testCase.quorumLoss
+		builder.addFault(-100, 5000, "kill").QuorumLoss = testCase.quorumLoss
 		builder.addRecord(history.TypeRequest, 0, "a")
-		builder.addRefusal(1500, "a", testCase.reason)
+		builder.addRefusal(1500, testCase.reason)
 		assert.Equal(t, testCase.expectedMisses, builder.requireReport(t).MissedPairs, "%+v", testCase)
 	}
 }

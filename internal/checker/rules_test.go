@@ -47,21 +47,21 @@ var ruleCases = []struct {
 	{"refused request is granted", ruleMultipleOutcomes, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 1000, "a", 1)
 		if violates {
-			b.addRefusal(-50, "a", "no_quorum")
+			b.addRefusal(-50, "no_quorum")
 		}
 	}},
 	{"acknowledged request ends with no_quorum", ruleRefusalReason, func(b *historyBuilder, violates bool) {
 		b.addQueuedPress(0, "a", 1)
-		b.addRefusal(500, "a", selectValue(violates, "no_quorum", "not_member"))
+		b.addRefusal(500, selectValue(violates, "no_quorum", "not_member"))
 	}},
 	{"cancelled without a cancel", ruleRefusalReason, func(b *historyBuilder, violates bool) {
 		b.addQueuedPress(0, "a", 1)
 		b.addRecord(history.TypeCancel, selectValue[history.Time](violates, 600, 400), "a")
-		b.addRefusal(500, "a", "cancelled")
+		b.addRefusal(500, "cancelled")
 	}},
 	{"reason is not enumerated", ruleRefusalReason, func(b *historyBuilder, violates bool) {
 		b.addRecord(history.TypeRequest, 0, "a")
-		b.addRefusal(500, "a", selectValue(violates, "handoff", "queue_full"))
+		b.addRefusal(500, selectValue(violates, "handoff", "queue_full"))
 	}},
 	{"later request overtakes", ruleQueueOrder, func(b *historyBuilder, violates bool) {
 		b.addQueuedPress(0, "a", 1)
@@ -104,7 +104,7 @@ var ruleCases = []struct {
 	}},
 	{"gaps of one failure add up", ruleAudioLoss, func(b *historyBuilder, violates bool) {
 		b.addBurst()
-		b.addFault(0, 0, "kill", "server")
+		b.addFault(0, 0, "kill")
 		b.addRun("c", 30, 99)
 		b.addRun("c", selectValue[uint32](violates, 121, 120), 199)
 	}},
@@ -114,24 +114,24 @@ var ruleCases = []struct {
 	}},
 	{"crash ends the call", ruleCallEnded, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 4000, "a", 1).Reason = "lease_expired"
-		b.addFault(1000, 9000, "kill", "server").QuorumLoss = !violates
+		b.addFault(1000, 9000, "kill").QuorumLoss = !violates
 	}},
 	{"drain causes a gap", rulePlannedGap, func(b *historyBuilder, violates bool) {
 		b.addLossyBurst(selectValue[uint32](violates, 10, 9))
-		b.addFault(900, 2000, "drain", "server")
+		b.addFault(900, 2000, "drain")
 	}},
 	{"no_quorum is late", ruleLateAnswer, func(b *historyBuilder, violates bool) {
 		b.addRecord(history.TypeRequest, 0, "a")
-		b.addRefusal(selectValue[history.Time](violates, 2001, 2000), "a", "no_quorum")
+		b.addRefusal(selectValue[history.Time](violates, 2001, 2000), "no_quorum")
 	}},
 	{"minority grants", ruleAcceptedWithoutQuorum, func(b *historyBuilder, violates bool) {
-		b.addFault(selectValue[history.Time](violates, -200, -50), 5000, "kill", "server").NoQuorumGroups = []string{"g"}
+		b.addFault(selectValue[history.Time](violates, -200, -50), 5000, "kill").NoQuorumGroups = []string{"g"}
 		b.addPressedHold(0, 1000, "a", 1)
 	}},
 	{"service does not resume", ruleNoResumption, func(b *historyBuilder, violates bool) {
-		b.addFault(0, selectValue[history.Time](violates, 1000, 9000), "kill", "server").QuorumLoss = true
+		b.addFault(0, selectValue[history.Time](violates, 1000, 9000), "kill").QuorumLoss = true
 		b.addRecord(history.TypeRequest, 8000, "a")
-		b.addRefusal(9500, "a", "no_quorum")
+		b.addRefusal(9500, "no_quorum")
 	}},
 }
 

@@ -16,11 +16,12 @@ func (r *workloadRun) executeFault(index int) {
 	busiest := r.groups[r.plan.FindBusiestGroup(planned.At.Duration())]
 	r.pollUntil(func() bool {
 		var targets []string
-		if planned.Action == workload.ActionAdd {
+		switch {
+		case planned.Action == workload.ActionAdd:
 			targets = r.addPlannedServers(index)
-		} else if planned.AffectsHandsets() {
+		case planned.AffectsHandsets():
 			targets = r.applyToHandsets(planned, r.selectHandsets(planned, busiest, random))
-		} else {
+		default:
 			targets = r.applyToServers(planned, busiest, r.selectServers(planned, busiest, random))
 		}
 		if len(targets) == 0 {

@@ -1,0 +1,59 @@
+# The simulator, the checker and the models
+
+## Problem
+
+The promises fail in interleavings that real processes meet rarely and never twice. We wanted
+100,000 reproducible fault scenarios on the production code.
+
+## Choices
+
+**Real encryption or a stub.** The simulator runs the real handshake, because session loss and clock
+offset estimation are part of what P1 rests on. A seed costs about 0.3 s of CPU, so 100,000 take
+8 core-hours and a stub was not worth a second code path. For the largest runs we used a scratch build
+with X25519 agreement and certificate verification stubbed; its report on `smoke.json` was identical.
+
+**Small clusters.** 3 to 6 founders and at most 4 ranges put most faults on a replica that matters.
+
+**Two fault regimes.** Overlapping faults excuse every time limit, so on their own they would test only
+safety. Half of the seeds therefore keep server failures apart, and must meet every limit.
+
+**A subset of the fault kinds per seed**, so that some seeds repeat one kind many times.
+
+## Does it find anything?
+
+With the first fault set, each removed mechanism was detected at these seeds: frame expiry 3, lease wait
+5, recovery rule 5, fsync 227, epoch fence 428. The last was too rare: no fault left a talker alone with
+its old controller. We added that partition, and one between handsets and a single server. The second
+exposed a real defect at once: 25 of 4,000 seeds failed, most of them through it.
+
+| Finding | Promise | Fix |
+|---|---|---|
+| Cancelling a holder's second press ended its first hold as "never granted", which skipped the frame wait (1 in 9,000 seeds) | P1 | Skip the wait only for the cancelled request itself |
+| A listener that cannot reach the talker's replica heard nothing until its next refresh, for up to 4.6 s of audio | P3 | The other replicas pass it a hint |
+| An isolated site's fan-out server saw only itself, and withdrew its listeners' standby; the talker lost the floor | P3 | Keep the fan-out set while no majority of replicas is reachable |
+| A join through draining or dead servers took 3 s or more | P3, P4 | Draining servers redirect; bootstrap addresses are dialed sooner |
+| When all parents restarted during a silence, listeners noticed after up to 15 s, because their refreshes were in phase | P5 | Spread the refreshes evenly. About 5 s remain with three parents, 7 s with two |
+| A second repair round early in a burst paused playout for up to 234 ms without losing a frame | P4 | Bound the pause |
+| A drain completed while every other server was down, so placement counted on the server for a further minute | Progress | Wait for an answer from another server |
+
+`internal/scenario/simulator_findings_test.go` has five of them in reduced form; each fails without its fix.
+
+## Where the checks were wrong
+
+These three changes made checks less strict after they had failed, so they deserve a second reader.
+
+- `frame_order` failed in about 1% of the seeds: a handset was killed and restarted within 300 ms, and
+  played unexpired frames again. It has no memory of them, so the rule now applies per run of a handset.
+- `late_frame` failed on links with up to 3 s of jitter, where the estimate of the capture time was off
+  by up to 64 ms. The promise counts a late frame as lost. It is now a violation only if no failure
+  explains it, and counts toward the 1 s limit either way. P1 uses the guaranteed bound and was not affected.
+- After a restart of a majority the checks allow 8 s for listeners to subscribe again, not 5 s (3 s before
+  the final burst). This is the remaining limit in the table above, and the promises state no time for it.
+
+## Models
+
+Countdowns instead of absolute times make `lease.pml` finite without a time horizon. One combined
+model was not tried: the two halves have over 10 million states each. `recovery.pml` with 3 terms
+exceeded 2 GB, with `-DCOLLAPSE` too (all state is global, so it saved 15%), and also with a single log
+entry. The script uses 2 terms, at which all five weakened variants still fail. We ran 3 terms once with
+hash compaction (`spin -DMAX_TERM=3`, `cc -DHC4`): 153 million states, no violation.
