@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { FRAME_DURATION_MS } from "../src/core/protocol";
 import { Fixture } from "./fixture";
 import { computeSimilarity, MIN_SIMILARITY, trimSilence, WINDOW_MS } from "./speech";
@@ -86,4 +86,14 @@ test("a burst continues through a drain of its controller and gateway", async ()
   expect(await call.talker.findPrimaryServer()).not.toBe(call.server);
   await cluster.stopServer(call.server, "SIGKILL");
   await checkBurst(call, MAX_PLANNED_LOSS_MS);
+});
+
+test("a page replaces a silent standby gateway", async () => {
+  await cluster.runCommand("group", "create", "Standby", "Truck 1");
+  const { page } = await fixture.signIn("Truck 1");
+  const findStandby = async () => (await page.locator("[data-standby]").getAttribute("data-standby")) ?? "";
+  const standby = await findStandby();
+  cluster.signalServer(standby, "SIGSTOP");
+  onTestFinished(() => cluster.signalServer(standby, "SIGCONT"));
+  await expect.poll(findStandby).not.toBe(standby);
 });

@@ -10,6 +10,7 @@ const PRESS_PING_INTERVAL_MS = 80;
 const MAX_TICK_INTERVAL_MS = 100;
 /** A gateway is replaced when it has been detached, or has lacked a group that another receives, for this long. */
 const DEGRADED_TIMEOUT_MS = 5000;
+const REDIAL_WINDOW_MS = 30_000;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
 
@@ -44,9 +45,17 @@ export class ConnectionPool {
       if (!isBusy && (isDegraded || this.isDrained(connection))) connection.close();
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
-    const lasting = this.connections.filter((connection) => !connection.isDraining);
-    if (lasting.length < CONNECTION_COUNT) this.dialServer(now);
-    else if (lasting.every((connection) => connection.isUsable)) this.backoff = MIN_BACKOFF_MS;
+    // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
+    const isAvailable = (connection: Connection) =>
+      !connection.isDraining && (connection.isResponsive || !connection.isAttached);
+    const available = this.connections.filter(isAvailable);
+    if (available.length < CONNECTION_COUNT) {
+      this.dialServer(now);
+    } else if (available.every((connection) => connection.isUsable)) {
+      this.backoff = MIN_BACKOFF_MS;
+      if (available.length === CONNECTION_COUNT) return;
+      available.findLast((connection) => connection !== this.primary && !carriesPress(connection))?.close();
+    }
   }
 
   /** Changes the primary connection only if another one serves group strictly better. */
@@ -71,12 +80,13 @@ export class ConnectionPool {
     return connection.isDraining && this.connections.some(canReplace);
   }
 
-  /** Dials the least recently dialed server; among new ones, a server in an unused site. */
+  /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site. */
   private dialServer(now: number): void {
-    if (now < this.nextDialAt) return;
+    if (now < this.nextDialAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
     const isUsed = (server: Server, key: keyof Server) =>
       this.connections.some((connection) => connection.server[key] === server[key]);
-    const getDialTime = (server: Server) => this.lastDialedAt.get(server.url) ?? -1;
+    const getDialTime = (server: Server) =>
+      Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
     const [server] = [this.origin, ...this.servers]
       .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
       // A page that was loaded over HTTPS may not open an unencrypted WebSocket.
