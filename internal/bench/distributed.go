@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"ringtalk/internal/bench/generator"
@@ -176,18 +178,18 @@ func (d *distributedHost) setUpGenerator(ctx context.Context) error {
 }
 
 func (d *distributedHost) buildGeneratorConfig(ctx context.Context) (generator.Config, error) {
-	servers := d.cluster.Deployment.Founders
+	servers := slices.Clone(d.cluster.Deployment.Founders)
 	if len(d.Layout.ServerHosts) > 0 {
-		servers = nil
-		for _, server := range d.Layout.placeServers(d.plan) {
+		for _, server := range d.Layout.placeServers(d.plan)[d.plan.Workload.Servers:] {
 			servers = append(servers, server.ServerSpec)
 		}
 	}
-	findSite, siteErr := d.Layout.buildSiteFinder(ctx, d.plan, servers)
+	network, networkErr := d.Layout.resolveTopology(ctx, d.plan, servers)
 	address, addressErr := d.Layout.resolveHost(ctx, d.getName())
 	handsets := d.Layout.listHandsets(d.plan, d.Index)
 	return generator.Config{
 		Handsets: handsets, HostIndex: d.Index, HostCount: len(d.Layout.GeneratorHosts),
-		LoopCount: d.selectLoopCount(len(handsets), 1), HostAddress: address.Addr(), FindSite: findSite,
-	}, errors.Join(siteErr, addressErr)
+		LoopCount: d.selectLoopCount(len(handsets), 1), HostAddress: address.Addr(), FindSite: network.findSite,
+		ListServers: func() []netip.AddrPort { return network.servers[:len(d.cluster.Deployment.Founders)] },
+	}, errors.Join(networkErr, addressErr)
 }

@@ -117,13 +117,6 @@ func (h *host) startGenerator(config generator.Config) (err error) {
 	config.IssueCredentials = func(name string) (*identity.Credentials, error) {
 		return h.cluster.IssueHandset(name, identity.RoleCrew)
 	}
-	for _, founder := range h.cluster.Deployment.Founders {
-		address, err := serverconfig.ResolveAddress(context.Background(), founder.Address)
-		if err != nil {
-			return err
-		}
-		config.Servers = append(config.Servers, address.String())
-	}
 	h.logf("connecting %d handsets on %d event loops", len(config.Handsets), config.LoopCount)
 	h.generator, err = generator.New(config)
 	return err

@@ -1,17 +1,14 @@
 package bench
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net"
-	"net/netip"
 	"slices"
 	"strconv"
 
 	"ringtalk/internal/deployment"
-	"ringtalk/internal/serverconfig"
 	"ringtalk/internal/workload"
 )
 
@@ -104,41 +101,4 @@ func (l Layout) placeServers(plan *workload.Plan) []placedServer {
 		servers = append(servers, placedServer{spec, hostIndex, server.AddedByFault < 0})
 	}
 	return servers
-}
-
-// resolveHost returns a host's address with the port of the reference clock.
-func (l Layout) resolveHost(ctx context.Context, name string) (netip.AddrPort, error) {
-	return serverconfig.ResolveAddress(ctx, net.JoinHostPort(name, strconv.Itoa(l.BasePort)))
-}
-
-// buildSiteFinder returns a function that maps the address of a server or a handset to its site.
-// A founder's site is its position among the distinct sites of founders.
-func (l Layout) buildSiteFinder(ctx context.Context, plan *workload.Plan, servers []deployment.ServerSpec) (func(netip.AddrPort) int, error) {
-	var siteNames []string
-	sites := map[netip.AddrPort]int{}
-	for _, server := range servers {
-		if !slices.Contains(siteNames, server.Site) {
-			siteNames = append(siteNames, server.Site)
-		}
-		address, err := serverconfig.ResolveAddress(ctx, server.Address)
-		if err != nil {
-			return nil, err
-		}
-		sites[address] = slices.Index(siteNames, server.Site)
-	}
-	for index, name := range l.GeneratorHosts {
-		address, err := l.resolveHost(ctx, name)
-		if err != nil {
-			return nil, err
-		}
-		sites[address] = findHostSite(index, len(l.GeneratorHosts), plan.Workload.Sites)
-	}
-	return func(address netip.AddrPort) int {
-		for _, key := range []netip.AddrPort{address, netip.AddrPortFrom(address.Addr(), uint16(l.BasePort))} {
-			if site, isKnown := sites[key]; isKnown {
-				return site
-			}
-		}
-		return -1
-	}, nil
 }

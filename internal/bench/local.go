@@ -88,7 +88,7 @@ func (h *host) setUpLocalRun(ctx context.Context) error {
 }
 
 func (h *host) connectLocalHandsets(ctx context.Context) error {
-	config := generator.Config{HostCount: 1, FindSite: h.findLocalServerSite}
+	config := generator.Config{HostCount: 1, ListServers: h.supervisor.ListMemberAddresses, FindSite: h.findLocalServerSite}
 	for index := range h.plan.Handsets {
 		config.Handsets = append(config.Handsets, index)
 	}

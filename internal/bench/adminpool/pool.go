@@ -4,6 +4,7 @@ package adminpool
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,27 +14,34 @@ import (
 
 const retryInterval = 100 * time.Millisecond
 
-// Pool keeps using one founder until a call fails. It is safe for concurrent use.
+// member is one server of a Pool.
+type member struct {
+	name   string
+	client *admin.Client
+}
+
+// Pool keeps using one server until a call fails. It is safe for concurrent use.
 type Pool struct {
-	clients      []*admin.Client
-	names        []string
+	cluster      *localcluster.Cluster
+	founders     []member
 	currentIndex atomic.Int64
 	// IsImpaired reports whether the named server is known not to work. It may be replaced before
 	// the first call.
 	IsImpaired func(serverName string) bool
 }
 
-// New returns a pool of the founders of cluster's overlay, on whichever hosts they run.
+// New returns a pool of the founders of cluster's overlay, on whichever hosts they run, and of the
+// servers of this host.
 func New(cluster *localcluster.Cluster) (*Pool, error) {
-	pool := &Pool{IsImpaired: func(string) bool { return false }}
+	pool := &Pool{cluster: cluster, IsImpaired: func(string) bool { return false }}
 	for _, founder := range cluster.Deployment.Founders {
 		client, err := admin.NewClient(admin.ClientConfig{URLs: []string{founder.GetURL()}, Credentials: cluster.Operator, HTTPClient: cluster.HTTPClient})
 		if err != nil {
 			return nil, err
 		}
-		pool.clients, pool.names = append(pool.clients, client), append(pool.names, founder.Name)
+		pool.founders = append(pool.founders, member{founder.Name, client})
 	}
-	pool.currentIndex.Store(rand.Int64N(int64(len(pool.clients))))
+	pool.currentIndex.Store(rand.Int64N(int64(len(pool.founders))))
 	return pool, nil
 }
 
@@ -56,8 +64,12 @@ func (p *Pool) Call(ctx context.Context, attemptTimeout time.Duration, operation
 func (p *Pool) CallOnce(ctx context.Context, timeout time.Duration, operation func(context.Context, *admin.Client) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	index := p.selectIndex()
-	err := operation(ctx, p.clients[index])
+	members := slices.Clone(p.founders)
+	for _, server := range p.cluster.Servers() {
+		members = append(members, member{server.Name, server.Admin})
+	}
+	index := p.selectIndex(members)
+	err := operation(ctx, members[index].client)
 	if err != nil {
 		p.currentIndex.Store(int64(index + 1))
 	}
@@ -76,12 +88,12 @@ func Query[Result any](ctx context.Context, pool *Pool, name string,
 	return result, err
 }
 
-func (p *Pool) selectIndex() int {
+func (p *Pool) selectIndex(members []member) int {
 	firstIndex := int(p.currentIndex.Load())
-	for offset := range p.clients {
-		if index := (firstIndex + offset) % len(p.clients); !p.IsImpaired(p.names[index]) {
+	for offset := range members {
+		if index := (firstIndex + offset) % len(members); !p.IsImpaired(members[index].name) {
 			return index
 		}
 	}
-	return firstIndex % len(p.clients)
+	return firstIndex % len(members)
 }

@@ -37,8 +37,8 @@ type Config struct {
 	// HostAddress is where the handsets bind their sockets. The zero value gives each handset a
 	// loopback address of its own on a shared socket.
 	HostAddress netip.Addr
-	// Servers holds the addresses from which each handset gets its bootstrap list.
-	Servers []string
+	// ListServers returns the addresses from which a starting handset gets its bootstrap list.
+	ListServers func() []netip.AddrPort
 	// FindSite returns the site of a server or of another host's handset, or -1.
 	FindSite         func(netip.AddrPort) int
 	IssueCredentials func(handsetName string) (*client.Credentials, error)
@@ -64,6 +64,7 @@ type Generator struct {
 
 // New starts the event loops and issues the handsets' credentials.
 func New(config Config) (*Generator, error) {
+	reserveHugePages(len(config.Handsets))
 	g := &Generator{
 		config:   config,
 		clock:    runclock.Clock{Origin: config.Origin},

@@ -69,7 +69,7 @@ func (h *simulatedHandset) start() {
 }
 
 func (h *simulatedHandset) buildConfig() client.Config {
-	servers, settings := h.shard.generator.config.Servers, h.shard.generator.config.Plan.Workload
+	servers, settings := h.shard.generator.config.ListServers(), h.shard.generator.config.Plan.Workload
 	config := client.Config{
 		Credentials:       h.credentials,
 		Site:              workload.FormatSiteName(h.plan.Site),
@@ -79,7 +79,7 @@ func (h *simulatedHandset) buildConfig() client.Config {
 		OnFrame:           h.handleFrame,
 	}
 	for offset := range min(bootstrapCount, len(servers)) {
-		config.Servers = append(config.Servers, servers[(h.index+offset)%len(servers)])
+		config.Servers = append(config.Servers, servers[(h.index+offset)%len(servers)].String())
 	}
 	if h.plan.CanRelay {
 		config.Relay.UplinkBitsPerSecond = settings.RelayUplinkKbps * 1000

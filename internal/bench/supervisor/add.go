@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"ringtalk/internal/deployment"
@@ -41,10 +42,16 @@ func (i *injector) addServers(ctx context.Context) error {
 	return err
 }
 
-// selectBootstrap returns the addresses of some founders, without those that this host has impaired.
+// selectBootstrap returns the addresses of some founders and of the host's newest server, which
+// remains after all founders are drained. It omits the servers that this host has impaired.
 func (i *injector) selectBootstrap() []string {
 	const bootstrapCount = 5
 	var addresses []string
+	for _, server := range i.config.Cluster.ListRunningServers() {
+		if !i.isImpaired(server.Name) && !slices.Contains(i.result.Targets, server.Name) {
+			addresses = []string{server.Address.String()}
+		}
+	}
 	for _, founder := range i.config.Cluster.Deployment.Founders {
 		if !i.isImpaired(founder.Name) && len(addresses) < bootstrapCount {
 			addresses = append(addresses, founder.Address)

@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"context"
-	"fmt"
 
 	"ringtalk/internal/bench/runclock"
 	"ringtalk/internal/history"
@@ -38,10 +37,13 @@ func (i *injector) run(ctx context.Context) {
 	if i.fault.Action == workload.ActionAdd {
 		inject = i.addServers
 	}
-	if err := inject(ctx); err != nil && ctx.Err() == nil {
+	switch err := inject(ctx); {
+	case err != nil && ctx.Err() != nil:
+		i.config.Logf("%s did not end before the run", i.fault.Describe(i.result.Targets))
+	case err != nil:
 		i.result.Error = err.Error()
 		i.config.Logf("%s failed: %v", i.fault.Describe(i.result.Targets), err)
-	} else if i.result.End != 0 {
+	case i.result.End != 0:
 		i.config.Logf("%s ended", i.fault.Describe(i.result.Targets))
 	}
 }
@@ -50,14 +52,9 @@ func (i *injector) impairServers(ctx context.Context) error {
 	if !i.clock.SleepUntil(ctx, i.fault.At.Duration()-i.config.SelectionLead) {
 		return nil
 	}
-	names, err := i.selectTargets(ctx)
-	if err != nil {
-		return fmt.Errorf("select targets: %w", err)
-	}
-	i.clock.SleepUntil(ctx, i.fault.At.Duration())
-	servers := i.acquireLocalServers(names)
+	servers, names, err := i.acquireTargets(ctx)
 	if len(servers) == 0 {
-		return nil
+		return err
 	}
 	endAt := i.clock.ReadPlanTime() + i.fault.Duration.Duration()
 	i.recordStart()
@@ -87,7 +84,7 @@ func (i *injector) acquireLocalServers(names []string) []*localcluster.Server {
 		if server == nil || server.ProcessID() == 0 {
 			continue
 		}
-		if _, isTaken := i.impaired.LoadOrStore(name, true); !isTaken {
+		if _, isTaken := i.impaired.LoadOrStore(name, i.fault.Action); !isTaken {
 			servers, i.result.Targets = append(servers, server), append(i.result.Targets, name)
 		}
 	}

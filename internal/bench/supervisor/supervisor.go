@@ -7,6 +7,7 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -35,7 +36,7 @@ type Config struct {
 // Supervisor is safe for concurrent use.
 type Supervisor struct {
 	config Config
-	// impaired holds the names of the local servers that are under a fault.
+	// impaired maps the name of each local server that is under a fault to the workload.Action.
 	impaired sync.Map
 
 	mutex  sync.Mutex
@@ -73,6 +74,18 @@ func (s *Supervisor) RunFaults(ctx context.Context, clock runclock.Clock) []*Inj
 	}
 	group.Wait()
 	return injections
+}
+
+// ListMemberAddresses returns the addresses of the local servers that have not been drained. It
+// includes failed servers, of which a handset's configuration would not know.
+func (s *Supervisor) ListMemberAddresses() []netip.AddrPort {
+	var addresses []netip.AddrPort
+	for _, server := range s.config.Cluster.Servers() {
+		if action, _ := s.impaired.Load(server.Name); action != workload.ActionDrain {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
 }
 
 func (s *Supervisor) isImpaired(serverName string) bool {

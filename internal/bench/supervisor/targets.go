@@ -2,23 +2,42 @@ package supervisor
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"ringtalk/internal/admin"
 	"ringtalk/internal/bench/adminpool"
+	"ringtalk/internal/localcluster"
 	"ringtalk/internal/operations"
 	"ringtalk/internal/workload"
 )
 
-const selectionTimeout = 5 * time.Second
+const (
+	selectionTimeout       = 5 * time.Second
+	selectionRetryInterval = 100 * time.Millisecond
+)
+
+// acquireTargets returns the local targets at the time of the fault. A host that has all servers
+// selects again if it gets none, as during an election or when another fault took the same server.
+func (i *injector) acquireTargets(ctx context.Context) (local []*localcluster.Server, allNames []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, selectionTimeout)
+	defer cancel()
+	for {
+		if allNames, err = i.selectTargets(ctx); err != nil {
+			return nil, nil, fmt.Errorf("select targets: %w", err)
+		}
+		i.clock.SleepUntil(ctx, i.fault.At.Duration())
+		local = i.acquireLocalServers(allNames)
+		if len(local) > 0 || i.config.SelectionLead > 0 || !i.clock.SleepUntil(ctx, i.clock.ReadPlanTime()+selectionRetryInterval) {
+			return local, allNames, nil
+		}
+	}
+}
 
 // selectTargets returns the names of the fault's targets on all hosts.
 func (i *injector) selectTargets(ctx context.Context) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, selectionTimeout)
-	defer cancel()
 	plan := i.config.Plan
 	random := plan.NewFaultRandom(i.result.FaultIndex)
 	sites := random.Perm(min(plan.Workload.Sites, plan.Workload.Servers))
@@ -74,7 +93,7 @@ func (i *injector) isWorking(ctx context.Context, name string) bool {
 
 func (i *injector) selectGroupServers(ctx context.Context, shuffled []string) ([]string, error) {
 	groupName := i.config.Plan.Groups[i.config.Plan.FindBusiestGroup(i.fault.At.Duration())].Name
-	group, err := adminpool.Query(ctx, i.config.Admin, groupName, i.fetchGroupTree)
+	group, err := adminpool.Query(ctx, i.config.Admin, groupName, (*admin.Client).ShowGroupTree)
 	if err != nil {
 		return nil, err
 	}
@@ -82,15 +101,6 @@ func (i *injector) selectGroupServers(ctx context.Context, shuffled []string) ([
 		i.result.NoQuorumGroup = groupName
 	}
 	return selectByRole(i.fault, group, slices.DeleteFunc(shuffled, i.isImpaired)), nil
-}
-
-// fetchGroupTree fails during an election if the fault needs the controller.
-func (i *injector) fetchGroupTree(client *admin.Client, ctx context.Context, name string) (operations.GroupStatus, error) { //nolint:revive // The signature of a method expression.
-	group, err := client.ShowGroupTree(ctx, name)
-	if err == nil && i.fault.Target == workload.TargetController && (group.Controller == "" || i.isImpaired(group.Controller)) {
-		err = errors.New(name + " has no working controller")
-	}
-	return group, err
 }
 
 // selectByRole returns the first of candidates that have the fault's target role in group.
