@@ -28,7 +28,7 @@ guest with a load average of 14 to 22 from other work:
 | 4-ary heap with the deadlines inline | 2.79, 2.95, 3.13 | 6% |
 | The same, with the handsets in transparent huge pages | 2.58, 2.58, 2.61 | 12% |
 
-That is 16 µs per listener-frame, where we had guessed 3. The profile is flat: system calls take 18%,
+That is 16 µs per listener-frame. The profile is flat: system calls take 18%,
 and most of the rest is first touches of cold memory. A search through two memberships took 0.6 µs,
 which is what suggested huge pages. Between hosts, before both changes, the cost was 23 to 25 µs.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"ringtalk/internal/bench/generator"
@@ -96,6 +97,10 @@ func (r *hostResult) validate() error {
 		return errors.New("workload is missing")
 	case r.HostIndex < 0 || r.HostIndex >= len(r.Layout.listHosts()):
 		return fmt.Errorf("host_index %d is not in the layout", r.HostIndex)
+	case slices.ContainsFunc(r.Injections, func(injection *supervisor.Injection) bool {
+		return injection == nil || injection.FaultIndex < 0 || injection.FaultIndex >= len(r.Workload.Faults)
+	}), slices.Contains(r.Incidents, nil):
+		return errors.New("injections or incidents do not match the workload")
 	default:
 		return r.Workload.Validate()
 	}
