@@ -1,6 +1,7 @@
 package sip
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -134,4 +135,13 @@ func TestMediaFollowsOnlyReinvite(t *testing.T) {
 	require.Equal(t, sip.StatusOK, console.sendRequest(sip.INVITE, console.buildOffer()).StatusCode)
 	network.native.acquireFloor(t, client.PriorityNormal)
 	network.requireDownlink(t, console)
+}
+
+// Each proxy adds a Via header, which the answer repeats. Nine of them take it beyond 1,300 bytes.
+func TestCallThroughManyProxiesIsAnswered(t *testing.T) {
+	console := newCaller(t, startNetwork(t).gateway, testGroup)
+	via := "Via: SIP/2.0/UDP " + console.signalling.LocalAddr().String() + ";branch=z9hG4bK" + strings.Repeat("a", 50)
+	response := console.sendAuthenticated(sip.INVITE, console.buildOffer(), slices.Repeat([]string{via}, 9)...)
+	require.Equal(t, sip.StatusOK, response.StatusCode)
+	require.Greater(t, len(response.String()), 1300)
 }

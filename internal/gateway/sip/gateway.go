@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"net/url"
@@ -22,6 +23,10 @@ import (
 )
 
 var errShutdown = errors.New("the gateway is shutting down")
+
+// By default sipgo refuses to send more than 1,300 bytes over UDP. The gateway has no other
+// transport, and an answer that repeats the headers of several proxies is larger.
+func init() { sip.UDPMTUSize = math.MaxUint16 }
 
 // Gateway is a SIP user agent server on one UDP socket.
 type Gateway struct {
