@@ -66,19 +66,25 @@ func (s *Subscription) RecordTalkAck(server wire.ID) {
 	}
 }
 
-// SendRequest sends a control message to the first parent that answers. If none does, or an
-// earlier copy is overdue, it goes to every parent.
-func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, isOverdue bool) {
-	now, targets := s.env.Scheduler.Now(), s.parents
-	index := slices.IndexFunc(targets, func(parent *parent) bool {
-		// Any parent forwards a floor request, but the leader saves a hop.
-		return kind == wire.KindFloorRequest && parent.isLeader && parent.isConfirmed()
-	})
-	if index < 0 {
-		index = slices.IndexFunc(targets, func(parent *parent) bool { return parent.isConfirmed() && parent.isUsable(now) })
+// SendRequest sends a control message to a parent that answers: to the best one for copyIndex 0,
+// and to the others in turn for further copies. If none answers, or an earlier copy is overdue, it
+// goes to every parent.
+func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIndex int, isOverdue bool) {
+	var targets []*parent
+	for _, candidate := range s.parents {
+		switch {
+		case !candidate.isConfirmed() || !candidate.isUsable(s.env.Scheduler.Now()):
+		case kind == wire.KindFloorRequest && candidate.isLeader:
+			// Any parent forwards a floor request, but the leader saves a hop.
+			targets = slices.Insert(targets, 0, candidate)
+		default:
+			targets = append(targets, candidate)
+		}
 	}
-	if index >= 0 && !isOverdue {
-		targets = targets[index : index+1]
+	if len(targets) == 0 || isOverdue {
+		targets = s.parents
+	} else {
+		targets = targets[copyIndex%len(targets):][:1]
 	}
 	for _, parent := range targets {
 		if session := parent.getSession(); session != nil {

@@ -42,7 +42,9 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 	}
 	if isFromTalker && !t.burst.isAcceptedHere {
 		t.burst.isAcceptedHere = true
-		t.hintTimer.ResetAfter(hintInterval)
+		if span.First <= maxAnnouncedSequence {
+			t.hintTimer.ResetAfter(hintInterval)
+		}
 	}
 	var handsetCount uint64
 	t.service.codec.EncodeSpan(now, &t.buffer, span, flags&wire.BatchIsRepair, func(message []byte) {

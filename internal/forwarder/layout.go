@@ -2,7 +2,6 @@ package forwarder
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -39,6 +38,9 @@ func (l layout) isEqual(other layout) bool {
 		l.liveCount == other.liveCount && l.usesRelays == other.usesRelays &&
 		slices.Equal(l.replicas, other.replicas) && slices.Equal(l.fanoutServers, other.fanoutServers)
 }
+
+// mayBeCutOff reports whether this server reaches no majority of the replicas.
+func (l layout) mayBeCutOff() bool { return 2*l.liveCount < len(l.replicas) }
 
 // ListFanoutServers returns the servers to which a group of memberCount members is delegated: in
 // each site, the successors of a position derived from the group's ID.
@@ -80,9 +82,8 @@ func (t *stream) computeLayout() layout {
 	result.liveCount = len(result.replicas)
 	result.replicas = append(result.replicas, down...)
 	result.fanoutServers = t.service.ListFanoutServers(t.group, t.definition.memberCount)
-	// A server that reaches no majority of the replicas may be the one that is cut off. It must not
-	// take its listeners away from the servers that it cannot reach.
-	if 2*len(down) > len(result.replicas) && len(result.fanoutServers) > 0 && len(t.layout.fanoutServers) > 0 && ring.Self().State == overlay.StateActive {
+	// A server that may be cut off must not take its listeners away from those that it cannot reach.
+	if result.mayBeCutOff() && len(result.fanoutServers) > 0 && len(t.layout.fanoutServers) > 0 && ring.Self().State == overlay.StateActive {
 		result.fanoutServers = t.layout.fanoutServers
 	}
 	result.usesRelays = len(result.fanoutServers) > 0 && (t.definition.isIncident || t.definition.memberCount >= relayThreshold)
@@ -113,7 +114,8 @@ func (t *stream) assignParents(child *subscriber) []overlay.Member {
 	return []overlay.Member{primary, standby}
 }
 
-// listReplicas orders the live replicas for a talker in site: those of that site, then the leader.
+// listReplicas orders the replicas for a talker in site. Those that probably have a majority come
+// first, and among them that of the site, then the leader.
 func (t *stream) listReplicas(site string) []overlay.Member {
 	getRank := func(member overlay.Member) (rank int) {
 		if member.Site != site {
@@ -125,7 +127,12 @@ func (t *stream) listReplicas(site string) []overlay.Member {
 		return rank
 	}
 	replicas := slices.Clone(t.layout.replicas)
-	slices.SortStableFunc(replicas[:t.layout.liveCount], func(a, b overlay.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
+	preferred := replicas[:t.layout.liveCount]
+	if t.layout.mayBeCutOff() {
+		slices.Reverse(replicas)
+		preferred = replicas[:len(replicas)-t.layout.liveCount]
+	}
+	slices.SortStableFunc(preferred, func(a, b overlay.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return replicas
 }
 
@@ -163,17 +170,23 @@ func (t *stream) buildRoute(parents []overlay.Member, isDelegated bool) *wire.Ro
 	return route
 }
 
-// computeFingerprint returns a nonzero hash of what a subscriber acts on in its route.
-func (t *stream) computeFingerprint(parents []overlay.Member) uint64 {
-	content := make([]byte, 0, 128)
-	if t.layout.usesRelays {
-		content = append(content, 'r')
-	}
-	for _, member := range parents {
-		content = binary.BigEndian.AppendUint64(append(content, member.ID[:]...), member.BootID)
-		if member.ID == t.layout.descriptor.Leader {
-			content = append(content, 'l')
+// computeFingerprint returns a nonzero hash of what a subscriber must learn at once: its parents,
+// their restarts, and the preferred one. A new leader can wait for the next refresh, since any
+// parent forwards floor requests; announcing it would triple the messages of a failover.
+func (t *stream) computeFingerprint(parents []overlay.Member) (fingerprint uint64) {
+	for index, member := range parents {
+		hash := xxhash.Sum64(member.ID[:]) ^ member.BootID
+		if index == 0 {
+			hash *= 3
 		}
+		fingerprint += hash
 	}
-	return xxhash.Sum64(append(content, byte(min(len(t.layout.fanoutServers), 1)))) | 1
+	fingerprint <<= 2
+	switch {
+	case t.layout.usesRelays:
+		return fingerprint | 3
+	case len(t.layout.fanoutServers) > 0:
+		return fingerprint | 2
+	}
+	return fingerprint | 1
 }

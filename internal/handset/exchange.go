@@ -11,7 +11,8 @@ import (
 
 const (
 	// A user waits for a request or a release, so it is sent eagerCopyCount times, eagerInterval
-	// apart, before the first answer can be overdue. On a fast network the answer comes first.
+	// apart and to different parents, before the first answer can be overdue.
+	// On a fast network the answer comes first.
 	eagerCopyCount = 3
 	eagerInterval  = 15 * time.Millisecond
 	// commitAllowance is added to a round trip for forwarding and replication.
@@ -52,7 +53,7 @@ func (p *press) transmitIfDue() {
 		}
 		// Another gateway may have held a resumed press.
 		request.Holding = p.token != 0 || request.Release && (p.call.handset.hasResumed || p.wasForgotten)
-		p.call.receiver.SendRequest(wire.KindFloorRequest, request, request.Overdue)
+		p.call.receiver.SendRequest(wire.KindFloorRequest, request, state.unansweredCount-1, request.Overdue)
 		state.nextSend = p.computeRetransmissionTime(now)
 	}
 	p.timer.ResetIfEarlier(state.nextSend)

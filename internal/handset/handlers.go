@@ -29,8 +29,11 @@ func (h *Handset) registerHandlers() {
 			c.receiver.HandleBurstHint(hint)
 		}
 	})
-	transport.HandleProto(h.endpoint, wire.KindFloorStatus, transport.FromServers, func(_ *transport.Session, status *wire.FloorStatus) {
+	transport.HandleProto(h.endpoint, wire.KindFloorStatus, transport.FromServers, func(session *transport.Session, status *wire.FloorStatus) {
 		if c := h.findCall(wire.ParseID(status.Group)); c != nil && status.Entry.GetInstance() == h.config.Instance {
+			if route := c.receiver.Route(); !route.GetDelegated() && status.Epoch.Compare(route.GetEpoch()) > 0 {
+				c.receiver.RefreshParent(session.Peer().ID)
+			}
 			c.handleFloorStatus(status)
 		}
 	})
