@@ -15,6 +15,19 @@ import (
 // registrations move.
 const registrarFailoverDelay = time.Second
 
+// Hints are paced, because the loss of a site concerns every handset at the moment when the
+// servers are busiest.
+const (
+	hintInterval     = 50 * time.Millisecond
+	hintRoundCount   = 60
+	minHintsPerRound = 8
+)
+
+type registrarHint struct {
+	session *transport.Session
+	server  wire.ID
+}
+
 // registrarMonitor moves registrations off a failed server without waiting for their refresh.
 // A handset usually has sessions to several servers, and any of them may notice the failure.
 type registrarMonitor struct {
@@ -24,12 +37,17 @@ type registrarMonitor struct {
 	sessionCount   uint64
 	changedServers map[wire.ID]bool
 	timer          *clock.Timer
+	pendingHints   []registrarHint
+	hintsPerRound  int
 }
 
 func startRegistrarMonitor(service *Service) {
 	m := &registrarMonitor{service: service, sessions: map[*transport.Session]uint64{}, changedServers: map[wire.ID]bool{}}
 	m.timer = service.env.Scheduler.NewTimer(func() {
-		service.registrar.redirectUnservedHandsets()
+		if len(m.pendingHints) == 0 {
+			service.registrar.redirectUnservedHandsets()
+			m.queueHints()
+		}
 		m.sendHints()
 	})
 	service.endpoint.OnEstablished(func(session *transport.Session) {
@@ -53,23 +71,27 @@ func (m *registrarMonitor) handleMemberChange(server wire.ID) {
 	}
 }
 
-// sendHints names each changed server to the handsets that may be registered with it.
-func (m *registrarMonitor) sendHints() {
-	type hint struct {
-		session *transport.Session
-		server  wire.ID
-	}
-	var hints []hint
+// queueHints names each changed server to the handsets that may be registered with it.
+func (m *registrarMonitor) queueHints() {
+	var hints []registrarHint
 	for session := range m.sessions {
 		for _, replica := range m.service.overlay.LocateRange(m.service.findRange(session.Peer().ID)).Replicas {
 			if m.changedServers[replica.Server] {
-				hints = append(hints, hint{session, replica.Server})
+				hints = append(hints, registrarHint{session, replica.Server})
 			}
 		}
 	}
 	clear(m.changedServers)
-	slices.SortStableFunc(hints, func(a, b hint) int { return cmp.Compare(m.sessions[a.session], m.sessions[b.session]) })
-	for _, h := range hints {
-		h.session.Send(wire.KindRegistrarHint, h.server[:])
+	slices.SortStableFunc(hints, func(a, b registrarHint) int { return cmp.Compare(m.sessions[a.session], m.sessions[b.session]) })
+	m.pendingHints, m.hintsPerRound = hints, max(len(hints)/hintRoundCount, minHintsPerRound)
+}
+
+func (m *registrarMonitor) sendHints() {
+	count := min(m.hintsPerRound, len(m.pendingHints))
+	for _, hint := range m.pendingHints[:count] {
+		hint.session.Send(wire.KindRegistrarHint, hint.server[:])
+	}
+	if m.pendingHints = m.pendingHints[count:]; len(m.pendingHints)+len(m.changedServers) > 0 {
+		m.timer.ResetAfter(hintInterval)
 	}
 }
