@@ -31,9 +31,10 @@ exposed a real defect at once: 25 of 4,000 seeds failed, most of them through it
 | Cancelling a holder's second press ended its first hold as "never granted", which skipped the frame wait (1 in 9,000 seeds) | P1 | Skip the wait only for the cancelled request itself |
 | A listener that cannot reach the talker's replica heard nothing until its next refresh, for up to 4.6 s of audio | P3 | The other replicas pass it a hint |
 | An isolated site's fan-out server saw only itself, and withdrew its listeners' standby; the talker lost the floor | P3 | Keep the fan-out set while no majority of replicas is reachable |
-| A join through draining or dead servers took 3 s or more | P3, P4 | Draining servers redirect; bootstrap addresses are dialed sooner |
+| A join through draining or dead servers took 3 s or more | P3, P4 | Draining servers redirect; an entry that did not answer is tried last; bootstrap addresses are dialed sooner. Preferring sessions in use was dropped: it sent 568 of 2,000 joins to one registrar |
 | When all parents restarted during a silence, listeners noticed after up to 15 s, because their refreshes were in phase | P5 | Spread the refreshes evenly. About 5 s remain with three parents, 7 s with two |
 | A second repair round early in a burst paused playout for up to 234 ms without losing a frame | P4 | Bound the pause |
+| A replica that alone formed one half of a joint configuration never finished recovery after a power loss (1 in 25,000 seeds) | P5 | Apply the rule for a sole voter once all other voters have answered |
 | A drain completed while every other server was down, so placement counted on the server for a further minute | Progress | Wait for an answer from another server |
 
 `internal/scenario/simulator_findings_test.go` has five of them in reduced form; each fails without its fix.

@@ -161,15 +161,17 @@ func (r *Range) hasEnoughReports() bool {
 	newest, published := r.recovery.newest, r.host.overlay.LocateRange(r.id)
 	hasReported := func(m member) bool { return r.recovery.reports[m.id] != nil }
 	voters := newest.listVoters()
+	incoming, outgoing := newest.findMajorities(func(m member) bool { return !hasReported(m) })
+	isAwaitingPeer := slices.ContainsFunc(voters, func(m member) bool { return m.id != r.replicaID && !hasReported(m) })
 	switch {
-	case len(voters) == 1 && voters[0].id == r.replicaID:
+	case (incoming || outgoing) && !isAwaitingPeer:
+		// This replica is the sole voter, at least of one half of a joint configuration.
 		return !newest.isOlderThan(published.Generation, published.ConfigIndex) &&
 			(r.isContinuous() || r.host.env.Scheduler.Since(r.host.startedAt) >= soleVoterDelay)
 	case r.canSkipVoteFloor():
 		return newest.hasQuorum(func(m member) bool { return m.id == r.replicaID || hasReported(m) })
 	default:
 		// This replica and the silent ones must not be a majority of either set of voters.
-		incoming, outgoing := newest.findMajorities(func(m member) bool { return !hasReported(m) })
 		return !incoming && !outgoing
 	}
 }

@@ -152,3 +152,15 @@ func TestUnusableStoresAreRefused(t *testing.T) {
 		require.ErrorContains(t, c.startServer(server), expectedError)
 	}
 }
+
+func TestSoleVoterOfJointConfigurationRecoversFromPowerLoss(t *testing.T) {
+	c := startCluster(t, 1, 1, 1)
+	founder := c.servers[0]
+	count := c.mustStore(founder, 0)
+	c.addServer()
+	require.True(t, c.network.RunUntil(func() bool { return c.findLeader(0).HandoffPhase() == PhaseJoint }, 10*time.Second))
+	c.powerOffServers(founder)
+	c.bootServers(founder)
+	c.waitForConvergence(20 * time.Second)
+	require.Equal(t, count, c.mustFetch(founder, 0))
+}

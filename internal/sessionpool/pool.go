@@ -26,6 +26,8 @@ const (
 	// A further bootstrap address is dialed at most once per bootstrapInterval.
 	bootstrapInterval     = 250 * time.Millisecond
 	maxBootstrapDialCount = 3
+	// bootstrapSeriesLength is how many addresses one PickEntry dials in turn, unless one answers.
+	bootstrapSeriesLength = 6
 	// minDialDuration gives a busy server time to admit a handshake before it is abandoned.
 	minDialDuration = 2 * time.Second
 )
@@ -35,6 +37,7 @@ type pooledSession struct {
 	session     *transport.Session
 	userCount   int
 	unusedSince clock.Time
+	pickedAt    clock.Time
 }
 
 // Pool holds at most one session per server. It is not safe for concurrent use.
@@ -46,11 +49,12 @@ type Pool struct {
 	owners     map[*transport.Session]*pooledSession
 	closeTimer *clock.Timer
 
-	bootstrap      []netip.AddrPort
-	bootstrapIndex int
-	bootstrapDials []*transport.Session
-	nextBootstrap  clock.Time
-	bootstrapTimer *clock.Timer
+	bootstrap          []netip.AddrPort
+	bootstrapIndex     int
+	bootstrapDials     []*transport.Session
+	nextBootstrap      clock.Time
+	bootstrapTimer     *clock.Timer
+	remainingDialCount int
 }
 
 // New returns a pool that dials the bootstrap addresses, of which there must be one, in turn from
@@ -145,30 +149,41 @@ func (p *Pool) LastReceived() (latest clock.Time) {
 	return latest
 }
 
-// PickEntry returns a session to some server that has answered recently: the nearest for attempt
-// 0, and others in turn for later attempts, for which it also dials a bootstrap
-// address. It returns nil if there is no such session yet.
+// PickEntry returns a session to the server that is the most likely to answer soon, or nil if none
+// has answered recently. After attempt 0, or without such a server, it also dials bootstrap addresses.
 func (p *Pool) PickEntry(attempt int) *transport.Session {
-	var candidates []*transport.Session
-	for _, entry := range p.entries {
-		if entry.session.IsEstablished() && p.env.Scheduler.Since(entry.session.LastReceived()) < SilenceLimit {
-			candidates = append(candidates, entry.session)
-		}
-	}
+	now := p.env.Scheduler.Now()
+	candidates := slices.DeleteFunc(slices.Clone(p.entries), func(entry *pooledSession) bool {
+		return !entry.session.IsEstablished() || now.Sub(entry.session.LastReceived()) >= SilenceLimit
+	})
 	if attempt > 0 || len(candidates) == 0 {
+		p.remainingDialCount = bootstrapSeriesLength
 		p.dialBootstrap()
 	}
 	if len(candidates) == 0 {
 		return nil
 	}
-	getCost := func(session *transport.Session) time.Duration {
-		if p.env.Scheduler.Since(session.LastReceived()) > recentContact {
-			return session.RoundTripTime() + SilenceLimit
-		}
-		return session.RoundTripTime()
+	picked := slices.MinFunc(candidates, func(a, b *pooledSession) int {
+		return cmp.Or(cmp.Compare(a.getUnansweredPick(now), b.getUnansweredPick(now)), cmp.Compare(a.estimateCost(now), b.estimateCost(now)))
+	})
+	picked.pickedAt = now
+	return picked.session
+}
+
+// getUnansweredPick returns when the session was last picked if an answer is overdue, or else zero.
+func (s *pooledSession) getUnansweredPick(now clock.Time) clock.Time {
+	if s.session.LastReceived() > s.pickedAt || now.Sub(s.pickedAt) <= s.session.RoundTripTime() {
+		return 0
 	}
-	slices.SortStableFunc(candidates, func(a, b *transport.Session) int { return cmp.Compare(getCost(a), getCost(b)) })
-	return candidates[attempt%len(candidates)]
+	return s.pickedAt
+}
+
+// estimateCost prefers a server that was just heard, and then a near one.
+func (s *pooledSession) estimateCost(now clock.Time) time.Duration {
+	if now.Sub(s.session.LastReceived()) > recentContact {
+		return s.session.RoundTripTime() + SilenceLimit
+	}
+	return s.session.RoundTripTime()
 }
 
 func (p *Pool) dialBootstrap() {
@@ -184,7 +199,7 @@ func (p *Pool) dialBootstrap() {
 	}
 	p.bootstrapIndex = (p.bootstrapIndex + 1) % len(p.bootstrap)
 	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(p.bootstrap[p.bootstrapIndex], wire.ID{}))
-	if len(p.bootstrapDials) < maxBootstrapDialCount {
+	if p.remainingDialCount--; p.remainingDialCount > 0 {
 		p.bootstrapTimer.ResetAt(p.nextBootstrap)
 	}
 }
