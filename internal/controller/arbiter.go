@@ -41,9 +41,13 @@ type arbiter struct {
 type leaderState struct {
 	contacts  map[requester]*contact
 	renewedAt clock.Time
-	// endingToken is a hold whose end has been proposed, at endingAt. It is never renewed again.
+	// endingToken is a hold whose end has been proposed. It is never renewed again, and has no
+	// frame later than endingAt.
 	endingToken uint64
 	endingAt    clock.Time
+	// isGrantDue lets the next grant follow the cancellation of a holder in the same round trip.
+	isGrantDue    bool
+	lastRequestAt clock.Time
 	// nextProposalAt is clock.Never while a proposal of the arbiter's own is in progress.
 	nextProposalAt    clock.Time
 	pendingQueueCount int
@@ -61,6 +65,9 @@ func (a *arbiter) getTime() clock.Time { return a.floors.service.env.Scheduler.N
 func (a *arbiter) getState() *wire.FloorState { return a.floors.table.GetFloor(a.group) }
 
 func (a *arbiter) resetLeaderState() {
+	if head := a.getHeadTransmission(); head.FloorRequest != nil {
+		a.floors.sendStatus(head, floor.Status{})
+	}
 	a.leaderState = leaderState{}
 	a.timer.ResetAfter(0)
 }
@@ -157,13 +164,19 @@ func (a *arbiter) evaluate() {
 // selectCommand returns the grant, expiry or revocation that is due, or nil.
 func (a *arbiter) selectCommand() *wire.FloorCommand {
 	state := a.getState()
-	if state.GetHeld() {
+	if state.GetHeld() && !a.isGrantDue {
 		return a.selectHolderCommand(state)
 	}
+	a.isGrantDue = false
 	if len(state.GetQueue()) == 0 || !a.isDue(a.getEarliestHold().Add(-grantLeadTime)) {
 		return nil
 	}
-	if _, reason := a.floors.checkPermission(a.group, state.Queue[0]); reason != wire.Reason_REASON_UNSPECIFIED {
+	_, reason := a.floors.checkPermission(a.group, state.Queue[0])
+	if head := a.contacts[getRequester(state.Queue[0])]; head != nil && a.lastRequestAt.Sub(head.receivedAt) > floor.LeaseDuration {
+		// Others have reached this server for a whole lease in which the head has not.
+		reason = wire.Reason_REASON_LEASE_EXPIRED
+	}
+	if reason != wire.Reason_REASON_UNSPECIFIED {
 		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: state.Queue[0], Reason: reason}
 	}
 	return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_GRANT, Token: state.Token}

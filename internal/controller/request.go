@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"ringtalk/internal/clock"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
@@ -14,7 +15,8 @@ const maxContactCount = 4096
 
 // contact is the leader's means to reach one handset instance with an open request.
 type contact struct {
-	latest transmission
+	latest     transmission
+	receivedAt clock.Time
 	// isProposing suppresses duplicate log entries for retransmissions.
 	isProposing bool
 }
@@ -79,20 +81,14 @@ func (f *rangeFloors) refuseRequest(group wire.ID, request transmission, reason 
 
 func (a *arbiter) handleOpenRequest(request transmission, status floor.Status, allowed permission, refusal wire.Reason) {
 	sender := a.recordContact(request)
+	a.lastRequestAt = a.getTime()
 	isHolder := status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED || status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED
 	switch {
 	case sender == nil:
 		a.floors.service.endpoint.CountDrop(transport.DropOverloaded)
 	case sender.isProposing:
 	case request.Release:
-		if isHolder {
-			a.markHoldEnding()
-		}
-		reason := wire.Reason_REASON_CANCELLED
-		if request.Holding {
-			reason = wire.Reason_REASON_RELEASED
-		}
-		a.proposeEnd(sender, request, reason)
+		a.handleRelease(sender, request, isHolder)
 	case isHolder && request.DeclinedToken == a.heldToken:
 		a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: a.heldToken})
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN:
@@ -104,6 +100,20 @@ func (a *arbiter) handleOpenRequest(request transmission, status floor.Status, a
 	default:
 		a.floors.sendStatus(request, status)
 	}
+}
+
+func (a *arbiter) handleRelease(sender *contact, request transmission, isHolder bool) {
+	if isHolder {
+		a.isGrantDue = a.markHoldEnding() && !request.Holding
+		silence := time.Duration(request.SilenceMs) * time.Millisecond
+		a.endingAt = min(a.endingAt, a.getTime().Add(clock.MaxDrift(silence)-silence))
+		a.timer.ResetAfter(0)
+	}
+	reason := wire.Reason_REASON_CANCELLED
+	if request.Holding {
+		reason = wire.Reason_REASON_RELEASED
+	}
+	a.proposeEnd(sender, request, reason)
 }
 
 // recordContact returns the contact of the request's sender, or nil if there is no room for it.
@@ -121,7 +131,7 @@ func (a *arbiter) recordContact(request transmission) *contact {
 		a.contacts[key] = sender
 	}
 	if request.Entry.Request >= sender.latest.Entry.Request {
-		sender.latest = request
+		sender.latest, sender.receivedAt = request, a.getTime()
 	}
 	return sender
 }

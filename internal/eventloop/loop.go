@@ -33,7 +33,7 @@ type Config struct {
 	CoalesceInterval time.Duration
 }
 
-// DefaultCoalesceInterval suits servers and load generators; journal/wake-up-cost.md has the trade-off.
+// DefaultCoalesceInterval suits servers; journal/wake-up-cost.md has the trade-off.
 const DefaultCoalesceInterval = 4 * time.Millisecond
 
 // Loop runs any number of machines on one goroutine.

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,15 +18,15 @@ const (
 	proxyAllowance = 40 * time.Millisecond
 )
 
-// RoundTripTime returns the longest round trip to a responsive parent.
-func (s *Subscription) RoundTripTime() time.Duration {
-	var longest time.Duration
+// GetRoundTripRange returns the shortest and longest round trip to a responsive parent, or zeros.
+func (s *Subscription) GetRoundTripRange() (shortest, longest time.Duration) {
 	for _, parent := range s.parents {
 		if parent.isResponsive() {
-			longest = max(longest, parent.getRoundTripTime())
+			roundTrip := parent.getRoundTripTime()
+			shortest, longest = min(cmp.Or(shortest, roundTrip), roundTrip), max(longest, roundTrip)
 		}
 	}
-	return longest
+	return shortest, longest
 }
 
 // SelectTalkTargets passes to send the sessions that must carry a talker's frames: parents in

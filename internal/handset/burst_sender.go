@@ -36,7 +36,7 @@ type burstSender struct {
 	// wait for their batch to fill, at the latest until flushAt.
 	acknowledgedEnd, sentEnd uint32
 	flushAt                  clock.Time
-	lastFlush                clock.Time
+	lastFlush, lastCapture   clock.Time
 }
 
 func (c *call) startSender(hold *press) {
@@ -44,7 +44,7 @@ func (c *call) startSender(hold *press) {
 		c.sender.timer.Stop()
 	}
 	framesPerDatagram := c.handset.config.FramesPerDatagram
-	if c.receiver.Route().GetUsesRelays() && c.receiver.RoundTripTime() > wire.FrameDuration {
+	if roundTrip, _ := c.receiver.GetRoundTripRange(); c.receiver.Route().GetUsesRelays() && roundTrip > wire.FrameDuration {
 		framesPerDatagram = min(framesPerDatagram, relayFramesPerDatagram)
 	}
 	c.sender = &burstSender{
@@ -64,6 +64,7 @@ func (s *burstSender) addFrame(payload []byte, capture clock.Time) error {
 		return ErrFrameRateTooHigh
 	}
 	s.batch.Frames = append(s.batch.Frames, wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload})
+	s.lastCapture = max(s.lastCapture, capture)
 	isFirst := s.buffer.Insert(now, &s.batch, fanout.FromTalker).StartsBurst
 	s.batch.FirstSequence, s.batch.Frames = s.batch.EndSequence(), s.batch.Frames[:0]
 	// The first frame goes alone, to announce the burst.

@@ -43,7 +43,8 @@ func (p *press) transmitIfDue() {
 	now, state := p.call.getTime(), &p.exchange
 	if now >= state.nextSend {
 		if state.unansweredCount == 0 {
-			state.overdueAt = now.Add(p.call.receiver.RoundTripTime() + commitAllowance)
+			_, longestRoundTrip := p.call.receiver.GetRoundTripRange()
+			state.overdueAt = now.Add(longestRoundTrip + commitAllowance)
 		}
 		state.unansweredCount++
 		state.nonces = append(slices.DeleteFunc(state.nonces, func(nonce clock.Time) bool { return now.Sub(nonce) > floor.LeaseDuration }), now)
@@ -53,6 +54,9 @@ func (p *press) transmitIfDue() {
 		}
 		// Another gateway may have held a resumed press.
 		request.Holding = p.token != 0 || request.Release && (p.call.handset.hasResumed || p.wasForgotten)
+		if sender := p.call.sender; request.Release && !p.call.handset.hasResumed && sender != nil && sender.batch.Token == p.token {
+			request.SilenceMs = uint32(min(now.Sub(sender.lastCapture), floor.LeaseDuration).Milliseconds())
+		}
 		p.call.receiver.SendRequest(wire.KindFloorRequest, request, state.unansweredCount-1, request.Overdue)
 		state.nextSend = p.computeRetransmissionTime(now)
 	}

@@ -14,7 +14,8 @@ import (
 const (
 	// noQuorumTimeout is how long a request may go unacknowledged. The promise is 2 s.
 	noQuorumTimeout = 1850 * time.Millisecond
-	// pollInterval applies to a queued request. A grant from the queue echoes the latest poll.
+	// pollInterval applies to a queued request, and half of it to the head of the queue, which a
+	// new controller must hear from. A grant from the queue echoes the latest poll.
 	pollInterval = time.Second
 	// renewalInterval leaves the rest of the lease for a failover.
 	renewalInterval = 700 * time.Millisecond
@@ -69,9 +70,9 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 	if len(c.presses) >= maxPressCount {
 		c.presses[slices.IndexFunc(c.presses, func(candidate *press) bool { return !candidate.isOpen() })].remove()
 	}
-	// Receivers shorten the lifetime by half of the talker's shortest round trip and half of their
-	// own. The shortest is taken to be four fifths of the mean.
-	frameLifetime := fanout.PlayoutDeadline + c.receiver.RoundTripTime()*4/5
+	// Receivers shorten the lifetime by about half of the talker's round trip and half of their own.
+	shortestRoundTrip, _ := c.receiver.GetRoundTripRange()
+	frameLifetime := fanout.PlayoutDeadline + shortestRoundTrip
 	p := &press{call: c, id: id, phaseStart: c.getTime(), entry: &wire.FloorEntry{
 		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
 		FrameLifetimeMs: uint32(frameLifetime.Milliseconds()),
@@ -157,6 +158,9 @@ func (p *press) handleRouteChange() {
 }
 
 func (p *press) handleStatus(status *wire.FloorStatus) {
+	if status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN && p.exchange.unansweredCount == 0 {
+		p.scheduleExchange(p.call.getTime())
+	}
 	if status.Epoch.Compare(p.epoch) < 0 && !mutation.IsRemoved(mutation.EpochFence) {
 		return
 	}
@@ -193,7 +197,7 @@ func (p *press) handleQueued(position int) {
 	if p.phase > phaseQueued {
 		return
 	}
-	p.scheduleExchange(p.call.getTime().Add(pollInterval))
+	p.scheduleExchange(p.call.getTime().Add(time.Duration(min(position, 2)) * pollInterval / 2))
 	if position != p.position {
 		p.phase, p.position = phaseQueued, position
 		p.emitEvent(Event{Type: EventQueued, Position: position})

@@ -15,6 +15,9 @@ const (
 	initialClockRecords = 4
 	// maxEchoDelay limits the error that clock drift adds to a round-trip sample.
 	maxEchoDelay = 20 * time.Second
+	// significantCorrection is a tightening of a bound which shows that earlier samples were delayed,
+	// as they are when many handsets connect at once.
+	significantCorrection = 20 * time.Millisecond
 	// roundTripSmoothing is the inverse weight of a new sample, as in RFC 6298.
 	roundTripSmoothing = 8
 )
@@ -108,6 +111,12 @@ func (c *peerClock) handleRecord(record []byte, now clock.Time) {
 	}
 	if isContradicted || upper.local < knownUpper {
 		c.upper = upper
+	}
+	if knownUpper.Sub(upper.local) > significantCorrection {
+		c.nextRecordAt = now // The peer's lower bound is as loose as this upper bound was.
+	}
+	if max(knownUpper.Sub(upper.local), lower.local.Sub(knownLower)) > significantCorrection {
+		c.roundTripSampleCount = 0
 	}
 	if echo := parseTime(record[2*timeSize:]); echo > 0 {
 		c.addRoundTripSample(max(now.Sub(echo), 0))

@@ -380,6 +380,8 @@ type FloorRequest struct {
 	// A grant that was pre-empted before it arrived. The handset will never use it, and the request
 	// returns to the queue.
 	DeclinedToken uint64 `protobuf:"varint,10,opt,name=declined_token,json=declinedToken,proto3" json:"declined_token,omitempty"`
+	// In a release: the time since the last frame was captured, which shortens the wait for its expiry.
+	SilenceMs     uint32 `protobuf:"varint,11,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,7 +486,15 @@ func (x *FloorRequest) GetDeclinedToken() uint64 {
 	return 0
 }
 
-// FloorStatus is the controller's answer to a FloorRequest.
+func (x *FloorRequest) GetSilenceMs() uint32 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
+// FloorStatus is the controller's answer to a FloorRequest. With FLOOR_PHASE_UNKNOWN, a former
+// controller asks the handset to repeat its request to the new one.
 type FloorStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1005,7 +1015,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb2\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd1\x02\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1017,7 +1027,9 @@ const file_floor_proto_rawDesc = "" +
 	"\x05proxy\x18\b \x01(\fR\x05proxy\x12\x1b\n" +
 	"\thop_count\x18\t \x01(\rR\bhopCount\x12%\n" +
 	"\x0edeclined_token\x18\n" +
-	" \x01(\x04R\rdeclinedToken\"\xbb\x02\n" +
+	" \x01(\x04R\rdeclinedToken\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\v \x01(\rR\tsilenceMs\"\xbb\x02\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +

@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/eventloop"
 )
 
-const lagProbeInterval = 10 * time.Millisecond
+const (
+	lagProbeInterval = 10 * time.Millisecond
+	// coalesceInterval is short because it adds to the workload's link delay, once per timer and datagram.
+	coalesceInterval = time.Millisecond
+)
 
 // shard is one event loop with its handsets. Its fields belong to the loop's goroutine.
 type shard struct {
@@ -32,7 +35,7 @@ type shard struct {
 }
 
 func startShard(generator *Generator) (*shard, error) {
-	loop, err := client.StartLoop(client.LoopConfig{CoalesceInterval: eventloop.DefaultCoalesceInterval})
+	loop, err := client.StartLoop(client.LoopConfig{CoalesceInterval: coalesceInterval})
 	if err != nil {
 		return nil, err
 	}
