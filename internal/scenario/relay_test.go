@@ -100,25 +100,53 @@ func TestFaultyRelayIsBypassed(t *testing.T) {
 	}
 }
 
+// repairCost is the traffic of one run.
+type repairCost struct {
+	repairMessageCount int
+	// datagramCounts and isChild are by member index. The counts cover the second after the departure.
+	datagramCounts []int
+	isChild        []bool
+}
+
+func measureRepairCost(t *testing.T, memberCount int, killsRelay bool) (cost repairCost) {
+	f := startCluster(t, 30)
+	relay := f.createRelayGroup(memberCount)
+	f.startTalking(f.members[0])
+	f.RunFor(2 * time.Second)
+	if killsRelay {
+		f.InjectHandsetFault(workload.ActionKill, relay)
+	}
+	cost.datagramCounts = f.countDatagramsDuring(time.Second)
+	for _, server := range f.Servers {
+		cost.repairMessageCount += int(server.Node.Forwarder.Stats().NacksReceived + server.Node.Forwarder.Stats().RepairsSent)
+	}
+	for _, member := range f.members {
+		cost.isChild = append(cost.isChild, member.Core.Stats().RelaysBypassed > 0)
+	}
+	f.requireEveryFrame()
+	return cost
+}
+
+// In a large group, jitter varies the traffic of a second by more than a departure does. The
+// baseline is therefore a run with the same seed and no departure.
 func TestRepairAfterRelayDepartureDoesNotGrowWithGroupSize(t *testing.T) {
 	for name, memberCount := range map[string]int{"200_members": 200, "2000_members": 2000} {
-		t.Run(name, func(t *testing.T) {
-			f := startCluster(t, 30)
-			relay := f.createRelayGroup(memberCount)
-			f.startTalking(f.members[0])
-			f.RunFor(2 * time.Second)
-			baseline := f.countDatagramsDuring(time.Second)
-			f.InjectHandsetFault(workload.ActionKill, relay)
-			childCount, extraCount := 0, 0
-			for index, count := range f.countDatagramsDuring(time.Second) {
-				if f.members[index].Core.Stats().RelaysBypassed > 0 {
-					childCount, extraCount = childCount+1, extraCount+count-baseline[index]
-				}
+		var baseline, departure repairCost
+		require.True(t, t.Run(name, func(t *testing.T) {
+			t.Run("baseline", func(t *testing.T) { baseline = measureRepairCost(t, memberCount, false) })
+			t.Run("departure", func(t *testing.T) { departure = measureRepairCost(t, memberCount, true) })
+		}))
+		childCount, childDatagramCount, otherDatagramCount := 0, 0, 0
+		for index, count := range departure.datagramCounts {
+			if extraCount := count - baseline.datagramCounts[index]; departure.isChild[index] {
+				childCount, childDatagramCount = childCount+1, childDatagramCount+extraCount
+			} else {
+				otherDatagramCount += extraCount
 			}
-			t.Logf("%d children sent and received %d more datagrams than in the second before", childCount, extraCount)
-			require.Equal(t, 8, childCount)
-			require.Less(t, extraCount, 8*60)
-			f.requireEveryFrame()
-		})
+		}
+		repairMessageCount := departure.repairMessageCount - baseline.repairMessageCount
+		t.Logf("%s: %+d repair messages, %+d datagrams of children, %+d of other members", name, repairMessageCount, childDatagramCount, otherDatagramCount)
+		require.Equal(t, 8, childCount)
+		require.Less(t, max(repairMessageCount, childDatagramCount, otherDatagramCount), 8*60)
 	}
 }
