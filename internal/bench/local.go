@@ -22,7 +22,7 @@ import (
 const (
 	setUpTimeout = 5 * time.Minute
 	// connectionsPerSecondPerLoop paces the handshakes, which share the host's cores with the servers.
-	connectionsPerSecondPerLoop = 250
+	connectionsPerSecondPerLoop = 80
 	// joinTimeout bounds the wait for the handsets to join after the last one has started.
 	joinTimeout = 30 * time.Second
 )
