@@ -101,8 +101,11 @@ func (p *Plan) planIncidents() {
 			CreateAt:          incident.At.Duration(),
 			RequestsPerSecond: incident.RequestsPerSecond,
 		})
-		for order, handset := range random.Perm(p.Workload.Handsets)[:incident.Members] {
-			joinAt := incident.At + incident.JoinWindow*Seconds(order+1)/Seconds(incident.Members)
+		for order, handset := range random.Perm(p.Workload.Handsets)[:incident.InitialMembers+incident.Members] {
+			joinAt := incident.At
+			if order >= incident.InitialMembers {
+				joinAt += incident.JoinDelay + incident.JoinWindow*Seconds(order-incident.InitialMembers+1)/Seconds(incident.Members)
+			}
 			p.addMembership(Membership{Handset: handset, Group: len(p.Groups) - 1, JoinAt: joinAt.Duration()})
 		}
 	}

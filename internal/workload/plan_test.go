@@ -90,3 +90,15 @@ func TestIncidentBecomesTheBusiestGroup(t *testing.T) {
 	require.Equal(t, "group-1", plan.Groups[plan.FindBusiestGroup(21*time.Second)].Name)
 	require.Equal(t, "incident-1", plan.Groups[plan.FindBusiestGroup(25*time.Second)].Name)
 }
+
+func TestInitialMembersJoinBeforeTheJoinWindow(t *testing.T) {
+	workload := loadStorm(t)
+	workload.RelayChurn = RelayChurn{}
+	workload.Incidents = []Incident{{At: 1, InitialMembers: 2, JoinDelay: 5, Members: 2, JoinWindow: 4}}
+	plan := NewPlan(workload)
+	var joinSeconds []float64
+	for _, member := range plan.Groups[len(plan.Groups)-1].Members {
+		joinSeconds = append(joinSeconds, member.JoinAt.Seconds())
+	}
+	require.Equal(t, []float64{1, 1, 8, 10}, joinSeconds)
+}

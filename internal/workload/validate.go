@@ -108,6 +108,8 @@ func (w *Workload) validateIncident(incident Incident, prefix string) error {
 	return errors.Join(
 		checkRange(prefix+"at_s", incident.At, 0, w.Duration),
 		checkRange(prefix+"members", incident.Members, 1, w.Handsets),
+		checkRange(prefix+"initial_members", incident.InitialMembers, 0, max(w.Handsets-incident.Members, 0)),
+		checkRange(prefix+"join_delay_s", incident.JoinDelay, 0, maxDuration),
 		checkRange(prefix+"join_window_s", incident.JoinWindow, 0, maxDuration),
 		checkRange(prefix+"requests_per_s", incident.RequestsPerSecond, 0, maxPressCount),
 	)

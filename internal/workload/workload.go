@@ -115,4 +115,7 @@ type Incident struct {
 	Members           int     `json:"members" required:"true"`
 	JoinWindow        Seconds `json:"join_window_s"`
 	RequestsPerSecond float64 `json:"requests_per_s"`
+	// InitialMembers join at At, in addition to Members, whose JoinWindow starts JoinDelay later.
+	InitialMembers int     `json:"initial_members"`
+	JoinDelay      Seconds `json:"join_delay_s"`
 }
