@@ -38,9 +38,11 @@ func (a *arbiter) getHeadTransmission() transmission {
 	return transmission{}
 }
 
-// isRenewable reports whether request belongs to a hold that is neither revoked nor ending.
+// isRenewable reports whether request belongs to a hold that is neither revoked nor ending. A hold
+// of an earlier generation may continue but not start.
 func (a *arbiter) isRenewable(request transmission) bool {
 	return request.FloorRequest != nil && a.endingToken != a.heldToken &&
+		(request.Holding || !floor.PrecedesGeneration(a.heldToken, a.floors.epoch.GetGeneration())) &&
 		floor.GetStatus(a.getState(), request.Entry).Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED
 }
 

@@ -170,7 +170,7 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	state := a.getState()
 	request.Entry.Priority = min(max(request.Entry.Priority, 1), allowed.maxPriority)
 	// Counting the proposals in progress keeps a flood of presses out of the log.
-	if floor.IsQueueFull(state, request.Entry.Priority, allowed.queueLimit-a.pendingQueueCount) {
+	if floor.IsQueueFull(len(state.GetQueue())+a.pendingQueueCount, request.Entry.Priority, allowed.queueLimit) {
 		delete(a.contacts, getRequester(request.Entry))
 		a.floors.refuseRequest(a.group, request, wire.Reason_REASON_QUEUE_FULL)
 		return

@@ -72,6 +72,7 @@ type Subscription struct {
 	refusal          wire.Reason
 	refusalCount     int
 	discoveryAttempt int
+	lastDiscovery    clock.Time
 	nextDiscovery    clock.Time
 }
 
@@ -247,11 +248,20 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 
 func (s *Subscription) discoverParents(now clock.Time) {
 	if now >= s.nextDiscovery {
+		s.lastDiscovery = now
 		s.nextDiscovery = now.Add(s.env.ComputeBackoff(minDiscoveryInterval, maxDiscoveryInterval, s.discoveryAttempt))
 		s.config.Discover(s.discoveryAttempt)
 		s.discoveryAttempt++
 	}
 	s.timer.ResetIfEarlier(s.nextDiscovery)
+}
+
+// endDiscoveryBackoff looks for a parent soon if none answers, because a request waits for one.
+func (s *Subscription) endDiscoveryBackoff() {
+	if !slices.ContainsFunc(s.parents, (*parent).isResponsive) {
+		s.nextDiscovery = min(s.nextDiscovery, s.lastDiscovery.Add(minDiscoveryInterval))
+		s.timer.ResetIfEarlier(s.nextDiscovery)
+	}
 }
 
 func (s *Subscription) computeState() State {

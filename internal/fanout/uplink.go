@@ -87,6 +87,9 @@ func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIn
 	} else {
 		targets = targets[copyIndex%len(targets):][:1]
 	}
+	if isOverdue {
+		s.endDiscoveryBackoff()
+	}
 	for _, parent := range targets {
 		if session := parent.getSession(); session != nil {
 			session.SendProto(kind, request)

@@ -97,11 +97,11 @@ func endRequest(state *wire.FloorState, request *wire.FloorEntry, reason wire.Re
 
 // IsQueueFull reports whether a request of the given priority finds no room. Emergencies have
 // twice the limit, so that ordinary requests cannot lock them out.
-func IsQueueFull(state *wire.FloorState, priority uint32, queueLimit int) bool {
+func IsQueueFull(queueLength int, priority uint32, queueLimit int) bool {
 	if priority >= EmergencyPriority {
 		queueLimit *= 2
 	}
-	return len(state.GetQueue()) >= queueLimit
+	return queueLength >= queueLimit
 }
 
 func enqueueRequest(state *wire.FloorState, request *wire.FloorEntry, queueLimit int) {
@@ -113,7 +113,7 @@ func enqueueRequest(state *wire.FloorState, request *wire.FloorEntry, queueLimit
 	if isEmergency && len(state.Emergencies) < maxEmergencyCount && !slices.Contains(state.Emergencies, request.Handset) {
 		state.Emergencies = append(state.Emergencies, request.Handset)
 	}
-	if IsQueueFull(state, request.Priority, queueLimit) {
+	if IsQueueFull(len(state.Queue), request.Priority, queueLimit) {
 		endRequest(state, request, wire.Reason_REASON_QUEUE_FULL)
 		return
 	}
@@ -137,6 +137,12 @@ func requeueHolder(state *wire.FloorState, token uint64) {
 		removeInstance(state, state.Grantee)
 		insertRequest(state, state.Grantee, state.Grantee.Priority+1)
 	}
+}
+
+// PrecedesGeneration reports whether token was granted before the recovery or restore that started
+// generation. A higher token may then exist that the log does not show.
+func PrecedesGeneration(token, generation uint64) bool {
+	return token <= generation<<generationTokenShift
 }
 
 // grantHead reports whether it gave the floor to the head of the queue.

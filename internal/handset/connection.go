@@ -1,6 +1,7 @@
 package handset
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -33,12 +34,14 @@ func (h *Handset) startConnectionMonitor() {
 		isRelay := slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.relayLink.session == session })
 		// A revoked or expired certificate fails at every server. Other errors may concern only one.
 		isGeneral := errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrExpired)
-		if isRelay || h.connection.isConnected && !isGeneral || h.connection.rejection == err.Error() {
+		// The text of err also names the server.
+		cause := cmp.Or(errors.Unwrap(err), err).Error()
+		if isRelay || h.connection.isConnected && !isGeneral || h.connection.rejection == cause {
 			return
 		}
 		h.connection.isConnected = false
 		h.connection.timer.ResetAfter(connectionPollInterval)
-		h.connection.rejection, h.connection.rejectedAt = err.Error(), h.env.Scheduler.Now()
+		h.connection.rejection, h.connection.rejectedAt = cause, h.env.Scheduler.Now()
 		h.emitEvent(Event{Type: EventDisconnected, Err: err})
 	})
 }
@@ -57,6 +60,8 @@ func (h *Handset) updateConnection() {
 	}
 	lastReceived := h.pool.LastReceived()
 	isConnected := lastReceived > h.connection.rejectedAt && h.env.Scheduler.Since(lastReceived) < silenceLimit
+	// A server answers a handshake before it sees the certificate, so that answer ends no rejection.
+	isConnected = isConnected && (h.connection.rejection == "" || h.pool.IsAcceptedAfter(h.connection.rejectedAt))
 	if isConnected {
 		h.connection.timer.ResetAt(lastReceived.Add(silenceLimit))
 	} else {

@@ -149,6 +149,13 @@ func (p *Pool) LastReceived() (latest clock.Time) {
 	return latest
 }
 
+// IsAcceptedAfter reports whether a server that accepts the certificate was heard after instant.
+func (p *Pool) IsAcceptedAfter(instant clock.Time) bool {
+	return slices.ContainsFunc(p.entries, func(entry *pooledSession) bool {
+		return entry.session.IsAccepted() && entry.session.LastReceived() > instant
+	})
+}
+
 // PickEntry returns a session to the server that is the most likely to answer soon, or nil if none
 // has answered recently. After attempt 0, or without such a server, it also dials bootstrap addresses.
 func (p *Pool) PickEntry(attempt int) *transport.Session {

@@ -77,6 +77,11 @@ func (s *Session) IsDialed() bool { return s.dialer != nil }
 // IsClosed reports whether the session has ended.
 func (s *Session) IsClosed() bool { return s.isClosed }
 
+// IsAccepted reports whether the session is established and the peer has accepted the certificate.
+func (s *Session) IsAccepted() bool {
+	return s.IsEstablished() && (!s.IsDialed() || s.dialer.phase != phaseConfirming)
+}
+
 // LastReceived returns when the latest authentic datagram arrived, or zero if none has.
 func (s *Session) LastReceived() clock.Time {
 	if s.isLoopback() {
