@@ -18,9 +18,14 @@ type loss struct{ firstCapture, duration time.Duration }
 func (c *checker) checkCompleteness(listener participant, connections []interval) {
 	losses := map[Fault]*loss{}
 	for _, hold := range c.holds[listener.group] {
+		// Servers must not forward what a talker sends after its expulsion.
+		talkerExpelledAt := never
+		if talker := c.findMembership(hold.participant, hold.grantedAt); talker != nil {
+			talkerExpelledAt = talker.expulsion.start
+		}
 		for _, connection := range connections {
 			if hold.handset != listener.handset && connection.overlaps(hold.getHold()) {
-				c.measureBurst(listener, hold.token, interval{connection.start, connection.end - maxFrameDelay}, losses)
+				c.measureBurst(listener, hold.token, interval{connection.start, min(connection.end, talkerExpelledAt) - maxFrameDelay}, losses)
 			}
 		}
 	}

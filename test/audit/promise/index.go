@@ -24,14 +24,22 @@ func (c *checker) addEntry(entry record.Entry) {
 		c.memberships[member] = append(c.memberships[member], &membership{
 			admission: interval{entry.Time, entry.Until}, expulsion: interval{never, never}, isReceiveOnly: entry.IsReceiveOnly, maxBurst: entry.Duration,
 		})
+		// A handset that did not learn of its expulsion reports no new join, and must hear the group.
+		if c.isJoined[member] {
+			c.startConnection(member, entry.Until)
+		}
 	case record.Expel:
 		if ended := c.findMembership(member, entry.Time); ended != nil {
 			ended.expulsion, ended.isRevoked = interval{entry.Time, entry.Until}, entry.IsRevocation
 		}
 		c.endConnection(member, entry.Time)
 	case record.Joined:
+		c.isJoined[member] = true
 		c.startConnection(member, entry.Time)
+	case record.JoinRefused, record.Left:
+		c.isJoined[member] = false
 	case record.Depart:
+		c.isJoined[member] = false
 		c.endConnection(member, entry.Time)
 		if entry.IsAbrupt {
 			c.faults = append(c.faults, Fault{Name: "relay_crash", Severity: Failure, Start: entry.Time, End: entry.Time, Group: entry.Group})

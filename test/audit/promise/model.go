@@ -73,6 +73,7 @@ type model struct {
 	connections map[participant][]interval
 	bursts      map[burstKey]record.Entry
 	playouts    map[playoutKey][]record.Entry
+	isJoined    map[participant]bool
 	isListed    map[participant]bool
 	finishedAt  time.Duration
 }
@@ -81,7 +82,8 @@ func newModel() model {
 	return model{
 		requests: map[requestKey]*request{}, presses: map[string][]*request{}, holds: map[string][]*request{},
 		memberships: map[participant][]*membership{}, connections: map[participant][]interval{},
-		bursts: map[burstKey]record.Entry{}, playouts: map[playoutKey][]record.Entry{}, isListed: map[participant]bool{},
+		bursts: map[burstKey]record.Entry{}, playouts: map[playoutKey][]record.Entry{},
+		isJoined: map[participant]bool{}, isListed: map[participant]bool{},
 	}
 }
 

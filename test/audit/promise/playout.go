@@ -15,6 +15,7 @@ const (
 func (c *checker) checkPlayedFrames(key playoutKey, playouts []record.Entry) {
 	listener, burst := participant{key.handset, key.group}, c.bursts[key.burstKey]
 	supersededAt, previousSequence := c.findSupersessionTime(key.burstKey), -1
+	talker := c.findMembership(participant{burst.Handset, key.group}, burst.Time)
 	isReported := map[Rule]bool{}
 	for _, playout := range playouts {
 		for index, playedAt := range playout.Times {
@@ -31,6 +32,7 @@ func (c *checker) checkPlayedFrames(key playoutKey, playouts []record.Entry) {
 			requireRule(RuleAuthenticFrames, wasSent && burst.Handset != key.handset, "although no other handset sent it")
 			requireRule(RuleFrameDelay, !wasSent || playedAt-burst.Times[sequence] <= maxFrameDelay, "more than 400 ms after its capture")
 			requireRule(RuleListenPermission, member != nil && playedAt <= c.getExpulsionDeadline(listener.group, member), "without a membership")
+			requireRule(RuleListenPermission, talker == nil || playedAt <= c.getExpulsionDeadline(listener.group, talker), "after its talker's expulsion")
 			previousSequence = sequence
 		}
 	}

@@ -26,6 +26,8 @@ const (
 // What a handset reported.
 const (
 	Joined       Kind = "joined"
+	JoinRefused  Kind = "join_refused"
+	Left         Kind = "left"
 	Queued       Kind = "queued"
 	Granted      Kind = "granted"       // Duration is the lease.
 	LeaseRenewed Kind = "lease_renewed" // Duration is the lease.
