@@ -136,7 +136,7 @@ func (w *Workload) validateTotals() error {
 	membershipCount := max(int(float64(w.Handsets)*w.Groups.PerHandset), w.Groups.Count*w.Groups.MinSize)
 	for _, incident := range w.Incidents {
 		requestRate += incident.RequestsPerSecond
-		membershipCount += incident.Members
+		membershipCount += incident.InitialMembers + incident.Members
 	}
 	for _, fault := range w.Faults {
 		if fault.Action == ActionAdd {
