@@ -1,6 +1,7 @@
 package sip
 
 import (
+	"bytes"
 	"crypto/rand"
 	"log/slog"
 	"testing"
@@ -59,6 +60,19 @@ func TestAuthorizationIsValidForOneInvite(t *testing.T) {
 func TestInviteFailsWithoutServers(t *testing.T) {
 	phone := newCaller(t, startIsolatedGateway(t), testGroup)
 	require.Equal(t, sip.StatusServiceUnavailable, phone.sendAuthenticated(sip.INVITE, phone.buildOffer()).StatusCode)
+}
+
+func TestCancelEndsPendingInvite(t *testing.T) {
+	phone := newCaller(t, startIsolatedGateway(t), testGroup)
+	waitForStatus := func(status string) {
+		receiveMatch(t, phone.signalling.datagrams, func(datagram []byte) bool { return bytes.HasPrefix(datagram, []byte("SIP/2.0 "+status)) })
+	}
+	authorization := phone.fetchAuthorization(sip.INVITE)
+	phone.sequence, phone.branch = phone.sequence+1, rand.Text()
+	phone.writeRequest(sip.INVITE, phone.buildOffer(), authorization)
+	waitForStatus("100")
+	phone.writeRequest(sip.CANCEL, "")
+	waitForStatus("487")
 }
 
 func TestNonceIsBoundToAddressAndExpires(t *testing.T) {

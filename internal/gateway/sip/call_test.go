@@ -83,7 +83,7 @@ func TestCallSurvivesServerCrashAndReportsLostMajority(t *testing.T) {
 	require.Contains(t, console.waitForFloorMessage(mcptt.FloorDeny).Fields, mcptt.NewRejectCause(mcptt.CauseNoResources, "no_quorum"))
 
 	network.stopGateway()
-	console.answerRequest(sip.BYE, sip.StatusOK)
+	console.answerBye()
 }
 
 func TestInviteRejections(t *testing.T) {
@@ -104,13 +104,13 @@ func TestCallsOfOneAccountShareHandset(t *testing.T) {
 	replaced := connectCaller(t, network.gateway, testGroup)
 	replaced.acquireFloor()
 	console := connectCaller(t, network.gateway, testGroup)
-	replaced.answerRequest(sip.BYE, sip.StatusOK)
+	replaced.answerBye()
 	other.acquireFloor()
 
 	adminClient, err := network.cluster.NewAdminClient()
 	require.NoError(t, err)
 	require.NoError(t, adminClient.DeleteGroup(t.Context(), "line crew"))
-	other.answerRequest(sip.BYE, sip.StatusOK)
+	other.answerBye()
 	console.acquireFloor()
 	network.requireUplink(t, console)
 }
@@ -144,4 +144,14 @@ func TestCallThroughManyProxiesIsAnswered(t *testing.T) {
 	response := console.sendAuthenticated(sip.INVITE, console.buildOffer(), slices.Repeat([]string{via}, 9)...)
 	require.Equal(t, sip.StatusOK, response.StatusCode)
 	require.Greater(t, len(response.String()), 1300)
+}
+
+func TestRevocationEndsCallAndRejectsNext(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	_, err := network.cluster.Servers()[0].Admin.ChangeHandset(t.Context(), directory.HandsetChange{Mode: directory.ModeRevoke, Name: testUser})
+	require.NoError(t, err)
+	console.answerBye()
+	console = newCaller(t, network.gateway, testGroup)
+	require.Equal(t, sip.StatusForbidden, console.sendAuthenticated(sip.INVITE, console.buildOffer()).StatusCode)
 }

@@ -131,13 +131,13 @@ func (c *caller) sendAuthenticated(method sip.RequestMethod, body string, header
 	return c.sendRequest(method, body, append(headers, c.fetchAuthorization(method))...)
 }
 
-// answerRequest waits for a request from the gateway and answers it with status.
-func (c *caller) answerRequest(method sip.RequestMethod, status int) {
+// answerBye waits for a BYE from the gateway and accepts it.
+func (c *caller) answerBye() {
 	c.t.Helper()
-	datagram := receiveMatch(c.t, c.signalling.datagrams, func(datagram []byte) bool { return bytes.HasPrefix(datagram, []byte(method)) })
+	datagram := receiveMatch(c.t, c.signalling.datagrams, func(datagram []byte) bool { return bytes.HasPrefix(datagram, []byte(sip.BYE)) })
 	request, err := sip.ParseMessage(datagram)
 	require.NoError(c.t, err)
-	c.signalling.sendDatagram(c.t, c.gateway, []byte(buildResponse(request.(*sip.Request), status).String()))
+	c.signalling.sendDatagram(c.t, c.gateway, []byte(buildResponse(request.(*sip.Request), sip.StatusOK).String()))
 }
 
 func (c *caller) sendFloorMessage(messageType mcptt.MessageType) {
