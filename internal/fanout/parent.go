@@ -20,6 +20,8 @@ const (
 const (
 	// unresponsiveAttemptCount is how many Subscribe messages time out before a parent is bypassed.
 	unresponsiveAttemptCount = 3
+	// A parent whose acknowledgements become overdue three times within overdueWindow is avoided.
+	overdueWindow = 2 * time.Second
 	// assumedRoundTrip applies until a session is established.
 	assumedRoundTrip = 120 * time.Millisecond
 )
@@ -59,6 +61,13 @@ type parent struct {
 	lastFrames          clock.Time
 	acknowledgedToken   uint64
 	talkUnansweredSince clock.Time
+	isTalkOverdue       bool
+	// overdueTimes are the last two instants at which acknowledgements became overdue, the older first.
+	overdueTimes [2]clock.Time
+	// isSuspect is set when frames arrive late, until the parent answers a Subscribe promptly.
+	isSuspect bool
+	// slowUntil is set when the parent acknowledges frames late.
+	slowUntil clock.Time
 }
 
 // getSession returns the established session to the parent, or nil.
@@ -81,6 +90,23 @@ func (p *parent) isResponsive() bool { return p.unansweredCount <= unresponsiveA
 func (p *parent) isUsable(now clock.Time) bool { return p.isResponsive() && now >= p.bypassUntil }
 
 func (p *parent) isConfirmed() bool { return p.isResponsive() && p.confirmedMode != ModeNone }
+
+// bypass makes another parent deliver. This one must confirm its mode again before it is relied on.
+func (p *parent) bypass(now clock.Time) {
+	p.bypassUntil, p.confirmedMode = now.Add(bypassDuration), min(p.confirmedMode, ModeStandby)
+}
+
+// recordTimeliness avoids a parent whose acknowledgements keep becoming overdue. Its link is
+// probably losing the listeners' frames as well.
+func (p *parent) recordTimeliness(now clock.Time, isOverdue bool) {
+	if isOverdue && !p.isTalkOverdue {
+		if p.overdueTimes[0] != 0 && now.Sub(p.overdueTimes[0]) < overdueWindow {
+			p.slowUntil = now.Add(bypassDuration)
+		}
+		p.overdueTimes = [2]clock.Time{p.overdueTimes[1], now}
+	}
+	p.isTalkOverdue = isOverdue
+}
 
 // scheduleRefresh makes the next update send a Subscribe, and disregards replies to earlier ones.
 func (p *parent) scheduleRefresh(now clock.Time) { p.nextSend, p.minNonce = now, clock.Never }

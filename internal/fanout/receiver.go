@@ -12,6 +12,10 @@ import (
 const (
 	// primarySilenceLimit is how long a fan-out server may deliver nothing while its standby does.
 	primarySilenceLimit = 150 * time.Millisecond
+	// overtakeMemory is how long it counts against a fan-out server that its standby was first.
+	overtakeMemory = time.Second
+	// lateArrivalAge is the age of an arriving frame from which a loss can hardly be repaired.
+	lateArrivalAge = 230 * time.Millisecond
 	// bypassDuration is how long the standby then stays active before the primary is tried again.
 	bypassDuration = 5 * time.Second
 )
@@ -24,11 +28,13 @@ type Receiver struct {
 	// relayDelay is what the relay in use adds to the direct path; zero without a relay.
 	relayDelay time.Duration
 	// source is the parent that most recently delivered something new.
-	source         wire.ID
-	repairTime     time.Duration
-	waitLimit      time.Duration
-	burstStartedAt clock.Time
-	repair         repairState
+	source            wire.ID
+	repairTime        time.Duration
+	waitLimit         time.Duration
+	burstStartedAt    clock.Time
+	overtakenAt       clock.Time
+	nextLatenessProbe clock.Time
+	repair            repairState
 }
 
 // NewReceiver subscribes to config.Group.
@@ -63,6 +69,7 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		Unsubscribe(r.issueNonce(), session, batch.Group)
 	} else {
 		sender.lastFrames = now
+		r.probeIfLate(now, sender, batch)
 		if batch.Flags&wire.BatchRequestsAck != 0 || batch.FirstSequence == 0 && sender.acknowledgedToken != batch.Token {
 			sender.acknowledgedToken = batch.Token
 			SendRange(session, wire.KindBurstAck, wire.FrameRange{Group: batch.Group, Token: batch.Token})
@@ -81,7 +88,7 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	}
 	if sender != nil {
 		r.source = sender.id
-		r.bypassSilentPrimary(now, sender)
+		r.bypassFailingPrimary(now, sender)
 	}
 	r.repairTime = session.RoundTripTime()
 	if target := r.getRepairTarget(); target != nil && target != sender {
@@ -106,16 +113,33 @@ func (r *Receiver) observeDelay(now clock.Time, batch *wire.FrameBatch, origin O
 	r.delay.observe(age)
 }
 
-// bypassSilentPrimary activates a standby that has frames which the primary parent does not send.
-func (r *Receiver) bypassSilentPrimary(now clock.Time, sender *parent) {
+// bypassFailingPrimary runs when sender has delivered new frames. It activates a standby if the
+// primary parent is silent, or is overtaken again and again.
+func (r *Receiver) bypassFailingPrimary(now clock.Time, sender *parent) {
 	if sender.requestedMode != ModeStandby {
 		return
 	}
 	primary := r.getPrimary(now)
-	if primary != nil && primary != sender && now.Sub(max(primary.lastFrames, r.burstStartedAt)) > primarySilenceLimit {
-		primary.bypassUntil = now.Add(bypassDuration)
-		primary.confirmedMode = min(primary.confirmedMode, ModeStandby)
+	if primary == nil || primary == sender {
+		return
+	}
+	sinceOvertaken := now.Sub(r.overtakenAt)
+	isRepeated := sinceOvertaken > primarySilenceLimit && sinceOvertaken < overtakeMemory && r.relayDelay == 0
+	if sinceOvertaken > primarySilenceLimit {
+		r.overtakenAt = now
+	}
+	if isRepeated || now.Sub(max(primary.lastFrames, r.burstStartedAt)) > primarySilenceLimit {
+		primary.bypass(now)
 		r.timer.ResetAt(now)
+	}
+}
+
+// probeIfLate tests whether a fan-out server, and not the talker, is why its frames are late.
+func (r *Receiver) probeIfLate(now clock.Time, sender *parent, batch *wire.FrameBatch) {
+	isLate := len(batch.Frames) > 0 && batch.Flags&wire.BatchIsRepair == 0 && now.Sub(batch.Frames[0].Capture) > lateArrivalAge+r.relayDelay/2
+	if isLate && r.route.GetDelegated() && now >= r.nextLatenessProbe {
+		sender.isSuspect, r.nextLatenessProbe = true, now.Add(maxRetryInterval)
+		r.RefreshParent(sender.id)
 	}
 }
 

@@ -112,7 +112,8 @@ func (s *Subscription) RefreshParent(server wire.ID) bool {
 
 // HandleEstablished resumes whatever waited for a session to server.
 func (s *Subscription) HandleEstablished(server wire.ID) {
-	if !s.RefreshParent(server) && !slices.ContainsFunc(s.parents, (*parent).isResponsive) {
+	// A refused subscription keeps its backoff, since each discovery may dial another server.
+	if !s.RefreshParent(server) && s.state != Refused && !slices.ContainsFunc(s.parents, (*parent).isResponsive) {
 		s.nextDiscovery, s.discoveryAttempt = 0, 0
 		s.timer.ResetAfter(0)
 	}
@@ -155,6 +156,9 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	parent.confirmedMode, parent.bootID, parent.observedAddress = reply.Mode, reply.BootId, reply.ObservedAddress
 	parent.unansweredCount, parent.nextSend = 0, s.computeRefreshTime(now, parent)
 	parent.warmAt = now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond)
+	if parent.isSuspect = parent.isSuspect && s.isSlow(now.Sub(clock.Time(reply.Nonce))); parent.isSuspect {
+		parent.bypass(now)
+	}
 	s.refusalCount, s.discoveryAttempt = 0, 0
 	s.considerRoute(parent, reply.Route)
 	return true
@@ -241,7 +245,7 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	if s.state == Refused {
 		limit = refusedRetryInterval
 	}
-	roundTrip := parent.getRoundTripTime()
+	roundTrip := s.LimitRoundTrip(parent.getRoundTripTime())
 	backoff := s.env.ComputeBackoff(roundTrip/4+replyAllowance, limit, parent.unansweredCount-unresponsiveAttemptCount)
 	parent.nextSend = now.Add(roundTrip + backoff)
 }

@@ -16,6 +16,8 @@ const (
 	talkAckAllowance = 25 * time.Millisecond
 	// proxyAllowance covers the round trip between a fan-out server and a replica.
 	proxyAllowance = 40 * time.Millisecond
+	// slowParentMargin is by how much a parent must exceed the shortest round trip to be avoided.
+	slowParentMargin = 55 * time.Millisecond
 )
 
 // GetRoundTripRange returns the shortest and longest round trip to a responsive parent, or zeros.
@@ -29,6 +31,18 @@ func (s *Subscription) GetRoundTripRange() (shortest, longest time.Duration) {
 	return shortest, longest
 }
 
+func (s *Subscription) isSlow(roundTrip time.Duration) bool {
+	shortest, _ := s.GetRoundTripRange()
+	return roundTrip > shortest+slowParentMargin
+}
+
+// LimitRoundTrip caps a round trip that is used in a timeout. A failing server inflates its own,
+// and would otherwise postpone the moment at which it is bypassed.
+func (s *Subscription) LimitRoundTrip(roundTrip time.Duration) time.Duration {
+	shortest, _ := s.GetRoundTripRange()
+	return min(roundTrip, cmp.Or(shortest, roundTrip)+2*slowParentMargin)
+}
+
 // SelectTalkTargets passes to send the sessions that must carry a talker's frames: parents in
 // route order, until pathCount of them acknowledge on time and have all their listeners. Audio
 // therefore moves to another replica without a failure detector or an election.
@@ -37,16 +51,19 @@ func (s *Subscription) GetRoundTripRange() (shortest, longest time.Duration) {
 func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send func(session *transport.Session, isFailover bool)) {
 	now := s.env.Scheduler.Now()
 	isFailover := false
-	for _, parent := range s.parents {
+	for index := range 2 * len(s.parents) {
+		// Slow parents come in a second pass.
+		parent, isSecondPass := s.parents[index%len(s.parents)], index >= len(s.parents)
 		session := parent.getSession()
-		if session == nil {
+		if session == nil || isSecondPass != (now < parent.slowUntil) {
 			continue
 		}
-		timeout := session.RoundTripTime() + talkAckAllowance
+		timeout := s.LimitRoundTrip(session.RoundTripTime()) + talkAckAllowance
 		if !parent.isAssigned || s.route.Delegated {
 			timeout += proxyAllowance
 		}
 		isOverdue := parent.talkUnansweredSince != 0 && now.Sub(parent.talkUnansweredSince) >= timeout
+		parent.recordTimeliness(now, isOverdue)
 		isFailover = isFailover || isOverdue
 		if parent.talkUnansweredSince == 0 && (expectsAck || isFailover) {
 			parent.talkUnansweredSince = now
@@ -60,10 +77,16 @@ func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send fu
 	}
 }
 
-// RecordTalkAck notes that server acknowledged a talker's frames.
-func (s *Subscription) RecordTalkAck(server wire.ID) {
-	if parent := s.findParent(server); parent != nil {
-		parent.talkUnansweredSince = 0
+// RecordTalkAck notes that server acknowledged a talker's frames, delay after they were sent. An
+// overloaded server acknowledges steadily but late; the frames then move to another.
+func (s *Subscription) RecordTalkAck(server wire.ID, delay time.Duration) {
+	parent := s.findParent(server)
+	if parent == nil {
+		return
+	}
+	parent.talkUnansweredSince = 0
+	if s.isSlow(delay - proxyAllowance) {
+		parent.slowUntil = s.env.Scheduler.Now().Add(bypassDuration)
 	}
 }
 

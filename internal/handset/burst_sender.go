@@ -93,8 +93,13 @@ func (s *burstSender) handleAck(server wire.ID, ack wire.FrameRange) {
 	if ack.Token != s.batch.Token {
 		return
 	}
-	s.call.receiver.RecordTalkAck(server)
-	oldest := s.buffer.FindPlayable(s.call.getTime(), s.acknowledgedEnd)
+	now := s.call.getTime()
+	var delay time.Duration
+	if newest := s.buffer.FindPlayable(now, ack.End-1); newest != nil {
+		delay = now.Sub(newest.Arrival)
+	}
+	s.call.receiver.RecordTalkAck(server, delay)
+	oldest := s.buffer.FindPlayable(now, s.acknowledgedEnd)
 	if oldest == nil || ack.First <= oldest.Sequence {
 		s.acknowledgedEnd = max(s.acknowledgedEnd, ack.End)
 	}
