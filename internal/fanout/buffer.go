@@ -172,9 +172,8 @@ func (b *Buffer) insertFrame(now clock.Time, sequence uint32, frame *wire.Frame,
 	}
 	slot := &b.slots[sequence%slotCount]
 	if slot.allOrigins == 0 || slot.Sequence != sequence {
-		payload := append(slot.Payload[:0], frame.Payload...)
-		*slot = Slot{Frame: *frame, Arrival: now, Sequence: sequence, Origin: origin}
-		slot.Payload = payload
+		copied := wire.Frame{Capture: frame.Capture, Expiry: frame.Expiry, Payload: append(slot.Payload[:0], frame.Payload...)}
+		*slot = Slot{Frame: copied, Arrival: now, Sequence: sequence, Origin: origin}
 	}
 	insertion.record(sequence, &slot.allOrigins, origin)
 }

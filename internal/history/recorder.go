@@ -35,11 +35,6 @@ func (r *Recorder) RecordJoin(now Time, group string, isIncident bool) {
 	r.sink.Add(&Record{Type: TypeJoin, Time: now, Handset: r.handset, Group: group, Incident: isIncident})
 }
 
-// RecordLeave records that the user leaves group.
-func (r *Recorder) RecordLeave(now Time, group string) {
-	r.sink.Add(&Record{Type: TypeLeave, Time: now, Handset: r.handset, Group: group})
-}
-
 // HasOpenPress reports whether the last press in group has been neither refused nor ended.
 func (r *Recorder) HasOpenPress(group string) bool { return r.findPress(group) != nil }
 

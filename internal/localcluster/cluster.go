@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -207,12 +206,7 @@ func (c *Cluster) GetServer(name string) *Server {
 	return nil
 }
 
-// ListAddresses returns the UDP addresses of the running servers.
-func (c *Cluster) ListAddresses() []netip.AddrPort {
-	return collectFromRunning(c, func(server *Server) netip.AddrPort { return server.Address })
-}
-
-// ListAddressStrings is ListAddresses in the form that the client package takes.
+// ListAddressStrings returns the UDP addresses of the running servers.
 func (c *Cluster) ListAddressStrings() []string {
 	return collectFromRunning(c, func(server *Server) string { return server.Address.String() })
 }

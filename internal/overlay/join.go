@@ -27,6 +27,15 @@ type joinState struct {
 // the only server that it knows of.
 func (o *Overlay) IsJoined() bool { return o.isJoined }
 
+// ListMembersToStore returns the table for Config.Members of the next start. A new server stores no
+// other until it has joined: two that knew only each other would form a ring of their own.
+func (o *Overlay) ListMembersToStore() []Member {
+	if !o.isJoined && !o.hasInitialMembers {
+		return []Member{o.Self()}
+	}
+	return o.Members()
+}
+
 func (o *Overlay) initializeJoin() {
 	o.hasInitialMembers = slices.ContainsFunc(o.ring, func(entry *memberEntry) bool {
 		return entry != o.self && entry.State != StateLeft

@@ -74,13 +74,7 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 func (s *server) watchMembers() <-chan []overlay.Member {
 	tables := make(chan []overlay.Member, 1)
 	ring, scheduler := s.node.Overlay, s.port.Environment().Scheduler
-	timer := scheduler.NewTimer(func() {
-		select {
-		case <-tables:
-		default:
-		}
-		tables <- ring.Members()
-	})
+	timer := scheduler.NewTimer(func() { replaceValue(tables, ring.ListMembersToStore()) })
 	ring.OnMemberChange(func(id wire.ID) {
 		if id == ring.SelfID() {
 			timer.ResetAfter(0)

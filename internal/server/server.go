@@ -116,7 +116,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.replaceAdminHandler()
 	handler := s.buildHTTPHandler()
-	memberChanges := s.watchMembers()
+	memberChanges, sessionChanges := s.watchMembers(), s.watchSessions()
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, lifetime := errgroup.WithContext(lifetime)
@@ -124,6 +124,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return s.serveHTTP(lifetime, listener, handler) })
 	group.Go(func() error { s.maintainKeys(lifetime); return nil })
 	group.Go(func() error { s.persistMembers(lifetime, memberChanges); return nil })
+	group.Go(func() error { s.persistSessions(lifetime, sessionChanges); return nil })
 	select {
 	case <-ctx.Done():
 		s.handOver()

@@ -66,7 +66,9 @@ func (s *Server) applyAction(action workload.Action, targets []*Server) (revert 
 func (s *Server) replaceDisk(disk *storage.MemoryDisk) (restart func()) {
 	s.stopNode()
 	s.Disk.Crash()
-	s.Disk = disk
+	if disk != s.Disk {
+		s.Disk, s.sessionList = disk, nil
+	}
 	return s.startNode
 }
 

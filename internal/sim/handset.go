@@ -21,6 +21,7 @@ type HandsetConfig struct {
 // Handset is a simulated handset and its user. Its methods record what they do in the history.
 type Handset struct {
 	*simnet.Host
+	Credentials *identity.Credentials
 	// Core is the machine of the latest start.
 	Core *handset.Handset
 	// OnEvent and OnFrame, if not nil, observe the handset. They run inside its machine.
@@ -31,7 +32,6 @@ type Handset struct {
 
 	cluster     *Cluster
 	relay       handset.RelayConfig
-	credentials *identity.Credentials
 	recorder    *history.Recorder
 	memberships []*membership
 	faultCount  int
@@ -52,7 +52,7 @@ func (c *Cluster) AddHandset(config HandsetConfig) *Handset {
 		Host:        c.createHost(config.Name, config.Site, c.config.HandsetLink),
 		cluster:     c,
 		relay:       config.Relay,
-		credentials: c.issueCredentials(config.Name, identity.KindHandset),
+		Credentials: c.issueCredentials(config.Name, identity.KindHandset),
 		recorder:    history.NewRecorder(config.Name, c.sink),
 	}
 	c.Handsets = append(c.Handsets, added)
@@ -79,13 +79,6 @@ func (h *Handset) JoinGroup(group *Group) {
 	}
 }
 
-// LeaveGroup stops receiving group. The handset must have no open press in it.
-func (h *Handset) LeaveGroup(group *Group) {
-	h.recorder.RecordLeave(h.cluster.getHistoryTime(), group.Name)
-	h.memberships = slices.DeleteFunc(h.memberships, func(joined *membership) bool { return joined.group == group.Name })
-	h.Call(func() { h.Core.Leave(group.Name) })
-}
-
 // IsReceiving reports whether the handset runs and has a subscription to each of its groups.
 func (h *Handset) IsReceiving() bool {
 	return h.IsRunning() && !slices.ContainsFunc(h.memberships, func(joined *membership) bool { return !joined.isReceiving })
@@ -99,7 +92,7 @@ func (h *Handset) canRelay() bool { return h.relay.UplinkBitsPerSecond > 0 }
 func (h *Handset) startCore() {
 	config := h.cluster.config
 	h.Core = requireValue(handset.New(h.Boot(), handset.Config{
-		Credentials: h.credentials, Servers: h.cluster.sampleBootstrapAddresses(nil), Site: h.Site(), Relay: h.relay,
+		Credentials: h.Credentials, Servers: h.cluster.sampleBootstrapAddresses(nil), Site: h.Site(), Relay: h.relay,
 		FramesPerDatagram: config.FramesPerDatagram, UseHomeServer: config.UseHomeServer,
 		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
 	}))

@@ -26,6 +26,7 @@ type Server struct {
 	cluster      *Cluster
 	credentials  *identity.Credentials
 	knownMembers []overlay.Member
+	sessionList  []byte
 	diskCopy     *storage.MemoryDisk
 	isDraining   bool
 	faultCount   int
@@ -77,13 +78,17 @@ func (s *Server) startNode() {
 			cluster.OnRangeChange(s, rangeID)
 		}
 	})
+	if s.sessionList != nil {
+		requireSuccess(s.Node.Endpoint.ReportLostSessions(s.sessionList))
+	}
 	s.Attach(s.Node)
 }
 
 // stopNode keeps the membership table for the next start, as the server process does.
 func (s *Server) stopNode() {
 	s.requireNoRaftError()
-	s.knownMembers = s.Node.Overlay.Members()
+	s.knownMembers = s.Node.Overlay.ListMembersToStore()
+	s.sessionList = s.Node.Endpoint.ExportHandsetSessions()
 	s.Crash()
 }
 
