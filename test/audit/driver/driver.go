@@ -58,9 +58,8 @@ func Run(ctx context.Context, config Config, workDirectory string, output io.Wri
 		return err
 	}
 	err := errors.Join(d.runLoad(ctx), d.recordFinalMembers(ctx))
-	if err == nil {
-		d.writer.WriteEntry(record.Entry{Kind: record.Finish, Time: d.getTime()})
-	}
+	// The record of a failed run is the one that needs checking most.
+	d.writer.WriteEntry(record.Entry{Kind: record.Finish, Time: d.getTime()})
 	return errors.Join(err, d.writer.Flush())
 }
 
