@@ -45,6 +45,9 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 		if span.First <= maxAnnouncedSequence {
 			t.hintTimer.ResetAfter(hintInterval)
 		}
+		if isNew {
+			defer t.repeatTakeover(span.First)
+		}
 	}
 	var handsetCount uint64
 	t.service.codec.EncodeSpan(now, &t.buffer, span, flags&wire.BatchIsRepair, func(message []byte) {

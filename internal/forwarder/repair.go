@@ -17,6 +17,9 @@ const (
 	repeatDuration   = 330 * time.Millisecond
 	// maxAnnouncedSequence exempts a server that takes over in the middle of a burst.
 	maxAnnouncedSequence = 20
+	// Frames that are minTakeoverAge old when a replica first hears the talker get takeoverCopyCount extra copies.
+	minTakeoverAge    = 150 * time.Millisecond
+	takeoverCopyCount = 5
 
 	// minTransitTime covers the time that a datagram waits in the queues of busy hosts.
 	minTransitTime = 15 * time.Millisecond
@@ -104,5 +107,22 @@ func (t *stream) repeatBurstStart() {
 			t.sendBacklog(child, 0, wire.BatchRequestsAck)
 		}
 		t.announceTimer.ResetIfEarlier(max(overdueAt, now.Add(repeatInterval)))
+	}
+}
+
+// repeatTakeover sends extra copies of the frames with which a talker moved to this replica. They
+// are too old for a NACK, and one lost datagram would cost a listener all of them.
+func (t *stream) repeatTakeover(first uint32) {
+	now := t.getTime()
+	if oldest := t.buffer.FindPlayable(now, first); oldest == nil || now.Sub(oldest.Capture) < minTakeoverAge {
+		return
+	}
+	for _, child := range t.subscribers {
+		if !child.isServer && !t.isDelegated(child) && t.isBurstFor(child) {
+			child.session.Flush()
+			for range takeoverCopyCount {
+				t.sendBacklog(child, first, 0)
+			}
+		}
 	}
 }
