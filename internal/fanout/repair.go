@@ -19,7 +19,7 @@ const (
 	// talker or the server does not make every listener ask at once.
 	maxNackPostponement = 20 * time.Millisecond
 	// parentProbeSilence is how long a parent may be silent during repair before it is probed.
-	parentProbeSilence = 350 * time.Millisecond
+	parentProbeSilence = 250 * time.Millisecond
 )
 
 type repairState struct {

@@ -112,11 +112,16 @@ func (s *Subscription) RefreshParent(server wire.ID) bool {
 
 // HandleEstablished resumes whatever waited for a session to server.
 func (s *Subscription) HandleEstablished(server wire.ID) {
-	// A refused subscription keeps its backoff, since each discovery may dial another server.
-	if !s.RefreshParent(server) && s.state != Refused && !slices.ContainsFunc(s.parents, (*parent).isResponsive) {
-		s.nextDiscovery, s.discoveryAttempt = 0, 0
-		s.timer.ResetAfter(0)
+	if s.RefreshParent(server) || slices.ContainsFunc(s.parents, (*parent).isResponsive) {
+		return
 	}
+	if s.state == Refused {
+		// The backoff stays, since each later attempt dials another server.
+		s.config.Discover(0)
+		return
+	}
+	s.nextDiscovery, s.discoveryAttempt = 0, 0
+	s.timer.ResetAfter(0)
 }
 
 // Close unsubscribes from every parent.

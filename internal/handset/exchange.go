@@ -44,7 +44,7 @@ func (p *press) transmitIfDue() {
 	if now >= state.nextSend {
 		if state.unansweredCount == 0 {
 			_, longestRoundTrip := p.call.receiver.GetRoundTripRange()
-			state.overdueAt = now.Add(longestRoundTrip + commitAllowance)
+			state.overdueAt = now.Add(p.call.receiver.LimitRoundTrip(longestRoundTrip) + commitAllowance)
 		}
 		state.unansweredCount++
 		state.nonces = append(slices.DeleteFunc(state.nonces, func(nonce clock.Time) bool { return now.Sub(nonce) > floor.LeaseDuration }), now)

@@ -197,7 +197,10 @@ func (p *press) handleQueued(position int) {
 	if p.phase > phaseQueued {
 		return
 	}
-	p.scheduleExchange(p.call.getTime().Add(time.Duration(min(position, 2)) * pollInterval / 2))
+	// Delayed answers to earlier polls must not postpone the next one, which may fetch the grant.
+	if p.exchange.unansweredCount > 0 {
+		p.scheduleExchange(p.call.getTime().Add(time.Duration(min(position, 2)) * pollInterval / 2))
+	}
 	if position != p.position {
 		p.phase, p.position = phaseQueued, position
 		p.emitEvent(Event{Type: EventQueued, Position: position})

@@ -22,6 +22,8 @@ const (
 	minCampaignTimeout  = 100 * time.Millisecond
 	maxPreVoteDoublings = 3
 	maxVoteDoublings    = 6
+	// verdictLifetime is how long a failure verdict supports a pre-vote after the leader has returned.
+	verdictLifetime = 2 * time.Second
 	// deferredPreVoteLifetime is how long a pre-vote waits for this replica's own failure verdict.
 	deferredPreVoteLifetime = time.Second
 	leaderQueryInterval     = 100 * time.Millisecond
@@ -38,6 +40,9 @@ type election struct {
 	attemptCount, termCount int
 	campaignedAt            clock.Time
 	queriedAt               clock.Time
+	// The leader of failedTerm was last found to be down at failedAt.
+	failedTerm uint64
+	failedAt   clock.Time
 	// deferredPreVote is the latest pre-vote that arrived during recovery or under a live leader.
 	deferredPreVote *raftpb.Message
 	deferredAt      clock.Time
@@ -73,6 +78,7 @@ func (r *Range) reviewLeader(server wire.ID) {
 		record, _ := r.host.overlay.GetMember(server)
 		r.election.leaderBootID = cmp.Or(r.election.leaderBootID, record.BootID)
 		if !r.hasLiveLeader() || record.BootID != r.election.leaderBootID {
+			r.election.failedTerm, r.election.failedAt = r.Term(), r.host.env.Scheduler.Now()
 			r.forgetLeader(r.leaderID)
 		}
 		r.updateElectionTimer()
@@ -180,6 +186,10 @@ func (r *Range) startCampaign() {
 func (r *Range) handlePreVote(message *raftpb.Message) {
 	if message.GetTerm() > r.Term() {
 		r.forgetLeader(message.GetFrom())
+		// On a lossy link the verdicts on a leader alternate, and those of two followers rarely coincide.
+		if r.leaderID != raft.None && r.election.failedTerm == r.Term() && r.host.env.Scheduler.Since(r.election.failedAt) < verdictLifetime {
+			r.forgetLeader(r.leaderID)
+		}
 	}
 	switch {
 	case r.leadership != nil:

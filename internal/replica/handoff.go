@@ -15,6 +15,8 @@ const (
 	// replaces a voter or takes the leadership. Handsets subscribe to it meanwhile.
 	warmUpPeriod        = 2 * time.Second
 	handoffPollInterval = 50 * time.Millisecond
+	// shrinkDelay lets gossip announce a new server before a range gives up a voter for lack of one.
+	shrinkDelay = 2 * time.Second
 	// A server adds one learner per plannedHandoffInterval to the ranges that it leads, or one per
 	// replacementInterval to replace a failed server. It can save up handoffBurstPeriod.
 	plannedHandoffInterval = 5 * time.Millisecond
@@ -137,10 +139,19 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	dropVoters(overlay.ReplicaCount, func(m member) bool { return !r.canAcknowledge(m) })
 	dropVoters(overlay.ReplicaCount, r.isLeaving)
 	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
-	if isPlacementCovered && len(placement) > 0 {
+	if r.isShortageConfirmed(placement) && isPlacementCovered && len(placement) > 0 {
 		dropVoters(len(placement), func(m member) bool { return r.isLost(m) || r.isLeaving(m) })
 	}
 	return voters
+}
+
+// isShortageConfirmed reports whether the placement has had too few servers for shrinkDelay.
+func (r *Range) isShortageConfirmed(placement []wire.ID) bool {
+	l, now := r.leadership, r.host.env.Scheduler.Now()
+	if l.placementSize != len(placement) {
+		l.placementSize, l.placementResizedAt = len(placement), now
+	}
+	return len(placement) < overlay.ReplicaCount && now.Sub(l.placementResizedAt) >= shrinkDelay
 }
 
 // isPromotable reports whether a learner may become a voter. The range is one failure away from

@@ -37,6 +37,9 @@ type leadership struct {
 	readBatch                uint64
 
 	handoffTimer *clock.Timer
+	// placementSize is the number of servers in the range's placement since placementResizedAt.
+	placementSize      int
+	placementResizedAt clock.Time
 	// changeIndex is at least the index of the latest proposed configuration change.
 	changeIndex uint64
 	// transferTarget is the replica to which leadership is being transferred, or zero.

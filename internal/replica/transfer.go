@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -17,7 +18,12 @@ func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 	if !r.configuration.hasQuorum(r.canAcknowledge) {
 		return
 	}
-	for _, candidate := range r.listLeaderCandidates() {
+	candidates := r.listLeaderCandidates()
+	if len(candidates) == 0 && r.host.writer.isStalled {
+		// A voter that is stopping or draining is a better leader than one that cannot write.
+		candidates = slices.DeleteFunc(r.configuration.listVoters(), func(m member) bool { return m.id == r.replicaID || !r.canAcknowledge(m) })
+	}
+	for _, candidate := range candidates {
 		if candidate.id == r.replicaID {
 			return
 		}

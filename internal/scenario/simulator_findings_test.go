@@ -57,7 +57,7 @@ func TestListenersNoticeRestartOfAllReplicasDuringSilence(t *testing.T) {
 	}
 	f.RunFor(500 * time.Millisecond)
 	f.InjectServerFault(workload.ActionKill, f.Servers...).End()
-	f.RunFor(6 * time.Second)
+	f.RunFor(500 * time.Millisecond)
 	require.NoError(t, f.VerifyBurst(f.group))
 }
 
@@ -70,4 +70,40 @@ func TestDrainWaitsUntilAnotherServerCanLearnOfIt(t *testing.T) {
 	require.False(t, drain.IsEnded())
 	idle.SetDisconnected(false)
 	f.requireWithin(20*time.Second, drain.IsEnded)
+}
+
+func TestJoinRefusedByOutdatedReplicaTriesAnotherServer(t *testing.T) {
+	f := startCluster(t, 3)
+	members := f.AddHandsets(30, handset.RelayConfig{})
+	f.RunFor(8 * time.Second)
+	f.InjectServerFault(workload.ActionIsolate, f.Servers[1])
+	f.RunFor(2 * time.Second)
+	start := f.Now()
+	_, err := f.CreateGroup("north", false, members)
+	require.NoError(t, err)
+	require.Less(t, f.Now()-start, 2*time.Second)
+}
+
+func TestStalledLeaderHandsOverToStoppingVoter(t *testing.T) {
+	f := startSmallGroup(t)
+	replicas := f.ListReplicas(f.group)
+	hold := f.startTalking(f.members[0])
+	replicas[1].Node.BeginStop()
+	replicas[2].Node.BeginStop()
+	f.InjectServerFault(sim.ActionStallDisk, replicas[0])
+	f.members[1].PressButton(f.group, sim.PressConfig{})
+	f.RunFor(5 * time.Second)
+	require.False(t, hold.IsEnded())
+}
+
+func TestRestartedNewServersFormNoRingOfTheirOwn(t *testing.T) {
+	f := startCluster(t, 3)
+	outage := f.InjectServerFault(workload.ActionKill, f.Servers...)
+	first, _ := f.AddServer(0)
+	second, _ := f.AddServer(1)
+	f.RunFor(time.Second)
+	f.InjectServerFault(workload.ActionKill, first, second).End()
+	f.RunFor(time.Second)
+	outage.End()
+	f.requireWithin(20*time.Second, func() bool { return len(f.Servers[0].Node.Overlay.Members()) == len(f.Servers) })
 }

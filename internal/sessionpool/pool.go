@@ -171,7 +171,11 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 		return nil
 	}
 	picked := slices.MinFunc(candidates, func(a, b *pooledSession) int {
-		return cmp.Or(cmp.Compare(a.getUnansweredPick(now), b.getUnansweredPick(now)), cmp.Compare(a.estimateCost(now), b.estimateCost(now)))
+		rotation := 0
+		if attempt > 0 { // The last pick may have answered with a refusal, from an outdated replica.
+			rotation = cmp.Compare(a.pickedAt, b.pickedAt)
+		}
+		return cmp.Or(cmp.Compare(a.getUnansweredPick(now), b.getUnansweredPick(now)), rotation, cmp.Compare(a.estimateCost(now), b.estimateCost(now)))
 	})
 	picked.pickedAt = now
 	return picked.session
@@ -205,6 +209,9 @@ func (p *Pool) dialBootstrap() {
 		p.nextBootstrap = now.Add(minDialDuration / maxBootstrapDialCount)
 	}
 	p.bootstrapIndex = (p.bootstrapIndex + 1) % len(p.bootstrap)
+	if len(p.entries) == 1 && p.entries[0].session.RemoteAddress() == p.bootstrap[p.bootstrapIndex] {
+		p.bootstrapIndex = (p.bootstrapIndex + 1) % len(p.bootstrap) // The caller needs another server.
+	}
 	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(p.bootstrap[p.bootstrapIndex], wire.ID{}))
 	if p.remainingDialCount--; p.remainingDialCount > 0 {
 		p.bootstrapTimer.ResetAt(p.nextBootstrap)
