@@ -41,6 +41,7 @@ type Loop struct {
 	poller    *poller
 	scheduler *clock.Scheduler
 	pacer     pacer
+	deferral  deferral
 	delayed   delayQueue
 	// pendingPorts are the ports whose machines need Advance in this iteration.
 	pendingPorts []*Port
@@ -103,7 +104,8 @@ func (l *Loop) receiveDatagrams() error {
 		now = Now()
 		deadline = now
 	}
-	datagramCount, err := l.poller.poll(now, deadline)
+	datagramCount, deferrableCount, err := l.poller.poll(now, l.deferral.adjustDeadline(now, deadline), l.deferral.isActive())
+	l.deferral.recordPoll(Now(), deferrableCount)
 	if l.pacer.recordWakeUp(now, datagramCount) {
 		l.poller.setLoaded(l.pacer.isLoaded())
 	}

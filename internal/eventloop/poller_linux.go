@@ -5,6 +5,7 @@ package eventloop
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"unsafe"
 
@@ -29,8 +30,10 @@ type socketHandle struct{ descriptor int }
 type poller struct {
 	*waiter
 	primary *socket
-	sockets map[int32]*socket
-	events  []unix.EpollEvent
+	// deferred receives the deferrable datagrams for the address of primary. It may be nil.
+	deferred *socket
+	sockets  map[int32]*socket
+	events   []unix.EpollEvent
 
 	input, output *batch
 	// outputSocket is the socket of all datagrams in output.
@@ -52,12 +55,12 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) openSocket(s *socket) (err error) {
-	if err := s.openDescriptor(); err != nil {
+	if err := s.openDescriptor(net.ListenConfig{}); err != nil {
 		return err
 	}
 	p.sockets[int32(s.descriptor)] = s
 	if p.primary == nil {
-		p.primary, err = s, p.setPrimary(s.descriptor)
+		err = p.setPrimary(s)
 	} else {
 		err = setEpollMembership(int(p.watched[secondaryIndex].Fd), s.descriptor, true)
 	}
@@ -67,10 +70,26 @@ func (p *poller) openSocket(s *socket) (err error) {
 	return err
 }
 
+// setPrimary replaces the primary socket and its deferred socket; s may be nil.
+func (p *poller) setPrimary(s *socket) error {
+	err := errors.Join(p.setWatched(primaryIndex, s), p.setWatched(deferredIndex, nil))
+	if p.deferred != nil {
+		p.deferred.closeDescriptor()
+	}
+	p.primary, p.deferred = s, nil
+	if s != nil && !s.isShared() && s.port.config.DeferDatagrams {
+		var openErr error
+		if p.deferred, openErr = s.openDeferredSocket(); openErr != nil {
+			s.port.config.Logger.Warn("cannot defer datagrams; CPU usage will be higher", "error", openErr)
+		}
+	}
+	return err
+}
+
 // openDescriptor keeps only a duplicate of the descriptor that package net opens, which removes the
 // socket from the runtime's network poller.
-func (s *socket) openDescriptor() error {
-	connection, err := s.listenUDP()
+func (s *socket) openDescriptor(config net.ListenConfig) error {
+	connection, err := s.listenUDP(config)
 	if err != nil {
 		return err
 	}
@@ -99,11 +118,15 @@ func (p *poller) closeSocket(s *socket) {
 	p.flush()
 	// Closing the descriptor removes it from epoll even if these calls fail.
 	if s == p.primary {
-		p.primary, _ = nil, p.setPrimary(-1)
+		_ = p.setPrimary(nil)
 	} else {
 		_ = setEpollMembership(int(p.watched[secondaryIndex].Fd), s.descriptor, false)
 	}
 	delete(p.sockets, int32(s.descriptor))
+	s.closeDescriptor()
+}
+
+func (s *socket) closeDescriptor() {
 	unix.Close(s.descriptor)
 	s.descriptor = -1
 }
@@ -119,9 +142,19 @@ func (p *poller) send(s *socket, source netip.Addr, destination netip.AddrPort, 
 func (p *poller) flush() { p.output.sendTo(p.outputSocket) }
 
 // poll waits for a datagram, a wake call or deadline, and dispatches the datagrams that have arrived.
-func (p *poller) poll(now, deadline clock.Time) (datagramCount int, err error) {
-	if err := p.wait(now, deadline); err != nil {
-		return 0, err
+// If isDeferring, a datagram on the deferred socket does not end the wait. Such datagrams count only
+// in deferrableCount.
+func (p *poller) poll(now, deadline clock.Time, isDeferring bool) (datagramCount, deferrableCount int, err error) {
+	watched := p.deferred
+	if isDeferring {
+		watched = nil
+	}
+	if err := errors.Join(p.setWatched(deferredIndex, watched), p.wait(now, deadline)); err != nil {
+		return 0, 0, err
+	}
+	// The deferred datagrams come first because they are usually the older ones.
+	if p.deferred != nil && (isDeferring || p.isReadable(deferredIndex)) {
+		deferrableCount = p.drainSocket(p.deferred)
 	}
 	if p.isReadable(primaryIndex) {
 		datagramCount += p.drainSocket(p.primary)
@@ -135,7 +168,7 @@ func (p *poller) poll(now, deadline clock.Time) (datagramCount int, err error) {
 			}
 		}
 	}
-	return datagramCount, nil
+	return datagramCount, deferrableCount, nil
 }
 
 func (p *poller) drainSocket(s *socket) (datagramCount int) {

@@ -50,7 +50,7 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) openSocket(s *socket) (err error) {
-	if s.connection, err = s.listenUDP(); err != nil {
+	if s.connection, err = s.listenUDP(net.ListenConfig{}); err != nil {
 		return err
 	}
 	p.sockets[s] = struct{}{}
@@ -93,7 +93,8 @@ func (p *poller) setLoaded(bool) {}
 
 func (p *poller) sleep(duration time.Duration) { time.Sleep(duration) }
 
-func (p *poller) poll(now, deadline clock.Time) (datagramCount int, err error) {
+// poll defers nothing, because this poller cannot separate the deferrable datagrams.
+func (p *poller) poll(now, deadline clock.Time, _ bool) (datagramCount, deferrableCount int, err error) {
 	select {
 	case datagram := <-p.received:
 		datagram.dispatch()
@@ -105,7 +106,7 @@ func (p *poller) poll(now, deadline clock.Time) (datagramCount int, err error) {
 		(<-p.received).dispatch()
 		datagramCount++
 	}
-	return datagramCount, nil
+	return datagramCount, 0, nil
 }
 
 func (p *poller) wake() {

@@ -24,7 +24,10 @@ type PortConfig struct {
 	// loopback address that is unique in this loop, and its port number is ignored. Where
 	// SupportsSharedSocket is false, the port gets its own socket on 127.0.0.1 instead.
 	ShareSocket bool
-	Impairment  Impairment
+	// DeferDatagrams lets the loop delay datagrams with machine.DeferrableFlag while they are
+	// frequent. It has an effect only on Linux, and only for the first socket of a loop.
+	DeferDatagrams bool
+	Impairment     Impairment
 	// Logger is passed to the machine. Nil means slog.Default.
 	Logger *slog.Logger
 }
@@ -56,6 +59,7 @@ type pausedDatagram struct {
 
 // Listen opens a port. It discards datagrams until Attach.
 func (l *Loop) Listen(config PortConfig) (*Port, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	p := &Port{loop: l, config: config}
 	if err := p.bind(config.Address); err != nil {
 		return nil, err
@@ -68,7 +72,7 @@ func (l *Loop) Listen(config PortConfig) (*Port, error) {
 		Random:    rand.New(rand.NewChaCha8(seed)),
 		Entropy:   cryptorand.Reader,
 		WallClock: time.Now,
-		Logger:    cmp.Or(config.Logger, slog.Default()),
+		Logger:    config.Logger,
 	}
 	p.timer = l.scheduler.NewTimer(p.markPending)
 	return p, nil

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -20,15 +21,16 @@ type socket struct {
 func (s *socket) isShared() bool { return s.portsByAddress != nil }
 
 // listenUDP opens the socket at s.address, and updates s.address to the bound address.
-func (s *socket) listenUDP() (*net.UDPConn, error) {
+func (s *socket) listenUDP(config net.ListenConfig) (*net.UDPConn, error) {
 	network := "udp"
 	if s.address.Addr().Is4() {
 		network = "udp4"
 	}
-	connection, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(s.address))
+	listener, err := config.ListenPacket(context.Background(), network, net.UDPAddrFromAddrPort(s.address).String())
 	if err != nil {
 		return nil, err
 	}
+	connection := listener.(*net.UDPConn)
 	// Smaller buffers only make loss in a burst more likely.
 	_ = connection.SetReadBuffer(socketBufferSize)
 	_ = connection.SetWriteBuffer(socketBufferSize)

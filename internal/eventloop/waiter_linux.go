@@ -22,6 +22,7 @@ const (
 	wakeIndex = iota
 	timerIndex
 	primaryIndex
+	deferredIndex
 	secondaryIndex
 	watchedCount
 )
@@ -40,8 +41,8 @@ var reservedProcessors atomic.Int32
 //   - A loaded loop reserves one of the GOMAXPROCS processors and blocks in a raw system call,
 //     which the runtime interrupts with its preemption signal. One processor always stays unreserved.
 type waiter struct {
-	// watched holds an eventfd, a timerfd, the primary socket or -1, and an epoll instance with
-	// the other sockets.
+	// watched holds an eventfd, a timerfd, the primary and the deferred socket or -1, and an epoll
+	// instance with the other sockets.
 	watched       [watchedCount]unix.PollFd
 	timerDeadline clock.Time
 	hasProcessor  bool
@@ -69,7 +70,7 @@ func newWaiter() (*waiter, error) {
 	}
 	w := &waiter{parkingDescriptor: parkingDescriptor, parkingFile: os.NewFile(uintptr(parkingDescriptor), "epoll")}
 	for index, descriptor := range [...]int{
-		wakeIndex: wakeDescriptor, timerIndex: timerDescriptor, primaryIndex: -1, secondaryIndex: secondaryDescriptor,
+		wakeIndex: wakeDescriptor, timerIndex: timerDescriptor, primaryIndex: -1, deferredIndex: -1, secondaryIndex: secondaryDescriptor,
 	} {
 		w.watched[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
 	}
@@ -184,10 +185,22 @@ func setEpollMembership(epollDescriptor, descriptor int, isMember bool) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(epollDescriptor, operation, descriptor, &event))
 }
 
-// setPrimary replaces the primary socket; -1 means none.
-func (w *waiter) setPrimary(descriptor int) error {
-	err := w.setParkingEnabled(false)
-	w.watched[primaryIndex].Fd = int32(descriptor)
+// setWatched replaces the socket at index; nil means none.
+func (w *waiter) setWatched(index int, s *socket) (err error) {
+	previous, descriptor := int(w.watched[index].Fd), -1
+	if s != nil {
+		descriptor = s.descriptor
+	}
+	w.watched[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
+	if !w.isParkingEnabled || descriptor == previous {
+		return nil
+	}
+	if previous >= 0 {
+		err = setEpollMembership(w.parkingDescriptor, previous, false)
+	}
+	if descriptor >= 0 {
+		err = errors.Join(err, setEpollMembership(w.parkingDescriptor, descriptor, true))
+	}
 	return err
 }
 

@@ -77,7 +77,7 @@ func (c *Codec) EncodeSpan(now clock.Time, buffer *Buffer, span Span, flags wire
 // SendRange sends a message whose payload is a wire.FrameRange.
 func SendRange(session *transport.Session, kind wire.Kind, frames wire.FrameRange) {
 	message := frames.Encode()
-	session.Send(kind, message[:])
+	session.SendWithOptions(kind, message[:], transport.SendOptions{IsDeferrable: kind == wire.KindBurstAck})
 }
 
 // HandleRange registers the handler of a kind whose payload is a wire.FrameRange.

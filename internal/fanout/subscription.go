@@ -181,7 +181,11 @@ func (s *Subscription) computeRefreshTime(now clock.Time, refreshed *parent) clo
 	}
 	earliest := now.Add(maxRetryInterval)
 	phase := s.refreshPhase + RefreshInterval*time.Duration(rank)/time.Duration(count)
-	return earliest.Add(RefreshInterval - (time.Duration(earliest)+phase)%RefreshInterval)
+	refreshAt := earliest.Add(RefreshInterval - (time.Duration(earliest)+phase)%RefreshInterval)
+	if session := refreshed.getSession(); session != nil {
+		return session.AlignSendTime(refreshAt)
+	}
+	return refreshAt
 }
 
 func (s *Subscription) findParent(server wire.ID) *parent {
@@ -235,12 +239,13 @@ func (s *Subscription) update() {
 }
 
 func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
+	isPeriodic := parent.minNonce != clock.Never && parent.unansweredCount == 0 && parent.confirmedMode == parent.requestedMode
 	nonce := s.issueNonce()
 	parent.minNonce = min(parent.minNonce, nonce)
 	if session := parent.getSession(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
 		s.config.CompleteRequest(parent.id, request)
-		session.SendProto(wire.KindSubscribe, request)
+		session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isPeriodic})
 	}
 	parent.unansweredCount++
 	if parent.unansweredCount == unresponsiveAttemptCount+1 {

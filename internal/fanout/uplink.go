@@ -93,7 +93,7 @@ func (s *Subscription) RecordTalkAck(server wire.ID, delay time.Duration) {
 // SendRequest sends a control message to a parent that answers: to the best one for copyIndex 0,
 // and to the others in turn for further copies. If none answers, or an earlier copy is overdue, it
 // goes to every parent.
-func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIndex int, isOverdue bool) {
+func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIndex int, isOverdue bool, options transport.SendOptions) {
 	var targets []*parent
 	for _, candidate := range s.parents {
 		switch {
@@ -115,7 +115,7 @@ func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIn
 	}
 	for _, parent := range targets {
 		if session := parent.getSession(); session != nil {
-			session.SendProto(kind, request)
+			session.SendProtoWithOptions(kind, request, options)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (t *stream) requestAuthorization() {
 		t.authorizeTimer.ResetIfEarlier(child.authorizeRequestedAt.Add(authorizeRetryInterval))
 	}
 	for batch := range slices.Chunk(handsets, maxAuthorizeBatchSize) {
-		t.upstream.SendRequest(wire.KindAuthorizeRequest, &wire.AuthorizeRequest{Group: t.group.Bytes(), Handsets: batch}, 0, isRepeated)
+		t.upstream.SendRequest(wire.KindAuthorizeRequest, &wire.AuthorizeRequest{Group: t.group.Bytes(), Handsets: batch}, 0, isRepeated, transport.SendOptions{})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/clock"
 	"ringtalk/internal/fanout"
+	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
 )
 
@@ -27,6 +28,8 @@ type relayState struct {
 	// relay is the subscriber through which this one receives, or nil.
 	relay    *subscriber
 	children []*subscriber
+	// tagKey is that of the session while relay is set. This copy saves a cache miss per batch.
+	tagKey transport.TagKey
 
 	relayCapacity  int
 	rejectionCount int
@@ -77,7 +80,7 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 		child.leaveRelay()
 	case child.relay == nil && child.mode == fanout.ModeAll && len(offered.children) < offered.relayCapacity:
 		child.relay, offered.children = offered, append(offered.children, child)
-		child.offerCount = 0
+		child.tagKey, child.offerCount = child.session.GetTagKey(), 0
 	}
 }
 
@@ -127,7 +130,7 @@ func (s *Service) sendBundle(relay *subscriber, batch []byte) {
 	s.bundle.Tags, s.bundle.Batch = s.bundle.Tags[:0], batch
 	for _, child := range relay.children {
 		if child.id != relay.stream.burst.talker {
-			s.bundle.Tags = append(s.bundle.Tags, wire.ChildTag{Child: child.id, Tag: child.session.ComputeTag(digest)})
+			s.bundle.Tags = append(s.bundle.Tags, wire.ChildTag{Child: child.id, Tag: child.tagKey.ComputeTag(digest)})
 		}
 	}
 	s.bundleMessage = s.bundle.Append(s.bundleMessage[:0])

@@ -24,7 +24,9 @@ const (
 
 // subscriber is one session's subscription to one stream.
 type subscriber struct {
+	// The fields that every batch reads come first, to share cache lines.
 	session *transport.Session
+	id      wire.ID
 	// mode is in force; it is ModeNone until the subscriber is authorized.
 	mode              wire.SubscribeMode
 	isServer          bool
@@ -32,7 +34,6 @@ type subscriber struct {
 	relayState
 
 	stream *stream
-	id     wire.ID
 	index  int
 
 	requestedMode wire.SubscribeMode

@@ -155,12 +155,16 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) {
 	if s.call.receiver.Route().GetDelegated() && !s.call.handset.config.UseHomeServer {
 		pathCount = 2
 	}
+	// The start of a burst, late frames, and frames with further hops ahead have no time to spare.
+	hasSlack := s.acknowledgedEnd > 0 && s.selectRepeatInterval(now) == repeatInterval && !s.call.receiver.Route().GetDelegated()
 	s.call.receiver.SelectTalkTargets(pathCount, flags&wire.BatchRequestsAck != 0, func(session *transport.Session, isFailover bool) {
 		span, targetFlags := fanout.Span{First: s.acknowledgedEnd, End: s.sentEnd}, flags
 		if isFailover {
 			span.First -= min(span.First, failoverOverlap)
 			targetFlags |= wire.BatchRequestsAck
 		}
-		s.call.handset.codec.EncodeSpan(now, &s.buffer, span, targetFlags, func(message []byte) { session.Send(wire.KindTalk, message) })
+		s.call.handset.codec.EncodeSpan(now, &s.buffer, span, targetFlags, func(message []byte) {
+			session.SendWithOptions(wire.KindTalk, message, transport.SendOptions{IsDeferrable: hasSlack && !isFailover})
+		})
 	})
 }

@@ -6,6 +6,8 @@ import (
 
 	"ringtalk/internal/clock"
 	"ringtalk/internal/floor"
+	"ringtalk/internal/machine"
+	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
 )
 
@@ -42,9 +44,13 @@ func (p *press) scheduleExchange(start clock.Time) {
 func (p *press) transmitIfDue() {
 	now, state := p.call.getTime(), &p.exchange
 	if now >= state.nextSend {
+		isRenewal := state.unansweredCount == 0 && p.phase == phaseHolding
 		if state.unansweredCount == 0 {
 			_, longestRoundTrip := p.call.receiver.GetRoundTripRange()
 			state.overdueAt = now.Add(p.call.receiver.LimitRoundTrip(longestRoundTrip) + commitAllowance)
+		}
+		if isRenewal {
+			state.overdueAt = state.overdueAt.Add(machine.MaxDeferral)
 		}
 		state.unansweredCount++
 		state.nonces = append(slices.DeleteFunc(state.nonces, func(nonce clock.Time) bool { return now.Sub(nonce) > floor.LeaseDuration }), now)
@@ -57,7 +63,7 @@ func (p *press) transmitIfDue() {
 		if sender := p.call.sender; request.Release && !p.call.handset.hasResumed && sender != nil && sender.batch.Token == p.token {
 			request.SilenceMs = uint32(min(now.Sub(sender.lastCapture), floor.LeaseDuration).Milliseconds())
 		}
-		p.call.receiver.SendRequest(wire.KindFloorRequest, request, state.unansweredCount-1, request.Overdue)
+		p.call.receiver.SendRequest(wire.KindFloorRequest, request, state.unansweredCount-1, request.Overdue, transport.SendOptions{IsDeferrable: isRenewal})
 		state.nextSend = p.computeRetransmissionTime(now)
 	}
 	p.timer.ResetIfEarlier(state.nextSend)

@@ -147,7 +147,7 @@ func (l *relayLink) receiveMessage(message []byte) {
 	h := l.call.handset
 	bundle := &h.relay.bundle
 	if bundle.Parse(message) == nil && len(bundle.Tags) == 1 {
-		expected := l.server.ComputeTag(sha256.Sum256(bundle.Batch))
+		expected := l.server.GetTagKey().ComputeTag(sha256.Sum256(bundle.Batch))
 		if subtle.ConstantTimeCompare(expected[:], bundle.Tags[0].Tag[:]) == 1 {
 			if batch, err := h.codec.Decode(l.call.getTime(), l.server, bundle.Batch); err == nil && batch.Group == l.call.group {
 				l.call.receiveBatch(l.server, batch, fanout.FromRelay)

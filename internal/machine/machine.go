@@ -15,6 +15,14 @@ import (
 // MaxDatagramSize is the largest UDP payload that a node sends or accepts, in bytes.
 const MaxDatagramSize = 1200
 
+const (
+	// DeferrableFlag in the first byte of a datagram lets the receiver's driver delay the datagram
+	// in order to handle several in one wake-up.
+	DeferrableFlag = 0x80
+	// MaxDeferral is the longest such delay. journal/cost-reduction.md has the trade-off.
+	MaxDeferral = 8 * time.Millisecond
+)
+
 // Machine is a server or a handset without I/O. All calls come from one goroutine.
 //
 // The driver calls Advance after each batch of HandleDatagram calls, before and after any other

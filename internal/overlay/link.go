@@ -72,8 +72,13 @@ func (o *Overlay) Send(id wire.ID, kind wire.Kind, payload []byte) {
 
 // SendProto is Send for a Protocol Buffers message.
 func (o *Overlay) SendProto(id wire.ID, kind wire.Kind, message proto.Message) {
+	o.SendProtoWithOptions(id, kind, message, transport.SendOptions{})
+}
+
+// SendProtoWithOptions is SendProto with options, which apply if the session is established.
+func (o *Overlay) SendProtoWithOptions(id wire.ID, kind wire.Kind, message proto.Message, options transport.SendOptions) {
 	if session, link := o.routeMessage(id); session != nil {
-		session.SendProto(kind, message)
+		session.SendProtoWithOptions(kind, message, options)
 	} else if payload, err := proto.Marshal(message); link != nil && err == nil {
 		link.holdMessage(heldMessage{kind, payload, o.env.Scheduler.Now()})
 	}

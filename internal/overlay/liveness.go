@@ -177,7 +177,7 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 	if entry := o.members[link.id]; entry != nil {
 		ping.ReceiverVersion = entry.Version
 	}
-	session.SendProto(wire.KindOverlayPing, ping)
+	session.SendProtoWithOptions(wire.KindOverlayPing, ping, transport.SendOptions{IsDeferrable: true})
 }
 
 func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing) {

@@ -90,7 +90,8 @@ func (r *Registration) sendRequest() {
 	}
 	r.lacksSession = session == nil
 	if session != nil && session.IsEstablished() {
-		session.SendProto(wire.KindRegistrationRequest, &wire.RegistrationRequest{ProfileRevision: r.revision})
+		session.SendProtoWithOptions(wire.KindRegistrationRequest, &wire.RegistrationRequest{ProfileRevision: r.revision},
+			transport.SendOptions{IsDeferrable: r.isRegistered})
 		r.attemptCount++
 	}
 	r.serverAttemptCount++
@@ -148,7 +149,7 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 		r.replaceRegistrar(r.pool.Acquire(session.Peer().ID, session.RemoteAddress()))
 	}
 	r.isRegistered, r.candidates, r.attemptCount, r.serverAttemptCount = true, nil, 0, 0
-	r.timer.ResetAfter(r.env.AddJitter(refreshInterval))
+	r.timer.ResetAt(session.AlignSendTime(r.env.Scheduler.Now().Add(r.env.AddJitter(refreshInterval))))
 }
 
 func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {

@@ -13,9 +13,13 @@ const anyReplica = maxCounter - 1
 // sendEnvelope addresses and sends envelope. The transport coalesces the envelopes of all ranges
 // for one server into shared datagrams.
 func (r *Range) sendEnvelope(receiver member, envelope *wire.RangeEnvelope) {
+	r.sendEnvelopeWithOptions(receiver, envelope, transport.SendOptions{})
+}
+
+func (r *Range) sendEnvelopeWithOptions(receiver member, envelope *wire.RangeEnvelope, options transport.SendOptions) {
 	envelope.RangeId, envelope.FromReplica, envelope.ToReplica = uint32(r.id), r.replicaID, receiver.id
 	r.host.stats.MessagesSent++
-	r.host.overlay.SendProto(receiver.server, wire.KindRangeEnvelope, envelope)
+	r.host.overlay.SendProtoWithOptions(receiver.server, wire.KindRangeEnvelope, envelope, options)
 }
 
 func (r *Range) sendNotice(receiver member, notice wire.RangeNotice) {

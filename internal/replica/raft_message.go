@@ -31,7 +31,9 @@ func (r *Range) sendRaftMessage(message *raftpb.Message) {
 	}
 	message.From, message.To = nil, nil
 	body.Message = mustMarshal(message)
-	r.sendEnvelope(receiver, &wire.RangeEnvelope{Body: &wire.RangeEnvelope_Raft{Raft: body}})
+	// Nearly every ReadIndex serves a lease renewal, for which no user waits.
+	isReadIndex := len(message.Context) == heartbeatContextSize
+	r.sendEnvelopeWithOptions(receiver, &wire.RangeEnvelope{Body: &wire.RangeEnvelope_Raft{Raft: body}}, transport.SendOptions{IsDeferrable: isReadIndex})
 }
 
 // decodeRaftMessage returns nil unless the envelope holds a well-formed message that a peer may

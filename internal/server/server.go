@@ -96,7 +96,7 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 
 func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (err error) {
 	address := s.config.GetListenAddress(overlayConfig.Address)
-	if s.port, err = s.loop.Listen(eventloop.PortConfig{Address: address, Logger: s.logger}); err != nil {
+	if s.port, err = s.loop.Listen(eventloop.PortConfig{Address: address, DeferDatagrams: true, Logger: s.logger}); err != nil {
 		return fmt.Errorf("listen on UDP %s: %w", address, err)
 	}
 	if s.node, err = node.New(s.port.Environment(), node.Config{Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig}); err != nil {

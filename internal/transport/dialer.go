@@ -141,7 +141,7 @@ func (d *dialer) handleTimeout() {
 	case phaseConfirming:
 		d.transmit()
 		// If the local address has changed, only a datagram under the new keys redirects the reply.
-		s.transmit(s.newestKeys, newDatagramBuffer())
+		s.transmit(s.newestKeys, newDatagramBuffer(), SendOptions{})
 	}
 }
 
@@ -216,7 +216,7 @@ func (d *dialer) verifyAcceptor(certificate []byte) (identity.Identity, error) {
 func (d *dialer) observeInstance(instanceID [instanceIDSize]byte, peerTime clock.Time) {
 	s := d.session
 	if instanceID != s.acceptorInstanceID {
-		s.acceptorInstanceID, s.tagMAC = instanceID, nil
+		s.acceptorInstanceID, s.tagCipher = instanceID, nil
 		s.discardKeys()
 		s.discardFragments()
 	}

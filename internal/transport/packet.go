@@ -74,11 +74,23 @@ func appendPrefix(buffer []byte, packetType packetType, index uint32) []byte {
 
 // parsePrefix fails unless the type is known and datagram contains all fixed fields of that type.
 func parsePrefix(datagram []byte) (_ packetType, index uint32, ok bool) {
-	if len(datagram) == 0 || datagram[0] == 0 || int(datagram[0]) >= len(minPacketSizes) ||
-		len(datagram) < minPacketSizes[datagram[0]] {
+	if len(datagram) == 0 {
 		return 0, 0, false
 	}
-	return packetType(datagram[0]), binary.BigEndian.Uint32(datagram[1:]), true
+	parsed := parsePacketType(datagram)
+	if parsed == 0 || int(parsed) >= len(minPacketSizes) || len(datagram) < minPacketSizes[parsed] {
+		return 0, 0, false
+	}
+	return parsed, binary.BigEndian.Uint32(datagram[1:]), true
+}
+
+// parsePacketType removes machine.DeferrableFlag from a data packet's type. The flag makes any
+// other type invalid.
+func parsePacketType(datagram []byte) packetType {
+	if masked := packetType(datagram[0] &^ machine.DeferrableFlag); masked == packetData || masked == packetDataWithClock {
+		return masked
+	}
+	return packetType(datagram[0])
 }
 
 // buildVersionedHeader returns the start of an initiation or a refusal. Its layout is the same in

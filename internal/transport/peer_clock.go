@@ -20,6 +20,8 @@ const (
 	significantCorrection = 20 * time.Millisecond
 	// roundTripSmoothing is the inverse weight of a new sample, as in RFC 6298.
 	roundTripSmoothing = 8
+	// alignmentInterval separates the instants at which a node receives periodic messages.
+	alignmentInterval = 250 * time.Millisecond
 )
 
 // clockBound states that, at the instant when the peer's clock read peer, the local clock read at
@@ -60,6 +62,16 @@ func (s *Session) ConvertPeerTime(peer clock.Time) (local clock.Time, uncertaint
 	earliest, latest := s.peerClock.lower.projectLower(peer), s.peerClock.upper.projectUpper(peer)
 	width := latest.Sub(earliest)
 	return earliest.Add(width / 2), width.Abs()/2 + 1
+}
+
+// AlignSendTime moves the send time of a periodic message earlier, by less than 250 ms, so that the
+// message reaches the peer together with those of other nodes and shares their wake-up. The phase
+// differs from peer to peer.
+func (s *Session) AlignSendTime(sendAt clock.Time) clock.Time {
+	// The lower bound pairs the send and arrival times of the fastest recent datagram to the peer.
+	arrival := s.peerClock.lower.peer.Add(sendAt.Sub(s.peerClock.lower.local))
+	phase := uint64(binary.BigEndian.Uint32(s.peer.ID[:]))
+	return sendAt - clock.Time((uint64(arrival)+phase)%uint64(alignmentInterval))
 }
 
 // RoundTripTime returns the smoothed round-trip time, or zero before the first handshake.

@@ -86,3 +86,22 @@ func TestClockBoundsRecoverFromAViolatedRateAssumption(t *testing.T) {
 		require.Less(t, f.requireClockBounds(), 2*time.Millisecond)
 	}
 }
+
+func TestAlignedMessagesOfAllHandsetsArriveTogether(t *testing.T) {
+	f := newFixture(t, 1)
+	var phases []time.Duration
+	f.server.Handle(kindCustom, FromAnyone, func(*Session, []byte) {
+		phases = append(phases, time.Duration(f.server.now())%alignmentInterval)
+	})
+	for index, name := range []string{"near", "middle", "far"} {
+		link := netem.Profile{Delay: time.Duration(index+1) * 37 * time.Millisecond}
+		f.handset = f.addNode(simnet.HostConfig{Name: name, Link: link}, identity.KindHandset)
+		session := f.connectHandset()
+		latest := f.handset.now().Add(time.Second)
+		sendAt := session.AlignSendTime(latest)
+		require.True(t, sendAt <= latest && latest.Sub(sendAt) < alignmentInterval)
+		f.handset.env.Scheduler.NewTimer(func() { session.Send(kindCustom, nil) }).ResetAt(sendAt)
+		f.RunFor(2 * time.Second)
+		require.InDelta(t, phases[0], phases[index], float64(time.Millisecond))
+	}
+}

@@ -21,7 +21,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 	}
 	s := keys.session
 	s.lastReceived = e.now()
-	if packetType(datagram[0]) == packetDataWithClock {
+	if parsePacketType(datagram) == packetDataWithClock {
 		clockOffset := len(records) - clockRecordSize
 		s.peerClock.handleRecord(records[clockOffset:], e.now())
 		records = records[:clockOffset]

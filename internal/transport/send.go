@@ -10,6 +10,13 @@ import (
 // maxUnflushedSessions bounds the datagram buffers of an endpoint. Reaching it flushes early.
 const maxUnflushedSessions = 1024
 
+// SendOptions modifies the delivery of one message.
+type SendOptions struct {
+	// IsDeferrable lets the receiver delay the message by up to machine.MaxDeferral, unless it
+	// shares a datagram with a message that is not deferrable.
+	IsDeferrable bool
+}
+
 // Send queues one message and does not retain payload. Messages to one session share a datagram
 // until the next flush. They may be lost or reordered, but are never duplicated, and are dropped
 // while the session is not established.
@@ -17,6 +24,11 @@ const maxUnflushedSessions = 1024
 // A payload above MaxUnfragmentedSize is fragmented and retransmitted. Such messages arrive in
 // order among themselves, and are lost only if the peer restarts or stops acknowledging.
 func (s *Session) Send(kind wire.Kind, payload []byte) {
+	s.SendWithOptions(kind, payload, SendOptions{})
+}
+
+// SendWithOptions is Send with options, which a fragmented payload ignores.
+func (s *Session) SendWithOptions(kind wire.Kind, payload []byte, options SendOptions) {
 	switch {
 	case s.isLoopback():
 		s.endpoint.queueLoopbackMessage(kind, payload)
@@ -28,13 +40,19 @@ func (s *Session) Send(kind wire.Kind, payload []byte) {
 		if len(s.buffer)+maxRecordHeaderSize+len(payload) > maxUnsealedSize {
 			s.Flush()
 		}
+		isDeferrable := options.IsDeferrable && (s.buffer == nil || s.isDeferrable)
 		s.beginDatagram()
-		s.buffer = appendRecord(s.buffer, kind, payload)
+		s.buffer, s.isDeferrable = appendRecord(s.buffer, kind, payload), isDeferrable
 	}
 }
 
 // SendProto encodes message and passes it to Send.
 func (s *Session) SendProto(kind wire.Kind, message proto.Message) {
+	s.SendProtoWithOptions(kind, message, SendOptions{})
+}
+
+// SendProtoWithOptions encodes message and passes it to SendWithOptions.
+func (s *Session) SendProtoWithOptions(kind wire.Kind, message proto.Message, options SendOptions) {
 	e := s.endpoint
 	payload, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(e.protoBuffer[:0], message)
 	if err != nil {
@@ -45,21 +63,21 @@ func (s *Session) SendProto(kind wire.Kind, message proto.Message) {
 	if len(payload) <= MaxUnfragmentedSize {
 		e.protoBuffer = payload
 	}
-	s.Send(kind, payload)
+	s.SendWithOptions(kind, payload, options)
 }
 
 // Flush ends the current datagram now, so that the next message travels in another one.
 func (s *Session) Flush() {
-	buffer := s.buffer
+	buffer, options := s.buffer, SendOptions{IsDeferrable: s.isDeferrable}
 	if buffer == nil {
 		return
 	}
-	s.buffer = nil
-	s.transmit(s.sendKeys, buffer)
+	s.buffer, s.isDeferrable = nil, false
+	s.transmit(s.sendKeys, buffer, options)
 	s.endpoint.freeBuffers = append(s.endpoint.freeBuffers, buffer)
 }
 
-func (s *Session) transmit(keys *sessionKeys, buffer []byte) {
+func (s *Session) transmit(keys *sessionKeys, buffer []byte, options SendOptions) {
 	e := s.endpoint
 	if keys == nil || keys.sendCounter == maxCounter {
 		e.CountDrop(DropUndeliverable)
@@ -68,6 +86,9 @@ func (s *Session) transmit(keys *sessionKeys, buffer []byte) {
 	packetType := packetData
 	if s.peerClock.isRecordDue(e.now()) {
 		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(buffer, e.now())
+	}
+	if options.IsDeferrable {
+		packetType |= machine.DeferrableFlag
 	}
 	datagram := keys.seal(&e.nonceBuffer, packetType, buffer)
 	e.sendDatagram(s.selectDestination(len(datagram)), datagram)

@@ -3,10 +3,13 @@ package transport
 import (
 	"net/netip"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/machine"
 )
 
 type discardingSender struct{}
@@ -31,7 +34,7 @@ func TestSendAndComputeTagDoNotAllocate(t *testing.T) {
 	session := f.connectHandset()
 	f.handset.env.Sender = discardingSender{}
 	require.Zero(t, testing.AllocsPerRun(100, func() {
-		tag := session.ComputeTag([32]byte{})
+		tag := session.GetTagKey().ComputeTag([32]byte{})
 		session.Send(kindText, tag[:])
 		f.handset.Advance(f.handset.now())
 	}))
@@ -85,5 +88,26 @@ func BenchmarkHandshake(b *testing.B) {
 	f := newFixture(b, 1)
 	for b.Loop() {
 		f.connectHandset().Close()
+	}
+}
+
+func TestDatagramIsDeferrableOnlyIfAllItsMessagesAre(t *testing.T) {
+	f := newFixture(t, 1)
+	session := f.connectHandset()
+	for _, flags := range [][]bool{{true}, {false}, {true, true}, {true, false}, {false, true}} {
+		datagram := f.interceptDatagram(func() {
+			for _, isDeferrable := range flags {
+				session.SendWithOptions(kindText, nil, SendOptions{IsDeferrable: isDeferrable})
+			}
+		})
+		require.Equal(t, !slices.Contains(flags, false), datagram[0]&machine.DeferrableFlag != 0, "flags %v", flags)
+
+		f.server.texts = nil
+		altered := slices.Clone(datagram)
+		altered[0] ^= machine.DeferrableFlag
+		f.injectDatagram(f.handset, f.server, altered)
+		require.Empty(t, f.server.texts, "the flag must be authenticated")
+		f.injectDatagram(f.handset, f.server, datagram)
+		require.Len(t, f.server.texts, len(flags))
 	}
 }

@@ -1,11 +1,8 @@
 package transport
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"hash"
+	"crypto/cipher"
 	"net/netip"
-	"slices"
 	"time"
 
 	"ringtalk/internal/clock"
@@ -25,8 +22,10 @@ type Session struct {
 	// sendKeys is newestKeys, or previousKeys until the peer confirms a rekey; nil if not established.
 	sendKeys *sessionKeys
 	// buffer is the datagram under construction, or nil.
-	buffer  []byte
-	address netip.AddrPort
+	buffer []byte
+	// isDeferrable means that buffer has messages and that all of them are deferrable.
+	isDeferrable bool
+	address      netip.AddrPort
 	// candidate is a new address of the peer that is not yet validated, or nil.
 	candidate *candidatePath
 	peerClock peerClock
@@ -49,7 +48,7 @@ type Session struct {
 	handshakeNumber uint32
 
 	// These are created on first use.
-	tagMAC           hash.Hash
+	tagCipher        cipher.Block
 	fragmentSender   *fragmentSender
 	fragmentReceiver *fragmentReceiver
 }
@@ -88,19 +87,6 @@ func (s *Session) LastReceived() clock.Time {
 		return s.endpoint.now()
 	}
 	return s.lastReceived
-}
-
-// ComputeTag returns a MAC of digest that only the two sides of the session can compute. The key
-// survives rekeying, and changes when the accepting side restarts.
-func (s *Session) ComputeTag(digest [32]byte) [16]byte {
-	if s.tagMAC == nil {
-		s.tagMAC = hmac.New(sha256.New, slices.Concat(s.dialSecret[:], s.acceptorInstanceID[:]))
-	}
-	buffer := &s.endpoint.tagBuffer
-	*buffer = digest
-	s.tagMAC.Reset()
-	s.tagMAC.Write(buffer[:])
-	return [16]byte(s.tagMAC.Sum(buffer[:0]))
 }
 
 // Close sends the pending datagram with a notice to the peer, discards unacknowledged fragments and

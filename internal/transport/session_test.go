@@ -15,7 +15,7 @@ import (
 func TestDialedSessionSurvivesPeerRestart(t *testing.T) {
 	f := newFixture(t, 1)
 	session := f.connectHandset()
-	oldTag := session.ComputeTag([32]byte{1})
+	oldTag := session.GetTagKey().ComputeTag([32]byte{1})
 	delayed := f.interceptDatagram(func() { f.server.session.Send(kindText, []byte("earlier instance")) })
 	f.server.restart()
 	session.Send(kindText, []byte("lost"))
@@ -24,8 +24,8 @@ func TestDialedSessionSurvivesPeerRestart(t *testing.T) {
 	f.injectDatagram(f.server, f.handset, delayed)
 	require.Empty(t, f.handset.texts)
 	require.Same(t, session, f.handset.session)
-	require.NotEqual(t, oldTag, session.ComputeTag([32]byte{1}))
-	require.Equal(t, f.server.session.ComputeTag([32]byte{1}), session.ComputeTag([32]byte{1}))
+	require.NotEqual(t, oldTag, session.GetTagKey().ComputeTag([32]byte{1}))
+	require.Equal(t, f.server.session.GetTagKey().ComputeTag([32]byte{1}), session.GetTagKey().ComputeTag([32]byte{1}))
 	f.requireConnectivity()
 }
 
@@ -56,15 +56,15 @@ func TestRepeatedHandshakeLosesNoMessage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)
 			dialed := f.connectHandset()
-			accepted, tag := f.server.session, dialed.ComputeTag([32]byte{1})
+			accepted, tag := f.server.session, dialed.GetTagKey().ComputeTag([32]byte{1})
 			f.dropPackets(packetConfirmation, 2)
 			trigger(f)
 			f.requireConnectivity()
 			require.EqualValues(t, 2, f.server.Stats().HandshakesCompleted)
 			require.Same(t, accepted, f.server.session)
 			require.Equal(t, f.handset.Credentials().Serial, accepted.Peer().Serial)
-			require.Equal(t, tag, accepted.ComputeTag([32]byte{1}))
-			require.NotEqual(t, tag, accepted.ComputeTag([32]byte{2}))
+			require.Equal(t, tag, accepted.GetTagKey().ComputeTag([32]byte{1}))
+			require.NotEqual(t, tag, accepted.GetTagKey().ComputeTag([32]byte{2}))
 			require.Less(t, max(dialed.sendKeys.sendCounter, accepted.sendKeys.sendCounter), uint32(100))
 		})
 	}
