@@ -137,6 +137,8 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	}
 	dropVoters(overlay.ReplicaCount, r.isLost)
 	dropVoters(overlay.ReplicaCount, func(m member) bool { return !r.canAcknowledge(m) })
+	// When two handoffs overlap, each learner must replace the voter of its own site.
+	dropVoters(overlay.ReplicaCount, func(m member) bool { return r.sharesSite(m, voters) })
 	dropVoters(overlay.ReplicaCount, r.isLeaving)
 	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
 	if r.isShortageConfirmed(placement) && isPlacementCovered && len(placement) > 0 {
@@ -170,6 +172,14 @@ func (r *Range) isPlaced(m member, placement []wire.ID) bool {
 
 func (r *Range) hasReplicaOn(members []member, server wire.ID) bool {
 	return slices.ContainsFunc(members, func(m member) bool { return m.server == server && !r.isLost(m) })
+}
+
+func (r *Range) sharesSite(m member, voters []member) bool {
+	record, _ := r.host.overlay.GetMember(m.server)
+	return slices.ContainsFunc(voters, func(other member) bool {
+		otherRecord, _ := r.host.overlay.GetMember(other.server)
+		return other.id != m.id && otherRecord.Site == record.Site
+	})
 }
 
 func (r *Range) isLeaving(m member) bool {

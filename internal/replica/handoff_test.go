@@ -147,3 +147,25 @@ func TestLeaderFailureAtEveryStepOfAHandoff(t *testing.T) {
 		}
 	}
 }
+
+// The learner in the first site is ready first, and must not replace the voter of the second site.
+func TestOverlappingHandoffsKeepVotersInDistinctSites(t *testing.T) {
+	c := startCluster(t, 1, 6, 1)
+	placement := c.servers[0].overlay.PlaceRange(0)
+	observer, returning, draining := c.findServer(placement[0]), c.findServer(placement[1]), c.findServer(placement[2])
+	returning.setState(overlay.StateDraining)
+	c.network.RunFor(5 * time.Second)
+	returning.setState(overlay.StateActive)
+	c.network.RunFor(time.Second)
+	draining.setState(overlay.StateDraining)
+	require.False(t, c.network.RunUntil(func() bool {
+		members := observer.GetRange(0).configuration
+		return slices.ContainsFunc(observer.overlay.Sites(), func(lostSite string) bool {
+			return !members.hasQuorum(func(m member) bool {
+				record, _ := observer.overlay.GetMember(m.server)
+				return record.Site != lostSite
+			})
+		})
+	}, 6*time.Second), "the loss of one site would remove the majority")
+	require.True(t, draining.IsDrained())
+}
