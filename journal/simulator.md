@@ -37,7 +37,29 @@ exposed a real defect at once: 25 of 4,000 seeds failed, most of them through it
 | A replica that alone formed one half of a joint configuration never finished recovery after a power loss (1 in 25,000 seeds) | P5 | Apply the rule for a sole voter once all other voters have answered |
 | A drain completed while every other server was down, so placement counted on the server for a further minute | Progress | Wait for an answer from another server |
 
-`internal/scenario/simulator_findings_test.go` has five of them in reduced form; each fails without its fix.
+A run of 100,080 seeds at commit 30738cc then had 17 failures, none of P1 or P2:
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| 4 | An outdated replica refused a join, and the handset kept asking it | Rotate entry servers after a refusal |
+| 4 | A server with heavy loss and jitter kept the talker | Avoid parents with late acknowledgements; cap round trips in timeouts |
+| 3 | Two new servers that had seen only each other restarted and formed their own ring | Store no members before the join |
+| 2 | A leader with a stalled disk had only draining voters to hand over to | Hand over to them |
+| 1 | A range shrank to two voters just before it heard of a new server, then lost one | Wait 2 s before shrinking |
+| 1 | A link cut during a burst took 0.8 s to bypass | Probe after 250 ms |
+| 1 | Eight lost handshake replies in a row while the only other parent restarted (88955) | None |
+| 1 | Repair of frame 1 paused playout for 210 ms during a drain | None |
+
+`internal/scenario/simulator_findings_test.go` has eight findings in reduced form; each fails without its fix.
+
+## Open
+
+- A repair in the first frames of a burst can still pause playout for just over 200 ms (seed 302504, the
+  only failure in 5,000 new seeds). A start delay of 205 ms should exclude it, at about 30 ms of press-to-ear time.
+- A server with up to 40% loss and seconds of jitter is not always bypassed in time. In a scratch build
+  that only degrades controllers, for 9 s each, 3 of 2,000 seeds violate P3; before the fixes 6 of 1,500
+  failed. That build also showed a P2 violation, now fixed: delayed answers postponed a queued
+  request's poll until its grant expired.
 
 ## Where the checks were wrong
 
