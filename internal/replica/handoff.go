@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"ringtalk/internal/clock"
 	"ringtalk/internal/overlay"
 	"ringtalk/internal/wire"
 )
@@ -22,6 +23,8 @@ const (
 	plannedHandoffInterval = 5 * time.Millisecond
 	replacementInterval    = 100 * time.Millisecond
 	handoffBurstPeriod     = 200 * time.Millisecond
+	// maxHandoffJitter spreads the planned handoffs that one ring change starts on all leaders.
+	maxHandoffJitter = 3 * time.Second
 )
 
 // HandoffPhase is the step of a handoff that a replica observes.
@@ -195,7 +198,7 @@ func (r *Range) canAcknowledge(m member) bool {
 // it schedules another attempt.
 func (r *Range) acquireHandoffPermit() bool {
 	h, now := r.host, r.host.env.Scheduler.Now()
-	if now < h.nextHandoffAt {
+	if now < max(h.nextHandoffAt, r.drawHandoffStart(now)) {
 		r.scheduleHandoffStep(handoffPollInterval)
 		return false
 	}
@@ -206,5 +209,19 @@ func (r *Range) acquireHandoffPermit() bool {
 		}
 	}
 	h.nextHandoffAt = max(h.nextHandoffAt, now.Add(-handoffBurstPeriod)).Add(interval)
+	r.leadership.handoffStartAt = 0
 	return true
+}
+
+// drawHandoffStart returns the earliest time for the next learner. A range that lacks a voter, or
+// already has a learner, does not wait.
+func (r *Range) drawHandoffStart(now clock.Time) clock.Time {
+	l, voters := r.leadership, r.configuration.listVoters()
+	if len(voters) < overlay.ReplicaCount || slices.ContainsFunc(voters, r.isLost) || len(r.configuration.members) > len(voters) {
+		return now
+	}
+	if l.handoffStartAt == 0 {
+		l.handoffStartAt = now.Add(time.Duration(r.host.env.Random.Int64N(int64(maxHandoffJitter))))
+	}
+	return l.handoffStartAt
 }

@@ -37,6 +37,8 @@ type leadership struct {
 	readBatch                uint64
 
 	handoffTimer *clock.Timer
+	// handoffStartAt is zero unless a planned handoff waits for its jitter.
+	handoffStartAt clock.Time
 	// placementSize is the number of servers in the range's placement since placementResizedAt.
 	placementSize      int
 	placementResizedAt clock.Time
