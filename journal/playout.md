@@ -13,6 +13,9 @@ Simulated on the storm network unless noted.
 
 The last row costs 31 ms on the storm network and nothing on a fast one. No violation ranks above press-to-ear time.
 
+About one simulated scenario in 50,000 still paused for 210 ms, after frame 0. Starting every burst at 215 ms would cost
+another 30 ms. Instead, a frame whose successor is missing waits until that age, which costs nothing when nothing is lost.
+
 On real machines, relay children aimed at 310 to 360 ms, and timers that fired 20 to 30 ms late lost single frames:
 97% of the misses in one run. The target is now at most 280 ms.
 

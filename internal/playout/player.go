@@ -15,6 +15,8 @@ const (
 	// maxPause is the longest that a missing frame delays a later one that has arrived. It keeps
 	// the gap below the 200 ms that are promised during planned changes.
 	maxPause = 190 * time.Millisecond
+	// safeDelay is the delay from which any frame that meets its deadline also meets maxPause.
+	safeDelay = fanout.PlayoutDeadline + wire.FrameDuration - maxPause
 	// maxTargetDelay leaves time before the deadline for a timer that fires late on a busy device.
 	maxTargetDelay = 280 * time.Millisecond
 	// adaptationStep is the most that the delay changes per frame.
@@ -111,6 +113,8 @@ func (p *Player) step(now clock.Time) clock.Time {
 	dueAt := frame.Capture.Add(p.delay)
 	if frame.Sequence != p.nextSequence {
 		dueAt = min(frame.Capture.Add(maxDelay), p.pauseEnd)
+	} else if p.mayPauseTooLong(now, frame) {
+		dueAt = max(dueAt, frame.Capture.Add(safeDelay))
 	}
 	dueAt = min(dueAt, frame.Expiry.Add(-wire.FrameDuration))
 	if now < dueAt {
@@ -120,6 +124,16 @@ func (p *Player) step(now clock.Time) clock.Time {
 	p.adaptDelay(max(dueAt, frame.Arrival).Sub(frame.Capture))
 	p.output.PlayFrame(p.token, frame)
 	return now
+}
+
+// mayPauseTooLong reports whether the successor of frame is missing on a path whose repairs can
+// exceed maxPause. Holding frame back then divides that pause in two.
+func (p *Player) mayPauseTooLong(now clock.Time, frame *fanout.Slot) bool {
+	if p.path == nil || p.delay >= safeDelay || 3*p.path.RepairTime() < maxPause || p.buffer.HasEnded() && frame.Sequence+1 == p.buffer.NextSequence() {
+		return false
+	}
+	successor := p.buffer.FindPlayable(now, frame.Sequence+1)
+	return successor == nil || successor.Sequence != frame.Sequence+1
 }
 
 func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {

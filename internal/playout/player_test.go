@@ -18,12 +18,13 @@ const (
 )
 
 type fixture struct {
-	scheduler *clock.Scheduler
-	buffer    fanout.Buffer
-	player    *Player
-	sequences []uint32
-	delays    []time.Duration
-	endCount  int
+	scheduler       *clock.Scheduler
+	buffer          fanout.Buffer
+	player          *Player
+	sequences       []uint32
+	delays          []time.Duration
+	endCount        int
+	extraRepairTime time.Duration
 }
 
 func newFixture() *fixture {
@@ -33,7 +34,7 @@ func newFixture() *fixture {
 }
 
 func (f *fixture) ArrivalDelay() time.Duration { return arrivalDelay }
-func (f *fixture) RepairTime() time.Duration   { return repairTime }
+func (f *fixture) RepairTime() time.Duration   { return repairTime + f.extraRepairTime }
 func (f *fixture) SetWaitLimit(time.Duration)  {}
 func (f *fixture) StartBurst(*wire.FrameBatch) {}
 func (f *fixture) EndBurst(uint64)             { f.endCount++ }
@@ -82,6 +83,15 @@ func TestMissingFrameDelaysItsSuccessorByAtMostMaxPause(t *testing.T) {
 	f.scheduleFrame(2, 0, time.Second)
 	f.runTimers()
 	require.Equal(t, maxPause, f.delays[1]+2*wire.FrameDuration-f.delays[0])
+}
+
+func TestRepairAtTheDeadlineEarlyInABurstPausesAtMostMaxPause(t *testing.T) {
+	f := newFixture()
+	f.extraRepairTime = 25 * time.Millisecond
+	f.scheduleFrame(0, 0, time.Second)
+	f.scheduleFrame(1, fanout.PlayoutDeadline-1, time.Second)
+	f.runTimers()
+	require.LessOrEqual(t, f.delays[1]+wire.FrameDuration-f.delays[0], maxPause)
 }
 
 func TestLateAndExpiredFramesAreSkipped(t *testing.T) {

@@ -1,0 +1,234 @@
+package promise
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/test/audit/record"
+)
+
+const millisecond = time.Millisecond
+
+// execution is a record under construction, of one group with the members a, b and c.
+type execution struct {
+	entries []record.Entry
+	faults  []Fault
+}
+
+// buildExecution returns a correct execution. a, b and c press in that order, and each holds the
+// floor for 3 s: from 2 s, 6 s and 10 s.
+func buildExecution() *execution {
+	e := &execution{}
+	e.addEntry("", record.Entry{Kind: record.Start, FormatVersion: record.FormatVersion})
+	members := []string{"a", "b", "c"}
+	for index, talker := range members {
+		token, pressedAt := uint64(index+1), time.Duration(1000+100*index)*millisecond
+		grantedAt := time.Duration(2+4*index) * time.Second
+		burst := record.Entry{Kind: record.Sent, Time: grantedAt, Token: token}
+		for sequence := range 150 {
+			burst.Times = append(burst.Times, grantedAt+time.Duration(sequence)*frameDuration)
+		}
+		for _, entry := range []record.Entry{
+			{Kind: record.Admit, Duration: time.Minute},
+			{Kind: record.Joined, Time: 500 * millisecond},
+			{Kind: record.Press, Time: pressedAt, Priority: 1},
+			{Kind: record.Queued, Time: pressedAt + 50*millisecond},
+			{Kind: record.Granted, Time: grantedAt, Token: token, Duration: 2 * time.Second},
+			{Kind: record.LeaseRenewed, Time: grantedAt + 1900*millisecond, Duration: 2900 * millisecond},
+			{Kind: record.Release, Time: grantedAt + 3*time.Second},
+			{Kind: record.FloorEnded, Time: grantedAt + 3*time.Second, Reason: "released"},
+			{Kind: record.Listed, Time: time.Minute},
+			burst,
+		} {
+			e.addEntry(talker, entry)
+		}
+		for _, listener := range slices.Delete(slices.Clone(members), index, index+1) {
+			played := record.Entry{Kind: record.Played, Time: grantedAt, Token: token}
+			for sequence, capturedAt := range burst.Times {
+				played.Sequences, played.Times = append(played.Sequences, uint32(sequence)), append(played.Times, capturedAt+100*millisecond)
+			}
+			e.addEntry(listener, played)
+		}
+	}
+	e.addEntry("", record.Entry{Kind: record.Finish, Time: time.Minute})
+	return e
+}
+
+func (e *execution) addEntry(handset string, entry record.Entry) {
+	entry.Handset, entry.Group = handset, "north"
+	e.entries = append(e.entries, entry)
+}
+
+func (e *execution) addFault(severity Severity, start, end time.Duration) {
+	e.faults = append(e.faults, Fault{Name: "injected", Severity: severity, Start: start, End: end})
+}
+
+// findEntry returns the handset's first entry of kind.
+func (e *execution) findEntry(handset string, kind record.Kind) *record.Entry {
+	return &e.entries[slices.IndexFunc(e.entries, func(entry record.Entry) bool { return entry.Handset == handset && entry.Kind == kind })]
+}
+
+func (e *execution) removeEntries(handset string, kind record.Kind) {
+	e.entries = slices.DeleteFunc(e.entries, func(entry record.Entry) bool { return entry.Handset == handset && entry.Kind == kind })
+}
+
+// dropFrames removes frames of token 1 from the playout of b.
+func (e *execution) dropFrames(first, count int) {
+	played := e.findEntry("b", record.Played)
+	played.Sequences, played.Times = slices.Delete(played.Sequences, first, first+count), slices.Delete(played.Times, first, first+count)
+}
+
+// addRefusal adds a press of a at 20 s.
+func (e *execution) addRefusal(isQueued bool, delay time.Duration, reason string) {
+	const pressedAt = 20 * time.Second
+	e.addEntry("a", record.Entry{Kind: record.Press, Time: pressedAt, Request: 1, Priority: 1})
+	if isQueued {
+		e.addEntry("a", record.Entry{Kind: record.Queued, Time: pressedAt, Request: 1})
+	}
+	e.addEntry("a", record.Entry{Kind: record.Release, Time: pressedAt + delay, Request: 1})
+	e.addEntry("a", record.Entry{Kind: record.Refused, Time: pressedAt + delay, Request: 1, Reason: reason})
+}
+
+func (e *execution) listViolatedRules(t *testing.T) (rules []Rule) {
+	var file bytes.Buffer
+	writer := record.NewWriter(&file)
+	for _, entry := range e.entries {
+		writer.WriteEntry(entry)
+	}
+	require.NoError(t, writer.Flush())
+	entries, err := record.ReadEntries(&file)
+	require.NoError(t, err)
+	report := CheckRecord(entries, e.faults)
+	t.Log(report.FormatSummary())
+	for _, violation := range report.Violations {
+		rules = append(rules, violation.Rule)
+	}
+	return rules
+}
+
+func TestEachRuleDetectsItsViolation(t *testing.T) {
+	for _, test := range []struct {
+		rule   Rule
+		name   string
+		change func(e *execution)
+	}{
+		{RuleOneHolder, "overlap", func(e *execution) { e.findEntry("b", record.Granted).Time = 4999 * millisecond }},
+		{RuleOneHolder, "frame_accepted_after_end", func(e *execution) { e.findEntry("a", record.Sent).Times[149] = 6001 * millisecond }},
+		{RuleTokenOrder, "repeated", func(e *execution) { e.findEntry("c", record.Granted).Token = 2 }},
+		{RuleSupersededFrame, "no_turnover_wait", func(e *execution) { e.findEntry("b", record.Granted).Time = 5050 * millisecond }},
+		{RuleEventOrder, "grant_after_refusal", func(e *execution) {
+			e.addEntry("c", record.Entry{Kind: record.Refused, Time: 3 * time.Second, Reason: "no_quorum"})
+		}},
+		{RuleOutcome, "missing", func(e *execution) { e.removeEntries("c", record.Granted) }},
+		{RuleQueueOrder, "commit_order", func(e *execution) {
+			e.findEntry("b", record.Press).Time, e.findEntry("b", record.Queued).Time = 1300*millisecond, 1350*millisecond
+		}},
+		{RuleQueueOrder, "priority", func(e *execution) { e.findEntry("c", record.Press).Priority = 2 }},
+		{RuleQueueProgress, "idle_floor", func(e *execution) { e.addRefusal(true, 7*time.Second, "cancelled") }},
+		{RuleRefusalReason, "crash_is_no_reason", func(e *execution) {
+			e.addFault(Failure, 20*time.Second, 25*time.Second)
+			e.addRefusal(true, time.Second, "lease_expired")
+		}},
+		{RuleRefusalReason, "no_quorum_after_acknowledgement", func(e *execution) {
+			e.addFault(Outage, 20*time.Second, 25*time.Second)
+			e.addRefusal(true, time.Second, "no_quorum")
+		}},
+		{RuleRefusalReason, "service_does_not_resume", func(e *execution) {
+			e.addFault(QuorumLoss, 0, time.Second)
+			e.addRefusal(false, time.Second, "no_quorum")
+		}},
+		{RuleRefusalReason, "membership_lost", func(e *execution) { e.addRefusal(false, time.Second, "not_member") }},
+		{RuleRefusalReason, "queue_not_full", func(e *execution) { e.addRefusal(false, time.Second, "queue_full") }},
+		{RuleFrameOrder, "duplicate", func(e *execution) { e.findEntry("b", record.Played).Sequences[5] = 4 }},
+		{RuleFrameOrder, "reordered", func(e *execution) { slices.Reverse(e.findEntry("b", record.Played).Sequences[4:6]) }},
+		{RuleFrameDelay, "late", func(e *execution) { e.findEntry("b", record.Played).Times[149] += 301 * millisecond }},
+		{RuleAudioLoss, "first_frame", func(e *execution) { e.dropFrames(0, 1) }},
+		{RuleAudioLoss, "last_frame", func(e *execution) { e.dropFrames(149, 1) }},
+		{RuleAudioLoss, "whole_bursts", func(e *execution) { e.removeEntries("b", record.Played) }},
+		{RuleAudioLoss, "over_one_second", func(e *execution) {
+			e.addFault(Failure, 2*time.Second, 5*time.Second)
+			e.dropFrames(100, 26)
+			e.dropFrames(10, 25)
+		}},
+		{RuleAudioLoss, "after_readmission_without_join", func(e *execution) {
+			e.addEntry("b", record.Entry{Kind: record.Expel, Time: 600 * millisecond, Until: 700 * millisecond})
+			e.addEntry("b", record.Entry{Kind: record.Admit, Time: 800 * millisecond, Until: 900 * millisecond})
+			e.dropFrames(0, 1)
+		}},
+		{RuleHoldContinues, "crash_ends_call", func(e *execution) {
+			e.addFault(Failure, 2*time.Second, 5*time.Second)
+			e.removeEntries("a", record.LeaseRenewed)
+			e.findEntry("a", record.FloorEnded).Reason = "lease_expired"
+		}},
+		{RuleHoldContinues, "ends_before_lease", func(e *execution) {
+			e.addFault(QuorumLoss, 4*time.Second, 5*time.Second)
+			e.findEntry("a", record.FloorEnded).Reason = "lease_expired"
+		}},
+		{RuleHoldContinues, "preempted_without_emergency", func(e *execution) { e.findEntry("a", record.FloorEnded).Reason = "preempted" }},
+		{RuleAudioGap, "planned", func(e *execution) {
+			e.addFault(Planned, 2*time.Second, 5*time.Second)
+			e.findEntry("b", record.Played).Times[149] += 201 * millisecond
+		}},
+		{RuleAnswerTime, "late_refusal", func(e *execution) {
+			e.addFault(Outage, 19*time.Second, 25*time.Second)
+			e.addRefusal(false, 2001*millisecond, "no_quorum")
+		}},
+		{RuleGrantInOutage, "granted", func(e *execution) { e.addFault(Outage, 8*time.Second, 12*time.Second) }},
+		{RuleAuthenticFrames, "altered", func(e *execution) { e.addEntry("b", record.Entry{Kind: record.Altered, Time: time.Second}) }},
+		{RuleAuthenticFrames, "never_sent", func(e *execution) { e.findEntry("b", record.Played).Sequences[149] = 150 }},
+		{RuleTalkPermission, "non_member", func(e *execution) { e.removeEntries("b", record.Admit) }},
+		{RuleTalkPermission, "receive_only", func(e *execution) { e.findEntry("b", record.Admit).IsReceiveOnly = true }},
+		{RuleListenPermission, "non_member", func(e *execution) { e.removeEntries("b", record.Admit) }},
+		{RuleListenPermission, "revoked", func(e *execution) {
+			e.addEntry("a", record.Entry{Kind: record.Expel, Time: 7 * time.Second, Until: 8 * time.Second, IsRevocation: true})
+		}},
+		{RuleListenPermission, "revoked_talker", func(e *execution) {
+			e.addEntry("c", record.Entry{Kind: record.Expel, Time: 6 * time.Second, Until: 7 * time.Second, IsRevocation: true})
+		}},
+		{RuleDurableDirectory, "member_lost", func(e *execution) { e.removeEntries("b", record.Listed) }},
+		{RuleDurableDirectory, "removal_lost", func(e *execution) {
+			e.addEntry("a", record.Entry{Kind: record.Expel, Time: 30 * time.Second, Until: 31 * time.Second})
+		}},
+		{RuleJoin, "never", func(e *execution) { e.removeEntries("b", record.Joined) }},
+		{RulePreemption, "emergency_waits", func(e *execution) { e.findEntry("b", record.Press).Priority = 3 }},
+		{RuleMaxBurst, "exceeded", func(e *execution) { e.findEntry("a", record.Admit).Duration = 2 * time.Second }},
+	} {
+		t.Run(string(test.rule)+"/"+test.name, func(t *testing.T) {
+			e := buildExecution()
+			test.change(e)
+			require.Contains(t, e.listViolatedRules(t), test.rule)
+		})
+	}
+}
+
+func TestExecutionAtTheLimitsHasNoViolation(t *testing.T) {
+	e := buildExecution()
+	require.Empty(t, e.listViolatedRules(t))
+
+	e.addFault(Failure, 2*time.Second, 5*time.Second)
+	e.findEntry("b", record.Played).Times[149] += 300 * millisecond
+	e.dropFrames(10, 50)
+	e.findEntry("a", record.Played).Times[149] += 200 * millisecond
+	e.addFault(Outage, 19*time.Second, 25*time.Second)
+	e.addRefusal(false, 2*time.Second, "no_quorum")
+	require.Empty(t, e.listViolatedRules(t))
+}
+
+func TestTruncatedRecordIsRejected(t *testing.T) {
+	_, err := record.ReadEntries(strings.NewReader(`{"kind":"start","format_version":1}`))
+	require.ErrorContains(t, err, "finish")
+}
+
+func TestParseFaultsConvertsUnixTimes(t *testing.T) {
+	faults, err := ParseFaults(strings.NewReader("1002.5 1004 quorum_loss two_hosts\n"), 1000)
+	require.NoError(t, err)
+	require.Equal(t, []Fault{{Name: "two_hosts", Severity: QuorumLoss, Start: 2500 * millisecond, End: 4 * time.Second}}, faults)
+
+	_, err = ParseFaults(strings.NewReader("1 2 crash one_host\n"), 0)
+	require.ErrorContains(t, err, `severity "crash"`)
+}
