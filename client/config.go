@@ -20,8 +20,9 @@ type Config struct {
 	Site string
 	// FramesPerDatagram is how many frames the talker sends together. Zero selects the default, 3.
 	FramesPerDatagram int
-	// UseHomeServer receives all groups through one server. It saves sessions and adds a hop, so
-	// it is off by default; it exists for comparison by the benchmark.
+	// UseHomeServer receives all groups through one server. It saves sessions and a quarter of the
+	// idle packets, and is off because it costs a third more server CPU and 13 ms per grant. Turn it
+	// on for a handset in very many groups. See journal/media-topology.md.
 	UseHomeServer bool
 	// Selection is the initial Selection of a Handset. With the zero value, it joins and selects
 	// each incident that a dispatcher assigns it to. An InlineHandset has no Selection.

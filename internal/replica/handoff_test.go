@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -168,4 +170,14 @@ func TestOverlappingHandoffsKeepVotersInDistinctSites(t *testing.T) {
 		})
 	}, 6*time.Second), "the loss of one site would remove the majority")
 	require.True(t, draining.IsDrained())
+}
+
+func TestPlannedHandoffsAreSpreadOverTime(t *testing.T) {
+	c := startCluster(t, 1, 3, 64)
+	added := c.addServer()
+	createdAt := map[wire.RangeID]time.Duration{}
+	added.OnRangeChange(func(rangeID wire.RangeID) { createdAt[rangeID] = cmp.Or(createdAt[rangeID], c.network.Now()) })
+	c.waitForConvergence(10 * time.Second)
+	creationTimes := slices.Collect(maps.Values(createdAt))
+	require.Greater(t, slices.Max(creationTimes)-slices.Min(creationTimes), maxHandoffJitter/2)
 }

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Runs one workload variant with ./ringtalk and prints its compact report as one line of JSON.
+# Usage, from the repository root: benchmarks/measure.sh VARIANT [SEED]
+set -euo pipefail
+
+variant=${1:?usage: benchmarks/measure.sh VARIANT [SEED]}
+directory=$(mktemp -d)
+trap 'rm -r "$directory"' EXIT
+
+jq --arg name "$variant" -f benchmarks/variants.jq "workloads/${variant%%.*}.json" >"$directory/workload.json"
+exit_status=0
+./ringtalk bench --workload "$directory/workload.json" --seed "${2:-1}" \
+  --report "$directory/report.json" --history "$directory/history.jsonl" >&2 || exit_status=$?
+history=/dev/null
+if [[ $variant == failover ]]; then
+  history=$directory/history.jsonl
+fi
+jq -c --arg commit "$(git rev-parse --short HEAD)" --argjson core_count "$(nproc)" --slurpfile history "$history" \
+  -f benchmarks/compact.jq "$directory/report.json"
+exit "$exit_status"
