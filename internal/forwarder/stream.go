@@ -80,9 +80,10 @@ func (t *stream) refreshRole() {
 		t.setDefinition(t.service.buildAuthorizeReply(t.group, nil))
 	}
 	if current := t.computeLayout(); !current.isEqual(t.layout) {
+		isUrgent := t.isUrgentChange(current)
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
-			if child.routeFingerprint != 0 && child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
+			if (isUrgent || child.useHomeServer) && child.routeFingerprint != 0 && child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
 				child.requestRefresh()
 			}
 		}
