@@ -110,11 +110,13 @@ func (v Variant) buildHandsetConfig(cluster *localcluster.Cluster, client *harne
 	credentials, err := cluster.IssueHandset(formatHandsetName(client), identity.RoleCrew)
 	config := handset.Config{
 		Credentials:       credentials,
-		Servers:           cluster.ListAddresses(),
 		Site:              localcluster.FormatSiteName(client.Index % serverCount),
 		FramesPerDatagram: framesPerDatagram,
 		UseHomeServer:     v.UsesHomeServer,
 		ImmediatePlayout:  true, // The other systems' clients have no jitter buffer either.
+	}
+	for _, server := range cluster.Servers() {
+		config.Servers = append(config.Servers, server.Address)
 	}
 	if v.UsesRelays && client.Index%relayInterval == 1 {
 		config.Relay.UplinkBitsPerSecond = relayUplink
