@@ -15,6 +15,8 @@ A planned handoff now first waits a random time of up to 3 s, so a drain takes t
 | At once | 1,037 | 128 ms | 139 ms | 18% |
 | Spread (60e04a9) | 0 | none | 58 ms | 14% |
 
+The full ten minutes then lost no frame, with a longest gap of 75 ms. That run also had twice the cores and a quieter host than the two invalid ones below.
+
 ## One datagram carried a whole failover
 
 After a controller kill, single listeners lost up to 320 ms. The talker's first batch to the next replica holds all frames since the
@@ -28,7 +30,7 @@ failure, and they are too old for a NACK. Simulated `failover.json`, seeds from 
 
 The counts are small. On a three-server workload with a kill every 8 s and a restart after 1 s, two seeds missed 30 pairs with the copies
 and 14 without. The evidence for the mechanism is `TestDownlinkLossDuringTakeoverCostsNoFrame`, which loses 14 frames without them and none with.
-The real `failover.pause` run predates the change.
+With real processes, the worst listener of `failover.pause` lost 300 ms before the change and 220 ms after it.
 
 ## Runs in which the host ran out of CPU
 
