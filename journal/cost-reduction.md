@@ -1,0 +1,90 @@
+# Reducing server CPU per frame
+
+Problem: at 3 frames per datagram, small groups cost 0.75 of the best peer (target 0.5) and relays 0.22 (target 0.2). An idle
+server of 300, with 40,000 handsets, used 3.4% of a core (target 2%), and the storm 32 cores (target 30).
+
+Result of commit `8e61508`: 0.60 and 0.15. Idle cost fell a little. **The storm got 9% more expensive**, in exchange for faster grants.
+
+Ranges are over three runs on an otherwise idle 32-vCPU virtual machine. Variants ran side by side on disjoint cores unless
+noted, so compare only within one table.
+
+## Why a second socket
+
+A wake-up costs as much as several datagrams ([wake-up-cost.md](wake-up-cost.md)), but a longer coalescing interval delays every hop of a
+grant. Suspending it while a request is in progress does not help the first hop or a follower, which learn of the request
+only by waking up. So the sender sets a flag on datagrams that can wait, and the kernel steers those to a socket that does not
+wake the loop ([transport.md](../docs/transport.md#deferrable-datagrams)).
+
+Refreshes are too rare for an 8 ms deferral to merge them. Deferring them for 100 ms would inflate the round-trip estimates and
+clock bounds that they carry, so the handsets align their arrival times instead.
+
+## Each change
+
+Server CPU in µs per delivered frame, 3 frames per datagram. The host was contended during these two tables; percentages are
+taken within a run, against the row above.
+
+| 1 x 2,000 with relays | CPU | Change | Kept |
+|---|---|---|---|
+| Before, but with the AES tag | 1.64–2.28 | | |
+| Deferral | 1.53–2.14 | −6 to −8% | Yes |
+| And refreshes aligned to 250 ms | 1.26–1.56 | −18 to −27% | Yes |
+
+| 100 x 10 | CPU | Change | Delay p99, ms | Kept |
+|---|---|---|---|---|
+| Before | 7.1–8.9 | | 45 | |
+| Deferral of 8 ms and alignment, not separated | 6.0–6.9 | −16 to −22% | 49 | Yes |
+| And parking up to 1,000 events/s instead of 200 | 5.9–6.7 | −3 to +6% | 49 | No |
+| And deferral of 16 ms | 5.8–6.4 | 0 to −11% | 57 | No |
+
+| 100 x 10, each alone, six runs | CPU | Kept |
+|---|---|---|
+| As committed | 4.9–5.6 | |
+| ReadIndex to one follower first | 5.2–5.7 | No: the gain is below the noise |
+| `GOGC=400` | 5.2–6.1 | No: garbage collection is under 1% of the profile |
+| `GOMAXPROCS=1` | 4.9–5.2 | No: within the noise |
+
+| Idle, 9 servers and 1,200 handsets on mobile links | Percent of a core | Kept |
+|---|---|---|
+| Before | 1.57–1.80 | |
+| Deferral alone, with exact timers | 1.73–1.83 | |
+| Deferral, and alignment to 250 ms | 1.33–1.72 | Yes |
+| Alignment to 1 s, and parking up to 1,000 events/s | 1.12–1.26 | No: bursts four times as large, and under load a press-to-grant p99 of 187 ms in two runs, against 153–162 |
+
+The relay tag went from HMAC-SHA-256 to AES CBC-MAC of the same digest. That only took it from 9% to 7.7% of the profile: the cipher
+is 2.2%, and the rest probably the cache miss on the child's session. The key is now stored in the subscriber; that step was not timed alone.
+
+## The trade-off in the storm
+
+`storm_small.json`, commits run alternately. No run had a violation.
+
+| | `783ef3e` | `8e61508` |
+|---|---|---|
+| Server cores | 2.25–2.36 | **2.49–2.66** |
+| Press to grant p50 / p99, ms | 140 / 177–203 | 137 / **171–176** |
+| Press to ear p99, ms | 368–389 | **359–367** |
+| Slowest press to grant, ms | 713, 717, 719 | 648, 700, 8,037 |
+| Missed bursts of 81,000 | 1–9 | 3–5 |
+| Longest audio gap in a failure, ms | 191–208 | 191–201 |
+| Idle server, percent of a core | 3.0–3.5 | 2.8–3.2 |
+
+The press that took 8 s won an idle floor. It was not diagnosed, because that run kept no history. The workload stops one controller for 8 s.
+
+The expectation of a gain was wrong, and a workload of 9 servers without an incident showed only +2%. Deferrable datagrams do not count
+toward the 750 events/s from which the loop coalesces everything, so NACKs, floor messages and a large group's frames now cause a wake-up each.
+Counting them is one expression in `receiveDatagrams`. Measured beside the old behavior, on 20 s of `storm_small.json` without faults:
+
+| Variant | CPU against the old behavior | Press to grant p50, ms |
+|---|---|---|
+| Old behavior | | 140–142 |
+| Count deferrable datagrams | 0 to −2% | 140 |
+| Count them, and coalesce from 500 events/s | −2 to −5% | 142 |
+
+Neither is committed: the delay targets rank above CPU, and the old p99 exceeded 200 ms in one run.
+
+## What remains
+
+Profile of 100 x 10 after the change (perf, loaded machine): `sendmmsg` 52%, handling frames 9%, Go scheduler and monitor thread 9%,
+AES-GCM 7%, Raft messages 3%. Reaching 0.5 needs another sixth, which means fewer datagrams.
+
+Not tried: fewer talk acknowledgements (one datagram in ten, but they are how a talker detects a failed replica), slower
+heartbeats (slower detection of a silent failure), and profile-guided optimization.
