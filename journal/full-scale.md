@@ -25,7 +25,7 @@ Runs differ in hosts as well as in code, so the fall from 1.99% to 0.08% cannot 
 
 ## Simulator seeds
 
-100,080 seeds at `30738cc`: 17 failed. 100,000 other seeds at `166a693`: 9 failed, and one more in a batch that had not finished.
+100,080 seeds at `30738cc`: 17 failed. 99,000 other seeds at `166a693`: 9 failed, and one more in a batch that had not finished.
 
 | Seeds at `166a693` | Failure |
 |---|---|
@@ -33,3 +33,6 @@ Runs differ in hosts as well as in code, so the fall from 1.99% to 0.08% cannot 
 | 2241950 | A degraded handset link cost 1.14 s |
 | 2640955 | A lease expired with a majority reachable |
 | 1520586, 1832169 | No progress after the faults: a listener played nothing; a server did not become ready |
+
+In 1281359 and 1350772 the servers that a handset knew were drained while it was paused or cut off. In 1440780 a cut-off replica
+answered `no_such_group`, and the handset was still in its 5 s backoff when the partition ended. The others were not analysed.
