@@ -72,7 +72,8 @@ every frame from the reopening instead.
 | sipgo 1.7.4 | An error from the read filter stops the listener. `ReadInvite` requires `Contact`. Its own ACK timeout never fires, but the end of the transaction ends the wait |
 | pion/rtp | `Unmarshal` checks the padding and aliases the buffer. The uplink copies the payload |
 
-The 26 fuzz targets of the main module ran for 4 minutes each, on one core, without a failure.
+At acabd30, the 27 fuzz targets of the main module ran for 10 minutes each, with one worker, without a failure: 66 million
+inputs, but only 7,228 for the slowest, `FuzzMemberMessages`. Pass `-fuzzminimizetime 1x`, or minimization occupies the worker.
 
 ## The relay repair test
 

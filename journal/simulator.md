@@ -48,14 +48,12 @@ A run of 100,080 seeds at commit 30738cc then had 17 failures, none of P1 or P2:
 | 1 | A range shrank to two voters just before it heard of a new server, then lost one | Wait 2 s before shrinking |
 | 1 | A link cut during a burst took 0.8 s to bypass | Probe after 250 ms |
 | 1 | Eight lost handshake replies in a row while the only other parent restarted (88955) | None |
-| 1 | Repair of frame 1 paused playout for 210 ms during a drain | None |
+| 1 | Repair of frame 1 paused playout for 210 ms during a drain | Divide the pause (b365d2f); seed 302504, of the same class, now passes |
 
 `internal/scenario/simulator_findings_test.go` has eight findings in reduced form; each fails without its fix.
 
 ## Open
 
-- A repair in the first frames of a burst can still pause playout for just over 200 ms (seed 302504, the
-  only failure in 5,000 new seeds). A start delay of 205 ms should exclude it, at about 30 ms of press-to-ear time.
 - A server with up to 40% loss and seconds of jitter is not always bypassed in time. In a scratch build
   that only degrades controllers, for 9 s each, 3 of 2,000 seeds violate P3; before the fixes 6 of 1,500
   failed. That build also showed a P2 violation, now fixed: delayed answers postponed a queued
@@ -63,7 +61,7 @@ A run of 100,080 seeds at commit 30738cc then had 17 failures, none of P1 or P2:
 
 ## Where the checks were wrong
 
-These three changes made checks less strict after they had failed, so they deserve a second reader.
+These three changes made checks less strict after they had failed. A review follows.
 
 - `frame_order` failed in about 1% of the seeds: a handset was killed and restarted within 300 ms, and
   played unexpired frames again. It has no memory of them, so the rule now applies per run of a handset.
@@ -72,6 +70,19 @@ These three changes made checks less strict after they had failed, so they deser
   explains it, and counts toward the 1 s limit either way. P1 uses the guaranteed bound and was not affected.
 - After a restart of a majority the checks allow 8 s for listeners to subscribe again, not 5 s (3 s before
   the final burst). This is the remaining limit in the table above, and the promises state no time for it.
+
+### Review
+
+A reviewer who wrote none of the code reverted all three changes and ran seeds 1 to 2,658.
+
+| Change | Seeds that fail without it | Verdict |
+|---|---|---|
+| Repeated frames across a handset restart | 26 | Kept. P3 covers connected listeners, and a restart ends the connection. A handset that keeps its state is still checked across an interruption, and P1 applies either way |
+| Late frames during a failure | 5 | Kept. P3 defines a late frame as lost. All five were on the listener's own degraded link, at most 59 ms late. New tests show that late frames count toward the 1 s limit, and that a planned change excuses none |
+| 8 s to subscribe again | 0 | Reverted, with the longer wait before the final burst. Since ff82568 a restarted server asks its handsets to reconnect. Seeds 10,001 to 13,500 also pass; the run of 100,080 used the weaker check |
+
+The simulator stores a server's session list at the instant of its crash, but a real server stores it up to 2 s after
+a handshake. A handset that connected in that interval waits for its next refresh, and no seed covers that case.
 
 ## Models
 

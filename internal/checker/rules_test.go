@@ -91,6 +91,17 @@ var ruleCases = []struct {
 		b.addLossyBurst(1)
 		b.addRun("c", 50, 50).MaxDelay = selectValue[history.Time](violates, 400_001, 400_000)
 	}},
+	{"frame is late during a planned change", ruleLateFrame, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(1)
+		b.addRun("c", 50, 50).MaxDelay = 400_001
+		b.addFault(900, 2000, selectValue(violates, "drain", "kill"))
+	}},
+	{"late frames during a failure count as lost", ruleAudioLoss, func(b *historyBuilder, violates bool) {
+		lateCount := selectValue[uint32](violates, 51, 50)
+		b.addLossyBurst(lateCount)
+		b.addRun("c", 50, 49+lateCount).MaxDelay = 400_001
+		b.addFault(900, 2000, "kill")
+	}},
 	{"payload is altered", ruleAlteredFrame, func(b *historyBuilder, violates bool) {
 		b.addBurst()
 		b.addRun("c", 0, 199).Corrupt = violates

@@ -32,14 +32,8 @@ const (
 	ActionBlockDownlink workload.Action = "block_downlink"
 )
 
-const (
-	// recoveryDuration is how long after a fault's end its servers may still be unable to vote.
-	recoveryDuration = 3 * time.Second
-	// A listener whose parents have all restarted subscribes again at its next refresh, within
-	// resubscriptionDuration. The checker allows all but resubscriptionDelay of that after any fault.
-	resubscriptionDuration = 8 * time.Second
-	resubscriptionDelay    = 3 * time.Second
-)
+// recoveryDuration is how long after a fault's end its servers may still be unable to vote.
+const recoveryDuration = 3 * time.Second
 
 // Fault is an injected failure or planned change. It lasts until End.
 type Fault struct {
@@ -49,9 +43,8 @@ type Fault struct {
 
 	cluster *Cluster
 	// unavailable lists the servers that the fault may keep from voting.
-	unavailable     []*Server
-	restartsServers bool
-	reverts         []func()
+	unavailable []*Server
+	reverts     []func()
 }
 
 func (c *Cluster) beginFault(action workload.Action, targets []string) *Fault {
@@ -98,14 +91,7 @@ func (c *Cluster) recordFaults() {
 		}
 	}
 	for _, fault := range c.faults {
-		record := &fault.Record
-		c.sink.Add(record)
-		if record.QuorumLoss && fault.IsEnded() && fault.restartsServers {
-			c.sink.Add(&history.Record{
-				Type: history.TypeFault, Action: "resubscription", Targets: record.Targets, QuorumLoss: true,
-				Time: record.EndTime, EndTime: record.EndTime + history.ConvertDuration(resubscriptionDelay),
-			})
-		}
+		c.sink.Add(&fault.Record)
 	}
 }
 

@@ -12,13 +12,10 @@ import (
 	"ringtalk/internal/workload"
 )
 
-var restartingActions = []workload.Action{workload.ActionKill, ActionPowerLoss, workload.ActionWipe, workload.ActionRollback, ActionRestart}
-
 // InjectServerFault applies action to targets. AddServer and DrainServer do the other planned changes.
 func (c *Cluster) InjectServerFault(action workload.Action, targets ...*Server) *Fault {
 	fault := c.beginFault(action, listNames(targets))
 	fault.unavailable, fault.Record.QuorumLoss = targets, c.mayRemoveMajority(targets)
-	fault.restartsServers = slices.Contains(restartingActions, action)
 	for _, server := range targets {
 		server.faultCount++
 		fault.reverts = append(fault.reverts, server.applyAction(action, targets), func() { server.faultCount-- })

@@ -19,7 +19,6 @@ func (s *scenario) verifyProgress() error {
 		return fmt.Errorf("no progress %v after the fault phase: %w", progressTimeout, s.findObstacle())
 	}
 	s.releasePresses()
-	s.RunFor(resubscriptionDuration - recoveryDuration)
 	for _, group := range s.groups {
 		if err := s.VerifyBurst(group); err != nil {
 			return fmt.Errorf("no progress after the fault phase: %w", err)
