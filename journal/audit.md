@@ -13,13 +13,14 @@ relays, a relay departure every 5 s, and a drain always in progress.
 
 Faults: power loss on a host, a site, two sites and all; pause of a host and a site; one-way, partial, site and
 three-way partitions; slow, full, empty and old disks; wall-clock steps; packet loss; an added server; a rolling
-restart; a lost host. Runs 2 and 3 added a site lost beyond the hold-down, and slow disks everywhere.
+restart; a lost host. Runs 2 to 4 added a site lost beyond the hold-down, and slow disks everywhere.
 
 | Run | Commit | Frames played | Result |
 |---|---|---|---|
 | 1 | 332fbd3 | 5.4 million | 4 presses got `no_quorum` with a majority alive (finding 3) |
 | 2 | bbed045 | 5.6 million | Ranges stopped for good after a reboot of all hosts with one old disk (open finding). The record is truncated |
 | 3 | a5427f0 | About 6 million | First overlay: no violation. Second: one `no_quorum` during the pause of a site (finding 6), and ranges stopped after a restart of all processes with one old disk (open finding), so the driver aborted |
+| 4 | 42ec5b5 | 6.5 million | First overlay: 2 violations of P3 `frame_delay`. After the restart of all processes with one old disk, two listeners played the same frame 402 and 404 ms after its capture (limit 400). The probable cause is scheduling delay on the driver host: the talker's 20 ms ticks were then up to 56 ms late, and `PlayoutDeadline` leaves a margin of 15 ms. The record does not show where the delay arose. Second overlay, restarted without an old disk: no violation. Service resumed by itself in both |
 
 ## Findings
 
