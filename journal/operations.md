@@ -32,3 +32,8 @@ go through a bounded queue, and the log reports how many were dropped.
 |---|---|---|
 | `fault_injection` | Site delay and isolation without root or `tc`, also on loopback | It lets an operator cause an outage, and costs a lookup per datagram |
 | `profiling` | CPU and heap profiles of a loaded server | Any local user could take one, and it costs CPU |
+
+## A drain accepted just after a failure
+
+A test failed once: the server had not yet missed a heartbeat of its isolated peer, so it accepted a drain that it should have
+refused. The drain never reported a safe shutdown, but it stayed in force. A drain request now probes the peers first, which takes 0.8 s.

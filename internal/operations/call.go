@@ -22,6 +22,9 @@ const (
 
 var errTooManyCalls = errors.New("too many operator requests are pending")
 
+// errAnswerPending makes a handler leave a request unanswered until the caller repeats it.
+var errAnswerPending = errors.New("the answer is not known yet")
+
 // method names a function that one server calls on another.
 type method[Argument, Result any] string
 
@@ -131,6 +134,9 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.Operat
 	err := fmt.Errorf("method %q is unknown to this release", request.Method)
 	if handle := s.handlers[request.Method]; handle != nil {
 		reply.Result, err = handle(request.Argument)
+	}
+	if errors.Is(err, errAnswerPending) {
+		return
 	}
 	if err != nil {
 		reply.Refusal = err.Error()

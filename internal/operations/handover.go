@@ -17,6 +17,8 @@ const (
 	// settlePeriod is how long a server must hold nothing before shutdown is safe. Meanwhile its
 	// state and the new leaders spread by gossip, and it still redirects stale senders.
 	settlePeriod = 750 * time.Millisecond
+	// probeDuration is how long a drain request waits for the failure detector.
+	probeDuration = 700 * time.Millisecond
 )
 
 type handover struct {
@@ -24,6 +26,7 @@ type handover struct {
 	// emptySince is since when the server has held nothing that its state requires it to hand over.
 	emptySince    clock.Time
 	isGatewayIdle func() bool
+	peersProbedAt clock.Time
 }
 
 func (s *Service) initializeHandover() {
@@ -131,8 +134,25 @@ func (s *Service) SetDraining(name string, isDraining bool, done func(ServerStat
 	drainMethod.call(s, member.ID, isDraining, done)
 }
 
+// probeReplicaPeers reports whether the liveness of the servers that share a range with this one has
+// just been determined, and otherwise starts to. Heartbeats alone miss a failure for over a second.
+func (s *Service) probeReplicaPeers() bool {
+	if s.peersProbedAt == 0 || s.env.Scheduler.Since(s.peersProbedAt) > maxCallAttempts*callRetryInterval {
+		s.peersProbedAt = s.env.Scheduler.Now()
+		for _, local := range s.Host.ListLocalRanges() {
+			for _, peer := range local.Descriptor().ListServers() {
+				s.Overlay.Suspect(peer)
+			}
+		}
+	}
+	return s.env.Scheduler.Since(s.peersProbedAt) >= probeDuration
+}
+
 func (s *Service) setLocalDraining(isDraining bool) (status ServerStatus, err error) {
 	if isDraining {
+		if !s.isLeaving() && !s.probeReplicaPeers() {
+			return status, errAnswerPending
+		}
 		err = s.BeginDrain()
 	} else if s.isLeaving() {
 		s.changeState(overlay.StateActive)

@@ -115,6 +115,12 @@ func TestRingsMergeAfterIsolationBeyondHoldDown(t *testing.T) {
 	assert.Greater(t, talker.acquireToken(), firstToken)
 }
 
+func TestDrainIsRefusedImmediatelyAfterAPeerFails(t *testing.T) {
+	servers := startClusterWithGroup(t, localcluster.Config{}).Servers()
+	servers[2].Kill()
+	require.ErrorContains(t, servers[0].Admin.DrainServer(newContext(t), servers[1].Name, nil), "without a majority")
+}
+
 func TestRangeWithoutSurvivorIsRecoveredAndRestored(t *testing.T) {
 	cluster := startClusterWithGroup(t, localcluster.Config{ServerCount: 6})
 	saved, err := backup.Create(newContext(t), cluster.Servers()[0].Admin)
