@@ -54,3 +54,8 @@ The P2 entries were checked. In each of the seven sampled queue-order violations
 
 The validity limit is too loose to certify a quiet host: `soak` and `storm_small` above count as valid. Under such queueing some frames also
 played later than 400 ms instead of being dropped.
+
+## Second soak
+
+At `166a693`, on 10 cores that fuzzing also occupied for the first five minutes: three violations, all in that period, and
+0.09% missed bursts. The disk still grew by 0.5 MB from minute 10 to 30, so a longer run must show where it levels off.
