@@ -20,6 +20,7 @@ type simFlags struct {
 	workerCount                           int
 	workloadPath, reportPath, historyPath string
 	isSilent, isLogged                    bool
+	acceleration                          sim.Acceleration
 }
 
 func init() {
@@ -41,12 +42,15 @@ func init() {
 	flags.IntVar(&options.workerCount, "workers", runtime.GOMAXPROCS(0), "seeds that run in parallel")
 	flags.StringVar(&options.workloadPath, "workload", "", "run this workload `file` instead of random scenarios")
 	flags.BoolVar(&options.isSilent, "no-frames", false, "with --workload: hold the floor without sending frames")
+	flags.BoolVar(&options.acceleration.IsParallel, "parallel-sites", false, "with --workload: use one core per site; presses and faults start up to 5 ms late")
+	flags.BoolVar(&options.acceleration.StubsCryptography, "stub-cryptography", false, "with --workload: skip key agreement, signature checks and encryption")
 	flags.StringVar(&options.reportPath, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&options.historyPath, "history", "", "write the history to this `file`")
 	flags.BoolVar(&options.isLogged, "log", false, "write faults, handset events and all nodes' logs to standard error")
 	for _, singleRunFlag := range []string{"workload", "report", "history", "log"} {
 		command.MarkFlagsMutuallyExclusive("count", singleRunFlag)
 	}
+	command.MarkFlagsMutuallyExclusive("parallel-sites", "log")
 	rootCommand.AddCommand(command)
 }
 
@@ -84,7 +88,10 @@ func (f *simFlags) runWorkload(command *cobra.Command, output sim.Output) error 
 		definition.Seed = int64(f.firstSeed)
 	}
 	signal.Reset(os.Interrupt, syscall.SIGTERM) // A simulation has nothing to clean up.
-	report, err := sim.RunWorkload(definition, sim.WorkloadOptions{Output: output, IsSilent: f.isSilent, Progress: command.ErrOrStderr()})
+	sim.ReserveHugePages()
+	report, err := sim.RunWorkload(definition, sim.WorkloadOptions{
+		Output: output, Acceleration: f.acceleration, IsSilent: f.isSilent, Progress: command.ErrOrStderr(),
+	})
 	if err != nil {
 		return err
 	}

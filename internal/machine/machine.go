@@ -3,11 +3,14 @@
 package machine
 
 import (
+	"crypto/cipher"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"time"
+
+	"github.com/flynn/noise"
 
 	"ringtalk/internal/clock"
 )
@@ -54,6 +57,17 @@ type Environment struct {
 	// WallClock dates certificates and log records. No lease, expiry or timeout depends on it.
 	WallClock func() time.Time
 	Logger    *slog.Logger
+	// CryptographyStub is nil except in the largest simulations. No driver of real sockets sets it.
+	CryptographyStub CryptographyStub
+}
+
+// CryptographyStub replaces key agreement and encryption, and disables the check of certificate
+// signatures. Only the simulated network implements it.
+type CryptographyStub interface {
+	// NewCipherSuite returns the primitives of one handshake.
+	NewCipherSuite(staticPublicKey []byte) noise.CipherSuite
+	// NewCipher returns the cipher of one direction of a session.
+	NewCipher(key [32]byte) cipher.AEAD
 }
 
 // AddJitter returns a uniformly distributed duration between 75% and 125% of interval.

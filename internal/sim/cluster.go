@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"ringtalk/internal/checker"
@@ -40,9 +41,19 @@ type Output struct {
 	Log io.Writer
 }
 
+// Acceleration has the options that make the largest simulations feasible. They are off by default,
+// because each one reduces what a simulation tests (journal/control-plane-scale.md).
+type Acceleration struct {
+	// IsParallel runs each site on its own goroutine; see simnet.Network.EnableParallelSites.
+	IsParallel bool
+	// StubsCryptography is that of simnet.Network.
+	StubsCryptography bool
+}
+
 // Config describes a cluster. A zero field selects the stated default.
 type Config struct {
 	Output
+	Acceleration
 	Seed        uint64
 	ServerCount int // Default 3.
 	SiteCount   int // Default 3. Servers are assigned to sites in turn.
@@ -75,8 +86,20 @@ type Cluster struct {
 	entropy   io.Reader
 	authority *identity.Authority
 	checker   *checker.Checker
-	sink      history.MultiSink
+	sink      synchronizedSink
 	faults    []*Fault
+}
+
+// synchronizedSink takes the records of sites that run in parallel.
+type synchronizedSink struct {
+	mutex sync.Mutex
+	sinks history.MultiSink
+}
+
+func (s *synchronizedSink) Add(record *history.Record) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sinks.Add(record)
 }
 
 // NewCluster initializes an overlay and runs it until every server is ready.
@@ -88,12 +111,19 @@ func NewCluster(config Config) (*Cluster, error) {
 	config.FrameBytes = cmp.Or(config.FrameBytes, 60)
 
 	cluster := &Cluster{Network: simnet.New(config.Seed), config: config, checker: checker.New()}
-	cluster.SiteDelay, cluster.entropy, cluster.sink = config.SiteDelay, cluster.NewEntropy(), history.MultiSink{cluster.checker}
+	cluster.SiteDelay, cluster.entropy, cluster.sink.sinks = config.SiteDelay, cluster.NewEntropy(), history.MultiSink{cluster.checker}
 	if config.History != nil {
-		cluster.sink = append(cluster.sink, config.History)
+		cluster.sink.sinks = append(cluster.sink.sinks, config.History)
 	}
 	if config.Log != nil {
 		cluster.SetLogOutput(config.Log, slog.LevelDebug)
+	}
+	cluster.StubsCryptography = config.StubsCryptography
+	if config.IsParallel {
+		if config.SiteDelay <= 0 {
+			return nil, fmt.Errorf("the delay between sites is %v; a parallel simulation requires a positive one", config.SiteDelay)
+		}
+		cluster.EnableParallelSites()
 	}
 	cluster.authority = requireValue(identity.NewAuthority(cluster.entropy))
 	if err := cluster.startFounders(); err != nil {

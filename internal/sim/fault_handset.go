@@ -60,7 +60,7 @@ func (h *Handset) takeOffline(action workload.Action) (reconnect func()) {
 
 // corruptRelaying handles one message that a faulty relay should forward unchanged.
 func (h *Handset) corruptRelaying(action workload.Action, message []byte, forward func([]byte)) {
-	random, retained := h.cluster.Random(), slices.Clone(message)
+	random, retained := h.Random(), slices.Clone(message)
 	switch action {
 	case workload.ActionRelayReplay:
 		forward(message)

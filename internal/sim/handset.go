@@ -53,7 +53,7 @@ func (c *Cluster) AddHandset(config HandsetConfig) *Handset {
 		cluster:     c,
 		relay:       config.Relay,
 		Credentials: c.issueCredentials(config.Name, identity.KindHandset),
-		recorder:    history.NewRecorder(config.Name, c.sink),
+		recorder:    history.NewRecorder(config.Name, &c.sink),
 	}
 	c.Handsets = append(c.Handsets, added)
 	added.startCore()
@@ -72,7 +72,7 @@ func (c *Cluster) AddHandsets(count int, relay handset.RelayConfig) []*Handset {
 
 // JoinGroup asks to receive group, also after each restart of the handset.
 func (h *Handset) JoinGroup(group *Group) {
-	h.recorder.RecordJoin(h.cluster.getHistoryTime(), group.Name, group.IsIncident)
+	h.recorder.RecordJoin(h.getHistoryTime(), group.Name, group.IsIncident)
 	h.memberships = append(h.memberships, &membership{group: group.Name})
 	if !h.isClosing {
 		h.Call(func() { requireSuccess(h.Core.Join(group.Name)) })
@@ -86,6 +86,8 @@ func (h *Handset) IsReceiving() bool {
 
 // IsHealthy reports whether the handset runs without a fault.
 func (h *Handset) IsHealthy() bool { return h.IsRunning() && h.faultCount == 0 }
+
+func (h *Handset) getHistoryTime() history.Time { return history.ConvertDuration(h.TrueTime()) }
 
 func (h *Handset) canRelay() bool { return h.relay.UplinkBitsPerSecond > 0 }
 
@@ -105,7 +107,7 @@ func (h *Handset) startCore() {
 
 // discardState records that the handset is offline and ends its presses.
 func (h *Handset) discardState() {
-	h.recorder.RecordOffline(h.cluster.getHistoryTime())
+	h.recorder.RecordOffline(h.getHistoryTime())
 	for _, joined := range h.memberships {
 		if joined.press != nil {
 			joined.press.finish(handset.ReasonOffline)
@@ -127,7 +129,7 @@ func (h *Handset) handleEvent(event handset.Event) {
 	if h.cluster.config.Log != nil {
 		h.cluster.Logger().Debug(string(event.Type), "host", h.Name(), "group", event.Group, "token", event.Token, "reason", event.Reason)
 	}
-	h.recorder.RecordEvent(h.cluster.getHistoryTime(), event)
+	h.recorder.RecordEvent(h.getHistoryTime(), event)
 	if joined := h.findMembership(event.Group); joined != nil {
 		switch event.Type {
 		case handset.EventJoined, handset.EventInterrupted, handset.EventJoinRefused:
@@ -143,7 +145,7 @@ func (h *Handset) handleEvent(event handset.Event) {
 }
 
 func (h *Handset) handleFrame(frame handset.Frame) {
-	now := h.cluster.getHistoryTime()
+	now := h.getHistoryTime()
 	captureTime, isIntact := history.VerifyPayload(frame.Payload, buildFrameKey(frame.Group, frame.Token, frame.Sequence), now)
 	h.recorder.RecordFrame(now, frame, time.Duration(now-captureTime)*time.Microsecond, isIntact)
 	h.PlayedFrames++

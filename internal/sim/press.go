@@ -46,11 +46,11 @@ func (h *Handset) PressButton(group *Group, config PressConfig) *Press {
 	if !h.IsRunning() || h.isClosing || joined == nil || joined.press != nil {
 		return nil
 	}
-	press := &Press{PressTime: h.cluster.Now(), config: config, handset: h, membership: joined}
+	press := &Press{PressTime: h.TrueTime(), config: config, handset: h, membership: joined}
 	joined.press = press
 	priority := cmp.Or(config.Priority, handset.PriorityNormal)
 	h.cluster.Logger().Debug("press", "host", h.Name(), "group", group.Name, "priority", priority)
-	h.recorder.RecordPress(h.cluster.getHistoryTime(), group.Name, priority)
+	h.recorder.RecordPress(h.getHistoryTime(), group.Name, priority)
 	h.Call(func() { requireValue(h.Core.Press(group.Name, priority)) })
 	if config.CancelAfter > 0 {
 		h.CallAfter(config.CancelAfter, func() {
@@ -78,14 +78,14 @@ func (p *Press) ReleaseButton() {
 		if !p.isReleased && !p.IsEnded() {
 			p.isReleased = true
 			user.cluster.Logger().Debug("release", "host", user.Name(), "group", p.membership.group)
-			user.recorder.RecordCancel(user.cluster.getHistoryTime(), p.membership.group)
+			user.recorder.RecordCancel(user.getHistoryTime(), p.membership.group)
 			user.Core.Release(p.membership.group)
 		}
 	})
 }
 
 func (p *Press) handleEvent(event handset.Event) {
-	now := p.handset.cluster.Now()
+	now := p.handset.TrueTime()
 	switch event.Type {
 	case handset.EventQueued:
 		p.QueueTime = cmp.Or(p.QueueTime, now)
@@ -103,7 +103,7 @@ func (p *Press) handleEvent(event handset.Event) {
 }
 
 func (p *Press) finish(reason handset.Reason) {
-	p.EndTime, p.Reason, p.membership.press = p.handset.cluster.Now(), reason, nil
+	p.EndTime, p.Reason, p.membership.press = p.handset.TrueTime(), reason, nil
 }
 
 func (p *Press) captureFrame() {
@@ -112,7 +112,7 @@ func (p *Press) captureFrame() {
 	}
 	cluster, group := p.handset.cluster, p.membership.group
 	payload := make([]byte, cluster.config.FrameBytes)
-	history.FillPayload(payload, buildFrameKey(group, p.Token, uint32(p.FrameCount)), cluster.getHistoryTime())
+	history.FillPayload(payload, buildFrameKey(group, p.Token, uint32(p.FrameCount)), p.handset.getHistoryTime())
 	if p.handset.Core.SendFrame(group, payload) == nil {
 		p.FrameCount++
 		p.handset.recorder.CountCapturedFrame(group)

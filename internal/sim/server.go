@@ -63,7 +63,7 @@ func (s *Server) isPermanent() bool { return !s.isDraining }
 func (s *Server) startNode() {
 	cluster, environment := s.cluster, s.Boot()
 	s.Disk.Attach(environment.Scheduler, func() time.Duration {
-		return sampleDuration(cluster.Random(), cluster.config.DiskLatency/2, cluster.config.DiskLatency*3/2)
+		return sampleDuration(s.Random(), cluster.config.DiskLatency/2, cluster.config.DiskLatency*3/2)
 	})
 	config := overlay.Config{
 		Name: s.Name(), Site: s.Site(), Address: s.Address(),

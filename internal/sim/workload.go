@@ -24,6 +24,7 @@ const (
 // WorkloadOptions configures RunWorkload.
 type WorkloadOptions struct {
 	Output
+	Acceleration
 	// IsSilent makes holders send no frames, which leaves only the control plane.
 	IsSilent bool
 	// Progress, if not nil, receives a line for each phase and fault.
@@ -45,7 +46,7 @@ type workloadRun struct {
 // so the report shows what the protocol costs in delay, loss and packets.
 func RunWorkload(definition *workload.Workload, options WorkloadOptions) (*WorkloadReport, error) {
 	cluster, err := NewCluster(Config{
-		Output: options.Output, Seed: uint64(definition.Seed),
+		Output: options.Output, Acceleration: options.Acceleration, Seed: uint64(definition.Seed),
 		ServerCount: definition.Servers, SiteCount: definition.Sites, RangeCount: cmp.Or(definition.Ranges, deployment.SelectRangeCount(definition.Servers)),
 		HandsetLink: definition.Network.BuildHandsetProfile(), SiteDelay: definition.Network.SiteDelay.Duration(),
 		FrameBytes: definition.Talk.FrameBytes, FramesPerDatagram: definition.FramesPerDatagram, UseHomeServer: definition.UseHomeServer,

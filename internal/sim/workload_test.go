@@ -57,3 +57,20 @@ func TestFaultWithoutTargetInvalidatesRun(t *testing.T) {
 	_, err := RunWorkload(parseWorkload(t, 0, faults), WorkloadOptions{IsSilent: true})
 	assert.ErrorContains(t, err, "found no target")
 }
+
+func TestAcceleratedWorkloadIsDeterministic(t *testing.T) {
+	faults := `{"at_s": 2, "action": "add"}, {"at_s": 6, "action": "kill", "target": "controller", "duration_s": 2}`
+	options := WorkloadOptions{Acceleration: Acceleration{IsParallel: true, StubsCryptography: true}}
+	first, err := RunWorkload(parseWorkload(t, 0.2, faults), options)
+	require.NoError(t, err)
+	assert.Zero(t, first.CountViolations(), first.FormatSummary())
+	assert.Positive(t, first.ListenerFrames)
+	second, err := RunWorkload(parseWorkload(t, 0.2, faults), options)
+	require.NoError(t, err)
+	assert.Equal(t, first, second)
+}
+
+func TestParallelSitesRequireSiteDelay(t *testing.T) {
+	_, err := NewCluster(Config{Acceleration: Acceleration{IsParallel: true}})
+	assert.ErrorContains(t, err, "delay between sites")
+}

@@ -9,10 +9,13 @@ import (
 const partsPerMillion = 1_000_000
 
 // Now returns the reading of the host's monotonic clock.
-func (h *Host) Now() clock.Time { return h.readClock(h.network.now) }
+func (h *Host) Now() clock.Time { return h.readClock(h.shard.now) }
+
+// TrueTime is Network.Now for code that runs inside the host's machine.
+func (h *Host) TrueTime() time.Duration { return h.shard.now }
 
 // WallClock returns the host's date, which includes every StepWallClock.
-func (h *Host) WallClock() time.Time { return h.network.WallClock().Add(h.wallClockOffset) }
+func (h *Host) WallClock() time.Time { return startDate.Add(h.shard.now + h.wallClockOffset) }
 
 // StepWallClock moves the host's wall clock by step. The monotonic clock is unaffected.
 func (h *Host) StepWallClock(step time.Duration) { h.wallClockOffset += step }
@@ -24,7 +27,7 @@ func (h *Host) readClock(trueTime time.Duration) clock.Time {
 // convertDeadline returns a future true time at which the host's clock has just reached deadline.
 func (h *Host) convertDeadline(deadline clock.Time) time.Duration {
 	elapsed, rateError := deadline.Sub(h.clockOrigin), h.config.RateErrorPPM
-	trueTime := max(elapsed-scaleDuration(elapsed, rateError, partsPerMillion+rateError), h.network.now+1)
+	trueTime := max(elapsed-scaleDuration(elapsed, rateError, partsPerMillion+rateError), h.shard.now+1)
 	for h.readClock(trueTime) < deadline { // Corrects a rounding error of at most 2 ns.
 		trueTime++
 	}

@@ -34,6 +34,7 @@ type Host struct {
 	Uplink, Downlink *netem.Link
 
 	network  *Network
+	shard    *shard
 	config   HostConfig
 	index    int
 	address  netip.AddrPort
@@ -59,6 +60,7 @@ func (n *Network) AddHost(config HostConfig) *Host {
 		Uplink:     netem.NewLink(config.Link, n.random.Uint64()),
 		Downlink:   netem.NewLink(config.Link, n.random.Uint64()),
 		network:    n,
+		shard:      n.selectShard(config.Site),
 		config:     config,
 		index:      len(n.hosts),
 		wakeupTime: noWakeup,
@@ -76,6 +78,9 @@ func (h *Host) Site() string { return h.config.Site }
 
 // Address returns the current address.
 func (h *Host) Address() netip.AddrPort { return h.address }
+
+// Random is Network.Random for code that runs inside the host's machine.
+func (h *Host) Random() *rand.Rand { return h.shard.random }
 
 // Counters returns the host's traffic totals.
 func (h *Host) Counters() Counters { return h.counters }
@@ -108,7 +113,7 @@ func (h *Host) Boot() machine.Environment {
 	h.Crash()
 	random := h.network.random
 	h.clockOrigin = clock.Time(time.Second) + clock.Time(random.Int64N(int64(1000*time.Hour)))
-	return machine.Environment{
+	environment := machine.Environment{
 		Scheduler: clock.NewScheduler(h.Now()),
 		Sender:    socket{h, h.crashCount},
 		Random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
@@ -116,12 +121,16 @@ func (h *Host) Boot() machine.Environment {
 		WallClock: h.WallClock,
 		Logger:    h.network.logger.With("host", h.Name()),
 	}
+	if h.network.StubsCryptography {
+		environment.CryptographyStub = cryptographyStub{}
+	}
+	return environment
 }
 
 // Attach starts to drive a machine that was built on the environment from Boot.
 func (h *Host) Attach(attached machine.Machine) {
 	h.machine = attached
-	h.scheduleWakeup(h.network.now)
+	h.scheduleWakeup(h.shard.now)
 }
 
 // Crash discards the machine with its pending calls and buffered datagrams.
@@ -176,7 +185,7 @@ func (h *Host) Call(function func()) {
 // CallAfter makes a Call after delay, unless the host crashes first. It models I/O completions.
 func (h *Host) CallAfter(delay time.Duration, function func()) {
 	crashCount := h.crashCount
-	h.network.AfterFunc(delay, func() {
+	h.shard.scheduleCallback(delay, func() {
 		if h.crashCount == crashCount {
 			h.Call(function)
 		}
@@ -206,7 +215,7 @@ func (h *Host) deliverDatagram(arrival *event) {
 
 // handleWakeup ignores a queue entry that an earlier wakeup has replaced.
 func (h *Host) handleWakeup() {
-	if h.wakeupTime == h.network.now {
+	if h.wakeupTime == h.shard.now {
 		h.wakeupTime = noWakeup
 		h.advanceMachine()
 	}
@@ -228,7 +237,7 @@ func (h *Host) advanceMachine() {
 func (h *Host) scheduleWakeup(trueTime time.Duration) {
 	if trueTime < h.wakeupTime {
 		h.wakeupTime = trueTime
-		h.network.queue.push(queueEntry{time: trueTime, host: h})
+		h.shard.queue.push(queueEntry{time: trueTime, host: h})
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package simnet is a seeded discrete-event network that drives machine.Machine values on one
-// goroutine. The same seed and the same calls give the same execution.
+// Package simnet is a seeded discrete-event network that drives machine.Machine values.
+// The same seed and the same calls give the same execution.
 //
 //	network := simnet.New(1)
 //	host := network.AddHost(simnet.HostConfig{Name: "a"})
@@ -18,6 +18,8 @@ import (
 	"time"
 )
 
+var startDate = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // Network is a set of hosts and the true time. It is not safe for concurrent use.
 type Network struct {
 	// BaseDelay is the one-way delay of every datagram, before links and sites add theirs.
@@ -26,13 +28,16 @@ type Network struct {
 	SiteDelay time.Duration
 	// Filter, if not nil, sees each datagram as it is sent, and drops it by returning false.
 	Filter func(Packet) bool
+	// StubsCryptography gives hosts that boot afterwards a machine.CryptographyStub. It is off so
+	// that simulations run the real handshake; turn it on if CPU time or memory limits their size
+	// (journal/control-plane-scale.md).
+	StubsCryptography bool
 
-	now         time.Duration
-	random      *rand.Rand
-	logger      *slog.Logger
-	queue       eventQueue
-	freeEvents  []*event
-	fingerprint uint64
+	// shard has the callbacks of AfterFunc, and all hosts unless sites run in parallel.
+	shard
+	siteShards   []*shard
+	shardsBySite map[string]*shard
+	logger       *slog.Logger
 
 	hosts          []*Host
 	hostsByAddress map[netip.AddrPort]*Host
@@ -44,7 +49,7 @@ type Network struct {
 func New(seed uint64) *Network {
 	return &Network{
 		BaseDelay:      100 * time.Microsecond,
-		random:         rand.New(rand.NewPCG(seed, 0x73696d6e6574)),
+		shard:          shard{random: rand.New(rand.NewPCG(seed, 0x73696d6e6574))},
 		logger:         slog.New(slog.DiscardHandler),
 		hostsByAddress: map[netip.AddrPort]*Host{},
 		blockCounts:    map[route]int{},
@@ -55,9 +60,7 @@ func New(seed uint64) *Network {
 func (n *Network) Now() time.Duration { return n.now }
 
 // WallClock returns the true date. It starts at 2030-01-01 00:00 UTC.
-func (n *Network) WallClock() time.Time {
-	return time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).Add(n.now)
-}
+func (n *Network) WallClock() time.Time { return startDate.Add(n.now) }
 
 // Random returns the network's seeded generator.
 func (n *Network) Random() *rand.Rand { return n.random }
@@ -73,7 +76,13 @@ func (n *Network) NewEntropy() io.Reader {
 
 // Fingerprint returns a hash of the time, sender and size of every datagram sent so far.
 // Two executions with different fingerprints have diverged.
-func (n *Network) Fingerprint() uint64 { return n.fingerprint }
+func (n *Network) Fingerprint() uint64 {
+	fingerprint := n.fingerprint
+	for _, site := range n.siteShards {
+		fingerprint ^= site.fingerprint
+	}
+	return fingerprint
+}
 
 // Logger returns the logger from which each host's logger derives.
 func (n *Network) Logger() *slog.Logger { return n.logger }
@@ -93,7 +102,7 @@ func (n *Network) SetLogOutput(output io.Writer, level slog.Level) {
 
 // AfterFunc runs callback after delay, outside any machine.
 func (n *Network) AfterFunc(delay time.Duration, callback func()) {
-	n.queue.push(queueEntry{time: n.now + max(delay, 0), event: &event{callback: callback}})
+	n.scheduleCallback(delay, callback)
 }
 
 // RunFor advances the true time by duration.
@@ -104,15 +113,17 @@ func (n *Network) RunFor(duration time.Duration) {
 // RunUntil processes events until condition holds or timeout has passed, and reports whether it
 // holds. It evaluates condition after every event. It must not be called from a callback.
 func (n *Network) RunUntil(condition func() bool, timeout time.Duration) bool {
-	deadline := n.now + timeout
+	deadline, step := n.now+timeout, n.processNextEntry
+	if n.shardsBySite != nil {
+		step = n.runWindow
+	}
 	n.advanceHosts()       // Flush what the caller did to the machines.
 	defer n.advanceHosts() // Give the machines the current time before the caller uses them.
 	for !condition() {
-		if len(n.queue.entries) == 0 || n.queue.entries[0].time > deadline {
+		if !step(deadline) {
 			n.now = max(n.now, deadline)
 			return condition()
 		}
-		n.processEntry(n.queue.pop())
 	}
 	return true
 }
@@ -120,18 +131,5 @@ func (n *Network) RunUntil(condition func() bool, timeout time.Duration) bool {
 func (n *Network) advanceHosts() {
 	for _, host := range n.hosts {
 		host.advanceMachine()
-	}
-}
-
-func (n *Network) processEntry(entry queueEntry) {
-	n.now = entry.time
-	switch {
-	case entry.event == nil:
-		entry.host.handleWakeup()
-	case entry.host == nil:
-		entry.event.callback()
-	default:
-		entry.host.receiveDatagram(entry.event)
-		n.freeEvents = append(n.freeEvents, entry.event)
 	}
 }

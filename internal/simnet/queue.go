@@ -36,6 +36,10 @@ type eventQueue struct {
 	pushCount uint64
 }
 
+func (q *eventQueue) hasEntryBy(deadline time.Duration) bool {
+	return len(q.entries) > 0 && q.entries[0].time <= deadline
+}
+
 func (q *eventQueue) push(entry queueEntry) {
 	q.pushCount++
 	entry.sequence = q.pushCount

@@ -47,7 +47,7 @@ func (n *Network) Heal() { clear(n.blockCounts) }
 // Inject delivers a copy of datagram after delay, without applying links, blocks or the filter.
 func (n *Network) Inject(source, destination netip.AddrPort, datagram []byte, delay time.Duration) {
 	if host := n.hostsByAddress[destination]; host != nil {
-		n.scheduleDatagram(source, host, datagram, delay)
+		host.shard.queue.push(queueEntry{time: n.now + delay, host: host, event: host.shard.copyDatagram(source, destination, datagram)})
 	}
 }
 
@@ -67,7 +67,8 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 	source.counters.PacketsSent++
 	source.counters.BytesSent += int64(len(datagram))
 	const fnvPrime = 0x100000001b3
-	n.fingerprint = (n.fingerprint ^ uint64(n.now) ^ uint64(source.index)<<40 ^ uint64(len(datagram))<<20) * fnvPrime
+	local := source.shard
+	local.fingerprint = (local.fingerprint ^ uint64(local.now) ^ uint64(source.index)<<40 ^ uint64(len(datagram))<<20) * fnvPrime
 
 	destination := n.hostsByAddress[address]
 	if destination == nil || n.blockCounts[route{source, destination}] > 0 {
@@ -85,21 +86,31 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 	}
 	upstream := source.Uplink.Transmit()
 	for _, uplinkDelay := range upstream.Delays[:upstream.Count] {
-		downstream := destination.Downlink.Transmit()
-		for _, downlinkDelay := range downstream.Delays[:downstream.Count] {
-			n.scheduleDatagram(source.address, destination, datagram, delay+uplinkDelay+downlinkDelay)
+		linkTime := local.now + delay + uplinkDelay
+		if destination.shard == local {
+			destination.passDownlink(source.address, address, datagram, linkTime)
+		} else {
+			local.outbox = append(local.outbox, queueEntry{time: linkTime, host: destination, event: local.copyDatagram(source.address, address, datagram)})
 		}
 	}
 }
 
-func (n *Network) scheduleDatagram(source netip.AddrPort, destination *Host, datagram []byte, delay time.Duration) {
+// passDownlink schedules the arrivals of a datagram that reaches the host's link at linkTime.
+func (h *Host) passDownlink(source, destination netip.AddrPort, datagram []byte, linkTime time.Duration) {
+	downstream := h.Downlink.Transmit()
+	for _, delay := range downstream.Delays[:downstream.Count] {
+		h.shard.queue.push(queueEntry{time: linkTime + delay, host: h, event: h.shard.copyDatagram(source, destination, datagram)})
+	}
+}
+
+func (s *shard) copyDatagram(source, destination netip.AddrPort, datagram []byte) *event {
 	var arrival *event
-	if lastIndex := len(n.freeEvents) - 1; lastIndex >= 0 {
-		arrival, n.freeEvents = n.freeEvents[lastIndex], n.freeEvents[:lastIndex]
+	if lastIndex := len(s.freeEvents) - 1; lastIndex >= 0 {
+		arrival, s.freeEvents = s.freeEvents[lastIndex], s.freeEvents[:lastIndex]
 	} else {
 		arrival = new(event)
 	}
-	arrival.source, arrival.destination = source, destination.address
+	arrival.source, arrival.destination = source, destination
 	arrival.datagram = append(arrival.datagram[:0], datagram...)
-	n.queue.push(queueEntry{time: n.now + delay, host: destination, event: arrival})
+	return arrival
 }

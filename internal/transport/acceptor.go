@@ -163,7 +163,7 @@ func (a *acceptor) confirmHandshake(h *inboundHandshake, message []byte) {
 		e.CountDrop(DropUnauthenticated)
 		return
 	}
-	keys := newSessionKeys(h.localIndex, h.remote.index, send, receive)
+	keys := e.newSessionKeys(h.localIndex, h.remote.index, send, receive)
 	peer, err := e.verifyPeer(payload[confirmationFieldsSize:], state.PeerStatic())
 	if err != nil {
 		a.rejectPeer(h.remote.address, keys, err)

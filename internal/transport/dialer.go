@@ -196,7 +196,7 @@ func (d *dialer) handleResponse(message []byte) {
 		return
 	}
 	d.observeInstance([instanceIDSize]byte(payload[indexSize:]), parseTime(payload[indexSize+instanceIDSize:]))
-	d.installKeys(newSessionKeys(d.localIndex, acceptorIndex, send, receive))
+	d.installKeys(e.newSessionKeys(d.localIndex, acceptorIndex, send, receive))
 	d.reset()
 	d.enterPhase(phaseConfirming, confirmation)
 	s.completeHandshake(peer)

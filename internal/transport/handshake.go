@@ -18,13 +18,20 @@ import (
 func (e *Endpoint) newHandshakeState(isInitiator bool, prologue []byte) *noise.HandshakeState {
 	static := e.config.Credentials.PrivateKey
 	return mustSucceed(noise.NewHandshakeState(noise.Config{
-		CipherSuite:   noise.NewCipherSuite(&keyAgreement{DHFunc: noise.DH25519, static: static}, noise.CipherAESGCM, noise.HashSHA256),
+		CipherSuite:   e.newCipherSuite(static),
 		Random:        e.env.Entropy,
 		Pattern:       noise.HandshakeXX,
 		Initiator:     isInitiator,
 		Prologue:      prologue,
 		StaticKeypair: exportKeypair(static),
 	}))
+}
+
+func (e *Endpoint) newCipherSuite(static *ecdh.PrivateKey) noise.CipherSuite {
+	if stub := e.env.CryptographyStub; stub != nil {
+		return stub.NewCipherSuite(static.PublicKey().Bytes())
+	}
+	return noise.NewCipherSuite(&keyAgreement{DHFunc: noise.DH25519, static: static}, noise.CipherAESGCM, noise.HashSHA256)
 }
 
 // keyAgreement is noise.DH25519 for one handshake, with the private keys kept in parsed form.
@@ -54,6 +61,13 @@ func exportKeypair(key *ecdh.PrivateKey) noise.DHKey {
 	return noise.DHKey{Private: key.Bytes(), Public: key.PublicKey().Bytes()}
 }
 
+func (e *Endpoint) verifyCertificate(certificate identity.Certificate) error {
+	if e.env.CryptographyStub != nil {
+		return certificate.CheckExpiry(e.env.WallClock())
+	}
+	return e.config.Credentials.VerifyPeer(certificate, e.env.WallClock())
+}
+
 // verifyPeer checks the certificate of a peer that has proved possession of staticKey.
 func (e *Endpoint) verifyPeer(encodedCertificate, staticKey []byte) (identity.Identity, error) {
 	certificate, err := identity.ParseCertificate(encodedCertificate)
@@ -64,7 +78,7 @@ func (e *Endpoint) verifyPeer(encodedCertificate, staticKey []byte) (identity.Id
 		return identity.Identity{}, fmt.Errorf("%w: the handshake key is not the key of %s %q",
 			identity.ErrUntrusted, certificate.Kind, certificate.Name)
 	}
-	if err := e.config.Credentials.VerifyPeer(certificate, e.env.WallClock()); err != nil {
+	if err := e.verifyCertificate(certificate); err != nil {
 		return identity.Identity{}, err
 	}
 	if e.config.Authorize != nil {

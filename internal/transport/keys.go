@@ -28,16 +28,19 @@ type sessionKeys struct {
 	replay        replayWindow
 }
 
-func newSessionKeys(localIndex, remoteIndex uint32, send, receive *noise.CipherState) *sessionKeys {
+func (e *Endpoint) newSessionKeys(localIndex, remoteIndex uint32, send, receive *noise.CipherState) *sessionKeys {
 	return &sessionKeys{
 		localIndex: localIndex, remoteIndex: remoteIndex,
-		sendCipher: newCipher(send), receiveCipher: newCipher(receive),
+		sendCipher: e.newCipher(send), receiveCipher: e.newCipher(receive),
 	}
 }
 
 // newCipher returns the same cipher as state.Cipher, which allocates a nonce for each datagram.
-func newCipher(state *noise.CipherState) cipher.AEAD {
+func (e *Endpoint) newCipher(state *noise.CipherState) cipher.AEAD {
 	key := state.UnsafeKey()
+	if stub := e.env.CryptographyStub; stub != nil {
+		return stub.NewCipher(key)
+	}
 	return mustSucceed(cipher.NewGCM(mustSucceed(aes.NewCipher(key[:]))))
 }
 
