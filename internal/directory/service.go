@@ -24,8 +24,9 @@ type Service struct {
 	overlay  *overlay.Overlay
 	host     *replica.Host
 
-	shards         map[wire.RangeID]*shard
-	groupObservers []func(groupID wire.ID)
+	shards          map[wire.RangeID]*shard
+	groupObservers  []func(groupID wire.ID)
+	submitObservers []func(GroupChange)
 
 	outboxSender *outboxSender
 	registrar    *registrar
@@ -68,6 +69,11 @@ func (s *Service) ListLocalGroups(rangeID wire.RangeID) []*Group {
 		return listByID(local.groups)
 	}
 	return nil
+}
+
+// OnGroupSubmit adds an observer of the changes that this server submits. They may still fail.
+func (s *Service) OnGroupSubmit(observer func(GroupChange)) {
+	s.submitObservers = append(s.submitObservers, observer)
 }
 
 // OnGroupChange adds an observer that runs on every replica after a group was created, changed,

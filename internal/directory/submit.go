@@ -20,6 +20,9 @@ func (s *Service) ChangeGroups(actor string, changes []GroupChange, done func([]
 	for index, change := range changes {
 		if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
 			b.add(index, s.findRange(wire.GroupID(change.Name)), change.encode())
+			for _, observer := range s.submitObservers {
+				observer(change)
+			}
 		}
 	}
 	b.submit(done)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/clock"
+	"ringtalk/internal/overlay"
 	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
 )
@@ -12,7 +14,19 @@ const (
 	authorizeRetryInterval = 80 * time.Millisecond
 	// maxAuthorizeBatchSize keeps a request and its reply within one datagram each.
 	maxAuthorizeBatchSize = 56
+	// minAuthorizeInterval separates the requests of a fan-out server in a large ring, so that a
+	// replica's request rate does not grow with the rate of joins.
+	minAuthorizeInterval = 20 * time.Millisecond
+	// proxyTimeout is how long an entry server waits for any verdict from its fan-out servers.
+	proxyTimeout = 4 * authorizeRetryInterval
 )
+
+// membershipChecks is the state of a stream's requests for verdicts.
+type membershipChecks struct {
+	proxied         []proxiedCheck
+	nextRequestAt   clock.Time
+	unansweredSince clock.Time
+}
 
 // definition is what forwarding needs to know of a group.
 type definition struct {
@@ -39,16 +53,22 @@ func (s *Service) buildAuthorizeReply(groupID wire.ID, handsets [][]byte) *wire.
 	return reply
 }
 
-// setDefinition stores the group's version. On a replica, a new one makes the fan-out servers
+// setVersion stores the group's version. A new one makes the servers that depend on this one
 // refresh, learn it, and check their subscribers again.
-func (t *stream) setDefinition(reply *wire.AuthorizeReply) {
-	if reply.Version != t.definition.version && t.isSource() {
-		for _, child := range t.subscribers {
-			if child.isServer {
-				child.requestRefresh()
-			}
+func (t *stream) setVersion(version uint64) {
+	if version == t.definition.version {
+		return
+	}
+	t.definition.version = version
+	for _, child := range t.subscribers {
+		if child.isEntry || child.isServer && t.isSource() {
+			child.requestRefresh()
 		}
 	}
+}
+
+func (t *stream) setDefinition(reply *wire.AuthorizeReply) {
+	t.setVersion(reply.Version)
 	t.definition = definition{reply.Version, int(reply.MemberCount), reply.IsIncident}
 }
 
@@ -56,11 +76,11 @@ func (t *stream) setDefinition(reply *wire.AuthorizeReply) {
 // check if that knowledge is missing or outdated. It removes a child that is not a member.
 func (t *stream) authorizeHandset(child *subscriber) bool {
 	switch {
-	case child.authorizedVersion != 0 && child.authorizedVersion == t.definition.version:
+	case !child.needsAuthorization():
 	case t.isSource():
 		t.applyVerdict(child, t.service.buildAuthorizeReply(t.group, [][]byte{child.id[:]}))
 	default:
-		t.authorizeTimer.ResetIfEarlier(child.authorizeRequestedAt.Add(authorizeRetryInterval))
+		t.scheduleAuthorization(child.authorizeRequestedAt.Add(authorizeRetryInterval))
 	}
 	return child.authorizedVersion != 0
 }
@@ -81,33 +101,78 @@ func (t *stream) applyVerdict(child *subscriber, reply *wire.AuthorizeReply) {
 	}
 }
 
-// requestAuthorization asks the nearest replica about the subscribers whose membership is unknown
-// or outdated. A repeated request goes to every replica.
+// scheduleAuthorization makes requestAuthorization run at earliest, and after any Subscribe that is due.
+func (t *stream) scheduleAuthorization(earliest clock.Time) {
+	t.authorizeTimer.ResetIfEarlier(max(earliest, t.checks.nextRequestAt, t.getTime()))
+}
+
+func (c *subscriber) needsAuthorization() bool {
+	return !c.isServer && (c.authorizedVersion == 0 || c.authorizedVersion != c.stream.definition.version)
+}
+
+// requestAuthorization asks the nearest parent about the subscribers whose membership is unknown
+// or outdated. A repeated request goes to every parent.
 func (t *stream) requestAuthorization() {
 	if t.isSource() || t.upstream == nil {
 		return
 	}
+	t.checkAuthorizationTimeout()
+	if !t.hasUpstreamSession() {
+		t.authorizeTimer.ResetAfter(authorizeRetryInterval)
+		return
+	}
 	now := t.getTime()
-	var handsets [][]byte
-	isRepeated := false
+	handsets, isRepeated := t.appendProxiedChecks(nil)
 	for _, child := range t.subscribers {
-		if child.isServer || child.authorizedVersion != 0 && child.authorizedVersion == t.definition.version {
+		if !child.needsAuthorization() {
 			continue
 		}
 		if child.authorizeRequestedAt == 0 || now.Sub(child.authorizeRequestedAt) >= authorizeRetryInterval {
 			isRepeated = isRepeated || child.authorizeRequestedAt != 0
 			handsets, child.authorizeRequestedAt = append(handsets, child.id[:]), now
 		}
-		t.authorizeTimer.ResetIfEarlier(child.authorizeRequestedAt.Add(authorizeRetryInterval))
+		t.scheduleAuthorization(child.authorizeRequestedAt.Add(authorizeRetryInterval))
 	}
 	for batch := range slices.Chunk(handsets, maxAuthorizeBatchSize) {
-		t.upstream.SendRequest(wire.KindAuthorizeRequest, &wire.AuthorizeRequest{Group: t.group.Bytes(), Handsets: batch}, 0, isRepeated, transport.SendOptions{})
+		t.sendAuthorizeRequest(batch, isRepeated)
 	}
 }
 
+// checkAuthorizationTimeout moves an entry server to the replicas if its fan-out servers give no verdict.
+func (t *stream) checkAuthorizationTimeout() {
+	switch {
+	case !t.usesFanoutServers() || !slices.ContainsFunc(t.subscribers, (*subscriber).needsAuthorization):
+		t.checks.unansweredSince = 0
+	case t.checks.unansweredSince == 0:
+		t.checks.unansweredSince = t.getTime()
+	case t.getTime().Sub(t.checks.unansweredSince) >= proxyTimeout:
+		t.subscribeToReplicas()
+	}
+}
+
+func (t *stream) sendAuthorizeRequest(handsets [][]byte, isRepeated bool) {
+	parentIndex := 0
+	if self := t.service.ring.Self(); t.service.isLargeRing() && slices.ContainsFunc(t.layout.fanoutServers, t.service.isSelf) {
+		t.checks.nextRequestAt = t.getTime().Add(minAuthorizeInterval)
+		// Without a replica in this site, the first parent is the controller. The followers have less to do.
+		if !slices.ContainsFunc(t.layout.replicas, func(replica overlay.Member) bool { return replica.Site == self.Site }) {
+			parentIndex = 1 + int(self.ID[0])%(overlay.ReplicaCount-1)
+		}
+	}
+	request := &wire.AuthorizeRequest{Group: t.group.Bytes(), Handsets: handsets}
+	t.upstream.SendRequest(wire.KindAuthorizeRequest, request, parentIndex, isRepeated, transport.SendOptions{})
+}
+
 func (s *Service) handleAuthorizeRequest(session *transport.Session, request *wire.AuthorizeRequest) {
-	if group := wire.ParseID(request.Group); s.getSourceTime(group.Range(s.ring.RangeCount())) != 0 {
+	group := wire.ParseID(request.Group)
+	child := s.findSubscriber(session, group)
+	if s.getSourceTime(group.Range(s.ring.RangeCount())) != 0 {
 		session.SendProto(wire.KindAuthorizeReply, s.buildAuthorizeReply(group, request.Handsets))
+		if child != nil {
+			child.stream.announceIfOverloaded()
+		}
+	} else if child != nil && child.isEntry {
+		child.stream.addProxiedChecks(session, request.Handsets)
 	}
 }
 
@@ -116,6 +181,7 @@ func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.Authori
 	if t == nil || t.isSource() {
 		return
 	}
+	t.checks.unansweredSince = 0
 	// A lagging replica may report an older version, or not have the group yet.
 	if reply.Version < t.definition.version {
 		return
@@ -124,6 +190,7 @@ func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.Authori
 		t.setDefinition(reply)
 		t.refreshRole()
 	}
+	t.answerProxiedChecks(reply)
 	for _, child := range slices.Backward(t.subscribers) {
 		if !child.isServer {
 			t.applyVerdict(child, reply)
@@ -132,10 +199,10 @@ func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.Authori
 	t.admitSubscribers()
 }
 
-// noteGroupVersion records the version in a replica's SubscribeReply. If it is newer, or says that
+// noteGroupVersion records the version in a parent's SubscribeReply. If it is newer, or says that
 // the group is gone, every membership is checked again.
 func (t *stream) noteGroupVersion(version uint64) {
 	if !t.isSource() && (version == 0 || version > t.definition.version) {
-		t.definition.version = version
+		t.setVersion(version)
 	}
 }

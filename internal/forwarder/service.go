@@ -69,6 +69,7 @@ type Service struct {
 	// sourceSince is when each local replica became able to accept a talker's frames.
 	sourceSince     map[wire.RangeID]clock.Time
 	ringChangeTimer *clock.Timer
+	announcements   map[wire.ID]announcement
 
 	codec         fanout.Codec
 	bundle        wire.RelayBundle
@@ -84,6 +85,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 		rangeStreams:  map[wire.RangeID][]*stream{},
 		subscriptions: map[*transport.Session][]*subscriber{},
 		upstreamUsers: map[wire.ID][]*stream{},
+		announcements: map[wire.ID]announcement{},
 		sourceSince:   map[wire.RangeID]clock.Time{},
 	}
 	s.ringChangeTimer = env.Scheduler.NewTimer(func() {
@@ -107,6 +109,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	fanout.HandleRange(endpoint, wire.KindNack, transport.FromAnyone, s.handleNack)
 	fanout.HandleRange(endpoint, wire.KindBurstAck, transport.FromAnyone, s.handleBurstAck)
 	s.registerUpstreamHandlers()
+	s.registerAnnouncementHandlers()
 	return s
 }
 

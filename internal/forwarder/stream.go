@@ -39,10 +39,13 @@ type stream struct {
 	buffer      fanout.Buffer
 	burst       burstState
 
-	// upstream is the subscription to the replicas, or nil if no subscriber needs one.
+	// upstream is the subscription to the replicas or to fan-out servers, or nil if no subscriber needs one.
 	upstream         *fanout.Receiver
 	upstreamNeededAt clock.Time
-	// talker is the handset whose frames were last passed upstream.
+	// requiresReplicas keeps upstream from using fan-out servers.
+	requiresReplicas bool
+	checks           membershipChecks
+	// talker is the handset or entry server whose frames were last passed upstream.
 	talker *transport.Session
 
 	authorizeTimer *clock.Timer

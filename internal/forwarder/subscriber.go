@@ -43,6 +43,8 @@ type subscriber struct {
 	lastHeard     clock.Time
 	isReplyDue    bool
 	isCounted     bool
+	// isEntry marks a server that takes frames and verdicts from this one instead of the replicas.
+	isEntry bool
 	// authorizedVersion is the version of the group that listed the handset as a member.
 	authorizedVersion    uint64
 	authorizeRequestedAt clock.Time
@@ -101,6 +103,9 @@ func (s *Service) addSubscriber(session *transport.Session, group wire.ID, reque
 		return nil
 	}
 	parent := s.getOrCreateStream(group)
+	if peer.IsServer() && !parent.removeEarlierSubscription(peer.ID, request.Nonce) {
+		return nil
+	}
 	if len(parent.subscribers) == 0 {
 		parent.refreshRole()
 		parent.timer.ResetIfEarlier(parent.getTime().Add(updateInterval))
@@ -110,6 +115,22 @@ func (s *Service) addSubscriber(session *transport.Session, group wire.ID, reque
 	s.subscriptions[session] = append(s.subscriptions[session], child)
 	s.stats.SubscriberCount++
 	return child
+}
+
+// removeEarlierSubscription ends a server's subscription on another session, which would get a second
+// copy of each frame. Two servers can have one session in each direction. It reports false if that
+// subscription is the newer one.
+func (t *stream) removeEarlierSubscription(server wire.ID, nonce int64) bool {
+	for _, child := range t.subscribers {
+		if child.id == server {
+			if child.isReordered(nonce) {
+				return false
+			}
+			t.removeSubscriber(child)
+			break
+		}
+	}
+	return true
 }
 
 // removeSubscriber moves the last subscriber to the index of child.
@@ -142,7 +163,8 @@ func (t *stream) applyRequest(child *subscriber, request *wire.Subscribe) {
 	child.requestedMode, child.site, child.useHomeServer = request.Mode, request.Site, request.UseHomeServer
 	child.nonce, child.lastHeard, child.isReplyDue, child.remainingNotices = request.Nonce, t.getTime(), true, 0
 	t.applyRelayRequest(child, request)
-	if t.upstream == nil && t.needsUpstream(child) {
+	child.isEntry = child.isServer && request.IsEntry
+	if (t.upstream == nil || child.isEntry && t.usesFanoutServers()) && t.needsUpstream(child) {
 		t.updateUpstream()
 	}
 	t.admitSubscriber(child)
@@ -165,7 +187,7 @@ func (t *stream) admitSubscriber(child *subscriber) {
 	if child.mode != child.requestedMode {
 		t.changeMode(child)
 	}
-	if child.isReplyDue && (child.isServer || t.canDeliver()) {
+	if child.isReplyDue && (child.isServer && !child.isEntry || t.canDeliver()) {
 		child.isReplyDue = false
 		t.sendReply(child)
 	}
@@ -194,8 +216,10 @@ func (t *stream) sendReply(child *subscriber) {
 	child.routeFingerprint = t.computeFingerprint(parents)
 	warmUp := warmUpDuration
 	var groupVersion *uint64
-	if t.isSource() {
+	if t.isSource() || child.isEntry {
 		groupVersion = &t.definition.version
+	}
+	if t.isSource() {
 		warmUp = max(t.sourceSince.Add(warmUpDuration).Sub(t.getTime()), 0)
 	}
 	child.session.SendProto(wire.KindSubscribeReply, &wire.SubscribeReply{

@@ -26,7 +26,7 @@ func (s *Service) handleTalk(session *transport.Session, message []byte) {
 		return
 	}
 	if !t.isSource() {
-		if child := s.findSubscriber(session, batch.Group); child != nil && child.authorizedVersion != 0 && t.upstream != nil {
+		if child := s.findSubscriber(session, batch.Group); child != nil && (child.authorizedVersion != 0 || child.isEntry) && t.upstream != nil {
 			t.passUpstream(session, batch)
 		}
 		return

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringtalk/internal/fanout"
+	"ringtalk/internal/overlay"
 	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
 )
@@ -49,10 +50,11 @@ func (s *Service) registerUpstreamHandlers() {
 func (s *Service) refreshUpstreamUsers(server wire.ID) {
 	for _, t := range s.upstreamUsers[server] {
 		t.upstream.RefreshParent(server)
+		t.scheduleAuthorization(0)
 	}
 }
 
-// findUpstreamUser returns the group's stream if it is subscribed to the replicas, or else nil.
+// findUpstreamUser returns the group's stream if it has an upstream subscription, or else nil.
 func (s *Service) findUpstreamUser(group wire.ID) *stream {
 	if t := s.streams[group]; t != nil && t.upstream != nil {
 		return t
@@ -63,7 +65,7 @@ func (s *Service) findUpstreamUser(group wire.ID) *stream {
 // needsUpstream reports whether child needs frames or membership checks from other replicas.
 // Replicas do not bridge for each other, since two that did would never stop.
 func (t *stream) needsUpstream(child *subscriber) bool {
-	if child.isServer {
+	if child.isServer && !child.isEntry {
 		return child.requestedMode == fanout.ModeAll && t.isSource() && !t.layout.descriptor.HasReplica(child.id)
 	}
 	return !t.isSource() || child.requestedMode != fanout.ModeSource
@@ -75,7 +77,7 @@ func (t *stream) canDeliver() bool {
 	return t.isSource() || t.upstream != nil && t.upstream.State() == fanout.Joined && t.layout.liveCount > 0
 }
 
-// updateUpstream starts, redirects or ends the subscription to the replicas.
+// updateUpstream starts, redirects or ends the upstream subscription.
 func (t *stream) updateUpstream() {
 	isNeeded := slices.ContainsFunc(t.subscribers, t.needsUpstream)
 	if isNeeded {
@@ -85,27 +87,75 @@ func (t *stream) updateUpstream() {
 	case t.upstream == nil && isNeeded:
 		t.upstream = fanout.NewReceiver(t.service.env, fanout.SubscriptionConfig{
 			Group: t.group, Self: t.service.ring.SelfID(), Connector: upstreamConnector{t},
-			Discover:        func(int) { t.offerLocalRoute() },
-			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) { request.Site = t.service.ring.Self().Site },
-			OnChange:        t.admitSubscribers,
+			Discover: func(int) { t.subscribeToReplicas() },
+			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) {
+				request.Site, request.IsEntry = t.service.ring.Self().Site, t.usesFanoutServers()
+			},
+			OnChange: t.admitSubscribers,
 		}, &t.buffer)
 		t.offerLocalRoute()
 	case t.upstream == nil:
 	case t.getTime().Sub(t.upstreamNeededAt) > upstreamRetention:
 		t.upstream.Close()
-		t.upstream = nil
+		t.upstream, t.requiresReplicas, t.checks = nil, false, membershipChecks{}
 	default:
 		t.offerLocalRoute()
 	}
 }
 
 func (t *stream) offerLocalRoute() {
-	t.upstream.OfferRoute(t.buildRoute(t.listReplicas(t.service.ring.Self().Site), false))
+	if parents := t.selectFanoutParents(); parents != nil {
+		t.upstream.OfferRoute(t.buildRoute(parents, true))
+	} else {
+		t.upstream.OfferRoute(t.buildRoute(t.listReplicas(t.service.ring.Self().Site), false))
+	}
+}
+
+// subscribeToReplicas makes the replicas the parents for as long as the subscription lasts.
+func (t *stream) subscribeToReplicas() {
+	t.requiresReplicas = true
+	t.offerLocalRoute()
+}
+
+// usesFanoutServers reports whether the upstream subscription is that of an entry server.
+func (t *stream) usesFanoutServers() bool { return t.upstream.Route().GetDelegated() }
+
+// selectFanoutParents returns a fan-out server and a standby if this server only admits handsets to
+// an announced group, and otherwise nil. A server that is or was the parent of an entry server
+// stays with the replicas, so differing views of the ring cause no cycle.
+func (t *stream) selectFanoutParents() []overlay.Member {
+	announced, isAnnounced := t.service.announcements[t.group]
+	if !isAnnounced || announced.isExpired(t.getTime()) || t.requiresReplicas || t.isSource() {
+		return nil
+	}
+	candidates := t.service.ListFanoutServers(t.group, max(announced.memberCount, t.definition.memberCount))
+	t.requiresReplicas = slices.ContainsFunc(candidates, t.service.isSelf) || slices.ContainsFunc(t.layout.replicas, t.service.isSelf) ||
+		slices.ContainsFunc(t.subscribers, func(child *subscriber) bool { return child.isEntry })
+	self := t.service.ring.Self()
+	primary, _ := selectServer(candidates, self.ID, wire.ID{}, func(site string) bool { return site == self.Site })
+	standby, hasStandby := selectServer(candidates, self.ID, primary.ID, func(site string) bool { return site != primary.Site })
+	if t.requiresReplicas || !hasStandby {
+		return nil
+	}
+	return []overlay.Member{primary, standby}
+}
+
+func (t *stream) hasUpstreamSession() bool {
+	return t.upstream.State() == fanout.Joined || slices.ContainsFunc(t.upstream.Route().GetParents(), func(parent *wire.Parent) bool {
+		session := t.service.ring.GetSession(wire.ParseID(parent.Id))
+		return session != nil && session.IsEstablished()
+	})
 }
 
 func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.SubscribeReply) {
 	t := s.findUpstreamUser(wire.ParseID(reply.Group))
-	if t != nil && t.upstream.HandleReply(session.Peer().ID, reply) && reply.GroupVersion != nil {
+	if t == nil {
+		return
+	}
+	if t.usesFanoutServers() {
+		reply.Route = nil // It names the replicas.
+	}
+	if t.upstream.HandleReply(session.Peer().ID, reply) && reply.GroupVersion != nil {
 		t.noteGroupVersion(*reply.GroupVersion)
 		t.admitSubscribers()
 	}

@@ -77,6 +77,14 @@ func (o *Overlay) addNeighbor(candidates []*memberEntry) {
 	}
 }
 
+// SendToNeighbors sends message to the gossip neighbors. If each server passes it on once, all receive it.
+func (o *Overlay) SendToNeighbors(kind wire.Kind, message proto.Message) {
+	o.selectNeighbors()
+	for _, id := range o.neighbors {
+		o.SendProto(id, kind, message)
+	}
+}
+
 func (o *Overlay) queueMember(entry *memberEntry) {
 	if !entry.isQueued {
 		entry.isQueued = true

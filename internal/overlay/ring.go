@@ -123,6 +123,9 @@ func PlaceRanges(members []Member, rangeCount int) [][]wire.ID {
 	return placements
 }
 
+// CountMembers returns the number of known servers, in any state.
+func (o *Overlay) CountMembers() int { return len(o.ring) }
+
 // ListSuccessors returns up to count distinct active servers of site that are not known to be
 // down, in ring order from position. An empty site matches every site.
 func (o *Overlay) ListSuccessors(position wire.ID, site string, count int) []Member {

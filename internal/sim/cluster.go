@@ -31,6 +31,9 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// setupTimeout bounds each step of bringing a cluster up.
 	setupTimeout = time.Minute
+	// descriptorSpreadDuration lets gossip deliver every range's descriptor. Before that, each
+	// server's readiness check computes the placement of all ranges, and the checks are serial.
+	descriptorSpreadDuration = 3 * time.Second
 )
 
 // Output says where a simulation writes besides its report. The zero value writes nothing.
@@ -128,6 +131,9 @@ func NewCluster(config Config) (*Cluster, error) {
 	cluster.authority = requireValue(identity.NewAuthority(cluster.entropy))
 	if err := cluster.startFounders(); err != nil {
 		return nil, err
+	}
+	if config.IsParallel {
+		cluster.RunFor(descriptorSpreadDuration)
 	}
 	if !cluster.WaitUntil(cluster.AreServersReady, setupTimeout) {
 		return nil, fmt.Errorf("the servers are not ready %v after their start", setupTimeout)

@@ -8,19 +8,20 @@ const (
 
 // Subscription and media messages.
 const (
-	KindSubscribe        = firstMediaKind + iota // Subscribe
-	KindSubscribeReply                           // SubscribeReply
-	KindRouteChanged                             // RouteChanged
-	KindAuthorizeRequest                         // AuthorizeRequest
-	KindAuthorizeReply                           // AuthorizeReply
-	KindTalk                                     // FrameBatch, from the talker toward a replica
-	KindTalkAck                                  // FrameRange that a replica accepted
-	KindFrames                                   // FrameBatch, toward the listeners
-	KindBurstAck                                 // FrameRange whose token the subscriber has seen
-	KindNack                                     // FrameRange to send again
-	KindRelayOffer                               // RelayOffer
-	KindRelayProbe                               // RelayProbe
-	KindRelayBundle                              // RelayBundle, from a server to a relay
-	KindRelayedFrames                            // RelayBundle with one tag, from a relay to its child
-	KindBurstHint                                // BurstHint
+	KindSubscribe         = firstMediaKind + iota // Subscribe
+	KindSubscribeReply                            // SubscribeReply
+	KindRouteChanged                              // RouteChanged
+	KindAuthorizeRequest                          // AuthorizeRequest
+	KindAuthorizeReply                            // AuthorizeReply
+	KindTalk                                      // FrameBatch, from the talker toward a replica
+	KindTalkAck                                   // FrameRange that a replica accepted
+	KindFrames                                    // FrameBatch, toward the listeners
+	KindBurstAck                                  // FrameRange whose token the subscriber has seen
+	KindNack                                      // FrameRange to send again
+	KindRelayOffer                                // RelayOffer
+	KindRelayProbe                                // RelayProbe
+	KindRelayBundle                               // RelayBundle, from a server to a relay
+	KindRelayedFrames                             // RelayBundle with one tag, from a relay to its child
+	KindBurstHint                                 // BurstHint
+	KindGroupAnnouncement                         // GroupAnnouncement
 )

@@ -93,6 +93,8 @@ type Subscribe struct {
 	RejectedRelay []byte `protobuf:"bytes,7,opt,name=rejected_relay,json=rejectedRelay,proto3" json:"rejected_relay,omitempty"`
 	// The handset asks to stay on this server instead of moving to the group's own servers.
 	UseHomeServer bool `protobuf:"varint,8,opt,name=use_home_server,json=useHomeServer,proto3" json:"use_home_server,omitempty"`
+	// The sender is a server that takes frames and membership verdicts from a fan-out server.
+	IsEntry       bool `protobuf:"varint,15,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *Subscribe) GetRejectedRelay() []byte {
 func (x *Subscribe) GetUseHomeServer() bool {
 	if x != nil {
 		return x.UseHomeServer
+	}
+	return false
+}
+
+func (x *Subscribe) GetIsEntry() bool {
+	if x != nil {
+		return x.IsEntry
 	}
 	return false
 }
@@ -709,6 +718,60 @@ func (x *AuthorizeReply) GetDenied() [][]byte {
 	return nil
 }
 
+// GroupAnnouncement tells every server that a group is large, so that only its fan-out servers
+// contact its replicas.
+type GroupAnnouncement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	MemberCount   uint32                 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupAnnouncement) Reset() {
+	*x = GroupAnnouncement{}
+	mi := &file_subscription_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupAnnouncement) ProtoMessage() {}
+
+func (x *GroupAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_subscription_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupAnnouncement.ProtoReflect.Descriptor instead.
+func (*GroupAnnouncement) Descriptor() ([]byte, []int) {
+	return file_subscription_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GroupAnnouncement) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *GroupAnnouncement) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
 // RelayOffer invites a listener to receive a group through a relay.
 type RelayOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -721,7 +784,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_subscription_proto_msgTypes[8]
+	mi := &file_subscription_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +796,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[8]
+	mi := &file_subscription_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +809,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{8}
+	return file_subscription_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayOffer) GetGroup() []byte {
@@ -781,7 +844,7 @@ type RelayProbe struct {
 
 func (x *RelayProbe) Reset() {
 	*x = RelayProbe{}
-	mi := &file_subscription_proto_msgTypes[9]
+	mi := &file_subscription_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +856,7 @@ func (x *RelayProbe) String() string {
 func (*RelayProbe) ProtoMessage() {}
 
 func (x *RelayProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[9]
+	mi := &file_subscription_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +869,7 @@ func (x *RelayProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProbe.ProtoReflect.Descriptor instead.
 func (*RelayProbe) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{9}
+	return file_subscription_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayProbe) GetGroup() []byte {
@@ -827,7 +890,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\vfloor.proto\"\x84\x02\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\vfloor.proto\"\x9f\x02\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -836,7 +899,8 @@ const file_subscription_proto_rawDesc = "" +
 	"\x0erelay_capacity\x18\x05 \x01(\rR\rrelayCapacity\x12\x14\n" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12%\n" +
 	"\x0erejected_relay\x18\a \x01(\fR\rrejectedRelay\x12&\n" +
-	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\"h\n" +
+	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\x12\x19\n" +
+	"\bis_entry\x18\x0f \x01(\bR\aisEntry\"h\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
@@ -881,7 +945,10 @@ const file_subscription_proto_rawDesc = "" +
 	"\vis_incident\x18\x04 \x01(\bR\n" +
 	"isIncident\x12\x18\n" +
 	"\aallowed\x18\x05 \x03(\fR\aallowed\x12\x16\n" +
-	"\x06denied\x18\x06 \x03(\fR\x06denied\"R\n" +
+	"\x06denied\x18\x06 \x03(\fR\x06denied\"L\n" +
+	"\x11GroupAnnouncement\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12!\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"R\n" +
 	"\n" +
 	"RelayOffer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
@@ -910,28 +977,29 @@ func file_subscription_proto_rawDescGZIP() []byte {
 }
 
 var file_subscription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_subscription_proto_goTypes = []any{
-	(SubscribeMode)(0),       // 0: ringtalk.SubscribeMode
-	(*Subscribe)(nil),        // 1: ringtalk.Subscribe
-	(*Parent)(nil),           // 2: ringtalk.Parent
-	(*Route)(nil),            // 3: ringtalk.Route
-	(*SubscribeReply)(nil),   // 4: ringtalk.SubscribeReply
-	(*RouteChanged)(nil),     // 5: ringtalk.RouteChanged
-	(*BurstHint)(nil),        // 6: ringtalk.BurstHint
-	(*AuthorizeRequest)(nil), // 7: ringtalk.AuthorizeRequest
-	(*AuthorizeReply)(nil),   // 8: ringtalk.AuthorizeReply
-	(*RelayOffer)(nil),       // 9: ringtalk.RelayOffer
-	(*RelayProbe)(nil),       // 10: ringtalk.RelayProbe
-	(*FloorEpoch)(nil),       // 11: ringtalk.FloorEpoch
-	(Reason)(0),              // 12: ringtalk.Reason
+	(SubscribeMode)(0),        // 0: ringtalk.SubscribeMode
+	(*Subscribe)(nil),         // 1: ringtalk.Subscribe
+	(*Parent)(nil),            // 2: ringtalk.Parent
+	(*Route)(nil),             // 3: ringtalk.Route
+	(*SubscribeReply)(nil),    // 4: ringtalk.SubscribeReply
+	(*RouteChanged)(nil),      // 5: ringtalk.RouteChanged
+	(*BurstHint)(nil),         // 6: ringtalk.BurstHint
+	(*AuthorizeRequest)(nil),  // 7: ringtalk.AuthorizeRequest
+	(*AuthorizeReply)(nil),    // 8: ringtalk.AuthorizeReply
+	(*GroupAnnouncement)(nil), // 9: ringtalk.GroupAnnouncement
+	(*RelayOffer)(nil),        // 10: ringtalk.RelayOffer
+	(*RelayProbe)(nil),        // 11: ringtalk.RelayProbe
+	(*FloorEpoch)(nil),        // 12: ringtalk.FloorEpoch
+	(Reason)(0),               // 13: ringtalk.Reason
 }
 var file_subscription_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.Subscribe.mode:type_name -> ringtalk.SubscribeMode
-	11, // 1: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
+	12, // 1: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
 	2,  // 2: ringtalk.Route.parents:type_name -> ringtalk.Parent
 	0,  // 3: ringtalk.SubscribeReply.mode:type_name -> ringtalk.SubscribeMode
-	12, // 4: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
+	13, // 4: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
 	3,  // 5: ringtalk.SubscribeReply.route:type_name -> ringtalk.Route
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
@@ -953,7 +1021,7 @@ func file_subscription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subscription_proto_rawDesc), len(file_subscription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
