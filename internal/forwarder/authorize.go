@@ -11,14 +11,17 @@ import (
 )
 
 const (
-	authorizeRetryInterval = 80 * time.Millisecond
+	// After promptAuthorizeCount requests for one handset, the retry interval doubles up to its maximum.
+	authorizeRetryInterval    = 80 * time.Millisecond
+	maxAuthorizeRetryInterval = time.Second
+	promptAuthorizeCount      = 4
 	// maxAuthorizeBatchSize keeps a request and its reply within one datagram each.
 	maxAuthorizeBatchSize = 56
 	// minAuthorizeInterval separates the requests of a fan-out server in a large ring, so that a
 	// replica's request rate does not grow with the rate of joins.
 	minAuthorizeInterval = 20 * time.Millisecond
 	// proxyTimeout is how long an entry server waits for any verdict from its fan-out servers.
-	proxyTimeout = 4 * authorizeRetryInterval
+	proxyTimeout = promptAuthorizeCount * authorizeRetryInterval
 )
 
 // membershipChecks is the state of a stream's requests for verdicts.
@@ -80,7 +83,7 @@ func (t *stream) authorizeHandset(child *subscriber) bool {
 	case t.isSource():
 		t.applyVerdict(child, t.service.buildAuthorizeReply(t.group, [][]byte{child.id[:]}))
 	default:
-		t.scheduleAuthorization(child.authorizeRequestedAt.Add(authorizeRetryInterval))
+		t.scheduleAuthorization(child.nextAuthorizeAt)
 	}
 	return child.authorizedVersion != 0
 }
@@ -88,7 +91,7 @@ func (t *stream) authorizeHandset(child *subscriber) bool {
 func (t *stream) applyVerdict(child *subscriber, reply *wire.AuthorizeReply) {
 	isChild := func(handset []byte) bool { return wire.ParseID(handset) == child.id }
 	if slices.ContainsFunc(reply.Allowed, isChild) {
-		child.authorizedVersion, child.authorizeRequestedAt = reply.Version, 0
+		child.authorizedVersion, child.nextAuthorizeAt, child.authorizeCount = reply.Version, 0, 0
 	} else if slices.ContainsFunc(reply.Denied, isChild) {
 		reason := wire.Reason_REASON_NOT_MEMBER
 		if reply.Version == 0 {
@@ -127,15 +130,31 @@ func (t *stream) requestAuthorization() {
 		if !child.needsAuthorization() {
 			continue
 		}
-		if child.authorizeRequestedAt == 0 || now.Sub(child.authorizeRequestedAt) >= authorizeRetryInterval {
-			isRepeated = isRepeated || child.authorizeRequestedAt != 0
-			handsets, child.authorizeRequestedAt = append(handsets, child.id[:]), now
+		if now >= child.nextAuthorizeAt {
+			handsets, isRepeated = append(handsets, child.id[:]), isRepeated || child.authorizeCount > 0
+			child.authorizeCount++
+			child.nextAuthorizeAt = now.Add(computeAuthorizeTimeout(child.authorizeCount))
 		}
-		t.scheduleAuthorization(child.authorizeRequestedAt.Add(authorizeRetryInterval))
+		t.scheduleAuthorization(child.nextAuthorizeAt)
 	}
 	for batch := range slices.Chunk(handsets, maxAuthorizeBatchSize) {
 		t.sendAuthorizeRequest(batch, isRepeated)
 	}
+}
+
+func computeAuthorizeTimeout(requestCount int) time.Duration {
+	const maxDoublingCount = 4
+	return min(authorizeRetryInterval<<min(max(requestCount-promptAuthorizeCount, 0), maxDoublingCount), maxAuthorizeRetryInterval)
+}
+
+// endAuthorizationBackoff runs when a parent may have become reachable.
+func (t *stream) endAuthorizationBackoff() {
+	for _, child := range t.subscribers {
+		if child.authorizeCount > promptAuthorizeCount {
+			child.nextAuthorizeAt = 0
+		}
+	}
+	t.scheduleAuthorization(0)
 }
 
 // checkAuthorizationTimeout moves an entry server to the replicas if its fan-out servers give no verdict.

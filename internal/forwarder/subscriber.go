@@ -46,8 +46,9 @@ type subscriber struct {
 	// isEntry marks a server that takes frames and verdicts from this one instead of the replicas.
 	isEntry bool
 	// authorizedVersion is the version of the group that listed the handset as a member.
-	authorizedVersion    uint64
-	authorizeRequestedAt clock.Time
+	authorizedVersion uint64
+	nextAuthorizeAt   clock.Time
+	authorizeCount    int
 
 	routeFingerprint uint64
 	remainingNotices int

@@ -50,7 +50,7 @@ func (s *Service) registerUpstreamHandlers() {
 func (s *Service) refreshUpstreamUsers(server wire.ID) {
 	for _, t := range s.upstreamUsers[server] {
 		t.upstream.RefreshParent(server)
-		t.scheduleAuthorization(0)
+		t.endAuthorizationBackoff()
 	}
 }
 
@@ -141,7 +141,7 @@ func (t *stream) selectFanoutParents() []overlay.Member {
 }
 
 func (t *stream) hasUpstreamSession() bool {
-	return t.upstream.State() == fanout.Joined || slices.ContainsFunc(t.upstream.Route().GetParents(), func(parent *wire.Parent) bool {
+	return slices.ContainsFunc(t.upstream.Route().GetParents(), func(parent *wire.Parent) bool {
 		session := t.service.ring.GetSession(wire.ParseID(parent.Id))
 		return session != nil && session.IsEstablished()
 	})
