@@ -1,10 +1,16 @@
 package forwarder
 
 import (
+	"unsafe"
+
 	"ringtalk/internal/clock"
 	"ringtalk/internal/fanout"
+	"ringtalk/internal/prefetch"
 	"ringtalk/internal/wire"
 )
+
+// prefetchCount is the number of subscribers whose cache misses forwardFrames overlaps.
+const prefetchCount = 32
 
 // burstState is what a stream knows of its latest burst besides the frames.
 type burstState struct {
@@ -18,6 +24,18 @@ type burstState struct {
 // isBurstFor reports whether this server is responsible for telling child of the current burst.
 func (t *stream) isBurstFor(child *subscriber) bool {
 	return child.mode != fanout.ModeNone && child.id != t.burst.talker && (child.mode != fanout.ModeSource || t.burst.isAcceptedHere)
+}
+
+// prefetchSubscribers starts loading what forwardFrames reads of each of children.
+func prefetchSubscribers(children []*subscriber) {
+	for _, child := range children {
+		prefetch.LoadPrefix(child, unsafe.Offsetof(child.relayCapacity))
+	}
+	for _, child := range children {
+		if child.relay == nil && child.mode != fanout.ModeStandby {
+			child.session.Prefetch()
+		}
+	}
 }
 
 // forwardFrames copies newly buffered frames to the subscribers. It is the per-frame path: one
@@ -52,7 +70,10 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 	var handsetCount uint64
 	t.service.codec.EncodeSpan(now, &t.buffer, span, flags&wire.BatchIsRepair, func(message []byte) {
 		handsetCount = 0
-		for _, child := range t.subscribers {
+		for index, child := range t.subscribers {
+			if index%prefetchCount == 0 {
+				prefetchSubscribers(t.subscribers[index:min(index+prefetchCount, len(t.subscribers))])
+			}
 			switch {
 			case child.mode == fanout.ModeSource && !isFromTalker, child.mode == fanout.ModeAll && !isNew, child.mode == fanout.ModeNone:
 				continue

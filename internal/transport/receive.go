@@ -10,6 +10,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 		e.handleDataWithoutKeys(source, index, datagram)
 		return
 	}
+	keys.prefetchForReceive()
 	counter, records, err := keys.open(&e.nonceBuffer, datagram)
 	if err != nil {
 		e.CountDrop(DropUnauthenticated)

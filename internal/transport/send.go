@@ -112,6 +112,7 @@ func (s *Session) beginDatagram() {
 		e.flushSessions()
 	}
 	e.unflushed = append(e.unflushed, s)
+	s.prefetchSendKeys()
 	if lastIndex := len(e.freeBuffers) - 1; lastIndex >= 0 {
 		s.buffer, e.freeBuffers = e.freeBuffers[lastIndex][:dataHeaderSize], e.freeBuffers[:lastIndex]
 	} else {
@@ -122,8 +123,13 @@ func (s *Session) beginDatagram() {
 func newDatagramBuffer() []byte { return make([]byte, dataHeaderSize, machine.MaxDatagramSize) }
 
 func (e *Endpoint) flushSessions() {
-	for _, session := range e.unflushed {
-		session.Flush()
+	for index := range len(e.unflushed) + cipherPrefetchDistance {
+		if index < len(e.unflushed) {
+			e.unflushed[index].prefetchSendCipher()
+		}
+		if index >= cipherPrefetchDistance {
+			e.unflushed[index-cipherPrefetchDistance].Flush()
+		}
 	}
 	clear(e.unflushed)
 	e.unflushed = e.unflushed[:0]
