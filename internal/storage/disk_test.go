@@ -77,6 +77,17 @@ func TestFullDiskDelaysAWriteUntilSpaceIsAvailable(t *testing.T) {
 	require.Equal(t, []string{"a"}, listKeys(t, disk))
 }
 
+// Pebble blocks writes at 12 overlapping tables in level 0, so these writes need several compactions.
+func TestCompactionsContinueWithoutAPeriodicScheduler(t *testing.T) {
+	disk := openTestDisk(t, vfs.NewMem(), "store")
+	for range 100 {
+		batch := &Batch{Sync: true}
+		batch.Put([]byte("a"), make([]byte, memTableBytes))
+		require.NoError(t, disk.Commit(batch))
+	}
+	require.Greater(t, disk.database.Metrics().Compact.Count, int64(1))
+}
+
 func TestLineageContinuesOnlyWithProof(t *testing.T) {
 	fileSystem, markerPath := vfs.NewCrashableMem(), filepath.Join(t.TempDir(), "marker")
 	disk := openTestDisk(t, fileSystem, "store")

@@ -41,7 +41,7 @@ func OpenPebble(directory string, post func(func()), logger *slog.Logger) (*Pebb
 
 func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger *slog.Logger) (*PebbleDisk, error) {
 	retrying := &retryingFS{FS: fileSystem, logger: logger}
-	database, err := pebble.Open(directory, &pebble.Options{
+	options := &pebble.Options{
 		FS:                 retrying,
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		CacheSize:          blockCacheBytes,
@@ -50,7 +50,12 @@ func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger
 		Logger:             pebbleLogger{logger, &retrying.isOpen},
 		// With small memtables, the default of 2 blocks writes whenever one flush is slow.
 		MemTableStopWritesThreshold: 8,
-	})
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 1 },
+	}
+	// The default scheduler wakes the process ten times per second, only to notice a change of the
+	// concurrency limit. The limit is constant here, so the end of a compaction can start the next.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", directory, err)
 	}
