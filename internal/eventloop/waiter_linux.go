@@ -137,9 +137,12 @@ func (w *waiter) wait(now, deadline clock.Time) error {
 			return fmt.Errorf("wait for events: %w", err)
 		}
 	}
-	if w.checkCount > 1 {
+	switch {
+	case w.hasProcessor:
+		renewTimeSlice()
+	case w.checkCount > 1:
 		w.parkedAt = Now()
-	} else if !w.hasProcessor && now.Sub(w.parkedAt) > maxUnparkedTime {
+	case now.Sub(w.parkedAt) > maxUnparkedTime:
 		wakeRuntimeMonitor()
 		runtime.Gosched()
 	}
