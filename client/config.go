@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
+	"time"
 
 	"ringtalk/internal/handset"
 )
@@ -14,7 +16,8 @@ import (
 type Config struct {
 	Credentials *Credentials
 	// Servers lists the UDP "host:port" of some servers, preferably one in each site. The handset
-	// learns the others. Names are resolved once, and at least one must resolve.
+	// learns the others. At least one name must resolve. Names are resolved again while a server
+	// does not answer.
 	Servers []string
 	// Site names the site whose servers are nearest. Empty means no preference.
 	Site string
@@ -53,9 +56,12 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 	if err != nil {
 		return handset.Config{}, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
+	names := slices.Clone(c.Servers)
+	resolver := &serverResolver{resolvedAt: time.Now(), resolve: func() ([]netip.AddrPort, error) { return resolveServers(names) }}
 	return handset.Config{
 		Credentials:       c.Credentials,
 		Servers:           servers,
+		RefreshServers:    resolver.refreshAddresses,
 		Site:              c.Site,
 		FramesPerDatagram: c.FramesPerDatagram,
 		UseHomeServer:     c.UseHomeServer,

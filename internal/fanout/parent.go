@@ -44,6 +44,8 @@ type parent struct {
 	// is kept until the assigned ones deliver.
 	isAssigned bool
 	isLeader   bool
+	// isSelfAssigned says that the parent's latest reply had a delegated route which lists it.
+	isSelfAssigned bool
 	// bootID is from the parent itself; reportedBootID is the latest other value that a route gave.
 	bootID, reportedBootID uint64
 

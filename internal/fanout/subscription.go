@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -124,6 +125,13 @@ func (s *Subscription) HandleEstablished(server wire.ID) {
 	s.timer.ResetAfter(0)
 }
 
+// OfferEntry subscribes through a server that has just proved reachable, unless a parent answers.
+func (s *Subscription) OfferEntry(server wire.ID, address netip.AddrPort) {
+	if !slices.ContainsFunc(s.parents, (*parent).isResponsive) && !s.RefreshParent(server) {
+		s.AddEntry(server, address)
+	}
+}
+
 // Close unsubscribes from every parent.
 func (s *Subscription) Close() {
 	s.timer.Stop()
@@ -165,6 +173,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		parent.bypass(now)
 	}
 	s.refusalCount, s.discoveryAttempt = 0, 0
+	parent.isSelfAssigned = reply.Route.GetDelegated() && hasParent(reply.Route, server)
 	s.considerRoute(parent, reply.Route)
 	return true
 }
@@ -219,6 +228,7 @@ func (s *Subscription) issueNonce() clock.Time {
 // update does everything that is due, and arms the timer for what is not.
 func (s *Subscription) update() {
 	now := s.env.Scheduler.Now()
+	s.retainStandbys()
 	s.assignModes(now)
 	for _, parent := range s.parents {
 		if now >= parent.nextSend {

@@ -40,6 +40,7 @@ type subscriber struct {
 	site          string
 	useHomeServer bool
 	nonce         int64
+	nonceBootID   uint64
 	lastHeard     clock.Time
 	isReplyDue    bool
 	isCounted     bool
@@ -84,10 +85,16 @@ func (s *Service) handleSubscribe(session *transport.Session, request *wire.Subs
 	}
 }
 
-// isReordered reports whether a newer request has just been processed. The test lapses, because a
-// server's session survives a restart of that server and of its clock.
+// isReordered reports whether a newer request has been processed. A server's session survives a
+// restart of that server and of its clock, so nonces are comparable only within one boot ID.
 func (c *subscriber) isReordered(nonce int64) bool {
-	return nonce < c.nonce && c.stream.getTime().Sub(c.lastHeard) < time.Second
+	return nonce < c.nonce && c.nonceBootID == c.getBootID()
+}
+
+// getBootID returns zero for a handset.
+func (c *subscriber) getBootID() uint64 {
+	member, _ := c.stream.service.ring.GetMember(c.id)
+	return member.BootID
 }
 
 // addSubscriber returns nil if this server takes no further subscription of the session.
@@ -163,6 +170,7 @@ func (t *stream) sendRedirect(session *transport.Session, request *wire.Subscrib
 func (t *stream) applyRequest(child *subscriber, request *wire.Subscribe) {
 	child.requestedMode, child.site, child.useHomeServer = request.Mode, request.Site, request.UseHomeServer
 	child.nonce, child.lastHeard, child.isReplyDue, child.remainingNotices = request.Nonce, t.getTime(), true, 0
+	child.nonceBootID = child.getBootID()
 	t.applyRelayRequest(child, request)
 	child.isEntry = child.isServer && request.IsEntry
 	if (t.upstream == nil || child.isEntry && t.usesFanoutServers()) && t.needsUpstream(child) {

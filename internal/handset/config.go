@@ -34,6 +34,9 @@ type Config struct {
 	Credentials *identity.Credentials
 	// Servers lists bootstrap addresses. One that answers is enough.
 	Servers []netip.AddrPort
+	// RefreshServers, if not nil, returns the current bootstrap addresses. It is called while a
+	// bootstrap address does not answer, and must not block.
+	RefreshServers func() []netip.AddrPort
 	// Site names the nearest site. It may be empty, which can add a hop between sites.
 	Site string
 	// FramesPerDatagram is how many frames the handset collects before it sends them. Zero means

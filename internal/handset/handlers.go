@@ -1,6 +1,8 @@
 package handset
 
 import (
+	"net/netip"
+
 	"ringtalk/internal/fanout"
 	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
@@ -59,6 +61,12 @@ func (h *Handset) handleEstablished(session *transport.Session) {
 		}
 	}
 	h.updateConnection()
+}
+
+func (h *Handset) handleRediscovered(server wire.ID, address netip.AddrPort) {
+	for _, c := range h.calls {
+		c.receiver.OfferEntry(server, address)
+	}
 }
 
 func (h *Handset) handleFrames(session *transport.Session, message []byte) {

@@ -60,7 +60,9 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	endpoint := transport.NewEndpoint(env, transport.Config{Credentials: config.Credentials})
 	h := &Handset{Machine: endpoint, env: env, config: config, name: config.Credentials.Name, endpoint: endpoint}
 	h.eventTimer = env.Scheduler.NewTimer(h.deliverEvents)
-	h.pool = sessionpool.New(env, endpoint, config.Servers)
+	h.pool = sessionpool.New(env, endpoint, sessionpool.Config{
+		Bootstrap: config.Servers, RefreshBootstrap: config.RefreshServers, OnRediscovered: h.handleRediscovered,
+	})
 	h.registration = registration.New(env, endpoint, h.pool, h.handleProfile)
 	h.startConnectionMonitor()
 	h.registerHandlers()

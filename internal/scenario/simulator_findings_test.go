@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/sim"
 	"ringtalk/internal/workload"
@@ -106,4 +107,75 @@ func TestRestartedNewServersFormNoRingOfTheirOwn(t *testing.T) {
 	f.RunFor(time.Second)
 	outage.End()
 	f.requireWithin(20*time.Second, func() bool { return len(f.Servers[0].Node.Overlay.Members()) == len(f.Servers) })
+}
+
+func TestCutOffReplicaDoesNotRefuseNewGroup(t *testing.T) {
+	f := startCluster(t, 3)
+	members := f.AddHandsets(2, handset.RelayConfig{})
+	f.RunFor(2 * time.Second)
+	partition := f.InjectPartition(f.Servers[1:2], members[1:])
+	f.RunFor(2 * time.Second)
+	f.createGroup(false, members[:1])
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers(members[1].Name())})
+	members[1].OnEvent = func(event handset.Event) { require.NotEqual(t, handset.EventJoinRefused, event.Type) }
+	members[1].JoinGroup(f.group)
+	f.RunFor(10 * time.Second)
+	partition.End()
+	f.requireWithin(time.Second, members[1].IsReceiving)
+}
+
+func TestDelayedUnsubscribeKeepsNewerSubscription(t *testing.T) {
+	f := startSmallGroup(t)
+	listener := f.members[1]
+	listener.Uplink.Profile.Delay = 2 * time.Second
+	listener.Call(func() { listener.Core.Leave(f.group.Name) })
+	f.RunFor(100 * time.Millisecond)
+	listener.SetLink(wideAreaLink)
+	listener.Call(func() { require.NoError(t, listener.Core.Join(f.group.Name)) })
+	f.RunFor(2 * time.Second)
+	for _, replica := range f.ListReplicas(f.group) {
+		require.Equal(t, len(f.members), f.describeGroup(replica).ListenerCount)
+	}
+}
+
+func TestIsolatedFanoutServerCannotWithdrawStandby(t *testing.T) {
+	f := startCluster(t, 3)
+	f.createGroup(false, f.AddHandsets(120, handset.RelayConfig{}))
+	f.Servers[2].Call(f.Servers[2].Node.BeginStop)
+	f.RunFor(2 * time.Second)
+	f.InjectServerFault(workload.ActionIsolate, f.Servers[1])
+	f.RunFor(4 * time.Second)
+	f.startTalking(f.members[0])
+	f.RunFor(3 * time.Second)
+	require.Less(t, f.requirePromises().MaxGap.Failure, 500.0)
+}
+
+func TestJoinDuringOutageCompletesWhenKnownServerAnswers(t *testing.T) {
+	f := startCluster(t, 3)
+	f.createGroup(false, f.AddHandsets(12, handset.RelayConfig{}))
+	second := &sim.Group{Name: "south", Members: f.group.Members}
+	require.NoError(t, f.StoreGroups(second))
+	outage := f.InjectHandsetFault(sim.ActionDisconnect, f.members...)
+	f.RunFor(30 * time.Second)
+	for _, member := range f.members {
+		member.JoinGroup(second)
+	}
+	f.RunFor(20 * time.Second)
+	outage.End()
+	f.requireWithin(2*time.Second, func() bool {
+		return !slices.ContainsFunc(f.members, func(member *sim.Handset) bool { return !member.IsReceiving() })
+	})
+}
+
+func TestHandsetReturnsAfterEveryKnownServerWasReplaced(t *testing.T) {
+	f := startCluster(t, 3)
+	f.createGroup(false, f.AddHandsets(2, handset.RelayConfig{}))
+	outage := f.InjectHandsetFault(sim.ActionDisconnect, f.members[1])
+	for site, founder := range slices.Clone(f.Servers) {
+		f.AddServer(site)
+		f.requireWithin(30*time.Second, f.DrainServer(founder).IsEnded)
+	}
+	f.requireWithin(30*time.Second, func() bool { return !f.members[1].IsReceiving() })
+	outage.End()
+	f.requireWithin(2*time.Second, f.members[1].IsReceiving)
 }

@@ -23,14 +23,18 @@ const (
 	recentContact = 100 * time.Millisecond
 	// retention is how long an unused session stays open.
 	retention = 5 * time.Second
-	// A further bootstrap address is dialed at most once per bootstrapInterval.
-	bootstrapInterval     = 250 * time.Millisecond
-	maxBootstrapDialCount = 3
-	// bootstrapSeriesLength is how many addresses one PickEntry dials in turn, unless one answers.
-	bootstrapSeriesLength = 6
-	// minDialDuration gives a busy server time to admit a handshake before it is abandoned.
-	minDialDuration = 2 * time.Second
 )
+
+// Config connects a Pool to its owner.
+type Config struct {
+	// Bootstrap lists at least one address.
+	Bootstrap []netip.AddrPort
+	// RefreshBootstrap, if not nil, returns a replacement for Bootstrap while a dial is unanswered.
+	RefreshBootstrap func() []netip.AddrPort
+	// OnRediscovered runs when a bootstrap dial reaches a server that already has a session. The
+	// dial is closed, so the endpoint's OnEstablished observers do not see it.
+	OnRediscovered func(server wire.ID, address netip.AddrPort)
+}
 
 type pooledSession struct {
 	server      wire.ID
@@ -44,25 +48,19 @@ type pooledSession struct {
 type Pool struct {
 	env      machine.Environment
 	endpoint *transport.Endpoint
+	config   Config
 	entries  []*pooledSession
 	// owners also has the sessions that were replaced after a server changed its address.
 	owners     map[*transport.Session]*pooledSession
 	closeTimer *clock.Timer
-
-	bootstrap          []netip.AddrPort
-	bootstrapIndex     int
-	bootstrapDials     []*transport.Session
-	nextBootstrap      clock.Time
-	bootstrapTimer     *clock.Timer
-	remainingDialCount int
+	bootstrapState
 }
 
-// New returns a pool that dials the bootstrap addresses, of which there must be one, in turn from
-// a random index.
-func New(env machine.Environment, endpoint *transport.Endpoint, bootstrap []netip.AddrPort) *Pool {
+// New returns a pool that dials the bootstrap addresses in turn from a random index.
+func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *Pool {
 	p := &Pool{
 		env: env, endpoint: endpoint, owners: map[*transport.Session]*pooledSession{},
-		bootstrap: bootstrap, bootstrapIndex: env.Random.IntN(len(bootstrap)),
+		config: config, bootstrapState: bootstrapState{bootstrapIndex: env.Random.IntN(len(config.Bootstrap))},
 	}
 	p.closeTimer = env.Scheduler.NewTimer(p.closeUnused)
 	p.bootstrapTimer = env.Scheduler.NewTimer(p.dialBootstrap)
@@ -92,13 +90,20 @@ func (p *Pool) Acquire(server wire.ID, address netip.AddrPort) *transport.Sessio
 	entry := p.findEntry(server)
 	if entry == nil {
 		entry = p.addEntry(server, p.endpoint.Dial(address, server))
-	} else if entry.session.RemoteAddress() != address && p.env.Scheduler.Since(entry.session.LastReceived()) > retention {
-		entry.session.Close()
-		entry.session = p.endpoint.Dial(address, server)
-		p.owners[entry.session] = entry
+	} else {
+		p.followAddress(entry, address)
 	}
 	entry.userCount++
 	return entry.session
+}
+
+// followAddress replaces the session of entry if it has another address and is silent.
+func (p *Pool) followAddress(entry *pooledSession, address netip.AddrPort) {
+	if entry.session.RemoteAddress() != address && p.env.Scheduler.Since(entry.session.LastReceived()) > retention {
+		entry.session.Close()
+		entry.session = p.endpoint.Dial(address, entry.server)
+		p.owners[entry.session] = entry
+	}
 }
 
 func (p *Pool) addEntry(server wire.ID, session *transport.Session) *pooledSession {
@@ -164,8 +169,7 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 		return !entry.session.IsEstablished() || now.Sub(entry.session.LastReceived()) >= SilenceLimit
 	})
 	if attempt > 0 || len(candidates) == 0 {
-		p.remainingDialCount = bootstrapSeriesLength
-		p.dialBootstrap()
+		p.startBootstrapSeries()
 	}
 	if len(candidates) == 0 {
 		return nil
@@ -195,42 +199,4 @@ func (s *pooledSession) estimateCost(now clock.Time) time.Duration {
 		return s.session.RoundTripTime() + SilenceLimit
 	}
 	return s.session.RoundTripTime()
-}
-
-func (p *Pool) dialBootstrap() {
-	now := p.env.Scheduler.Now()
-	if now < p.nextBootstrap || len(p.bootstrapDials) >= len(p.bootstrap) {
-		return
-	}
-	p.nextBootstrap = now.Add(bootstrapInterval)
-	if len(p.bootstrapDials) == maxBootstrapDialCount {
-		p.bootstrapDials[0].Close()
-		p.bootstrapDials = slices.Delete(p.bootstrapDials, 0, 1)
-		p.nextBootstrap = now.Add(minDialDuration / maxBootstrapDialCount)
-	}
-	p.bootstrapIndex = (p.bootstrapIndex + 1) % len(p.bootstrap)
-	if len(p.entries) == 1 && p.entries[0].session.RemoteAddress() == p.bootstrap[p.bootstrapIndex] {
-		p.bootstrapIndex = (p.bootstrapIndex + 1) % len(p.bootstrap) // The caller needs another server.
-	}
-	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(p.bootstrap[p.bootstrapIndex], wire.ID{}))
-	if p.remainingDialCount--; p.remainingDialCount > 0 {
-		p.bootstrapTimer.ResetAt(p.nextBootstrap)
-	}
-}
-
-// adoptBootstrapSession keeps the first bootstrap session that is established, and closes the rest.
-func (p *Pool) adoptBootstrapSession(session *transport.Session) {
-	if !slices.Contains(p.bootstrapDials, session) {
-		return
-	}
-	dials := p.bootstrapDials
-	p.bootstrapDials = nil
-	p.bootstrapTimer.Stop()
-	for _, dial := range dials {
-		if dial == session && p.findEntry(session.Peer().ID) == nil {
-			p.markUnused(p.addEntry(session.Peer().ID, session))
-		} else {
-			dial.Close()
-		}
-	}
 }

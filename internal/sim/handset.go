@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type Handset struct {
 	relay       handset.RelayConfig
 	recorder    *history.Recorder
 	memberships []*membership
+	bootstrap   []netip.AddrPort
 	faultCount  int
 	isClosing   bool
 }
@@ -93,8 +95,9 @@ func (h *Handset) canRelay() bool { return h.relay.UplinkBitsPerSecond > 0 }
 
 func (h *Handset) startCore() {
 	config := h.cluster.config
+	h.bootstrap = h.cluster.sampleBootstrapAddresses(nil)
 	h.Core = requireValue(handset.New(h.Boot(), handset.Config{
-		Credentials: h.Credentials, Servers: h.cluster.sampleBootstrapAddresses(nil), Site: h.Site(), Relay: h.relay,
+		Credentials: h.Credentials, Servers: h.bootstrap, RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
 		FramesPerDatagram: config.FramesPerDatagram, UseHomeServer: config.UseHomeServer,
 		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
 	}))
@@ -103,6 +106,21 @@ func (h *Handset) startCore() {
 	for _, joined := range h.memberships {
 		h.Call(func() { requireSuccess(h.Core.Join(joined.group)) })
 	}
+}
+
+// resolveBootstrapAddresses simulates an operator who points the handset's server names at other
+// servers, but only when the last of the original ones has been removed.
+func (h *Handset) resolveBootstrapAddresses() []netip.AddrPort {
+	var addresses []netip.AddrPort
+	for _, server := range h.cluster.Servers {
+		if !server.IsRemoved && slices.Contains(h.bootstrap, server.Address()) {
+			return h.bootstrap
+		}
+		if server.isPermanent() && len(addresses) < len(h.bootstrap) {
+			addresses = append(addresses, server.Address())
+		}
+	}
+	return addresses
 }
 
 // discardState records that the handset is offline and ends its presses.
