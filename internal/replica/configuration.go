@@ -27,6 +27,7 @@ type member struct {
 	bootID          uint64
 	isVoter         bool
 	isOutgoingVoter bool
+	lostBootID      uint64
 }
 
 func (m member) isLearner() bool { return !m.isVoter && !m.isOutgoingVoter }
@@ -34,11 +35,12 @@ func (m member) isLearner() bool { return !m.isVoter && !m.isOutgoingVoter }
 // configuration is the replicated metadata of a range. wire.RangeConfiguration documents the
 // fields. members is immutable.
 type configuration struct {
-	generation    uint64
-	entry         position
-	members       []member
-	nextReplicaID uint64
-	importID      uint64
+	generation       uint64
+	entry            position
+	members          []member
+	nextReplicaID    uint64
+	importID         uint64
+	voterChangeCount uint64
 }
 
 // newConfiguration returns the first configuration of a generation. Its replica IDs exceed those
@@ -54,11 +56,11 @@ func newConfiguration(generation uint64, entry position, voters []wire.ID) confi
 func decodeConfiguration(record *wire.RangeConfiguration) (decoded configuration, isValid bool) {
 	decoded = configuration{
 		generation: record.GetGeneration(), entry: position{record.GetTerm(), record.GetIndex()},
-		nextReplicaID: record.GetNextReplicaId(), importID: record.GetImportId(),
+		nextReplicaID: record.GetNextReplicaId(), importID: record.GetImportId(), voterChangeCount: record.GetVoterChangeCount(),
 	}
 	previousID, hasVoter := uint64(0), false
 	for _, encoded := range record.GetMembers() {
-		next := member{encoded.ReplicaId, wire.ParseID(encoded.Server), encoded.BootId, encoded.IsVoter, encoded.IsOutgoingVoter}
+		next := member{encoded.ReplicaId, wire.ParseID(encoded.Server), encoded.BootId, encoded.IsVoter, encoded.IsOutgoingVoter, encoded.LostBootId}
 		if next.id <= previousID || next.id >= decoded.nextReplicaID || next.server.IsZero() {
 			return configuration{}, false
 		}
@@ -72,10 +74,12 @@ func decodeConfiguration(record *wire.RangeConfiguration) (decoded configuration
 func (c configuration) encode() *wire.RangeConfiguration {
 	record := &wire.RangeConfiguration{
 		Generation: c.generation, Index: c.entry.index, Term: c.entry.term, NextReplicaId: c.nextReplicaID, ImportId: c.importID,
+		VoterChangeCount: c.voterChangeCount,
 	}
 	for _, m := range c.members {
 		record.Members = append(record.Members, &wire.RangeMember{
 			ReplicaId: m.id, Server: m.server.Bytes(), BootId: m.bootID, IsVoter: m.isVoter, IsOutgoingVoter: m.isOutgoingVoter,
+			LostBootId: m.lostBootID,
 		})
 	}
 	return record
@@ -112,6 +116,30 @@ func (c configuration) isJoint() bool {
 
 func (c configuration) listVoters() []member {
 	return slices.DeleteFunc(slices.Clone(c.members), member.isLearner)
+}
+
+// listVoterIDs returns both halves of a joint configuration, or else the voters twice.
+func (c configuration) listVoterIDs() (incoming, outgoing []uint64) {
+	state := c.buildConfState()
+	if !c.isJoint() {
+		return state.Voters, state.Voters
+	}
+	return state.Voters, state.VotersOutgoing
+}
+
+// isWithinOneVoterChange reports whether no other set of voters lies between c and newer. It also
+// compares the voters, because a leader of an earlier release resets voterChangeCount.
+func (c configuration) isWithinOneVoterChange(newer configuration) bool {
+	incoming, outgoing := c.listVoterIDs()
+	newerIncoming, newerOutgoing := newer.listVoterIDs()
+	switch newer.voterChangeCount - c.voterChangeCount {
+	case 0:
+		return slices.Equal(incoming, newerIncoming) && slices.Equal(outgoing, newerOutgoing)
+	case 1:
+		return slices.Equal(incoming, newerOutgoing)
+	default:
+		return false
+	}
 }
 
 // findMajorities reports whether the selected members are a majority of the incoming voters and of
@@ -156,6 +184,7 @@ func (c configuration) removeMember(replicaID uint64) configuration {
 // enterJoint starts a change to the given voters. Other voters become learners when it ends, so
 // they can still vote for a replica that has not heard of the end.
 func (c configuration) enterJoint(voters []member) configuration {
+	c.voterChangeCount++
 	c.members = slices.Clone(c.members)
 	for index, m := range c.members {
 		c.members[index].isOutgoingVoter, c.members[index].isVoter = m.isVoter, slices.Contains(voters, m)
@@ -164,6 +193,7 @@ func (c configuration) enterJoint(voters []member) configuration {
 }
 
 func (c configuration) leaveJoint() configuration {
+	c.voterChangeCount++
 	c.members = slices.Clone(c.members)
 	for index := range c.members {
 		c.members[index].isOutgoingVoter = false

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ringtalk/internal/transport"
@@ -64,10 +66,13 @@ func (h *Host) handleAbsentReplica(server wire.ID, envelope *wire.RangeEnvelope)
 			return created
 		}
 	}
-	if envelope.GetRaft() != nil || envelope.GetNotice() == wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY {
+	if envelope.GetRaft() != nil || envelope.GetNotice() == wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY || envelope.GetRecoveryQuery() != nil {
+		absence := &wire.RangeAbsence{
+			BootId: h.overlay.Self().BootID, IsRemoved: isRemoved, HasNeverRun: replicaID < cmp.Or(h.firstReplicaIDs[rangeID], maxCounter),
+		}
 		h.overlay.SendProto(server, wire.KindRangeEnvelope, &wire.RangeEnvelope{
 			RangeId: envelope.RangeId, FromReplica: replicaID, ToReplica: envelope.FromReplica,
-			Body: &wire.RangeEnvelope_Absence{Absence: &wire.RangeAbsence{BootId: h.overlay.Self().BootID, IsRemoved: isRemoved}},
+			Body: &wire.RangeEnvelope_Absence{Absence: absence},
 		})
 	}
 	return nil
@@ -121,6 +126,7 @@ func (r *Range) dispatchEnvelope(sender member, envelope *wire.RangeEnvelope) {
 	case *wire.RangeEnvelope_Absence:
 		r.handleFollowerAbsence(sender.id, body.Absence)
 		r.forgetLeader(sender.id)
+		r.handleRecoveryAbsence(sender.id, body.Absence)
 	case *wire.RangeEnvelope_RecoveryQuery:
 		r.handleRecoveryQuery(sender, body.RecoveryQuery)
 	case *wire.RangeEnvelope_RecoveryAnswer:

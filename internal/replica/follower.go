@@ -33,8 +33,8 @@ type follower struct {
 	caughtUpSince    clock.Time
 	snapshotDeadline clock.Time
 	rejectionCount   int
-	// isLost means that the follower's server no longer has the replica.
-	isLost bool
+	// lostBootID, unless zero, is the process of the follower's server that no longer has the replica.
+	lostBootID uint64
 }
 
 // getFollower returns the leader's record of a replica. On other replicas it is always empty.
@@ -72,7 +72,7 @@ func (r *Range) getProgress(replicaID uint64) (found tracker.Progress) {
 	return found
 }
 
-func (r *Range) isLost(m member) bool { return r.getFollower(m.id).isLost }
+func (r *Range) isLost(m member) bool { return r.getFollower(m.id).lostBootID != 0 }
 
 func (r *Range) isReachable(m member) bool { return r.host.overlay.IsAlive(m.server) && !r.isLost(m) }
 
@@ -138,8 +138,8 @@ func (r *Range) handleFollowerAbsence(replicaID uint64, absence *wire.RangeAbsen
 		return
 	}
 	if absence.IsRemoved || absence.BootId != m.bootID {
-		if state := r.getFollower(replicaID); !state.isLost {
-			state.isLost = true
+		if state := r.getFollower(replicaID); state.lostBootID != absence.BootId {
+			state.lostBootID = absence.BootId
 			r.scheduleHandoffStep(0)
 		}
 	} else if progress := r.getProgress(replicaID); progress.State == tracker.StateProbe && progress.Match == 0 {

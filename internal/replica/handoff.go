@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (r *Range) advanceHandoff() {
 
 func (r *Range) proposeConfiguration(next configuration) {
 	change := r.configuration.buildConfChange(next)
-	change.Context = mustMarshal(next.encode())
+	change.Context = mustMarshal(r.markLostMembers(next).encode())
 	l := r.leadership
 	r.callRaft(func(node *raft.RawNode) {
 		if node.ProposeConfChange(change) == nil {
@@ -97,6 +98,16 @@ func (r *Range) proposeConfiguration(next configuration) {
 	r.scheduleRetransmission()
 	r.processReady()
 	l.changeIndex = r.log.getLast().index
+}
+
+// markLostMembers records the losses that this leader knows of, so that a voter which reboots before
+// their replacement does not wait for them.
+func (r *Range) markLostMembers(next configuration) configuration {
+	next.members = slices.Clone(next.members)
+	for index, m := range next.members {
+		next.members[index].lostBootID = cmp.Or(r.getFollower(m.id).lostBootID, m.lostBootID)
+	}
+	return next
 }
 
 func (r *Range) planConfiguration() (next configuration, isChanged bool) {

@@ -47,12 +47,14 @@ type Host struct {
 	ranges []*Range
 	// removedReplicaIDs holds the highest replica ID of each range that this process has deleted.
 	removedReplicaIDs map[wire.RangeID]uint64
-	router            router
-	responses         responseCache
-	sweepTimer        *clock.Timer
-	startedAt         clock.Time
-	nextHandoffAt     clock.Time
-	stats             Stats
+	// firstReplicaIDs holds the lowest replica ID of each range that this process has opened.
+	firstReplicaIDs map[wire.RangeID]uint64
+	router          router
+	responses       responseCache
+	sweepTimer      *clock.Timer
+	startedAt       clock.Time
+	nextHandoffAt   clock.Time
+	stats           Stats
 }
 
 // NewHost returns a Host without replicas. The caller registers the modules and then calls Start.
@@ -62,6 +64,7 @@ func NewHost(env machine.Environment, endpoint *transport.Endpoint, ring *overla
 		writer:            newDiskWriter(env, config.Disk, ring.SetDiskStalled),
 		ranges:            make([]*Range, ring.RangeCount()),
 		removedReplicaIDs: map[wire.RangeID]uint64{},
+		firstReplicaIDs:   map[wire.RangeID]uint64{},
 		router:            router{calls: map[uint64]*call{}, lastRequestID: env.Random.Uint64()},
 		responses:         responseCache{entries: map[requestKey]*wire.RangeResponse{}},
 	}
@@ -130,7 +133,7 @@ func (h *Host) iterateReplicas(yield func(*Range) bool) {
 func (h *Host) openReplica(rangeID wire.RangeID, hardState *wire.RangeHardState, state snapshot) (*Range, error) {
 	hardState.Term, hardState.Commit = max(hardState.Term, state.last.term), max(hardState.Commit, state.last.index)
 	r := newRange(h, rangeID, hardState, state)
-	h.ranges[rangeID] = r
+	h.ranges[rangeID], h.firstReplicaIDs[rangeID] = r, cmp.Or(h.firstReplicaIDs[rangeID], r.replicaID)
 	for _, registered := range h.modules {
 		r.stateMachines = append(r.stateMachines, registered.create(r))
 	}

@@ -28,8 +28,10 @@ const (
 type recovery struct {
 	nonce uint64
 	// newest is the newest configuration that this replica or a peer knows to be committed.
-	newest     configuration
-	reports    map[uint64]*wire.RangeLogReport
+	newest  configuration
+	reports map[uint64]*wire.RangeLogReport
+	// absences holds, for each peer replica, the boot ID of a process that has never run it.
+	absences   map[uint64]uint64
 	timer      *clock.Timer
 	retryDelay time.Duration
 }
@@ -37,7 +39,7 @@ type recovery struct {
 func (r *Range) startRecovery(delay time.Duration) {
 	r.stopRecovery()
 	r.recovery = &recovery{
-		nonce: r.host.env.Random.Uint64(), newest: r.configuration, reports: map[uint64]*wire.RangeLogReport{},
+		nonce: r.host.env.Random.Uint64(), newest: r.configuration, reports: map[uint64]*wire.RangeLogReport{}, absences: map[uint64]uint64{},
 		timer: r.host.env.Scheduler.AfterFunc(delay, r.continueRecovery), retryDelay: minRecoveryRetryDelay,
 	}
 }
@@ -91,7 +93,7 @@ func (r *Range) expediteRecovery(server wire.ID) {
 
 func (r *Range) handleRecoveryQuery(sender member, query *wire.RangeRecoveryQuery) {
 	r.forgetLeader(sender.id)
-	r.getFollower(sender.id).isLost = false
+	r.getFollower(sender.id).lostBootID = 0
 	r.probeFollower(sender.id)
 	recorded := r.hardState.PeerLineages[sender.id]
 	if !query.IsContinuous && recorded != query.Lineage {
@@ -156,30 +158,42 @@ func (r *Range) handleRecoveryAnswer(senderID uint64, answer *wire.RangeRecovery
 	}
 }
 
-// hasEnoughReports is the recovery rule. docs/replication.md has the argument.
-func (r *Range) hasEnoughReports() bool {
-	newest, published := r.recovery.newest, r.host.overlay.LocateRange(r.id)
-	hasReported := func(m member) bool { return r.recovery.reports[m.id] != nil }
-	voters := newest.listVoters()
-	incoming, outgoing := newest.findMajorities(func(m member) bool { return !hasReported(m) })
-	isAwaitingPeer := slices.ContainsFunc(voters, func(m member) bool { return m.id != r.replicaID && !hasReported(m) })
-	switch {
-	case (incoming || outgoing) && !isAwaitingPeer:
-		// This replica is the sole voter, at least of one half of a joint configuration.
-		return !newest.isOlderThan(published.Generation, published.ConfigIndex) &&
-			(r.isContinuous() || r.host.env.Scheduler.Since(r.host.startedAt) >= soleVoterDelay)
-	case r.canSkipVoteFloor():
-		return newest.hasQuorum(func(m member) bool { return m.id == r.replicaID || hasReported(m) })
-	default:
-		// This replica and the silent ones must not be a majority of either set of voters.
-		return !incoming && !outgoing
+func (r *Range) handleRecoveryAbsence(senderID uint64, absence *wire.RangeAbsence) {
+	if r.recovery == nil || !absence.HasNeverRun || !r.recovery.newest.canVote(senderID) {
+		return
+	}
+	r.recovery.absences[senderID] = absence.BootId
+	if r.hasEnoughReports() {
+		r.finishRecovery()
 	}
 }
 
-// canSkipVoteFloor reports whether the replica has lost nothing, unless it has run on another copy
-// of its disk. With unchanged voters, every quorum includes a peer that would have recorded that.
+// isSilent reports whether m may have been in a quorum that no report covers. It cannot if it has
+// not run since before the committed entry that marked it as lost.
+func (s *recovery) isSilent(m member) bool {
+	return s.reports[m.id] == nil && (m.lostBootID == 0 || s.absences[m.id] != m.lostBootID)
+}
+
+// hasEnoughReports is the recovery rule. docs/replication.md has the argument.
+func (r *Range) hasEnoughReports() bool {
+	newest, published := r.recovery.newest, r.host.overlay.LocateRange(r.id)
+	incoming, outgoing := newest.findMajorities(r.recovery.isSilent)
+	isAwaitingPeer := slices.ContainsFunc(newest.listVoters(), func(m member) bool { return m.id != r.replicaID && r.recovery.isSilent(m) })
+	if (incoming || outgoing) && !isAwaitingPeer {
+		// This replica is the sole voter, at least of one half of a joint configuration.
+		return !newest.isOlderThan(published.Generation, published.ConfigIndex) &&
+			(r.isContinuous() || r.host.env.Scheduler.Since(r.host.startedAt) >= soleVoterDelay)
+	}
+	// This replica and the silent ones must not be a majority of either set of voters.
+	return !incoming && !outgoing || r.canSkipVoteFloor()
+}
+
+// canSkipVoteFloor reports whether the replica has lost nothing. Had it run on another copy of its
+// disk, a quorum of the voters at that time would include a peer that recorded it.
 func (r *Range) canSkipVoteFloor() bool {
-	return r.isContinuous() && slices.Equal(r.recovery.newest.listVoters(), r.configuration.listVoters())
+	newest := r.recovery.newest
+	hasReported := func(m member) bool { return m.id == r.replicaID || r.recovery.reports[m.id] != nil }
+	return r.isContinuous() && r.configuration.isWithinOneVoterChange(newest) && r.configuration.hasQuorum(hasReported) && newest.hasQuorum(hasReported)
 }
 
 func (r *Range) finishRecovery() {

@@ -164,3 +164,56 @@ func TestSoleVoterOfJointConfigurationRecoversFromPowerLoss(t *testing.T) {
 	c.waitForConvergence(20 * time.Second)
 	require.Equal(t, count, c.mustFetch(founder, 0))
 }
+
+// commitLoss erases the disk of wiped, and runs until witness knows that the loss is committed.
+func (c *testCluster) commitLoss(wiped, witness *testServer) {
+	c.restartOnDisk(wiped, storage.NewMemoryDisk())
+	require.True(c.t, c.network.RunUntil(func() bool { return witness.GetRange(0).HandoffPhase() == PhaseLearner }, 2*time.Second))
+}
+
+func TestRebootDuringReplacementOfLostVoterResumes(t *testing.T) {
+	for _, phase := range []HandoffPhase{PhaseLearner, PhaseJoint} {
+		c, leader, witness, wiped := startRange(t)
+		c.mustStore(leader, 0)
+		c.commitLoss(wiped, witness)
+		require.True(t, c.network.RunUntil(func() bool { return witness.GetRange(0).HandoffPhase() == phase }, time.Second))
+		c.partitionServer(wiped, leader, witness)
+		c.powerOffServers(leader)
+		c.network.RunFor(time.Second)
+		c.network.Heal()
+		c.bootServers(leader)
+		c.waitForConvergence(10 * time.Second)
+		require.EqualValues(t, 2, c.mustStore(leader, 0))
+	}
+}
+
+func TestLostVoterThatRanAgainIsNoWitness(t *testing.T) {
+	c, restored, lagging, wiped := startRange(t)
+	originalDisk := wiped.memoryDisk
+	c.commitLoss(wiped, lagging)
+	c.killServers(wiped)
+	c.mustStore(restored, 0)
+	oldDisk := restored.memoryDisk.Clone()
+	c.killServers(lagging)
+	wiped.memoryDisk = originalDisk
+	c.bootServers(wiped)
+	require.EqualValues(t, 2, c.mustStore(restored, 0))
+
+	c.powerOffServers(restored, wiped)
+	restored.memoryDisk, wiped.memoryDisk = oldDisk, storage.NewMemoryDisk()
+	c.bootServers(c.servers...)
+	c.requireNoLeader()
+}
+
+func TestProcessRestartOneVoterChangeBehindNeedsOnlyAMajority(t *testing.T) {
+	c, leader, follower, wiped := startRange(t)
+	c.mustStore(leader, 0)
+	c.commitLoss(wiped, follower)
+	require.True(t, c.network.RunUntil(func() bool { return leader.GetRange(0).HandoffPhase() == PhaseJoint }, time.Second))
+	c.killServers(follower, wiped)
+	c.network.RunFor(time.Second)
+	c.killServers(leader)
+	c.bootServers(c.servers...)
+	c.waitForConvergence(10 * time.Second)
+	require.EqualValues(t, 2, c.mustStore(leader, 0))
+}

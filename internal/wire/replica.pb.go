@@ -209,8 +209,10 @@ type RangeMember struct {
 	IsVoter bool   `protobuf:"varint,4,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	// is_outgoing_voter marks the voters of the old half of a joint configuration.
 	IsOutgoingVoter bool `protobuf:"varint,5,opt,name=is_outgoing_voter,json=isOutgoingVoter,proto3" json:"is_outgoing_voter,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// lost_boot_id identifies a process of the server that has told a leader that it lacks this replica.
+	LostBootId    uint64 `protobuf:"fixed64,6,opt,name=lost_boot_id,json=lostBootId,proto3" json:"lost_boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeMember) Reset() {
@@ -278,6 +280,13 @@ func (x *RangeMember) GetIsOutgoingVoter() bool {
 	return false
 }
 
+func (x *RangeMember) GetLostBootId() uint64 {
+	if x != nil {
+		return x.LostBootId
+	}
+	return 0
+}
+
 // RangeConfiguration is the replicated metadata of a range.
 type RangeConfiguration struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -290,9 +299,11 @@ type RangeConfiguration struct {
 	Members       []*RangeMember `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	NextReplicaId uint64         `protobuf:"varint,5,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// import_id identifies the latest import, so that its retransmission has no effect.
-	ImportId      uint64 `protobuf:"fixed64,6,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportId uint64 `protobuf:"fixed64,6,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	// voter_change_count counts the entries that began or ended a joint configuration.
+	VoterChangeCount uint64 `protobuf:"varint,7,opt,name=voter_change_count,json=voterChangeCount,proto3" json:"voter_change_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RangeConfiguration) Reset() {
@@ -363,6 +374,13 @@ func (x *RangeConfiguration) GetNextReplicaId() uint64 {
 func (x *RangeConfiguration) GetImportId() uint64 {
 	if x != nil {
 		return x.ImportId
+	}
+	return 0
+}
+
+func (x *RangeConfiguration) GetVoterChangeCount() uint64 {
+	if x != nil {
+		return x.VoterChangeCount
 	}
 	return 0
 }
@@ -822,7 +840,9 @@ type RangeAbsence struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// is_removed means that the server refuses to create the replica.
-	IsRemoved     bool `protobuf:"varint,2,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	IsRemoved bool `protobuf:"varint,2,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// has_never_run means that this process has not had the replica at any time.
+	HasNeverRun   bool `protobuf:"varint,3,opt,name=has_never_run,json=hasNeverRun,proto3" json:"has_never_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +887,13 @@ func (x *RangeAbsence) GetBootId() uint64 {
 func (x *RangeAbsence) GetIsRemoved() bool {
 	if x != nil {
 		return x.IsRemoved
+	}
+	return false
+}
+
+func (x *RangeAbsence) GetHasNeverRun() bool {
+	if x != nil {
+		return x.HasNeverRun
 	}
 	return false
 }
@@ -1285,14 +1312,16 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\bringtalk\"\xa4\x01\n" +
+	"\rreplica.proto\x12\bringtalk\"\xc6\x01\n" +
 	"\vRangeMember\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\fR\x06server\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12\x19\n" +
 	"\bis_voter\x18\x04 \x01(\bR\aisVoter\x12*\n" +
-	"\x11is_outgoing_voter\x18\x05 \x01(\bR\x0fisOutgoingVoter\"\xd4\x01\n" +
+	"\x11is_outgoing_voter\x18\x05 \x01(\bR\x0fisOutgoingVoter\x12 \n" +
+	"\flost_boot_id\x18\x06 \x01(\x06R\n" +
+	"lostBootId\"\x82\x02\n" +
 	"\x12RangeConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1301,7 +1330,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12/\n" +
 	"\amembers\x18\x04 \x03(\v2\x15.ringtalk.RangeMemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x05 \x01(\x04R\rnextReplicaId\x12\x1b\n" +
-	"\timport_id\x18\x06 \x01(\x06R\bimportId\"@\n" +
+	"\timport_id\x18\x06 \x01(\x06R\bimportId\x12,\n" +
+	"\x12voter_change_count\x18\a \x01(\x04R\x10voterChangeCount\"@\n" +
 	"\x10RangeModuleState\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\rR\x06module\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"\x96\x02\n" +
@@ -1339,11 +1369,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x10RangeRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12/\n" +
 	"\x13configuration_index\x18\x02 \x01(\x04R\x12configurationIndex\x12-\n" +
-	"\x12configuration_term\x18\x03 \x01(\x04R\x11configurationTerm\"F\n" +
+	"\x12configuration_term\x18\x03 \x01(\x04R\x11configurationTerm\"j\n" +
 	"\fRangeAbsence\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x02 \x01(\bR\tisRemoved\"i\n" +
+	"is_removed\x18\x02 \x01(\bR\tisRemoved\x12\"\n" +
+	"\rhas_never_run\x18\x03 \x01(\bR\vhasNeverRun\"i\n" +
 	"\x12RangeRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\x06R\alineage\x12#\n" +
