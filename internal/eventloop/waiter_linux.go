@@ -137,12 +137,9 @@ func (w *waiter) wait(now, deadline clock.Time) error {
 			return fmt.Errorf("wait for events: %w", err)
 		}
 	}
-	switch {
-	case w.hasProcessor:
-		renewTimeSlice()
-	case w.checkCount > 1:
+	if w.checkCount > 1 {
 		w.parkedAt = Now()
-	case now.Sub(w.parkedAt) > maxUnparkedTime:
+	} else if !w.hasProcessor && now.Sub(w.parkedAt) > maxUnparkedTime {
 		wakeRuntimeMonitor()
 		runtime.Gosched()
 	}
