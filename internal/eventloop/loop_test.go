@@ -217,8 +217,10 @@ func TestLoadedLoopLetsOtherGoroutinesRun(t *testing.T) {
 			r := f.addRecorder(loopbackConfig)
 			var timer *clock.Timer
 			require.NoError(t, r.port.Post(func() { timer = r.AfterFunc(0, func() { timer.ResetAfter(period) }) }))
+			wallDeadline := time.Now().Add(testTimeout)
 			time.Sleep(2 * loadWindow)
 			runtime.GC()
+			require.True(t, time.Now().Before(wallDeadline), "a runtime timer or a collection has stalled")
 
 			connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(r.port.Address()))
 			require.NoError(t, err)

@@ -39,7 +39,7 @@ var reservedProcessors atomic.Int32
 //
 //   - A lightly loaded loop parks its goroutine in the runtime's network poller.
 //   - A loaded loop reserves one of the GOMAXPROCS processors and blocks in a raw system call,
-//     which the runtime interrupts with its preemption signal. One processor always stays unreserved.
+//     which the runtime can interrupt with a signal. One processor always stays unreserved.
 type waiter struct {
 	// watched holds an eventfd, a timerfd, the primary and the deferred socket or -1, and an epoll
 	// instance with the other sockets.
@@ -104,9 +104,14 @@ func (w *waiter) setLoaded(isLoaded bool) {
 		reservedProcessors.Add(-1)
 	}
 	w.hasProcessor = isLoaded && reserveProcessor()
-	if w.hasProcessor && !hadProcessor {
+	if !w.hasProcessor {
+		return
+	}
+	if !hadProcessor {
 		wakeRuntimeMonitor()
 	}
+	// Gosched wakes another thread, which then waits for the runtime's timers in place of this one.
+	runtime.Gosched()
 }
 
 func reserveProcessor() bool {
@@ -137,9 +142,12 @@ func (w *waiter) wait(now, deadline clock.Time) error {
 			return fmt.Errorf("wait for events: %w", err)
 		}
 	}
-	if w.checkCount > 1 {
+	switch {
+	case w.hasProcessor:
+		renewTimeSlice()
+	case w.checkCount > 1:
 		w.parkedAt = Now()
-	} else if !w.hasProcessor && now.Sub(w.parkedAt) > maxUnparkedTime {
+	case now.Sub(w.parkedAt) > maxUnparkedTime:
 		wakeRuntimeMonitor()
 		runtime.Gosched()
 	}
