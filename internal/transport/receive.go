@@ -30,6 +30,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 	if keys == s.newestKeys {
 		if s.IsDialed() {
 			s.dialer.handleKeyConfirmation()
+			s.refineClock()
 		}
 		if counter == keys.replay.highest {
 			s.observeSource(source, len(datagram))
