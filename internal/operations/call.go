@@ -22,9 +22,6 @@ const (
 
 var errTooManyCalls = errors.New("too many operator requests are pending")
 
-// errAnswerPending makes a handler leave a request unanswered until the caller repeats it.
-var errAnswerPending = errors.New("the answer is not known yet")
-
 // method names a function that one server calls on another.
 type method[Argument, Result any] string
 
@@ -36,14 +33,17 @@ type pendingCall struct {
 	done         func(result []byte, err error)
 }
 
+// handler calls reply at most once, now or later. Each retransmission of a call runs it again.
+type handler func(argument []byte, reply func(result any, err error))
+
 type callTable struct {
-	handlers   map[string]func(argument []byte) ([]byte, error)
+	handlers   map[string]handler
 	calls      map[uint64]*pendingCall
 	nextCallID uint64
 }
 
 func (s *Service) initializeCalls() {
-	s.handlers = map[string]func([]byte) ([]byte, error){}
+	s.handlers = map[string]handler{}
 	s.calls = map[uint64]*pendingCall{}
 	s.nextCallID = s.env.Random.Uint64()
 	transport.HandleProto(s.Endpoint, wire.KindOperationRequest, transport.FromServers, s.handleRequest)
@@ -51,16 +51,17 @@ func (s *Service) initializeCalls() {
 }
 
 func (m method[Argument, Result]) register(s *Service, handle func(Argument) (Result, error)) {
-	s.handlers[string(m)] = func(encoded []byte) ([]byte, error) {
+	m.registerAsync(s, func(argument Argument, done func(Result, error)) { done(handle(argument)) })
+}
+
+func (m method[Argument, Result]) registerAsync(s *Service, handle func(argument Argument, done func(Result, error))) {
+	s.handlers[string(m)] = func(encoded []byte, reply func(any, error)) {
 		var argument Argument
 		if err := json.Unmarshal(encoded, &argument); err != nil {
-			return nil, err
+			reply(nil, err)
+			return
 		}
-		result, err := handle(argument)
-		if err != nil {
-			return nil, err
-		}
-		return json.Marshal(result)
+		handle(argument, func(result Result, err error) { reply(result, err) })
 	}
 }
 
@@ -130,18 +131,21 @@ func (s *Service) finishCall(call *pendingCall, result []byte, err error) {
 }
 
 func (s *Service) handleRequest(session *transport.Session, request *wire.OperationRequest) {
-	reply := &wire.OperationReply{CallId: request.CallId}
-	err := fmt.Errorf("method %q is unknown to this release", request.Method)
+	sendReply := func(result any, err error) {
+		reply := &wire.OperationReply{CallId: request.CallId}
+		if err == nil {
+			reply.Result, err = json.Marshal(result)
+		}
+		if err != nil {
+			reply.Refusal = err.Error()
+		}
+		session.SendProto(wire.KindOperationReply, reply)
+	}
 	if handle := s.handlers[request.Method]; handle != nil {
-		reply.Result, err = handle(request.Argument)
+		handle(request.Argument, sendReply)
+	} else {
+		sendReply(nil, fmt.Errorf("method %q is unknown to this release", request.Method))
 	}
-	if errors.Is(err, errAnswerPending) {
-		return
-	}
-	if err != nil {
-		reply.Refusal = err.Error()
-	}
-	session.SendProto(wire.KindOperationReply, reply)
 }
 
 func (s *Service) handleReply(session *transport.Session, reply *wire.OperationReply) {

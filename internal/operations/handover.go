@@ -21,17 +21,22 @@ const (
 	probeDuration = 700 * time.Millisecond
 )
 
+var errDrainCancelled = errors.New("a later request cancelled the drain")
+
 type handover struct {
 	handoverTimer *clock.Timer
 	// emptySince is since when the server has held nothing that its state requires it to hand over.
 	emptySince    clock.Time
 	isGatewayIdle func() bool
-	peersProbedAt clock.Time
+	// drainWaiters share the probe that probeTimer ends.
+	drainWaiters []func(ServerStatus, error)
+	probeTimer   *clock.Timer
 }
 
 func (s *Service) initializeHandover() {
 	s.isGatewayIdle = func() bool { return true }
 	s.handoverTimer = s.env.Scheduler.AfterFunc(handoverPollInterval, s.pollHandover)
+	s.probeTimer = s.env.Scheduler.NewTimer(func() { s.finishProbe(s.BeginDrain()) })
 }
 
 // SetGatewayCheck makes every handover also wait until isIdle returns true.
@@ -134,30 +139,44 @@ func (s *Service) SetDraining(name string, isDraining bool, done func(ServerStat
 	drainMethod.call(s, member.ID, isDraining, done)
 }
 
-// probeReplicaPeers reports whether the liveness of the servers that share a range with this one has
-// just been determined, and otherwise starts to. Heartbeats alone miss a failure for over a second.
-func (s *Service) probeReplicaPeers() bool {
-	if s.peersProbedAt == 0 || s.env.Scheduler.Since(s.peersProbedAt) > maxCallAttempts*callRetryInterval {
-		s.peersProbedAt = s.env.Scheduler.Now()
-		for _, local := range s.Host.ListLocalRanges() {
-			for _, peer := range local.Descriptor().ListServers() {
-				s.Overlay.Suspect(peer)
-			}
+func (s *Service) setLocalDraining(isDraining bool, done func(ServerStatus, error)) {
+	if isDraining && !s.isLeaving() {
+		s.drainAfterProbe(done)
+		return
+	}
+	if !isDraining {
+		s.finishProbe(errDrainCancelled)
+		if s.isLeaving() {
+			s.changeState(overlay.StateActive)
 		}
 	}
-	return s.env.Scheduler.Since(s.peersProbedAt) >= probeDuration
+	done(s.describeSelf(), nil)
 }
 
-func (s *Service) setLocalDraining(isDraining bool) (status ServerStatus, err error) {
-	if isDraining {
-		if !s.isLeaving() && !s.probeReplicaPeers() {
-			return status, errAnswerPending
-		}
-		err = s.BeginDrain()
-	} else if s.isLeaving() {
-		s.changeState(overlay.StateActive)
+// drainAfterProbe determines the liveness of the servers that share a range with this one, and then
+// calls BeginDrain. Heartbeats alone miss a failure for over a second.
+func (s *Service) drainAfterProbe(done func(ServerStatus, error)) {
+	if len(s.drainWaiters) >= maxPendingCalls {
+		done(ServerStatus{}, errTooManyCalls)
+		return
 	}
-	return s.describeSelf(), err
+	if s.drainWaiters = append(s.drainWaiters, done); s.probeTimer.IsArmed() {
+		return
+	}
+	s.probeTimer.ResetAfter(probeDuration)
+	for _, local := range s.Host.ListLocalRanges() {
+		for _, peer := range local.Descriptor().ListServers() {
+			s.Overlay.Suspect(peer)
+		}
+	}
+}
+
+func (s *Service) finishProbe(err error) {
+	s.probeTimer.Stop()
+	for _, done := range s.drainWaiters {
+		done(s.describeSelf(), err)
+	}
+	s.drainWaiters = nil
 }
 
 // RemoveServer removes a server that will not return from the ring. It refuses if the server answers.

@@ -45,7 +45,7 @@ func New(env machine.Environment, components Components) *Service {
 	s.startRateSampling()
 	reportMethod.register(s, s.buildReport)
 	treeNodeMethod.register(s, s.describeTreeNode)
-	drainMethod.register(s, s.setLocalDraining)
+	drainMethod.registerAsync(s, s.setLocalDraining)
 	return s
 }
 
