@@ -47,8 +47,11 @@ func TestNewReplicaWarmsUpBeforeItVotesOrLeads(t *testing.T) {
 			require.GreaterOrEqual(t, c.network.Now()-createdAt[rangeID], warmUpPeriod)
 		}
 	})
-	t.Log("addition:", c.waitForConvergence(5*time.Second))
+	// stepAllowance covers the round trips of one handoff.
+	const stepAllowance = 500 * time.Millisecond
+	t.Log("addition:", c.waitForConvergence(maxHandoffJitter+warmUpPeriod+stepAllowance))
 	require.NotEmpty(t, createdAt)
+	require.Less(t, c.network.Now()-slices.Max(slices.Collect(maps.Values(createdAt))), warmUpPeriod+stepAllowance)
 }
 
 func TestDrainedServerKeepsNoRecords(t *testing.T) {
