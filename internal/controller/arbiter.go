@@ -172,7 +172,11 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 		return nil
 	}
 	_, reason := a.floors.checkPermission(a.group, state.Queue[0])
-	if head := a.contacts[getRequester(state.Queue[0])]; head != nil && a.lastRequestAt.Sub(head.receivedAt) > floor.LeaseDuration {
+	silentSince := a.floors.leaderSince
+	if head := a.contacts[getRequester(state.Queue[0])]; head != nil {
+		silentSince = head.receivedAt
+	}
+	if a.lastRequestAt.Sub(silentSince) > floor.LeaseDuration {
 		// Others have reached this server for a whole lease in which the head has not.
 		reason = wire.Reason_REASON_LEASE_EXPIRED
 	}

@@ -17,6 +17,9 @@ const (
 	// On a fast network the answer comes first.
 	eagerCopyCount = 3
 	eagerInterval  = 15 * time.Millisecond
+	// parentProbeDelay is how long a request is overdue before the silent parents are probed. If all
+	// have failed during a silence, nothing else starts the search for another server.
+	parentProbeDelay = 150 * time.Millisecond
 	// commitAllowance is added to a round trip for forwarding and replication.
 	commitAllowance = 50 * time.Millisecond
 	// An overdue request is sent every retryInterval for longer than a lease, and then with backoff.
@@ -65,6 +68,9 @@ func (p *press) transmitIfDue() {
 		}
 		p.call.receiver.SendRequest(wire.KindFloorRequest, request, state.unansweredCount-1, request.Overdue, transport.SendOptions{IsDeferrable: isRenewal})
 		state.nextSend = p.computeRetransmissionTime(now)
+		if overdueDuration := now.Sub(state.overdueAt); overdueDuration >= parentProbeDelay {
+			p.call.receiver.ProbeParents(overdueDuration)
+		}
 	}
 	p.timer.ResetIfEarlier(state.nextSend)
 }

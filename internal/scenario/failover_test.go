@@ -2,11 +2,13 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/floor"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/sim"
 	"ringtalk/internal/workload"
@@ -103,4 +105,37 @@ func TestListenerWithoutDownlinkReportsTheFailure(t *testing.T) {
 	f.RunFor(22 * time.Second)
 	require.Equal(t, []handset.EventType{handset.EventInterrupted, handset.EventDisconnected}, events[:2])
 	require.ElementsMatch(t, []handset.EventType{handset.EventJoined, handset.EventConnected}, events[2:])
+}
+
+func TestPressBypassesBothFailedFanoutServers(t *testing.T) {
+	f := startCluster(t, 18)
+	f.createGroup(false, f.AddHandsets(100, handset.RelayConfig{}))
+	failed := slices.DeleteFunc(f.ListFanoutServers(f.group), func(server *sim.Server) bool {
+		return slices.Contains(f.ListReplicas(f.group), server)
+	})
+	require.GreaterOrEqual(t, len(failed), 2)
+	f.InjectServerFault(workload.ActionKill, failed...)
+	var presses []*sim.Press
+	for _, member := range f.members[:12] {
+		presses = append(presses, member.PressButton(f.group, sim.PressConfig{}))
+	}
+	f.RunFor(2 * time.Second)
+	for _, press := range presses {
+		require.NotEqual(t, handset.ReasonNoQuorum, press.Reason)
+	}
+}
+
+func TestNewControllerSkipsQueuedHandsetsThatItNeverHeard(t *testing.T) {
+	f := startSmallGroup(t)
+	hold := f.startTalking(f.members[0])
+	f.enqueuePress(f.members[1])
+	f.enqueuePress(f.members[2])
+	f.InjectHandsetFault(workload.ActionKill, f.members[1], f.members[2])
+	f.InjectServerFault(workload.ActionKill, f.FindController(f.group))
+	f.RunFor(5 * time.Second)
+	hold.ReleaseButton()
+	f.RunFor(500 * time.Millisecond)
+	// The leadership has just moved again, so the first handset still has its turn.
+	f.requireWithin(floor.LeaseDuration+time.Second, f.members[3].PressButton(f.group, sim.PressConfig{}).IsGranted)
+	f.requirePromises()
 }
