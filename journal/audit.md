@@ -52,6 +52,9 @@ processes with one that does not. The second also stopped ranges, in the overlay
 their voters at that moment, and the lineage marker helps only while the voters are unchanged. Later runs combine an
 old disk with a restart of everything only in the overlay without handoffs.
 
+Later, a restart during a handoff and a reboot after the loss is committed were made to resume by themselves (replica-recovery.md).
+The three-process case above remains.
+
 ### Smaller observations
 
 - After a power loss on all servers, grants resume before silent listeners subscribe again. In run 1 a listener missed up to 2.9 s.

@@ -50,3 +50,14 @@ over 1% of turnovers. That was not foreseen.
   150 ms. The transport now discards such samples when a clock bound tightens by 20 ms.
 - Not built: sending the grant early with a start time converted through the clock bounds. It would save about
   19 ms (calculated), and needs a conversion at every proxy.
+
+## A grant after 8 s on an idle floor
+
+One `storm_small` run had such a grant, and a controller that was down for 8 s. Its history was not kept, so the cause is not known.
+In 2,100 simulated kills of the controller around a release, a cancellation and a press, half of them during or after a drain, the
+slowest grant took 1.33 s. Reading the code gave two longer waits, and both reproduced:
+
+| Execution | Before | Fix |
+|---|---|---|
+| Two queued handsets crash, then the controller changes. It skipped a silent head of the queue only if it had heard it once, so each got a whole lease. The history shows an idle floor meanwhile | 7.0 s | Count the silence from when the controller took office. The wait is then at most one lease |
+| Both fan-out servers of a handset fail during a silence. Its requests went only to them, until a refresh failed or one returned | `no_quorum` with a majority alive | A request that is 150 ms overdue probes the silent parents |

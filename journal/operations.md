@@ -37,3 +37,13 @@ go through a bounded queue, and the log reports how many were dropped.
 
 A test failed once: the server had not yet missed a heartbeat of its isolated peer, so it accepted a drain that it should have
 refused. The drain never reported a safe shutdown, but it stayed in force. A drain request now probes the peers first, which takes 0.8 s.
+
+At first the handler left the request unanswered until the caller's retry found the probe finished. That had two defects: the retry
+undid a cancellation that arrived meanwhile, and a second drain within 2 s reused the old probe. Handlers can now answer later. The code
+is about 25 lines longer, and `internal/scenario/drain_test.go` covers both.
+
+## The warm-up test's limit
+
+`TestNewReplicaWarmsUpBeforeItVotesOrLeads` converged after 4.995 s with a limit of 5 s. The limit predates the 3 s of handoff jitter, which
+with the 2 s warm-up uses all of it. Over 200 seeds convergence took 3.6 to 5.3 s, and 118 exceeded 5 s. No promise depends on that time,
+so the product is unchanged. The test now allows both constants plus 0.5 s, and also only 2.5 s from the last learner's creation.

@@ -18,6 +18,26 @@ The rejected options were rejected by counterexample, not built.
 | A write counter outside the store, valid until reboot | Unsafe alone: the server may have run on another machine meanwhile |
 | That counter, plus a majority that recorded no other lineage | Chosen. Covers crashes and upgrades for one unsynced write per fsync. A reboot still needs both peers |
 
+## A lost replica and a second restart
+
+The audit and simulator seed 1832169 stopped ranges in which voter A had lost its replica and B then restarted. C is the third voter.
+
+| Option | Result |
+|---|---|
+| Count A's absence as an answer | Unsafe. A and B commit token 8 without C. A is wiped and B returns on an old disk, which looks like a reboot. B and C issue 8 again |
+| The same, if B's and C's logs are equal | Unsafe: they are equal in that execution |
+| The same, once the loss is committed | Unsafe. A's disk returns, A and B commit without C, and the first execution follows (`TestLostVoterThatRanAgainIsNoWitness`) |
+| The same, if the committed entry names A's present process, and that process never ran the replica | Chosen. Every quorum with A precedes that entry, and C has it |
+| Remove the lost voter at once, leaving two | Safe, but needs two commits instead of one, and readiness would no longer see the missing voter. Not built |
+| Let a process restart use a majority under any newer configuration | Unsafe. B runs on another copy under {B, C, D}; C and D record that. The original returns under {B, D, E} and asks only E |
+| The same within one voter change, with a majority of both configurations | Chosen. The commit index is not written by itself, so being one change behind is normal after a crash in a handoff |
+
+Counting voter changes also closed a gap that we found on paper: the old test for unchanged voters accepted a set that had changed and changed back.
+
+In 1,500 seeds of `TestRandomFaults`, forced recoveries fell from 1,183 to 1,108. That test loses a disk among many overlapping faults.
+What remains is a reboot before the leader has committed the loss, which B and C cannot tell from the first execution above,
+or a further restart of A's server, which they cannot tell from the third.
+
 ## New term or not
 
 Starting above the highest reported term would depose the leader at every follower restart. The replica instead

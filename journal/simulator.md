@@ -50,7 +50,26 @@ A run of 100,080 seeds at commit 30738cc then had 17 failures, none of P1 or P2:
 | 1 | Eight lost handshake replies in a row while the only other parent restarted (88955) | None |
 | 1 | Repair of frame 1 paused playout for 210 ms during a drain | Divide the pause (b365d2f); seed 302504, of the same class, now passes |
 
-`internal/scenario/simulator_findings_test.go` has eight findings in reduced form; each fails without its fix.
+Ten seeds failed at 166a693, nine of them in a run of 99,000. None concerned P1 or P2. The causes came from a scratch build that
+logs every control message; guessing from the fault log had given the wrong one for 1350772.
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| 1520586, 2281188 | An Unsubscribe that was delayed by over 1 s removed a newer subscription, and the listener was deaf to that replica until its next refresh. The reordering test lapsed after 1 s, to allow for a rebooted server's clock | Compare nonces for as long as the boot ID is the same |
+| 2521282, 2711809, 2640955 | An isolated fan-out server withdrew its listeners' standby. The earlier fix needed it to miss a majority of replicas *before* the last other fan-out server, and draining replicas reversed that order | The listener keeps a standby that answers and still assigns itself |
+| 1350772 | A bootstrap dial reached a server that already had a session. It was closed unreported, and the join waited out a backoff of 4.8 s | That server becomes the entry at once |
+| 1440780 | A cut-off replica answered `no_such_group` for a new group | It leaves the join pending |
+| 1281359 | Every server that a handset knew was drained while it was paused. It could never have returned | The client resolves its server names again |
+| 2241950 | A handshake under 1 s of jitter left clock bounds 940 ms apart, so frames arrived expired. The listener sent that server nothing, and they were still 390 ms apart 3 s after the link had recovered | Extra clock records while the bounds are wide |
+| 1832169 | A voter rebooted while a lost replica was being replaced | See replica-recovery.md |
+
+For the standby, two rules on the server were considered and not built: ignore liveness while cut off, or keep the last set that
+spanned two sites. Either can name a server that has long been dead. Only the listener knows that its standby answers.
+
+The simulator now models the name service: a handset's names point at other servers once the last of its original ones
+has been removed. With fixed addresses, nothing can help that handset.
+
+`internal/scenario/simulator_findings_test.go` has findings in reduced form; each fails without its fix.
 
 ## Open
 
