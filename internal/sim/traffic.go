@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"time"
 
 	"ringtalk/internal/checker"
 	"ringtalk/internal/simnet"
@@ -29,6 +30,8 @@ type Traffic struct {
 	BusiestServer      string  `json:"busiest_server"`
 	BusiestServerRatio float64 `json:"busiest_server_ratio"`
 	HandsetPacketRate  float64 `json:"mean_handset_packets_per_min"`
+	// PeakServerPacketRate is the highest count of any server in one second.
+	PeakServerPacketRate int64 `json:"peak_server_packets_per_s"`
 
 	// The figures per played listener-frame are zero if no frame was played.
 	ServerSentPerFrame     float64 `json:"server_packets_sent_per_listener_frame"`
@@ -38,16 +41,15 @@ type Traffic struct {
 }
 
 func (t Traffic) String() string {
-	return fmt.Sprintf("%.0f packets/s and %.0f kB/s per server (%s: %.2f times that), %.1f packets/min per handset",
-		t.ServerPacketRate, t.ServerByteRate/1000, t.BusiestServer, t.BusiestServerRatio, t.HandsetPacketRate)
+	return fmt.Sprintf("%.0f packets/s and %.0f kB/s per server (%s: %.2f times that; peak %d packets/s), %.1f packets/min per handset",
+		t.ServerPacketRate, t.ServerByteRate/1000, t.BusiestServer, t.BusiestServerRatio, t.PeakServerPacketRate, t.HandsetPacketRate)
 }
 
 // MeasureTraffic returns the traffic during run, which must advance the simulation.
 func (c *Cluster) MeasureTraffic(run func()) Traffic {
 	startTime, startFrameCount := c.Now(), c.countPlayedFrames()
 	c.ResetCounters()
-	run()
-	var traffic Traffic
+	traffic := Traffic{PeakServerPacketRate: c.measurePeakRate(run)}
 	var servers, handsets simnet.Counters
 	var busiestCount int64
 	for _, server := range c.Servers {
@@ -71,6 +73,25 @@ func (c *Cluster) MeasureTraffic(run func()) Traffic {
 		traffic.HandsetSentPerFrame = float64(handsets.PacketsSent) / frameCount
 	}
 	return traffic
+}
+
+func (c *Cluster) measurePeakRate(run func()) int64 {
+	var peakRate int64
+	previousCounts, isRunning := map[*Server]int64{}, true
+	var sampleCounts func()
+	sampleCounts = func() {
+		for _, server := range c.Servers {
+			count := server.Counters().CountPackets()
+			peakRate, previousCounts[server] = max(peakRate, count-previousCounts[server]), count
+		}
+		if isRunning {
+			c.AfterFunc(time.Second, sampleCounts)
+		}
+	}
+	sampleCounts()
+	run()
+	isRunning = false
+	return peakRate
 }
 
 func (c *Cluster) countPlayedFrames() int {
