@@ -27,6 +27,8 @@ const (
 	maxDiscoveryInterval = 4 * time.Second
 	// refusalThreshold hides the refusals of a replica that has not yet applied a new membership.
 	refusalThreshold = 3
+	// The first Subscribe of a join has extra copies, since its loss would triple the time to audio.
+	extraJoinCopyCount = 2
 )
 
 // State summarizes a Subscription.
@@ -72,6 +74,7 @@ type Subscription struct {
 	state            State
 	refusal          wire.Reason
 	refusalCount     int
+	refusedNonce     int64
 	discoveryAttempt int
 	lastDiscovery    clock.Time
 	nextDiscovery    clock.Time
@@ -155,7 +158,10 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 			parent.scheduleRefresh(now)
 		}
 		parent.confirmedMode, s.refusal = ModeNone, reply.Refusal
-		s.refusalCount++
+		if reply.Nonce != s.refusedNonce { // The copies of one request count once.
+			s.refusedNonce = reply.Nonce
+			s.refusalCount++
+		}
 		return false
 	}
 	hasMoved := parent.observedAddress != "" && parent.observedAddress != reply.ObservedAddress
@@ -256,6 +262,12 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
 		s.config.CompleteRequest(parent.id, request)
 		session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isPeriodic})
+		if s.route == nil && s.discoveryAttempt == 1 && parent.unansweredCount == 0 {
+			for range extraJoinCopyCount {
+				session.Flush()
+				session.SendProto(wire.KindSubscribe, request)
+			}
+		}
 	}
 	parent.unansweredCount++
 	if parent.unansweredCount == unresponsiveAttemptCount+1 {

@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/fanout"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/sim"
+	"ringtalk/internal/simnet"
 	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
 	"ringtalk/internal/workload"
@@ -107,6 +108,23 @@ func TestEntryServersDeliverOnlyToMembers(t *testing.T) {
 	f.RunFor(time.Second)
 	require.Zero(t, member.frameCount)
 	require.Zero(t, outsider.frameCount)
+}
+
+func TestJoinToleratesTwoLostDatagramsWithoutDelay(t *testing.T) {
+	f := startSmallGroup(t)
+	joiner := f.AddHandsets(1, handset.RelayConfig{})[0]
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers(joiner.Name())})
+	f.RunFor(2 * time.Second)
+	sentCount := 0
+	f.Filter = func(packet simnet.Packet) bool {
+		if packet.Source != joiner.Host {
+			return true
+		}
+		sentCount++
+		return sentCount > 2
+	}
+	joiner.JoinGroup(f.group)
+	f.requireWithin(150*time.Millisecond, joiner.IsReceiving)
 }
 
 func TestTalkerIsHeardThroughEntryServer(t *testing.T) {
