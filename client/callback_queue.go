@@ -1,6 +1,10 @@
 package client
 
-import "bytes"
+import (
+	"bytes"
+
+	"ringtalk/internal/fanout"
+)
 
 const (
 	// maxPendingCallbacks bounds the events and frames that wait for Handset.Run.
@@ -48,8 +52,8 @@ func (q *callbackQueue) pushFrame(now Time, frame Frame) {
 	}
 }
 
-// deliver runs one callback. Time spent in the queue counts against leases and frame lifetimes,
-// and an expired frame is dropped because its token may have been superseded.
+// deliver runs one callback. Time spent in the queue counts against leases and frame lifetimes.
+// A frame that has become late is dropped, as is an expired one, whose token may have been superseded.
 func (q *callbackQueue) deliver(callback pendingCallback) {
 	q.deliveredAt = Now()
 	queueDelay := q.deliveredAt.Sub(callback.queuedAt)
@@ -61,7 +65,7 @@ func (q *callbackQueue) deliver(callback pendingCallback) {
 	frame := callback.frame
 	frame.Delay += queueDelay
 	frame.Lifetime -= queueDelay
-	if frame.Lifetime > 0 {
+	if frame.Lifetime > 0 && frame.Delay < fanout.PlayoutDeadline {
 		q.onFrame(frame)
 	}
 }

@@ -21,7 +21,7 @@ type Config struct {
 	Servers []string
 	// Site names the site whose servers are nearest. Empty means no preference.
 	Site string
-	// FramesPerDatagram is how many frames the talker sends together. Zero selects the default, 3.
+	// FramesPerDatagram is how many frames the talker sends together. Zero adapts it to the path.
 	FramesPerDatagram int
 	// UseHomeServer receives all groups through one server. It saves sessions and a quarter of the
 	// idle packets, and is off because it costs a third more server CPU and 13 ms per grant. Turn it

@@ -36,13 +36,15 @@ type registrarMonitor struct {
 	sessions       map[*transport.Session]uint64
 	sessionCount   uint64
 	changedServers map[wire.ID]bool
-	timer          *clock.Timer
-	pendingHints   []registrarHint
-	hintsPerRound  int
+	// bootIDs has the boot ID of each server at its latest change.
+	bootIDs       map[wire.ID]uint64
+	timer         *clock.Timer
+	pendingHints  []registrarHint
+	hintsPerRound int
 }
 
 func startRegistrarMonitor(service *Service) {
-	m := &registrarMonitor{service: service, sessions: map[*transport.Session]uint64{}, changedServers: map[wire.ID]bool{}}
+	m := &registrarMonitor{service: service, sessions: map[*transport.Session]uint64{}, changedServers: map[wire.ID]bool{}, bootIDs: map[wire.ID]uint64{}}
 	m.timer = service.env.Scheduler.NewTimer(func() {
 		if len(m.pendingHints) == 0 {
 			service.registrar.redirectUnservedHandsets()
@@ -73,6 +75,15 @@ func (m *registrarMonitor) handleMemberChange(server wire.ID) {
 
 // queueHints names each changed server to the handsets that may be registered with it.
 func (m *registrarMonitor) queueHints() {
+	// A server that is reachable again, and has not restarted, still has its registrations.
+	ring := m.service.overlay
+	for server := range m.changedServers {
+		member, _ := ring.GetMember(server)
+		if m.bootIDs[server] == member.BootID && ring.IsAlive(server) && !ring.IsDiskStalled(server) {
+			delete(m.changedServers, server)
+		}
+		m.bootIDs[server] = member.BootID
+	}
 	var hints []registrarHint
 	for session := range m.sessions {
 		for _, replica := range m.service.overlay.LocateRange(m.service.findRange(session.Peer().ID)).Replicas {

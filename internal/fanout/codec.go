@@ -18,7 +18,8 @@ type Codec struct {
 }
 
 // Decode parses a batch whose times are on the clock of sender's peer, and converts them to the
-// local clock. The expiry moves earlier by the uncertainty of the clock offset.
+// local clock. The expiry moves earlier by the uncertainty of the clock offset, and the capture
+// time by its suspected bias.
 func (c *Codec) Decode(now clock.Time, sender *transport.Session, message []byte) (*wire.FrameBatch, error) {
 	if err := c.batch.Parse(message); err != nil {
 		return nil, err
@@ -28,10 +29,10 @@ func (c *Codec) Decode(now clock.Time, sender *transport.Session, message []byte
 	}
 	peerTime := c.batch.Frames[0].Capture
 	localTime, uncertainty := sender.ConvertPeerTime(peerTime)
-	offset := localTime.Sub(peerTime)
+	offset, bias := localTime.Sub(peerTime), sender.EstimateClockBias()
 	for index := range c.batch.Frames {
 		frame := &c.batch.Frames[index]
-		frame.Capture = min(frame.Capture.Add(offset), now)
+		frame.Capture = min(frame.Capture.Add(offset-bias), now)
 		frame.Expiry = frame.Expiry.Add(offset - uncertainty - clock.MaxDrift(frame.Expiry.Sub(peerTime)))
 	}
 	return &c.batch, nil

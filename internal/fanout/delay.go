@@ -13,19 +13,24 @@ const (
 type delayEstimator struct {
 	mean, deviation time.Duration
 	sampleCount     int
+	// minimum is the least age in the current burst.
+	minimum time.Duration
 }
 
 // restart lets the next samples replace the mean, because each talker has its own path. The
 // estimate is initial until then, unless an earlier burst gave one.
-func (e *delayEstimator) restart(initial time.Duration) {
+func (e *delayEstimator) restart(initial, batchingDelay time.Duration) {
 	if e.mean == 0 {
-		e.mean, e.deviation = initial, initial/24
+		e.mean, e.deviation = initial, (initial+batchingDelay)/24
 	}
 	e.sampleCount = 0
 }
 
 func (e *delayEstimator) observe(age time.Duration) {
 	difference := age - e.mean
+	if e.sampleCount == 0 || age < e.minimum {
+		e.minimum = age
+	}
 	if e.sampleCount > 0 {
 		e.deviation += (difference.Abs() - e.deviation) / (2 * delaySampleWindow)
 	}

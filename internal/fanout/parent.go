@@ -21,7 +21,8 @@ const (
 	// unresponsiveAttemptCount is how many Subscribe messages time out before a parent is bypassed.
 	unresponsiveAttemptCount = 3
 	// A parent whose acknowledgements become overdue three times within overdueWindow is avoided.
-	overdueWindow = 2 * time.Second
+	overdueWindow    = 2 * time.Second
+	replyDelayMemory = 3 * time.Second
 	// assumedRoundTrip applies until a session is established.
 	assumedRoundTrip = 120 * time.Millisecond
 )
@@ -55,6 +56,9 @@ type parent struct {
 	unansweredCount int
 	nextSend        clock.Time
 	observedAddress string
+	// replyDelay is how long the latest reply took, which arrived at repliedAt.
+	replyDelay time.Duration
+	repliedAt  clock.Time
 
 	// warmAt is when all listeners will have subscribed to this replica.
 	warmAt clock.Time
@@ -64,6 +68,9 @@ type parent struct {
 	acknowledgedToken   uint64
 	talkUnansweredSince clock.Time
 	isTalkOverdue       bool
+	// ackDelay is that of the first acknowledgement of the frames before acknowledgedEnd.
+	ackDelay        time.Duration
+	acknowledgedEnd uint32
 	// overdueTimes are the last two instants at which acknowledgements became overdue, the older first.
 	overdueTimes [2]clock.Time
 	// isSuspect is set when frames arrive late, until the parent answers a Subscribe promptly.
@@ -85,6 +92,15 @@ func (p *parent) getRoundTripTime() time.Duration {
 		return session.RoundTripTime()
 	}
 	return assumedRoundTrip
+}
+
+// getReplyDelay returns the time in which the parent can be expected to answer. The smoothed round
+// trip needs seconds to show a queue, so a recent slow reply overrides it.
+func (p *parent) getReplyDelay(now clock.Time) time.Duration {
+	if now.Sub(p.repliedAt) < replyDelayMemory {
+		return max(p.getRoundTripTime(), p.replyDelay-replyAllowance/2)
+	}
+	return p.getRoundTripTime()
 }
 
 func (p *parent) isResponsive() bool { return p.unansweredCount <= unresponsiveAttemptCount }

@@ -54,7 +54,9 @@ func (r *Receiver) Close() {
 func (r *Receiver) SetRelayDelay(delay time.Duration) { r.relayDelay = delay }
 
 // ArrivalDelay returns the age by which nearly every frame arrives unless it is lost.
-func (r *Receiver) ArrivalDelay() time.Duration { return r.delay.getUpperBound() + r.relayDelay }
+func (r *Receiver) ArrivalDelay() time.Duration {
+	return r.delay.getUpperBound() + getBatchingDelay(r.buffer.burst.FramesPerDatagram) + r.relayDelay
+}
 
 // RepairTime returns how long one retransmission takes.
 func (r *Receiver) RepairTime() time.Duration { return r.repairTime }
@@ -75,16 +77,17 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 			SendRange(session, wire.KindBurstAck, wire.FrameRange{Group: batch.Group, Token: batch.Token})
 		}
 	}
+	batchSize := r.buffer.burst.FramesPerDatagram
 	insertion := r.buffer.Insert(now, batch, origin)
 	if insertion.StartsBurst {
-		r.burstStartedAt = now
-		r.delay.restart(session.RoundTripTime() + getBatchingDelay(batch.FramesPerDatagram))
+		r.burstStartedAt, batchSize = now, batch.FramesPerDatagram
+		r.delay.restart(session.RoundTripTime(), getBatchingDelay(batchSize))
 	}
 	if insertion.New.IsEmpty() {
 		return insertion
 	}
 	if batch.Flags&(wire.BatchIsRepair|wire.BatchEndsBurst) == 0 {
-		r.observeDelay(now, batch, origin)
+		r.observeDelay(now, batch.Frames, batchSize, origin)
 	}
 	if sender != nil {
 		r.source = sender.id
@@ -103,14 +106,16 @@ func getBatchingDelay(framesPerDatagram uint8) time.Duration {
 	return time.Duration(max(framesPerDatagram, 1)-1) * wire.FrameDuration
 }
 
-// observeDelay records the age that the oldest frame of a full batch has on the direct path.
-func (r *Receiver) observeDelay(now clock.Time, batch *wire.FrameBatch, origin Origin) {
-	frames := batch.Frames[max(len(batch.Frames)-int(max(batch.FramesPerDatagram, 1)), 0):]
-	age := max(now.Sub(frames[0].Capture), now.Sub(frames[len(frames)-1].Capture)+getBatchingDelay(batch.FramesPerDatagram))
+// observeDelay records how long the latest batchSize of frames took on the direct path, apart from
+// their wait for each other.
+func (r *Receiver) observeDelay(now clock.Time, frames []wire.Frame, batchSize uint8, origin Origin) {
+	frames = frames[max(len(frames)-int(max(batchSize, 1)), 0):]
+	age := max(now.Sub(frames[0].Capture)-getBatchingDelay(batchSize), now.Sub(frames[len(frames)-1].Capture))
 	if origin == FromRelay {
 		age -= r.relayDelay
 	}
 	r.delay.observe(age)
+	r.observeQueueing(now, age-r.delay.minimum, r.repairTime)
 }
 
 // bypassFailingPrimary runs when sender has delivered new frames. It activates a standby if the

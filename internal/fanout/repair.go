@@ -7,11 +7,16 @@ import (
 	"ringtalk/internal/wire"
 )
 
-// Losses come in bursts, so a round that cannot be repeated before the deadline sends many
-// datagrams, and earlier rounds send few. See journal/loss-repair.md.
+// Losses come in bursts, so the last round that can meet the deadline sends many datagrams. It is
+// as late as possible, because a frame that is only delayed makes every listener ask. Earlier rounds
+// send one NACK. See journal/loss-repair.md and journal/overload.md.
 const (
-	lastRoundNackCount = 7
-	nackSpacing        = 3 * time.Millisecond
+	lastRoundNackCount = 6
+	// lastRoundMargin covers the jitter of a round trip, and the spacing of the NACKs.
+	lastRoundMargin = 28 * time.Millisecond
+	// MaxCopyCount is the most datagrams that answer one NACK.
+	MaxCopyCount = 3
+	nackSpacing  = 2 * time.Millisecond
 	// roundAllowance is added to a round trip before a round has failed.
 	roundAllowance   = 8 * time.Millisecond
 	minRoundInterval = 25 * time.Millisecond
@@ -29,9 +34,11 @@ type repairState struct {
 	cursor uint32
 	// requested is the first frame of the latest round.
 	requested      uint32
+	deadline       clock.Time
 	roundCount     int
 	nextRound      clock.Time
 	remainingNacks int
+	sentNackCount  int
 	nextNack       clock.Time
 	copyCount      uint8
 }
@@ -72,7 +79,11 @@ func (r *Receiver) findGap(now clock.Time, roundTrip time.Duration) (gap, bool) 
 		return gap{}, false
 	}
 	capture := buffer.lastCapture.Add(wire.FrameDuration)
-	return gap{*cursor, capture.Add(r.ArrivalDelay()), capture.Add(PlayoutDeadline)}, now.Sub(buffer.lastArrival) < BurstTimeout
+	overdueAt := capture.Add(r.ArrivalDelay())
+	if r.IsCongested() {
+		overdueAt = max(overdueAt, buffer.lastArrival.Add(primarySilenceLimit))
+	}
+	return gap{*cursor, overdueAt, capture.Add(PlayoutDeadline)}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
 
 // requestRepair sends the NACK that is due, if any, and arms the timer for the next one.
@@ -101,7 +112,7 @@ func (r *Receiver) requestRepair() {
 			state.timer.ResetAt(state.nextRound)
 			return
 		}
-		state.startRound(now, missing, roundTime, r.waitLimit)
+		r.startRound(now, missing, roundTime)
 	}
 	if now >= state.nextNack {
 		r.sendNack(missing.sequence)
@@ -111,23 +122,27 @@ func (r *Receiver) requestRepair() {
 	state.timer.ResetAt(state.nextNack)
 }
 
-func (s *repairState) startRound(now clock.Time, missing gap, roundTime, waitLimit time.Duration) {
-	remainingTime := missing.deadline.Sub(now)
-	if awaited := remainingTime - (PlayoutDeadline - waitLimit); awaited > roundTime/2 {
+func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Duration) {
+	state, remainingTime := &r.repair, missing.deadline.Sub(now)
+	if awaited := remainingTime - (PlayoutDeadline - r.waitLimit); awaited > roundTime/2 {
 		remainingTime = awaited
 	}
-	s.requested, s.nextNack, s.nextRound = missing.sequence, now, now.Add(roundTime)
-	s.remainingNacks, s.copyCount = 2, 2
-	switch {
-	case remainingTime < 0:
+	state.requested, state.nextNack, state.nextRound = missing.sequence, now, now.Add(roundTime)
+	state.remainingNacks, state.sentNackCount, state.copyCount = 1, 0, MaxCopyCount
+	state.roundCount++
+	state.deadline = now.Add(remainingTime)
+	switch untilLastRound := remainingTime - r.repairTime - lastRoundMargin; {
+	case remainingTime < roundTime/2:
 		// The talker is probably silent. The interval doubles with each round.
-		s.remainingNacks, s.nextRound = 1, s.nextRound.Add(-remainingTime)
-	case remainingTime < 2*roundTime-roundAllowance && remainingTime > roundTime/2:
-		s.remainingNacks = lastRoundNackCount
-	case remainingTime >= 3*roundTime:
-		s.remainingNacks, s.copyCount = 1, uint8(min(s.roundCount+1, 2))
+		state.nextRound = state.nextRound.Add(max(-remainingTime, 0))
+	case untilLastRound > 0:
+		state.nextRound = now.Add(min(roundTime, untilLastRound))
+	case missing.sequence < r.buffer.nextSequence:
+		// A later frame shows that this one is lost, and that the burst of losses is over.
+		state.remainingNacks, state.copyCount = lastRoundNackCount, 1
+	case !r.IsCongested():
+		state.remainingNacks, state.copyCount = lastRoundNackCount, 2
 	}
-	s.roundCount++
 }
 
 // sendNack asks for everything from sequence on. After a failed round it asks the other parents
@@ -136,13 +151,17 @@ func (r *Receiver) sendNack(sequence uint32) {
 	state, target := &r.repair, r.getRepairTarget()
 	nack := wire.FrameRange{Group: r.config.Group, Token: state.token, First: sequence, End: SpanFrom(sequence).End, CopyCount: state.copyCount}
 	isTargetSilent := target == nil || target.lastFrames < r.burstStartedAt
-	asksEveryParent := (state.roundCount > 1 || state.remainingNacks > 2) && state.remainingNacks%3 == 1 || isTargetSilent
+	isRoundStart := state.sentNackCount == 0 && (state.roundCount > 1 || state.remainingNacks > 1)
+	// Only NACKs activate a standby, whereas a talker moves to another replica by itself.
+	mayAskStandby := r.route.GetDelegated() && state.sentNackCount%2 == 0
+	state.sentNackCount++
 	for _, parent := range r.parents {
-		if session := parent.getSession(); session != nil && (parent == target || asksEveryParent) {
+		isNextRoundLate := state.nextRound.Add(parent.getRoundTripTime()+lastRoundMargin) > state.deadline
+		if session := parent.getSession(); session != nil && (parent == target || isRoundStart || isTargetSilent || mayAskStandby && isNextRoundLate) {
 			SendRange(session, wire.KindNack, nack)
 		}
 	}
-	if r.env.Scheduler.Since(r.buffer.lastArrival) > parentProbeSilence {
+	if r.env.Scheduler.Since(r.buffer.lastArrival) > parentProbeSilence && !r.IsCongested() {
 		r.ProbeParents(parentProbeSilence)
 	}
 }

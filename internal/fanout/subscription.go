@@ -70,6 +70,7 @@ type Subscription struct {
 	settledSince   clock.Time
 	lastNonce      clock.Time
 	refreshPhase   time.Duration
+	congestedUntil clock.Time
 
 	state            State
 	refusal          wire.Reason
@@ -153,6 +154,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		return false
 	}
 	s.timer.ResetAt(now)
+	parent.replyDelay, parent.repliedAt = now.Sub(clock.Time(reply.Nonce)), now
 	if reply.Refusal != wire.Reason_REASON_UNSPECIFIED {
 		if parent.confirmedMode != ModeNone {
 			parent.scheduleRefresh(now)
@@ -277,7 +279,7 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	if s.state == Refused {
 		limit = refusedRetryInterval
 	}
-	roundTrip := s.LimitRoundTrip(parent.getRoundTripTime())
+	roundTrip := parent.getReplyDelay(now)
 	backoff := s.env.ComputeBackoff(roundTrip/4+replyAllowance, limit, parent.unansweredCount-unresponsiveAttemptCount)
 	parent.nextSend = now.Add(roundTrip + backoff)
 }

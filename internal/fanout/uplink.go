@@ -18,13 +18,15 @@ const (
 	proxyAllowance = 40 * time.Millisecond
 	// slowParentMargin is by how much a parent must exceed the shortest round trip to be avoided.
 	slowParentMargin = 55 * time.Millisecond
+	// maxBroadcastCopyCount is how many copies of a request may go to several parents each.
+	maxBroadcastCopyCount = 5
 )
 
 // GetRoundTripRange returns the shortest and longest round trip to a responsive parent, or zeros.
 func (s *Subscription) GetRoundTripRange() (shortest, longest time.Duration) {
 	for _, parent := range s.parents {
 		if parent.isResponsive() {
-			roundTrip := parent.getRoundTripTime()
+			roundTrip := parent.getReplyDelay(s.env.Scheduler.Now())
 			shortest, longest = min(cmp.Or(shortest, roundTrip), roundTrip), max(longest, roundTrip)
 		}
 	}
@@ -58,10 +60,7 @@ func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send fu
 		if session == nil || isSecondPass != (now < parent.slowUntil) {
 			continue
 		}
-		timeout := s.LimitRoundTrip(session.RoundTripTime()) + talkAckAllowance
-		if !parent.isAssigned || s.route.Delegated {
-			timeout += proxyAllowance
-		}
+		timeout := s.LimitRoundTrip(session.RoundTripTime()) + talkAckAllowance + s.getProxyAllowance(parent)
 		isOverdue := parent.talkUnansweredSince != 0 && now.Sub(parent.talkUnansweredSince) >= timeout
 		parent.recordTimeliness(now, isOverdue)
 		isFailover = isFailover || isOverdue
@@ -77,22 +76,38 @@ func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send fu
 	}
 }
 
-// RecordTalkAck notes that server acknowledged a talker's frames, delay after they were sent. An
-// overloaded server acknowledges steadily but late; the frames then move to another.
-func (s *Subscription) RecordTalkAck(server wire.ID, delay time.Duration) {
+func (s *Subscription) getProxyAllowance(parent *parent) time.Duration {
+	if !parent.isAssigned || s.route.Delegated {
+		return proxyAllowance
+	}
+	return 0
+}
+
+// RecordTalkAck notes that server acknowledged the frames before end, delay after they were sent, and
+// reports whether that was timely. An overloaded server acknowledges steadily but late; the frames
+// then move to another.
+func (s *Subscription) RecordTalkAck(server wire.ID, end uint32, delay time.Duration) (isTimely bool) {
 	parent := s.findParent(server)
 	if parent == nil {
-		return
+		return false
 	}
 	parent.talkUnansweredSince = 0
+	if session := parent.getSession(); session != nil && end != parent.acknowledgedEnd {
+		// One late acknowledgement may be that of a retransmission. Two in a row show a queue.
+		idleDelay := session.MinRoundTripTime()
+		s.observeQueueing(s.env.Scheduler.Now(), min(delay, parent.ackDelay)-idleDelay-s.getProxyAllowance(parent), idleDelay)
+		parent.acknowledgedEnd, parent.ackDelay = end, delay
+	}
 	if s.isSlow(delay - proxyAllowance) {
 		parent.slowUntil = s.env.Scheduler.Now().Add(bypassDuration)
+		return false
 	}
+	return true
 }
 
 // SendRequest sends a control message to a parent that answers: to the best one for copyIndex 0,
 // and to the others in turn for further copies. If none answers, or an earlier copy is overdue, it
-// goes to every parent.
+// goes to every parent: at once at first, and then in turn, in case they are overloaded.
 func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIndex int, isOverdue bool, options transport.SendOptions) {
 	var targets []*parent
 	for _, candidate := range s.parents {
@@ -105,9 +120,11 @@ func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIn
 			targets = append(targets, candidate)
 		}
 	}
-	if len(targets) == 0 || isOverdue {
+	isBroadcast := len(targets) == 0 || isOverdue
+	if isBroadcast {
 		targets = s.parents
-	} else {
+	}
+	if len(targets) > 0 && (!isBroadcast || copyIndex >= maxBroadcastCopyCount) {
 		targets = targets[copyIndex%len(targets):][:1]
 	}
 	if isOverdue {
@@ -135,6 +152,19 @@ func (s *Subscription) ProbeParents(silence time.Duration) {
 		session := parent.getSession()
 		if session != nil && parent.unansweredCount == 0 && s.env.Scheduler.Since(session.LastReceived()) > silence {
 			parent.unansweredCount++ // The silence counts as a first attempt.
+			s.RefreshParent(parent.id)
+		}
+	}
+}
+
+// RefreshTalkOrder learns, before a burst, which replica should take its frames. Replicas do not
+// announce each other's failure to their listeners. It asks two, since the first may have failed.
+func (s *Subscription) RefreshTalkOrder() {
+	if s.route == nil || s.route.Delegated {
+		return
+	}
+	for _, parent := range s.parents[:min(len(s.parents), 2)] {
+		if parent.unansweredCount == 0 {
 			s.RefreshParent(parent.id)
 		}
 	}

@@ -70,6 +70,7 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 	var handsetCount uint64
 	t.service.codec.EncodeSpan(now, &t.buffer, span, flags&wire.BatchIsRepair, func(message []byte) {
 		handsetCount = 0
+		deliveryCount := 0
 		for index, child := range t.subscribers {
 			if index%prefetchCount == 0 {
 				prefetchSubscribers(t.subscribers[index:min(index+prefetchCount, len(t.subscribers))])
@@ -86,10 +87,12 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 			default:
 				child.session.Send(wire.KindFrames, message)
 			}
+			deliveryCount += 1 + len(child.children)
 			if !child.isServer {
 				handsetCount++
 			}
 		}
+		t.service.repairBudget.recordDeliveries(deliveryCount)
 	})
 	sentCount := handsetCount * uint64(min(span.End, t.buffer.NextSequence())-span.First)
 	t.framesSent += sentCount

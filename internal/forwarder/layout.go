@@ -94,7 +94,7 @@ func (t *stream) computeLayout() layout {
 // They need not if servers have only returned, as a whole site does at once after a partition.
 func (t *stream) isUrgentChange(current layout) bool {
 	previous, ring := t.layout, t.service.ring
-	return current.liveCount < previous.liveCount || len(current.replicas) != len(previous.replicas) ||
+	return len(current.replicas) != len(previous.replicas) ||
 		current.usesRelays != previous.usesRelays || (len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
 		slices.ContainsFunc(previous.replicas, func(replica overlay.Member) bool { return !slices.Contains(current.replicas, replica) }) ||
 		slices.ContainsFunc(previous.fanoutServers, func(server overlay.Member) bool {

@@ -3,7 +3,6 @@ package forwarder
 import (
 	"time"
 
-	"ringtalk/internal/clock"
 	"ringtalk/internal/fanout"
 	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
@@ -23,24 +22,7 @@ const (
 
 	// minTransitTime covers the time that a datagram waits in the queues of busy hosts.
 	minTransitTime = 15 * time.Millisecond
-	maxCopyCount   = 2
-	// One subscriber gets at most maxRepairsPerWindow datagrams of repairs per repairWindow.
-	maxRepairsPerWindow = 48
-	repairWindow        = 500 * time.Millisecond
 )
-
-type repairBudget struct {
-	windowEnd clock.Time
-	usedCount int
-}
-
-func (b *repairBudget) tryUse(now clock.Time) bool {
-	if now >= b.windowEnd {
-		*b = repairBudget{windowEnd: now.Add(repairWindow)}
-	}
-	b.usedCount++
-	return b.usedCount <= maxRepairsPerWindow
-}
 
 // sendBacklog sends child the buffered frames from first on, in datagrams of their own.
 func (t *stream) sendBacklog(child *subscriber, first uint32, flags wire.BatchFlags) {
@@ -49,7 +31,7 @@ func (t *stream) sendBacklog(child *subscriber, first uint32, flags wire.BatchFl
 		return
 	}
 	t.service.codec.EncodeSpan(now, &t.buffer, fanout.SpanFrom(first), flags|wire.BatchIsRepair, func(message []byte) {
-		if !child.repairBudget.tryUse(now) {
+		if !child.tryUseRepair(now) {
 			t.service.endpoint.CountDrop(transport.DropOverloaded)
 			return
 		}
@@ -67,23 +49,26 @@ func (s *Service) handleNack(session *transport.Session, nack wire.FrameRange) {
 	}
 	s.stats.NacksReceived++
 	child.acknowledgedToken = max(child.acknowledgedToken, nack.Token)
-	if nack.Token == child.stream.buffer.Burst().Token && !child.stream.isInTransit(child, nack.First) {
-		for range min(nack.CopyCount, maxCopyCount) {
+	if nack.Token == child.stream.buffer.Burst().Token {
+		for range min(nack.CopyCount, child.stream.getCopyLimit(child, nack.First)) {
 			child.stream.sendBacklog(child, nack.First, 0)
 		}
 	}
 }
 
-// isInTransit reports whether a frame was sent to child too recently for a NACK to prove its loss,
-// and a later NACK would still be in time. A late talker or server makes every listener ask, and
-// answering them all would multiply the load of a server that is already behind.
-func (t *stream) isInTransit(child *subscriber, sequence uint32) bool {
+// getCopyLimit returns how many datagrams may answer a NACK. One that has crossed the frame in
+// transit proves no loss, and a late talker or server makes every listener send such NACKs. They
+// are answered only if a later NACK would not be in time.
+func (t *stream) getCopyLimit(child *subscriber, sequence uint32) uint8 {
 	now, roundTrip := t.getTime(), child.session.RoundTripTime()
-	frame := t.buffer.FindPlayable(now, sequence)
-	if frame == nil || child.relay != nil || child.mode == fanout.ModeStandby || child.mode == fanout.ModeSource && frame.Origin != fanout.FromTalker {
-		return false
+	switch frame := t.buffer.FindPlayable(now, sequence); {
+	case frame == nil, child.relay != nil, child.mode == fanout.ModeStandby, child.mode == fanout.ModeSource && frame.Origin != fanout.FromTalker,
+		now.Sub(frame.Arrival) >= max(roundTrip*3/4, minTransitTime):
+		return fanout.MaxCopyCount
+	case now.Add(2*roundTrip+repeatInterval) < fanout.GetDeadline(&frame.Frame):
+		return 0
 	}
-	return now.Sub(frame.Arrival) < max(roundTrip*3/4, minTransitTime) && now.Add(2*roundTrip+repeatInterval) < fanout.GetDeadline(&frame.Frame)
+	return 1
 }
 
 func (s *Service) handleBurstAck(session *transport.Session, ack wire.FrameRange) {

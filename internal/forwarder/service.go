@@ -74,6 +74,7 @@ type Service struct {
 	codec         fanout.Codec
 	bundle        wire.RelayBundle
 	bundleMessage []byte
+	repairBudget  repairBudget
 	stats         Stats
 }
 

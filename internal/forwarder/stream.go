@@ -83,10 +83,10 @@ func (t *stream) refreshRole() {
 		t.setDefinition(t.service.buildAuthorizeReply(t.group, nil))
 	}
 	if current := t.computeLayout(); !current.isEqual(t.layout) {
-		isUrgent := t.isUrgentChange(current)
+		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
-			if (isUrgent || child.useHomeServer) && child.routeFingerprint != 0 && child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
+			if (isUrgent || child.useHomeServer || hasLostReplica && child.isServer) && child.routeFingerprint != 0 && child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
 				child.requestRefresh()
 			}
 		}

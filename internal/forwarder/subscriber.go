@@ -17,9 +17,10 @@ const (
 	maxSubscriberCount = 200_000
 	// warmUpDuration is how long listeners take to subscribe to a new or restarted replica.
 	warmUpDuration = 2500 * time.Millisecond
-	// A RouteChanged notice is repeated until the subscriber refreshes.
+	// A RouteChanged notice is repeated until the subscriber refreshes, at intervals that grow by
+	// routeNoticeInterval.
 	routeNoticeInterval = 150 * time.Millisecond
-	routeNoticeCount    = 12
+	routeNoticeCount    = 8
 )
 
 // subscriber is one session's subscription to one stream.
@@ -54,7 +55,7 @@ type subscriber struct {
 	routeFingerprint uint64
 	remainingNotices int
 	nextNotice       clock.Time
-	repairBudget     repairBudget
+	repairQuota      repairQuota
 }
 
 func (s *Service) findSubscriber(session *transport.Session, group wire.ID) *subscriber {
@@ -250,7 +251,7 @@ func (c *subscriber) sendDueNotice(now clock.Time) {
 	}
 	if now >= c.nextNotice {
 		c.remainingNotices--
-		c.nextNotice = now.Add(routeNoticeInterval)
+		c.nextNotice = now.Add(routeNoticeInterval * time.Duration(routeNoticeCount-c.remainingNotices))
 		c.session.SendProto(wire.KindRouteChanged, &wire.RouteChanged{Group: c.stream.group.Bytes()})
 	}
 	c.stream.timer.ResetIfEarlier(c.nextNotice)

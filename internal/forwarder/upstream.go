@@ -38,7 +38,7 @@ func (s *Service) registerUpstreamHandlers() {
 	})
 	fanout.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
 		if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
-			t.upstream.RecordTalkAck(session.Peer().ID, session.RoundTripTime())
+			t.upstream.RecordTalkAck(session.Peer().ID, ack.End, session.RoundTripTime())
 			fanout.SendRange(t.talker, wire.KindTalkAck, ack)
 		}
 	})

@@ -16,12 +16,9 @@ const (
 	repeatInterval = 21 * time.Millisecond
 	// overdueRepeatInterval applies once the acknowledgement is late, which indicates a loss burst.
 	overdueRepeatInterval = 7 * time.Millisecond
-	// failoverOverlap is how many acknowledged frames a substitute replica also gets, so that it
-	// can repair what the failed one sent last.
-	failoverOverlap = 3
-	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links. A
-	// talker on a fast link has that time anyway.
-	relayFramesPerDatagram = 2
+	// maxRepeatCount exceeds nearly every loss burst. If that many repetitions bring no timely
+	// acknowledgement, the path is down or congested, and only new batches carry the frames again.
+	maxRepeatCount = 24
 )
 
 // burstSender transmits one burst until a replica has acknowledged all of it.
@@ -37,22 +34,19 @@ type burstSender struct {
 	acknowledgedEnd, sentEnd uint32
 	flushAt                  clock.Time
 	lastFlush, lastCapture   clock.Time
+	repeatCount              int
 }
 
 func (c *call) startSender(hold *press) {
 	if c.sender != nil {
 		c.sender.timer.Stop()
 	}
-	framesPerDatagram := c.handset.config.FramesPerDatagram
-	if roundTrip, _ := c.receiver.GetRoundTripRange(); c.receiver.Route().GetUsesRelays() && roundTrip > wire.FrameDuration {
-		framesPerDatagram = min(framesPerDatagram, relayFramesPerDatagram)
-	}
 	c.sender = &burstSender{
 		call: c, frameLifetime: floor.GetFrameLifetime(hold.entry), flushAt: clock.Never,
 		acknowledgedEnd: hold.firstSequence, sentEnd: hold.firstSequence,
 		batch: wire.FrameBatch{
 			Group: c.group, Token: hold.token, FirstSequence: hold.firstSequence, Priority: uint8(hold.entry.Priority),
-			FramesPerDatagram: uint8(framesPerDatagram), Talker: []byte(c.handset.name),
+			FramesPerDatagram: selectFramesPerDatagram(c.handset.config.FramesPerDatagram, c.receiver, 0), Talker: []byte(c.handset.name),
 		},
 	}
 	c.sender.timer = c.handset.env.Scheduler.NewTimer(c.sender.handleTimer)
@@ -63,12 +57,22 @@ func (s *burstSender) addFrame(payload []byte, capture clock.Time) error {
 	if !s.buffer.HasRoom(now, s.batch.FirstSequence) {
 		return ErrFrameRateTooHigh
 	}
-	s.batch.Frames = append(s.batch.Frames, wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload})
+	frame := wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload}
+	if primary := s.call.receiver.GetPrimarySession(); primary != nil {
+		// Only this end of the session knows that the server's estimate of the capture time may be late.
+		frame.Capture = capture.Add(-primary.EstimateClockBias())
+	}
+	s.batch.Frames = append(s.batch.Frames, frame)
 	s.lastCapture = max(s.lastCapture, capture)
+	isBatchFull := s.batch.EndSequence()-s.sentEnd >= uint32(s.batch.FramesPerDatagram)
+	if isBatchFull {
+		// Each batch announces the size of the next.
+		s.batch.FramesPerDatagram = selectFramesPerDatagram(s.call.handset.config.FramesPerDatagram, s.call.receiver, s.batch.EndSequence())
+	}
 	isFirst := s.buffer.Insert(now, &s.batch, fanout.FromTalker).StartsBurst
 	s.batch.FirstSequence, s.batch.Frames = s.batch.EndSequence(), s.batch.Frames[:0]
 	// The first frame goes alone, to announce the burst.
-	if isFirst || s.batch.FirstSequence-s.sentEnd >= uint32(s.batch.FramesPerDatagram) {
+	if isFirst || isBatchFull {
 		s.flushAt = now
 	}
 	s.flushAt = min(s.flushAt, now.Add(time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration-wire.FrameDuration/2))
@@ -98,7 +102,9 @@ func (s *burstSender) handleAck(server wire.ID, ack wire.FrameRange) {
 	if newest := s.buffer.FindPlayable(now, ack.End-1); newest != nil {
 		delay = now.Sub(newest.Arrival)
 	}
-	s.call.receiver.RecordTalkAck(server, delay)
+	if isTimely := s.call.receiver.RecordTalkAck(server, ack.End, delay); isTimely {
+		s.repeatCount = 0
+	}
 	oldest := s.buffer.FindPlayable(now, s.acknowledgedEnd)
 	if oldest == nil || ack.First <= oldest.Sequence {
 		s.acknowledgedEnd = max(s.acknowledgedEnd, ack.End)
@@ -132,7 +138,11 @@ func (s *burstSender) handleTimer() {
 		return
 	}
 	s.transmit(now, flags)
-	s.armTimer(now.Add(s.selectRepeatInterval(now)))
+	interval := s.selectRepeatInterval(now)
+	if s.repeatCount++; s.repeatCount > maxRepeatCount {
+		interval = time.Duration(s.batch.FramesPerDatagram+1) * wire.FrameDuration
+	}
+	s.armTimer(now.Add(interval))
 }
 
 func (s *burstSender) selectRepeatInterval(now clock.Time) time.Duration {
@@ -142,7 +152,7 @@ func (s *burstSender) selectRepeatInterval(now clock.Time) time.Duration {
 	}
 	// A fast link has time to spare, and its lateness is more often a busy server.
 	ackTime := max(primary.RoundTripTime(), 3*repeatInterval)
-	if now.Sub(oldest.Capture) > time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration+ackTime {
+	if now.Sub(oldest.Capture) > time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration+ackTime && !s.call.receiver.IsCongested() {
 		return overdueRepeatInterval
 	}
 	return repeatInterval
@@ -160,7 +170,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) {
 	s.call.receiver.SelectTalkTargets(pathCount, flags&wire.BatchRequestsAck != 0, func(session *transport.Session, isFailover bool) {
 		span, targetFlags := fanout.Span{First: s.acknowledgedEnd, End: s.sentEnd}, flags
 		if isFailover {
-			span.First -= min(span.First, failoverOverlap)
+			// The substitute also gets the last acknowledged batch, so that it can repair that one.
+			span.First -= min(span.First, uint32(max(s.batch.FramesPerDatagram, initialFramesPerDatagram)))
 			targetFlags |= wire.BatchRequestsAck
 		}
 		s.call.handset.codec.EncodeSpan(now, &s.buffer, span, targetFlags, func(message []byte) {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// DefaultFramesPerDatagram trades 40 ms of delay for a third of the datagrams.
-	DefaultFramesPerDatagram = 3
 	// MaxFramesPerDatagram is the largest Config.FramesPerDatagram.
 	MaxFramesPerDatagram = 6
 )
@@ -39,8 +37,8 @@ type Config struct {
 	RefreshServers func() []netip.AddrPort
 	// Site names the nearest site. It may be empty, which can add a hop between sites.
 	Site string
-	// FramesPerDatagram is how many frames the handset collects before it sends them. Zero means
-	// DefaultFramesPerDatagram.
+	// FramesPerDatagram is how many frames the handset collects before it sends them. Zero adapts
+	// the number to the path.
 	FramesPerDatagram int
 	// UseHomeServer receives all groups through one server and one standby. That needs fewer
 	// sessions, and is off because the extra hop costs server CPU and delay. Turn it on for a

@@ -22,10 +22,11 @@ const (
 	parentProbeDelay = 150 * time.Millisecond
 	// commitAllowance is added to a round trip for forwarding and replication.
 	commitAllowance = 50 * time.Millisecond
-	// An overdue request is sent every retryInterval for longer than a lease, and then with backoff.
-	retryInterval    = 80 * time.Millisecond
-	steadyRetryCount = 40
-	maxRetryInterval = time.Second
+	// An overdue press is sent every retryInterval. For other requests, the interval grows by
+	// retryIntervalStep each time.
+	retryInterval     = 80 * time.Millisecond
+	retryIntervalStep = 20 * time.Millisecond
+	maxRetryInterval  = time.Second
 )
 
 // exchange is the retransmission state of a press's FloorRequest.
@@ -83,5 +84,12 @@ func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 	case now < state.overdueAt:
 		return state.overdueAt
 	}
-	return now.Add(p.call.handset.env.ComputeBackoff(retryInterval, maxRetryInterval, state.unansweredCount-steadyRetryCount))
+	interval := min(retryInterval+retryIntervalStep*time.Duration(state.unansweredCount-1), maxRetryInterval)
+	switch {
+	case p.phase == phaseRequesting:
+		interval = retryInterval
+	case p.phase == phaseQueued:
+		interval = max(interval, pollInterval/4)
+	}
+	return now.Add(p.call.handset.env.AddJitter(interval))
 }

@@ -40,6 +40,7 @@ func (h *Handset) startPress(group string, request RequestID, priority Priority)
 		return nil, ErrAlreadyPressed
 	}
 	h.lastRequest = max(h.lastRequest, request)
+	c.receiver.RefreshTalkOrder()
 	return c.addPress(request, priority), nil
 }
 

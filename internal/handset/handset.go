@@ -55,7 +55,6 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	config.FramesPerDatagram = cmp.Or(config.FramesPerDatagram, DefaultFramesPerDatagram)
 	config.Instance = cmp.Or(config.Instance, env.Random.Uint64())
 	endpoint := transport.NewEndpoint(env, transport.Config{Credentials: config.Credentials})
 	h := &Handset{Machine: endpoint, env: env, config: config, name: config.Credentials.Name, endpoint: endpoint}

@@ -26,7 +26,8 @@ const (
 	verdictLifetime = 2 * time.Second
 	// deferredPreVoteLifetime is how long a pre-vote waits for this replica's own failure verdict.
 	deferredPreVoteLifetime = time.Second
-	leaderQueryInterval     = 100 * time.Millisecond
+	// leaderQueryInterval is long because a query causes seven messages, and overload causes queries.
+	leaderQueryInterval = 500 * time.Millisecond
 )
 
 // election is a replica's state for finding or becoming a leader.
@@ -57,11 +58,14 @@ func (e *election) reset() {
 // an election follows. Frequent calls are cheap.
 func (r *Range) SuspectLeader() {
 	now := r.host.env.Scheduler.Now()
-	if r.leaderID == raft.None || r.leadership != nil || now.Sub(r.election.queriedAt) < leaderQueryInterval {
+	if r.leaderID == raft.None || r.leadership != nil {
+		return
+	}
+	r.host.overlay.Suspect(r.Leader())
+	if now.Sub(r.election.queriedAt) < leaderQueryInterval {
 		return
 	}
 	r.election.queriedAt = now
-	r.host.overlay.Suspect(r.Leader())
 	// The other followers probe at the same time, so that all reach their verdicts together.
 	r.broadcastNotice(wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY)
 }

@@ -36,7 +36,8 @@ const (
 
 // dialer performs the initiator's side of every handshake of one session.
 type dialer struct {
-	session *Session
+	clockHistory clockHistory
+	session      *Session
 	// expectedID is the required peer; zero accepts any server.
 	expectedID wire.ID
 	// registeredIndex is this dialer's key in Endpoint.dialersByRemote.
@@ -221,7 +222,7 @@ func (d *dialer) observeInstance(instanceID [instanceIDSize]byte, peerTime clock
 		s.discardFragments()
 	}
 	if !s.IsEstablished() || d.areKeysSuspect {
-		s.peerClock = newPeerClock(peerTime, d.firstSentAt, d.lastSentAt, s.endpoint.now())
+		s.replacePeerClock(newPeerClock(peerTime, d.firstSentAt, d.lastSentAt, s.endpoint.now()))
 	}
 }
 

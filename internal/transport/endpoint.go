@@ -42,6 +42,7 @@ type Endpoint struct {
 	closedObservers      []func(*Session)
 	rejectedObservers    []func(*Session, error)
 
+	leastRoundTrip roundTripRecord
 	// sessions maps every open session to its creation order.
 	sessions       map[*Session]uint64
 	createdCount   uint64

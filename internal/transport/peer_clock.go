@@ -48,8 +48,8 @@ type peerClock struct {
 	roundTripSampleCount int32
 	lower, upper         clockBound
 	// latest holds the send and arrival times of the peer's latest record; zero before the first.
-	latest        clockBound
-	roundTripTime time.Duration
+	latest                          clockBound
+	roundTripTime, maxRoundTripTime time.Duration
 }
 
 // ConvertPeerTime returns what the local clock reads at the instant when the peer's clock reads
@@ -85,6 +85,7 @@ func newPeerClock(peer, firstSentAt, lastSentAt, now clock.Time) peerClock {
 		lower:              clockBound{peer, firstSentAt},
 		upper:              clockBound{peer, now},
 		roundTripTime:      now.Sub(lastSentAt),
+		maxRoundTripTime:   now.Sub(firstSentAt),
 	}
 }
 
@@ -140,6 +141,7 @@ func (c *peerClock) handleRecord(record []byte, now clock.Time) {
 // addRoundTripSample averages the first samples with equal weights, and later ones exponentially.
 // Samples are rare, so it limits the effect of a paused peer and corrects an overestimate quickly.
 func (c *peerClock) addRoundTripSample(sample time.Duration) {
+	c.maxRoundTripTime = max(c.maxRoundTripTime, sample)
 	if c.roundTripSampleCount > 0 {
 		sample = min(sample, 2*c.roundTripTime+retransmissionMargin)
 		if sample < c.roundTripTime/2 {

@@ -25,6 +25,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 	if parsePacketType(datagram) == packetDataWithClock {
 		clockOffset := len(records) - clockRecordSize
 		s.peerClock.handleRecord(records[clockOffset:], e.now())
+		e.leastRoundTrip.observe(e.now(), s.MinRoundTripTime())
 		records = records[:clockOffset]
 	}
 	if keys == s.newestKeys {
