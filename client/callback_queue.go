@@ -54,8 +54,8 @@ func (q *callbackQueue) pushFrame(now Time, frame Frame) {
 
 // deliver runs one callback. Time spent in the queue counts against leases and frame lifetimes.
 // A frame that has become late is dropped, as is an expired one, whose token may have been superseded.
-func (q *callbackQueue) deliver(callback pendingCallback) {
-	q.deliveredAt = Now()
+func (q *callbackQueue) deliver(now Time, callback pendingCallback) {
+	q.deliveredAt = now
 	queueDelay := q.deliveredAt.Sub(callback.queuedAt)
 	if event := callback.event; event != nil {
 		event.Lease = max(0, event.Lease-queueDelay)

@@ -14,12 +14,13 @@ func TestQueueingDelayCountsAgainstLeasesAndLifetimes(t *testing.T) {
 		OnEvent: func(event Event) { events = append(events, event) },
 		OnFrame: func(frame Frame) { frames = append(frames, frame) },
 	})
-	queuedAt := Now().Add(-time.Second)
-	queue.pushFrame(queuedAt, Frame{Sequence: 0, Lifetime: 400 * time.Millisecond})
-	queue.pushEvent(queuedAt, Event{Type: EventGranted, Lease: 500 * time.Millisecond})
+	queuedAt := Now()
+	queue.pushFrame(queuedAt, Frame{Sequence: 0, Lifetime: 40 * time.Millisecond})
+	queue.pushEvent(queuedAt, Event{Type: EventGranted, Lease: 50 * time.Millisecond})
 	queue.pushFrame(queuedAt, Frame{Sequence: 1, Lifetime: time.Hour})
+	queue.pushFrame(queuedAt, Frame{Sequence: 2, Lifetime: time.Hour, Delay: 300 * time.Millisecond})
 	for len(queue.pending) > 0 {
-		queue.deliver(<-queue.pending)
+		queue.deliver(queuedAt.Add(100*time.Millisecond), <-queue.pending)
 	}
 	require.Equal(t, []Event{{Type: EventGranted}}, events)
 	require.Len(t, frames, 1)

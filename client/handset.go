@@ -61,7 +61,7 @@ func (h *Handset) Run(ctx context.Context) error {
 	for {
 		select {
 		case callback := <-h.callbacks.pending:
-			h.callbacks.deliver(callback)
+			h.callbacks.deliver(Now(), callback)
 		case <-h.loop.stopped:
 			if len(h.callbacks.pending) == 0 {
 				h.Close()
