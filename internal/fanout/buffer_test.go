@@ -50,7 +50,7 @@ func TestEncodeSpanSplitsAtHolesAndAtDatagramSize(t *testing.T) {
 
 	var spans []Span
 	var parsed wire.FrameBatch
-	new(Codec).EncodeSpan(testTime, &buffer, SpanFrom(1), 0, func(message []byte) {
+	new(Codec).EncodeSpan(testTime, &buffer, SpanFrom(1), EncodeOptions{}, func(message []byte) {
 		require.LessOrEqual(t, len(message)+wire.MaxRelayBundleOverhead, transport.MaxUnfragmentedSize)
 		require.NoError(t, parsed.Parse(message))
 		spans = append(spans, Span{parsed.FirstSequence, parsed.EndSequence()})
@@ -65,6 +65,6 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 	batch := buildBatch(0, 0, 3, 60)
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		batch.Token++
-		codec.EncodeSpan(testTime, &buffer, buffer.Insert(testTime, batch, FromTalker).New, 0, func([]byte) {})
+		codec.EncodeSpan(testTime, &buffer, buffer.Insert(testTime, batch, FromTalker).New, EncodeOptions{}, func([]byte) {})
 	}))
 }

@@ -1,6 +1,8 @@
 package fanout
 
 import (
+	"time"
+
 	"ringtalk/internal/clock"
 	"ringtalk/internal/transport"
 	"ringtalk/internal/wire"
@@ -44,11 +46,18 @@ func (c *Codec) Encode(batch *wire.FrameBatch) []byte {
 	return c.message
 }
 
+// EncodeOptions modifies the batches of EncodeSpan.
+type EncodeOptions struct {
+	Flags wire.BatchFlags
+	// AddedAge moves the capture times earlier, but not the expiries.
+	AddedAge time.Duration
+}
+
 // EncodeSpan passes to send the messages that carry the playable frames of buffer within span, and
 // the end of the burst if span includes it.
-func (c *Codec) EncodeSpan(now clock.Time, buffer *Buffer, span Span, flags wire.BatchFlags, send func(message []byte)) {
+func (c *Codec) EncodeSpan(now clock.Time, buffer *Buffer, span Span, options EncodeOptions, send func(message []byte)) {
 	batch := &buffer.burst
-	batch.Flags, batch.Frames = flags, batch.Frames[:0]
+	batch.Flags, batch.Frames = options.Flags, batch.Frames[:0]
 	bodySize := 0
 	// reserve sends the pending batch unless size more bytes at sequence can continue it.
 	reserve := func(sequence uint32, size int) {
@@ -63,7 +72,7 @@ func (c *Codec) EncodeSpan(now clock.Time, buffer *Buffer, span Span, flags wire
 	}
 	for slot := buffer.FindPlayable(now, span.First); slot != nil && slot.Sequence < span.End; slot = buffer.FindPlayable(now, slot.Sequence+1) {
 		reserve(slot.Sequence, wire.FrameHeaderSize+len(slot.Payload))
-		batch.Frames = append(batch.Frames, slot.Frame)
+		batch.Frames = append(batch.Frames, wire.Frame{Capture: slot.Capture.Add(-options.AddedAge), Expiry: slot.Expiry, Payload: slot.Payload})
 	}
 	includesEnd := buffer.HasEnded() && span.First <= buffer.nextSequence && buffer.nextSequence < span.End
 	if includesEnd {

@@ -30,7 +30,7 @@ func (t *stream) sendBacklog(child *subscriber, first uint32, flags wire.BatchFl
 	if now.Sub(t.buffer.LastArrival()) > fanout.BurstTimeout {
 		return
 	}
-	t.service.codec.EncodeSpan(now, &t.buffer, fanout.SpanFrom(first), flags|wire.BatchIsRepair, func(message []byte) {
+	t.service.codec.EncodeSpan(now, &t.buffer, fanout.SpanFrom(first), fanout.EncodeOptions{Flags: flags | wire.BatchIsRepair}, func(message []byte) {
 		if !child.tryUseRepair(now) {
 			t.service.endpoint.CountDrop(transport.DropOverloaded)
 			return

@@ -57,12 +57,7 @@ func (s *burstSender) addFrame(payload []byte, capture clock.Time) error {
 	if !s.buffer.HasRoom(now, s.batch.FirstSequence) {
 		return ErrFrameRateTooHigh
 	}
-	frame := wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload}
-	if primary := s.call.receiver.GetPrimarySession(); primary != nil {
-		// Only this end of the session knows that the server's estimate of the capture time may be late.
-		frame.Capture = capture.Add(-primary.EstimateClockBias())
-	}
-	s.batch.Frames = append(s.batch.Frames, frame)
+	s.batch.Frames = append(s.batch.Frames, wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload})
 	s.lastCapture = max(s.lastCapture, capture)
 	isBatchFull := s.batch.EndSequence()-s.sentEnd >= uint32(s.batch.FramesPerDatagram)
 	if isBatchFull {
@@ -174,7 +169,9 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) {
 			span.First -= min(span.First, uint32(max(s.batch.FramesPerDatagram, initialFramesPerDatagram)))
 			targetFlags |= wire.BatchRequestsAck
 		}
-		s.call.handset.codec.EncodeSpan(now, &s.buffer, span, targetFlags, func(message []byte) {
+		// Only this end of the session knows that the server's estimate of the capture time may be late.
+		options := fanout.EncodeOptions{Flags: targetFlags, AddedAge: session.EstimateClockBias()}
+		s.call.handset.codec.EncodeSpan(now, &s.buffer, span, options, func(message []byte) {
 			session.SendWithOptions(wire.KindTalk, message, transport.SendOptions{IsDeferrable: hasSlack && !isFailover})
 		})
 	})
