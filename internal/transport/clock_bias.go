@@ -49,7 +49,9 @@ func (s *Session) EstimateClockBias() time.Duration {
 	// A new session may just lead to a distant server. Its samples then vary little.
 	spread := s.peerClock.maxRoundTripTime - current
 	expected := cmp.Or(s.dialer.clockHistory.previousRoundTrip, max(s.endpoint.leastRoundTrip.value, current-spread))
-	return max(current-expected-roundTripTolerance, 0) / 2
+	// A small excess is noise. A large one may be larger still, since expected is as noisy.
+	excess := current - expected
+	return max(min(excess-roundTripTolerance, (excess+roundTripTolerance)/2), 0)
 }
 
 // replacePeerClock starts a dialed session's estimate anew, after a handshake.
