@@ -19,6 +19,9 @@ const (
 	// maxRepeatCount exceeds nearly every loss burst. If that many repetitions bring no timely
 	// acknowledgement, the path is down or congested, and only new batches carry the frames again.
 	maxRepeatCount = 24
+	// maxFramesPerAck lets single-frame batches share an acknowledgement. A frame is then no older
+	// when its replica's failure is detected than with the default packetization.
+	maxFramesPerAck = initialFramesPerDatagram
 )
 
 // burstSender transmits one burst until a replica has acknowledged all of it.
@@ -35,6 +38,8 @@ type burstSender struct {
 	flushAt                  clock.Time
 	lastFlush, lastCapture   clock.Time
 	repeatCount              int
+	// ackRequestedEnd is sentEnd of the latest new batch that requested an acknowledgement.
+	ackRequestedEnd uint32
 }
 
 func (c *call) startSender(hold *press) {
@@ -120,11 +125,11 @@ func (s *burstSender) armTimer(repeatAt clock.Time) {
 func (s *burstSender) handleTimer() {
 	now, flags := s.call.getTime(), wire.BatchIsRepair
 	if now >= s.flushAt {
-		flags = wire.BatchRequestsAck
 		s.sentEnd, s.flushAt, s.lastFlush = s.batch.FirstSequence, clock.Never, now
 		if s.buffer.HasEnded() {
 			s.sentEnd++
 		}
+		flags = s.requestAckIfDue()
 	} else if s.buffer.HasEnded() || now.Sub(s.lastFlush) > time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration {
 		flags |= wire.BatchRequestsAck // No further batch will fetch the acknowledgement.
 	}
@@ -138,6 +143,16 @@ func (s *burstSender) handleTimer() {
 		interval = time.Duration(s.batch.FramesPerDatagram+1) * wire.FrameDuration
 	}
 	s.armTimer(now.Add(interval))
+}
+
+// requestAckIfDue returns the flags of a new batch.
+func (s *burstSender) requestAckIfDue() wire.BatchFlags {
+	nextBatchEnd := s.sentEnd + uint32(s.batch.FramesPerDatagram)
+	if s.acknowledgedEnd > 0 && !s.buffer.HasEnded() && nextBatchEnd-s.ackRequestedEnd <= maxFramesPerAck {
+		return 0
+	}
+	s.ackRequestedEnd = s.sentEnd
+	return wire.BatchRequestsAck
 }
 
 func (s *burstSender) selectRepeatInterval(now clock.Time) time.Duration {

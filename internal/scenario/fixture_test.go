@@ -27,8 +27,14 @@ type fixture struct {
 }
 
 func startCluster(t *testing.T, serverCount int) *fixture {
+	return startConfiguredCluster(t, sim.Config{ServerCount: serverCount})
+}
+
+// startConfiguredCluster sets the seed and the wide-area network in config.
+func startConfiguredCluster(t *testing.T, config sim.Config) *fixture {
 	t.Parallel()
-	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: serverCount, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond})
+	config.Seed, config.HandsetLink, config.SiteDelay = 1, wideAreaLink, 15*time.Millisecond
+	cluster, err := sim.NewCluster(config)
 	require.NoError(t, err)
 	return &fixture{Cluster: cluster, t: t}
 }
