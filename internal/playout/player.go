@@ -111,6 +111,10 @@ func (p *Player) step(now clock.Time) clock.Time {
 		return now
 	}
 	dueAt := frame.Capture.Add(p.delay)
+	if frame.Arrival < p.pauseEnd {
+		// A corrected clock offset can make consecutive capture times jump.
+		dueAt = min(dueAt, p.pauseEnd)
+	}
 	if frame.Sequence != p.nextSequence {
 		dueAt = min(frame.Capture.Add(maxDelay), p.pauseEnd)
 	} else if p.mayPauseTooLong(now, frame) {

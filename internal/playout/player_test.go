@@ -94,6 +94,16 @@ func TestRepairAtTheDeadlineEarlyInABurstPausesAtMostMaxPause(t *testing.T) {
 	require.LessOrEqual(t, f.delays[1]+wire.FrameDuration-f.delays[0], maxPause)
 }
 
+func TestJumpOfCaptureTimesPausesAtMostMaxPause(t *testing.T) {
+	f := newFixture()
+	expiry := startTime.Add(time.Second)
+	frames := []wire.Frame{{Capture: startTime.Add(-270 * time.Millisecond), Expiry: expiry}, {Capture: startTime, Expiry: expiry}}
+	f.buffer.Insert(startTime, &wire.FrameBatch{Token: 1, Frames: frames}, fanout.FromParent)
+	f.player.Advance()
+	f.runTimers()
+	require.LessOrEqual(t, f.delays[1], maxPause)
+}
+
 func TestLateAndExpiredFramesAreSkipped(t *testing.T) {
 	f := newFixture()
 	f.scheduleFrame(0, fanout.PlayoutDeadline, time.Second)
