@@ -27,6 +27,13 @@ const (
 	assumedRoundTrip = 120 * time.Millisecond
 )
 
+const (
+	talkRankTimely = iota
+	talkRankSlow
+	talkRankFailing
+	talkRankCount
+)
+
 // Connector supplies sessions to servers.
 type Connector interface {
 	// Connect starts to use a server. Calls are counted.
@@ -75,8 +82,9 @@ type parent struct {
 	overdueTimes [2]clock.Time
 	// isSuspect is set when frames arrive late, until the parent answers a Subscribe promptly.
 	isSuspect bool
-	// slowUntil is set when the parent acknowledges frames late.
-	slowUntil clock.Time
+	// slowUntil is set when the parent acknowledges frames late, and failingUntil when it does so
+	// after failingAckDelay.
+	slowUntil, failingUntil clock.Time
 }
 
 // getSession returns the established session to the parent, or nil.
@@ -124,6 +132,19 @@ func (p *parent) recordTimeliness(now clock.Time, isOverdue bool) {
 		p.overdueTimes = [2]clock.Time{p.overdueTimes[1], now}
 	}
 	p.isTalkOverdue = isOverdue
+}
+
+// getTalkRank orders the parents for a talker. A substitute first acknowledges old frames and so
+// also appears slow, but it must still precede the failing parent that it replaces.
+func (p *parent) getTalkRank(now clock.Time) int {
+	switch {
+	case now < p.failingUntil:
+		return talkRankFailing
+	case now < p.slowUntil:
+		return talkRankSlow
+	default:
+		return talkRankTimely
+	}
 }
 
 // scheduleRefresh makes the next update send a Subscribe, and disregards replies to earlier ones.

@@ -18,6 +18,8 @@ const (
 	proxyAllowance = 40 * time.Millisecond
 	// slowParentMargin is by how much a parent must exceed the shortest round trip to be avoided.
 	slowParentMargin = 55 * time.Millisecond
+	// failingAckDelay is the delay of an acknowledgement from which frames probably miss their deadline.
+	failingAckDelay = 330 * time.Millisecond
 	// maxBroadcastCopyCount is how many copies of a request may go to several parents each.
 	maxBroadcastCopyCount = 5
 )
@@ -53,11 +55,10 @@ func (s *Subscription) LimitRoundTrip(roundTrip time.Duration) time.Duration {
 func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send func(session *transport.Session, isFailover bool)) {
 	now := s.env.Scheduler.Now()
 	isFailover := false
-	for index := range 2 * len(s.parents) {
-		// Slow parents come in a second pass.
-		parent, isSecondPass := s.parents[index%len(s.parents)], index >= len(s.parents)
+	for index := range talkRankCount * len(s.parents) {
+		parent, rank := s.parents[index%len(s.parents)], index/len(s.parents)
 		session := parent.getSession()
-		if session == nil || isSecondPass != (now < parent.slowUntil) {
+		if session == nil || rank != parent.getTalkRank(now) {
 			continue
 		}
 		timeout := s.LimitRoundTrip(session.RoundTripTime()) + talkAckAllowance + s.getProxyAllowance(parent)
@@ -97,6 +98,9 @@ func (s *Subscription) RecordTalkAck(server wire.ID, end uint32, delay time.Dura
 		idleDelay := session.MinRoundTripTime()
 		s.observeQueueing(s.env.Scheduler.Now(), min(delay, parent.ackDelay)-idleDelay-s.getProxyAllowance(parent), idleDelay)
 		parent.acknowledgedEnd, parent.ackDelay = end, delay
+	}
+	if delay > failingAckDelay {
+		parent.failingUntil = s.env.Scheduler.Now().Add(bypassDuration)
 	}
 	if s.isSlow(delay - proxyAllowance) {
 		parent.slowUntil = s.env.Scheduler.Now().Add(bypassDuration)

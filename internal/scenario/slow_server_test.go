@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,4 +34,18 @@ func TestListenersLeaveAFanoutServerThatFallsBehind(t *testing.T) {
 	f.startTalking(f.members[0])
 	f.overloadServer(f.findFanoutServer())
 	f.requireEveryFrame()
+}
+
+func TestTalkerDoesNotReturnToAReplicaWithSecondsOfJitter(t *testing.T) {
+	f := startSmallGroup(t)
+	follower := f.ListReplicas(f.group)[1]
+	f.startTalking(f.members[slices.IndexFunc(f.members, func(member *sim.Handset) bool { return member.Site() == follower.Site() })])
+	for range 4 {
+		fault := f.InjectServerFault(sim.ActionDegrade, follower)
+		follower.SetLink(netem.Profile{Jitter: time.Second})
+		f.RunFor(8 * time.Second)
+		fault.End()
+		f.RunFor(6 * time.Second)
+	}
+	f.requirePromises()
 }
