@@ -69,6 +69,7 @@ type Service struct {
 	// sourceSince is when each local replica became able to accept a talker's frames.
 	sourceSince     map[wire.RangeID]clock.Time
 	ringChangeTimer *clock.Timer
+	changedServers  map[wire.ID]bool
 	announcements   map[wire.ID]announcement
 
 	codec         fanout.Codec
@@ -82,19 +83,19 @@ type Service struct {
 func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host, groups *directory.Service, floors *controller.Service) *Service {
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, controller: floors,
-		streams:       map[wire.ID]*stream{},
-		rangeStreams:  map[wire.RangeID][]*stream{},
-		subscriptions: map[*transport.Session][]*subscriber{},
-		upstreamUsers: map[wire.ID][]*stream{},
-		announcements: map[wire.ID]announcement{},
-		sourceSince:   map[wire.RangeID]clock.Time{},
+		streams:        map[wire.ID]*stream{},
+		rangeStreams:   map[wire.RangeID][]*stream{},
+		subscriptions:  map[*transport.Session][]*subscriber{},
+		upstreamUsers:  map[wire.ID][]*stream{},
+		announcements:  map[wire.ID]announcement{},
+		changedServers: map[wire.ID]bool{},
+		sourceSince:    map[wire.RangeID]clock.Time{},
 	}
-	s.ringChangeTimer = env.Scheduler.NewTimer(func() {
-		for _, group := range wire.SortedIDs(s.streams) {
-			s.streams[group].scheduleUpdate()
-		}
+	s.ringChangeTimer = env.Scheduler.NewTimer(s.updateAffectedStreams)
+	ring.OnMemberChange(func(server wire.ID) {
+		s.changedServers[server] = true
+		s.ringChangeTimer.ResetIfEarlier(env.Scheduler.Now().Add(ringChangeDelay))
 	})
-	ring.OnMemberChange(func(wire.ID) { s.ringChangeTimer.ResetIfEarlier(env.Scheduler.Now().Add(ringChangeDelay)) })
 	host.OnRangeChange(s.handleRangeChange)
 	groups.OnGroupChange(func(group wire.ID) {
 		if changed := s.streams[group]; changed != nil {
@@ -170,6 +171,25 @@ func (s *Service) getSourceTime(rangeID wire.RangeID) clock.Time {
 		s.sourceSince[rangeID] = s.env.Scheduler.Now()
 	}
 	return s.sourceSince[rangeID]
+}
+
+// updateAffectedStreams updates the streams that use a changed server. A layout costs a pass over
+// the ring, so the others wait for their periodic update or, if empty, for their next subscriber.
+func (s *Service) updateAffectedStreams() {
+	isReplicaChanged := func(replica overlay.Replica) bool { return s.changedServers[replica.Server] }
+	isMemberChanged := func(member overlay.Member) bool { return s.changedServers[member.ID] }
+	var affected []*stream
+	for _, t := range s.streams {
+		if (len(t.subscribers) > 0 || t.upstream != nil) && (s.changedServers[s.ring.SelfID()] ||
+			slices.ContainsFunc(t.layout.descriptor.Replicas, isReplicaChanged) || slices.ContainsFunc(t.layout.fanoutServers, isMemberChanged)) {
+			affected = append(affected, t)
+		}
+	}
+	clear(s.changedServers)
+	slices.SortFunc(affected, func(a, b *stream) int { return a.group.Compare(b.group) })
+	for _, t := range affected {
+		t.scheduleUpdate()
+	}
 }
 
 func (s *Service) handleRangeChange(rangeID wire.RangeID) {
