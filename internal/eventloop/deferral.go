@@ -1,12 +1,14 @@
 package eventloop
 
 import (
+	"time"
+
 	"ringtalk/internal/clock"
 	"ringtalk/internal/machine"
 )
 
 // timerSpacing is the least time between a wake-up and one for a timer, while the loop defers.
-const timerSpacing = machine.MaxDeferral / 2
+const timerSpacing = 4 * time.Millisecond
 
 // deferral decides whether deferrable datagrams wake the loop. They stop doing so once two have
 // been read within machine.MaxDeferral; deferring rarer ones would add wake-ups.

@@ -23,7 +23,7 @@ const (
 	// in order to handle several in one wake-up.
 	DeferrableFlag = 0x80
 	// MaxDeferral is the longest such delay. journal/cost-reduction.md has the trade-off.
-	MaxDeferral = 8 * time.Millisecond
+	MaxDeferral = 12 * time.Millisecond
 )
 
 // Machine is a server or a handset without I/O. All calls come from one goroutine.
