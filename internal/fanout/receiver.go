@@ -141,8 +141,7 @@ func (r *Receiver) bypassFailingPrimary(now clock.Time, sender *parent) {
 
 // probeIfLate tests whether a fan-out server, and not the talker, is why its frames are late.
 func (r *Receiver) probeIfLate(now clock.Time, sender *parent, batch *wire.FrameBatch) {
-	firstNew := min(RepeatedBatchCount*int(batch.FramesPerDatagram), len(batch.Frames)-1)
-	isLate := len(batch.Frames) > 0 && batch.Flags&wire.BatchIsRepair == 0 && now.Sub(batch.Frames[firstNew].Capture) > lateArrivalAge+r.relayDelay/2
+	isLate := len(batch.Frames) > 0 && batch.Flags&wire.BatchIsRepair == 0 && now.Sub(batch.Frames[0].Capture) > lateArrivalAge+r.relayDelay/2
 	if isLate && r.route.GetDelegated() && now >= r.nextLatenessProbe {
 		sender.isSuspect, r.nextLatenessProbe = true, now.Add(maxRetryInterval)
 		r.RefreshParent(sender.id)

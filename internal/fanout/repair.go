@@ -83,9 +83,6 @@ func (r *Receiver) findGap(now clock.Time, roundTrip time.Duration) (gap, bool) 
 	if r.IsCongested() {
 		overdueAt = max(overdueAt, buffer.lastArrival.Add(primarySilenceLimit))
 	}
-	if nackMode == "postponed" {
-		overdueAt = overdueAt.Add(time.Duration(buffer.burst.FramesPerDatagram) * wire.FrameDuration)
-	}
 	return gap{*cursor, overdueAt, capture.Add(PlayoutDeadline)}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
 
@@ -96,7 +93,7 @@ func (r *Receiver) requestRepair() {
 		*state = repairState{timer: state.timer, token: r.buffer.burst.Token}
 	}
 	missing, isMissing := r.findGap(now, roundTrip)
-	if !isMissing || nackMode == "off" {
+	if !isMissing {
 		state.timer.Stop()
 		return
 	}

@@ -68,9 +68,7 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 		}
 	}
 	var handsetCount uint64
-	sent := span
-	sent.First -= min(sent.First, uint32(fanout.RepeatedBatchCount)*uint32(burst.FramesPerDatagram))
-	t.service.codec.EncodeSpan(now, &t.buffer, sent, fanout.EncodeOptions{Flags: flags & wire.BatchIsRepair}, func(message []byte) {
+	t.service.codec.EncodeSpan(now, &t.buffer, span, fanout.EncodeOptions{Flags: flags & wire.BatchIsRepair}, func(message []byte) {
 		handsetCount = 0
 		deliveryCount := 0
 		for index, child := range t.subscribers {
