@@ -21,7 +21,7 @@ func (s *Subscription) AddEntry(server wire.ID, address netip.AddrPort) {
 	s.removeParents(func(parent *parent) bool { return !parent.isAssigned && !parent.isResponsive() })
 	entry := s.connectParent(server, address)
 	entry.requestedMode = ModeAll
-	s.parents = append(s.parents, entry)
+	s.parents, s.entryDeadline = append(s.parents, entry), s.env.Scheduler.Now().Add(entryTimeout)
 	s.timer.ResetAfter(0)
 }
 

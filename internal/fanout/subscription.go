@@ -25,6 +25,8 @@ const (
 	refusedRetryInterval = 5 * time.Second
 	minDiscoveryInterval = 200 * time.Millisecond
 	maxDiscoveryInterval = 4 * time.Second
+	// entryTimeout bounds the wait for an entry server, whose round trip may be seconds.
+	entryTimeout = time.Second
 	// refusalThreshold hides the refusals of a replica that has not yet applied a new membership.
 	refusalThreshold = 3
 	// The first Subscribe of a join has extra copies, since its loss would triple the time to audio.
@@ -79,6 +81,7 @@ type Subscription struct {
 	discoveryAttempt int
 	lastDiscovery    clock.Time
 	nextDiscovery    clock.Time
+	entryDeadline    clock.Time
 }
 
 // NewSubscription returns a subscription that starts at the scheduler's next Advance.
@@ -117,7 +120,7 @@ func (s *Subscription) RefreshParent(server wire.ID) bool {
 
 // HandleEstablished resumes whatever waited for a session to server.
 func (s *Subscription) HandleEstablished(server wire.ID) {
-	if s.RefreshParent(server) || slices.ContainsFunc(s.parents, (*parent).isResponsive) {
+	if s.RefreshParent(server) || !s.needsEntry() {
 		return
 	}
 	if s.state == Refused {
@@ -131,7 +134,7 @@ func (s *Subscription) HandleEstablished(server wire.ID) {
 
 // OfferEntry subscribes through a server that has just proved reachable, unless a parent answers.
 func (s *Subscription) OfferEntry(server wire.ID, address netip.AddrPort) {
-	if !slices.ContainsFunc(s.parents, (*parent).isResponsive) && !s.RefreshParent(server) {
+	if s.needsEntry() && !s.RefreshParent(server) {
 		s.AddEntry(server, address)
 	}
 }
@@ -247,8 +250,10 @@ func (s *Subscription) update() {
 			s.timer.ResetIfEarlier(parent.bypassUntil)
 		}
 	}
-	if !slices.ContainsFunc(s.parents, (*parent).isResponsive) {
+	if s.needsEntry() {
 		s.discoverParents(now)
+	} else if s.route == nil {
+		s.timer.ResetIfEarlier(s.entryDeadline)
 	}
 	if state := s.computeState(); state != s.state || s.hasNewRoute {
 		s.state, s.hasNewRoute = state, false
@@ -284,6 +289,11 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	parent.nextSend = now.Add(roundTrip + backoff)
 }
 
+// needsEntry reports whether no parent answers, or none has named a route within entryTimeout.
+func (s *Subscription) needsEntry() bool {
+	return !slices.ContainsFunc(s.parents, (*parent).isResponsive) || s.route == nil && s.env.Scheduler.Now() >= s.entryDeadline
+}
+
 func (s *Subscription) discoverParents(now clock.Time) {
 	if now >= s.nextDiscovery {
 		s.lastDiscovery = now
@@ -296,7 +306,7 @@ func (s *Subscription) discoverParents(now clock.Time) {
 
 // endDiscoveryBackoff looks for a parent soon if none answers, because a request waits for one.
 func (s *Subscription) endDiscoveryBackoff() {
-	if !slices.ContainsFunc(s.parents, (*parent).isResponsive) {
+	if s.needsEntry() {
 		s.nextDiscovery = min(s.nextDiscovery, s.lastDiscovery.Add(minDiscoveryInterval))
 		s.timer.ResetIfEarlier(s.nextDiscovery)
 	}

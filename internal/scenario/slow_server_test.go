@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
 	"ringtalk/internal/netem"
 	"ringtalk/internal/sim"
 )
@@ -48,4 +51,19 @@ func TestTalkerDoesNotReturnToAReplicaWithSecondsOfJitter(t *testing.T) {
 		f.RunFor(6 * time.Second)
 	}
 	f.requirePromises()
+}
+
+func TestJoinLeavesAnEntryServerWithSecondsOfDelay(t *testing.T) {
+	f := startCluster(t, 3)
+	group := &sim.Group{Name: "north", Members: []string{"truck"}}
+	require.NoError(t, f.StoreGroups(group))
+	f.Servers[0].SetLink(netem.Profile{Delay: 1500 * time.Millisecond})
+	member := f.AddHandset(sim.HandsetConfig{Name: "truck"})
+	partition := f.InjectPartition(f.Servers[:1], f.Handsets)
+	isConnected := false
+	member.OnEvent = func(event handset.Event) { isConnected = isConnected || event.Type == handset.EventConnected }
+	f.requireWithin(10*time.Second, func() bool { return isConnected })
+	partition.End()
+	member.JoinGroup(group)
+	f.requireWithin(2*time.Second, member.IsReceiving)
 }
