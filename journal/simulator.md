@@ -71,12 +71,33 @@ has been removed. With fixed addresses, nothing can help that handset.
 
 `internal/scenario/simulator_findings_test.go` has findings in reduced form; each fails without its fix.
 
+## Concentrating one fault
+
+A server with up to 40% loss and seconds of jitter failed one ordinary seed in about 50,000, too few to compare fixes. A first scratch
+build that only degraded controllers showed a P2 violation, now fixed: delayed answers postponed a queued request's poll until its grant
+expired. A second one degrades one server after another for 9 s, with bursts of 8 s.
+
+Its main finding: a talker's substitute first acknowledges old, resent frames. Every parent then counted as slow, and the talker
+returned to the degraded one.
+
+| Rule | Failed, of 1,200 seeds |
+|---|---|
+| Timely parents, then slow ones | 68 |
+| Count neither the delay before a parent became a target nor repeated acknowledgements | 24 |
+| A third rank for acknowledgements later than 330 ms (chosen) | 1 |
+| Both | 1 |
+
+The remaining seed paused playout for 270 ms between two frames that had both arrived, probably because a corrected clock offset moved
+the second one's capture time. That pause is now bounded. Of 4,000 further seeds, 2 failed. In one, a join waited 4 s for an entry server
+whose round trip set the retry interval; another is now tried after 1 s. The other is open. With a hot group in every seed, 1,500 seeds passed.
+
 ## Open
 
-- A server with up to 40% loss and seconds of jitter is not always bypassed in time. In a scratch build
-  that only degrades controllers, for 9 s each, 3 of 2,000 seeds violate P3; before the fixes 6 of 1,500
-  failed. That build also showed a P2 violation, now fixed: delayed answers postponed a queued
-  request's poll until its grant expired.
+- A controller with 0.5 to 1 s of jitter can keep its leadership until the holder's lease expires: 3 of 2,800 scripted runs. The verdicts
+  on it alternate within tens of milliseconds. We let a pre-candidate ignore that leader's delayed messages for one round trip. That gave
+  1 of 2,800, and in 6,300 shorter runs 154 instead of 196 leases fell below 1 s. The gain was too small for a change to elections.
+- A reboot just after a lost replica, before the loss is committed, needs an operator (replica-recovery.md). `formStaleMajority` can still
+  produce that, and the seed then fails for lack of progress.
 
 ## Where the checks were wrong
 
