@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// A user waits for a grant or a revocation, so the leader repeats them without a timeout.
-	// After the last copy, the handset's next poll or renewal fetches them.
-	noticeInterval = 15 * time.Millisecond
-	noticeCount    = 4
+	// A user waits for a grant or a revocation, so the leader repeats them without a timeout, at
+	// intervals that grow by noticeInterval. After the last copy, the handset's next poll or renewal
+	// fetches them.
+	noticeInterval = 5 * time.Millisecond
+	noticeCount    = 5
 	// revocationGrace is how long the frames of a revoked holder are still forwarded. It covers a
 	// lost notice and the holder's next renewal.
 	revocationGrace = time.Second
@@ -116,7 +117,7 @@ func (a *arbiter) notifyHolder() {
 	}
 	for a.notice.token == a.heldToken && a.notice.remainingCount > 0 && a.isDue(a.notice.nextSend) {
 		a.notice.remainingCount--
-		a.notice.nextSend = a.getTime().Add(noticeInterval)
+		a.notice.nextSend = a.getTime().Add(noticeInterval * time.Duration(noticeCount-a.notice.remainingCount))
 		if a.notice.phase == wire.FloorPhase_FLOOR_PHASE_GRANTED {
 			a.sendGrant(a.notice.request)
 		} else {

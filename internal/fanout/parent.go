@@ -54,6 +54,8 @@ type parent struct {
 	isLeader   bool
 	// isSelfAssigned says that the parent's latest reply had a delegated route which lists it.
 	isSelfAssigned bool
+	// mayBeCutOff is from the latest reply of a fan-out server.
+	mayBeCutOff bool
 	// bootID is from the parent itself; reportedBootID is the latest other value that a route gave.
 	bootID, reportedBootID uint64
 

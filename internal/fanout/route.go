@@ -38,14 +38,14 @@ func (s *Subscription) connectParent(server wire.ID, address netip.AddrPort) *pa
 	return &parent{connector: s.config.Connector, id: server, minNonce: clock.Never}
 }
 
-// getPrimary returns the first usable parent of the route, or nil.
-func (s *Subscription) getPrimary(now clock.Time) *parent {
+// getPrimary returns the first usable parent of the route, or nil. One that may be cut off comes last.
+func (s *Subscription) getPrimary(now clock.Time) (primary *parent) {
 	for _, parent := range s.parents {
-		if parent.isAssigned && parent.isUsable(now) {
-			return parent
+		if parent.isAssigned && parent.isUsable(now) && (primary == nil || primary.mayBeCutOff && !parent.mayBeCutOff) {
+			primary = parent
 		}
 	}
-	return nil
+	return primary
 }
 
 // considerRoute decides on the route that sender named. Servers compute fan-out assignments from

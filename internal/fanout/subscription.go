@@ -185,6 +185,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	}
 	s.refusalCount, s.discoveryAttempt = 0, 0
 	parent.isSelfAssigned = reply.Route.GetDelegated() && hasParent(reply.Route, server)
+	parent.mayBeCutOff = reply.MayBeCutOff
 	s.considerRoute(parent, reply.Route)
 	return true
 }

@@ -91,10 +91,11 @@ func (t *stream) computeLayout() layout {
 }
 
 // isUrgentChange reports whether subscribers must learn of a new layout before their next refresh.
-// They need not if servers have only returned, as a whole site does at once after a partition.
+// They need not if servers have only returned, or if one of the replicas to which they all subscribe
+// has failed: after a partition, that would concern every handset at once.
 func (t *stream) isUrgentChange(current layout) bool {
 	previous, ring := t.layout, t.service.ring
-	return len(current.replicas) != len(previous.replicas) ||
+	return len(current.replicas) != len(previous.replicas) || len(current.fanoutServers) > 0 && current.mayBeCutOff() && !previous.mayBeCutOff() ||
 		current.usesRelays != previous.usesRelays || (len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
 		slices.ContainsFunc(previous.replicas, func(replica overlay.Member) bool { return !slices.Contains(current.replicas, replica) }) ||
 		slices.ContainsFunc(previous.fanoutServers, func(server overlay.Member) bool {
@@ -184,8 +185,8 @@ func (t *stream) buildRoute(parents []overlay.Member, isDelegated bool) *wire.Ro
 }
 
 // computeFingerprint returns a nonzero hash of what a subscriber must learn at once: its parents,
-// their restarts, and the preferred one. A new leader can wait for the next refresh, since any
-// parent forwards floor requests; announcing it would triple the messages of a failover.
+// their restarts, the preferred one, and whether this server may be cut off. A new leader can wait
+// for the next refresh, since any parent forwards floor requests.
 func (t *stream) computeFingerprint(parents []overlay.Member) (fingerprint uint64) {
 	for index, member := range parents {
 		hash := xxhash.Sum64(member.ID[:]) ^ member.BootID
@@ -193,6 +194,9 @@ func (t *stream) computeFingerprint(parents []overlay.Member) (fingerprint uint6
 			hash *= 3
 		}
 		fingerprint += hash
+	}
+	if t.layout.mayBeCutOff() {
+		fingerprint++
 	}
 	fingerprint <<= 2
 	switch {

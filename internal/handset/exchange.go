@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	// A user waits for a request or a release, so it is sent eagerCopyCount times, eagerInterval
-	// apart and to different parents, before the first answer can be overdue.
+	// A user waits for a request or a release, so it is sent eagerCopyCount times before the first
+	// answer can be overdue: twice to the best parent, and then to the others, eagerInterval apart.
 	// On a fast network the answer comes first.
-	eagerCopyCount = 3
-	eagerInterval  = 15 * time.Millisecond
+	eagerCopyCount     = 4
+	firstEagerInterval = 5 * time.Millisecond
+	eagerInterval      = 15 * time.Millisecond
 	// parentProbeDelay is how long a request is overdue before the silent parents are probed. If all
 	// have failed during a silence, nothing else starts the search for another server.
 	parentProbeDelay = 150 * time.Millisecond
@@ -67,7 +68,7 @@ func (p *press) transmitIfDue() {
 		if sender := p.call.sender; request.Release && !p.call.handset.hasResumed && sender != nil && sender.batch.Token == p.token {
 			request.SilenceMs = uint32(min(now.Sub(sender.lastCapture), floor.LeaseDuration).Milliseconds())
 		}
-		p.call.receiver.SendRequest(wire.KindFloorRequest, request, state.unansweredCount-1, request.Overdue, transport.SendOptions{IsDeferrable: isRenewal})
+		p.call.receiver.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, transport.SendOptions{IsDeferrable: isRenewal})
 		state.nextSend = p.computeRetransmissionTime(now)
 		if overdueDuration := now.Sub(state.overdueAt); overdueDuration >= parentProbeDelay {
 			p.call.receiver.ProbeParents(overdueDuration)
@@ -76,10 +77,22 @@ func (p *press) transmitIfDue() {
 	p.timer.ResetIfEarlier(state.nextSend)
 }
 
+func (p *press) isEager() bool { return p.phase == phaseRequesting || p.phase == phaseReleasing }
+
+// getParentIndex returns which parent, from the best one on, gets the latest transmission.
+func (p *press) getParentIndex() int {
+	if p.isEager() {
+		return max(p.exchange.unansweredCount-2, 0)
+	}
+	return p.exchange.unansweredCount - 1
+}
+
 func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 	state := &p.exchange
-	switch {
-	case state.unansweredCount < eagerCopyCount && (p.phase == phaseRequesting || p.phase == phaseReleasing):
+	switch roundTrip, _ := p.call.receiver.GetRoundTripRange(); {
+	case p.isEager() && state.unansweredCount == 1 && roundTrip > eagerInterval:
+		return now.Add(firstEagerInterval)
+	case p.isEager() && state.unansweredCount < eagerCopyCount:
 		return now.Add(eagerInterval)
 	case now < state.overdueAt:
 		return state.overdueAt

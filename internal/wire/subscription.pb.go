@@ -358,7 +358,9 @@ type SubscribeReply struct {
 	// The parent sends through the relay that the Subscribe named.
 	IsRelayed bool `protobuf:"varint,9,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	// Set by a replica: the version of the group's definition, or zero if it does not exist.
-	GroupVersion  *uint64 `protobuf:"varint,10,opt,name=group_version,json=groupVersion,proto3,oneof" json:"group_version,omitempty"`
+	GroupVersion *uint64 `protobuf:"varint,10,opt,name=group_version,json=groupVersion,proto3,oneof" json:"group_version,omitempty"`
+	// Set by a fan-out server that reaches no majority of the replicas, and may therefore miss a burst.
+	MayBeCutOff   bool `protobuf:"varint,11,opt,name=may_be_cut_off,json=mayBeCutOff,proto3" json:"may_be_cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +463,13 @@ func (x *SubscribeReply) GetGroupVersion() uint64 {
 		return *x.GroupVersion
 	}
 	return 0
+}
+
+func (x *SubscribeReply) GetMayBeCutOff() bool {
+	if x != nil {
+		return x.MayBeCutOff
+	}
+	return false
 }
 
 // RouteChanged asks a subscriber to refresh its subscription now.
@@ -912,7 +921,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xf9\x02\n" +
+	"usesRelays\"\x9e\x03\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -926,7 +935,8 @@ const file_subscription_proto_rawDesc = "" +
 	"\n" +
 	"is_relayed\x18\t \x01(\bR\tisRelayed\x12(\n" +
 	"\rgroup_version\x18\n" +
-	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01B\x10\n" +
+	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01\x12#\n" +
+	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOffB\x10\n" +
 	"\x0e_group_version\"$\n" +
 	"\fRouteChanged\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\"m\n" +
