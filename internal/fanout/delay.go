@@ -1,6 +1,10 @@
 package fanout
 
-import "time"
+import (
+	"time"
+
+	"ringtalk/internal/wire"
+)
 
 const (
 	// delaySampleWindow is the inverse of the weight of a new sample.
@@ -13,8 +17,9 @@ const (
 type delayEstimator struct {
 	mean, deviation time.Duration
 	sampleCount     int
-	// minimum is the least age in the current burst.
+	// minimum is the least age since the burst started or moved to the server path, or zero.
 	minimum time.Duration
+	path    wire.ID
 }
 
 // restart lets the next samples replace the mean, because each talker has its own path. The
@@ -23,12 +28,18 @@ func (e *delayEstimator) restart(initial, batchingDelay time.Duration) {
 	if e.mean == 0 {
 		e.mean, e.deviation = initial, (initial+batchingDelay)/24
 	}
-	e.sampleCount = 0
+	e.sampleCount, e.minimum = 0, 0
+}
+
+func (e *delayEstimator) selectPath(server wire.ID) {
+	if server != e.path {
+		e.path, e.minimum = server, 0
+	}
 }
 
 func (e *delayEstimator) observe(age time.Duration) {
 	difference := age - e.mean
-	if e.sampleCount == 0 || age < e.minimum {
+	if e.minimum == 0 || age < e.minimum {
 		e.minimum = age
 	}
 	if e.sampleCount > 0 {

@@ -87,7 +87,11 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		return insertion
 	}
 	if batch.Flags&(wire.BatchIsRepair|wire.BatchEndsBurst) == 0 {
+		r.delay.selectPath(session.Peer().ID)
 		r.observeDelay(now, batch.Frames, batchSize, origin)
+	}
+	if batch.Flags&wire.BatchIsCongested != 0 {
+		r.congestedUntil = max(r.congestedUntil, now.Add(PlayoutDeadline))
 	}
 	if sender != nil {
 		r.source = sender.id

@@ -12,8 +12,13 @@ import (
 // send one NACK. See journal/loss-repair.md and journal/overload.md.
 const (
 	lastRoundNackCount = 6
+	congestedNackCount = 2
+	// congestedSilence is the silence, beyond the batching delay, that counts as a loss during congestion.
+	congestedSilence = 65 * time.Millisecond
 	// lastRoundMargin covers the jitter of a round trip, and the spacing of the NACKs.
 	lastRoundMargin = 28 * time.Millisecond
+	// maxFollowUpDelay keeps the pause below 200 ms if the last round is lost.
+	maxFollowUpDelay = 70 * time.Millisecond
 	// MaxCopyCount is the most datagrams that answer one NACK.
 	MaxCopyCount = 3
 	nackSpacing  = 2 * time.Millisecond
@@ -33,8 +38,10 @@ type repairState struct {
 	// cursor is the lowest sequence number that may still need repair.
 	cursor uint32
 	// requested is the first frame of the latest round.
-	requested      uint32
-	deadline       clock.Time
+	requested uint32
+	deadline  clock.Time
+	// abandoned is one more than the latest frame that has had its last round.
+	abandoned      uint32
 	roundCount     int
 	nextRound      clock.Time
 	remainingNacks int
@@ -81,7 +88,7 @@ func (r *Receiver) findGap(now clock.Time, roundTrip time.Duration) (gap, bool) 
 	capture := buffer.lastCapture.Add(wire.FrameDuration)
 	overdueAt := capture.Add(r.ArrivalDelay())
 	if r.IsCongested() {
-		overdueAt = max(overdueAt, buffer.lastArrival.Add(primarySilenceLimit))
+		overdueAt = max(overdueAt, buffer.lastArrival.Add(getBatchingDelay(buffer.burst.FramesPerDatagram)+congestedSilence))
 	}
 	return gap{*cursor, overdueAt, capture.Add(PlayoutDeadline)}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
@@ -132,16 +139,19 @@ func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Durati
 	state.roundCount++
 	state.deadline = now.Add(remainingTime)
 	switch untilLastRound := remainingTime - r.repairTime - lastRoundMargin; {
-	case remainingTime < roundTime/2:
-		// The talker is probably silent. The interval doubles with each round.
-		state.nextRound = state.nextRound.Add(max(-remainingTime, 0))
 	case untilLastRound > 0:
 		state.nextRound = now.Add(min(roundTime, untilLastRound))
 	case missing.sequence < r.buffer.nextSequence:
 		// A later frame shows that this one is lost, and that the burst of losses is over.
 		state.remainingNacks, state.copyCount = lastRoundNackCount, 1
-	case !r.IsCongested():
-		state.remainingNacks, state.copyCount = lastRoundNackCount, 2
+	case state.abandoned == missing.sequence+1:
+		// Only later frames can be saved. The talker may be silent, so the interval doubles.
+		state.nextRound, state.copyCount = state.nextRound.Add(max(-remainingTime, 0)), 2
+	case r.IsCongested():
+		state.abandoned, state.remainingNacks, state.copyCount = missing.sequence+1, congestedNackCount, 2
+	default:
+		state.abandoned, state.remainingNacks, state.copyCount = missing.sequence+1, lastRoundNackCount, 2
+		state.nextRound = now.Add(min(roundTime, maxFollowUpDelay))
 	}
 }
 

@@ -68,7 +68,7 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 		}
 	}
 	var handsetCount uint64
-	t.service.codec.EncodeSpan(now, &t.buffer, span, fanout.EncodeOptions{Flags: flags & wire.BatchIsRepair}, func(message []byte) {
+	t.service.codec.EncodeSpan(now, &t.buffer, span, fanout.EncodeOptions{Flags: flags & (wire.BatchIsRepair | wire.BatchIsCongested)}, func(message []byte) {
 		handsetCount = 0
 		deliveryCount := 0
 		for index, child := range t.subscribers {

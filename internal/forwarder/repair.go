@@ -22,6 +22,8 @@ const (
 
 	// minTransitTime covers the time that a datagram waits in the queues of busy hosts.
 	minTransitTime = 15 * time.Millisecond
+	// maxAssumedTransitTime limits the effect of a round trip that a delayed handshake has inflated.
+	maxAssumedTransitTime = 50 * time.Millisecond
 )
 
 // sendBacklog sends child the buffered frames from first on, in datagrams of their own.
@@ -30,7 +32,9 @@ func (t *stream) sendBacklog(child *subscriber, first uint32, flags wire.BatchFl
 	if now.Sub(t.buffer.LastArrival()) > fanout.BurstTimeout {
 		return
 	}
-	t.service.codec.EncodeSpan(now, &t.buffer, fanout.SpanFrom(first), fanout.EncodeOptions{Flags: flags | wire.BatchIsRepair}, func(message []byte) {
+	// Frames that would be late on arrival are left out, which often saves a second datagram.
+	arrival := now.Add(min(child.session.MinRoundTripTime()/2, maxAssumedTransitTime))
+	t.service.codec.EncodeSpan(arrival, &t.buffer, fanout.SpanFrom(first), fanout.EncodeOptions{Flags: flags | wire.BatchIsRepair}, func(message []byte) {
 		if !child.tryUseRepair(now) {
 			t.service.endpoint.CountDrop(transport.DropOverloaded)
 			return
@@ -62,9 +66,13 @@ func (s *Service) handleNack(session *transport.Session, nack wire.FrameRange) {
 func (t *stream) getCopyLimit(child *subscriber, sequence uint32) uint8 {
 	now, roundTrip := t.getTime(), child.session.RoundTripTime()
 	switch frame := t.buffer.FindPlayable(now, sequence); {
-	case frame == nil, child.relay != nil, child.mode == fanout.ModeStandby, child.mode == fanout.ModeSource && frame.Origin != fanout.FromTalker,
-		now.Sub(frame.Arrival) >= max(roundTrip*3/4, minTransitTime):
+	case frame == nil || now.Sub(frame.Arrival) >= max(roundTrip*3/4, minTransitTime):
 		return fanout.MaxCopyCount
+	case child.relay != nil, child.mode == fanout.ModeStandby, child.mode == fanout.ModeSource && frame.Origin != fanout.FromTalker:
+		// The frame is on its way through another node, and one direct copy may be faster.
+		if now < child.repairQuota.redundantUntil {
+			return 0
+		}
 	case now.Add(2*roundTrip+repeatInterval) < fanout.GetDeadline(&frame.Frame):
 		return 0
 	}

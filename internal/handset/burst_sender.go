@@ -175,6 +175,9 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) {
 	if s.call.receiver.Route().GetDelegated() && !s.call.handset.config.UseHomeServer {
 		pathCount = 2
 	}
+	if s.call.receiver.IsCongested() {
+		flags |= wire.BatchIsCongested
+	}
 	// The start of a burst, late frames, and frames with further hops ahead have no time to spare.
 	hasSlack := s.acknowledgedEnd > 0 && s.selectRepeatInterval(now) == repeatInterval && !s.call.receiver.Route().GetDelegated()
 	s.call.receiver.SelectTalkTargets(pathCount, flags&wire.BatchRequestsAck != 0, func(session *transport.Session, isFailover bool) {

@@ -18,6 +18,8 @@ const (
 	probeAttemptCount = 5
 	// maxRelayedAge is the age beyond which a relayed frame counts as delayed.
 	maxRelayedAge = 300 * time.Millisecond
+	// relayRepairMargin covers the jitter of four links and of a repair.
+	relayRepairMargin = 75 * time.Millisecond
 	// relaySilenceLimit is longer than almost every burst of losses. The server's repairs carry
 	// the audio meanwhile.
 	relaySilenceLimit = 450 * time.Millisecond
@@ -109,7 +111,7 @@ func (l *relayLink) attach() {
 	// The direct path takes about one round trip, if the talker's link is like this one.
 	relayDelay, roundTrip := l.session.RoundTripTime()/2, l.server.RoundTripTime()
 	relayedAge := roundTrip + relayFramesPerDatagram*wire.FrameDuration + relayDelay
-	if relayedAge > maxRelayedAge || relayedAge+roundTrip+2*wire.FrameDuration > fanout.PlayoutDeadline {
+	if relayedAge > maxRelayedAge || relayedAge+roundTrip+relayRepairMargin > fanout.PlayoutDeadline {
 		l.disconnect()
 		return
 	}

@@ -24,6 +24,8 @@ const (
 	// RequestTimeout is how long a server works on one request.
 	RequestTimeout = time.Minute
 	dialTimeout    = 3 * time.Second
+	// idleConnectionTimeout is below the server's, so that no request crosses the server's close.
+	idleConnectionTimeout = 30 * time.Second
 	// maxErrorSize bounds the error body that a client reads, in bytes.
 	maxErrorSize = 64 << 10
 	// maxUnavailableResponses is how many servers must report a missing majority before a call
@@ -39,6 +41,7 @@ func NewTransport() *http.Transport {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	transport.ResponseHeaderTimeout = RequestTimeout + dialTimeout
+	transport.IdleConnTimeout = idleConnectionTimeout
 	return transport
 }
 

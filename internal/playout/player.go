@@ -21,6 +21,8 @@ const (
 	maxTargetDelay = 280 * time.Millisecond
 	// adaptationStep is the most that the delay changes per frame.
 	adaptationStep = 3 * time.Millisecond
+	// reorderAllowance lets the first datagram of a long retransmission arrive after the second.
+	reorderAllowance = 15 * time.Millisecond
 	// repairAllowance is added to a round trip for the time until a loss is noticed.
 	repairAllowance = 25 * time.Millisecond
 )
@@ -116,7 +118,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 		dueAt = min(dueAt, p.pauseEnd)
 	}
 	if frame.Sequence != p.nextSequence {
-		dueAt = min(frame.Capture.Add(maxDelay), p.pauseEnd)
+		dueAt = min(frame.Capture.Add(maxDelay), max(p.pauseEnd, frame.Arrival.Add(reorderAllowance)))
 	} else if p.mayPauseTooLong(now, frame) {
 		dueAt = max(dueAt, frame.Capture.Add(safeDelay))
 	}

@@ -37,6 +37,8 @@ const (
 	BatchRequestsAck
 	// BatchIsRepair marks a retransmission, whose arrival time says nothing about the path delay.
 	BatchIsRepair
+	// BatchIsCongested says that the talker's acknowledgements are late.
+	BatchIsCongested
 )
 
 // Frame is one frame of a FrameBatch. Its times are on the clock of the node that holds the value.
