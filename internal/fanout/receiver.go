@@ -83,15 +83,13 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		r.burstStartedAt, batchSize = now, batch.FramesPerDatagram
 		r.delay.restart(session.RoundTripTime(), getBatchingDelay(batchSize))
 	}
+	r.noteCongestion(now, batch)
 	if insertion.New.IsEmpty() {
 		return insertion
 	}
 	if batch.Flags&(wire.BatchIsRepair|wire.BatchEndsBurst) == 0 {
 		r.delay.selectPath(session.Peer().ID)
 		r.observeDelay(now, batch.Frames, batchSize, origin)
-	}
-	if batch.Flags&wire.BatchIsCongested != 0 {
-		r.congestedUntil = max(r.congestedUntil, now.Add(PlayoutDeadline))
 	}
 	if sender != nil {
 		r.source = sender.id

@@ -13,8 +13,6 @@ import (
 const (
 	lastRoundNackCount = 6
 	congestedNackCount = 2
-	// congestedSilence is the silence, beyond the batching delay, that counts as a loss during congestion.
-	congestedSilence = 65 * time.Millisecond
 	// lastRoundMargin covers the jitter of a round trip, and the spacing of the NACKs.
 	lastRoundMargin = 28 * time.Millisecond
 	// maxFollowUpDelay keeps the pause below 200 ms if the last round is lost.
@@ -55,6 +53,7 @@ type gap struct {
 	sequence uint32
 	// overdueAt is when the frame should have arrived, and deadline when it becomes useless.
 	overdueAt, deadline clock.Time
+	hasSuccessor        bool
 }
 
 // getRepairTarget returns the parent that should be delivering the burst, or nil.
@@ -79,7 +78,7 @@ func (r *Receiver) findGap(now clock.Time, roundTrip time.Duration) (gap, bool) 
 		if deadline := following.Capture.Add(PlayoutDeadline - distance); distance > 0 && deadline.Sub(now) > roundTrip*3/4 {
 			// Single frames are close enough together for jitter to reorder them.
 			overdueAt := min(following.Arrival.Add(wire.FrameDuration), following.Capture.Add(r.ArrivalDelay()-distance))
-			return gap{*cursor, overdueAt, deadline}, true
+			return gap{*cursor, overdueAt, deadline, true}, true
 		}
 	}
 	if buffer.HasEnded() && (*cursor >= buffer.nextSequence || now.Sub(buffer.lastArrival) > PlayoutDeadline) {
@@ -90,7 +89,7 @@ func (r *Receiver) findGap(now clock.Time, roundTrip time.Duration) (gap, bool) 
 	if r.IsCongested() {
 		overdueAt = max(overdueAt, buffer.lastArrival.Add(getBatchingDelay(buffer.burst.FramesPerDatagram)+congestedSilence))
 	}
-	return gap{*cursor, overdueAt, capture.Add(PlayoutDeadline)}, now.Sub(buffer.lastArrival) < BurstTimeout
+	return gap{*cursor, overdueAt, capture.Add(PlayoutDeadline), false}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
 
 // requestRepair sends the NACK that is due, if any, and arms the timer for the next one.
@@ -141,10 +140,10 @@ func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Durati
 	switch untilLastRound := remainingTime - r.repairTime - lastRoundMargin; {
 	case untilLastRound > 0:
 		state.nextRound = now.Add(min(roundTime, untilLastRound))
-	case missing.sequence < r.buffer.nextSequence:
+	case missing.hasSuccessor:
 		// A later frame shows that this one is lost, and that the burst of losses is over.
 		state.remainingNacks, state.copyCount = lastRoundNackCount, 1
-	case state.abandoned == missing.sequence+1:
+	case state.abandoned == missing.sequence+1 || remainingTime < 0:
 		// Only later frames can be saved. The talker may be silent, so the interval doubles.
 		state.nextRound, state.copyCount = state.nextRound.Add(max(-remainingTime, 0)), 2
 	case r.IsCongested():
@@ -161,7 +160,7 @@ func (r *Receiver) sendNack(sequence uint32) {
 	state, target := &r.repair, r.getRepairTarget()
 	nack := wire.FrameRange{Group: r.config.Group, Token: state.token, First: sequence, End: SpanFrom(sequence).End, CopyCount: state.copyCount}
 	isTargetSilent := target == nil || target.lastFrames < r.burstStartedAt
-	isRoundStart := state.sentNackCount == 0 && (state.roundCount > 1 || state.remainingNacks > 1)
+	isRoundStart := state.sentNackCount == 0 && (state.remainingNacks > 1 || state.roundCount > 1 && (r.route.GetDelegated() || state.roundCount > 2))
 	// Only NACKs activate a standby, whereas a talker moves to another replica by itself.
 	mayAskStandby := r.route.GetDelegated() && state.sentNackCount%2 == 0
 	state.sentNackCount++

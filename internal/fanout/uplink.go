@@ -62,6 +62,9 @@ func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send fu
 			continue
 		}
 		timeout := s.LimitRoundTrip(session.RoundTripTime()) + talkAckAllowance + s.getProxyAllowance(parent)
+		if s.IsCongested() {
+			timeout += congestedSilence // A second path doubles the load.
+		}
 		isOverdue := parent.talkUnansweredSince != 0 && now.Sub(parent.talkUnansweredSince) >= timeout
 		parent.recordTimeliness(now, isOverdue)
 		isFailover = isFailover || isOverdue
@@ -69,7 +72,7 @@ func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send fu
 			parent.talkUnansweredSince = now
 		}
 		send(session, isFailover)
-		if !isOverdue && parent.isConfirmed() && (now >= parent.warmAt || s.route.GetDelegated()) {
+		if !isOverdue && parent.isConfirmed() && !parent.mayBeCutOff && (now >= parent.warmAt || s.route.GetDelegated()) {
 			if pathCount--; pathCount == 0 {
 				return
 			}
@@ -116,7 +119,7 @@ func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIn
 	var targets []*parent
 	for _, candidate := range s.parents {
 		switch {
-		case !candidate.isConfirmed() || !candidate.isUsable(s.env.Scheduler.Now()):
+		case !candidate.isConfirmed() || !candidate.isUsable(s.env.Scheduler.Now()) || candidate.mayBeCutOff:
 		case kind == wire.KindFloorRequest && candidate.isLeader:
 			// Any parent forwards a floor request, but the leader saves a hop.
 			targets = slices.Insert(targets, 0, candidate)

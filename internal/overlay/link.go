@@ -223,11 +223,12 @@ func (o *Overlay) updateLink(previous Member, entry *memberEntry) {
 // maintainLinks runs once per tick.
 func (o *Overlay) maintainLinks() {
 	now := o.env.Scheduler.Now()
+	retryInterval := o.computeRetryInterval()
 	for _, link := range o.linkList {
 		link.trimHeldMessages(now)
 		isInUse := link.watchCount > 0 || now.Sub(link.lastUsedAt) < linkIdleTimeout
 		if isInUse {
-			o.sendHeartbeatIfDue(link)
+			o.sendHeartbeatIfDue(link, retryInterval)
 			o.reportFailureIfDue(link)
 			continue
 		}

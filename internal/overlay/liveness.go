@@ -20,8 +20,11 @@ const (
 	maxProbeRoundTrip = 500 * time.Millisecond
 	// handshakeTimeout is the least time between the first dial and a verdict.
 	handshakeTimeout = 750 * time.Millisecond
-	// A peer that is down is pinged on every tick for fastRetryPeriod, then every heartbeatInterval.
-	fastRetryPeriod = 30 * time.Second
+	// A peer that is down is pinged as computeRetryInterval says for fastRetryPeriod, then every
+	// heartbeatInterval.
+	fastRetryPeriod      = 30 * time.Second
+	retryIntervalPerPeer = 100 * time.Millisecond
+	maxRetryInterval     = 2500 * time.Millisecond
 	// An answer after the verdict shows overload, which elections would make worse. Beyond the first,
 	// each one stretches probeInterval. Their count halves in about 6 s (journal/overlay.md).
 	maxProbeStretch = 10
@@ -141,7 +144,19 @@ func estimateRoundTrip(session *transport.Session) time.Duration {
 	return min(session.RoundTripTime(), maxProbeRoundTrip)
 }
 
-func (o *Overlay) sendHeartbeatIfDue(link *link) {
+// computeRetryInterval returns the mean time between the pings to a peer that has recently failed.
+// It grows with the number of such peers, so that after a partition they return one after another,
+// and their ranges do not all catch up in the same instant.
+func (o *Overlay) computeRetryInterval() (interval time.Duration) {
+	for _, link := range o.linkList {
+		if link.isDown {
+			interval += retryIntervalPerPeer
+		}
+	}
+	return min(interval, maxRetryInterval)
+}
+
+func (o *Overlay) sendHeartbeatIfDue(link *link, retryInterval time.Duration) {
 	now := o.env.Scheduler.Now()
 	if link.watchCount > 0 {
 		o.dialIfRequired(link)
@@ -157,7 +172,7 @@ func (o *Overlay) sendHeartbeatIfDue(link *link) {
 	}
 	link.nextHeartbeatAt = now.Add(heartbeatInterval - tickInterval/2)
 	if link.isDown && now.Sub(link.unhealthySince) < fastRetryPeriod {
-		link.nextHeartbeatAt = now
+		link.nextHeartbeatAt = now.Add(o.env.AddJitter(retryInterval))
 	}
 	o.sendPing(link, link.outbound, true)
 	o.scheduleProbe(link, now.Add(o.getProbeInterval()+estimateRoundTrip(link.outbound)))

@@ -178,6 +178,8 @@ func (r *Range) startCampaign() {
 		r.startRecovery(0)
 	case !r.configuration.canVote(r.replicaID):
 		r.broadcastNotice(wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY)
+	case !r.configuration.hasQuorum(r.isReachable):
+		// reviewLeader schedules a campaign when a member returns.
 	case r.isDurable():
 		r.election.campaignedAt = r.host.env.Scheduler.Now()
 		r.callRaft(func(node *raft.RawNode) { _ = node.Campaign() })
