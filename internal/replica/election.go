@@ -40,6 +40,7 @@ type election struct {
 	// attemptCount and termCount are the campaigns and the new terms since the last live leader.
 	attemptCount, termCount int
 	campaignedAt            clock.Time
+	wasCutOff               bool
 	queriedAt               clock.Time
 	// The leader of failedTerm was last found to be down at failedAt.
 	failedTerm uint64
@@ -87,8 +88,17 @@ func (r *Range) reviewLeader(server wire.ID) {
 		}
 		r.updateElectionTimer()
 	case isMember && r.leaderID == raft.None && r.election.role != raft.StateCandidate:
-		r.scheduleFirstCampaign()
+		r.scheduleFirstCampaign(r.getProbeAllowance())
 	}
+}
+
+// getProbeAllowance returns how long a replica that was cut off waits for the probe of a leader
+// that the others have probably elected.
+func (r *Range) getProbeAllowance() time.Duration {
+	if r.election.wasCutOff {
+		return maxProbeJitter + campaignStagger + r.estimateRoundTrip()
+	}
+	return 0
 }
 
 // forgetLeader starts an election if replicaID is the leader that this replica follows.
@@ -105,7 +115,7 @@ func (r *Range) beginElection() {
 	if r.node == nil {
 		return
 	}
-	r.scheduleFirstCampaign()
+	r.scheduleFirstCampaign(0)
 	preVote := r.election.deferredPreVote
 	r.election.deferredPreVote = nil
 	if preVote != nil && r.host.env.Scheduler.Since(r.election.deferredAt) < deferredPreVoteLifetime {
@@ -115,7 +125,7 @@ func (r *Range) beginElection() {
 }
 
 // scheduleFirstCampaign staggers the campaigns in the order of preference, which avoids split votes.
-func (r *Range) scheduleFirstCampaign() {
+func (r *Range) scheduleFirstCampaign(delay time.Duration) {
 	rank := 0
 	for _, m := range r.listLeaderCandidates() {
 		if m.id == r.replicaID {
@@ -124,7 +134,7 @@ func (r *Range) scheduleFirstCampaign() {
 		rank++
 	}
 	r.election.attemptCount = 0
-	delay := time.Duration(rank) * (campaignStagger + r.estimateRoundTrip())
+	delay += time.Duration(rank) * (campaignStagger + r.estimateRoundTrip())
 	r.election.timer.ResetIfEarlier(r.host.env.Scheduler.Now().Add(delay))
 }
 
@@ -149,7 +159,7 @@ func (r *Range) updateElectionTimer() {
 	case r.node == nil:
 	case r.hasLiveLeader():
 		r.election.timer.Stop()
-		r.election.attemptCount, r.election.termCount = 0, 0
+		r.election.attemptCount, r.election.termCount, r.election.wasCutOff = 0, 0, false
 	case !r.election.timer.IsArmed():
 		r.postponeCampaign()
 	}
@@ -180,6 +190,7 @@ func (r *Range) startCampaign() {
 		r.broadcastNotice(wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY)
 	case !r.configuration.hasQuorum(r.isReachable):
 		// reviewLeader schedules a campaign when a member returns.
+		r.election.wasCutOff = r.election.attemptCount > maxPreVoteDoublings
 	case r.isDurable():
 		r.election.campaignedAt = r.host.env.Scheduler.Now()
 		r.callRaft(func(node *raft.RawNode) { _ = node.Campaign() })

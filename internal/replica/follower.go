@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// maxProbeJitter spreads the probes of the many idle ranges that two servers share.
+	maxProbeJitter = 500 * time.Millisecond
 	// maxCaughtUpLag is how many committed entries a follower may lack and still count as caught up.
 	maxCaughtUpLag = 256
 	// rollbackRejectionCount is how many consecutive rejections of an acknowledged entry show that
@@ -120,15 +122,18 @@ func (r *Range) recordResponse(response *raftpb.Message) {
 	}
 }
 
-// probeFollower makes a leader verify the log of a replica that may have restarted or missed entries.
-func (r *Range) probeFollower(replicaID uint64) {
+// probeFollower makes a leader verify, after delay, the log of a replica that may have restarted or missed entries.
+func (r *Range) probeFollower(replicaID uint64, delay time.Duration) {
 	if r.leadership == nil || replicaID == r.replicaID {
 		return
 	}
 	state := r.getFollower(replicaID)
 	state.commit, state.caughtUpSince = 0, 0
 	r.callRaft(func(node *raft.RawNode) { node.ReportUnreachable(replicaID) })
-	r.scheduleRetransmission()
+	if l := r.leadership; l != nil {
+		l.retransmitDelay = minRetransmitDelay
+		l.retransmitTimer.ResetIfEarlier(r.host.env.Scheduler.Now().Add(delay + minRetransmitDelay + r.estimateRoundTrip()))
+	}
 }
 
 // handleFollowerAbsence sends a new learner its first snapshot, or marks a replica as lost.

@@ -156,7 +156,7 @@ func (r *Range) handleMemberChange(server wire.ID) {
 	case r.leadership != nil:
 		for _, m := range r.configuration.members {
 			if m.server == server {
-				r.probeFollower(m.id)
+				r.probeFollower(m.id, time.Duration(r.host.env.Random.Int64N(int64(maxProbeJitter))))
 			}
 		}
 		r.scheduleHandoffStep(0)

@@ -94,7 +94,7 @@ func (r *Range) expediteRecovery(server wire.ID) {
 func (r *Range) handleRecoveryQuery(sender member, query *wire.RangeRecoveryQuery) {
 	r.forgetLeader(sender.id)
 	r.getFollower(sender.id).lostBootID = 0
-	r.probeFollower(sender.id)
+	r.probeFollower(sender.id, 0)
 	recorded := r.hardState.PeerLineages[sender.id]
 	if !query.IsContinuous && recorded != query.Lineage {
 		r.recordPeerLineage(sender.id, query.Lineage)

@@ -53,7 +53,7 @@ func (r *Range) continueTransfer() {
 		r.callRaft(func(node *raft.RawNode) { node.TransferLeader(l.transferTarget) })
 		return
 	}
-	r.probeFollower(l.transferTarget)
+	r.probeFollower(l.transferTarget, 0)
 	if r.leadership != l {
 		return
 	}
