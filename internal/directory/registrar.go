@@ -63,7 +63,7 @@ func (r *registrar) handleRequest(session *transport.Session, request *wire.Regi
 	if r.findUnacknowledgedProfile(b) != nil {
 		b.pushCount = 0
 		r.pushProfile(b)
-	} else if !request.IsAcknowledgement {
+	} else if !request.IsAcknowledgement && !session.IsValidatingAddress() {
 		session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{IsRegistered: true})
 	}
 }

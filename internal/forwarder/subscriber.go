@@ -189,7 +189,7 @@ func (t *stream) admitSubscribers() {
 }
 
 // admitSubscriber starts delivery once child is authorized, and replies once this server receives
-// the group's frames. It may remove child.
+// the group's frames and has validated the address of child. It may remove child.
 func (t *stream) admitSubscriber(child *subscriber) {
 	if !child.isServer && !t.authorizeHandset(child) {
 		return
@@ -197,7 +197,7 @@ func (t *stream) admitSubscriber(child *subscriber) {
 	if child.mode != child.requestedMode {
 		t.changeMode(child)
 	}
-	if child.isReplyDue && (child.isServer && !child.isEntry || t.canDeliver()) {
+	if child.isReplyDue && !child.session.IsValidatingAddress() && (child.isServer && !child.isEntry || t.canDeliver()) {
 		child.isReplyDue = false
 		t.sendReply(child)
 	}

@@ -179,3 +179,15 @@ func TestHandsetReturnsAfterEveryKnownServerWasReplaced(t *testing.T) {
 	outage.End()
 	f.requireWithin(2*time.Second, f.members[1].IsReceiving)
 }
+
+func TestLostPathResponseDuringSilenceCostsNoBurst(t *testing.T) {
+	f := startHotGroup(t)
+	listener := f.members[1]
+	f.InjectHandsetFault(workload.ActionRoam, listener).End()
+	f.RunFor(10 * time.Millisecond)
+	listener.Uplink.Blocked = true
+	f.RunFor(150 * time.Millisecond)
+	listener.Uplink.Blocked = false
+	f.RunFor(500 * time.Millisecond)
+	require.NoError(t, f.VerifyBurst(f.group))
+}

@@ -51,6 +51,10 @@ func (s *Session) observeSource(source netip.AddrPort, datagramSize int) {
 	}
 }
 
+// IsValidatingAddress reports whether the peer has moved and not yet answered the challenge. Only a
+// further datagram repeats a challenge, so a refresh must stay unconfirmed until this is false.
+func (s *Session) IsValidatingAddress() bool { return s.candidate != nil }
+
 // selectDestination returns the candidate address while its credit lasts, else the validated one.
 func (s *Session) selectDestination(datagramSize int) netip.AddrPort {
 	if path := s.candidate; path != nil && path.creditBytes >= datagramSize {
