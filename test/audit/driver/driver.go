@@ -44,7 +44,7 @@ type Config struct {
 type driver struct {
 	Config
 	members       []member
-	credentials   map[string]*client.Credentials
+	credentials   []*client.Credentials // By member index.
 	workDirectory string
 	origin        client.Time
 	writer        *record.Writer
@@ -109,7 +109,7 @@ func (d *driver) recordStalls(ctx context.Context) {
 func (d *driver) getTime() time.Duration { return client.Now().Sub(d.origin) }
 
 func (d *driver) buildClientConfig(memberIndex int) client.Config {
-	return client.Config{Credentials: d.credentials[d.members[memberIndex].name], Servers: d.Servers, Site: d.Sites[memberIndex%len(d.Sites)]}
+	return client.Config{Credentials: d.credentials[memberIndex], Servers: d.Servers, Site: d.Sites[memberIndex%len(d.Sites)]}
 }
 
 // sleepFor reports whether duration passed before ctx ended.

@@ -9,9 +9,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
+
 	"ringtalk/client"
 	"ringtalk/test/audit/record"
 )
+
+const maxConcurrentEnrollments = 16
 
 func (d *driver) enrollRoster(ctx context.Context) error {
 	roster := []byte("name,groups,receive_only_groups,tags\n")
@@ -54,17 +58,20 @@ func (d *driver) enrollHandsets(ctx context.Context, codesPath string) error {
 	for _, row := range rows {
 		codes[row[0]] = row[1]
 	}
-	d.credentials = map[string]*client.Credentials{}
-	for _, m := range d.members {
-		path := filepath.Join(d.workDirectory, m.name+".credentials")
-		if _, err := d.runCommand(ctx, "enroll", codes[m.name], path); err != nil {
+	d.credentials = make([]*client.Credentials, len(d.members))
+	enrollments, ctx := errgroup.WithContext(ctx)
+	enrollments.SetLimit(maxConcurrentEnrollments)
+	for index, m := range d.members {
+		enrollments.Go(func() error {
+			path := filepath.Join(d.workDirectory, m.name+".credentials")
+			_, err := d.runCommand(ctx, "enroll", codes[m.name], path)
+			if err == nil {
+				d.credentials[index], err = client.LoadCredentials(path)
+			}
 			return err
-		}
-		if d.credentials[m.name], err = client.LoadCredentials(path); err != nil {
-			return err
-		}
+		})
 	}
-	return nil
+	return enrollments.Wait()
 }
 
 // recordFinalMembers reads back what the confirmed changes should have left.
