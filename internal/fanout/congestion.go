@@ -17,6 +17,13 @@ const (
 	congestedSilence = 65 * time.Millisecond
 )
 
+// talkAck is the first acknowledgement of a talker's frames before end.
+type talkAck struct {
+	end        uint32
+	delay      time.Duration
+	receivedAt clock.Time
+}
+
 // IsCongested reports whether frames or acknowledgements have recently waited in a queue.
 func (s *Subscription) IsCongested() bool { return s.env.Scheduler.Now() < s.congestedUntil }
 
@@ -24,6 +31,22 @@ func (s *Subscription) IsCongested() bool { return s.env.Scheduler.Now() < s.con
 func (s *Subscription) observeQueueing(now clock.Time, excess, roundTrip time.Duration) {
 	if excess > minQueueingDelay+roundTrip/2 {
 		s.congestedUntil = now.Add(congestionMemory)
+	}
+}
+
+// observeAckDelay looks for a queue in the delays of consecutive batches. One late acknowledgement
+// may be that of a retransmission.
+func (s *Subscription) observeAckDelay(parent *parent, end uint32, delay time.Duration) {
+	now, session, previous := s.env.Scheduler.Now(), parent.getSession(), parent.latestAck
+	isConsecutive := now.Sub(previous.receivedAt) < PlayoutDeadline
+	if session == nil || isConsecutive && end <= previous.end {
+		return
+	}
+	parent.latestAck = talkAck{end, delay, now}
+	// Acknowledgements that arrive together were delayed by one event, which is over.
+	if isConsecutive && now.Sub(previous.receivedAt) > 2*wire.FrameDuration {
+		idleDelay := session.MinRoundTripTime()
+		s.observeQueueing(now, min(delay, previous.delay)-idleDelay-s.getProxyAllowance(parent), idleDelay)
 	}
 }
 

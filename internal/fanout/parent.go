@@ -77,9 +77,7 @@ type parent struct {
 	acknowledgedToken   uint64
 	talkUnansweredSince clock.Time
 	isTalkOverdue       bool
-	// ackDelay is that of the first acknowledgement of the frames before acknowledgedEnd.
-	ackDelay        time.Duration
-	acknowledgedEnd uint32
+	latestAck           talkAck
 	// overdueTimes are the last two instants at which acknowledgements became overdue, the older first.
 	overdueTimes [2]clock.Time
 	// isSuspect is set when frames arrive late, until the parent answers a Subscribe promptly.

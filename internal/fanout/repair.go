@@ -23,9 +23,9 @@ const (
 	// roundAllowance is added to a round trip before a round has failed.
 	roundAllowance   = 8 * time.Millisecond
 	minRoundInterval = 25 * time.Millisecond
-	// maxNackPostponement applies when several rounds fit, so that a scheduling delay at the
-	// talker or the server does not make every listener ask at once.
-	maxNackPostponement = 20 * time.Millisecond
+	// maxNackPostponement keeps a short delay at the talker or the server from making every
+	// listener ask at once.
+	maxNackPostponement = 25 * time.Millisecond
 	// parentProbeSilence is how long a parent may be silent during repair before it is probed.
 	parentProbeSilence = 250 * time.Millisecond
 )
@@ -111,7 +111,7 @@ func (r *Receiver) requestRepair() {
 	if state.remainingNacks == 0 {
 		roundTime := max(roundTrip+roundAllowance, minRoundInterval)
 		if state.roundCount == 0 {
-			slack := missing.deadline.Sub(missing.overdueAt) - 4*roundTime
+			slack := missing.deadline.Sub(missing.overdueAt) - roundTime - 2*lastRoundMargin
 			state.nextRound = missing.overdueAt.Add(min(max(slack, 0), maxNackPostponement))
 		}
 		if now < state.nextRound {
@@ -143,11 +143,13 @@ func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Durati
 	case missing.hasSuccessor:
 		// A later frame shows that this one is lost, and that the burst of losses is over.
 		state.remainingNacks, state.copyCount = lastRoundNackCount, 1
+	case r.IsCongested() && untilLastRound > -lastRoundMargin:
+		// The full round follows only if the silence lasts, and then saves the later frames.
+		state.remainingNacks, state.copyCount = congestedNackCount, 2
+		state.nextRound = now.Add(min(roundTime, maxFollowUpDelay))
 	case state.abandoned == missing.sequence+1 || remainingTime < 0:
 		// Only later frames can be saved. The talker may be silent, so the interval doubles.
 		state.nextRound, state.copyCount = state.nextRound.Add(max(-remainingTime, 0)), 2
-	case r.IsCongested():
-		state.abandoned, state.remainingNacks, state.copyCount = missing.sequence+1, congestedNackCount, 2
 	default:
 		state.abandoned, state.remainingNacks, state.copyCount = missing.sequence+1, lastRoundNackCount, 2
 		state.nextRound = now.Add(min(roundTime, maxFollowUpDelay))

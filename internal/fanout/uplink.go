@@ -96,12 +96,7 @@ func (s *Subscription) RecordTalkAck(server wire.ID, end uint32, delay time.Dura
 		return false
 	}
 	parent.talkUnansweredSince = 0
-	if session := parent.getSession(); session != nil && end != parent.acknowledgedEnd {
-		// One late acknowledgement may be that of a retransmission. Two in a row show a queue.
-		idleDelay := session.MinRoundTripTime()
-		s.observeQueueing(s.env.Scheduler.Now(), min(delay, parent.ackDelay)-idleDelay-s.getProxyAllowance(parent), idleDelay)
-		parent.acknowledgedEnd, parent.ackDelay = end, delay
-	}
+	s.observeAckDelay(parent, end, delay)
 	if delay > failingAckDelay {
 		parent.failingUntil = s.env.Scheduler.Now().Add(bypassDuration)
 	}

@@ -110,10 +110,11 @@ func (t *stream) repeatTakeover(first uint32) {
 	if oldest := t.buffer.FindPlayable(now, first); oldest == nil || now.Sub(oldest.Capture) < minTakeoverAge {
 		return
 	}
-	for _, child := range t.subscribers {
-		if !child.isServer && !t.isDelegated(child) && t.isBurstFor(child) {
-			child.session.Flush()
-			for range takeoverCopyCount {
+	// If the repair budget runs out, every listener has had the same number of copies.
+	for range takeoverCopyCount {
+		for _, child := range t.subscribers {
+			if !child.isServer && !t.isDelegated(child) && t.isBurstFor(child) {
+				child.session.Flush()
 				t.sendBacklog(child, first, 0)
 			}
 		}
