@@ -7,6 +7,10 @@ def shorten_run: .duration_s = 30 | .finish_s = 2;
 def scale_load($factor):
   shorten_run | .handsets *= $factor | .groups.count *= $factor | .talk.requests_per_s *= $factor;
 def reduce_ring: scale_load(0.3) | .servers = 9;
+# Each server gets the sessions, subscriptions and requests of one in a 30-server ring under the full storm.
+def concentrate_load:
+  .servers = 3 | .handsets = 8000 | .groups.per_handset = 1 | .incidents[0].members = 200 | .finish_s = 10
+  | .faults = [{at_s: 30, action: "isolate", target: "site", count: 1, duration_s: 10}];
 
 def apply_variant($name):
   if $name == .name then .
@@ -21,6 +25,8 @@ def apply_variant($name):
   elif $name == "incident.churn_50_planned" then set_relays(50; 0)
   elif $name == "incident.members_200" then set_members(200)
   elif $name == "incident.members_20000" then set_members(20000)
+  elif $name == "storm_small.long_idle" then .idle_s = 12 | .finish_s = 10
+  elif $name == "storm_small.servers_3" then concentrate_load
   elif $name == "steady.short" then shorten_run
   elif $name == "steady.small" then reduce_ring
   elif $name == "steady.one_frame" then reduce_ring | .frames_per_datagram = 1

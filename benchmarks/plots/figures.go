@@ -49,7 +49,10 @@ func buildFailoverPanels(reports []report) []panel {
 
 func buildCostPanels(reports []report) []panel {
 	var byLoad, byRingSize series
-	for _, run := range reports {
+	for index, run := range reports {
+		if slices.ContainsFunc(reports[index+1:], func(later report) bool { return later.Name == run.Name }) {
+			continue
+		}
 		if run.Name == "steady.short" || strings.HasPrefix(run.Name, "steady.handsets_") {
 			byLoad.addPoint(run.ListenerFramesPerSecond/1000, run.NanosecondsPerFrame/1000)
 		}
