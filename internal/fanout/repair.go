@@ -111,7 +111,8 @@ func (r *Receiver) requestRepair() {
 	if state.remainingNacks == 0 {
 		roundTime := max(roundTrip+roundAllowance, minRoundInterval)
 		if state.roundCount == 0 {
-			slack := missing.deadline.Sub(missing.overdueAt) - roundTime - 2*lastRoundMargin
+			// The answer to the first round must still be able to prevent the last.
+			slack := r.getRemainingTime(missing.overdueAt, missing, roundTime) - roundTime - r.repairTime - lastRoundMargin
 			state.nextRound = missing.overdueAt.Add(min(max(slack, 0), maxNackPostponement))
 		}
 		if now < state.nextRound {
@@ -128,11 +129,18 @@ func (r *Receiver) requestRepair() {
 	state.timer.ResetAt(state.nextNack)
 }
 
-func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Duration) {
-	state, remainingTime := &r.repair, missing.deadline.Sub(now)
+// getRemainingTime returns how long after now playback waits for missing. If no round fits into
+// that time, it returns the time until the deadline.
+func (r *Receiver) getRemainingTime(now clock.Time, missing gap, roundTime time.Duration) time.Duration {
+	remainingTime := missing.deadline.Sub(now)
 	if awaited := remainingTime - (PlayoutDeadline - r.waitLimit); awaited > roundTime/2 {
-		remainingTime = awaited
+		return awaited
 	}
+	return remainingTime
+}
+
+func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Duration) {
+	state, remainingTime := &r.repair, r.getRemainingTime(now, missing, roundTime)
 	state.requested, state.nextNack, state.nextRound = missing.sequence, now, now.Add(roundTime)
 	state.remainingNacks, state.sentNackCount, state.copyCount = 1, 0, MaxCopyCount
 	state.roundCount++
