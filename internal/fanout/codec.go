@@ -90,6 +90,19 @@ func SendRange(session *transport.Session, kind wire.Kind, frames wire.FrameRang
 	session.SendWithOptions(kind, message[:], transport.SendOptions{IsDeferrable: kind == wire.KindBurstAck})
 }
 
+// NewFramesHandler returns the handler of wire.KindFrames, which decodes with c. receiveBatch reports
+// whether the node subscribes to the batch's group; if not, the sender's subscription is ended.
+func (c *Codec) NewFramesHandler(scheduler *clock.Scheduler, endpoint *transport.Endpoint, receiveBatch func(*transport.Session, *wire.FrameBatch) bool) func(*transport.Session, []byte) {
+	return func(session *transport.Session, message []byte) {
+		now := scheduler.Now()
+		if batch, err := c.Decode(now, session, message); err != nil {
+			endpoint.CountDrop(transport.DropMalformed)
+		} else if !receiveBatch(session, batch) {
+			Unsubscribe(now, session, batch.Group)
+		}
+	}
+}
+
 // HandleRange registers the handler of a kind whose payload is a wire.FrameRange.
 func HandleRange(endpoint *transport.Endpoint, kind wire.Kind, access transport.Access, handler func(*transport.Session, wire.FrameRange)) {
 	endpoint.Handle(kind, access, func(session *transport.Session, message []byte) {

@@ -29,7 +29,7 @@ func (c upstreamConnector) GetSession(server wire.ID) *transport.Session {
 }
 
 func (s *Service) registerUpstreamHandlers() {
-	s.endpoint.Handle(wire.KindFrames, transport.FromServers, s.handleUpstreamFrames)
+	s.endpoint.Handle(wire.KindFrames, transport.FromServers, s.codec.NewFramesHandler(s.env.Scheduler, s.endpoint, s.receiveUpstreamBatch))
 	transport.HandleProto(s.endpoint, wire.KindSubscribeReply, transport.FromServers, s.handleUpstreamReply)
 	transport.HandleProto(s.endpoint, wire.KindRouteChanged, transport.FromServers, func(session *transport.Session, notice *wire.RouteChanged) {
 		if t := s.findUpstreamUser(wire.ParseID(notice.Group)); t != nil {
@@ -161,17 +161,10 @@ func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.Su
 	}
 }
 
-func (s *Service) handleUpstreamFrames(session *transport.Session, message []byte) {
-	now := s.env.Scheduler.Now()
-	batch, err := s.codec.Decode(now, session, message)
-	if err != nil {
-		s.endpoint.CountDrop(transport.DropMalformed)
-		return
-	}
+func (s *Service) receiveUpstreamBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	t := s.findUpstreamUser(batch.Group)
-	if t == nil {
-		fanout.Unsubscribe(now, session, batch.Group)
-		return
+	if t != nil {
+		t.forwardFrames(t.upstream.HandleBatch(session, batch, fanout.FromParent), fanout.FromParent, batch.Flags)
 	}
-	t.forwardFrames(t.upstream.HandleBatch(session, batch, fanout.FromParent), fanout.FromParent, batch.Flags)
+	return t != nil
 }

@@ -11,6 +11,7 @@ import (
 // registerHandlers passes each message to the call of its group.
 func (h *Handset) registerHandlers() {
 	h.endpoint.OnEstablished(h.handleEstablished)
+	h.handleFrames = h.codec.NewFramesHandler(h.env.Scheduler, h.endpoint, h.receiveParentBatch)
 	h.endpoint.Handle(wire.KindFrames, transport.FromServers, h.handleFrames)
 	h.endpoint.Handle(wire.KindRelayBundle, transport.FromServers, h.handleRelayBundle)
 	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
@@ -69,16 +70,10 @@ func (h *Handset) handleRediscovered(server wire.ID, address netip.AddrPort) {
 	}
 }
 
-func (h *Handset) handleFrames(session *transport.Session, message []byte) {
-	now := h.env.Scheduler.Now()
-	batch, err := h.codec.Decode(now, session, message)
-	if err != nil {
-		h.endpoint.CountDrop(transport.DropMalformed)
-		return
-	}
-	if c := h.findCall(batch.Group); c != nil {
+func (h *Handset) receiveParentBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
+	c := h.findCall(batch.Group)
+	if c != nil {
 		c.receiveBatch(session, batch, fanout.FromParent)
-	} else {
-		fanout.Unsubscribe(now, session, batch.Group)
 	}
+	return c != nil
 }

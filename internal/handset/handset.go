@@ -42,8 +42,10 @@ type Handset struct {
 	relay      relayRole
 	connection connectionMonitor
 	codec      fanout.Codec
-	stats      Stats
-	isClosed   bool
+	// handleFrames processes a batch from a parent, also one inside a relay bundle.
+	handleFrames func(*transport.Session, []byte)
+	stats        Stats
+	isClosed     bool
 
 	// Events wait here until the protocol code has returned, so that callbacks see a consistent state.
 	pendingEvents []Event
