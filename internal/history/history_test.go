@@ -104,7 +104,7 @@ func TestSuspendedHoldEndsAtLeaseDeadline(t *testing.T) {
 	recorder := startHold(&records)
 	recorder.RecordSuspend(1)
 	recorder.RecordOnline(2)
-	require.True(t, recorder.HasOpenPress("g"))
+	require.NotNil(t, recorder.findPress("g"))
 	recorder.RecordSuspend(3)
 	recorder.RecordOnline(9_000_000)
 	assert.Contains(t, records, Record{Type: TypeFloorEnd, Time: 3_000_000, Request: "a/1", Reason: "lease_expired", FrameCount: 1})

@@ -35,9 +35,6 @@ func (r *Recorder) RecordJoin(now Time, group string, isIncident bool) {
 	r.sink.Add(&Record{Type: TypeJoin, Time: now, Handset: r.handset, Group: group, Incident: isIncident})
 }
 
-// HasOpenPress reports whether the last press in group has been neither refused nor ended.
-func (r *Recorder) HasOpenPress(group string) bool { return r.findPress(group) != nil }
-
 // RecordPress records a press in a group that has no open press. Call it before Handset.Press,
 // which may report an event at once.
 func (r *Recorder) RecordPress(now Time, group string, priority handset.Priority) {
