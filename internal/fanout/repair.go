@@ -27,7 +27,8 @@ const (
 	// listener ask at once.
 	maxNackPostponement = 25 * time.Millisecond
 	// parentProbeSilence is how long a parent may be silent during repair before it is probed.
-	parentProbeSilence = 250 * time.Millisecond
+	parentProbeSilence    = 250 * time.Millisecond
+	congestedProbeSilence = 2 * parentProbeSilence
 )
 
 type repairState struct {
@@ -180,7 +181,21 @@ func (r *Receiver) sendNack(sequence uint32) {
 			SendRange(session, wire.KindNack, nack)
 		}
 	}
-	if r.env.Scheduler.Since(r.buffer.lastArrival) > parentProbeSilence && !r.IsCongested() {
-		r.ProbeParents(parentProbeSilence)
+	r.probeSilentParents(target)
+}
+
+// probeSilentParents checks whether a parent's failure is why no frames arrive. During congestion
+// it waits longer and asks only target, since a server with a queue still sends something.
+func (r *Receiver) probeSilentParents(target *parent) {
+	now, lastArrival := r.env.Scheduler.Now(), r.buffer.lastArrival
+	switch probeAt := lastArrival.Add(congestedProbeSilence); {
+	case !r.IsCongested():
+		if now.Sub(lastArrival) > parentProbeSilence {
+			r.ProbeParents(parentProbeSilence)
+		}
+	case now < probeAt:
+		r.repair.nextRound = min(r.repair.nextRound, probeAt)
+	case target != nil:
+		r.probeParent(target, parentProbeSilence)
 	}
 }

@@ -151,11 +151,15 @@ func (s *Subscription) GetPrimarySession() *transport.Session {
 // that has failed or restarted is noticed before its next regular refresh.
 func (s *Subscription) ProbeParents(silence time.Duration) {
 	for _, parent := range s.parents {
-		session := parent.getSession()
-		if session != nil && parent.unansweredCount == 0 && s.env.Scheduler.Since(session.LastReceived()) > silence {
-			parent.unansweredCount++ // The silence counts as a first attempt.
-			s.RefreshParent(parent.id)
-		}
+		s.probeParent(parent, silence)
+	}
+}
+
+func (s *Subscription) probeParent(parent *parent, silence time.Duration) {
+	session := parent.getSession()
+	if session != nil && parent.unansweredCount == 0 && s.env.Scheduler.Since(session.LastReceived()) > silence {
+		parent.unansweredCount++ // The silence counts as a first attempt.
+		s.RefreshParent(parent.id)
 	}
 }
 

@@ -191,3 +191,21 @@ func TestLostPathResponseDuringSilenceCostsNoBurst(t *testing.T) {
 	f.RunFor(500 * time.Millisecond)
 	require.NoError(t, f.VerifyBurst(f.group))
 }
+
+func TestCongestedListenersBypassUnreachableReplica(t *testing.T) {
+	f := startSmallGroup(t)
+	talker, replicas := f.members[0], f.ListReplicas(f.group)
+	nearest := replicas[slices.IndexFunc(replicas, func(server *sim.Server) bool { return server.Site() == talker.Site() })]
+	f.startTalking(talker)
+	f.RunFor(time.Second)
+	for _, listener := range f.members[1:] {
+		listener.Downlink.Profile.Delay += 90 * time.Millisecond
+	}
+	f.RunFor(500 * time.Millisecond)
+	for _, listener := range f.members[1:] {
+		listener.SetLink(wideAreaLink)
+	}
+	f.CutAccess(nearest, f.members[1:])
+	f.RunFor(4 * time.Second)
+	f.requirePromises()
+}
