@@ -17,6 +17,11 @@ and 70 ms with that crash. A server that restarts while all of range 0 is down g
 peer in 10 to 430 ms. Until then it accepts the revoked certificate; refusing every handset instead
 would make all calls depend on that exchange.
 
+The audit showed that this was worse than stated. After a restart of all servers the list was empty everywhere until
+range 0 had a leader, also on its replicas, which had not written the commit index. A revoked operator could use the
+API meanwhile. Each server now stores its copy in a file. A stored copy can lack a later enrollment, so for 5 s, or until a
+newer list arrives, its refusals are not of the kind that makes a handset end its calls.
+
 ## Renewal against revocation
 
 "Revoke the certificates issued before now" has a race: the holder renews at a server that has not

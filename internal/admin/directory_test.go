@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -232,6 +233,27 @@ func TestRevocationStopsAudioAndSurvivesRestart(t *testing.T) {
 			_, err := lostClient.ListGroups(t.Context())
 			return strings.Contains(fmt.Sprint(err), "certificate revoked")
 		})
+	}
+}
+
+func TestRevocationSurvivesRestartWithoutItsRange(t *testing.T) {
+	f := startDirectoryFixture(t, localcluster.Config{ServerCount: 4})
+	lostCredentials := f.enrollHandset("dana", "operator")
+	f.changeHandset(directory.HandsetChange{Mode: directory.ModeRevoke, Name: "dana"})
+	time.Sleep(5 * time.Second) // The limit for a revocation to reach every server.
+	for _, server := range f.cluster.Servers() {
+		server.Kill()
+	}
+	// Each server runs alone, so no peer can send it the list.
+	for _, server := range f.cluster.Servers() {
+		require.NoError(t, server.Start())
+		var err error
+		f.waitUntil("the server answers", func() bool {
+			_, err = f.newClient(lostCredentials).GetServerStatus(t.Context(), server.Name)
+			return !errors.Is(err, syscall.ECONNREFUSED)
+		})
+		assert.ErrorContains(t, err, "certificate revoked", server.Name)
+		server.Kill()
 	}
 }
 

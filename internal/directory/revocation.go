@@ -2,10 +2,13 @@ package directory
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/clock"
 	"ringtalk/internal/identity"
@@ -26,13 +29,42 @@ const (
 	// minimum after its start. So it learns the list even while revocationRange is unreachable.
 	minRevocationGossipInterval = 50 * time.Millisecond
 	maxRevocationGossipInterval = 30 * time.Second
+	// storedListGracePeriod is how long a restarted server may need to replace an outdated stored list.
+	storedListGracePeriod = 5 * time.Second
 )
 
-// Authorize returns an error that wraps identity.ErrRevoked if peer's certificate is revoked.
+// Authorize returns an error if peer's certificate is revoked. It wraps identity.ErrRevoked, which
+// ends the handset's calls, unless the list was just restored and may lack a new enrollment.
 func (s *Service) Authorize(peer identity.Identity) error {
-	if revocation := s.revocations.entries[peer.ID]; revocation != nil && peer.IssuedAt.Unix() < revocation.MinIssuedAtS {
-		return fmt.Errorf("%w: handset %q, issued at %s", identity.ErrRevoked, peer.Name, peer.IssuedAt.Format(time.RFC3339))
+	if revocation := s.revocations.entries[peer.ID]; revocation == nil || peer.IssuedAt.Unix() >= revocation.MinIssuedAtS {
+		return nil
 	}
+	cause := identity.ErrRevoked
+	if s.env.Scheduler.Now() < s.revocations.provisionalUntil {
+		cause = errRevokedInStoredList
+	}
+	return fmt.Errorf("%w: handset %q, issued at %s", cause, peer.Name, peer.IssuedAt.Format(time.RFC3339))
+}
+
+var errRevokedInStoredList = errors.New("certificate revoked before the server's restart")
+
+// OnRevocationChange sets the observer that runs when this server adopts a newer revocation list.
+func (s *Service) OnRevocationChange(observer func()) { s.revocations.notifyChange = observer }
+
+// ExportRevocations encodes this server's revocation list for RestoreRevocations.
+func (s *Service) ExportRevocations() []byte {
+	encoded, _ := proto.Marshal(s.revocations.encodeDifference(nil)) // Its strings were valid when decoded.
+	return encoded
+}
+
+// RestoreRevocations adopts the list of the previous run. Any newer list replaces it.
+func (s *Service) RestoreRevocations(encoded []byte) error {
+	var list wire.RevocationList
+	if err := proto.Unmarshal(encoded, &list); err != nil {
+		return err
+	}
+	s.revocations.adoptList(&list)
+	s.revocations.provisionalUntil = s.env.Scheduler.Now().Add(storedListGracePeriod)
 	return nil
 }
 
@@ -55,6 +87,9 @@ type revocationCache struct {
 	pushTimer      *clock.Timer
 	gossipTimer    *clock.Timer
 	gossipInterval time.Duration
+	notifyChange   func()
+	// provisionalUntil is the end of the grace period of a restored list.
+	provisionalUntil clock.Time
 }
 
 func newRevocationCache(service *Service) *revocationCache {
@@ -63,6 +98,7 @@ func newRevocationCache(service *Service) *revocationCache {
 		entries:        map[wire.ID]*wire.Revocation{},
 		confirmed:      map[wire.ID]*wire.DirectoryRevision{},
 		gossipInterval: minRevocationGossipInterval,
+		notifyChange:   func() {},
 	}
 	c.pushTimer = service.env.Scheduler.NewTimer(c.pushList)
 	c.gossipTimer = service.env.Scheduler.AfterFunc(0, c.gossipRevision)
@@ -123,7 +159,7 @@ func (c *revocationCache) handleStatus(session *transport.Session, status *wire.
 // encodeDifference returns what a server with the base revision lacks.
 func (c *revocationCache) encodeDifference(base *wire.DirectoryRevision) *wire.RevocationList {
 	list := &wire.RevocationList{Revision: c.revision}
-	if base.GetGeneration() == c.revision.Generation {
+	if base.GetGeneration() == c.revision.GetGeneration() {
 		list.BaseVersion = base.GetVersion()
 	}
 	for _, revocation := range c.entries {
@@ -136,6 +172,11 @@ func (c *revocationCache) encodeDifference(base *wire.DirectoryRevision) *wire.R
 }
 
 func (c *revocationCache) handleList(session *transport.Session, list *wire.RevocationList) {
+	c.adoptList(list)
+	session.SendProto(wire.KindRevocationStatus, &wire.RevocationStatus{Revision: c.revision})
+}
+
+func (c *revocationCache) adoptList(list *wire.RevocationList) {
 	isComplete := list.BaseVersion == 0
 	hasBase := list.Revision.GetGeneration() == c.revision.GetGeneration() && list.BaseVersion <= c.revision.GetVersion()
 	if list.Revision.IsAfter(c.revision) && (isComplete || hasBase) {
@@ -147,11 +188,11 @@ func (c *revocationCache) handleList(session *transport.Session, list *wire.Revo
 		}
 		c.enforceRevision(list.Revision)
 	}
-	session.SendProto(wire.KindRevocationStatus, &wire.RevocationStatus{Revision: c.revision})
 }
 
 // enforceRevision records the revision of c.entries and closes the sessions that they revoke.
 func (c *revocationCache) enforceRevision(revision *wire.DirectoryRevision) {
-	c.revision = revision
+	c.revision, c.provisionalUntil = revision, 0
+	c.notifyChange()
 	c.service.endpoint.CloseSessions(func(peer identity.Identity) bool { return c.service.Authorize(peer) != nil })
 }

@@ -228,6 +228,30 @@ func TestRestartedServerLearnsRevocationsWithoutTheirRange(t *testing.T) {
 	})
 }
 
+func TestOutdatedStoredRevocationsEndNoCallAndAreReplaced(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	revokeHandset := func(name string) {
+		require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeRevoke, Name: name}))
+		s.requireRevoked(name, time.Second)
+	}
+	revokeHandset("first")
+	server, first := s.Servers[0], identity.Identity{ID: wire.HandsetID("first")}
+	stored := server.Node.Directory.ExportRevocations()
+	crash := s.InjectServerFault(workload.ActionKill, server)
+	s.RunFor(3 * time.Second)
+	revokeHandset("second")
+
+	crash.End()
+	server.Call(func() {
+		require.NoError(t, server.Node.Directory.RestoreRevocations(stored))
+		err := server.Node.Directory.Authorize(first)
+		assert.Error(t, err)
+		assert.NotErrorIs(t, err, identity.ErrRevoked)
+	})
+	s.requireRevoked("second", time.Second)
+	assert.ErrorIs(t, server.Node.Directory.Authorize(first), identity.ErrRevoked)
+}
+
 func TestOtherServersReportCrashOfRegistrar(t *testing.T) {
 	runSeeds(t, 30, func(t *testing.T, s *simulation) {
 		_, err := s.CreateGroup("north", false, s.Handsets)

@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"ringtalk/internal/clock"
+	"ringtalk/internal/identity"
+	"ringtalk/internal/transport"
+)
+
+const (
+	// sessionSaveDelay combines the writes for many handshakes.
+	sessionSaveDelay = 2 * time.Second
+	// revocationSaveDelay combines the writes for the changes of a batch.
+	revocationSaveDelay = 100 * time.Millisecond
+	// saveRetryDelay separates the attempts to write a file on a full disk.
+	saveRetryDelay = time.Second
+)
+
+// stateFile is a file of the data directory that carries part of the node's memory to the next run.
+type stateFile struct {
+	server *server
+	path   string
+	// saveTimer exports the state into contents, which holds only the latest.
+	saveTimer *clock.Timer
+	contents  chan []byte
+}
+
+// openStateFile passes the stored content, if there is any, to restore. The loop must not run yet.
+func (s *server) openStateFile(name string, restore func([]byte) error, export func() []byte) *stateFile {
+	f := &stateFile{server: s, path: filepath.Join(s.config.DataDirectory, name), contents: make(chan []byte, 1)}
+	stored, err := os.ReadFile(f.path)
+	if err == nil {
+		err = restore(stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Warn("ignoring a state file", "path", f.path, "error", err)
+	}
+	f.saveTimer = s.port.Environment().Scheduler.NewTimer(func() { replaceValue(f.contents, export()) })
+	return f
+}
+
+// scheduleSave belongs to the event loop.
+func (f *stateFile) scheduleSave(delay time.Duration) {
+	f.saveTimer.ResetIfEarlier(f.server.port.Environment().Scheduler.Now().Add(delay))
+}
+
+// writeChanges runs until ctx ends.
+func (f *stateFile) writeChanges(ctx context.Context) {
+	for isFailing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case content := <-f.contents:
+			err := identity.WriteSecretFile(f.path, content)
+			if err != nil {
+				if !isFailing {
+					f.server.logger.Warn("cannot write a state file", "path", f.path, "error", err)
+				}
+				_ = f.server.port.Post(func() { f.scheduleSave(saveRetryDelay) }) // It fails only at shutdown.
+			}
+			isFailing = err != nil
+		}
+	}
+}
+
+// watchSessions tells the handsets of the previous run to connect again.
+func (s *server) watchSessions() *stateFile {
+	endpoint := s.node.Endpoint
+	file := s.openStateFile("sessions", endpoint.ReportLostSessions, endpoint.ExportHandsetSessions)
+	endpoint.OnEstablished(func(session *transport.Session) {
+		if !session.Peer().IsServer() {
+			file.scheduleSave(sessionSaveDelay)
+		}
+	})
+	return file
+}
+
+// watchRevocations keeps revoked certificates invalid after a restart, before any peer has answered.
+func (s *server) watchRevocations() *stateFile {
+	service := s.node.Directory
+	file := s.openStateFile("revocations", service.RestoreRevocations, service.ExportRevocations)
+	service.OnRevocationChange(func() { file.scheduleSave(revocationSaveDelay) })
+	return file
+}
+
+// replaceValue stores value in a channel of capacity 1 that has a single sender.
+func replaceValue[T any](latest chan T, value T) {
+	select {
+	case <-latest:
+	default:
+	}
+	latest <- value
+}
