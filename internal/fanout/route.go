@@ -49,7 +49,7 @@ func (s *Subscription) getPrimary(now clock.Time) (primary *parent) {
 }
 
 // considerRoute decides on the route that sender named. Servers compute fan-out assignments from
-// their own view of the ring, so only the primary parent may change an assignment.
+// their own view of the ring, so only the primary parent may change an assignment, unless it may be cut off.
 func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 	if len(route.GetParents()) == 0 {
 		return
@@ -66,7 +66,7 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 		}
 	case order < 0 && !route.Delegated:
 		// The epoch fence: the sender has not heard of the latest handoff.
-	case primary != nil && primary != sender:
+	case primary != nil && primary != sender && (!primary.mayBeCutOff || sender.mayBeCutOff):
 		if primary.unansweredCount == 0 {
 			primary.nextSend = now
 		}
@@ -173,7 +173,10 @@ func (s *Subscription) assignModes(now clock.Time) {
 		s.settledSince = 0
 	}
 	if mayRetire {
-		s.removeParents(func(parent *parent) bool { return !parent.isAssigned })
+		isPrimaryCutOff := s.getPrimary(now).mayBeCutOff
+		s.removeParents(func(parent *parent) bool {
+			return !parent.isAssigned && (!isPrimaryCutOff || !parent.mayReachReplicas())
+		})
 	}
 	for _, parent := range s.parents {
 		if !parent.isAssigned {

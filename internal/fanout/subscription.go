@@ -82,6 +82,8 @@ type Subscription struct {
 	lastDiscovery    clock.Time
 	nextDiscovery    clock.Time
 	entryDeadline    clock.Time
+	// standbySearchCount counts the discoveries since every parent that answers may be cut off.
+	standbySearchCount int
 }
 
 // NewSubscription returns a subscription that starts at the scheduler's next Advance.
@@ -183,7 +185,10 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	if parent.isSuspect = parent.isSuspect && s.isSlow(now.Sub(clock.Time(reply.Nonce))); parent.isSuspect {
 		parent.bypass(now)
 	}
-	s.refusalCount, s.discoveryAttempt = 0, 0
+	s.refusalCount = 0
+	if !reply.MayBeCutOff {
+		s.discoveryAttempt, s.standbySearchCount = 0, 0
+	}
 	parent.isSelfAssigned = reply.Route.GetDelegated() && hasParent(reply.Route, server)
 	parent.mayBeCutOff = reply.MayBeCutOff
 	s.considerRoute(parent, reply.Route)
@@ -290,15 +295,18 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	parent.nextSend = now.Add(roundTrip + backoff)
 }
 
-// needsEntry reports whether no parent answers, or none has named a route within entryTimeout.
+// needsEntry reports whether no parent answers, none has named a route within entryTimeout, or all may be cut off.
 func (s *Subscription) needsEntry() bool {
-	return !slices.ContainsFunc(s.parents, (*parent).isResponsive) || s.route == nil && s.env.Scheduler.Now() >= s.entryDeadline
+	return !slices.ContainsFunc(s.parents, (*parent).isResponsive) || s.route == nil && s.env.Scheduler.Now() >= s.entryDeadline || s.needsStandby()
 }
 
 func (s *Subscription) discoverParents(now clock.Time) {
 	if now >= s.nextDiscovery {
 		s.lastDiscovery = now
 		s.nextDiscovery = now.Add(s.env.ComputeBackoff(minDiscoveryInterval, maxDiscoveryInterval, s.discoveryAttempt))
+		if s.needsStandby() {
+			s.standbySearchCount++
+		}
 		s.config.Discover(s.discoveryAttempt)
 		s.discoveryAttempt++
 	}

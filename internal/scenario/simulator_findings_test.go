@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/directory"
+	"ringtalk/internal/fanout"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/sim"
 	"ringtalk/internal/workload"
@@ -208,4 +209,18 @@ func TestCongestedListenersBypassUnreachableReplica(t *testing.T) {
 	f.CutAccess(nearest, f.members[1:])
 	f.RunFor(4 * time.Second)
 	f.requirePromises()
+}
+
+func TestListenersOfIsolatedSiteReplaceLostStandby(t *testing.T) {
+	f := startHotGroup(t)
+	isInSite := func(server *sim.Server) bool { return server.Site() == f.members[1].Site() }
+	standbys := slices.DeleteFunc(f.ListFanoutServers(f.group), func(server *sim.Server) bool {
+		return isInSite(server) || slices.Contains(f.ListReplicas(f.group), server)
+	})
+	require.NotEmpty(t, standbys)
+	f.InjectServerFault(workload.ActionIsolate, slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return !isInSite(server) })...)
+	f.RunFor(3 * time.Second)
+	f.InjectServerFault(workload.ActionKill, standbys...)
+	f.RunFor(fanout.RefreshInterval + 3*time.Second)
+	require.NoError(t, f.VerifyBurst(f.group))
 }
