@@ -42,6 +42,25 @@ func (l layout) isEqual(other layout) bool {
 // mayBeCutOff reports whether this server reaches no majority of the replicas.
 func (l layout) mayBeCutOff() bool { return 2*l.liveCount < len(l.replicas) }
 
+// redundancy is the best standby that the fan-out servers can offer a listener.
+type redundancy int
+
+const (
+	noStandby redundancy = iota
+	standbyInSameSite
+	standbyInOtherSite
+)
+
+func (l layout) getRedundancy() redundancy {
+	switch {
+	case len(l.fanoutServers) < 2:
+		return noStandby
+	case slices.ContainsFunc(l.fanoutServers, func(server overlay.Member) bool { return server.Site != l.fanoutServers[0].Site }):
+		return standbyInOtherSite
+	}
+	return standbyInSameSite
+}
+
 // ListFanoutServers returns the servers to which a group of memberCount members is delegated: in
 // each site, the successors of a position derived from the group's ID.
 func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Member {
@@ -92,11 +111,13 @@ func (t *stream) computeLayout() layout {
 
 // isUrgentChange reports whether subscribers must learn of a new layout before their next refresh.
 // They need not if servers have only returned, or if one of the replicas to which they all subscribe
-// has failed: after a partition, that would concern every handset at once.
+// has failed: after a partition, that would concern every handset at once. A server that returns to
+// give them a standby, or one in another site, is the exception.
 func (t *stream) isUrgentChange(current layout) bool {
 	previous, ring := t.layout, t.service.ring
 	return len(current.replicas) != len(previous.replicas) || len(current.fanoutServers) > 0 && current.mayBeCutOff() && !previous.mayBeCutOff() ||
-		current.usesRelays != previous.usesRelays || (len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
+		current.getRedundancy() > previous.getRedundancy() || current.usesRelays != previous.usesRelays ||
+		(len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
 		slices.ContainsFunc(previous.replicas, func(replica overlay.Member) bool { return !slices.Contains(current.replicas, replica) }) ||
 		slices.ContainsFunc(previous.fanoutServers, func(server overlay.Member) bool {
 			latest, _ := ring.GetMember(server.ID)

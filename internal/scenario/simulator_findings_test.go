@@ -224,3 +224,16 @@ func TestListenersOfIsolatedSiteReplaceLostStandby(t *testing.T) {
 	f.RunFor(fanout.RefreshInterval + 3*time.Second)
 	require.NoError(t, f.VerifyBurst(f.group))
 }
+
+func TestListenersWithoutStandbyLearnOfReturnedServer(t *testing.T) {
+	f := startConfiguredCluster(t, sim.Config{ServerCount: 3, SiteCount: 2})
+	f.createGroup(false, f.AddHandsets(120, handset.RelayConfig{}))
+	// The other two servers share a site.
+	returning := f.Servers[1]
+	outage := f.InjectServerFault(workload.ActionKill, returning)
+	f.RunFor(2 * fanout.RefreshInterval)
+	outage.End()
+	f.RunFor(3 * time.Second)
+	description := f.describeGroup(returning)
+	require.Equal(t, len(f.members), description.ListenerCount+description.StandbyCount)
+}
