@@ -85,6 +85,11 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	}
 	r.noteCongestion(now, batch)
 	if insertion.New.IsEmpty() {
+		if insertion.StartsBurst {
+			// The frames have expired, but behind a failed parent or relay no others would follow.
+			r.repairTime = session.RoundTripTime()
+			r.requestRepair()
+		}
 		return insertion
 	}
 	if batch.Flags&(wire.BatchIsRepair|wire.BatchEndsBurst) == 0 {

@@ -19,6 +19,8 @@ type burstState struct {
 	startedAt clock.Time
 	// isAcceptedHere says that this server has taken frames of the burst from the talker.
 	isAcceptedHere bool
+	// isTakenOver says that the first frames to arrive here were from the middle of the burst.
+	isTakenOver bool
 }
 
 // isBurstFor reports whether this server is responsible for telling child of the current burst.
@@ -53,10 +55,8 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 	// that they notice a parent that failed during the silence.
 	isFirst := t.burst.token != burst.Token
 	if isFirst {
-		t.burst = burstState{token: burst.Token, talker: wire.HandsetID(string(burst.Talker)), startedAt: now}
-		if span.First <= maxAnnouncedSequence {
-			t.announceTimer.ResetAfter(firstRepeatDelay)
-		}
+		t.burst = burstState{token: burst.Token, talker: wire.HandsetID(string(burst.Talker)), startedAt: now, isTakenOver: span.First > maxAnnouncedSequence}
+		t.announceTimer.ResetAfter(firstRepeatDelay)
 	}
 	if isFromTalker && !t.burst.isAcceptedHere {
 		t.burst.isAcceptedHere = true

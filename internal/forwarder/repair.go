@@ -14,7 +14,7 @@ const (
 	firstRepeatDelay = 60 * time.Millisecond
 	repeatInterval   = 15 * time.Millisecond
 	repeatDuration   = 330 * time.Millisecond
-	// maxAnnouncedSequence exempts a server that takes over in the middle of a burst.
+	// A server that takes over after maxAnnouncedSequence repeats only for those who get no further batch.
 	maxAnnouncedSequence = 20
 	// Frames that are minTakeoverAge old when a replica first hears the talker get takeoverCopyCount extra copies.
 	minTakeoverAge    = 150 * time.Millisecond
@@ -92,7 +92,8 @@ func (t *stream) repeatBurstStart() {
 		return
 	}
 	for _, child := range t.subscribers {
-		if child.acknowledgedToken >= t.burst.token || !t.isBurstFor(child) {
+		getsEveryBatch := child.relay == nil && child.mode != fanout.ModeStandby
+		if child.acknowledgedToken >= t.burst.token || !t.isBurstFor(child) || t.burst.isTakenOver && getsEveryBatch {
 			continue
 		}
 		overdueAt := t.burst.startedAt.Add(child.session.RoundTripTime()*9/8 + repeatInterval)

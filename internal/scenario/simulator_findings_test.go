@@ -237,3 +237,40 @@ func TestListenersWithoutStandbyLearnOfReturnedServer(t *testing.T) {
 	description := f.describeGroup(returning)
 	require.Equal(t, len(f.members), description.ListenerCount+description.StandbyCount)
 }
+
+func TestChildOfDroppingRelayRequestsBurstThatStartsExpired(t *testing.T) {
+	f := startCluster(t, 6)
+	f.InjectHandsetFault(workload.ActionRelayDrop, f.createRelayGroup(210))
+	press := f.members[0].PressButton(f.group, sim.PressConfig{})
+	for _, listener := range f.members[1:] {
+		listener.Downlink.Profile.Delay += 500 * time.Millisecond
+	}
+	f.requireWithin(time.Second, press.IsGranted)
+	f.RunFor(450 * time.Millisecond)
+	for _, listener := range f.members[1:] {
+		listener.SetLink(wideAreaLink)
+	}
+	f.RunFor(4 * time.Second)
+	f.requirePromises()
+}
+
+func TestChildOfDroppingRelayHearsOfBurstThatReachesServerLate(t *testing.T) {
+	f := startCluster(t, 6)
+	f.InjectHandsetFault(workload.ActionRelayDrop, f.createRelayGroup(210))
+	talker := f.members[0]
+	press := talker.PressButton(f.group, sim.PressConfig{})
+	f.RunFor(20 * time.Millisecond) // The request has left, and no frame has.
+	talker.Uplink.Blocked = true
+	f.requireWithin(time.Second, press.IsGranted)
+	f.RunFor(850 * time.Millisecond)
+	talker.Uplink.Blocked = false
+	for _, listener := range f.members[1:] {
+		listener.Downlink.Blocked = true
+	}
+	f.RunFor(200 * time.Millisecond)
+	for _, listener := range f.members[1:] {
+		listener.Downlink.Blocked = false
+	}
+	f.RunFor(4 * time.Second)
+	f.requirePromises()
+}
