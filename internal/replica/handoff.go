@@ -17,6 +17,8 @@ const (
 	// replaces a voter or takes the leadership. Handsets subscribe to it meanwhile.
 	warmUpPeriod        = 2 * time.Second
 	handoffPollInterval = 50 * time.Millisecond
+	// maxVoterWait limits how long a step waits for a voter that is alive and does not answer.
+	maxVoterWait = time.Second
 	// shrinkDelay lets gossip announce a new server before a range gives up a voter for lack of one.
 	shrinkDelay = 2 * time.Second
 	// A server adds one learner per plannedHandoffInterval to the ranges that it leads, or one per
@@ -74,16 +76,28 @@ func (r *Range) advanceHandoff() {
 	case r.applied.index < l.changeIndex:
 		r.scheduleHandoffStep(handoffPollInterval)
 	case r.host.overlay.IsJoined():
-		if next, isChanged := r.planConfiguration(); isChanged {
-			r.proposeConfiguration(next)
-		} else {
+		if next, isChanged := r.planConfiguration(); !isChanged {
 			r.transferIfPreferred(warmUpPeriod)
+		} else if len(next.members) > len(r.configuration.members) || !r.isAwaitingVoters() {
+			r.proposeConfiguration(next)
 		}
 	}
 	r.processReady()
 	if r.HandoffPhase() != PhaseStable {
 		r.scheduleHandoffStep(handoffPollInterval)
 	}
+}
+
+// isAwaitingVoters reports whether a working voter has yet to learn that the configuration is
+// committed. If it restarted two steps behind, it could recover only with both other voters.
+func (r *Range) isAwaitingVoters() bool {
+	l, now := r.leadership, r.host.env.Scheduler.Now()
+	if l.awaitedIndex != r.configuration.entry.index {
+		l.awaitedIndex, l.awaitedUntil = r.configuration.entry.index, now.Add(maxVoterWait)
+	}
+	return now < l.awaitedUntil && slices.ContainsFunc(r.configuration.members, func(m member) bool {
+		return m.isVoter && m.id != r.replicaID && r.canAcknowledge(m) && r.getFollower(m.id).commit < l.awaitedIndex
+	})
 }
 
 func (r *Range) proposeConfiguration(next configuration) {

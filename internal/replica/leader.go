@@ -44,6 +44,9 @@ type leadership struct {
 	placementResizedAt clock.Time
 	// changeIndex is at least the index of the latest proposed configuration change.
 	changeIndex uint64
+	// The step after the configuration at awaitedIndex waits for lagging voters until awaitedUntil.
+	awaitedIndex uint64
+	awaitedUntil clock.Time
 	// transferTarget is the replica to which leadership is being transferred, or zero.
 	transferTarget   uint64
 	transferDeadline clock.Time

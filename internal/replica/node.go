@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -171,8 +172,8 @@ func (r *Range) updateRole(state *raft.SoftState) {
 	}
 }
 
-// persistReady starts the writes of ready. A commit index alone is not written: it is stored with
-// the next entry, and a restarted replica learns it again.
+// persistReady starts the writes of ready. A commit index alone is written only if it commits a
+// configuration. Any other is stored with the next entry, and a restarted replica learns it again.
 func (r *Range) persistReady(ready *raft.Ready) error {
 	hasSnapshot := !raft.IsEmptySnap(ready.Snapshot)
 	if hasSnapshot {
@@ -185,7 +186,10 @@ func (r *Range) persistReady(ready *raft.Ready) error {
 		r.writeEntries(ready.Entries)
 	}
 	r.hardState.Commit = max(r.hardState.Commit, ready.GetCommit())
-	if ready.MustSync || hasSnapshot {
+	commitsConfiguration := slices.ContainsFunc(ready.CommittedEntries, func(entry *raftpb.Entry) bool {
+		return entry.GetType() == raftpb.EntryConfChangeV2
+	})
+	if ready.MustSync || hasSnapshot || commitsConfiguration {
 		r.clearVoteFloorIfReached()
 		r.writeHardState()
 		r.requireSync()

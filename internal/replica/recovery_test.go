@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/overlay"
 	"ringtalk/internal/storage"
 	"ringtalk/internal/wire"
 )
@@ -216,4 +219,34 @@ func TestProcessRestartOneVoterChangeBehindNeedsOnlyAMajority(t *testing.T) {
 	c.bootServers(c.servers...)
 	c.waitForConvergence(10 * time.Second)
 	require.EqualValues(t, 2, c.mustStore(leader, 0))
+}
+
+// The processes of a ring never end at the same instant. The handoff must not finish without the
+// first, which could then prove its disk current only with the voter that has lost its own.
+func TestRestartOfAllProcessesDuringHandoffSurvivesOneLostDisk(t *testing.T) {
+	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 20 * time.Millisecond {
+		for variant := range 4 {
+			t.Run(fmt.Sprint(delay, " variant ", variant), func(t *testing.T) {
+				c := startCluster(t, 1, 4, 1)
+				placement := c.servers[0].overlay.PlaceRange(0)
+				staying := slices.DeleteFunc(slices.Clone(c.servers), func(s *testServer) bool { return s.computer.Site() == "site-0" })
+				draining, incoming := c.servers[0], c.servers[3]
+				if !slices.Contains(placement, draining.id) {
+					draining, incoming = incoming, draining
+				}
+				c.mustStore(draining, 0)
+				draining.setState(overlay.StateDraining)
+				require.True(t, c.network.RunUntil(func() bool { return c.sumCounter(func(s Stats) uint64 { return s.ConfigurationChanges }) == 2 }, 10*time.Second))
+				c.network.RunFor(delay)
+				wiped, first := staying[variant%2], []*testServer{incoming, staying[1-variant%2]}[variant/2]
+				c.killServers(first)
+				c.network.RunFor(150 * time.Millisecond)
+				c.killServers(c.listRunning()...)
+				wiped.memoryDisk = storage.NewMemoryDisk()
+				c.bootServers(c.servers...)
+				c.waitForConvergence(20 * time.Second)
+				require.EqualValues(t, 2, c.mustStore(incoming, 0))
+			})
+		}
+	}
 }
