@@ -18,6 +18,8 @@ const (
 	bootstrapSeriesLength = 6
 	// minDialDuration gives a busy server time to admit a handshake before it is abandoned.
 	minDialDuration = 2 * time.Second
+	// addressPollInterval is how often new bootstrap addresses are looked for while no dial is answered.
+	addressPollInterval = time.Second
 )
 
 // bootstrapState is the search for any server among Config.Bootstrap.
@@ -27,6 +29,7 @@ type bootstrapState struct {
 	nextBootstrap      clock.Time
 	bootstrapTimer     *clock.Timer
 	remainingDialCount int
+	addressPollTimer   *clock.Timer
 }
 
 func (p *Pool) startBootstrapSeries() {
@@ -55,24 +58,36 @@ func (p *Pool) dialBootstrap() {
 		p.bootstrapIndex = (p.bootstrapIndex + 1) % len(addresses) // The caller needs another server.
 	}
 	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(addresses[p.bootstrapIndex], wire.ID{}))
+	p.addressPollTimer.ResetIfEarlier(now.Add(addressPollInterval))
 	if p.remainingDialCount--; p.remainingDialCount > 0 {
 		p.bootstrapTimer.ResetAt(p.nextBootstrap)
 	}
 }
 
-// refreshBootstrapAddresses restarts the search if a dial is unanswered and there is a new address.
-func (p *Pool) refreshBootstrapAddresses() {
+// pollBootstrapAddresses dials a new address without waiting for the backoff of PickEntry's caller.
+func (p *Pool) pollBootstrapAddresses() {
+	if p.refreshBootstrapAddresses() {
+		p.nextBootstrap = 0
+		p.startBootstrapSeries()
+	} else if len(p.bootstrapDials) > 0 {
+		p.addressPollTimer.ResetAfter(addressPollInterval)
+	}
+}
+
+// refreshBootstrapAddresses closes the unanswered dials if there is a new address, and reports whether it did.
+func (p *Pool) refreshBootstrapAddresses() bool {
 	if len(p.bootstrapDials) == 0 || p.config.RefreshBootstrap == nil {
-		return
+		return false
 	}
 	latest := p.config.RefreshBootstrap()
 	if !slices.ContainsFunc(latest, func(address netip.AddrPort) bool { return !slices.Contains(p.config.Bootstrap, address) }) {
-		return
+		return false
 	}
 	for _, dial := range p.bootstrapDials {
 		dial.Close()
 	}
 	p.config.Bootstrap, p.bootstrapDials = latest, nil
+	return true
 }
 
 // adoptBootstrapSession keeps the first bootstrap session that is established, and closes the rest.

@@ -64,6 +64,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *
 	}
 	p.closeTimer = env.Scheduler.NewTimer(p.closeUnused)
 	p.bootstrapTimer = env.Scheduler.NewTimer(p.dialBootstrap)
+	p.addressPollTimer = env.Scheduler.NewTimer(p.pollBootstrapAddresses)
 	endpoint.OnEstablished(p.adoptBootstrapSession)
 	return p
 }
