@@ -98,10 +98,10 @@ func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 		return state.overdueAt
 	}
 	interval := min(retryInterval+retryIntervalStep*time.Duration(state.unansweredCount-1), maxRetryInterval)
-	switch {
-	case p.phase == phaseRequesting:
+	switch p.phase {
+	case phaseRequesting:
 		interval = retryInterval
-	case p.phase == phaseQueued:
+	case phaseQueued:
 		interval = max(interval, pollInterval/4)
 	}
 	return now.Add(p.call.handset.env.AddJitter(interval))
