@@ -23,6 +23,9 @@ const (
 	// A parent whose acknowledgements become overdue three times within overdueWindow is avoided.
 	overdueWindow    = 2 * time.Second
 	replyDelayMemory = 3 * time.Second
+	// A talker adds a session's clock bias to the age of its frames, as after a retransmitted
+	// handshake. Above maxTalkClockBias they would expire early at every listener that gets them first.
+	maxTalkClockBias = 2 * wire.FrameDuration
 	// assumedRoundTrip applies until a session is established.
 	assumedRoundTrip = 120 * time.Millisecond
 )
@@ -136,9 +139,9 @@ func (p *parent) recordTimeliness(now clock.Time, isOverdue bool) {
 
 // getTalkRank orders the parents for a talker. A substitute first acknowledges old frames and so
 // also appears slow, but it must still precede the failing parent that it replaces.
-func (p *parent) getTalkRank(now clock.Time) int {
+func (p *parent) getTalkRank(now clock.Time, session *transport.Session) int {
 	switch {
-	case now < p.failingUntil:
+	case now < p.failingUntil, session.EstimateClockBias() > maxTalkClockBias:
 		return talkRankFailing
 	case now < p.slowUntil:
 		return talkRankSlow

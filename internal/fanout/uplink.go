@@ -58,7 +58,7 @@ func (s *Subscription) SelectTalkTargets(pathCount int, expectsAck bool, send fu
 	for index := range talkRankCount * len(s.parents) {
 		parent, rank := s.parents[index%len(s.parents)], index/len(s.parents)
 		session := parent.getSession()
-		if session == nil || rank != parent.getTalkRank(now) {
+		if session == nil || rank != parent.getTalkRank(now, session) {
 			continue
 		}
 		timeout := s.LimitRoundTrip(session.RoundTripTime()) + talkAckAllowance + s.getProxyAllowance(parent)

@@ -139,3 +139,28 @@ func TestNewControllerSkipsQueuedHandsetsThatItNeverHeard(t *testing.T) {
 	f.requireWithin(floor.LeaseDuration+time.Second, f.members[3].PressButton(f.group, sim.PressConfig{}).IsGranted)
 	f.requirePromises()
 }
+
+// A retransmitted handshake leaves the talker's clock bounds wide for one round trip.
+func TestRetransmittedHandshakeWithTheTalkersReplicaLosesNoFrame(t *testing.T) {
+	for lossDuration := 100 * time.Millisecond; lossDuration < 400*time.Millisecond; lossDuration += 30 * time.Millisecond {
+		t.Run(lossDuration.String(), func(t *testing.T) {
+			f := startSmallGroup(t)
+			controller := f.FindController(f.group)
+			talker := f.members[slices.IndexFunc(f.members, func(member *sim.Handset) bool { return member.Site() == controller.Site() })]
+			f.startTalking(talker)
+			f.RunFor(3 * time.Second)
+			outage := f.InjectServerFault(workload.ActionKill, controller)
+			f.RunFor(2 * time.Second)
+			f.Block(controller.Host, talker.Host)
+			outage.End()
+			f.RunFor(time.Second) // The listeners subscribe again.
+			f.Unblock(controller.Host, talker.Host)
+			f.RunFor(30 * time.Millisecond) // The talker learns of the restart, but gets no handshake response.
+			f.Block(controller.Host, talker.Host)
+			f.RunFor(lossDuration)
+			f.Unblock(controller.Host, talker.Host)
+			f.RunFor(3 * time.Second)
+			f.requireEveryFrame()
+		})
+	}
+}
