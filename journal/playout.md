@@ -20,3 +20,22 @@ On real machines, relay children aimed at 310 to 360 ms, and timers that fired 2
 97% of the misses in one run. The target is now at most 280 ms.
 
 `ImmediatePlayout` exists for the browser gateway, whose page has its own jitter buffer. Two in series would add up.
+
+## The start delay, again
+
+On separate machines press-to-ear p99 was 407 ms against a target of 400. Holding a frame whose successor is missing
+already bounds the pause, so the start delay for three repair rounds had become redundant. Simulated, 8 seeds and
+157,000 pairs, on a harder link (2% loss in bursts of 3) so that the tail can be counted:
+
+| Version | Press-to-ear p50 | Missed pairs | Pauses above 200 ms | Pauses above 60 ms |
+|---|---|---|---|---|
+| Start late enough for three rounds | 304 ms | 79 | 27 | 15,807 |
+| **Start at the arrival delay** | 280 ms | 92 | 26 | 23,347 |
+| The same, and aim the last round at the deadline from the first frame on | 280 ms | 91 | 29 | 24,435 |
+
+The difference in missed pairs is about one standard deviation of such counts. The real cost is more short pauses in the
+first second of a burst.
+
+Two fixes came from gaps above 200 ms on separate machines. A repair that needs two datagrams could arrive in reverse
+order, and the player skipped the first; it now waits 15 ms. And a lost last round had no successor until the next regular
+batch; a follow-up round now comes after 70 ms.

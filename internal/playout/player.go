@@ -145,7 +145,7 @@ func (p *Player) mayPauseTooLong(now clock.Time, frame *fanout.Slot) bool {
 func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {
 	p.isPlaying, p.pauseEnd = true, clock.Never
 	if p.path != nil {
-		p.delay = p.computeStartDelay()
+		p.delay = min(p.path.ArrivalDelay(), maxTargetDelay)
 	}
 	// A late entrant neither waits for earlier frames nor starts with ones that are about to expire.
 	if first.Sequence > p.nextSequence && first.Capture.Add(-time.Duration(first.Sequence)*wire.FrameDuration) < p.createdAt && p.nextSequence == 0 {
@@ -154,13 +154,6 @@ func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {
 		}
 	}
 	p.output.StartBurst(p.buffer.Burst())
-}
-
-// computeStartDelay returns the least delay at which three repair rounds fit within maxPause.
-func (p *Player) computeStartDelay() time.Duration {
-	arrivalDelay := p.path.ArrivalDelay()
-	repairedAge := min(arrivalDelay+3*p.path.RepairTime()+repairAllowance, maxDelay)
-	return min(max(arrivalDelay, repairedAge-maxPause), maxTargetDelay)
 }
 
 // adaptDelay moves from the delay that the latest frame had toward the target.
