@@ -70,7 +70,7 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 		if primary.unansweredCount == 0 {
 			primary.nextSend = now
 		}
-	case now.Sub(s.routeChangedAt) < minRouteInterval:
+	case now.Sub(s.routeChangedAt) < minRouteInterval && !removesOnlyReplicas(route, s.route):
 		sender.nextSend = s.routeChangedAt.Add(minRouteInterval)
 	default:
 		s.adoptRoute(route)
@@ -86,6 +86,13 @@ func (s *Subscription) refreshRestartedParents(now clock.Time, sender *parent, r
 			s.timer.ResetAt(now)
 		}
 	}
+}
+
+// removesOnlyReplicas reports whether next adds no parent to current, and so cannot start an
+// oscillation. A talker must leave a stopping replica before its listeners do.
+func removesOnlyReplicas(next, current *wire.Route) bool {
+	return !next.Delegated && !current.Delegated &&
+		!slices.ContainsFunc(next.Parents, func(named *wire.Parent) bool { return !hasParent(current, wire.ParseID(named.Id)) })
 }
 
 // hasSameAssignment reports whether two routes need the same subscriptions. The order of replicas
