@@ -96,6 +96,11 @@ func NewSubscription(env machine.Environment, config SubscriptionConfig) *Subscr
 // State returns the summary of the subscription.
 func (s *Subscription) State() State { return s.state }
 
+// IsJoinOverdue reports whether no server has admitted the node and some retry is in its backoff.
+func (s *Subscription) IsJoinOverdue() bool {
+	return s.state == Joining && slices.ContainsFunc(s.parents, func(entry *parent) bool { return !entry.isResponsive() })
+}
+
 // Refusal returns why the state is Refused.
 func (s *Subscription) Refusal() wire.Reason { return s.refusal }
 

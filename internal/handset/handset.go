@@ -77,9 +77,9 @@ func (h *Handset) Profile() registration.Profile { return h.profile }
 func (h *Handset) handleProfile(profile registration.Profile) {
 	h.profile = profile
 	h.emitEvent(Event{Type: EventProfileChanged})
-	for _, refused := range h.calls {
-		if refused.receiver.State() == fanout.Refused {
-			refused.receiver.Refresh()
+	for _, pending := range h.calls {
+		if pending.receiver.State() == fanout.Refused || pending.receiver.IsJoinOverdue() {
+			pending.receiver.Refresh()
 		}
 	}
 }

@@ -274,3 +274,36 @@ func TestChildOfDroppingRelayHearsOfBurstThatReachesServerLate(t *testing.T) {
 	f.RunFor(4 * time.Second)
 	f.requirePromises()
 }
+
+func TestTalkerLeavesStoppingReplicaJustAfterAnotherRouteChange(t *testing.T) {
+	f := startSmallGroup(t)
+	talker, replicas := f.members[0], f.ListReplicas(f.group)
+	nearest := replicas[slices.IndexFunc(replicas, func(server *sim.Server) bool { return server.Site() == talker.Site() })]
+	// A talker that has just joined has adopted a route more recently than its listeners.
+	f.InjectHandsetFault(workload.ActionKill, talker).End()
+	f.requireWithin(time.Second, talker.IsReceiving)
+	f.InjectServerFault(sim.ActionRestart, nearest)
+	f.startTalking(talker)
+	f.RunFor(3 * time.Second)
+	f.requireEveryFrame()
+}
+
+func TestPendingJoinIsRepeatedWhenTheProfileListsTheGroup(t *testing.T) {
+	f := startCluster(t, 3)
+	members := f.AddHandsets(6, handset.RelayConfig{})
+	f.RunFor(time.Second)
+	group := &sim.Group{Name: "north"}
+	for _, member := range members {
+		group.Members, member.Uplink.Blocked = append(group.Members, member.Name()), true
+		member.JoinGroup(group)
+	}
+	f.RunFor(6 * time.Second)
+	for _, member := range members {
+		member.Uplink.Blocked = false
+	}
+	require.NoError(t, f.StoreGroups(group))
+	f.RunFor(300 * time.Millisecond)
+	for _, member := range members {
+		require.True(t, member.IsReceiving(), member.Name())
+	}
+}
