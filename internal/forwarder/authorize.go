@@ -91,7 +91,7 @@ func (t *stream) authorizeHandset(child *subscriber) bool {
 func (t *stream) applyVerdict(child *subscriber, reply *wire.AuthorizeReply) {
 	isChild := func(handset []byte) bool { return wire.ParseID(handset) == child.id }
 	// A replica that is cut off may lack a new group or member, so the join stays pending.
-	isRefusable := child.authorizedVersion != 0 || !t.layout.mayBeCutOff()
+	isRefusable := child.authorizedVersion != 0 || !t.layout.mayBeCutOff
 	if slices.ContainsFunc(reply.Allowed, isChild) {
 		child.authorizedVersion, child.nextAuthorizeAt, child.authorizeCount = reply.Version, 0, 0
 	} else if isRefusable && slices.ContainsFunc(reply.Denied, isChild) {

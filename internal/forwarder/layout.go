@@ -28,6 +28,8 @@ type layout struct {
 	// replicas has liveCount servers that are not known to be down, and then the others.
 	replicas  []overlay.Member
 	liveCount int
+	// mayBeCutOff means that this server reaches no majority of the voters.
+	mayBeCutOff bool
 	// fanoutServers is empty unless the group is delegated.
 	fanoutServers []overlay.Member
 	usesRelays    bool
@@ -39,8 +41,26 @@ func (l layout) isEqual(other layout) bool {
 		slices.Equal(l.replicas, other.replicas) && slices.Equal(l.fanoutServers, other.fanoutServers)
 }
 
-// mayBeCutOff reports whether this server reaches no majority of the replicas.
-func (l layout) mayBeCutOff() bool { return 2*l.liveCount < len(l.replicas) }
+// reachesMinority reports whether fewer voters are live than down. A handoff adds a second replica
+// to one site, first as a learner and then as a fourth voter, so a tie is decided by the sites.
+func (l layout) reachesMinority() bool {
+	if l.liveCount == len(l.replicas) {
+		return false
+	}
+	voters := l.descriptor.ListVoters()
+	countVoters := func(replicas []overlay.Member) (voterCount, siteCount int) {
+		sites := map[string]bool{}
+		for _, replica := range replicas {
+			if slices.Contains(voters, replica.ID) {
+				voterCount, sites[replica.Site] = voterCount+1, true
+			}
+		}
+		return voterCount, len(sites)
+	}
+	liveVoterCount, liveSiteCount := countVoters(l.replicas[:l.liveCount])
+	downVoterCount, downSiteCount := countVoters(l.replicas[l.liveCount:])
+	return cmp.Or(liveVoterCount-downVoterCount, liveSiteCount-downSiteCount) < 0
+}
 
 // redundancy is the best standby that the fan-out servers can offer a listener.
 type redundancy int
@@ -100,9 +120,10 @@ func (t *stream) computeLayout() layout {
 	}
 	result.liveCount = len(result.replicas)
 	result.replicas = append(result.replicas, down...)
+	result.mayBeCutOff = result.reachesMinority()
 	result.fanoutServers = t.service.ListFanoutServers(t.group, t.definition.memberCount)
 	// A server that may be cut off must not take its listeners away from those that it cannot reach.
-	if result.mayBeCutOff() && len(result.fanoutServers) > 0 && len(t.layout.fanoutServers) > 0 && ring.Self().State == overlay.StateActive {
+	if result.mayBeCutOff && len(result.fanoutServers) > 0 && len(t.layout.fanoutServers) > 0 && ring.Self().State == overlay.StateActive {
 		result.fanoutServers = t.layout.fanoutServers
 	}
 	result.usesRelays = len(result.fanoutServers) > 0 && (t.definition.isIncident || t.definition.memberCount >= relayThreshold)
@@ -115,7 +136,7 @@ func (t *stream) computeLayout() layout {
 // give them a standby, or one in another site, is the exception.
 func (t *stream) isUrgentChange(current layout) bool {
 	previous, ring := t.layout, t.service.ring
-	return len(current.replicas) != len(previous.replicas) || len(current.fanoutServers) > 0 && current.mayBeCutOff() && !previous.mayBeCutOff() ||
+	return len(current.replicas) != len(previous.replicas) || len(current.fanoutServers) > 0 && current.mayBeCutOff && !previous.mayBeCutOff ||
 		current.getRedundancy() > previous.getRedundancy() || current.usesRelays != previous.usesRelays ||
 		(len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
 		slices.ContainsFunc(previous.replicas, func(replica overlay.Member) bool { return !slices.Contains(current.replicas, replica) }) ||
@@ -163,7 +184,7 @@ func (t *stream) listReplicas(site string) []overlay.Member {
 	}
 	replicas := slices.Clone(t.layout.replicas)
 	preferred := replicas[:t.layout.liveCount]
-	if t.layout.mayBeCutOff() {
+	if t.layout.mayBeCutOff {
 		slices.Reverse(replicas)
 		preferred = replicas[:len(replicas)-t.layout.liveCount]
 	}
@@ -216,7 +237,7 @@ func (t *stream) computeFingerprint(parents []overlay.Member) (fingerprint uint6
 		}
 		fingerprint += hash
 	}
-	if t.layout.mayBeCutOff() {
+	if t.layout.mayBeCutOff {
 		fingerprint++
 	}
 	fingerprint <<= 2

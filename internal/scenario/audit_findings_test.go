@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +10,10 @@ import (
 
 	"ringtalk/internal/directory"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/replica"
 	"ringtalk/internal/sim"
+	"ringtalk/internal/wire"
+	"ringtalk/internal/workload"
 )
 
 // Each test here is the reduced form of a finding of the audit; see journal/audit.md.
@@ -92,4 +97,36 @@ func TestUndeliveredGrantInBackupIsNotDeliveredAfterRestore(t *testing.T) {
 	outage.End()
 	f.requireWithin(10*time.Second, absent.IsEnded)
 	require.False(t, absent.IsGranted(), "token %d follows token %d", absent.Token, later.Token)
+}
+
+// The isolated site has two of the four replicas, and its servers must still report that they are cut off.
+func TestJoinThroughSiteThatWasIsolatedDuringHandoffHearsTheBurst(t *testing.T) {
+	for siteIndex := range 3 {
+		for _, phase := range []replica.HandoffPhase{replica.PhaseLearner, replica.PhaseJoint} {
+			t.Run(fmt.Sprint("site ", siteIndex, " phase ", phase), func(t *testing.T) {
+				f := startHotGroup(t)
+				isElsewhere := func(server *sim.Server) bool { return server.Site() != f.members[siteIndex].Site() }
+				draining := slices.DeleteFunc(f.ListReplicas(f.group), isElsewhere)[0]
+				rangeID := wire.GroupID(f.group.Name).Range(draining.Node.Overlay.RangeCount())
+				f.startTalking(f.members[(siteIndex+1)%3])
+				f.DrainServer(draining)
+				f.requireWithin(10*time.Second, func() bool { return draining.Node.Host.GetRange(rangeID).HandoffPhase() == phase })
+				if phase == replica.PhaseLearner {
+					f.RunFor(500 * time.Millisecond)
+				}
+				f.InjectServerFault(workload.ActionIsolate, slices.DeleteFunc(slices.Clone(f.Servers), isElsewhere)...)
+				joiners := f.members[3:93]
+				crash := f.InjectHandsetFault(workload.ActionKill, joiners...)
+				f.RunFor(4 * time.Second)
+				for _, joiner := range joiners {
+					joiner.PlayedFrames = 0
+				}
+
+				crash.End()
+				f.requireWithin(time.Second, func() bool {
+					return !slices.ContainsFunc(joiners, func(joiner *sim.Handset) bool { return joiner.PlayedFrames == 0 })
+				})
+			})
+		}
+	}
 }
