@@ -21,10 +21,19 @@ restart; a lost host. Runs 2 to 4 added a site lost beyond the hold-down, and sl
 | 2 | bbed045 | 5.6 million | Ranges stopped for good after a reboot of all hosts with one old disk (open finding). The record is truncated |
 | 3 | a5427f0 | About 6 million | First overlay: no violation. Second: one `no_quorum` during the pause of a site (finding 6), and ranges stopped after a restart of all processes with one old disk (open finding), so the driver aborted |
 | 4 | 42ec5b5 | 6.5 million | First overlay: 2 violations of P3 `frame_delay`. After the restart of all processes with one old disk, two listeners played the same frame 402 and 404 ms after its capture (limit 400). The probable cause is scheduling delay on the driver host: the talker's 20 ms ticks were then up to 56 ms late, and `PlayoutDeadline` leaves a margin of 15 ms. The record does not show where the delay arose. Second overlay, restarted without an old disk: no violation. Service resumed by itself in both |
+| 5 | 654d8a1 | 7.4 million | First overlay: no violation. Second: one range stopped for good after the restart of all processes with one old disk (finding 8). The rolling restart therefore stalled at the third host, and the driver aborted at 550 s. The 390 violations in its report all follow from that abort |
+| 6 | a495737 without 310630f | 8.3 million | First overlay: no violation. Second: 1 violation of P3 `audio_loss`. A handset that joined during a site partition lost 1.32 s (finding 9). Service resumed by itself in both. The fix was tested in simulation, not in this run |
+
+Runs 5 and 6 used a rebuilt plan of 590 s with about 30 faults, and cost 19 core-hours together. It applies every fault to both
+overlays, and has the combinations that run 4 left out: a reboot 4 s after another site's disk was erased; a process
+restart while a host of another site is down; a power loss on all hosts, one of which returns with a 30 s old disk; and
+a restart of all processes, one of them on a disk that predates its replicas. It omits what the documents exclude: a
+reboot together with the loss of a replica. In run 6, other than finding 9, no frame was lost while every range had a majority,
+the largest gap during a planned change was 66 ms, and no frame played later than 385 ms. After a power loss on all hosts a listener lost up to 2.9 s.
 
 ## Findings
 
-The regression tests of 1 to 4 are in `internal/scenario/audit_findings_test.go`. All six tests failed before their fix.
+The regression tests of 1 to 4 and 9 are in `internal/scenario/audit_findings_test.go`. Every test failed before its fix.
 
 | | Found by | Fault | Fix |
 |---|---|---|---|
@@ -34,6 +43,14 @@ The regression tests of 1 to 4 are in `internal/scenario/audit_findings_test.go`
 | 4 | Run 1 | A revoked handset reported `connected` after every handshake response: about 290 events a minute | After a rejection, only an accepted session counts |
 | 5 | sipgo's source | sipgo sends no UDP message above 1,300 bytes, so a call through several proxies got no answer | The limit is raised; `TestCallThroughManyProxiesIsAnswered` |
 | 6 | Run 3 | When two handoffs overlapped, the first learner replaced the draining voter of another site. One site then briefly held a majority. The run's timeline fits this cause, but its logs do not show the voters | A learner replaces the voter of its own site; `TestOverlappingHandoffsKeepVotersInDistinctSites` |
+| 7 | The documents' caveats | The revocation list was only in memory. After a restart of all servers, a revoked operator could use the API until range 0 had a leader | Each server stores its copy (revocation.md); `TestRevocationSurvivesRestartWithoutItsRange` |
+| 8 | Run 5 | The stores showed that a handoff had finished without its new voter, which lacked the last two entries when it was killed. Two voter changes behind, it needed both other voters, and one had lost its disk | The commit of a configuration is synced, and the next step waits up to 1 s for every working voter. `TestRestartOfAllProcessesDuringHandoffSurvivesOneLostDisk` failed in 9 of 80 timings |
+| 9 | Run 6 | A server counted learners when it decided whether it was cut off. During a handoff an isolated site had two of four replicas, so its listeners looked for no standby. In simulation 15 to 18 of 90 joiners waited over 1 s, most until the partition ended. The run's timeline fits this cause, but its logs do not show the replicas | Only voters count, and sites decide a tie |
+| 10 | The fix of 8 | It shifted `TestHandsetReturnsAfterEveryKnownServerWasReplaced` to 2.35 s, above its 2 s. New addresses were noticed only at the next discovery, up to 4 s later | They are polled every second. The worst of 60 timings is 1.15 s |
+
+For 8 we first tried, on paper, to let a process restart use a majority after two voter changes. That is unsafe if the replica was a learner:
+a copy of its disk may have recovered with two voters that are both gone. So a replica that is down for a whole handoff still needs both
+other voters. The wait lengthens the return from an empty disk from 0.39 to 0.49 s.
 
 The review also found that cancelling a second press, or a forgotten one, skipped the wait for frame expiry. The
 simulator found it at the same time (bdc5b55).
@@ -78,6 +95,20 @@ every frame from the reopening instead.
 
 At acabd30, the 27 fuzz targets of the main module ran for 10 minutes each, with one worker, without a failure: 66 million
 inputs, but only 7,228 for the slowest, `FuzzMemberMessages`. Pass `-fuzzminimizetime 1x`, or minimization occupies the worker.
+
+At 654d8a1, the 11 targets in the packages that had changed since ran for 10 minutes each without a failure: 11 million inputs.
+
+## Upgrade from c0c632f
+
+Six local servers were upgraded to 654d8a1 one at a time, under the driver's load with an incident and relays: once with the old driver
+and command line, and once with the new. While the versions were mixed, an old and a new server crashed, an old one drained, and a new one was
+downgraded. Each run played 633,000 frames, lost none and had no violation. The new binary then opened data directories that the old one
+had last written before a crash, and listed identical groups and handsets. The old `examples/talk` compiled and ran as a module of its own.
+
+## Structure
+
+No import contradicts the table in docs/architecture.md. `deadcode` found one function that only its own test called, now removed.
+The search for repeated lines found only imports, constants and generated code; the handler of a parent's frames, repeated in fewer lines, is now shared.
 
 ## The relay repair test
 
