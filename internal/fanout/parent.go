@@ -152,3 +152,7 @@ func (p *parent) getTalkRank(now clock.Time, session *transport.Session) int {
 
 // scheduleRefresh makes the next update send a Subscribe, and disregards replies to earlier ones.
 func (p *parent) scheduleRefresh(now clock.Time) { p.nextSend, p.minNonce = now, clock.Never }
+
+// wasSuspended reports whether a Subscribe is so overdue that this node has not been running. Replies
+// that have waited meanwhile are outdated, and their delay would postpone every retry by as much.
+func (p *parent) wasSuspended(now clock.Time) bool { return now.Sub(p.nextSend) > maxRetryInterval }

@@ -160,7 +160,7 @@ func Unsubscribe(now clock.Time, session *transport.Session, group wire.ID) {
 // HandleReply processes a SubscribeReply, and reports whether it confirms the latest request.
 func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) bool {
 	now, parent := s.env.Scheduler.Now(), s.findParent(server)
-	if parent == nil || clock.Time(reply.Nonce) < parent.minNonce {
+	if parent == nil || clock.Time(reply.Nonce) < parent.minNonce || parent.wasSuspended(now) {
 		return false
 	}
 	s.timer.ResetAt(now)
@@ -273,6 +273,9 @@ func (s *Subscription) update() {
 }
 
 func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
+	if parent.wasSuspended(now) {
+		parent.scheduleRefresh(now)
+	}
 	isPeriodic := parent.minNonce != clock.Never && parent.unansweredCount == 0 && parent.confirmedMode == parent.requestedMode
 	nonce := s.issueNonce()
 	parent.minNonce = min(parent.minNonce, nonce)

@@ -307,3 +307,18 @@ func TestPendingJoinIsRepeatedWhenTheProfileListsTheGroup(t *testing.T) {
 		require.True(t, member.IsReceiving(), member.Name())
 	}
 }
+
+func TestResumedHandsetPromptlyReplacesParentsThatFailedMeanwhile(t *testing.T) {
+	f := startSmallGroup(t)
+	member := f.members[0]
+	member.Call(member.Core.NotifyNetworkChange)
+	f.RunFor(10 * time.Millisecond) // The replies will wait for the end of the pause.
+	pause := f.InjectHandsetFault(workload.ActionPause, member)
+	f.RunFor(9 * time.Second)
+	for _, replica := range f.ListReplicas(f.group) {
+		f.CutAccess(replica, f.members[:1])
+	}
+	pause.End()
+	press := member.PressButton(f.group, sim.PressConfig{})
+	f.requireWithin(2*time.Second, press.IsGranted)
+}
