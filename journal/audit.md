@@ -21,7 +21,7 @@ restart; a lost host. Runs 2 to 4 added a site lost beyond the hold-down, and sl
 | 2 | bbed045 | 5.6 million | Ranges stopped for good after a reboot of all hosts with one old disk (open finding). The record is truncated |
 | 3 | a5427f0 | About 6 million | First overlay: no violation. Second: one `no_quorum` during the pause of a site (finding 6), and ranges stopped after a restart of all processes with one old disk (open finding), so the driver aborted |
 | 4 | 42ec5b5 | 6.5 million | First overlay: 2 violations of P3 `frame_delay`. After the restart of all processes with one old disk, two listeners played the same frame 402 and 404 ms after its capture (limit 400). The probable cause is scheduling delay on the driver host: the talker's 20 ms ticks were then up to 56 ms late, and `PlayoutDeadline` leaves a margin of 15 ms. The record does not show where the delay arose. Second overlay, restarted without an old disk: no violation. Service resumed by itself in both |
-| 5 | 654d8a1 | 7.4 million | First overlay: no violation. Second: one range stopped for good after the restart of all processes with one old disk (finding 8). The rolling restart therefore stalled at the third host, and the driver aborted at 550 s. The 390 violations in its report all follow from that abort |
+| 5 | 654d8a1 without 1aa7164 | 7.4 million | First overlay: no violation. Second: one range stopped for good after the restart of all processes with one old disk (finding 8). The rolling restart therefore stalled at the third host, and the driver aborted at 550 s. The 390 violations in its report all follow from that abort |
 | 6 | a495737 without 310630f | 8.3 million | First overlay: no violation. Second: 1 violation of P3 `audio_loss`. A handset that joined during a site partition lost 1.32 s (finding 9). Service resumed by itself in both. The fix was tested in simulation, not in this run |
 
 Runs 5 and 6 used a rebuilt plan of 590 s with about 30 faults, and cost 19 core-hours together. It applies every fault to both
@@ -100,9 +100,9 @@ At 654d8a1, the 11 targets in the packages that had changed since ran for 10 min
 
 ## Upgrade from c0c632f
 
-Six local servers were upgraded to 654d8a1 one at a time, under the driver's load with an incident and relays: once with the old driver
+Six local servers were upgraded to 654d8a1, and in a repetition to de455cc, one at a time, under the driver's load with an incident and relays: once with the old driver
 and command line, and once with the new. While the versions were mixed, an old and a new server crashed, an old one drained, and a new one was
-downgraded. Each run played 633,000 frames, lost none and had no violation. The new binary then opened data directories that the old one
+downgraded. Each run played over 630,000 frames, lost none and had no violation. The new binary then opened data directories that the old one
 had last written before a crash, and listed identical groups and handsets. The old `examples/talk` compiled and ran as a module of its own.
 
 ## Structure
