@@ -34,20 +34,22 @@ func (s *Subscription) observeQueueing(now clock.Time, excess, roundTrip time.Du
 	}
 }
 
-// observeAckDelay looks for a queue in the delays of consecutive batches. One late acknowledgement
-// may be that of a retransmission.
-func (s *Subscription) observeAckDelay(parent *parent, end uint32, delay time.Duration) {
+// observeAckDelay returns the delay that this batch and the previous one both had, or zero. One late
+// acknowledgement says nothing about the server, since the handset's own link may have lost datagrams.
+func (s *Subscription) observeAckDelay(parent *parent, end uint32, delay time.Duration) (sustainedDelay time.Duration) {
 	now, session, previous := s.env.Scheduler.Now(), parent.getSession(), parent.latestAck
 	isConsecutive := now.Sub(previous.receivedAt) < PlayoutDeadline
 	if session == nil || isConsecutive && end <= previous.end {
-		return
+		return 0
 	}
 	parent.latestAck = talkAck{end, delay, now}
 	// Acknowledgements that arrive together were delayed by one event, which is over.
 	if isConsecutive && now.Sub(previous.receivedAt) > 2*wire.FrameDuration {
 		idleDelay := session.MinRoundTripTime()
-		s.observeQueueing(now, min(delay, previous.delay)-idleDelay-s.getProxyAllowance(parent), idleDelay)
+		sustainedDelay = min(delay, previous.delay)
+		s.observeQueueing(now, sustainedDelay-idleDelay-s.getProxyAllowance(parent), idleDelay)
 	}
+	return sustainedDelay
 }
 
 // noteCongestion records the talker's report of congestion, or a first transmission that is too

@@ -165,23 +165,38 @@ func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Durati
 	}
 }
 
-// sendNack asks for everything from sequence on. After a failed round it asks the other parents
-// too, though less often, since the usual one may have failed.
+// sendNack asks for everything from sequence on.
 func (r *Receiver) sendNack(sequence uint32) {
 	state, target := &r.repair, r.getRepairTarget()
 	nack := wire.FrameRange{Group: r.config.Group, Token: state.token, First: sequence, End: SpanFrom(sequence).End, CopyCount: state.copyCount}
 	isTargetSilent := target == nil || target.lastFrames < r.burstStartedAt
-	isRoundStart := state.sentNackCount == 0 && (state.remainingNacks > 1 || state.roundCount > 1 && (r.route.GetDelegated() || state.roundCount > 2))
-	// Only NACKs activate a standby, whereas a talker moves to another replica by itself.
-	mayAskStandby := r.route.GetDelegated() && state.sentNackCount%2 == 0
-	state.sentNackCount++
 	for _, parent := range r.parents {
-		isNextRoundLate := state.nextRound.Add(parent.getRoundTripTime()+lastRoundMargin) > state.deadline
-		if session := parent.getSession(); session != nil && (parent == target || isRoundStart || isTargetSilent || mayAskStandby && isNextRoundLate) {
+		if session := parent.getSession(); session != nil && (parent == target || isTargetSilent || r.needsNack(parent)) {
 			SendRange(session, wire.KindNack, nack)
 		}
 	}
+	state.sentNackCount++
 	r.probeSilentParents(target)
+}
+
+// needsNack reports whether the next NACK also goes to other, a parent that is not the repair target.
+// The target may have failed, or the talker may have left it.
+func (r *Receiver) needsNack(other *parent) bool {
+	state := &r.repair
+	isRoundStart := state.sentNackCount == 0
+	isLastChance := state.sentNackCount%2 == 0 && state.nextRound.Add(other.getRoundTripTime()+lastRoundMargin) > state.deadline
+	switch {
+	case isRoundStart && (state.remainingNacks > 1 || state.roundCount > 2):
+		return true
+	case r.route.GetDelegated():
+		// Only NACKs activate a standby, whereas a talker moves to another replica by itself.
+		return isRoundStart && state.roundCount > 1 || isLastChance
+	case r.IsCongested():
+		return false
+	}
+	// A talker that has used two replicas at once continues with either.
+	isConcurrentSource := r.buffer.lastArrival.Sub(other.lastFrames) < getBatchingDelay(r.buffer.burst.FramesPerDatagram)+2*wire.FrameDuration
+	return isConcurrentSource || isLastChance && state.sentNackCount+state.remainingNacks == lastRoundNackCount
 }
 
 // probeSilentParents checks whether a parent's failure is why no frames arrive. During congestion

@@ -96,15 +96,13 @@ func (s *Subscription) RecordTalkAck(server wire.ID, end uint32, delay time.Dura
 		return false
 	}
 	parent.talkUnansweredSince = 0
-	s.observeAckDelay(parent, end, delay)
 	if delay > failingAckDelay {
 		parent.failingUntil = s.env.Scheduler.Now().Add(bypassDuration)
 	}
-	if s.isSlow(delay - proxyAllowance) {
+	if s.isSlow(s.observeAckDelay(parent, end, delay) - proxyAllowance) {
 		parent.slowUntil = s.env.Scheduler.Now().Add(bypassDuration)
-		return false
 	}
-	return true
+	return !s.isSlow(delay - proxyAllowance)
 }
 
 // SendRequest sends a control message to a parent that answers: to the best one for copyIndex 0,

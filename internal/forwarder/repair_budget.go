@@ -47,7 +47,8 @@ func (b *repairBudget) tryUse(now clock.Time, isRedundant bool) bool {
 type repairQuota struct {
 	windowEnd clock.Time
 	usedCount int
-	// redundantUntil is one round trip after the subscriber last got the first copy of a repair.
+	// redundantUntil is half a round trip after the subscriber last got the first copy of a repair.
+	// Its next round of NACKs comes later than that.
 	redundantUntil clock.Time
 }
 
@@ -63,7 +64,7 @@ func (c *subscriber) tryUseRepair(now clock.Time) bool {
 	}
 	quota.usedCount++
 	if !isRedundant {
-		quota.redundantUntil = now.Add(c.session.RoundTripTime())
+		quota.redundantUntil = now.Add(c.session.RoundTripTime() / 2)
 	}
 	return true
 }
