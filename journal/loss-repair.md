@@ -44,3 +44,21 @@ group's load over three servers.
 - The first bypass rule counted repairs from the server. Short loss bursts then evicted healthy relays, which carried
   0.47 to 0.54 of the frames (8 seeds, simulated). Counting the relay's own gaps gave 0.60 to 0.65.
 - After a silent departure, the 8 children exchanged 88 extra datagrams in a group of 200 and 98 in one of 2,000.
+
+## The tail on separate machines
+
+A quarter of the storm on 60 machines missed 52 of 331,739 pairs, and had three gaps of 240 ms, one during a planned change. The
+schedule predicted one such gap in 2^20 loss bursts. Traces of the same events in the simulator showed three causes:
+
+- One late acknowledgement marked a replica as slow, 1,149 times in 579 bursts without any fault. The cause was always the talker's own
+  link. Two consecutive batches must now be late, and the count is 0.
+- After a lost acknowledgement a talker briefly uses two replicas. A listener then sent its NACKs to whichever had been first, which
+  had no further frames. It now asks both.
+- Once a first NACK is lost, the six of the last round are all lost with probability 2^-6. Every second one now goes to all replicas.
+
+Simulated on a link with 2% loss in bursts of 3, 8 seeds, 157,000 pairs: 88 missed pairs and 26 gaps above 200 ms before, 20 and 5 after.
+The three changes were not measured separately. With them the takeover test ran out of repair budget, because a second round within one
+round trip counted as redundant; that window is now half a round trip.
+
+A lost acknowledgement still causes a needless takeover in about half of all bursts, at an estimated 5% of the servers' datagrams.
+Fewer takeover copies would save most of that and lose frames in real failovers, so they stay.

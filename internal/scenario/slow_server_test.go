@@ -67,3 +67,27 @@ func TestJoinLeavesAnEntryServerWithSecondsOfDelay(t *testing.T) {
 	member.JoinGroup(group)
 	f.requireWithin(2*time.Second, member.IsReceiving)
 }
+
+func TestLossOnTheTalkersUplinkDoesNotMoveItToAnotherReplica(t *testing.T) {
+	f := startSmallGroup(t)
+	talker := f.members[0]
+	countRemoteFrames := func() (frameCount uint64) {
+		for _, replica := range f.ListReplicas(f.group) {
+			if replica.Site() != talker.Site() {
+				frameCount += replica.Node.Forwarder.Stats().FramesSent
+			}
+		}
+		return frameCount
+	}
+	f.startTalking(talker)
+	f.RunFor(3 * time.Second)
+	for range 4 {
+		talker.Uplink.Blocked = true
+		f.RunFor(130 * time.Millisecond)
+		talker.Uplink.Blocked = false
+		f.RunFor(500 * time.Millisecond)
+		frameCount := countRemoteFrames()
+		f.RunFor(2 * time.Second)
+		require.Equal(t, frameCount, countRemoteFrames())
+	}
+}
