@@ -91,11 +91,68 @@ The remaining seed paused playout for 270 ms between two frames that had both ar
 the second one's capture time. That pause is now bounded. Of 4,000 further seeds, 2 failed. In one, a join waited 4 s for an entry server
 whose round trip set the retry interval; another is now tried after 1 s. The other is open. With a hot group in every seed, 1,500 seeds passed.
 
+## Conditioned seeds
+
+After the changes for overload and partitions, 12,000 ordinary seeds passed at 80ae789. Scratch builds (`go build -overlay`) then fixed
+some of a scenario's random choices, and found most of the defects below at 1 in 400 to 1 in 8,000 seeds. A seed of a variant
+does not reproduce in the committed simulator, so each finding has a scripted test.
+
+| Variant | What is fixed |
+|---|---|
+| strict | Failures do not overlap; three sites; the storm link |
+| relay, hot | Every seed has an incident; with over 100 members |
+| small | Every seed has an incident of 8 to 16 members, and groups are delegated from 7 members. Several times cheaper than hot |
+| degrade, network, planned | Only those server faults, and bursts that are 2 s longer |
+| stub | Stubbed cryptography, which halves the cost. An altering relay drops instead |
+
+| Commit | Variant | Seeds | Failed |
+|---|---|---|---|
+| 80ae789 | Ordinary | 12,000 | 0 |
+| 1aa7164 | Strict: hot 1,200, relay 1,500, every single-server fault a degradation 4,000 | 6,700 | 3 |
+| 769e4ab | Strict: plain 5,000, hot 1,000, relay 1,000 | 7,000 | 1 |
+| 3cb6c8f | Stub | 16,000 | 0 |
+| 3cb6c8f | Stub, small: overlapping 2,000; strict 4,000, network 2,000, planned 1,500 | 9,500 | 0 |
+| 3cb6c8f | Stub, strict, degrade: plain 3,000, small 4,500 | 7,500 | 9 |
+| 310630f | Stub, strict, degrade, small | 2,500 | 1 |
+| 3813614 | Stub | 8,000 | 2 |
+| 3813614 | Stub: small 6,000; strict network 6,000, strict planned 5,000 | 17,000 | 5 |
+| dfa8c0b | Stub | 5,000 | 0 |
+| dfa8c0b | Stub, strict, planned | 2,000 | 2 |
+| 7e8f2ad | Ordinary | 34,000 | 0 |
+| d110724 | Ordinary | 5,000 | 0 |
+| d110724 | Stub, strict, planned | 4,000 | 1 |
+
+None failed on P1, P2 or P5.
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| None | A path challenge or its response was lost during a silence, and frames went to the old address until the next refresh | Confirm no subscription or registration while the address is unvalidated; the retry fetches another challenge |
+| 5301410 | A congested listener probed no parent, and by the end of the congestion its NACK rounds were 0.8 s apart. A cut link cost 2 s | Probe the repair target after 500 ms |
+| 5101143 | A listener in an isolated site lost its standby. Its primary kept answering, and could name no server outside | Search for an entry server while every parent may be cut off; adopt its route |
+| 5110457 | Listeners with a single parent learned of a returned server only at their next refresh, and a second failure came first | That change is urgent |
+| 6010820 | A burst's first frames arrived expired, which started no repair. Behind a dropping relay, nothing else arrived | Start repair with the burst |
+| 6011777 | A server first heard a burst at frame 23 and did not repeat it, although that batch is all that a relay's child gets | Repeat it for children of relays and for standby subscribers |
+| 6501512, 6502978 | The 1 s between route changes kept a talker on a stopping replica, which its listeners left after 500 ms | A route that only removes replicas applies at once |
+| 6401842 | A lagging replica refused a new group twice, and the join waited out its backoff after the profile had listed the group | Repeat an overdue join on a new profile |
+| 6601109 | Replies waited 9 s in a paused handset, so 9 s became the retry interval, and it kept parents that had left | Disregard replies from before a suspension |
+| 5201231 | A talker reported congestion without a queue and sent batches of 6 frames, of which one was lost | Probably e817d9a, made independently |
+
 ## Open
 
 - A controller with 0.5 to 1 s of jitter can keep its leadership until the holder's lease expires: 3 of 2,800 scripted runs. The verdicts
   on it alternate within tens of milliseconds. We let a pre-candidate ignore that leader's delayed messages for one round trip. That gave
   1 of 2,800, and in 6,300 shorter runs 154 instead of 196 leases fell below 1 s. The gain was too small for a change to elections.
+  It is also 7 of the 10 failures of the degrade variant above. In most of those the degraded server had regained the leadership, so we
+  tried two more rules: no pre-vote for 1 s for a leader that has just failed or resigned, and no optional transfer for 4 s to a follower
+  that answered after 250 ms. In 600 scripted runs, it regained the leadership 41 instead of 65 times and 4 instead of 6 leases expired;
+  in 4,000 seeds with such a controller, 4 failed with and without. Not kept. The followers' verdicts come too late, since the failure
+  detector tolerates jitter on purpose. A fix needs another signal, such as unanswered renewals, which overload would also raise.
+- What appears to be a loss burst of about ten datagrams on a listener's link can pause playout for 205 to 250 ms. During a planned change that breaks P4:
+  6607016, 6301933, 6504206, 6800637 and 6801251; 4 of them in 7,000 planned and 6,000 small seeds. In the last two, the talker had briefly used a
+  second replica, and the listener's NACKs still went there. d54ef42 asks every replica that may have the frame. After it,
+  1 of 4,000 planned seeds failed (7301815, 208 ms, not analysed).
+- A degraded server cost listeners 1.16 s in 6040909, most of it just after the fault, when frames through that server looked about
+  140 ms older than the same frames through another. Not analysed further; 3813614 came later and may cover it.
 - A reboot just after a lost replica, before the loss is committed, needs an operator (replica-recovery.md). `formStaleMajority` can still
   produce that, and the seed then fails for lack of progress.
 
