@@ -32,7 +32,7 @@ func parseOptions(arguments []string) (parsed options, err error) {
 	flags := flag.NewFlagSet("peers", flag.ContinueOnError)
 	systems := flags.String("systems", formatSystemNames(), "comma-separated systems to measure")
 	shapes := flags.String("shapes", "100x10,1x1000,1x2000", "comma-separated GROUPSxMEMBERS, the talker included")
-	frames := flags.String("frames", "1,3", "comma-separated numbers of frames per datagram")
+	frames := flags.String("frames", "1,3,4", "comma-separated numbers of frames per datagram")
 	serverCoreCount := flags.Int("server-cores", 2, "number of cores that the server processes share; the first of those allowed (see taskset)")
 	clientCoreCount := flags.Int("client-cores", 8, "number of further cores for the clients")
 	flags.DurationVar(&parsed.burstDuration, "burst", 4800*time.Millisecond, "duration of the measured burst")

@@ -35,6 +35,9 @@ func (o options) listMeasurements() (measurements []measurement) {
 				perDeployment = 1
 			}
 			for packetizations := range slices.Chunk(o.framesPerDatagram, perDeployment) {
+				if selected.isAdaptive && packetizations[0] != adaptiveFramesPerDatagram {
+					continue
+				}
 				measurements = append(measurements, measurement{selected, shape, packetizations})
 			}
 		}

@@ -18,6 +18,9 @@ const (
 	systemNATS     = "nats"
 )
 
+// adaptiveFramesPerDatagram is what Ringtalk's default packetization reaches on loopback.
+const adaptiveFramesPerDatagram = 4
+
 // system is a server program in one configuration.
 type system struct {
 	name    string
@@ -27,6 +30,9 @@ type system struct {
 	minGroupSize int
 	// hasFixedPacketization means that the clients read FramesPerDatagram only when they connect.
 	hasFixedPacketization bool
+	// isAdaptive means that the clients choose the packetization. The system is measured only with
+	// the others at adaptiveFramesPerDatagram.
+	isAdaptive bool
 }
 
 var allSystems = []system{
@@ -34,12 +40,16 @@ var allSystems = []system{
 	{name: systemMumble, prepare: mumble.PrepareProgram, deploy: mumble.Deploy},
 	{name: systemNATS, prepare: nats.PrepareProgram, deploy: nats.Deploy},
 	newRingtalkSystem("ringtalk", ringtalk.Variant{}, 0),
+	newRingtalkSystem("ringtalk-adaptive", ringtalk.Variant{IsAdaptive: true}, 0),
 	newRingtalkSystem("ringtalk-home", ringtalk.Variant{UsesHomeServer: true}, 0),
 	newRingtalkSystem("ringtalk-relays", ringtalk.Variant{UsesRelays: true}, ringtalk.MinRelayedGroupSize),
 }
 
 func newRingtalkSystem(name string, variant ringtalk.Variant, minGroupSize int) system {
-	return system{name: name, prepare: ringtalk.PrepareProgram, deploy: variant.Deploy, minGroupSize: minGroupSize, hasFixedPacketization: true}
+	return system{
+		name: name, prepare: ringtalk.PrepareProgram, deploy: variant.Deploy,
+		minGroupSize: minGroupSize, hasFixedPacketization: true, isAdaptive: variant.IsAdaptive,
+	}
 }
 
 func findSystem(name string) (system, error) {

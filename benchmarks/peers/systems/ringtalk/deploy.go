@@ -35,6 +35,8 @@ const (
 type Variant struct {
 	UsesHomeServer bool
 	UsesRelays     bool
+	// IsAdaptive leaves the packetization to the handset, which is the product's default.
+	IsAdaptive bool
 }
 
 // PrepareProgram builds the ringtalk executable with the dependencies of the product's own module.
@@ -114,6 +116,9 @@ func (v Variant) buildHandsetConfig(cluster *localcluster.Cluster, client *harne
 		FramesPerDatagram: framesPerDatagram,
 		UseHomeServer:     v.UsesHomeServer,
 		ImmediatePlayout:  true, // The other systems' clients have no jitter buffer either.
+	}
+	if v.IsAdaptive {
+		config.FramesPerDatagram = 0
 	}
 	for _, server := range cluster.Servers() {
 		config.Servers = append(config.Servers, server.Address)
