@@ -13,6 +13,7 @@ import (
 const (
 	lastRoundNackCount = 6
 	congestedNackCount = 2
+	followUpNackCount  = 2
 	// lastRoundMargin covers the jitter of a round trip, and the spacing of the NACKs.
 	lastRoundMargin = 28 * time.Millisecond
 	// maxFollowUpDelay keeps the pause below 200 ms if the last round is lost.
@@ -156,6 +157,9 @@ func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Durati
 		// The full round follows only if the silence lasts, and then saves the later frames.
 		state.remainingNacks, state.copyCount = congestedNackCount, 2
 		state.nextRound = now.Add(min(roundTime, maxFollowUpDelay))
+	case state.abandoned == missing.sequence+1 && remainingTime >= 0 && !r.IsCongested():
+		// This round can still keep the pause below 200 ms.
+		state.remainingNacks = followUpNackCount
 	case state.abandoned == missing.sequence+1 || remainingTime < 0:
 		// Only later frames can be saved. The talker may be silent, so the interval doubles.
 		state.nextRound, state.copyCount = state.nextRound.Add(max(-remainingTime, 0)), 2

@@ -52,6 +52,7 @@ func (s *Service) handleNack(session *transport.Session, nack wire.FrameRange) {
 		return
 	}
 	s.stats.NacksReceived++
+	child.countNack(s.env.Scheduler.Now())
 	child.acknowledgedToken = max(child.acknowledgedToken, nack.Token)
 	if nack.Token == child.stream.buffer.Burst().Token {
 		for range min(nack.CopyCount, child.stream.getCopyLimit(child, nack.First)) {

@@ -38,6 +38,7 @@ type stream struct {
 	emptySince  clock.Time
 	buffer      fanout.Buffer
 	burst       burstState
+	nacks       nackCounter
 
 	// upstream is the subscription to the replicas or to fan-out servers, or nil if no subscriber needs one.
 	upstream         *fanout.Receiver
