@@ -2,12 +2,20 @@ package clock
 
 import "time"
 
+const (
+	// minStallDuration is the lateness of a timer that counts as a stall.
+	minStallDuration = 50 * time.Millisecond
+	stallMemory      = 15 * time.Second
+)
+
 // Scheduler holds one node's current time and its timers. It never reads a system clock: the
 // event loop or the simulator supplies the time. It is not safe for concurrent use.
 type Scheduler struct {
 	now      Time
 	timers   timerHeap
 	armCount uint64
+	// stallTimes are the ends of the last two stalls, the older first.
+	stallTimes [2]Time
 }
 
 // NewScheduler returns a Scheduler whose current time is now.
@@ -20,7 +28,18 @@ func (s *Scheduler) Now() Time { return s.now }
 func (s *Scheduler) Since(earlier Time) time.Duration { return s.now.Sub(earlier) }
 
 // SetTime moves the current time forward without running timers.
-func (s *Scheduler) SetTime(now Time) { s.now = max(s.now, now) }
+func (s *Scheduler) SetTime(now Time) {
+	if now.Add(-minStallDuration) >= max(s.now, s.NextDeadline()) {
+		s.stallTimes = [2]Time{s.stallTimes[1], now}
+	}
+	s.now = max(s.now, now)
+}
+
+// IsStalling reports whether timers have recently been late more than once, as on a host that is
+// short of CPU time.
+func (s *Scheduler) IsStalling() bool {
+	return s.stallTimes[0] != 0 && s.Since(s.stallTimes[0]) < stallMemory
+}
 
 // Advance moves the current time forward and runs every due timer, ordered by deadline and then
 // by the order of arming. A callback observes now, not its own deadline.

@@ -33,3 +33,19 @@ func TestMaxDriftCoversOppositeRateErrors(t *testing.T) {
 		require.GreaterOrEqual(t, float64(interval+MaxDrift(interval)), onFastClock)
 	}
 }
+
+func TestOnlyRepeatedLateTimersCountAsStalling(t *testing.T) {
+	scheduler := NewScheduler(Time(time.Hour))
+	runTimerLate := func(lateness time.Duration) {
+		scheduler.AfterFunc(time.Second, func() {})
+		scheduler.Advance(scheduler.Now().Add(time.Second + lateness))
+	}
+	runTimerLate(minStallDuration)
+	runTimerLate(minStallDuration - 1)
+	scheduler.Advance(scheduler.Now().Add(time.Second)) // No timer is armed.
+	require.False(t, scheduler.IsStalling())
+	runTimerLate(minStallDuration)
+	require.True(t, scheduler.IsStalling())
+	scheduler.Advance(scheduler.Now().Add(stallMemory))
+	require.False(t, scheduler.IsStalling())
+}

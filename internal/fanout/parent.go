@@ -57,8 +57,8 @@ type parent struct {
 	isLeader   bool
 	// isSelfAssigned says that the parent's latest reply had a delegated route which lists it.
 	isSelfAssigned bool
-	// mayBeCutOff is from the latest reply of a fan-out server.
-	mayBeCutOff bool
+	// mayBeCutOff and isStalling are from the parent's latest reply.
+	mayBeCutOff, isStalling bool
 	// bootID is from the parent itself; reportedBootID is the latest other value that a route gave.
 	bootID, reportedBootID uint64
 
@@ -143,7 +143,7 @@ func (p *parent) getTalkRank(now clock.Time, session *transport.Session) int {
 	switch {
 	case now < p.failingUntil, session.EstimateClockBias() > maxTalkClockBias:
 		return talkRankFailing
-	case now < p.slowUntil:
+	case now < p.slowUntil, p.isStalling:
 		return talkRankSlow
 	default:
 		return talkRankTimely

@@ -195,7 +195,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		s.discoveryAttempt, s.standbySearchCount = 0, 0
 	}
 	parent.isSelfAssigned = reply.Route.GetDelegated() && hasParent(reply.Route, server)
-	parent.mayBeCutOff = reply.MayBeCutOff
+	parent.mayBeCutOff, parent.isStalling = reply.MayBeCutOff, reply.IsStalling
 	s.considerRoute(parent, reply.Route)
 	return true
 }

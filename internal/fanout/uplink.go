@@ -162,13 +162,14 @@ func (s *Subscription) probeParent(parent *parent, silence time.Duration) {
 }
 
 // RefreshTalkOrder learns, before a burst, which replica should take its frames. Replicas do not
-// announce each other's failure to their listeners. It asks two, since the first may have failed.
+// announce each other's failure to their listeners. It asks two, since the first may have failed,
+// and the next if the second is stalling.
 func (s *Subscription) RefreshTalkOrder() {
 	if s.route == nil || s.route.Delegated {
 		return
 	}
-	for _, parent := range s.parents[:min(len(s.parents), 2)] {
-		if parent.unansweredCount == 0 {
+	for index, parent := range s.parents {
+		if (index < 2 || s.parents[index-1].isStalling) && parent.unansweredCount == 0 {
 			s.RefreshParent(parent.id)
 		}
 	}

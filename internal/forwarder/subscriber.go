@@ -236,7 +236,7 @@ func (t *stream) sendReply(child *subscriber) {
 		Group: t.group.Bytes(), Nonce: child.nonce, Mode: child.mode, Route: t.buildRoute(parents, t.isDelegated(child)),
 		BootId: t.service.ring.Self().BootID, WarmUpMs: uint32(warmUp.Milliseconds()),
 		ObservedAddress: child.session.RemoteAddress().String(), IsRelayed: child.relay != nil, GroupVersion: groupVersion,
-		MayBeCutOff: t.isDelegated(child) && t.layout.mayBeCutOff,
+		MayBeCutOff: t.isDelegated(child) && t.layout.mayBeCutOff, IsStalling: t.service.env.Scheduler.IsStalling(),
 	})
 }
 

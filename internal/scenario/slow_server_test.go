@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -90,4 +91,28 @@ func TestLossOnTheTalkersUplinkDoesNotMoveItToAnotherReplica(t *testing.T) {
 		f.RunFor(2 * time.Second)
 		require.Equal(t, frameCount, countRemoteFrames())
 	}
+}
+
+// A virtual machine on a contended host is mostly fast enough, and then stalls for too long.
+func TestTalkersAvoidAReplicaThatKeepsStalling(t *testing.T) {
+	f := startSmallGroup(t)
+	follower := f.ListReplicas(f.group)[1]
+	talker := f.members[slices.IndexFunc(f.members, func(member *sim.Handset) bool { return member.Site() == follower.Site() })]
+	random := rand.New(rand.NewPCG(1, 2))
+	runWithStalls := func(stallCount int) {
+		for range stallCount {
+			follower.Pause()
+			f.RunFor(time.Duration(random.ExpFloat64() * float64(60*time.Millisecond)))
+			follower.Resume()
+			f.RunFor(time.Duration(random.ExpFloat64() * float64(40*time.Millisecond)))
+		}
+	}
+	for range 60 {
+		runWithStalls(60)
+		press := f.startTalking(talker)
+		runWithStalls(30)
+		press.ReleaseButton()
+	}
+	f.RunFor(time.Second)
+	f.requireEveryFrame()
 }

@@ -360,7 +360,9 @@ type SubscribeReply struct {
 	// Set by a replica: the version of the group's definition, or zero if it does not exist.
 	GroupVersion *uint64 `protobuf:"varint,10,opt,name=group_version,json=groupVersion,proto3,oneof" json:"group_version,omitempty"`
 	// Set by a fan-out server that reaches no majority of the replicas, and may therefore miss a burst.
-	MayBeCutOff   bool `protobuf:"varint,11,opt,name=may_be_cut_off,json=mayBeCutOff,proto3" json:"may_be_cut_off,omitempty"`
+	MayBeCutOff bool `protobuf:"varint,11,opt,name=may_be_cut_off,json=mayBeCutOff,proto3" json:"may_be_cut_off,omitempty"`
+	// The parent's process has recently stalled more than once, so talkers prefer another.
+	IsStalling    bool `protobuf:"varint,12,opt,name=is_stalling,json=isStalling,proto3" json:"is_stalling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *SubscribeReply) GetGroupVersion() uint64 {
 func (x *SubscribeReply) GetMayBeCutOff() bool {
 	if x != nil {
 		return x.MayBeCutOff
+	}
+	return false
+}
+
+func (x *SubscribeReply) GetIsStalling() bool {
+	if x != nil {
+		return x.IsStalling
 	}
 	return false
 }
@@ -921,7 +930,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\x9e\x03\n" +
+	"usesRelays\"\xbf\x03\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -936,7 +945,9 @@ const file_subscription_proto_rawDesc = "" +
 	"is_relayed\x18\t \x01(\bR\tisRelayed\x12(\n" +
 	"\rgroup_version\x18\n" +
 	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01\x12#\n" +
-	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOffB\x10\n" +
+	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOff\x12\x1f\n" +
+	"\vis_stalling\x18\f \x01(\bR\n" +
+	"isStallingB\x10\n" +
 	"\x0e_group_version\"$\n" +
 	"\fRouteChanged\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\"m\n" +
