@@ -35,6 +35,11 @@ func (s *Scheduler) SetTime(now Time) {
 	s.now = max(s.now, now)
 }
 
+// HasStalled reports whether a timer has been late by minStallDuration within the last period.
+func (s *Scheduler) HasStalled(period time.Duration) bool {
+	return s.stallTimes[1] != 0 && s.Since(s.stallTimes[1]) < period
+}
+
 // IsStalling reports whether timers have recently been late more than once, as on a host that is
 // short of CPU time.
 func (s *Scheduler) IsStalling() bool {

@@ -12,6 +12,9 @@ import (
 const (
 	// maxDelay is the age at which a frame is played even though its predecessor is missing.
 	maxDelay = fanout.PlayoutDeadline - wire.FrameDuration
+	// After a stall of this process, the first playable frame is always close to its deadline, where an
+	// unusual error of the estimated capture time would make it late. stalledDeadline then applies.
+	stalledDeadline = fanout.PlayoutDeadline - 15*time.Millisecond
 	// maxPause is the longest that a missing frame delays a later one that has arrived. It keeps
 	// the gap below the 200 ms that are promised during planned changes.
 	maxPause = 190 * time.Millisecond
@@ -110,6 +113,9 @@ func (p *Player) step(now clock.Time) clock.Time {
 		return p.endBurstAt(now, p.computeEndTime(now))
 	case !p.isPlaying:
 		p.startBurst(now, frame)
+		return now
+	case now.Sub(frame.Capture) >= stalledDeadline && p.scheduler.HasStalled(fanout.PlayoutDeadline):
+		p.nextSequence = frame.Sequence + 1
 		return now
 	}
 	dueAt := frame.Capture.Add(p.delay)

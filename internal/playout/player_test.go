@@ -121,3 +121,15 @@ func TestBufferedFrameIsNotPlayedAfterSuspend(t *testing.T) {
 	f.runTimers()
 	require.Empty(t, f.sequences)
 }
+
+func TestFrameCloseToItsDeadlineIsSkippedAfterAStall(t *testing.T) {
+	f := newFixture()
+	for sequence := range uint32(3) {
+		f.scheduleFrame(sequence, 0, time.Second)
+	}
+	for len(f.sequences) == 0 {
+		f.scheduler.Advance(f.scheduler.NextDeadline())
+	}
+	f.scheduler.Advance(startTime.Add(wire.FrameDuration + fanout.PlayoutDeadline - time.Millisecond))
+	require.Equal(t, []uint32{0, 2}, f.sequences)
+}
