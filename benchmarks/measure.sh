@@ -1,14 +1,15 @@
 #!/usr/bin/env bash
 # Runs one workload variant with ./ringtalk and prints its compact report as one line of JSON.
+# A run that is invalid or violates a promise keeps its full report and history.
 # Usage, from the repository root: benchmarks/measure.sh VARIANT [SEED]
 set -euo pipefail
 
 variant=${1:?usage: benchmarks/measure.sh VARIANT [SEED]}
 directory=$(mktemp -d)
-trap 'rm -r "$directory"' EXIT
+exit_status=0
+trap 'if ((exit_status == 0)); then rm -r "$directory"; else echo "report and history: $directory" >&2; fi' EXIT
 
 jq --arg name "$variant" -f benchmarks/variants.jq "workloads/${variant%%.*}.json" >"$directory/workload.json"
-exit_status=0
 ./ringtalk bench --workload "$directory/workload.json" --seed "${2:-1}" \
   --report "$directory/report.json" --history "$directory/history.jsonl" >&2 || exit_status=$?
 history=/dev/null
