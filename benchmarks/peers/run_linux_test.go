@@ -23,8 +23,8 @@ func TestEverySystemDeliversVerifiedFrames(t *testing.T) {
 			results, err := runBenchmark(t.Context(), options{
 				systems:           []system{candidate},
 				shapes:            []harness.Shape{{GroupCount: 2, GroupSize: 3}},
-				framesPerDatagram: []int{3},
-				burstDuration:     600 * time.Millisecond,
+				framesPerDatagram: []int{adaptiveFramesPerDatagram},
+				burstDuration:     640 * time.Millisecond,
 				serverCores:       cores,
 				clientCores:       cores,
 			}, io.Discard)
@@ -33,7 +33,7 @@ func TestEverySystemDeliversVerifiedFrames(t *testing.T) {
 			}
 			require.NoError(t, err)
 			require.Len(t, results.Rows, 1)
-			require.Equal(t, 120, results.Rows[0].DeliveredFrames)
+			require.Equal(t, 128, results.Rows[0].DeliveredFrames)
 			require.Positive(t, results.Rows[0].ServerCPUPerFrameNS)
 		})
 	}
