@@ -59,3 +59,34 @@ played later than 400 ms instead of being dropped.
 
 At `166a693`, on 10 cores that fuzzing also occupied for the first five minutes: three violations, all in that period, and
 0.09% missed bursts. The disk still grew by 0.5 MB from minute 10 to 30, so a longer run must show where it levels off.
+
+## Measurements at `cbf212e`
+
+The guest ran little else, but its host did. Steal time was mostly under 5% for the first 17 minutes, then 15 to 30% while `handoff` ran beside
+two other variants, and up to 35% afterwards with a single benchmark. Running three at once on a contended host was a mistake. No run violated P1.
+
+| Run | Steal | Generator lag, max | Missed bursts | Violations |
+|---|---|---|---|---|
+| `storm_small`, seed 1 | Low | 111 ms | 0.12% | One gap of 275 ms late in a drain. 108 groups lost frames in that second |
+| `storm_small`, seed 1 again | 20% | 242 ms | 6.6% | 2,813 gaps and 18 late frames. Over 270 groups lost frames within one second |
+| `storm_small`, seed 2 | Guest frozen for 30 s | 3,461 ms, invalid | 12% | 293, of P2 to P5 |
+| `storm_small`, seed 2 again | 3% | 129 ms | 1.0% | None. 236 groups lost frames within half a second, 0.4 s after the first kill |
+| `storm_small.servers_3` | 2% | 105 ms | 0.07% | One frame at 406 ms |
+| `steady.servers_9` | 1% | 72 ms | 0.003% | One frame at 400.2 ms |
+| `handoff` | Up to 30% | 169 ms | 0 | 177 gaps of up to 338 ms |
+| `join_surge.1s` | 20% | 526 ms, invalid | 8.3% | 20 late frames |
+| `join_surge.1s` again, alone | 3% | 216 ms, invalid | 5.5% | 4 late frames |
+| `incident.relays` | 20% | 184 ms, invalid | 28% | One late frame. Alone it missed nothing |
+| `incident.churn_5` | 20% | 280 ms, invalid | 32% | 1,669 gaps. Alone it missed 0.04%, with no violation |
+| `failover`, seed 3 | 20% | 180 ms, invalid | 4.2% | None |
+
+Three findings remain open:
+
+- Losses in that many groups at once are unlikely to come from one server of 30, so a stall of the guest or the generator is the
+  likely cause in `storm_small`. The report does not say when the generator lagged, so that is not proven. In seed 2 the generator used 9.0 cores
+  in that second instead of 5.8, so the failover's own traffic may have caused the stall.
+- `fanout.GetDeadline` has no margin, and is compared with the time at which the loop woke up. A repair that arrives just before 400 ms can therefore
+  play just after. That would explain the two single late frames; an error of the clock estimate would too.
+- `join_surge.1s` overloaded the generator even alone, where `3513312` passed on 24 cores of another machine. A regression is not excluded.
+
+`measure.sh` now keeps the history of a failed run.
