@@ -3,7 +3,8 @@
 Problem: at 3 frames per datagram, small groups cost 0.75 of the best peer (target 0.5) and relays 0.22 (target 0.2). An idle
 server of 300, with 40,000 handsets, used 3.4% of a core (target 2%), and the storm 32 cores (target 30).
 
-Result of commit `8e61508`: 0.60 and 0.15. Idle cost fell a little. **The storm got 9% more expensive**, in exchange for faster grants.
+First round, commit `8e61508`: 0.60 and 0.15. Idle cost fell a little. **The storm got 9% more expensive**, in exchange for faster grants.
+[Second round](#second-round), commit `cbf212e`, on another processor: 0.51 and 0.17.
 
 Ranges are over three runs on an otherwise idle 32-vCPU virtual machine. Variants ran side by side on disjoint cores unless
 noted, so compare only within one table.
@@ -81,10 +82,59 @@ Counting them is one expression in `receiveDatagrams`. Measured beside the old b
 
 Neither is committed: the delay targets rank above CPU, and the old p99 exceeded 200 ms in one run.
 
+## Second round
+
+The raw numbers of these attempts were lost. The figures come from commit messages and notes, and are approximate.
+
+| Change, each alone | Gain | Cost | Kept |
+|---|---|---|---|
+| Prefetch subscribers, sessions and ciphers, which leave the cache between batches (`7638e47`) | 7 to 10% of the CPU for small groups | Assembly for two architectures | Yes |
+| Renew a blocking loop's time slice, which the runtime preempted 50 times per second (`2f11110`); stop Pebble's 100 ms ticker (`05311fc`) | Together 7% under load and 20% when idle; the idle gain is attributed to the ticker | The first attempt left the runtime's timers unserved | Yes |
+| Pace garbage collection by the live heap (`6e40d32`) | 116 to 90 MB at ten times the load per server | More collections | Yes |
+| Huge pages for the heap (`6e40d32`) | 3 to 4% of the CPU | | Yes |
+| Deferral of 12 ms instead of 8 (`501952e`) | 8% of the CPU for small groups | Up to 4 ms; no more lost frames in simulation | Yes |
+| Single-frame batches share an acknowledgement (`865d506`) | 7% of the datagrams of a group of 10, at 1 frame per datagram | A failure is detected as late as at 3 frames | Yes |
+| Profile-guided optimization | None | | No |
+| Always 4 frames per datagram instead of 3 | A quarter of the frame datagrams | 61 lost frames against 24, in 111,000 simulated pairs | Only after a burst's first 12 frames ([overload.md](overload.md)) |
+| Redundancy instead of NACKs (`f1c5d6d`) | See [loss-repair.md](loss-repair.md#redundancy-against-nacks) | | No |
+
+The peer benchmark does not confirm the sum of these gains. It ran on different machines before and after, and on the second one
+Mumble is relatively more expensive, which explains much of the better ratio. Medians for 100 x 10:
+
+| | `166a693`, EPYC model 1, Linux 6.18 | `cbf212e`, EPYC model 17, Linux 7.3 |
+|---|---|---|
+| Ringtalk over the best peer, 1 and 3 frames | 0.56, 0.60 | 0.54, 0.51 |
+| Bare `sendmmsg` over the best peer | 0.49, 0.30 | 0.43, 0.26 |
+| Ringtalk over bare `sendmmsg` | 1.16, 1.96 | 1.13, 1.84 |
+
+For 1 x 2,000 at 1 frame the last ratio rose from 1.14 to 1.26. The two commits were not run alternately in this benchmark, so
+machine and code cannot be separated.
+
+## Fewer packets: each idea alone
+
+Simulated at `cbf212e` with `ringtalk sim --stub-cryptography --workload`: `steady.json` at half its size (15 servers, 2,000 handsets),
+seeds 1 to 3, about 90,000 pairs per row. Traffic is the servers', per listener-frame. Delays are means over the seeds. No run had a violation.
+
+| Variant | Datagrams sent | Received | Bytes sent | Frame delay p50 / p99, ms | Press to ear p99, ms | Missed pairs |
+|---|---|---|---|---|---|---|
+| **Default: adaptive, direct, piggybacked** | 0.362 | 0.131 | 123 | 277 / 301 | 338 | 1 |
+| 1 frame per datagram | 1.106 | 0.170 | 173 | 243 / 258 | 329 | 0 |
+| 2 frames | 0.611 | 0.123 | 134 | 262 / 278 | 334 | 0 |
+| 3 frames | 0.434 | 0.126 | 121 | 276 / 287 | 341 | 0 |
+| 4 frames | 0.358 | 0.132 | 122 | 277 / 308 | 344 | 0 |
+| 6 frames | 0.271 | 0.113 | 114 | 281 / 336 | 371 | 0 |
+| Home server | 0.588 | 0.365 | 188 | 273 / 295 | 330 | 0 |
+| No piggybacking: one message per datagram | 0.362 | 0.133 | 122 | 277 / 301 | 339 | 1 |
+
+- Larger batches use up the time for repair: the delay's tail grows. These runs are too small to show a difference in missed bursts.
+- Piggybacking saves under 1% of the datagrams on this workload, and costs no delay. Two messages for one session are rarely due in the same
+  iteration of the loop. The variant was a local edit that flushes before each message in `Session.SendWithOptions`.
+- A home server doubles the servers' datagrams, sent and received together. [media-topology.md](media-topology.md) has the CPU time.
+- Redundancy is compared in [loss-repair.md](loss-repair.md#redundancy-against-nacks).
 ## What remains
 
-Profile of 100 x 10 after the change (perf, loaded machine): `sendmmsg` 52%, handling frames 9%, Go scheduler and monitor thread 9%,
-AES-GCM 7%, Raft messages 3%. Reaching 0.5 needs another sixth, which means fewer datagrams.
+Profile of 100 x 10 after the first round (perf, loaded machine): `sendmmsg` 52%, handling frames 9%, Go scheduler and monitor thread 9%,
+AES-GCM 7%, Raft messages 3%. With the default packetization, 0.5 needs another tenth. Larger batches do not help that ratio:
+the peers gain as much, and floor control and refreshes stay the same.
 
-Not tried: fewer talk acknowledgements (one datagram in ten, but they are how a talker detects a failed replica), slower
-heartbeats (slower detection of a silent failure), and profile-guided optimization.
+Not tried: slower heartbeats, which would detect a silent failure later.

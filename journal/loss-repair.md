@@ -7,14 +7,29 @@ follow before the deadline, and only two round trips fit.
 
 | Option | Calculated | Result |
 |---|---|---|
-| Each datagram repeats the two before it | Residual loss 0.25% per datagram, three times the bytes | Not built |
+| Each datagram repeats the two before it | Residual loss 0.25% per datagram, three times the bytes | Built and removed; see below |
 | One NACK per round trip | Two tries; residual loss about 0.1% | Not built |
 | **NACK rounds that escalate: 2 NACKs, then 7, each answered twice** | About 10% more datagrams | Simulated: 1 of 99,676 pairs missed; servers send 0.365 datagrams per listener-frame with relays |
 | **Uplink: repeat everything unacknowledged every 21 ms** | One talker per group, so cheap | Three uplink datagrams per batch |
 | Burst start: extra datagrams for everyone | 4 more per pair, 0.004% missed | Not built |
 | **Burst start: acknowledged, repeated until then** | 1 more received per pair | Built; also reveals a listener that a replica cannot reach |
 
-Redundancy was compared by calculation only, not by building it.
+## Redundancy against NACKs
+
+Commit `f1c5d6d` makes each datagram to a listener repeat `RINGTALK_REPEATED_BATCHES` earlier batches, and `RINGTALK_NACK` disables
+or postpones NACKs. `29e0d61` removes it. The first comparison's raw numbers were lost: redundancy alone missed about 11.6% of the bursts by
+one record, and 4 to 10% by the commit message. With NACKs it gained little or nothing. Measured again at `f1c5d6d`, with 3 frames per datagram,
+on the simulated workload of [cost-reduction.md](cost-reduction.md#fewer-packets-each-idea-alone):
+
+| Variant | Datagrams sent | Received | Bytes sent | Frame delay p50 / p99, ms | Press to ear p99, ms | Missed pairs |
+|---|---|---|---|---|---|---|
+| **NACKs only** | 0.435 | 0.125 | 121 | 277 / 290 | 362 | 1 |
+| 1 repeated batch, no NACKs | 0.419 | 0.115 | 179 | 277 / 364 | 349 | 10115 |
+| 2 repeated batches, no NACKs | 0.418 | 0.115 | 246 | 277 / 358 | 347 | 4218 |
+| 1 repeated batch, NACKs | 0.432 | 0.121 | 187 | 277 / 287 | 354 | 1 |
+| 1 repeated batch, NACKs postponed by one batch | 0.427 | 0.120 | 185 | 277 / 321 | 346 | 4 |
+
+Redundancy alone misses 11% and 4.7% of the 90,000 pairs, since losses come in bursts. With NACKs it saves at most 2% of the datagrams sent, for half as many bytes again.
 
 ## Failover without a failure detector
 
