@@ -23,13 +23,17 @@ restart; a lost host. Runs 2 to 4 added a site lost beyond the hold-down, and sl
 | 4 | 42ec5b5 | 6.5 million | First overlay: 2 violations of P3 `frame_delay`. After the restart of all processes with one old disk, two listeners played the same frame 402 and 404 ms after its capture (limit 400). The probable cause is scheduling delay on the driver host: the talker's 20 ms ticks were then up to 56 ms late, and `PlayoutDeadline` leaves a margin of 15 ms. The record does not show where the delay arose. Second overlay, restarted without an old disk: no violation. Service resumed by itself in both |
 | 5 | 654d8a1 without 1aa7164 | 7.4 million | First overlay: no violation. Second: one range stopped for good after the restart of all processes with one old disk (finding 8). The rolling restart therefore stalled at the third host, and the driver aborted at 550 s. The 390 violations in its report all follow from that abort |
 | 6 | a495737 without 310630f | 8.3 million | First overlay: no violation. Second: 1 violation of P3 `audio_loss`. A handset that joined during a site partition lost 1.32 s (finding 9). Service resumed by itself in both. The fix was tested in simulation, not in this run |
+| 7 | aecc46d | 8,247,127 | No violation in either overlay. Service resumed by itself in both |
 
-Runs 5 and 6 used a rebuilt plan of 590 s with about 30 faults, and cost 19 core-hours together. It applies every fault to both
+Runs 5 to 7 used a rebuilt plan of 590 s with about 30 faults, and cost 28 core-hours together. It applies every fault to both
 overlays, and has the combinations that run 4 left out: a reboot 4 s after another site's disk was erased; a process
 restart while a host of another site is down; a power loss on all hosts, one of which returns with a 30 s old disk; and
 a restart of all processes, one of them on a disk that predates its replicas. It omits what the documents exclude: a
 reboot together with the loss of a replica. In run 6, other than finding 9, no frame was lost while every range had a majority,
 the largest gap during a planned change was 66 ms, and no frame played later than 385 ms. After a power loss on all hosts a listener lost up to 2.9 s.
+
+In run 7, frames were lost only after the power loss on all hosts (up to 2.9 s per listener) and the restart of all processes (2.3 s).
+The largest gap outside a failure was 79 ms, and no frame played later than 383 ms.
 
 ## Findings
 
@@ -76,6 +80,10 @@ The three-process case above remains.
 
 - After a power loss on all servers, grants resume before silent listeners subscribe again. In run 1 a listener missed up to 2.9 s.
 - In run 1, one of 26 graceful stops, during a drain of another server, ran into its 10 s limit. No frame was lost.
+- At aecc46d, the tests of `fanout`, `forwarder`, `scenario` and `sim` pass without four parts of the repair and failover code: the call of `countNack`,
+  the round of `followUpNackCount`, the last condition of `needsNack`, and the refresh of a third replica in `RefreshTalkOrder`.
+- The first subscribers of a stream to send a NACK always count as isolated losses, as does the only listener of a group. With many small groups, they
+  could keep the repair debt above `maxRepairDebt`, and so block the repetitions of burst starts and takeovers. This follows from the code and was not reproduced.
 
 ## Mistakes in the audit
 
@@ -104,6 +112,8 @@ Six local servers were upgraded to 654d8a1, and in a repetition to de455cc, one 
 and command line, and once with the new. While the versions were mixed, an old and a new server crashed, an old one drained, and a new one was
 downgraded. Each run played over 630,000 frames, lost none and had no violation. The new binary then opened data directories that the old one
 had last written before a crash, and listed identical groups and handsets. The old `examples/talk` compiled and ran as a module of its own.
+
+The upgrade to aecc46d gave the same result, with 631,300 and 629,783 frames. It did not include `examples/talk`.
 
 ## Structure
 
