@@ -4,7 +4,7 @@ All figures are simulated, with `ringtalk sim --no-frames --workload FILE`: hold
 send no frames, and nodes have unlimited CPU. Rates per server over periods of 2 to 5 s come from a
 scratch build that also stubbed X25519 agreement and certificate verification.
 
-## The full run did not finish
+## The first full run did not finish
 
 `control_plane_10x.json` (1,000 servers, 400,000 handsets, 60,000 groups) formed its ring and stored its
 groups. After 55 minutes it was still starting handsets, in 52 GB, and we stopped it. The simulator
@@ -35,3 +35,10 @@ Both runs add and drain 1 server in 30, kill a controller and isolate a site.
 2. **Sessions between servers approach a full mesh** when a roster is imported, because each range
    delivers assignments to most others: 900 sessions per server for 60,000 groups.
 3. **Gossip** after adding or draining 33 servers is 1,200 to 2,000 records/s per server for some seconds.
+
+## The full run, later
+
+With one core per site and stubbed cryptography, the run takes 17 minutes and 46 GB (a2865a1; the figures are in `docs/full-scale.md`).
+It had no violation. Entry servers now get frames and verdicts from a fan-out server once a large group is announced, and the busiest server
+fell from 19.5 to 2.5 times the mean, although the two workloads differ in their standing load. One server still handled 52,182 packets in
+one second. The report does not say which or when. Over the whole run the busiest was the incident's controller, which the workload kills and restarts.

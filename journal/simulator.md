@@ -188,3 +188,6 @@ model was not tried: the two halves have over 10 million states each. `recovery.
 exceeded 2 GB, with `-DCOLLAPSE` too (all state is global, so it saved 15%), and also with a single log
 entry. The script uses 2 terms, at which all five weakened variants still fail. We ran 3 terms once with
 hash compaction (`spin -DMAX_TERM=3`, `cc -DHC4`): 153 million states, no violation.
+
+Two later test changes had a second reader, who accepted both: the simulator's model of name resolution for bootstrap servers, and
+deriving the limit of `TestNewReplicaWarmsUpBeforeItVotesOrLeads` from the handoff's constants (806aa92).
