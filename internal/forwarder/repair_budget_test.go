@@ -22,7 +22,8 @@ func TestOnlyIsolatedLossesExceedAnExhaustedBudget(t *testing.T) {
 	}
 	require.False(t, budget.tryUse(now, group.subscribers[0].selectMaxDebt(now)), "no NACK was sent")
 	for _, child := range group.subscribers[:3] {
-		require.True(t, requestRepair(child) && requestRepair(child))
+		require.True(t, requestRepair(child))
+		require.True(t, requestRepair(child), "a second NACK of one subscriber is not counted")
 	}
 	require.False(t, requestRepair(group.subscribers[3]), "a quarter of the group has asked")
 }

@@ -1,0 +1,30 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The talker may have moved to another replica, and a burst of losses may have hit the uplink too.
+func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
+	f := startSmallGroup(t)
+	talker, listener := f.members[0], f.members[3]
+	f.startTalking(talker)
+	f.RunFor(3 * time.Second)
+	initialCounts := map[string]uint64{}
+	for _, replica := range f.ListReplicas(f.group) {
+		initialCounts[replica.Site()] = replica.Node.Forwarder.Stats().NacksReceived
+	}
+	listener.Downlink.Blocked = true
+	f.RunFor(420 * time.Millisecond)
+	for _, replica := range f.ListReplicas(f.group) {
+		nackCount := int(replica.Node.Forwarder.Stats().NacksReceived - initialCounts[replica.Site()])
+		if replica.Site() == talker.Site() {
+			require.Equal(t, 2+6+2, nackCount, "early, last and follow-up rounds")
+		} else {
+			require.Equal(t, 3+1, nackCount, "last and follow-up rounds")
+		}
+	}
+}
