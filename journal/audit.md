@@ -81,7 +81,7 @@ The three-process case above remains.
 - After a power loss on all servers, grants resume before silent listeners subscribe again. In run 1 a listener missed up to 2.9 s.
 - In run 1, one of 26 graceful stops, during a drain of another server, ran into its 10 s limit. No frame was lost.
 - At aecc46d, the tests of `fanout`, `forwarder`, `scenario` and `sim` pass without four parts of the repair and failover code: the call of `countNack`,
-  the round of `followUpNackCount`, the last condition of `needsNack`, and the refresh of a third replica in `RefreshTalkOrder`.
+  the round of `followUpNackCount`, the last condition of `needsNack`, and the refresh of a third replica in `RefreshTalkOrder`. `TestLastRepairRoundsReachEveryReplica` now covers the follow-up round and the last round's NACKs to other replicas.
 - The first subscribers of a stream to send a NACK always count as isolated losses, as does the only listener of a group. With many small groups, they
   could keep the repair debt above `maxRepairDebt`, and so block the repetitions of burst starts and takeovers. This follows from the code and was not reproduced.
 

@@ -120,7 +120,7 @@ does not reproduce in the committed simulator, so each finding has a scripted te
 | dfa8c0b | Stub, strict, planned | 2,000 | 2 |
 | 7e8f2ad | Ordinary | 34,000 | 0 |
 | d110724 | Ordinary | 5,000 | 0 |
-| c846691 | Ordinary, from seed 11,000,000 | 60,000 | 0 |
+| c846691 | Ordinary, from seed 11,000,000 | 100,000 | 0 |
 | d110724 | Stub, strict, planned | 4,000 | 1 |
 
 None failed on P1, P2 or P5.
