@@ -3,7 +3,7 @@ package client
 import (
 	"bytes"
 
-	"ringtalk/internal/fanout"
+	"ringtalk/internal/media/fanout"
 )
 
 const (

@@ -1,6 +1,6 @@
 package client
 
-import "ringtalk/internal/identity"
+import "ringtalk/internal/base/identity"
 
 // Credentials holds a handset's certificate, its private key and the overlay's public key.
 type Credentials = identity.Credentials

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net/http"
 
-	"ringtalk/internal/httpapi"
-	"ringtalk/internal/identity"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/network/httpapi"
 )
 
 // EnrollmentConfig says how to reach the servers that issue certificates.

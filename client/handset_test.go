@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/localcluster"
-	"ringtalk/internal/localcluster/clustertest"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/testing/clustertest"
 )
 
 const (

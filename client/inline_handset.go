@@ -3,9 +3,9 @@ package client
 import (
 	"net/netip"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/eventloop"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/network/eventloop"
 )
 
 // InlineHandset is a handset whose callbacks run on the goroutine of its Loop, without a queue or

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"net/netip"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/eventloop"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/netem"
+	"ringtalk/internal/network/eventloop"
+	"ringtalk/internal/network/netem"
 )
 
 type (

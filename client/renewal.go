@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"ringtalk/internal/httpapi"
+	"ringtalk/internal/network/httpapi"
 )
 
 const (

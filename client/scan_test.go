@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/registration"
+	"ringtalk/internal/handset/registration"
 )
 
 // scanFixture is a scanner with a subscriber that only records the joined groups.

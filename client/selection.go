@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"ringtalk/internal/registration"
+	"ringtalk/internal/handset/registration"
 )
 
 // MaxScannedGroups is the maximum length of Selection.Scanned.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/registration"
+	"ringtalk/internal/handset/registration"
 )
 
 // FrameDuration is the duration of the audio in one frame.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/admin"
-	"ringtalk/internal/httpapi"
-	"ringtalk/internal/identity"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/admin"
 )
 
 // adminSession is what a command needs in order to call the API and print its result.

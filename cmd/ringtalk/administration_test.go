@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/localcluster"
-	"ringtalk/internal/localcluster/clustertest"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/testing/clustertest"
 )
 
 var enrollmentCodePattern = regexp.MustCompile(`([0-9A-Z]{4}-){4}[0-9A-Z]{4}`)

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/backup"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/deployment/backup"
 )
 
 func init() {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/bench"
-	"ringtalk/internal/workload"
+	"ringtalk/internal/testing/bench"
+	"ringtalk/internal/testing/workload"
 )
 
 // generatorGCPercent trades memory for fewer collections, each of which delays the handsets' timers.

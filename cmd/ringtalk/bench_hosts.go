@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/bench"
+	"ringtalk/internal/testing/bench"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/checker"
+	"ringtalk/internal/testing/checker"
 )
 
 func init() {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/demo"
+	"ringtalk/internal/deployment/demo"
 )
 
 func init() {

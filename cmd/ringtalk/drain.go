@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"ringtalk/internal/operations"
+	"ringtalk/internal/server/operations"
 )
 
 func init() {

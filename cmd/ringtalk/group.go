@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/directory"
+	"ringtalk/internal/cluster/directory"
 )
 
 var groupCommand = newParentCommand("group", "Manage talk groups")

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/operations"
+	"ringtalk/internal/server/operations"
 )
 
 func init() {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/admin"
-	"ringtalk/internal/directory"
-	"ringtalk/internal/httpapi"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/admin"
 )
 
 func init() {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/server/serverconfig"
 )
 
 // serverListFlags are the flags of the commands that enroll servers.

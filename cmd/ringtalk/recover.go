@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/admin"
-	"ringtalk/internal/operations"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/operations"
 )
 
 func init() {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/roster"
+	"ringtalk/internal/deployment/roster"
 )
 
 // rosterImport holds the flags of `roster import`.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/server"
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/server/serverconfig"
 )
 
 func init() {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/history"
-	"ringtalk/internal/sim"
-	"ringtalk/internal/workload"
+	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
 )
 
 type simFlags struct {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/operations"
+	"ringtalk/internal/server/operations"
 )
 
 // maxListedItems bounds each list in the text form of a status. --json gives all items.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/httpapi"
-	"ringtalk/internal/identity"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/network/httpapi"
 )
 
 func init() {

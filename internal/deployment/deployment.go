@@ -17,8 +17,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"ringtalk/internal/identity"
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/server/serverconfig"
 )
 
 const (

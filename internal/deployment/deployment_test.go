@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/server/serverconfig"
 )
 
 const serverList = `# comment

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"ringtalk/internal/identity"
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/server/serverconfig"
 )
 
 // EnrollServer writes the directory of a server that joins through the bootstrap addresses, or

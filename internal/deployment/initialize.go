@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringtalk/internal/datadirectory"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/overlay"
-	"ringtalk/internal/replica"
-	"ringtalk/internal/storage"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/server/datadirectory"
 )
 
 const (

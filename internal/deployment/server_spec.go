@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode"
 
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/server/serverconfig"
 )
 
 // ServerSpec describes one server to enroll.

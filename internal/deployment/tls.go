@@ -14,7 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"ringtalk/internal/identity"
+	"ringtalk/internal/base/identity"
 )
 
 const (

@@ -5,7 +5,7 @@ package floor
 import (
 	"slices"
 
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package floor
 import (
 	"time"
 
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
 )
 
 const (

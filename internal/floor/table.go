@@ -3,7 +3,7 @@ package floor
 import (
 	"fmt"
 
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
 )
 
 const snapshotFormatVersion = 1

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
 )
 
 var testGroup = wire.GroupID("north")

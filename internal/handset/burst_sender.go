@@ -3,11 +3,11 @@ package handset
 import (
 	"time"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/fanout"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
-	"ringtalk/internal/transport"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
 )
 
 const (

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/fanout"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/playout"
-	"ringtalk/internal/transport"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/playout"
+	"ringtalk/internal/network/transport"
 )
 
 // relayDepartureTime is how long a departing relay still forwards, while its server learns that

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/netip"
 
-	"ringtalk/internal/fanout"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/fanout"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/sessionpool"
-	"ringtalk/internal/transport"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/handset/sessionpool"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
 )
 
 // Priority orders floor requests; a higher value wins.

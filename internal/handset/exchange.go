@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/clock"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
-	"ringtalk/internal/machine"
-	"ringtalk/internal/transport"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/network/transport"
 )
 
 const (

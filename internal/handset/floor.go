@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
 )
 
 // Press requests the floor of a joined group. Events with the returned ID report the outcome.

@@ -3,9 +3,9 @@ package handset
 import (
 	"net/netip"
 
-	"ringtalk/internal/fanout"
-	"ringtalk/internal/transport"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
 )
 
 // registerHandlers passes each message to the call of its group.

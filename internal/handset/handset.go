@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/fanout"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/machine"
-	"ringtalk/internal/registration"
-	"ringtalk/internal/sessionpool"
-	"ringtalk/internal/transport"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/registration"
+	"ringtalk/internal/handset/sessionpool"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
 )
 
 const (

@@ -3,8 +3,8 @@ package handset
 import (
 	"time"
 
-	"ringtalk/internal/fanout"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
 )
 
 // A server's cost is per datagram, so a talker uses the slack of the deadline for larger batches.

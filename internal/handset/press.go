@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/fanout"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/mutation"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
-	"ringtalk/internal/mutation"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/media/fanout"
 )
 
 const (

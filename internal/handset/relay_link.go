@@ -6,10 +6,10 @@ import (
 	"net/netip"
 	"time"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/fanout"
-	"ringtalk/internal/transport"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
 )
 
 const (

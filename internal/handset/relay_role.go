@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/transport"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
 )
 
 const (

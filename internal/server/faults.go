@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"ringtalk/internal/admin"
-	"ringtalk/internal/eventloop"
-	"ringtalk/internal/netem"
-	"ringtalk/internal/overlay"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/eventloop"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/server/admin"
 )
 
 // faultInjector impairs the datagrams to and from other servers. It belongs to the event loop.

@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/gateway/browser"
-	"ringtalk/internal/overlay"
-	"ringtalk/internal/wire"
 )
 
 // gatewayMount drains the browser gateway when the server leaves the active state, and starts a

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"ringtalk/internal/admin"
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/serverconfig"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ringtalk/internal/identity"
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/server/serverconfig"
 )
 
 // keyPollInterval is how often the server reads its key files and checks whether renewal is due.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/server/serverconfig"
 )
 
 const (

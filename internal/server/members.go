@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringtalk/internal/datadirectory"
-	"ringtalk/internal/overlay"
-	"ringtalk/internal/serverconfig"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/server/datadirectory"
+	"ringtalk/internal/server/serverconfig"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"ringtalk/internal/node"
-	"ringtalk/internal/overlay"
-	"ringtalk/internal/transport"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/transport"
+	"ringtalk/internal/server/node"
 )
 
 const maxConcurrentScrapes = 8

@@ -16,13 +16,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringtalk/internal/admin"
-	"ringtalk/internal/datadirectory"
-	"ringtalk/internal/eventloop"
-	"ringtalk/internal/node"
-	"ringtalk/internal/overlay"
-	"ringtalk/internal/serverconfig"
-	"ringtalk/internal/storage"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/network/eventloop"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/datadirectory"
+	"ringtalk/internal/server/node"
+	"ringtalk/internal/server/serverconfig"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/identity"
-	"ringtalk/internal/serverconfig"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/server/serverconfig"
 )
 
 // writeKeyFiles returns a configuration whose certificate was issued age ago.

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"ringtalk/internal/clock"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/transport"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/network/transport"
 )
 
 const (

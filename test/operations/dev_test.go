@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/localcluster/clustertest"
+	"ringtalk/internal/testing/clustertest"
 )
 
 func TestBinaryOutsideCheckoutRunsDev(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
-	"ringtalk/internal/admin"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/localcluster"
-	"ringtalk/internal/localcluster/clustertest"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/testing/clustertest"
 )
 
 var founderNames = []string{"north-1", "south-1", "west-1"}

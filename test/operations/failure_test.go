@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
-	"ringtalk/internal/backup"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/deployment"
-	"ringtalk/internal/localcluster"
-	"ringtalk/internal/localcluster/clustertest"
-	"ringtalk/internal/operations"
-	"ringtalk/internal/serverconfig"
-	"ringtalk/internal/wire"
+	"ringtalk/internal/deployment/backup"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/serverconfig"
+	"ringtalk/internal/testing/clustertest"
 )
 
 func startClusterWithGroup(t *testing.T, config localcluster.Config) *localcluster.Cluster {

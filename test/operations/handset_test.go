@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
-	"ringtalk/internal/directory"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/localcluster"
-	"ringtalk/internal/operations"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/server/operations"
 )
 
 const (

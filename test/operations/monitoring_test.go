@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/admin"
-	"ringtalk/internal/httpapi"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/localcluster"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/admin"
 )
 
 const alertRulesPath = "../../deploy/alerts.yml"

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringtalk/internal/processusage"
+	"ringtalk/internal/testing/processusage"
 )
 
 // connectConcurrency stays below mumble-server's listen backlog of 50.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringtalk/client"
-	"ringtalk/internal/admin"
+	"ringtalk/internal/network/httpapi"
 )
 
 const (
@@ -83,7 +83,7 @@ func (a *adminProxy) executeCall(ctx context.Context, call callFields) (json.Raw
 	if !strings.HasPrefix(call.Path, "/v1/") {
 		return nil, fmt.Errorf("path %q does not start with /v1/", call.Path)
 	}
-	adminClient, err := admin.NewClient(admin.ClientConfig{
+	caller, err := httpapi.NewCaller(httpapi.CallerConfig{
 		URLs: []string{localAdminURL}, Credentials: a.credentials.Load(), HTTPClient: a.httpClient,
 	})
 	if err != nil {
@@ -94,6 +94,6 @@ func (a *adminProxy) executeCall(ctx context.Context, call callFields) (json.Raw
 		input = call.Body
 	}
 	var output json.RawMessage
-	err = adminClient.Call(ctx, call.Method, call.Path, input, &output)
+	err = caller.Call(ctx, call.Method, call.Path, input, &output)
 	return output, err
 }

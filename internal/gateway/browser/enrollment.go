@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"ringtalk/client"
-	"ringtalk/internal/httpapi"
+	"ringtalk/internal/network/httpapi"
 )
 
 const maxEnrollmentRequestSize = 4096

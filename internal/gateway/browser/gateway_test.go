@@ -13,9 +13,9 @@ import (
 	"github.com/coder/websocket/wsjson"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/identity"
-	"ringtalk/internal/localcluster"
-	"ringtalk/internal/localcluster/clustertest"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/testing/clustertest"
 )
 
 const testTimeout = 30 * time.Second

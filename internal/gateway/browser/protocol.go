@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/clock"
+	"ringtalk/internal/base/clock"
 )
 
 // The page's side of this protocol is web/src/core/protocol.ts. Control messages are JSON text and

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
-	"ringtalk/internal/clock"
+	"ringtalk/internal/base/clock"
 )
 
 func FuzzParseFrame(f *testing.F) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/clock"
+	"ringtalk/internal/base/clock"
 )
 
 // session is the handset that a gateway runs for one page. This file executes the page's

@@ -12,7 +12,7 @@ import (
 	"github.com/icholy/digest"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/identity"
+	"ringtalk/internal/base/identity"
 )
 
 // issueCredentials returns credentials of testUser in an overlay without servers.

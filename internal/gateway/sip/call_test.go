@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
-	"ringtalk/internal/directory"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/gateway/sip/mcptt"
 )
 

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"ringtalk/benchmarks/peers/harness"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/identity"
-	"ringtalk/internal/localcluster"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"ringtalk/benchmarks/peers/harness"
-	"ringtalk/internal/clock"
-	"ringtalk/internal/eventloop"
-	"ringtalk/internal/machine"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/network/eventloop"
 )
 
 // packetHeaderSize is the size of the IPv4 and UDP headers.

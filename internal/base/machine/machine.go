@@ -1,0 +1,82 @@
+// Package machine is the boundary between the deterministic protocol code and whatever drives it:
+// an event loop on real sockets, or the simulator.
+package machine
+
+import (
+	"crypto/cipher"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"ringtalk/internal/base/clock"
+)
+
+// MaxDatagramSize is the largest UDP payload that a node sends or accepts, in bytes.
+const MaxDatagramSize = 1200
+
+const (
+	// DeferrableFlag in the first byte of a datagram lets the receiver's driver delay the datagram
+	// in order to handle several in one wake-up.
+	DeferrableFlag = 0x80
+	// MaxDeferral is the longest such delay. journal/cost-reduction.md has the trade-off.
+	MaxDeferral = 12 * time.Millisecond
+)
+
+// Machine is a server or a handset without I/O. All calls come from one goroutine.
+//
+// The driver calls Advance after each batch of HandleDatagram calls, before and after any other
+// call into the machine, and whenever NextDeadline has passed.
+type Machine interface {
+	// HandleDatagram processes one datagram. It may modify datagram and does not retain it.
+	HandleDatagram(now clock.Time, source netip.AddrPort, datagram []byte)
+	// Advance runs the due timers and passes all pending output to the Sender.
+	Advance(now clock.Time)
+	// NextDeadline returns when Advance is next required, or clock.Never.
+	NextDeadline() clock.Time
+}
+
+// Sender transmits datagrams without blocking.
+type Sender interface {
+	// SendDatagram copies datagram before it returns. Delivery is not guaranteed.
+	SendDatagram(destination netip.AddrPort, datagram []byte)
+}
+
+// Environment is everything that a Machine takes from its driver.
+type Environment struct {
+	// Scheduler belongs to this machine alone.
+	Scheduler *clock.Scheduler
+	Sender    Sender
+	// Random supplies jitter and identifiers that need not be secret.
+	Random *rand.Rand
+	// Entropy supplies key material.
+	Entropy io.Reader
+	// WallClock dates certificates and log records. No lease, expiry or timeout depends on it.
+	WallClock func() time.Time
+	Logger    *slog.Logger
+	// CryptographyStub is nil except in the largest simulations. No driver of real sockets sets it.
+	CryptographyStub CryptographyStub
+}
+
+// CryptographyStub replaces key agreement and encryption, and disables the check of certificate
+// signatures. Only the simulated network implements it.
+type CryptographyStub interface {
+	// NewCipherSuite returns the primitives of one handshake.
+	NewCipherSuite(staticPublicKey []byte) noise.CipherSuite
+	// NewCipher returns the cipher of one direction of a session.
+	NewCipher(key [32]byte) cipher.AEAD
+}
+
+// AddJitter returns a uniformly distributed duration between 75% and 125% of interval.
+func (e Environment) AddJitter(interval time.Duration) time.Duration {
+	return interval*3/4 + time.Duration(e.Random.Int64N(int64(interval/2)+1))
+}
+
+// ComputeBackoff returns initial doubled retryCount times, at most limit, with AddJitter applied.
+func (e Environment) ComputeBackoff(initial, limit time.Duration, retryCount int) time.Duration {
+	const maxDoublingCount = 16
+	return e.AddJitter(min(initial<<min(max(retryCount, 0), maxDoublingCount), limit))
+}

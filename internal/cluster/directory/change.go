@@ -1,0 +1,149 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+)
+
+// Defaults of a group's settings and of a member's permissions.
+const (
+	DefaultMaxBurst    = 60 * time.Second
+	DefaultQueueLimit  = 32
+	DefaultMaxPriority = 3
+)
+
+// Mode says how a change treats the existing group or handset.
+type Mode string
+
+// The modes of a change. The empty Mode is ModeMerge.
+const (
+	ModeMerge   Mode = "merge"   // Create if absent, then update.
+	ModeCreate  Mode = "create"  // Fail if present.
+	ModeUpdate  Mode = "update"  // Fail if absent.
+	ModeDelete  Mode = "delete"  // Fail if absent. A deleted handset is also revoked.
+	ModeReplace Mode = "replace" // Groups only: set exactly these settings and members.
+	ModeRevoke  Mode = "revoke"  // Handsets only: invalidate all certificates and the enrollment code.
+)
+
+// MemberSpec is one handset's membership of a group.
+type MemberSpec struct {
+	Name        string `json:"name"`
+	ReceiveOnly bool   `json:"receive_only,omitempty"`
+	// MaxPriority is the highest priority that the member may request, 1 to 3. Zero means 3.
+	MaxPriority int `json:"max_priority,omitempty"`
+}
+
+// GroupChange creates, modifies or deletes one group, atomically and in one log entry.
+type GroupChange struct {
+	Mode Mode   `json:"mode,omitempty"`
+	Name string `json:"name"`
+	// IsIncident makes a new group an incident group. If it is set and a standing group has the
+	// name, the change fails.
+	IsIncident bool `json:"is_incident,omitempty"`
+	// MaxBurstMillis and QueueLimit keep their value if zero, or take the default in a new or
+	// replaced group.
+	MaxBurstMillis int `json:"max_burst_ms,omitempty"`
+	QueueLimit     int `json:"queue_limit,omitempty"`
+	// Members are added, or have their permissions replaced. They need no handset record.
+	Members        []MemberSpec `json:"members,omitempty"`
+	RemovedMembers []string     `json:"removed_members,omitempty"`
+}
+
+// HandsetChange creates, modifies, revokes or deletes one handset.
+type HandsetChange struct {
+	Mode Mode   `json:"mode,omitempty"`
+	Name string `json:"name"`
+	// Role is "crew", "dispatcher" or "operator". Empty keeps the role; a new handset is crew.
+	Role string `json:"role,omitempty"`
+	// Tags replaces the handset's tags unless it is nil.
+	Tags []string `json:"tags,omitzero"`
+	// IssueCode issues an enrollment code, which invalidates any earlier one.
+	IssueCode bool `json:"issue_code,omitempty"`
+}
+
+// Outcome is the result of one change.
+type Outcome struct {
+	Err error
+	// EnrollmentCode is set if the change issued one. Only its hash is stored.
+	EnrollmentCode string
+	CodeExpiresAt  time.Time
+
+	approval *wire.CertificateApproval
+}
+
+// FindError returns the first error among outcomes, or nil.
+func FindError(outcomes []Outcome) error {
+	for _, outcome := range outcomes {
+		if outcome.Err != nil {
+			return outcome.Err
+		}
+	}
+	return nil
+}
+
+// NewMembers returns a membership with default permissions for each handset name.
+func NewMembers(names ...string) []MemberSpec {
+	return convertAll(names, func(name string) MemberSpec { return MemberSpec{Name: name} })
+}
+
+var groupModes = map[Mode]wire.GroupChange_Mode{
+	"":          wire.GroupChange_MODE_MERGE,
+	ModeMerge:   wire.GroupChange_MODE_MERGE,
+	ModeCreate:  wire.GroupChange_MODE_CREATE,
+	ModeUpdate:  wire.GroupChange_MODE_UPDATE,
+	ModeDelete:  wire.GroupChange_MODE_DELETE,
+	ModeReplace: wire.GroupChange_MODE_REPLACE,
+}
+
+var handsetModes = map[Mode]wire.HandsetChange_Mode{
+	"":         wire.HandsetChange_MODE_MERGE,
+	ModeMerge:  wire.HandsetChange_MODE_MERGE,
+	ModeCreate: wire.HandsetChange_MODE_CREATE,
+	ModeUpdate: wire.HandsetChange_MODE_UPDATE,
+	ModeDelete: wire.HandsetChange_MODE_DELETE,
+	ModeRevoke: wire.HandsetChange_MODE_REVOKE,
+}
+
+func (m MemberSpec) encode() *wire.MemberRecord {
+	return &wire.MemberRecord{Name: m.Name, ReceiveOnly: m.ReceiveOnly, MaxPriority: uint32(m.MaxPriority)}
+}
+
+func (c GroupChange) encode() *wire.DirectoryChange {
+	return &wire.DirectoryChange{Change: &wire.DirectoryChange_Group{Group: &wire.GroupChange{
+		Mode: groupModes[c.Mode],
+		Group: &wire.GroupRecord{
+			Name:       c.Name,
+			IsIncident: c.IsIncident,
+			MaxBurstMs: uint32(c.MaxBurstMillis),
+			QueueLimit: uint32(c.QueueLimit),
+			Members:    convertAll(c.Members, MemberSpec.encode),
+		},
+		RemovedMembers: c.RemovedMembers,
+	}}}
+}
+
+func (c HandsetChange) encode() *wire.DirectoryChange {
+	return &wire.DirectoryChange{Change: &wire.DirectoryChange_Handset{Handset: &wire.HandsetChange{
+		Mode:         handsetModes[c.Mode],
+		Name:         c.Name,
+		Role:         c.Role,
+		ReplacesTags: c.Tags != nil,
+		Tags:         sortUnique(c.Tags),
+	}}}
+}
+
+// sortUnique returns a sorted copy of names without duplicates.
+func sortUnique(names []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// convertAll applies convert to each input. The result is never nil, so its JSON is an array.
+func convertAll[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	for index, input := range inputs {
+		outputs[index] = convert(input)
+	}
+	return outputs
+}

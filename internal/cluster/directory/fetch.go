@@ -1,0 +1,140 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+// Limits on the entries that one ListAudit call returns.
+const (
+	DefaultAuditLimit = 100
+	MaxAuditLimit     = 10_000
+)
+
+// AuditFilter selects audit entries. A zero field selects all.
+type AuditFilter struct {
+	Actor  string
+	Target string
+	Since  time.Time
+	// Limit is the largest number of entries, at most MaxAuditLimit. Zero means DefaultAuditLimit.
+	Limit int
+}
+
+// FetchGroup reads a group with its members. Like every read below, it is linearizable per range.
+func (s *Service) FetchGroup(name string, done func(GroupInfo, error)) {
+	query := newGroupQuery(&wire.DirectoryQuery_Groups{Names: []string{name}, WithMembers: true})
+	s.fetchAnswer(s.findRange(wire.GroupID(name)), query, func(answer *wire.DirectoryAnswer, err error) {
+		done(takeFirst(convertAll(answer.Groups, describeGroup), err, "group", name))
+	})
+}
+
+// FetchHandset reads a handset.
+func (s *Service) FetchHandset(name string, done func(HandsetInfo, error)) {
+	query := newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: []string{name}})
+	s.fetchAnswer(s.findRange(wire.HandsetID(name)), query, func(answer *wire.DirectoryAnswer, err error) {
+		done(takeFirst(convertAll(answer.Handsets, describeHandset), err, "handset", name))
+	})
+}
+
+// ListGroups reads all groups, in no particular order. If a range is unavailable, done
+// receives the results of the others together with the error.
+func (s *Service) ListGroups(withMembers bool, done func([]GroupInfo, error)) {
+	groups := []GroupInfo{}
+	s.fetchAllRanges(newGroupQuery(&wire.DirectoryQuery_Groups{WithMembers: withMembers}),
+		func(answer *wire.DirectoryAnswer) {
+			groups = append(groups, convertAll(answer.Groups, describeGroup)...)
+		},
+		func(err error) { done(groups, err) })
+}
+
+// ListHandsets reads the handsets that have one of the tags, or all if there are no tags, in no
+// particular order. If a range is unavailable, done
+// receives the results of the others together with the error.
+func (s *Service) ListHandsets(tags []string, done func([]HandsetInfo, error)) {
+	handsets := []HandsetInfo{}
+	s.fetchAllRanges(newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}),
+		func(answer *wire.DirectoryAnswer) {
+			handsets = append(handsets, convertAll(answer.Handsets, describeHandset)...)
+		},
+		func(err error) { done(handsets, err) })
+}
+
+// ListAudit reads the newest matching audit entries of all ranges, newest first.
+func (s *Service) ListAudit(filter AuditFilter, done func([]AuditEntry, error)) {
+	limit := cmp.Or(filter.Limit, DefaultAuditLimit)
+	if err := checkBounds("limit", limit, 1, MaxAuditLimit); err != nil {
+		done(nil, err)
+		return
+	}
+	query := &wire.DirectoryQuery_Audit{
+		Actor: filter.Actor, Target: filter.Target, SinceMs: filter.Since.UnixMilli(), Limit: uint32(limit),
+	}
+	var records []*wire.AuditRecord
+	keepNewest := func() {
+		slices.SortStableFunc(records, func(a, b *wire.AuditRecord) int { return cmp.Compare(b.TimeMs, a.TimeMs) })
+		records = records[:min(len(records), limit)]
+	}
+	s.fetchAllRanges(&wire.DirectoryQuery{Query: &wire.DirectoryQuery_Audit_{Audit: query}},
+		func(answer *wire.DirectoryAnswer) {
+			if records = append(records, answer.Audit...); len(records) > 2*limit {
+				keepNewest()
+			}
+		},
+		func(err error) {
+			keepNewest()
+			done(convertAll(records, describeAuditRecord), err)
+		})
+}
+
+func newGroupQuery(query *wire.DirectoryQuery_Groups) *wire.DirectoryQuery {
+	return &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Groups_{Groups: query}}
+}
+
+func newHandsetQuery(query *wire.DirectoryQuery_Handsets) *wire.DirectoryQuery {
+	return &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Handsets_{Handsets: query}}
+}
+
+// takeFirst converts the answer to a query for one name.
+func takeFirst[T any](values []T, err error, kind, name string) (first T, _ error) {
+	if err != nil {
+		return first, err
+	}
+	if len(values) == 0 {
+		return first, newError(CodeNotFound, "%s %q does not exist", kind, name)
+	}
+	return values[0], nil
+}
+
+// fetchAnswer evaluates query in a range. The answer is never nil.
+func (s *Service) fetchAnswer(rangeID wire.RangeID, query *wire.DirectoryQuery, done func(*wire.DirectoryAnswer, error)) {
+	answer := &wire.DirectoryAnswer{}
+	request, err := proto.Marshal(query)
+	if err != nil {
+		done(answer, newError(CodeInvalid, "encode query: %v", err))
+		return
+	}
+	s.host.Fetch(rangeID, wire.ModuleDirectory, request, func(encoded []byte, err error) {
+		done(answer, decodeResponse(rangeID, encoded, err, answer))
+	})
+}
+
+// fetchAllRanges passes the answer of each available range to collect, and the first error to done.
+func (s *Service) fetchAllRanges(query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(error)) {
+	rangeIDs := make([]wire.RangeID, s.overlay.RangeCount())
+	for index := range rangeIDs {
+		rangeIDs[index] = wire.RangeID(index)
+	}
+	var firstErr error
+	visitConcurrently(rangeIDs, func(rangeID wire.RangeID, finishRange func()) {
+		s.fetchAnswer(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
+			firstErr = cmp.Or(firstErr, err)
+			collect(answer)
+			finishRange()
+		})
+	}, func() { done(firstErr) })
+}

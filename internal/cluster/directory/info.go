@@ -1,0 +1,110 @@
+package directory
+
+import (
+	"cmp"
+	"time"
+
+	"ringtalk/internal/base/wire"
+)
+
+// GroupInfo describes a group.
+type GroupInfo struct {
+	Name           string    `json:"name"`
+	Version        uint64    `json:"version"`
+	IsIncident     bool      `json:"is_incident"`
+	MaxBurstMillis int       `json:"max_burst_ms"`
+	QueueLimit     int       `json:"queue_limit"`
+	CreatedAt      time.Time `json:"created_at"`
+	CreatedBy      string    `json:"created_by"`
+	MemberCount    int       `json:"member_count"`
+	// Members is sorted by name. Listings omit it unless it is requested.
+	Members []MemberSpec `json:"members,omitempty"`
+}
+
+// HandsetState says whether a handset can connect.
+type HandsetState string
+
+// The states of a handset.
+const (
+	// StateUndefined is the state of a name that is only a member of groups. It can connect if
+	// the CA issued a certificate for it directly.
+	StateUndefined HandsetState = "undefined"
+	StatePending   HandsetState = "pending" // Defined, but never enrolled.
+	StateEnrolled  HandsetState = "enrolled"
+	StateRevoked   HandsetState = "revoked"
+)
+
+// HandsetInfo describes a handset.
+type HandsetInfo struct {
+	Name  string       `json:"name"`
+	Role  string       `json:"role,omitempty"`
+	State HandsetState `json:"state"`
+	Tags  []string     `json:"tags"`
+	// Groups is updated asynchronously after a group changes. It includes incident groups.
+	Groups []string `json:"groups"`
+	// CodeExpiresAt is set while the handset has an unused enrollment code.
+	CodeExpiresAt time.Time `json:"code_expires_at,omitzero"`
+}
+
+// AuditEntry records one change and who made it.
+type AuditEntry struct {
+	Time   time.Time `json:"time"`
+	Actor  string    `json:"actor"`
+	Action string    `json:"action"`
+	Target string    `json:"target"`
+	Detail string    `json:"detail,omitempty"`
+}
+
+func describeGroup(record *wire.GroupRecord) GroupInfo {
+	return GroupInfo{
+		Name:           record.Name,
+		Version:        record.Version,
+		IsIncident:     record.IsIncident,
+		MaxBurstMillis: int(record.MaxBurstMs),
+		QueueLimit:     int(record.QueueLimit),
+		CreatedAt:      time.UnixMilli(record.CreatedAtMs).UTC(),
+		CreatedBy:      record.CreatedBy,
+		MemberCount:    int(record.MemberCount),
+		Members:        convertAll(record.Members, describeMember),
+	}
+}
+
+func describeMember(record *wire.MemberRecord) MemberSpec {
+	return MemberSpec{
+		Name:        record.Name,
+		ReceiveOnly: record.ReceiveOnly,
+		MaxPriority: cmp.Or(int(record.MaxPriority), DefaultMaxPriority),
+	}
+}
+
+func describeHandset(record *wire.HandsetRecord) HandsetInfo {
+	info := HandsetInfo{
+		Name:   record.Name,
+		Role:   record.Role,
+		State:  StateUndefined,
+		Tags:   append([]string{}, record.Tags...),
+		Groups: convertAll(listMemberships(record), (*wire.Assignment).GetGroup),
+	}
+	switch {
+	case record.IsRevoked:
+		info.State = StateRevoked
+	case record.IsEnrolled:
+		info.State = StateEnrolled
+	case record.IsDefined:
+		info.State = StatePending
+	}
+	if len(record.CodeHash) > 0 && len(record.RedeemerKeyHash) == 0 {
+		info.CodeExpiresAt = time.UnixMilli(record.CodeExpiresAtMs).UTC()
+	}
+	return info
+}
+
+func describeAuditRecord(record *wire.AuditRecord) AuditEntry {
+	return AuditEntry{
+		Time:   time.UnixMilli(record.TimeMs).UTC(),
+		Actor:  record.Actor,
+		Action: record.Action,
+		Target: record.Target,
+		Detail: record.Detail,
+	}
+}

@@ -1,0 +1,118 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"ringtalk/internal/base/wire"
+)
+
+// maxOutboxEntries bounds a range's outbox. A group change that would exceed it is refused. A
+// revocation never is.
+const maxOutboxEntries = 3 * MaxGroupSize
+
+// outbox holds the changes that a range must still deliver to other ranges. It is replicated with
+// the change that caused them, so a crash cannot separate a group from its members' records.
+type outbox map[wire.RangeID]*outboxQueue
+
+// outboxQueue holds the entries for one destination, in the order of their versions.
+type outboxQueue struct {
+	entries       []outboxEntry
+	latestVersion uint64
+	// deliveredVersion is not replicated. If it is not zero, this server has delivered the entries
+	// up to it, and their receipt is not yet in the log.
+	deliveredVersion uint64
+}
+
+// outboxEntry is a revocation, or an assignment of handset. Entries share immutable assignments.
+type outboxEntry struct {
+	handset    string
+	assignment *wire.Assignment
+	revocation *wire.Revocation
+}
+
+func (e outboxEntry) getVersion() uint64 {
+	return max(e.assignment.GetVersion(), e.revocation.GetVersion())
+}
+
+func (e outboxEntry) encode() *wire.DirectoryChange {
+	if e.revocation != nil {
+		return wrapRevocation(e.revocation)
+	}
+	change := &wire.AssignmentChange{Handset: e.handset, Assignment: e.assignment}
+	return &wire.DirectoryChange{Change: &wire.DirectoryChange_Assignment{Assignment: change}}
+}
+
+func (o outbox) add(destination wire.RangeID, entry outboxEntry) {
+	queue := o[destination]
+	if queue == nil {
+		queue = &outboxQueue{}
+		o[destination] = queue
+	}
+	queue.entries, queue.latestVersion = append(queue.entries, entry), entry.getVersion()
+}
+
+// restoreEntry adds an entry of a snapshot.
+func (o outbox) restoreEntry(change *wire.DirectoryChange, rangeCount int) {
+	if assigned := change.GetAssignment(); assigned != nil {
+		o.add(wire.HandsetID(assigned.Handset).Range(rangeCount), outboxEntry{handset: assigned.Handset, assignment: assigned.Assignment})
+	} else {
+		o.add(revocationRange, outboxEntry{revocation: change.GetRevocation()})
+	}
+}
+
+// checkCapacity reports whether addedCount more entries fit.
+func (o outbox) checkCapacity(addedCount int) *Error {
+	if count := o.countEntries(); count+addedCount > maxOutboxEntries {
+		return newError(CodeConflict, "the range has %d undelivered changes and cannot take %d more, the limit is %d; retry later",
+			count, addedCount, maxOutboxEntries)
+	}
+	return nil
+}
+
+func (o outbox) applyReceipt(receipt *wire.OutboxReceipt) {
+	destination := wire.RangeID(receipt.Destination)
+	queue := o[destination]
+	if queue == nil {
+		return
+	}
+	queue.entries = slices.DeleteFunc(queue.entries, func(entry outboxEntry) bool { return entry.getVersion() <= receipt.Version })
+	if queue.deliveredVersion <= receipt.Version {
+		queue.deliveredVersion = 0
+	}
+	if len(queue.entries) == 0 {
+		delete(o, destination)
+	}
+}
+
+func (o outbox) countEntries() (count int) {
+	for _, queue := range o {
+		count += len(queue.entries)
+	}
+	return count
+}
+
+// listReceipts returns the receipts that this server should add to the log.
+func (o outbox) listReceipts() (receipts []*wire.OutboxReceipt) {
+	for destination, queue := range o {
+		if queue.deliveredVersion != 0 {
+			receipts = append(receipts, &wire.OutboxReceipt{Destination: uint32(destination), Version: queue.deliveredVersion})
+		}
+	}
+	slices.SortFunc(receipts, func(a, b *wire.OutboxReceipt) int { return cmp.Compare(a.Destination, b.Destination) })
+	return receipts
+}
+
+func (q *outboxQueue) hasUndeliveredEntries() bool {
+	return q != nil && q.latestVersion > q.deliveredVersion
+}
+
+// appendEntries appends the entries that are newer than afterVersion.
+func (q *outboxQueue) appendEntries(changes []*wire.DirectoryChange, afterVersion uint64) []*wire.DirectoryChange {
+	for _, entry := range q.entries {
+		if entry.getVersion() > afterVersion {
+			changes = append(changes, entry.encode())
+		}
+	}
+	return changes
+}

@@ -1,0 +1,109 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+// A presence request is sent presenceAttempts times to a server that does not respond.
+const (
+	presenceAttempts      = 3
+	presenceRetryInterval = 300 * time.Millisecond
+)
+
+// Presence is a set of connected handsets.
+type Presence map[wire.ID]bool
+
+// Contains reports whether the named handset is in the set.
+func (p Presence) Contains(handset string) bool { return p[wire.HandsetID(handset)] }
+
+// FetchPresence asks every server for its registered handsets. If group is not empty, it selects
+// those that have acknowledged their membership of it. The handsets of a server that does not
+// respond within a second are missing from the result.
+func (s *Service) FetchPresence(group string, done func(Presence)) {
+	c := s.presence
+	query := &presenceQuery{
+		request:  &wire.PresenceRequest{RequestId: s.env.Random.Uint64(), Group: group},
+		awaited:  map[wire.ID]struct{}{},
+		presence: Presence{},
+		done:     done,
+	}
+	for _, id := range s.registrar.listPresentHandsets(group) {
+		query.presence[id] = true
+	}
+	for _, server := range s.listOtherServers() {
+		query.awaited[server.ID] = struct{}{}
+	}
+	query.timer = s.env.Scheduler.NewTimer(func() { c.sendRequests(query) })
+	c.queries[query.request.RequestId] = query
+	c.sendRequests(query)
+}
+
+// presenceCollector gathers the registrations, which are soft state, from all servers.
+type presenceCollector struct {
+	service *Service
+	queries map[uint64]*presenceQuery
+}
+
+type presenceQuery struct {
+	request      *wire.PresenceRequest
+	awaited      map[wire.ID]struct{}
+	presence     Presence
+	attemptCount int
+	timer        *clock.Timer
+	done         func(Presence)
+}
+
+func newPresenceCollector(service *Service) *presenceCollector {
+	c := &presenceCollector{service: service, queries: map[uint64]*presenceQuery{}}
+	transport.HandleProto(service.endpoint, wire.KindPresenceRequest, transport.FromServers, c.handleRequest)
+	transport.HandleProto(service.endpoint, wire.KindPresenceResponse, transport.FromServers, c.handleResponse)
+	return c
+}
+
+func (c *presenceCollector) sendRequests(query *presenceQuery) {
+	if query.attemptCount == presenceAttempts || len(query.awaited) == 0 {
+		c.finish(query)
+		return
+	}
+	query.attemptCount++
+	for _, server := range wire.SortedIDs(query.awaited) {
+		c.service.overlay.SendProto(server, wire.KindPresenceRequest, query.request)
+	}
+	query.timer.ResetAfter(presenceRetryInterval)
+}
+
+func (c *presenceCollector) finish(query *presenceQuery) {
+	query.timer.Stop()
+	delete(c.queries, query.request.RequestId)
+	query.done(query.presence)
+}
+
+func (c *presenceCollector) handleRequest(session *transport.Session, request *wire.PresenceRequest) {
+	response := &wire.PresenceResponse{RequestId: request.RequestId}
+	for _, id := range c.service.registrar.listPresentHandsets(request.Group) {
+		response.HandsetIds = append(response.HandsetIds, id[:]...)
+	}
+	session.SendProto(wire.KindPresenceResponse, response)
+}
+
+func (c *presenceCollector) handleResponse(session *transport.Session, response *wire.PresenceResponse) {
+	query := c.queries[response.RequestId]
+	if query == nil {
+		return
+	}
+	for id := range slices.Chunk(response.HandsetIds, wire.IDSize) {
+		query.presence[wire.ParseID(id)] = true
+	}
+	delete(query.awaited, session.Peer().ID)
+	for server := range query.awaited {
+		if c.service.overlay.IsAlive(server) {
+			return
+		}
+	}
+	c.finish(query)
+}

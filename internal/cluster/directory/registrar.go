@@ -1,0 +1,213 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// bindingLifetime is how long a registration counts as connected after its last refresh.
+	bindingLifetime = 45 * time.Second
+	// maxBindingsPerHandset bounds the sessions of one handset that receive its profile.
+	maxBindingsPerHandset = 8
+	// An unacknowledged profile is sent maxPushAttempts times, at intervals that double from
+	// pushRetryInterval. After that, the handset's next refresh fetches it.
+	maxPushAttempts   = 6
+	pushRetryInterval = 250 * time.Millisecond
+)
+
+// registrar tracks the connected handsets whose records this server replicates, and pushes their
+// profiles to them. Its state is soft: handsets refresh it.
+type registrar struct {
+	service  *Service
+	bindings map[wire.ID][]*binding
+}
+
+// binding is the registration of one session.
+type binding struct {
+	handsetID   wire.ID
+	session     *transport.Session
+	refreshedAt clock.Time
+	// acknowledged is the revision of the profile that the handset has.
+	acknowledged *wire.DirectoryRevision
+	pushTimer    *clock.Timer
+	pushCount    int
+}
+
+func newRegistrar(service *Service) *registrar {
+	r := &registrar{service: service, bindings: map[wire.ID][]*binding{}}
+	transport.HandleProto(service.endpoint, wire.KindRegistrationRequest, transport.FromHandsets, r.handleRequest)
+	service.endpoint.Handle(wire.KindDeregistration, transport.FromHandsets,
+		func(session *transport.Session, _ []byte) { r.removeBinding(session) })
+	service.endpoint.OnClosed(r.removeBinding)
+	return r
+}
+
+func (r *registrar) handleRequest(session *transport.Session, request *wire.RegistrationRequest) {
+	rangeID := r.service.findRange(session.Peer().ID)
+	if !r.canServe(rangeID) {
+		if local := r.service.shards[rangeID]; local != nil && !local.replica.IsCurrent() {
+			local.replica.SuspectLeader()
+		}
+		r.redirect(session, rangeID)
+		return
+	}
+	b := r.ensureBinding(session)
+	b.refreshedAt, b.acknowledged = r.service.env.Scheduler.Now(), request.ProfileRevision
+	if r.findUnacknowledgedProfile(b) != nil {
+		b.pushCount = 0
+		r.pushProfile(b)
+	} else if !request.IsAcknowledgement && !session.IsValidatingAddress() {
+		session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{IsRegistered: true})
+	}
+}
+
+// canServe reports whether this server will continue to apply the range's changes. Otherwise its
+// handsets would miss an incident.
+func (r *registrar) canServe(rangeID wire.RangeID) bool {
+	ring, local := r.service.overlay, r.service.shards[rangeID]
+	if local == nil || !local.replica.IsCurrent() || ring.Self().State != overlay.StateActive || ring.IsDiskStalled(ring.SelfID()) {
+		return false
+	}
+	voters, aliveCount := local.replica.Descriptor().ListVoters(), 0
+	for _, server := range voters {
+		if ring.IsAlive(server) {
+			aliveCount++
+		}
+	}
+	return 2*aliveCount > len(voters)
+}
+
+func (r *registrar) ensureBinding(session *transport.Session) *binding {
+	handsetID := session.Peer().ID
+	bindings := r.bindings[handsetID]
+	if index := slices.IndexFunc(bindings, func(b *binding) bool { return b.session == session }); index >= 0 {
+		return bindings[index]
+	}
+	if len(bindings) == maxBindingsPerHandset {
+		r.removeBinding(slices.MinFunc(bindings, func(a, b *binding) int { return cmp.Compare(a.refreshedAt, b.refreshedAt) }).session)
+	}
+	b := &binding{handsetID: handsetID, session: session}
+	b.pushTimer = r.service.env.Scheduler.NewTimer(func() { r.pushProfile(b) })
+	r.bindings[handsetID] = append(r.bindings[handsetID], b)
+	return b
+}
+
+func (r *registrar) removeBinding(session *transport.Session) {
+	handsetID := session.Peer().ID
+	r.bindings[handsetID] = slices.DeleteFunc(r.bindings[handsetID], func(b *binding) bool {
+		if b.session == session {
+			b.pushTimer.Stop()
+		}
+		return b.session == session
+	})
+	if len(r.bindings[handsetID]) == 0 {
+		delete(r.bindings, handsetID)
+	}
+}
+
+// redirect ends the session's registration and names the other replicas of its record.
+func (r *registrar) redirect(session *transport.Session, rangeID wire.RangeID) {
+	r.removeBinding(session)
+	ring, response := r.service.overlay, &wire.RegistrationResponse{}
+	others := slices.DeleteFunc(ring.LocateRange(rangeID).ListVoters(), func(server wire.ID) bool { return server == ring.SelfID() })
+	// If all seem to be down, it is probably this server that is cut off from them.
+	isAnyAlive := slices.ContainsFunc(others, ring.IsAlive)
+	for _, server := range others {
+		if member, isKnown := ring.GetMember(server); isKnown && (ring.IsAlive(server) || !isAnyAlive) {
+			response.Registrars = append(response.Registrars,
+				&wire.RegistrarAddress{Id: server.Bytes(), Address: member.Address.String()})
+		}
+	}
+	session.SendProto(wire.KindRegistrationResponse, response)
+}
+
+// redirectUnservedHandsets redirects the handsets of every range that this server cannot serve.
+func (r *registrar) redirectUnservedHandsets() {
+	r.redirectRanges(func(rangeID wire.RangeID) bool { return !r.canServe(rangeID) })
+}
+
+func (r *registrar) redirectRanges(isSelected func(wire.RangeID) bool) {
+	for _, handsetID := range r.selectHandsets(func(id wire.ID) bool { return isSelected(r.service.findRange(id)) }) {
+		for _, b := range slices.Clone(r.bindings[handsetID]) {
+			r.redirect(b.session, r.service.findRange(handsetID))
+		}
+	}
+}
+
+func (r *registrar) pushProfiles(handsetIDs []wire.ID) {
+	for _, handsetID := range handsetIDs {
+		for _, b := range r.bindings[handsetID] {
+			b.pushCount = 0
+			b.pushTimer.ResetAfter(0)
+		}
+	}
+}
+
+func (r *registrar) pushProfile(b *binding) {
+	profile := r.findUnacknowledgedProfile(b)
+	if profile == nil || b.pushCount == maxPushAttempts {
+		return
+	}
+	b.session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{IsRegistered: true, Profile: profile})
+	b.pushTimer.ResetAfter(pushRetryInterval << b.pushCount)
+	b.pushCount++
+}
+
+// findUnacknowledgedProfile returns the handset's profile, or nil if the handset already has it.
+func (r *registrar) findUnacknowledgedProfile(b *binding) *wire.HandsetProfile {
+	record, revision := r.findRecord(b.handsetID)
+	if revision == nil || b.hasAcknowledged(revision) {
+		return nil
+	}
+	profile := &wire.HandsetProfile{Revision: revision, Assignments: listMemberships(record)}
+	if record.GetIsEnrolled() {
+		profile.Role = record.Role
+	}
+	return profile
+}
+
+// findRecord returns the handset's record, which may be nil, and the revision of its profile.
+// The revision is nil if there is no local replica.
+func (r *registrar) findRecord(handsetID wire.ID) (*wire.HandsetRecord, *wire.DirectoryRevision) {
+	local := r.service.shards[r.service.findRange(handsetID)]
+	if local == nil {
+		return nil, nil
+	}
+	record := local.handsets[handsetID]
+	return record, local.newRevision(record.GetProfileVersion())
+}
+
+func (b *binding) hasAcknowledged(revision *wire.DirectoryRevision) bool {
+	return b.acknowledged != nil && !revision.IsAfter(b.acknowledged)
+}
+
+// listPresentHandsets answers a PresenceRequest.
+func (r *registrar) listPresentHandsets(group string) []wire.ID {
+	return r.selectHandsets(func(handsetID wire.ID) bool {
+		record, revision := r.findRecord(handsetID)
+		if assignment := findAssignment(record, group); group != "" && (assignment == nil || assignment.RemovedAtMs != 0) {
+			return false
+		}
+		return slices.ContainsFunc(r.bindings[handsetID], func(b *binding) bool {
+			return r.service.env.Scheduler.Since(b.refreshedAt) < bindingLifetime && (group == "" || b.hasAcknowledged(revision))
+		})
+	})
+}
+
+// selectHandsets returns the selected registered handsets in ring order.
+func (r *registrar) selectHandsets(isSelected func(wire.ID) bool) (handsetIDs []wire.ID) {
+	for handsetID := range r.bindings {
+		if isSelected(handsetID) {
+			handsetIDs = append(handsetIDs, handsetID)
+		}
+	}
+	slices.SortFunc(handsetIDs, wire.ID.Compare)
+	return handsetIDs
+}

@@ -1,0 +1,108 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/transport"
+)
+
+// registrarFailoverDelay lets the media failover finish, and a brief fault pass, before
+// registrations move.
+const registrarFailoverDelay = time.Second
+
+// Hints are paced, because the loss of a site concerns every handset at the moment when the
+// servers are busiest.
+const (
+	hintInterval     = 50 * time.Millisecond
+	hintRoundCount   = 60
+	minHintsPerRound = 8
+)
+
+type registrarHint struct {
+	session *transport.Session
+	server  wire.ID
+}
+
+// registrarMonitor moves registrations off a failed server without waiting for their refresh.
+// A handset usually has sessions to several servers, and any of them may notice the failure.
+type registrarMonitor struct {
+	service *Service
+	// sessions maps every handset session to its order of establishment.
+	sessions       map[*transport.Session]uint64
+	sessionCount   uint64
+	changedServers map[wire.ID]bool
+	// bootIDs has the boot ID of each server at its latest change.
+	bootIDs       map[wire.ID]uint64
+	timer         *clock.Timer
+	pendingHints  []registrarHint
+	hintsPerRound int
+}
+
+func startRegistrarMonitor(service *Service) {
+	m := &registrarMonitor{service: service, sessions: map[*transport.Session]uint64{}, changedServers: map[wire.ID]bool{}, bootIDs: map[wire.ID]uint64{}}
+	m.timer = service.env.Scheduler.NewTimer(func() {
+		if len(m.pendingHints) == 0 {
+			service.registrar.redirectUnservedHandsets()
+			m.queueHints()
+		}
+		m.sendHints()
+	})
+	service.endpoint.OnEstablished(func(session *transport.Session) {
+		if !session.Peer().IsServer() {
+			m.sessionCount++
+			m.sessions[session] = m.sessionCount
+		}
+	})
+	service.endpoint.OnClosed(func(session *transport.Session) { delete(m.sessions, session) })
+	service.overlay.OnMemberChange(m.handleMemberChange)
+}
+
+func (m *registrarMonitor) handleMemberChange(server wire.ID) {
+	member, _ := m.service.overlay.GetMember(server)
+	isSelf := server == m.service.overlay.SelfID()
+	if member.State == overlay.StateActive {
+		m.changedServers[server] = !isSelf
+		m.timer.ResetIfEarlier(m.service.env.Scheduler.Now().Add(registrarFailoverDelay))
+	} else if isSelf {
+		m.service.registrar.redirectUnservedHandsets()
+	}
+}
+
+// queueHints names each changed server to the handsets that may be registered with it.
+func (m *registrarMonitor) queueHints() {
+	// A server that is reachable again, and has not restarted, still has its registrations.
+	ring := m.service.overlay
+	for server := range m.changedServers {
+		member, _ := ring.GetMember(server)
+		if m.bootIDs[server] == member.BootID && ring.IsAlive(server) && !ring.IsDiskStalled(server) {
+			delete(m.changedServers, server)
+		}
+		m.bootIDs[server] = member.BootID
+	}
+	var hints []registrarHint
+	for session := range m.sessions {
+		for _, replica := range m.service.overlay.LocateRange(m.service.findRange(session.Peer().ID)).Replicas {
+			if m.changedServers[replica.Server] {
+				hints = append(hints, registrarHint{session, replica.Server})
+			}
+		}
+	}
+	clear(m.changedServers)
+	slices.SortStableFunc(hints, func(a, b registrarHint) int { return cmp.Compare(m.sessions[a.session], m.sessions[b.session]) })
+	m.pendingHints, m.hintsPerRound = hints, max(len(hints)/hintRoundCount, minHintsPerRound)
+}
+
+func (m *registrarMonitor) sendHints() {
+	count := min(m.hintsPerRound, len(m.pendingHints))
+	for _, hint := range m.pendingHints[:count] {
+		hint.session.Send(wire.KindRegistrarHint, hint.server[:])
+	}
+	if m.pendingHints = m.pendingHints[count:]; len(m.pendingHints)+len(m.changedServers) > 0 {
+		m.timer.ResetAfter(hintInterval)
+	}
+}

@@ -1,0 +1,115 @@
+// Package directory stores groups, handsets, enrollment codes, revocations and the audit log in
+// the replicated ranges, and tells connected handsets which groups and incidents they belong to.
+//
+// A group is stored in the range of its own ID, and is the authority on its members. A handset's
+// record is stored in the range of the handset's ID, and has a copy of its memberships, which
+// the group's range delivers through a replicated outbox.
+//
+// The package is deterministic and single-threaded. Every callback runs on the event loop,
+// possibly before the method that received it returns.
+package directory
+
+import (
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/network/transport"
+)
+
+// Service is one server's part of the directory. Its changes and queries work on any server.
+type Service struct {
+	env      machine.Environment
+	endpoint *transport.Endpoint
+	overlay  *overlay.Overlay
+	host     *replica.Host
+
+	shards          map[wire.RangeID]*shard
+	groupObservers  []func(groupID wire.ID)
+	submitObservers []func(GroupChange)
+
+	outboxSender *outboxSender
+	registrar    *registrar
+	presence     *presenceCollector
+	revocations  *revocationCache
+}
+
+// Stats is a snapshot of a Service's gauges.
+type Stats struct {
+	// Groups and OutboxEntries count the ranges that this server leads.
+	Groups, OutboxEntries int
+	RegisteredHandsets    int
+	Revocations           int
+}
+
+// New returns a Service and registers its state machine. It must be called before host.Start.
+func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host) *Service {
+	s := &Service{env: env, endpoint: endpoint, overlay: ring, host: host, shards: map[wire.RangeID]*shard{}}
+	s.outboxSender = newOutboxSender(s)
+	s.registrar = newRegistrar(s)
+	startRegistrarMonitor(s)
+	s.presence = newPresenceCollector(s)
+	s.revocations = newRevocationCache(s)
+	host.Register(wire.ModuleDirectory, s.createShard)
+	return s
+}
+
+// GetGroup returns the group from the local replica, or nil if there is no such group or replica.
+func (s *Service) GetGroup(groupID wire.ID) *Group {
+	if local := s.shards[s.findRange(groupID)]; local != nil {
+		return local.groups[groupID]
+	}
+	return nil
+}
+
+// ListLocalGroups returns the groups of the local replica of a range, in ring order. It needs no
+// majority, so it can name the groups of a range that has none.
+func (s *Service) ListLocalGroups(rangeID wire.RangeID) []*Group {
+	if local := s.shards[rangeID]; local != nil {
+		return listByID(local.groups)
+	}
+	return nil
+}
+
+// OnGroupSubmit adds an observer of the changes that this server submits. They may still fail.
+func (s *Service) OnGroupSubmit(observer func(GroupChange)) {
+	s.submitObservers = append(s.submitObservers, observer)
+}
+
+// OnGroupChange adds an observer that runs on every replica after a group was created, changed,
+// deleted or restored from a snapshot.
+func (s *Service) OnGroupChange(observer func(groupID wire.ID)) {
+	s.groupObservers = append(s.groupObservers, observer)
+}
+
+// Stats returns the current gauges.
+func (s *Service) Stats() Stats {
+	stats := Stats{RegisteredHandsets: len(s.registrar.bindings), Revocations: len(s.revocations.entries)}
+	for _, local := range s.shards {
+		if local.replica.IsLeader() {
+			stats.Groups += len(local.groups)
+			stats.OutboxEntries += local.outbox.countEntries()
+		}
+	}
+	return stats
+}
+
+func (s *Service) notifyGroupObservers(groupIDs []wire.ID) {
+	for _, groupID := range groupIDs {
+		for _, observer := range s.groupObservers {
+			observer(groupID)
+		}
+	}
+}
+
+func (s *Service) findRange(id wire.ID) wire.RangeID { return id.Range(s.overlay.RangeCount()) }
+
+// listOtherServers returns the other servers that have not left the overlay.
+func (s *Service) listOtherServers() (servers []overlay.Member) {
+	for _, member := range s.overlay.Members() {
+		if member.ID != s.overlay.SelfID() && member.State != overlay.StateLeft {
+			servers = append(servers, member)
+		}
+	}
+	return servers
+}

@@ -1,0 +1,71 @@
+package directory
+
+import (
+	"maps"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/replica"
+)
+
+// shard is the directory's replica.StateMachine in one range. It reports the changes of its state
+// to the Service.
+type shard struct {
+	*state
+	service *Service
+	replica *replica.Range
+	// isProposingReceipts is set while a proposal of outbox receipts is pending.
+	isProposingReceipts bool
+}
+
+func (s *Service) createShard(r *replica.Range) replica.StateMachine {
+	created := &shard{state: newState(s.overlay.RangeCount()), service: s, replica: r}
+	s.shards[r.ID()] = created
+	return created
+}
+
+func (s *shard) Apply(command []byte) []byte {
+	t := s.apply(command)
+	s.service.notifyGroupObservers(t.changedGroups)
+	s.service.registrar.pushProfiles(wire.SortedIDs(t.changedProfiles))
+	s.HandleStatusChange()
+	return marshal(t.result)
+}
+
+func (s *shard) Query(request []byte) []byte { return marshal(s.answerQuery(request)) }
+
+func (s *shard) Snapshot() []byte { return s.encodeSnapshot() }
+
+func (s *shard) Restore(snapshot []byte) error {
+	restored, err := decodeSnapshot(snapshot, s.rangeCount)
+	if err != nil {
+		return err
+	}
+	affectedGroups := s.groups
+	maps.Copy(affectedGroups, restored.groups)
+	s.state = restored
+	s.service.notifyGroupObservers(wire.SortedIDs(affectedGroups))
+	s.service.registrar.pushProfiles(wire.SortedIDs(s.handsets))
+	s.HandleStatusChange()
+	return nil
+}
+
+func (s *shard) HandleStatusChange() {
+	if len(s.outbox) > 0 && s.replica.IsLeader() {
+		s.service.outboxSender.schedule()
+	}
+	if s.replica.ID() == revocationRange {
+		s.service.revocations.schedulePush()
+	}
+}
+
+func (s *shard) Close() {
+	if s.service.shards[s.replica.ID()] == s {
+		delete(s.service.shards, s.replica.ID())
+		s.service.registrar.redirectRanges(func(rangeID wire.RangeID) bool { return rangeID == s.replica.ID() })
+	}
+}
+
+// newRevision qualifies one of the state's versions with the range's generation.
+func (s *shard) newRevision(version uint64) *wire.DirectoryRevision {
+	return &wire.DirectoryRevision{Generation: s.replica.Generation(), Version: version}
+}

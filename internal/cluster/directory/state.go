@@ -1,0 +1,136 @@
+package directory
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+const (
+	// formatVersion is the version of the stored commands and snapshots.
+	formatVersion = 1
+	// maxRememberedResults is how many results a range keeps in order to detect a repeated command.
+	maxRememberedResults = 256
+)
+
+// state is the directory's replicated state in one range. It depends only on the applied commands.
+type state struct {
+	rangeCount int
+	// version rises with each change, and is at least the command's time in microseconds, so
+	// that it also rises across a restore from a backup.
+	version  uint64
+	groups   map[wire.ID]*Group
+	handsets map[wire.ID]*wire.HandsetRecord
+	// handsetsByCode indexes handsets by the hash of their enrollment code.
+	handsetsByCode map[string]*wire.HandsetRecord
+	// revocations is empty except in revocationRange.
+	revocations        map[wire.ID]*wire.Revocation
+	revocationsVersion uint64
+	outbox             outbox
+	audit              []*wire.AuditRecord
+	results            []*wire.DirectoryResult
+}
+
+func newState(rangeCount int) *state {
+	return &state{
+		rangeCount:     rangeCount,
+		groups:         map[wire.ID]*Group{},
+		handsets:       map[wire.ID]*wire.HandsetRecord{},
+		handsetsByCode: map[string]*wire.HandsetRecord{},
+		revocations:    map[wire.ID]*wire.Revocation{},
+		outbox:         outbox{},
+	}
+}
+
+// transaction is the application of one command: its inputs, its result and what it changed.
+type transaction struct {
+	*state
+	timeMillis      int64
+	actor           string
+	result          *wire.DirectoryResult
+	changedGroups   []wire.ID
+	changedProfiles map[wire.ID]struct{}
+}
+
+// apply executes an encoded DirectoryCommand. Each of its changes succeeds or fails by itself.
+func (s *state) apply(encoded []byte) *transaction {
+	command := &wire.DirectoryCommand{}
+	t := &transaction{state: s, result: &wire.DirectoryResult{}, changedProfiles: map[wire.ID]struct{}{}}
+	if err := proto.Unmarshal(encoded, command); err != nil || command.FormatVersion != formatVersion {
+		for index := range max(len(command.Changes), 1) {
+			t.recordFailure(index, newError(CodeInvalid,
+				"directory command is malformed or has format version %d, expected %d", command.FormatVersion, formatVersion))
+		}
+		return t
+	}
+	if result := s.findResult(command.OperationId); result != nil {
+		t.result = result
+		return t
+	}
+	t.timeMillis, t.actor = max(command.TimeMs, 1), command.Actor
+	for index, change := range command.Changes {
+		s.version = max(s.version+1, uint64(t.timeMillis)*1000)
+		if err := t.applyChange(change); err != nil {
+			t.recordFailure(index, err)
+		}
+	}
+	for _, receipt := range command.Receipts {
+		s.outbox.applyReceipt(receipt)
+	}
+	if command.OperationId != 0 {
+		t.result.OperationId = command.OperationId
+		s.results = appendBounded(s.results, t.result, maxRememberedResults)
+	}
+	return t
+}
+
+func (s *state) findResult(operationID uint64) *wire.DirectoryResult {
+	index := slices.IndexFunc(s.results, func(result *wire.DirectoryResult) bool { return result.OperationId == operationID })
+	if index < 0 {
+		return nil
+	}
+	return s.results[index]
+}
+
+func (t *transaction) applyChange(change *wire.DirectoryChange) *Error {
+	switch change := change.Change.(type) {
+	case *wire.DirectoryChange_Group:
+		return t.changeGroup(change.Group)
+	case *wire.DirectoryChange_Handset:
+		return t.changeHandset(change.Handset)
+	case *wire.DirectoryChange_Redemption:
+		return t.redeemCode(change.Redemption)
+	case *wire.DirectoryChange_Renewal:
+		return t.renewCertificate(change.Renewal)
+	case *wire.DirectoryChange_Assignment:
+		t.storeAssignment(change.Assignment)
+		return nil
+	case *wire.DirectoryChange_Revocation:
+		t.storeRevocation(change.Revocation)
+		return nil
+	default:
+		return newError(CodeInvalid, "directory change has an unknown type")
+	}
+}
+
+func (t *transaction) recordFailure(index int, err *Error) {
+	t.result.Failures = append(t.result.Failures,
+		&wire.ChangeFailure{Index: uint32(index), Code: string(err.Code), Message: err.Message})
+}
+
+// appendBounded appends element and discards the oldest one if there are more than limit.
+func appendBounded[T any](elements []T, element T, limit int) []T {
+	elements = append(elements, element)
+	return elements[max(len(elements)-limit, 0):]
+}
+
+// marshal encodes a message. That fails only for invalid UTF-8, which validation excludes.
+func marshal(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}

@@ -1,0 +1,171 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+)
+
+// memberEdit is the effect of a GroupChange on the members. No handset occurs twice.
+type memberEdit struct{ stored, removed []identifiedMember }
+
+type identifiedMember struct {
+	id wire.ID
+	Member
+}
+
+func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
+	groupID := wire.GroupID(change.Group.GetName())
+	group, isPresent := t.groups[groupID]
+	if err := checkGroupPrecondition(change, group); err != nil {
+		return err
+	}
+	action := "update"
+	if !isPresent {
+		action = "create"
+		group = decodeGroup(&wire.GroupRecord{
+			Name: change.Group.Name, IsIncident: change.Group.IsIncident, CreatedAtMs: t.timeMillis, CreatedBy: t.actor,
+		})
+	}
+	edit := planMemberEdit(group, change)
+	if count := edit.countResultingMembers(group); count > MaxGroupSize {
+		return newError(CodeInvalid, "group %q would have %d members, the limit is %d", group.Name, count, MaxGroupSize)
+	}
+	if err := t.outbox.checkCapacity(len(edit.stored) + len(edit.removed)); err != nil {
+		return err
+	}
+	details := slices.Concat(group.applySettings(change), group.applyMemberEdit(edit))
+	t.sendAssignments(group, edit)
+	if change.Mode == wire.GroupChange_MODE_DELETE {
+		action = "delete"
+		delete(t.groups, groupID)
+	} else {
+		t.groups[groupID] = group
+	}
+	if action != "update" || len(details) > 0 {
+		group.Version = t.version
+		t.changedGroups = append(t.changedGroups, groupID)
+		t.recordAudit(nameGroupAction(group, action), group.Name, details...)
+	}
+	return nil
+}
+
+func checkGroupPrecondition(change *wire.GroupChange, group *Group) *Error {
+	name := change.Group.GetName()
+	switch {
+	case name == "":
+		return newError(CodeInvalid, "group name is empty")
+	case group == nil && (change.Mode == wire.GroupChange_MODE_UPDATE || change.Mode == wire.GroupChange_MODE_DELETE):
+		return newError(CodeNotFound, "group %q does not exist", name)
+	case group != nil && change.Mode == wire.GroupChange_MODE_CREATE:
+		return newError(CodeConflict, "group %q already exists", name)
+	case group != nil && change.Group.IsIncident && !group.IsIncident:
+		return newStandingGroupError(name)
+	}
+	return nil
+}
+
+// applySettings updates the settings and returns audit details for those that changed.
+func (g *Group) applySettings(change *wire.GroupChange) (details []string) {
+	maxBurst := time.Duration(change.Group.MaxBurstMs) * time.Millisecond
+	queueLimit := int(change.Group.QueueLimit)
+	if change.Mode != wire.GroupChange_MODE_REPLACE {
+		maxBurst, queueLimit = cmp.Or(maxBurst, g.MaxBurst), cmp.Or(queueLimit, g.QueueLimit)
+	}
+	if maxBurst = cmp.Or(maxBurst, DefaultMaxBurst); maxBurst != g.MaxBurst {
+		details = append(details, fmt.Sprintf("maximum burst %s", maxBurst))
+	}
+	if queueLimit = cmp.Or(queueLimit, DefaultQueueLimit); queueLimit != g.QueueLimit {
+		details = append(details, fmt.Sprintf("queue limit %d", queueLimit))
+	}
+	g.MaxBurst, g.QueueLimit = maxBurst, queueLimit
+	return details
+}
+
+func planMemberEdit(group *Group, change *wire.GroupChange) (edit memberEdit) {
+	records := change.Group.Members
+	if change.Mode == wire.GroupChange_MODE_DELETE {
+		records = nil
+	}
+	isPlanned := make(map[wire.ID]bool, len(records))
+	appendOnce := func(members []identifiedMember, member Member) []identifiedMember {
+		if id := wire.HandsetID(member.Name); !isPlanned[id] {
+			isPlanned[id] = true
+			members = append(members, identifiedMember{id, member})
+		}
+		return members
+	}
+	for _, name := range change.RemovedMembers {
+		edit.removed = appendOnce(edit.removed, Member{Name: name})
+	}
+	edit.stored = make([]identifiedMember, 0, len(records))
+	for _, record := range records {
+		edit.stored = appendOnce(edit.stored, decodeMember(record))
+	}
+	if change.Mode == wire.GroupChange_MODE_REPLACE || change.Mode == wire.GroupChange_MODE_DELETE {
+		for _, id := range wire.SortedIDs(group.members) {
+			if !isPlanned[id] {
+				edit.removed = append(edit.removed, identifiedMember{id, group.members[id]})
+			}
+		}
+	}
+	return edit
+}
+
+func (e memberEdit) countResultingMembers(group *Group) int {
+	count := len(group.members) + len(e.stored)
+	for _, members := range [][]identifiedMember{e.stored, e.removed} {
+		for _, member := range members {
+			if _, isMember := group.members[member.id]; isMember {
+				count--
+			}
+		}
+	}
+	return count
+}
+
+// applyMemberEdit changes the members and returns audit details.
+func (g *Group) applyMemberEdit(edit memberEdit) (details []string) {
+	if len(g.members) == 0 {
+		g.members = make(map[wire.ID]Member, len(edit.stored))
+	}
+	var added, modified, removed nameSummary
+	for _, member := range edit.stored {
+		if previous, isMember := g.members[member.id]; !isMember {
+			added.add(formatMember(member.Member))
+		} else if previous != member.Member {
+			modified.add(formatMember(member.Member))
+		}
+		g.members[member.id] = member.Member
+	}
+	for _, member := range edit.removed {
+		if _, isMember := g.members[member.id]; isMember {
+			removed.add(member.Name)
+		}
+		delete(g.members, member.id)
+	}
+	return slices.Concat(added.describe("added"), modified.describe("modified"), removed.describe("removed"))
+}
+
+// sendAssignments queues an assignment even for an unchanged member, so that repeating a change
+// repairs a handset record that lost data in a forced recovery.
+func (t *transaction) sendAssignments(group *Group, edit memberEdit) {
+	var openedAtMillis int64
+	if group.IsIncident {
+		openedAtMillis = group.createdAtMillis
+	}
+	byReceiveOnly := map[bool]*wire.Assignment{
+		false: {Group: group.Name, Version: t.version, IncidentOpenedAtMs: openedAtMillis},
+		true:  {Group: group.Name, Version: t.version, IncidentOpenedAtMs: openedAtMillis, ReceiveOnly: true},
+	}
+	tombstone := &wire.Assignment{Group: group.Name, Version: t.version, RemovedAtMs: t.timeMillis}
+	for _, member := range edit.stored {
+		t.outbox.add(member.id.Range(t.rangeCount), outboxEntry{handset: member.Name, assignment: byReceiveOnly[member.ReceiveOnly]})
+	}
+	for _, member := range edit.removed {
+		t.outbox.add(member.id.Range(t.rangeCount), outboxEntry{handset: member.Name, assignment: tombstone})
+	}
+}

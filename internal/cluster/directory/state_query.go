@@ -1,0 +1,69 @@
+package directory
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+// answerQuery evaluates an encoded DirectoryQuery. A malformed query selects nothing.
+func (s *state) answerQuery(encoded []byte) *wire.DirectoryAnswer {
+	query, answer := &wire.DirectoryQuery{}, &wire.DirectoryAnswer{}
+	if proto.Unmarshal(encoded, query) != nil {
+		return answer
+	}
+	switch query := query.Query.(type) {
+	case *wire.DirectoryQuery_Groups_:
+		answer.Groups = s.selectGroups(query.Groups)
+	case *wire.DirectoryQuery_Handsets_:
+		answer.Handsets = s.selectHandsets(query.Handsets)
+	case *wire.DirectoryQuery_Audit_:
+		answer.Audit = s.selectAuditRecords(query.Audit)
+	case *wire.DirectoryQuery_CodeHash:
+		if record := s.handsetsByCode[string(query.CodeHash)]; record != nil {
+			answer.Handsets = append(answer.Handsets, record)
+		}
+	}
+	return answer
+}
+
+// selectByName returns the named values of table that exist, or all values if names is empty.
+func selectByName[T any](table map[wire.ID]*T, names []string, computeID func(string) wire.ID) []*T {
+	if len(names) == 0 {
+		return listByID(table)
+	}
+	values := convertAll(names, func(name string) *T { return table[computeID(name)] })
+	return slices.DeleteFunc(values, func(value *T) bool { return value == nil })
+}
+
+func (s *state) selectGroups(query *wire.DirectoryQuery_Groups) []*wire.GroupRecord {
+	return convertAll(selectByName(s.groups, query.Names, wire.GroupID),
+		func(group *Group) *wire.GroupRecord { return group.encode(query.WithMembers) })
+}
+
+func (s *state) selectHandsets(query *wire.DirectoryQuery_Handsets) []*wire.HandsetRecord {
+	isSelectedTag := func(tag string) bool { return slices.Contains(query.Tags, tag) }
+	return slices.DeleteFunc(selectByName(s.handsets, query.Names, wire.HandsetID), func(record *wire.HandsetRecord) bool {
+		if len(query.Tags) > 0 {
+			return !slices.ContainsFunc(record.Tags, isSelectedTag)
+		}
+		return !record.IsDefined && len(listMemberships(record)) == 0
+	})
+}
+
+// selectAuditRecords returns the matching records, newest first.
+func (s *state) selectAuditRecords(query *wire.DirectoryQuery_Audit) (records []*wire.AuditRecord) {
+	for _, record := range slices.Backward(s.audit) {
+		if len(records) >= int(query.Limit) {
+			break
+		}
+		if record.TimeMs >= query.SinceMs &&
+			(query.Actor == "" || query.Actor == record.Actor) &&
+			(query.Target == "" || query.Target == record.Target) {
+			records = append(records, record)
+		}
+	}
+	return records
+}

@@ -1,0 +1,61 @@
+package directory
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+func (s *state) encodeSnapshot() []byte {
+	snapshot := &wire.DirectorySnapshot{
+		FormatVersion:      formatVersion,
+		Version:            s.version,
+		Groups:             s.selectGroups(&wire.DirectoryQuery_Groups{WithMembers: true}),
+		Handsets:           listByID(s.handsets),
+		Revocations:        listByID(s.revocations),
+		RevocationsVersion: s.revocationsVersion,
+		Audit:              s.audit,
+		Results:            s.results,
+	}
+	for _, destination := range slices.Sorted(maps.Keys(s.outbox)) {
+		snapshot.Outbox = s.outbox[destination].appendEntries(snapshot.Outbox, 0)
+	}
+	return marshal(snapshot)
+}
+
+func decodeSnapshot(encoded []byte, rangeCount int) (*state, error) {
+	snapshot := &wire.DirectorySnapshot{}
+	if err := proto.Unmarshal(encoded, snapshot); err != nil {
+		return nil, fmt.Errorf("decode directory snapshot: %w", err)
+	}
+	// An empty snapshot is the initial state of a range.
+	if len(encoded) > 0 && snapshot.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("directory snapshot has format version %d, expected %d", snapshot.FormatVersion, formatVersion)
+	}
+	s := newState(rangeCount)
+	s.version, s.revocationsVersion = snapshot.Version, snapshot.RevocationsVersion
+	s.audit, s.results = snapshot.Audit, snapshot.Results
+	for _, record := range snapshot.Groups {
+		s.groups[wire.GroupID(record.Name)] = decodeGroup(record)
+	}
+	for _, record := range snapshot.Handsets {
+		s.handsets[wire.HandsetID(record.Name)] = record
+		s.indexCode(record)
+	}
+	for _, revocation := range snapshot.Revocations {
+		s.revocations[wire.HandsetID(revocation.Handset)] = revocation
+	}
+	for _, entry := range snapshot.Outbox {
+		s.outbox.restoreEntry(entry, rangeCount)
+	}
+	return s, nil
+}
+
+// listByID returns the values of table in ring order.
+func listByID[T any](table map[wire.ID]T) []T {
+	return convertAll(wire.SortedIDs(table), func(id wire.ID) T { return table[id] })
+}

@@ -1,0 +1,105 @@
+package directory
+
+import (
+	"cmp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"ringtalk/internal/base/identity"
+)
+
+// Limits on groups and handsets.
+const (
+	MaxGroupSize      = 100_000
+	MaxQueueLimit     = 256
+	MinMaxBurstMillis = 100
+	MaxMaxBurstMillis = 3_600_000
+	MaxTagCount       = 64
+)
+
+// ValidateName checks the name of a group, handset or tag; kind says which, for the error. The
+// rules keep a name intact in a URL, a command line and a spreadsheet cell.
+func ValidateName(kind, name string) error {
+	first, _ := utf8.DecodeRuneInString(name)
+	isForbidden := func(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError || r == ',' || r == ';' }
+	switch {
+	case name == "":
+		return newError(CodeInvalid, "%s name is empty", kind)
+	case len(name) > identity.MaxNameLength:
+		return newError(CodeInvalid, "%s name %.20q... has %d bytes, the limit is %d", kind, name, len(name), identity.MaxNameLength)
+	case strings.ContainsFunc(name, isForbidden):
+		return newError(CodeInvalid, "%s name %q contains a comma, a semicolon or an unprintable character", kind, name)
+	case !unicode.In(first, unicode.Letter, unicode.Digit) || strings.HasSuffix(name, " "):
+		return newError(CodeInvalid, "%s name %q must start with a letter or digit and must not end with a space", kind, name)
+	case !norm.NFC.IsNormalString(name):
+		return newError(CodeInvalid, "%s name %+q is not in Unicode normalization form C", kind, name)
+	}
+	return nil
+}
+
+// Validate checks everything that does not depend on the stored group.
+func (c GroupChange) Validate() error {
+	if _, isKnown := groupModes[c.Mode]; !isKnown {
+		return newError(CodeInvalid, "mode %q does not apply to a group", c.Mode)
+	}
+	for _, member := range c.Members {
+		if err := cmp.Or(ValidateName("handset", member.Name), checkBounds("max_priority", member.MaxPriority, 1, DefaultMaxPriority)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(
+		ValidateName("group", c.Name),
+		validateNames("handset", c.RemovedMembers),
+		checkBounds("the number of members", len(c.Members), 1, MaxGroupSize),
+		checkBounds("max_burst_ms", c.MaxBurstMillis, MinMaxBurstMillis, MaxMaxBurstMillis),
+		checkBounds("queue_limit", c.QueueLimit, 1, MaxQueueLimit),
+	)
+}
+
+// Validate checks everything that does not depend on the stored handset.
+func (c HandsetChange) Validate() error {
+	if _, isKnown := handsetModes[c.Mode]; !isKnown {
+		return newError(CodeInvalid, "mode %q does not apply to a handset", c.Mode)
+	}
+	if (c.Mode == ModeRevoke || c.Mode == ModeDelete) && (c.IssueCode || c.Role != "" || c.Tags != nil) {
+		return newError(CodeInvalid, "mode %q excludes role, tags and issue_code", c.Mode)
+	}
+	if _, err := identity.ParseRole(c.Role); err != nil && c.Role != "" {
+		return newError(CodeInvalid, "%v", err)
+	}
+	return cmp.Or(
+		ValidateName("handset", c.Name),
+		validateNames("tag", c.Tags),
+		checkBounds("the number of tags", len(c.Tags), 1, MaxTagCount),
+	)
+}
+
+// Validate checks the names.
+func (s IncidentSpec) Validate() error {
+	return cmp.Or(
+		ValidateName("incident", s.Name),
+		validateNames("group", s.Groups),
+		validateNames("tag", s.Tags),
+		validateNames("handset", s.Handsets),
+	)
+}
+
+func validateNames(kind string, names []string) error {
+	for _, name := range names {
+		if err := ValidateName(kind, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkBounds accepts zero, which selects a default, and values from minimum to maximum.
+func checkBounds(field string, value, minimum, maximum int) error {
+	if value != 0 && (value < minimum || value > maximum) {
+		return newError(CodeInvalid, "%s is %d, expected %d to %d", field, value, minimum, maximum)
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	joinRetryInterval   = 2 * time.Second
+	joinWarningInterval = 10 * time.Second
+)
+
+type joinState struct {
+	isJoined          bool
+	hasInitialMembers bool
+	bootstrapSessions []*transport.Session
+	nextJoinAt        clock.Time
+	nextJoinWarningAt clock.Time
+	nextMismatchLogAt clock.Time
+}
+
+// IsJoined reports whether this server has received the tables of another since it started, or is
+// the only server that it knows of.
+func (o *Overlay) IsJoined() bool { return o.isJoined }
+
+// ListMembersToStore returns the table for Config.Members of the next start. A new server stores no
+// other until it has joined: two that knew only each other would form a ring of their own.
+func (o *Overlay) ListMembersToStore() []Member {
+	if !o.isJoined && !o.hasInitialMembers {
+		return []Member{o.Self()}
+	}
+	return o.Members()
+}
+
+func (o *Overlay) initializeJoin() {
+	o.hasInitialMembers = slices.ContainsFunc(o.ring, func(entry *memberEntry) bool {
+		return entry != o.self && entry.State != StateLeft
+	})
+	for _, address := range o.config.Bootstrap {
+		if address != o.self.Address {
+			o.bootstrapSessions = append(o.bootstrapSessions, o.endpoint.Dial(address, wire.ID{}))
+		}
+	}
+	o.isJoined = !o.hasInitialMembers && len(o.bootstrapSessions) == 0
+	o.nextJoinWarningAt = o.env.Scheduler.Now().Add(joinWarningInterval)
+}
+
+// continueJoin repeats the join request on a random established session. Without one it dials a
+// further known member, since the neighbors and the bootstrap servers may all be gone.
+func (o *Overlay) continueJoin() {
+	now := o.env.Scheduler.Now()
+	if o.isJoined || now < o.nextJoinAt {
+		return
+	}
+	if now >= o.nextJoinWarningAt {
+		o.nextJoinWarningAt = now.Add(joinWarningInterval)
+		o.env.Logger.Warn("no server has answered the join request", "bootstrap", o.config.Bootstrap)
+		o.GetSession(o.ring[o.env.Random.IntN(len(o.ring))].ID)
+	}
+	var sessions []*transport.Session
+	for _, link := range o.linkList {
+		sessions = append(sessions, o.selectSession(link))
+	}
+	sessions = slices.DeleteFunc(append(sessions, o.bootstrapSessions...), func(session *transport.Session) bool {
+		return session == nil || !session.IsEstablished() || session.Peer().ID == o.self.ID
+	})
+	if len(sessions) > 0 {
+		o.requestJoin(sessions[o.env.Random.IntN(len(sessions))])
+	}
+}
+
+func (o *Overlay) requestJoin(session *transport.Session) {
+	if o.isJoined || o.env.Scheduler.Now() < o.nextJoinAt {
+		return
+	}
+	o.nextJoinAt = o.env.Scheduler.Now().Add(joinRetryInterval)
+	request := o.newBucketDigest()
+	request.IsJoin = true
+	o.sendMember(session, o.self)
+	session.SendProto(wire.KindOverlayDigest, request)
+}
+
+func (o *Overlay) completeJoin() {
+	if o.isJoined {
+		return
+	}
+	o.isJoined = true
+	o.env.Logger.Info("joined the overlay", "member_count", len(o.ring))
+	// The delay lets replies arrive that peers have addressed to these sessions.
+	o.env.Scheduler.AfterFunc(2*inboundSessionLifetime, func() {
+		for _, session := range o.bootstrapSessions {
+			session.Close()
+		}
+		o.bootstrapSessions = nil
+	})
+	o.queueMember(o.self)
+	o.queueNotification(o.self.ID)
+}
+
+// checkRangeCount reports whether the peer cuts the ring as this server does.
+func (o *Overlay) checkRangeCount(session *transport.Session, rangeCount uint32) bool {
+	if int(rangeCount) == o.config.RangeCount {
+		return true
+	}
+	o.endpoint.CountDrop(transport.DropUnauthorized)
+	if now := o.env.Scheduler.Now(); now >= o.nextMismatchLogAt {
+		o.nextMismatchLogAt = now.Add(joinWarningInterval)
+		o.env.Logger.Error("ignoring a server with a different range_count",
+			"peer", session.Peer().Name, "peer_range_count", rangeCount, "range_count", o.config.RangeCount)
+	}
+	return false
+}

@@ -1,0 +1,270 @@
+package overlay
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// keepaliveInterval keeps a dialed session from expiring at the peer.
+	keepaliveInterval = 20 * time.Second
+	// A peer is down once probeCount pings, probeInterval apart, are unanswered for a round trip.
+	// Counting pings, not time, keeps a server that was itself paused from blaming its peers.
+	probeCount    = 5
+	probeInterval = 40 * time.Millisecond
+	// maxProbeRoundTrip bounds the allowance for a round trip, whose estimate a pause can inflate.
+	maxProbeRoundTrip = 500 * time.Millisecond
+	// handshakeTimeout is the least time between the first dial and a verdict.
+	handshakeTimeout = 750 * time.Millisecond
+	// A peer that is down is pinged as computeRetryInterval says for fastRetryPeriod, then every
+	// heartbeatInterval.
+	fastRetryPeriod      = 30 * time.Second
+	retryIntervalPerPeer = 100 * time.Millisecond
+	maxRetryInterval     = 2500 * time.Millisecond
+	// An answer after the verdict shows overload, which elections would make worse. Beyond the first,
+	// each one stretches probeInterval. Their count halves in about 6 s (journal/overlay.md).
+	maxProbeStretch = 10
+	lateAnswerDecay = 0.97
+)
+
+// liveness is the failure detector's state for one peer.
+type liveness struct {
+	isDown        bool
+	isDiskStalled bool
+	// unhealthySince is when the hold-down period started, or zero.
+	unhealthySince    clock.Time
+	sentSequence      uint64
+	receivedSequence  uint64
+	confirmedSequence uint64
+	confirmedAt       clock.Time
+	pingReceivedAt    clock.Time
+	nextHeartbeatAt   clock.Time
+	dialedAt          clock.Time
+	restartSeenAt     clock.Time
+	unansweredCount   int
+	// verdictSequence is sentSequence at the time of the latest verdict.
+	verdictSequence uint64
+	probeTimer      *clock.Timer
+}
+
+// Watch starts heartbeats with a server, which need not be a known member yet. Calls are counted.
+func (o *Overlay) Watch(id wire.ID) {
+	if id != o.self.ID {
+		link := o.getOrCreateLink(id)
+		link.watchCount++
+		o.dialIfRequired(link)
+	}
+}
+
+// Unwatch cancels one call of Watch.
+func (o *Overlay) Unwatch(id wire.ID) {
+	if link := o.links[id]; link != nil && link.watchCount > 0 {
+		link.watchCount--
+		link.lastUsedAt = o.env.Scheduler.Now()
+	}
+}
+
+// IsAlive reports whether id is a member that is not known to be down. Only Watch, Suspect and Send
+// produce that knowledge promptly. A server with a stalled disk is alive: it still forwards frames.
+func (o *Overlay) IsAlive(id wire.ID) bool {
+	entry, link := o.members[id], o.links[id]
+	if entry == nil || !entry.Address.IsValid() || (link != nil && link.isDown) {
+		return false
+	}
+	isConfirmed := entry == o.self || (link != nil && link.confirmedAt != 0 && link.outbound != nil)
+	return isConfirmed || (!entry.IsFailed && entry.State != StateLeft)
+}
+
+// IsDiskStalled reports whether the server's latest heartbeat said that its writes do not complete.
+func (o *Overlay) IsDiskStalled(id wire.ID) bool {
+	if id == o.self.ID {
+		return o.isDiskStalled
+	}
+	link := o.links[id]
+	return link != nil && link.isDiskStalled
+}
+
+// SetDiskStalled sets the flag in this server's heartbeats, and tells connected servers at once.
+func (o *Overlay) SetDiskStalled(isStalled bool) {
+	if isStalled == o.isDiskStalled {
+		return
+	}
+	o.isDiskStalled = isStalled
+	o.queueNotification(o.self.ID)
+	for _, link := range o.linkList {
+		o.sendPing(link, o.selectSession(link), false)
+	}
+}
+
+// Suspect probes a server now. If it is down, OnMemberChange reports that after about 200 ms plus
+// a round trip. Frequent calls are cheap: they cause at most one ping per probeInterval.
+func (o *Overlay) Suspect(id wire.ID) {
+	if _, link := o.routeMessage(id); link != nil {
+		o.scheduleProbe(link, max(o.env.Scheduler.Now(), link.confirmedAt.Add(o.getProbeInterval())))
+	}
+}
+
+func (o *Overlay) scheduleProbe(link *link, start clock.Time) {
+	if !link.isDown && !link.probeTimer.IsArmed() {
+		link.unansweredCount = 0
+		link.probeTimer.ResetAt(start)
+	}
+}
+
+func (o *Overlay) continueProbe(link *link) {
+	session := o.selectSession(link)
+	switch {
+	case session == nil && o.env.Scheduler.Since(link.dialedAt) < handshakeTimeout-probeCount*probeInterval:
+		link.probeTimer.ResetAfter(probeInterval)
+	case link.unansweredCount >= probeCount:
+		o.setHealth(link, true, link.isDiskStalled)
+	default:
+		o.sendPing(link, session, true)
+		link.unansweredCount++
+		delay := o.getProbeInterval()
+		if link.unansweredCount == probeCount {
+			delay += estimateRoundTrip(session)
+		}
+		link.probeTimer.ResetAfter(delay)
+	}
+}
+
+func (o *Overlay) getProbeInterval() time.Duration {
+	return time.Duration(max(1, o.lateAnswerCount) * float64(probeInterval))
+}
+
+func estimateRoundTrip(session *transport.Session) time.Duration {
+	if session == nil {
+		return 0
+	}
+	return min(session.RoundTripTime(), maxProbeRoundTrip)
+}
+
+// computeRetryInterval returns the mean time between the pings to a peer that has recently failed.
+// It grows with the number of such peers, so that after a partition they return one after another,
+// and their ranges do not all catch up in the same instant.
+func (o *Overlay) computeRetryInterval() (interval time.Duration) {
+	for _, link := range o.linkList {
+		if link.isDown {
+			interval += retryIntervalPerPeer
+		}
+	}
+	return min(interval, maxRetryInterval)
+}
+
+func (o *Overlay) sendHeartbeatIfDue(link *link, retryInterval time.Duration) {
+	now := o.env.Scheduler.Now()
+	if link.watchCount > 0 {
+		o.dialIfRequired(link)
+	}
+	if link.outbound == nil {
+		return
+	}
+	lastReceived := link.outbound.LastReceived()
+	isKeepaliveDue := !link.isDown && (now.Sub(lastReceived) >= keepaliveInterval || lastReceived < link.restartSeenAt)
+	isHeartbeatDue := (link.watchCount > 0 || link.isDown || link.isDiskStalled) && now >= link.nextHeartbeatAt
+	if !isKeepaliveDue && !isHeartbeatDue {
+		return
+	}
+	link.nextHeartbeatAt = now.Add(heartbeatInterval - tickInterval/2)
+	if link.isDown && now.Sub(link.unhealthySince) < fastRetryPeriod {
+		link.nextHeartbeatAt = now.Add(o.env.AddJitter(retryInterval))
+	}
+	o.sendPing(link, link.outbound, true)
+	o.scheduleProbe(link, now.Add(o.getProbeInterval()+estimateRoundTrip(link.outbound)))
+}
+
+func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyRequested bool) {
+	if session == nil || !session.IsEstablished() {
+		return
+	}
+	o.pingSequence++
+	o.stats.PingsSent++
+	link.sentSequence = o.pingSequence
+	ping := &wire.OverlayPing{
+		Sequence: o.pingSequence, EchoedSequence: link.receivedSequence,
+		IsDiskStalled: o.isDiskStalled, IsReplyRequested: isReplyRequested,
+	}
+	if entry := o.members[link.id]; entry != nil {
+		ping.ReceiverVersion = entry.Version
+	}
+	session.SendProtoWithOptions(wire.KindOverlayPing, ping, transport.SendOptions{IsDeferrable: true})
+}
+
+func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing) {
+	if session.Peer().ID == o.self.ID {
+		return
+	}
+	link, now := o.getOrCreateLink(session.Peer().ID), o.env.Scheduler.Now()
+	if session != link.outbound {
+		link.inbound = session
+	}
+	link.receivedSequence, link.pingReceivedAt = ping.Sequence, now
+	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence
+	if link.isDown && isRoundTrip && !ping.IsReplyRequested && ping.EchoedSequence <= link.verdictSequence {
+		o.lateAnswerCount = min(o.lateAnswerCount+1, maxProbeStretch)
+	}
+	o.setHealth(link, link.isDown && !isRoundTrip, ping.IsDiskStalled)
+	if isRoundTrip {
+		link.confirmedSequence, link.confirmedAt = ping.EchoedSequence, now
+		link.probeTimer.Stop()
+	}
+	// One exchange per interval serves both sides, so the side that answers defers its own heartbeat
+	// for as long as the peer's arrive on time and echo its latest ping. If two heartbeats cross,
+	// the higher Node-ID defers.
+	if ping.IsReplyRequested && (ping.EchoedSequence == link.sentSequence || (isRoundTrip && link.id.Compare(o.self.ID) < 0)) {
+		link.nextHeartbeatAt = now.Add(heartbeatInterval + probeInterval)
+	}
+	o.reconcileRecords(session, ping)
+	if ping.IsReplyRequested {
+		o.sendPing(link, session, link.isDown)
+	}
+}
+
+// reconcileRecords makes the two ends of a session agree on their own records without gossip.
+func (o *Overlay) reconcileRecords(session *transport.Session, ping *wire.OverlayPing) {
+	if ping.ReceiverVersion < o.self.Version {
+		o.sendMember(session, o.self)
+	} else if ping.ReceiverVersion > o.self.Version {
+		o.requireVersionAbove(ping.ReceiverVersion)
+	}
+	if peer := o.members[session.Peer().ID]; peer != nil && peer.isReportedFailed() {
+		o.sendMember(session, peer)
+	}
+}
+
+func (o *Overlay) setHealth(link *link, isDown, isDiskStalled bool) {
+	if isDown == link.isDown && isDiskStalled == link.isDiskStalled {
+		return
+	}
+	if isDown && !link.isDown {
+		o.stats.DownVerdicts++
+		link.nextHeartbeatAt, link.verdictSequence = 0, link.sentSequence
+	}
+	link.isDown, link.isDiskStalled = isDown, isDiskStalled
+	if !isDown && !isDiskStalled {
+		link.unhealthySince = 0
+	} else if link.unhealthySince == 0 {
+		link.unhealthySince = o.env.Scheduler.Now()
+	}
+	if entry := o.members[link.id]; entry != nil {
+		if !entry.IsFailed {
+			o.env.Logger.Info("peer health changed", "peer", entry.Name, "is_down", isDown, "is_disk_stalled", isDiskStalled)
+		}
+		o.queueNotification(link.id)
+	}
+}
+
+// reportFailureIfDue tells the ring about a peer that has been unhealthy for the hold-down period.
+func (o *Overlay) reportFailureIfDue(link *link) {
+	if link.unhealthySince == 0 || o.env.Scheduler.Since(link.unhealthySince) < o.config.HoldDown {
+		return
+	}
+	if entry := o.members[link.id]; entry != nil && !entry.isReportedFailed() && entry.State != StateLeft {
+		o.queueMember(o.mergeMember(entry.Member, true))
+	}
+}

@@ -1,0 +1,260 @@
+package overlay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+)
+
+// refutationPeriod is how long a failure report is held before it affects placement. After a
+// partition each side spreads reports about the other; their subjects refute them within this time.
+const refutationPeriod = 5 * time.Second
+
+type memberEntry struct {
+	Member
+	// failureReportedAt is when this server learned of a failure report for Version, or zero.
+	failureReportedAt clock.Time
+	hash              uint64
+	isQueued          bool
+}
+
+func (e *memberEntry) isReportedFailed() bool { return e.failureReportedAt != 0 }
+
+type membership struct {
+	self    *memberEntry
+	members map[wire.ID]*memberEntry
+	// ring holds the values of members, ordered by ID.
+	ring                 ring
+	sites                []string
+	unconfirmedFailures  []*memberEntry
+	memberObservers      []func(wire.ID)
+	changedMembers       []wire.ID
+	notificationTimer    *clock.Timer
+	conflictingVersion   uint64
+	isRefutationRequired bool
+}
+
+func (o *Overlay) initializeMembership() {
+	o.members = make(map[wire.ID]*memberEntry, len(o.config.Members)+1)
+	o.notificationTimer = o.env.Scheduler.NewTimer(o.notifyObservers)
+	o.self = o.insertMember(wire.ServerID(o.config.Name))
+	// The wall clock only makes it likely that the first record supersedes that of the previous
+	// start. If it does not, a peer reports the higher version and refuteIfRequired exceeds it.
+	o.storeMember(o.self, Member{
+		ID: o.self.ID, Name: o.config.Name, Site: o.config.Site, Address: o.config.Address, URL: o.config.URL,
+		BootID: o.env.Random.Uint64() | 1, State: o.config.State,
+		Version: uint64(max(1, o.env.WallClock().UnixMilli())),
+	}, false)
+	for _, member := range o.config.Members {
+		member.ID = wire.ServerID(member.Name)
+		if member.ID == o.self.ID {
+			o.requireVersionAbove(member.Version)
+		} else if o.members[member.ID] == nil {
+			o.storeMember(o.insertMember(member.ID), member, member.IsFailed)
+		}
+	}
+	o.queueMember(o.self)
+}
+
+// Self returns this server's record.
+func (o *Overlay) Self() Member { return o.self.Member }
+
+// SelfID returns this server's Node-ID.
+func (o *Overlay) SelfID() wire.ID { return o.self.ID }
+
+// GetMember returns the record of the server with the given Node-ID.
+func (o *Overlay) GetMember(id wire.ID) (member Member, isKnown bool) {
+	if entry := o.members[id]; entry != nil {
+		return entry.Member, true
+	}
+	return Member{}, false
+}
+
+// Members returns a copy of the membership table ordered by ID, with the servers that have left.
+func (o *Overlay) Members() []Member {
+	members := make([]Member, len(o.ring))
+	for index, entry := range o.ring {
+		members[index] = entry.Member
+	}
+	return members
+}
+
+// Sites returns the sorted names of the sites with a server that should hold replicas. The caller
+// must not modify the result.
+func (o *Overlay) Sites() []string {
+	if o.sites == nil {
+		for _, entry := range o.ring {
+			if entry.isPlaceable() && !slices.Contains(o.sites, entry.Site) {
+				o.sites = append(o.sites, entry.Site)
+			}
+		}
+		slices.Sort(o.sites)
+	}
+	return o.sites
+}
+
+// OnMemberChange adds an observer of new members and of changes in liveness, disk status, boot ID,
+// state, address and IsFailed, for this server too. Observers run from a timer at the time of the
+// change, never inside another call into the overlay.
+func (o *Overlay) OnMemberChange(observer func(id wire.ID)) {
+	o.memberObservers = append(o.memberObservers, observer)
+}
+
+// SetState announces a new state of this server: directly to connected servers, and by gossip.
+func (o *Overlay) SetState(state State) {
+	if state == o.self.State {
+		return
+	}
+	member := o.self.Member
+	member.State = state
+	o.announceSelf(member)
+	o.queueNotification(o.self.ID)
+}
+
+// RemoveMember announces that an unreachable server has left, so that its replicas are replaced
+// without the hold-down period. If the server runs again, it refutes this and rejoins.
+func (o *Overlay) RemoveMember(id wire.ID) error {
+	entry := o.members[id]
+	if entry == nil || entry == o.self {
+		return fmt.Errorf("overlay: %s is not the Node-ID of another member", id)
+	}
+	member := entry.Member
+	member.State, member.Version, member.IsFailed = StateLeft, member.Version+1, false
+	o.queueMember(o.mergeMember(member, false))
+	return nil
+}
+
+func (o *Overlay) announceSelf(member Member) {
+	member.Version = max(member.Version, o.conflictingVersion) + 1
+	o.isRefutationRequired = false
+	o.storeMember(o.self, member, false)
+	o.queueMember(o.self)
+	for _, link := range o.linkList {
+		if session := o.selectSession(link); session != nil {
+			o.sendMember(session, o.self)
+		}
+	}
+}
+
+// requireVersionAbove records that a peer holds a different record of this server with version.
+func (o *Overlay) requireVersionAbove(version uint64) {
+	if version >= o.self.Version && version < maxMemberVersion {
+		o.conflictingVersion = max(o.conflictingVersion, version)
+		o.isRefutationRequired = true
+	}
+}
+
+// refuteIfRequired runs once per tick, which bounds the traffic of two processes with one name.
+// A server with a stalled disk lets a failure report stand.
+func (o *Overlay) refuteIfRequired() {
+	if o.isRefutationRequired && !o.isDiskStalled {
+		o.env.Logger.Info("superseding a conflicting record of this server", "version", o.conflictingVersion)
+		o.announceSelf(o.self.Member)
+	}
+}
+
+// mergeMember stores member if it supersedes the known record. It returns the entry, or nil.
+func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry {
+	entry := o.members[member.ID]
+	hash := hashMember(member, isReportedFailed)
+	switch {
+	case entry == nil && len(o.ring) >= MaxMemberCount:
+		return nil
+	case entry == nil:
+		entry = o.insertMember(member.ID)
+	case entry == o.self && hash != entry.hash:
+		o.requireVersionAbove(member.Version)
+		return nil
+	case cmp.Or(
+		cmp.Compare(member.Version, entry.Version),
+		compareBool(isReportedFailed, entry.isReportedFailed()),
+		cmp.Compare(hash, entry.hash),
+	) <= 0:
+		return nil
+	}
+	previous := entry.Member
+	o.storeMember(entry, member, isReportedFailed)
+	o.updateLink(previous, entry)
+	previous.Version = member.Version
+	if previous != member {
+		o.queueNotification(member.ID)
+	}
+	return entry
+}
+
+func (o *Overlay) insertMember(id wire.ID) *memberEntry {
+	entry := &memberEntry{Member: Member{ID: id, State: StateLeft}}
+	o.members[id] = entry
+	o.ring = slices.Insert(o.ring, o.ring.findIndex(id), entry)
+	return entry
+}
+
+func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFailed bool) {
+	if entry.isPlaceable() != member.isPlaceable() || entry.Site != member.Site {
+		o.invalidatePlacement()
+	}
+	hash := hashMember(member, isReportedFailed)
+	o.digest.replace(getMemberBucket(member.ID), entry.hash, hash)
+	entry.Member, entry.hash, entry.failureReportedAt = member, hash, 0
+	o.areNeighborsStale = true
+	if isReportedFailed {
+		entry.failureReportedAt = o.env.Scheduler.Now()
+		if !slices.Contains(o.unconfirmedFailures, entry) {
+			o.unconfirmedFailures = append(o.unconfirmedFailures, entry)
+		}
+	}
+}
+
+func (o *Overlay) invalidatePlacement() {
+	clear(o.placements)
+	o.sites = nil
+}
+
+// confirmFailures applies the failure reports that were not refuted within refutationPeriod.
+func (o *Overlay) confirmFailures() {
+	for _, entry := range o.unconfirmedFailures {
+		if entry.isReportedFailed() && !entry.IsFailed && o.env.Scheduler.Since(entry.failureReportedAt) >= refutationPeriod {
+			o.env.Logger.Warn("server failed for the hold-down period; placement excludes it", "peer", entry.Name)
+			entry.IsFailed = true
+			o.invalidatePlacement()
+			o.queueNotification(entry.ID)
+		}
+	}
+	o.unconfirmedFailures = slices.DeleteFunc(o.unconfirmedFailures, func(entry *memberEntry) bool {
+		return entry.IsFailed || !entry.isReportedFailed()
+	})
+}
+
+// queueNotification adds id to changedMembers, which holds each member at most once.
+func (o *Overlay) queueNotification(id wire.ID) {
+	o.areNeighborsStale = true
+	if !slices.Contains(o.changedMembers, id) {
+		o.changedMembers = append(o.changedMembers, id)
+	}
+	o.notificationTimer.ResetIfEarlier(o.env.Scheduler.Now())
+}
+
+func (o *Overlay) notifyObservers() {
+	changed := o.changedMembers
+	o.changedMembers = nil
+	for _, id := range changed {
+		for _, observer := range o.memberObservers {
+			observer(id)
+		}
+	}
+}
+
+func compareBool(left, right bool) int {
+	switch {
+	case left == right:
+		return 0
+	case left:
+		return 1
+	default:
+		return -1
+	}
+}

@@ -1,0 +1,127 @@
+// Package overlay is the one-hop ring of servers: membership, placement, range locations, sessions
+// between servers and failure detection. It says where replicas should be and where they were last
+// seen. It has no authority: a stale or wrong view costs time, never a promise.
+//
+// The package is deterministic and not safe for concurrent use.
+package overlay
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// MaxRangeCount is the largest number of ranges of an overlay.
+	MaxRangeCount = 65536
+	// MaxMemberCount bounds the membership table, servers that have left included.
+	MaxMemberCount = 16384
+	// DefaultHoldDown is the default of Config.HoldDown.
+	DefaultHoldDown = time.Minute
+
+	// tickInterval aligns all periodic work, so that an idle server wakes up rarely.
+	tickInterval = 250 * time.Millisecond
+)
+
+// Config describes this server and how it finds the others.
+type Config struct {
+	// Name is the name in the server's certificate.
+	Name string
+	Site string
+	// Address is where other nodes reach this server's UDP socket.
+	Address netip.AddrPort
+	// URL is the base URL of this server's HTTP listener. It may be empty.
+	URL string
+	// RangeCount is fixed when the overlay is initialized.
+	RangeCount int
+	// Members is the initial membership table: the founders (Name, Site and Address suffice), or
+	// the result of Members before a restart. It may include this server, and may be empty.
+	Members []Member
+	// Bootstrap lists addresses of running servers. One that answers is enough.
+	Bootstrap []netip.AddrPort
+	// State is the initial state of this server.
+	State State
+	// HoldDown is how long a server is unreachable or stalled before placement excludes it.
+	// Zero means DefaultHoldDown.
+	HoldDown time.Duration
+}
+
+// Stats holds counters since the start of the server.
+type Stats struct {
+	PingsSent    uint64
+	RecordsSent  uint64
+	DigestsSent  uint64
+	DownVerdicts uint64
+}
+
+// Overlay is one server's view of the ring.
+type Overlay struct {
+	env      machine.Environment
+	endpoint *transport.Endpoint
+	config   Config
+	stats    Stats
+	ticker   *clock.Timer
+
+	membership
+	linkTable
+	gossipState
+	joinState
+	descriptors []RangeDescriptor
+	placements  map[wire.RangeID][]wire.ID
+	digest      digest
+}
+
+// New returns an overlay that starts to join at the next Advance of the scheduler.
+func New(env machine.Environment, endpoint *transport.Endpoint, config Config) (*Overlay, error) {
+	if config.RangeCount < 1 || config.RangeCount > MaxRangeCount {
+		return nil, fmt.Errorf("overlay: RangeCount is %d, expected 1 to %d", config.RangeCount, MaxRangeCount)
+	}
+	if config.Name == "" || !config.Address.IsValid() {
+		return nil, errors.New("overlay: Name and Address are required")
+	}
+	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
+	o := &Overlay{
+		env:         env,
+		endpoint:    endpoint,
+		config:      config,
+		descriptors: make([]RangeDescriptor, config.RangeCount),
+		placements:  map[wire.RangeID][]wire.ID{},
+	}
+	o.initializeLinks()
+	o.initializeGossip()
+	o.initializeMembership()
+	o.initializeJoin()
+	o.config.Members = nil
+	transport.HandleProto(endpoint, wire.KindOverlayPing, transport.FromServers, o.handlePing)
+	transport.HandleProto(endpoint, wire.KindOverlayUpdate, transport.FromServers, o.handleUpdate)
+	transport.HandleProto(endpoint, wire.KindOverlayDigest, transport.FromServers, o.handleDigest)
+	o.ticker = env.Scheduler.AfterFunc(0, o.handleTick)
+	return o, nil
+}
+
+// RangeCount returns the number of ranges into which the ring is cut.
+func (o *Overlay) RangeCount() int { return o.config.RangeCount }
+
+// Stats returns the counters.
+func (o *Overlay) Stats() Stats { return o.stats }
+
+func (o *Overlay) handleTick() {
+	// Servers with similar wall clocks tick together, so one wake-up receives many heartbeats. Only
+	// the phase comes from the wall clock: the delay is always 0.5 to 1.5 times tickInterval.
+	wallTime := o.env.WallClock()
+	o.ticker.ResetAfter(wallTime.Add(tickInterval).Round(tickInterval).Sub(wallTime))
+	o.lateAnswerCount *= lateAnswerDecay
+	o.refuteIfRequired()
+	o.confirmFailures()
+	o.continueJoin()
+	o.selectNeighbors()
+	o.maintainLinks()
+	o.runAntiEntropy()
+}

@@ -1,0 +1,236 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+)
+
+const (
+	// campaignStagger, plus a round trip, separates the first campaigns of successive candidates.
+	campaignStagger = 80 * time.Millisecond
+	// A campaign is repeated after minCampaignTimeout plus two round trips. minCampaignTimeout
+	// doubles with each failed pre-vote, up to maxPreVoteDoublings times, and with each term that
+	// elects no leader, up to maxVoteDoublings times: votes wait for a disk that may be slow.
+	minCampaignTimeout  = 100 * time.Millisecond
+	maxPreVoteDoublings = 3
+	maxVoteDoublings    = 6
+	// verdictLifetime is how long a failure verdict supports a pre-vote after the leader has returned.
+	verdictLifetime = 2 * time.Second
+	// deferredPreVoteLifetime is how long a pre-vote waits for this replica's own failure verdict.
+	deferredPreVoteLifetime = time.Second
+	// leaderQueryInterval is long because a query causes seven messages, and overload causes queries.
+	leaderQueryInterval = 500 * time.Millisecond
+)
+
+// election is a replica's state for finding or becoming a leader.
+type election struct {
+	role raft.StateType
+	// leaderBootID is the boot ID of the leader's server when this replica recognized it.
+	leaderBootID uint64
+	// timer starts the next campaign. It is stopped while the replica has a live leader.
+	timer *clock.Timer
+	// attemptCount and termCount are the campaigns and the new terms since the last live leader.
+	attemptCount, termCount int
+	campaignedAt            clock.Time
+	wasCutOff               bool
+	queriedAt               clock.Time
+	// The leader of failedTerm was last found to be down at failedAt.
+	failedTerm uint64
+	failedAt   clock.Time
+	// deferredPreVote is the latest pre-vote that arrived during recovery or under a live leader.
+	deferredPreVote *raftpb.Message
+	deferredAt      clock.Time
+}
+
+func (e *election) reset() {
+	e.timer.Stop()
+	*e = election{timer: e.timer}
+}
+
+// SuspectLeader checks at once that the leader's server is alive and that it still leads. If not,
+// an election follows. Frequent calls are cheap.
+func (r *Range) SuspectLeader() {
+	now := r.host.env.Scheduler.Now()
+	if r.leaderID == raft.None || r.leadership != nil {
+		return
+	}
+	r.host.overlay.Suspect(r.Leader())
+	if now.Sub(r.election.queriedAt) < leaderQueryInterval {
+		return
+	}
+	r.election.queriedAt = now
+	// The other followers probe at the same time, so that all reach their verdicts together.
+	r.broadcastNotice(wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY)
+}
+
+func (r *Range) hasLiveLeader() bool {
+	return r.leadership != nil || (r.leaderID != raft.None && r.host.overlay.IsAlive(r.Leader()))
+}
+
+// reviewLeader reacts to news about server on a replica that does not lead.
+func (r *Range) reviewLeader(server wire.ID) {
+	isMember := slices.ContainsFunc(r.configuration.members, func(m member) bool { return m.server == server })
+	switch {
+	case server == r.Leader():
+		record, _ := r.host.overlay.GetMember(server)
+		r.election.leaderBootID = cmp.Or(r.election.leaderBootID, record.BootID)
+		if !r.hasLiveLeader() || record.BootID != r.election.leaderBootID {
+			r.election.failedTerm, r.election.failedAt = r.Term(), r.host.env.Scheduler.Now()
+			r.forgetLeader(r.leaderID)
+		}
+		r.updateElectionTimer()
+	case isMember && r.leaderID == raft.None && r.election.role != raft.StateCandidate:
+		r.scheduleFirstCampaign(r.getProbeAllowance())
+	}
+}
+
+// getProbeAllowance returns how long a replica that was cut off waits for the probe of a leader
+// that the others have probably elected.
+func (r *Range) getProbeAllowance() time.Duration {
+	if r.election.wasCutOff {
+		return maxProbeJitter + campaignStagger + r.estimateRoundTrip()
+	}
+	return 0
+}
+
+// forgetLeader starts an election if replicaID is the leader that this replica follows.
+func (r *Range) forgetLeader(replicaID uint64) {
+	if replicaID == r.leaderID && r.leadership == nil {
+		r.callRaft(func(node *raft.RawNode) { _ = node.ForgetLeader() })
+		r.processReady()
+		r.beginElection()
+	}
+}
+
+// beginElection schedules this replica's campaign, and answers a candidate that was earlier.
+func (r *Range) beginElection() {
+	if r.node == nil {
+		return
+	}
+	r.scheduleFirstCampaign(0)
+	preVote := r.election.deferredPreVote
+	r.election.deferredPreVote = nil
+	if preVote != nil && r.host.env.Scheduler.Since(r.election.deferredAt) < deferredPreVoteLifetime {
+		r.handlePreVote(preVote)
+		r.processReady()
+	}
+}
+
+// scheduleFirstCampaign staggers the campaigns in the order of preference, which avoids split votes.
+func (r *Range) scheduleFirstCampaign(delay time.Duration) {
+	rank := 0
+	for _, m := range r.listLeaderCandidates() {
+		if m.id == r.replicaID {
+			break
+		}
+		rank++
+	}
+	r.election.attemptCount = 0
+	delay += time.Duration(rank) * (campaignStagger + r.estimateRoundTrip())
+	r.election.timer.ResetIfEarlier(r.host.env.Scheduler.Now().Add(delay))
+}
+
+// listLeaderCandidates returns the voters whose servers can lead, the preferred one first.
+func (r *Range) listLeaderCandidates() []member {
+	placement := r.host.overlay.PlaceRange(r.id)
+	computeRank := func(m member) int {
+		if index := slices.Index(placement, m.server); index >= 0 {
+			return index
+		}
+		return overlay.ReplicaCount
+	}
+	candidates := slices.DeleteFunc(slices.Clone(r.configuration.members), func(m member) bool {
+		return !m.isVoter || !r.host.canLead(m.server)
+	})
+	slices.SortStableFunc(candidates, func(a, b member) int { return computeRank(a) - computeRank(b) })
+	return candidates
+}
+
+func (r *Range) updateElectionTimer() {
+	switch {
+	case r.node == nil:
+	case r.hasLiveLeader():
+		r.election.timer.Stop()
+		r.election.attemptCount, r.election.termCount, r.election.wasCutOff = 0, 0, false
+	case !r.election.timer.IsArmed():
+		r.postponeCampaign()
+	}
+}
+
+// postponeCampaign gives the campaign in progress, of any replica, time to finish.
+func (r *Range) postponeCampaign() {
+	if r.hasLiveLeader() {
+		return
+	}
+	doublingCount := min(r.election.termCount-1, maxVoteDoublings)
+	if r.election.role == raft.StatePreCandidate || !r.configuration.canVote(r.replicaID) {
+		doublingCount = min(r.election.attemptCount-1, maxPreVoteDoublings)
+	}
+	r.election.timer.ResetAfter(r.host.env.AddJitter(minCampaignTimeout<<max(doublingCount, 0)) + 2*r.estimateRoundTrip())
+}
+
+func (r *Range) startCampaign() {
+	if r.node == nil || r.hasLiveLeader() {
+		return
+	}
+	r.election.attemptCount++
+	switch {
+	case r.isVoteFloorUnreachable():
+		r.stopNode()
+		r.startRecovery(0)
+	case !r.configuration.canVote(r.replicaID):
+		r.broadcastNotice(wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY)
+	case !r.configuration.hasQuorum(r.isReachable):
+		// reviewLeader schedules a campaign when a member returns.
+		r.election.wasCutOff = r.election.attemptCount > maxPreVoteDoublings
+	case r.isDurable():
+		r.election.campaignedAt = r.host.env.Scheduler.Now()
+		r.callRaft(func(node *raft.RawNode) { _ = node.Campaign() })
+		r.processReady()
+	}
+	r.updateElectionTimer()
+}
+
+// handlePreVote keeps one replica's suspicion from deposing a leader that the others can reach.
+func (r *Range) handlePreVote(message *raftpb.Message) {
+	if message.GetTerm() > r.Term() {
+		r.forgetLeader(message.GetFrom())
+		// On a lossy link the verdicts on a leader alternate, and those of two followers rarely coincide.
+		if r.leaderID != raft.None && r.election.failedTerm == r.Term() && r.host.env.Scheduler.Since(r.election.failedAt) < verdictLifetime {
+			r.forgetLeader(r.leaderID)
+		}
+	}
+	switch {
+	case r.leadership != nil:
+		r.sendHeartbeats()
+	case r.node == nil || r.hasLiveLeader():
+		r.election.deferredPreVote, r.election.deferredAt = message, r.host.env.Scheduler.Now()
+		r.SuspectLeader()
+	case r.mayVoteFor(message) && !r.hasPrecedenceOver(message):
+		r.stepNode(message)
+		isCandidateBehind := getCandidatePosition(message).compare(r.log.getLast()) < 0
+		if isCandidateBehind && r.election.role == raft.StateFollower && message.GetTerm() > r.Term() {
+			r.election.timer.ResetAfter(0)
+		}
+	}
+}
+
+// hasPrecedenceOver breaks the tie between two simultaneous pre-votes with equal logs. If each
+// candidate granted the other's, both would vote for themselves.
+func (r *Range) hasPrecedenceOver(preVote *raftpb.Message) bool {
+	return r.election.role == raft.StatePreCandidate && r.replicaID < preVote.GetFrom() &&
+		preVote.GetTerm() == r.Term()+1 && getCandidatePosition(preVote) == r.log.getLast() &&
+		r.host.env.Scheduler.Since(r.election.campaignedAt) < campaignStagger/2+r.estimateRoundTrip()
+}
+
+func getCandidatePosition(voteRequest *raftpb.Message) position {
+	return position{voteRequest.GetLogTerm(), voteRequest.GetIndex()}
+}

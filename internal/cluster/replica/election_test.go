@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/netem"
+)
+
+func (c *testCluster) sumTerms() (total uint64) {
+	for rangeID := range wire.RangeID(c.rangeCount) {
+		total += c.findLeader(rangeID).Term()
+	}
+	return total
+}
+
+func TestFailoverNeedsOneTermPerRange(t *testing.T) {
+	c := startCluster(t, 1, 9, 128)
+	c.network.RunFor(3 * time.Second)
+	victim := c.servers[0]
+	expectedTerms := c.sumTerms() + uint64(victim.Stats().LeaderCount)
+	c.killServers(victim)
+	t.Log("failover of idle ranges:", c.waitUntil(2*time.Second, c.hasAllLeaders))
+	require.Equal(t, expectedTerms, c.sumTerms())
+}
+
+func TestSuspectLeaderElectsPromptly(t *testing.T) {
+	c, leader, first, second := startRange(t)
+	c.network.RunFor(time.Second)
+	c.killServers(leader)
+	second.computer.Call(second.GetRange(0).SuspectLeader)
+	detection := c.waitUntil(350*time.Millisecond, func() bool { return !first.overlay.IsAlive(leader.id) })
+	// Pre-vote, vote and the first entry take one round trip each.
+	election := c.waitUntil(6*testSiteDelay+20*time.Millisecond, first.GetRange(0).IsLeader)
+	t.Log("detection:", detection, "election:", election)
+}
+
+func TestLeaderRestartBeforeDetection(t *testing.T) {
+	c, leader, first, _ := startRange(t)
+	c.powerOffServers(leader)
+	c.bootServers(leader)
+	c.waitUntil(500*time.Millisecond, c.hasAllLeaders)
+	c.mustStore(first, 0)
+}
+
+func TestFollowerRestartKeepsTheTerm(t *testing.T) {
+	c, _, first, _ := startRange(t)
+	term := c.sumTerms()
+	c.powerOffServers(first)
+	c.bootServers(first)
+	c.waitForConvergence(time.Second)
+	require.Equal(t, term, c.sumTerms())
+}
+
+func TestPartitionedFollowerDoesNotDeposeTheLeader(t *testing.T) {
+	c, leader, first, second := startRange(t)
+	term := c.sumTerms()
+	c.partitionServer(first, leader)
+	c.network.RunFor(10 * time.Second)
+	c.mustStore(second, 0)
+	c.network.Heal()
+	c.waitForConvergence(2 * time.Second)
+	require.Equal(t, term, c.sumTerms())
+}
+
+func TestLeaderThatReceivesNothingIsReplaced(t *testing.T) {
+	c, leader, first, second := startRange(t)
+	c.network.Block(first.computer, leader.computer)
+	c.network.Block(second.computer, leader.computer)
+	c.mustStore(first, 0)
+	c.waitUntil(time.Second, func() bool { return first.GetRange(0).IsLeader() || second.GetRange(0).IsLeader() })
+	c.waitUntil(3*time.Second, func() bool { return !leader.GetRange(0).IsLeader() })
+}
+
+func TestLeaderWithoutMajorityFailsItsCallsAndResumes(t *testing.T) {
+	c, leader, first, second := startRange(t)
+	first.computer.Pause()
+	second.computer.Pause()
+	var proposed, confirmed outcome
+	leader.computer.Call(func() {
+		leader.GetRange(0).Propose(testModule, nil, proposed.setResult)
+		leader.GetRange(0).ConfirmLeadership(confirmed.setError)
+	})
+	c.waitUntil(1500*time.Millisecond, func() bool { return proposed.err != nil && confirmed.err != nil })
+	_, err := c.runCall(leader, func(o *outcome) { leader.Fetch(0, testModule, nil, o.setResult) })
+	require.ErrorIs(t, err, ErrNoQuorum)
+
+	first.computer.Resume()
+	require.EqualValues(t, 1, c.mustFetch(leader, 0), "a failed proposal may still commit, but only once")
+}
+
+func TestDeposedLeaderNeitherConfirmsNorRepeatsProposals(t *testing.T) {
+	c, leader, first, _ := startRange(t)
+	c.partitionServer(leader, c.servers...)
+	leader.computer.Pause()
+	c.mustStore(first, 0)
+	leader.computer.Resume()
+	require.True(t, leader.GetRange(0).IsLeader())
+	c.network.Heal()
+	_, err := c.runCall(leader, func(o *outcome) {
+		leader.GetRange(0).Propose(testModule, nil, nil)
+		leader.GetRange(0).ConfirmLeadership(o.setError)
+	})
+	require.ErrorIs(t, err, ErrNotLeader)
+	c.waitForConvergence(5 * time.Second)
+	require.EqualValues(t, 1, c.mustFetch(leader, 0))
+}
+
+func TestLeaderWithFailedDiskHandsOver(t *testing.T) {
+	for name, injectFault := range map[string]func(*testServer){
+		"stalled": func(server *testServer) { server.memoryDisk.SetStalled(true) },
+		"full":    func(server *testServer) { server.memoryDisk.SetFull(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader, first, _ := startRange(t)
+			c.network.RunFor(time.Second)
+			injectFault(leader)
+			_, err := c.runCall(leader, func(o *outcome) { leader.GetRange(0).Propose(testModule, nil, o.setResult) })
+			require.ErrorIs(t, err, ErrNotLeader)
+			require.True(t, leader.Stats().IsDiskStalled)
+			require.False(t, leader.IsReady())
+			count := c.mustStore(first, 0)
+
+			leader.computer.Call(leader.repairDisk)
+			c.waitForConvergence(5 * time.Second)
+			require.Equal(t, count, c.mustFetch(leader, 0))
+		})
+	}
+}
+
+func TestProposalTimesOutWhenNoFollowerCanWrite(t *testing.T) {
+	c, leader, first, second := startRange(t)
+	first.memoryDisk.SetStalled(true)
+	second.memoryDisk.SetStalled(true)
+	_, err := c.runCall(leader, func(o *outcome) { leader.GetRange(0).Propose(testModule, nil, o.setResult) })
+	require.ErrorIs(t, err, ErrNoQuorum)
+}
+
+func TestSlowDisksEverywhereStillElect(t *testing.T) {
+	c, leader, _, _ := startRange(t)
+	for _, server := range c.servers {
+		server.diskLatency = time.Second
+	}
+	c.killServers(leader)
+	t.Log("failover:", c.waitUntil(15*time.Second, c.hasAllLeaders))
+}
+
+func TestLossAroundQuiescenceCausesFewElections(t *testing.T) {
+	c := startCluster(t, 1, 3, 8)
+	terms := c.sumTerms()
+	for _, server := range c.servers {
+		server.computer.SetLink(netem.Profile{Jitter: 20 * time.Millisecond, LossPercent: 3, DuplicatePercent: 1})
+	}
+	for index, server := range slices.Repeat(c.servers, 40) {
+		c.mustStore(server, wire.RangeID(index%c.rangeCount))
+		c.network.RunFor(500 * time.Millisecond)
+	}
+	require.LessOrEqual(t, c.sumTerms(), terms+uint64(c.rangeCount))
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+const (
+	// A range counts as unavailable if no leader confirms a majority within availabilityTimeout.
+	availabilityTimeout = 3 * time.Second
+	// A replica counts as lost if its server does not describe it within inspectionTimeout.
+	inspectionTimeout = 2 * time.Second
+)
+
+// ErrRangeAvailable means that ForceRecovery did nothing, because the range has a majority.
+var ErrRangeAvailable = errors.New("replica: the range has a majority and needs no forced recovery")
+
+// RecoveryReport says from which replica a range is rebuilt and what may be lost.
+type RecoveryReport struct {
+	RangeID wire.RangeID
+	// Survivor holds the newest reachable log. If it is zero, the range restarts empty.
+	Survivor wire.ID
+	// LastIndex is the survivor's last entry. Later entries that a majority committed are lost.
+	LastIndex uint64
+	// Lost lists the servers of the voters that are unreachable or no longer have their replica.
+	Lost []wire.ID
+}
+
+// ForceRecovery rebuilds a range that has permanently lost its majority, from any server. The
+// newest reachable replica becomes the only voter of a new generation, which then grows like any
+// range. Replicas of the old generation are deleted when they return. With isDryRun it only reports.
+//
+// The caller must know that the lost servers are stopped: a majority that is merely partitioned
+// keeps serving until it hears of the new generation.
+func (h *Host) ForceRecovery(rangeID wire.RangeID, isDryRun bool, done func(RecoveryReport, error)) {
+	operation := &forcedRecovery{host: h, rangeID: rangeID, isDryRun: isDryRun, done: done, reports: map[wire.ID]*wire.RangeLogReport{}}
+	h.startCall(&call{
+		request: newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil), timeout: availabilityTimeout,
+		done: func(_ []byte, err error) {
+			if !errors.Is(err, ErrNoQuorum) {
+				done(RecoveryReport{RangeID: rangeID}, cmp.Or(err, ErrRangeAvailable))
+				return
+			}
+			for _, server := range append(h.listPossibleReplicas(rangeID), h.selfID) {
+				operation.inspectServer(server)
+			}
+		},
+	})
+}
+
+// forcedRecovery is one call of ForceRecovery.
+type forcedRecovery struct {
+	host         *Host
+	rangeID      wire.RangeID
+	isDryRun     bool
+	done         func(RecoveryReport, error)
+	inspected    []wire.ID
+	pendingCount int
+	reports      map[wire.ID]*wire.RangeLogReport
+}
+
+// inspectServer asks server for its replica, and then the members that this replica names.
+func (f *forcedRecovery) inspectServer(server wire.ID) {
+	if slices.Contains(f.inspected, server) {
+		return
+	}
+	f.inspected = append(f.inspected, server)
+	f.pendingCount++
+	f.host.startCall(&call{
+		request: newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_INSPECT, 0, nil), fixedServer: server, timeout: inspectionTimeout,
+		done: func(result []byte, _ error) {
+			f.recordReport(server, result)
+			if f.pendingCount--; f.pendingCount == 0 {
+				f.orderRebuild()
+			}
+		},
+	})
+}
+
+func (f *forcedRecovery) recordReport(server wire.ID, encoded []byte) {
+	report := &wire.RangeLogReport{}
+	if proto.Unmarshal(encoded, report) != nil {
+		return
+	}
+	if reported, isValid := decodeConfiguration(report.Configuration); isValid {
+		f.reports[server] = report
+		for _, m := range reported.members {
+			f.inspectServer(m.server)
+		}
+	}
+}
+
+func (f *forcedRecovery) orderRebuild() {
+	published := f.host.overlay.LocateRange(f.rangeID)
+	generation, term := published.Generation, published.Term
+	summary := RecoveryReport{RangeID: f.rangeID}
+	summary.Lost = slices.DeleteFunc(published.ListVoters(), func(server wire.ID) bool { return f.reports[server] != nil })
+	for _, server := range wire.SortedIDs(f.reports) {
+		report := f.reports[server]
+		generation, term = max(generation, report.Configuration.Generation), max(term, report.Term)
+		// The terms of a generation exceed those of earlier ones, so positions are comparable.
+		if getReportedPosition(report).compare(getReportedPosition(f.reports[summary.Survivor])) > 0 {
+			summary.Survivor, summary.LastIndex = server, report.LastIndex
+		}
+	}
+	if f.isDryRun {
+		f.done(summary, nil)
+		return
+	}
+	generation = f.host.computeNextGeneration(generation)
+	order := mustMarshal(&wire.RangeRebuild{Generation: generation, Term: max(term+1, generation)})
+	f.host.startCall(&call{
+		request:     newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_REBUILD, 0, order),
+		fixedServer: cmp.Or(summary.Survivor, f.host.selfID), timeout: RequestTimeout,
+		done: func(_ []byte, err error) { f.done(summary, err) },
+	})
+}
+
+func (h *Host) inspectReplica(rangeID wire.RangeID) []byte {
+	if r := h.ranges[rangeID]; r != nil {
+		return mustMarshal(r.buildLogReport())
+	}
+	return nil
+}
+
+// rebuildRange replaces the local replica, if any, with the only voter of a new generation. It
+// applies the whole log first, because any entry may have been committed.
+func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(error)) {
+	order := &wire.RangeRebuild{}
+	if proto.Unmarshal(payload, order) != nil || order.Generation == 0 || order.Generation >= maxGeneration || order.Term >= maxCounter/2 {
+		done(ErrInvalidRequest)
+		return
+	}
+	state := snapshot{last: position{term: max(order.Term, 1), index: 1}}
+	if old := h.ranges[rangeID]; old != nil {
+		if old.Generation() >= order.Generation {
+			old.runWhenDurable(func() { done(nil) })
+			return
+		}
+		old.stopNode()
+		old.applyEntries(old.log.sliceEntries(old.applied.index, old.log.getLast().index))
+		order.Generation = max(order.Generation, old.Generation()+1)
+		state = old.captureSnapshot()
+		state.last = position{max(order.Term, old.Term()+1), old.applied.index + 1}
+		h.deleteReplica(old)
+	}
+	state.configuration = newConfiguration(order.Generation, state.last, []wire.ID{h.selfID})
+	rebuilt, err := h.createReplica(rangeID, state.configuration.members[0].id, state)
+	if err != nil {
+		done(err)
+		return
+	}
+	h.env.Logger.Warn("forced recovery of a range", "range", rangeID, "generation", order.Generation, "last_index", state.last.index-1)
+	rebuilt.runWhenDurable(func() {
+		rebuilt.startCampaign()
+		done(nil)
+	})
+}

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+const (
+	// The stored log is replaced by a snapshot once it exceeds both minCompactionBytes and the size
+	// of the previous snapshot, which bounds disk use and write amplification alike.
+	minCompactionBytes = 32 << 10
+	// A replica keeps up to twice retainedLogBytes of applied entries in memory for retransmission.
+	retainedLogBytes = 2 << 10
+	// A leader keeps up to maxCatchUpLogBytes for a reachable follower that lags.
+	maxCatchUpLogBytes = 1 << 20
+)
+
+// snapshot is the state of a range after the entry at last.
+type snapshot struct {
+	last          position
+	configuration configuration
+	// modules is empty for a range in its initial state.
+	modules []*wire.RangeModuleState
+}
+
+func (s snapshot) encode(rangeID wire.RangeID, rangeCount int) []byte {
+	return mustMarshal(&wire.RangeSnapshot{
+		FormatVersion: formatVersion, RangeId: uint32(rangeID), RangeCount: uint32(rangeCount),
+		Index: s.last.index, Term: s.last.term, Configuration: s.configuration.encode(), Modules: s.modules,
+	})
+}
+
+func (h *Host) decodeSnapshot(rangeID wire.RangeID, encoded []byte) (snapshot, error) {
+	record := &wire.RangeSnapshot{}
+	if err := proto.Unmarshal(encoded, record); err != nil {
+		return snapshot{}, fmt.Errorf("decode snapshot: %w", err)
+	}
+	decoded, isValid := decodeConfiguration(record.Configuration)
+	switch {
+	case record.FormatVersion != formatVersion:
+		return snapshot{}, fmt.Errorf("the snapshot has format version %d, expected %d", record.FormatVersion, formatVersion)
+	case record.RangeId != uint32(rangeID) || int(record.RangeCount) != len(h.ranges):
+		return snapshot{}, fmt.Errorf("the snapshot is of range %d of %d, expected range %d of %d",
+			record.RangeId, record.RangeCount, rangeID, len(h.ranges))
+	case !isValid || min(record.Index, record.Term) == 0 || max(record.Index, record.Term) >= maxCounter:
+		return snapshot{}, errors.New("the snapshot has an invalid configuration, index or term")
+	}
+	return snapshot{position{record.Term, record.Index}, decoded, record.Modules}, nil
+}
+
+func (r *Range) captureSnapshot() snapshot {
+	captured := snapshot{last: r.applied, configuration: r.configuration}
+	for index, stateMachine := range r.stateMachines {
+		captured.modules = append(captured.modules, &wire.RangeModuleState{
+			Module: uint32(r.host.modules[index].module), State: stateMachine.Snapshot(),
+		})
+	}
+	return captured
+}
+
+func (r *Range) encodeSnapshot() []byte { return r.captureSnapshot().encode(r.id, len(r.host.ranges)) }
+
+func (r *Range) restoreModules(modules []*wire.RangeModuleState) error {
+	for _, saved := range modules {
+		stateMachine := r.findStateMachine(saved.Module)
+		if stateMachine == nil {
+			return fmt.Errorf("the snapshot has unknown module %d", saved.Module)
+		}
+		if err := stateMachine.Restore(saved.State); err != nil {
+			return fmt.Errorf("restore module %d: %w", saved.Module, err)
+		}
+	}
+	return nil
+}
+
+// replaceState replaces the configuration and every state machine's state, or none on an error.
+func (r *Range) replaceState(next configuration, modules []*wire.RangeModuleState) error {
+	isComplete := slices.EqualFunc(modules, r.host.modules, func(saved *wire.RangeModuleState, registered registration) bool {
+		return saved.Module == uint32(registered.module)
+	})
+	if !isComplete {
+		return errors.New("the snapshot's modules differ from the registered modules")
+	}
+	previous := r.captureSnapshot()
+	r.setConfiguration(next)
+	if err := r.restoreModules(modules); err != nil {
+		r.setConfiguration(previous.configuration)
+		return errors.Join(err, r.restoreModules(previous.modules))
+	}
+	return nil
+}
+
+// installSnapshot replaces the replica's state and log with a snapshot from the leader.
+func (r *Range) installSnapshot(encoded []byte) error {
+	received, err := r.host.decodeSnapshot(r.id, encoded)
+	if err != nil {
+		return err
+	}
+	if err := r.replaceState(received.configuration, received.modules); err != nil {
+		return err
+	}
+	r.log, r.applied = raftLog{base: received.last}, received.last
+	r.writeSnapshot(encoded)
+	return nil
+}
+
+func (r *Range) compactLog() {
+	if r.stored.entryBytes >= max(minCompactionBytes, r.stored.snapshotBytes) {
+		r.writeSnapshot(r.encodeSnapshot())
+	}
+	r.trimLog()
+}
+
+// trimLog drops applied entries from memory. A follower that needs them gets a snapshot.
+func (r *Range) trimLog() {
+	if r.log.byteCount <= 2*retainedLogBytes {
+		return
+	}
+	limit := r.applied.index
+	if r.leadership != nil && r.log.byteCount <= maxCatchUpLogBytes {
+		r.visitFollowers(func(m member, progress tracker.Progress) {
+			if r.isReachable(m) {
+				limit = min(limit, max(progress.Match, progress.PendingSnapshot))
+			}
+		})
+	}
+	index, remainingBytes := r.log.base.index, r.log.byteCount
+	for ; index < limit && remainingBytes > retainedLogBytes; index++ {
+		remainingBytes -= measureEntries(r.log.entries[index-r.log.base.index])
+	}
+	r.log.discardThrough(index)
+}

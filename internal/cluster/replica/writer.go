@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/mutation"
+	"ringtalk/internal/cluster/storage"
+)
+
+const (
+	// diskStallTimeout is the duration of one write at which the server hands over its leadership.
+	diskStallTimeout   = 500 * time.Millisecond
+	writeRetryInterval = 200 * time.Millisecond
+	// Beyond either limit on waiting writes, the server drops replication messages and proposals.
+	maxWaitingBytes     = 32 << 20
+	maxWaitingCallbacks = 32768
+)
+
+// writeGroup is the writes of all ranges that share one fsync.
+type writeGroup struct {
+	batch     storage.Batch
+	callbacks []func()
+	isDone    bool
+}
+
+// diskWriter keeps one writeGroup in progress and collects the next.
+type diskWriter struct {
+	env           machine.Environment
+	disk          storage.Disk
+	onStallChange func(isStalled bool)
+	// waiting and active are nil if there is no such group.
+	waiting, active        *writeGroup
+	startTimer, stallTimer *clock.Timer
+	isStalled              bool
+	syncCount, errorCount  uint64
+}
+
+func newDiskWriter(env machine.Environment, disk storage.Disk, onStallChange func(bool)) *diskWriter {
+	w := &diskWriter{env: env, disk: disk, onStallChange: onStallChange}
+	w.startTimer = env.Scheduler.NewTimer(w.startWrite)
+	w.stallTimer = env.Scheduler.NewTimer(func() { w.reportStall("timeout", diskStallTimeout) })
+	return w
+}
+
+// openGroup returns the group to which the caller adds changes before it returns to the event loop.
+func (w *diskWriter) openGroup() *writeGroup {
+	if w.waiting == nil {
+		w.waiting = &writeGroup{}
+		if w.active == nil {
+			w.startTimer.ResetAfter(0)
+		}
+	}
+	return w.waiting
+}
+
+func (w *diskWriter) isBacklogged() bool {
+	if w.active == nil {
+		return false
+	}
+	callbackCount, byteCount := len(w.active.callbacks), 0
+	if w.waiting != nil {
+		callbackCount, byteCount = callbackCount+len(w.waiting.callbacks), w.waiting.batch.ByteCount()
+	}
+	return callbackCount > maxWaitingCallbacks || byteCount > maxWaitingBytes
+}
+
+// startWrite repeats the active group after an error, or else starts the waiting one.
+func (w *diskWriter) startWrite() {
+	if w.active == nil {
+		w.active, w.waiting = w.waiting, nil
+		w.stallTimer.ResetAfter(diskStallTimeout)
+	}
+	if mutation.IsRemoved(mutation.Fsync) {
+		w.active.batch.Sync = false
+	}
+	w.disk.Write(&w.active.batch, w.finishWrite)
+}
+
+func (w *diskWriter) finishWrite(err error) {
+	if err != nil {
+		w.errorCount++
+		w.reportStall("error", err)
+		w.startTimer.ResetAfter(writeRetryInterval)
+		return
+	}
+	w.stallTimer.Stop()
+	if w.isStalled {
+		w.isStalled = false
+		w.env.Logger.Info("disk writes have resumed")
+		w.onStallChange(false)
+	}
+	group := w.active
+	if group.batch.Sync {
+		w.syncCount++
+	}
+	// A callback may append to group.callbacks.
+	for index := 0; index < len(group.callbacks); index++ {
+		group.callbacks[index]()
+	}
+	*group, w.active = writeGroup{isDone: true}, nil
+	if w.waiting != nil {
+		w.startTimer.ResetAfter(0)
+	}
+}
+
+func (w *diskWriter) reportStall(logAttributes ...any) {
+	if !w.isStalled {
+		w.isStalled = true
+		w.env.Logger.Warn("a disk write does not complete; handing over leadership", logAttributes...)
+		w.onStallChange(true)
+	}
+}

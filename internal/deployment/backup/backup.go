@@ -1,0 +1,77 @@
+// Package backup writes the replicated state of an overlay to one file, and restores it.
+//
+// The file is a ZIP archive with manifest.json and one snapshot per range. Each snapshot is
+// linearizable; different ranges are read at slightly different times.
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/server/admin"
+)
+
+const (
+	formatVersion = 1
+	manifestName  = "manifest.json"
+	concurrency   = 16
+	// maxContentSize bounds the decompressed size of a file, in bytes.
+	maxContentSize = 4 << 30
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	FormatVersion int       `json:"format_version"`
+	OverlayID     string    `json:"overlay_id"`
+	RangeCount    int       `json:"range_count"`
+	CreatedAt     time.Time `json:"created_at"`
+}
+
+// Backup is the content of a file.
+type Backup struct {
+	Manifest
+	snapshots [][]byte
+}
+
+// Create reads every range. It fails if one has no majority.
+func Create(ctx context.Context, client *admin.Client) (*Backup, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	backup := &Backup{
+		Manifest:  Manifest{FormatVersion: formatVersion, OverlayID: status.OverlayID, RangeCount: status.RangeCount, CreatedAt: status.Time},
+		snapshots: make([][]byte, status.RangeCount),
+	}
+	err = forEachRange(ctx, backup.listRanges(), func(ctx context.Context, rangeID wire.RangeID) (err error) {
+		backup.snapshots[rangeID], err = client.ExportRange(ctx, rangeID)
+		return err
+	})
+	return backup, err
+}
+
+func (b *Backup) listRanges() []wire.RangeID {
+	ranges := make([]wire.RangeID, b.RangeCount)
+	for index := range ranges {
+		ranges[index] = wire.RangeID(index)
+	}
+	return ranges
+}
+
+func forEachRange(ctx context.Context, ranges []wire.RangeID, visit func(context.Context, wire.RangeID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, rangeID := range ranges {
+		group.Go(func() error {
+			if err := visit(ctx, rangeID); err != nil {
+				return fmt.Errorf("range %d: %w", rangeID, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

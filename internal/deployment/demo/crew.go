@@ -1,0 +1,109 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+)
+
+// maxPause is the longest time between the end of one press of a crew and its next.
+const maxPause = 12 * time.Second
+
+// crew is a simulated handset that sends a melody at random intervals.
+type crew struct {
+	name, group string
+	index       int
+	logger      *log.Logger
+	// outcomes receives whether the one open press was granted.
+	outcomes chan bool
+	// playedCount counts the frames of the burst in progress.
+	playedCount int
+	talker      string
+}
+
+func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
+	frames, err := encodeMelody(c.index)
+	if err != nil {
+		return err
+	}
+	credentials, err := cluster.IssueHandset(c.name, identity.RoleCrew)
+	if err != nil {
+		return err
+	}
+	c.outcomes = make(chan bool, 1)
+	servers := cluster.Servers()
+	handset, err := client.Connect(client.Config{
+		Credentials: credentials, Servers: cluster.ListAddressStrings(), Site: servers[c.index%len(servers)].Site,
+		OnEvent: c.handleEvent, OnFrame: func(client.Frame) { c.playedCount++ },
+	})
+	if err != nil {
+		return err
+	}
+	defer handset.Close()
+	if err := handset.Join(c.group); err != nil {
+		return err
+	}
+	go c.talkRepeatedly(ctx, handset, frames)
+	return handset.Run(ctx)
+}
+
+func (c *crew) handleEvent(event client.Event) {
+	var text string
+	switch event.Type {
+	case client.EventQueued:
+		text = fmt.Sprint("is queued at position ", event.Position)
+	case client.EventGranted:
+		text = fmt.Sprint("holds the floor with token ", event.Token)
+		c.outcomes <- true
+	case client.EventRefused:
+		text = fmt.Sprint("is refused: ", event.Reason)
+		c.outcomes <- false
+	case client.EventBurstEnded:
+		text = fmt.Sprintf("heard %d frames from %s", c.playedCount, c.talker)
+		c.playedCount = 0
+	case client.EventBurstStarted:
+		c.talker = event.Talker
+	}
+	if text != "" {
+		c.logger.Printf("%-12s %s %s", c.group, c.name, text)
+	}
+}
+
+func (c *crew) talkRepeatedly(ctx context.Context, handset *client.Handset, frames [][]byte) {
+	for pause := time.Duration(c.index+1) * time.Second; ; pause = rand.N(maxPause) + time.Second {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		if _, err := handset.Press(c.group, client.PriorityNormal); err != nil {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case isGranted := <-c.outcomes:
+			if isGranted {
+				c.sendBurst(handset, frames)
+			}
+		}
+	}
+}
+
+func (c *crew) sendBurst(handset *client.Handset, frames [][]byte) {
+	defer handset.Release(c.group)
+	ticker := time.NewTicker(client.FrameDuration)
+	defer ticker.Stop()
+	for _, frame := range frames {
+		if handset.SendFrame(c.group, frame) != nil {
+			return
+		}
+		<-ticker.C
+	}
+}

@@ -1,0 +1,123 @@
+package roster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+)
+
+// Plan is the changes that make the directory agree with a roster. They are in ring order, so that
+// each batch touches few ranges.
+type Plan struct {
+	Summary  Summary                   `json:"summary"`
+	Handsets []directory.HandsetChange `json:"handsets"`
+	Groups   []directory.GroupChange   `json:"groups"`
+}
+
+// Summary counts the changes of a Plan.
+type Summary struct {
+	Rows                int `json:"rows"`
+	HandsetsCreated     int `json:"handsets_created"`
+	HandsetsUpdated     int `json:"handsets_updated"`
+	CodesIssued         int `json:"codes_issued"`
+	GroupsCreated       int `json:"groups_created"`
+	MembershipsAdded    int `json:"memberships_added"`
+	MembershipsModified int `json:"memberships_modified"`
+	MembershipsRemoved  int `json:"memberships_removed"`
+}
+
+type planner struct {
+	current  Snapshot
+	summary  Summary
+	handsets map[wire.ID]directory.HandsetChange
+	groups   map[wire.ID]*directory.GroupChange
+}
+
+// BuildPlan compares rows with the directory. Handsets without a row, and columns that the file
+// lacks, are not changed. A new handset gets an enrollment code; one that is still pending gets
+// another if needsCode returns true.
+func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool) (Plan, error) {
+	p := &planner{current: current, handsets: map[wire.ID]directory.HandsetChange{}, groups: map[wire.ID]*directory.GroupChange{}}
+	var failures []error
+	for _, row := range rows {
+		for _, group := range slices.Concat(row.Groups, row.ReceiveOnlyGroups) {
+			if current.groups[group].IsIncident {
+				failures = append(failures, fmt.Errorf("line %d: group %q is an open incident", row.Line, group))
+			}
+		}
+		p.planHandset(row, needsCode)
+		p.planMemberships(row)
+	}
+	if len(failures) > 0 {
+		return Plan{}, joinRowErrors(failures)
+	}
+	p.summary.Rows = len(rows)
+	plan := Plan{Summary: p.summary, Handsets: []directory.HandsetChange{}, Groups: []directory.GroupChange{}}
+	for _, id := range wire.SortedIDs(p.handsets) {
+		plan.Handsets = append(plan.Handsets, p.handsets[id])
+	}
+	for _, id := range wire.SortedIDs(p.groups) {
+		plan.Groups = append(plan.Groups, *p.groups[id])
+	}
+	return plan, nil
+}
+
+func (p *planner) planHandset(row Row, needsCode func(string) bool) {
+	existing := p.current.handsets[row.Name]
+	isNew := !isDefined(existing)
+	isUpdated := row.Role != "" && row.Role != existing.Role || row.Tags != nil && !slices.Equal(row.Tags, existing.Tags)
+	issueCode := isNew || existing.State == directory.StatePending && needsCode(row.Name)
+	if isNew {
+		p.summary.HandsetsCreated++
+	} else if isUpdated {
+		p.summary.HandsetsUpdated++
+	}
+	if issueCode {
+		p.summary.CodesIssued++
+	}
+	if isUpdated || issueCode {
+		p.handsets[wire.HandsetID(row.Name)] = directory.HandsetChange{Name: row.Name, Role: row.Role, Tags: row.Tags, IssueCode: issueCode}
+	}
+}
+
+func (p *planner) planMemberships(row Row) {
+	unlisted := maps.Clone(p.current.memberships[row.Name])
+	for index, group := range slices.Concat(row.Groups, row.ReceiveOnlyGroups) {
+		existing, isMember := unlisted[group]
+		delete(unlisted, group)
+		expected := directory.MemberSpec{Name: row.Name, ReceiveOnly: index >= len(row.Groups), MaxPriority: existing.MaxPriority}
+		_, isInRecord := slices.BinarySearch(p.current.handsets[row.Name].Groups, group)
+		switch {
+		case !isMember:
+			p.summary.MembershipsAdded++
+		case existing != expected:
+			p.summary.MembershipsModified++
+		case isInRecord:
+			// Otherwise storing the member again repairs the copy in the handset's record.
+			continue
+		}
+		change := p.ensureGroupChange(group)
+		change.Members = append(change.Members, expected)
+	}
+	for group, member := range unlisted {
+		if member.ReceiveOnly && row.ReceiveOnlyGroups != nil || !member.ReceiveOnly && row.Groups != nil {
+			p.summary.MembershipsRemoved++
+			change := p.ensureGroupChange(group)
+			change.RemovedMembers = append(change.RemovedMembers, row.Name)
+		}
+	}
+}
+
+func (p *planner) ensureGroupChange(group string) *directory.GroupChange {
+	id := wire.GroupID(group)
+	if p.groups[id] == nil {
+		p.groups[id] = &directory.GroupChange{Name: group}
+		if _, isPresent := p.current.groups[group]; !isPresent {
+			p.summary.GroupsCreated++
+		}
+	}
+	return p.groups[id]
+}

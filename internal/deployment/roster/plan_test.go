@@ -1,0 +1,79 @@
+package roster
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/server/admin"
+)
+
+func planImport(t *testing.T, content string, needsCode bool) (Plan, error) {
+	t.Helper()
+	current := newSnapshot([]admin.Handset{
+		{HandsetInfo: directory.HandsetInfo{
+			Name: "alice", Role: "crew", State: directory.StateEnrolled, Tags: []string{"line"}, Groups: []string{"north", "storm", "weather"},
+		}},
+		{HandsetInfo: directory.HandsetInfo{Name: "bob", Role: "crew", State: directory.StatePending}},
+		{HandsetInfo: directory.HandsetInfo{Name: "carol", Role: "crew", State: directory.StateRevoked}},
+	}, []directory.GroupInfo{
+		{Name: "north", Members: []directory.MemberSpec{{Name: "alice", MaxPriority: 2}, {Name: "bob", MaxPriority: 3}}},
+		{Name: "weather", Members: []directory.MemberSpec{{Name: "alice", ReceiveOnly: true}}},
+		{Name: "storm", IsIncident: true, Members: directory.NewMembers("alice")},
+	})
+	parsed, err := Parse([]byte(content), "")
+	require.NoError(t, err)
+	return BuildPlan(parsed.Rows, current, func(string) bool { return needsCode })
+}
+
+func TestPlanSummaries(t *testing.T) {
+	for content, expected := range map[string]Summary{
+		"name\nalice": {},
+		"name,role,groups,receive_only_groups,tags\nalice,crew,north,weather,line": {},
+		"name,groups\nalice,":                      {MembershipsRemoved: 1},
+		"name,groups,receive_only_groups\nalice,,": {MembershipsRemoved: 2},
+		"name,groups\nalice,north;weather":         {MembershipsModified: 1},
+		"name,tags\nalice,":                        {HandsetsUpdated: 1},
+		"name,groups\ndave,north;south":            {HandsetsCreated: 1, CodesIssued: 1, GroupsCreated: 1, MembershipsAdded: 2},
+	} {
+		plan, err := planImport(t, content, false)
+		require.NoError(t, err)
+		expected.Rows = 1
+		assert.Equal(t, expected, plan.Summary, content)
+	}
+}
+
+func TestPlanKeepsMaxPriority(t *testing.T) {
+	plan, err := planImport(t, "name,receive_only_groups\nalice,north;weather", false)
+	require.NoError(t, err)
+	expected := directory.GroupChange{Name: "north", Members: []directory.MemberSpec{{Name: "alice", ReceiveOnly: true, MaxPriority: 2}}}
+	assert.Equal(t, []directory.GroupChange{expected}, plan.Groups)
+}
+
+func TestPlanRepairsHandsetRecord(t *testing.T) {
+	plan, err := planImport(t, "name,groups\nbob,north", false)
+	require.NoError(t, err)
+	assert.Len(t, plan.Groups, 1)
+}
+
+func TestPlanReissuesCodesOnlyForPendingHandsets(t *testing.T) {
+	plan, err := planImport(t, "name\nalice\nbob\ncarol", true)
+	require.NoError(t, err)
+	assert.Equal(t, []directory.HandsetChange{{Name: "bob", IssueCode: true}}, plan.Handsets)
+}
+
+func TestPlanRefusesIncidentGroup(t *testing.T) {
+	_, err := planImport(t, "name,groups\nbob,storm", false)
+	assert.EqualError(t, err, `line 2: group "storm" is an open incident`)
+}
+
+func TestCodeFileRefusesOtherContent(t *testing.T) {
+	codes := CodeFile{Path: filepath.Join(t.TempDir(), "roster.csv")}
+	require.NoError(t, os.WriteFile(codes.Path, []byte(sampleFile), 0o600))
+	_, err := codes.ListHandsets()
+	assert.ErrorContains(t, err, "pass another path")
+}

@@ -1,0 +1,223 @@
+package controller
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/mutation"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
+)
+
+const (
+	// grantLeadTime lets a grant commit while the previous burst's last frames expire.
+	grantLeadTime = 40 * time.Millisecond
+	// proposalRetryDelay applies when Raft drops a proposal, as during a leadership transfer.
+	proposalRetryDelay = 30 * time.Millisecond
+	// maxBurstGrace lets a handset end its burst at the maximum duration by itself.
+	maxBurstGrace = floor.LeaseDuration
+)
+
+// arbiter adds time to one group's replicated floor. Every replica notes when it applied each
+// change, so a new leader need not repeat a wait that has provably passed.
+type arbiter struct {
+	floors *rangeFloors
+	group  wire.ID
+	timer  *clock.Timer
+
+	// heldToken is the token of the hold in progress when the state was last observed, or zero.
+	heldToken     uint64
+	frameLifetime time.Duration
+	grantedAt     clock.Time
+	// frameExpiryLimit bounds the expiry of the grantee's frames, should it ignore the end of its hold.
+	frameExpiryLimit clock.Time
+	// nextHoldAt is when all frames of earlier holds have expired.
+	nextHoldAt clock.Time
+
+	leaderState
+}
+
+// leaderState is valid within one epoch.
+type leaderState struct {
+	contacts  map[requester]*contact
+	renewedAt clock.Time
+	// endingToken is a hold whose end has been proposed. It is never renewed again, and has no
+	// frame later than endingAt.
+	endingToken uint64
+	endingAt    clock.Time
+	// isGrantDue lets the next grant follow the cancellation of a holder in the same round trip.
+	isGrantDue    bool
+	lastRequestAt clock.Time
+	// nextProposalAt is clock.Never while a proposal of the arbiter's own is in progress.
+	nextProposalAt    clock.Time
+	pendingQueueCount int
+	notice            notice
+}
+
+func newArbiter(floors *rangeFloors, group wire.ID) *arbiter {
+	a := &arbiter{floors: floors, group: group}
+	a.timer = floors.service.env.Scheduler.NewTimer(a.evaluate)
+	return a
+}
+
+func (a *arbiter) getTime() clock.Time { return a.floors.service.env.Scheduler.Now() }
+
+func (a *arbiter) getState() *wire.FloorState { return a.floors.table.GetFloor(a.group) }
+
+func (a *arbiter) resetLeaderState() {
+	if head := a.getHeadTransmission(); head.FloorRequest != nil {
+		a.floors.sendStatus(head, floor.Status{})
+	}
+	a.leaderState = leaderState{}
+	a.timer.ResetAfter(0)
+}
+
+// observeState notes the time of whatever command changed. command is nil after a snapshot.
+func (a *arbiter) observeState(command *wire.FloorCommand) {
+	now, state := a.getTime(), a.getState()
+	if a.heldToken != 0 && (!state.Held || state.Token != a.heldToken) {
+		endedAt := now
+		if a.endingToken == a.heldToken {
+			endedAt = a.endingAt
+		}
+		a.heldToken = 0
+		// A request that was cancelled or pre-empted before its grant arrived has no frames to wait for.
+		// The cancellation of a holder's later request also ends its hold, which may have frames.
+		isCancelled := command.GetReason() == wire.Reason_REASON_CANCELLED && command.GetEntry().GetRequest() == state.Grantee.GetRequest()
+		if !isCancelled && command.GetOperation() != wire.FloorCommand_OPERATION_REQUEUE {
+			a.postponeNextHold(endedAt, a.frameLifetime)
+		}
+	}
+	if state.Held && a.heldToken == 0 {
+		a.heldToken, a.grantedAt, a.frameExpiryLimit = state.Token, now, clock.Never
+		a.frameLifetime = floor.GetFrameLifetime(state.Grantee)
+		if a.floors.epoch != nil {
+			a.floors.service.stats.Grants++
+		}
+	}
+	if !state.Held {
+		a.frameExpiryLimit = min(a.frameExpiryLimit, a.nextHoldAt)
+	} else if state.Revocation != wire.Reason_REASON_UNSPECIFIED {
+		a.frameExpiryLimit = min(a.frameExpiryLimit, now.Add(revocationGrace+a.frameLifetime))
+	}
+	if a.floors.epoch != nil {
+		a.timer.ResetAt(now)
+	}
+}
+
+func (a *arbiter) postponeNextHold(endedAt clock.Time, frameLifetime time.Duration) {
+	a.nextHoldAt = max(a.nextHoldAt, addWithDrift(endedAt, frameLifetime))
+}
+
+// addWithDrift returns when duration has passed since start on every clock.
+func addWithDrift(start clock.Time, duration time.Duration) clock.Time {
+	return start.Add(duration + clock.MaxDrift(duration))
+}
+
+// getEarliestHold returns the first instant at which a new holder may learn of its grant.
+func (a *arbiter) getEarliestHold() clock.Time {
+	if a.floors.table.Generation() < a.floors.epoch.Generation {
+		// After a forced recovery or a restore, a holder may exist that the log does not show.
+		return addWithDrift(a.floors.leaderSince, floor.LeaseDuration+floor.MaxFrameLifetime+grantLeadTime)
+	}
+	return a.nextHoldAt
+}
+
+// isDue reports whether deadline has passed, and otherwise arms the timer for it.
+func (a *arbiter) isDue(deadline clock.Time) bool {
+	if a.getTime() >= deadline {
+		return true
+	}
+	if deadline != clock.Never {
+		a.timer.ResetIfEarlier(deadline)
+	}
+	return false
+}
+
+// evaluate takes the leader's actions that depend on time.
+func (a *arbiter) evaluate() {
+	if !a.floors.isLeader() {
+		return
+	}
+	a.notifyHolder()
+	a.removeEndedContacts()
+	if !a.isDue(a.nextProposalAt) {
+		return
+	}
+	command := a.selectCommand()
+	if command == nil {
+		return
+	}
+	command.Group, a.nextProposalAt = a.group.Bytes(), clock.Never
+	confirmable := a.getHeadTransmission()
+	a.floors.propose(command, func(isCommitted bool) {
+		a.nextProposalAt = 0
+		if !isCommitted {
+			a.nextProposalAt = a.getTime().Add(proposalRetryDelay)
+		} else if command.Operation == wire.FloorCommand_OPERATION_GRANT {
+			a.deliverGrant(confirmable)
+		}
+		a.timer.ResetAfter(0)
+	})
+}
+
+// selectCommand returns the grant, expiry or revocation that is due, or nil.
+func (a *arbiter) selectCommand() *wire.FloorCommand {
+	state := a.getState()
+	if state.GetHeld() && !a.isGrantDue {
+		return a.selectHolderCommand(state)
+	}
+	a.isGrantDue = false
+	if len(state.GetQueue()) == 0 || !a.isDue(a.getEarliestHold().Add(-grantLeadTime)) {
+		return nil
+	}
+	_, reason := a.floors.checkPermission(a.group, state.Queue[0])
+	silentSince := a.floors.leaderSince
+	if head := a.contacts[getRequester(state.Queue[0])]; head != nil {
+		silentSince = head.receivedAt
+	}
+	if a.lastRequestAt.Sub(silentSince) > floor.LeaseDuration {
+		// Others have reached this server for a whole lease in which the head has not.
+		reason = wire.Reason_REASON_LEASE_EXPIRED
+	}
+	if reason != wire.Reason_REASON_UNSPECIFIED {
+		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: state.Queue[0], Reason: reason}
+	}
+	return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_GRANT, Token: state.Token}
+}
+
+func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand {
+	leaseDuration := floor.LeaseDuration
+	if mutation.IsRemoved(mutation.LeaseWait) {
+		leaseDuration /= 3
+	}
+	// The previous leader may have renewed the lease at any time before this epoch.
+	if a.isDue(addWithDrift(max(a.renewedAt, a.grantedAt, a.floors.leaderSince), leaseDuration)) {
+		if a.markHoldEnding() {
+			a.floors.service.stats.LeaseExpiries++
+		}
+		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: state.Grantee, Reason: wire.Reason_REASON_LEASE_EXPIRED}
+	}
+	if state.Revocation != wire.Reason_REASON_UNSPECIFIED {
+		return nil
+	}
+	revoke := &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REVOKE, Token: state.Token, Reason: wire.Reason_REASON_REVOKED}
+	permission, reason := a.floors.checkPermission(a.group, state.Grantee)
+	if reason != wire.Reason_REASON_UNSPECIFIED {
+		return revoke
+	}
+	if a.isDue(a.grantedAt.Add(permission.maxBurst + maxBurstGrace)) {
+		revoke.Reason = wire.Reason_REASON_MAX_BURST
+		return revoke
+	}
+	return nil
+}
+
+// markHoldEnding stops renewals of the current hold, and reports whether they were still allowed.
+func (a *arbiter) markHoldEnding() bool {
+	if a.endingToken == a.heldToken {
+		return false
+	}
+	a.endingToken, a.endingAt = a.heldToken, a.getTime()
+	return true
+}

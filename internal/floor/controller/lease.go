@@ -1,0 +1,127 @@
+package controller
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
+)
+
+const (
+	// A user waits for a grant or a revocation, so the leader repeats them without a timeout, at
+	// intervals that grow by noticeInterval. After the last copy, the handset's next poll or renewal
+	// fetches them.
+	noticeInterval = 5 * time.Millisecond
+	noticeCount    = 5
+	// revocationGrace is how long the frames of a revoked holder are still forwarded. It covers a
+	// lost notice and the holder's next renewal.
+	revocationGrace = time.Second
+)
+
+// notice is the grant or revocation that the leader is pushing to the holder.
+type notice struct {
+	token uint64
+	phase wire.FloorPhase
+	// request is, for a grant, a transmission that arrived before a majority confirmed the epoch.
+	request        transmission
+	remainingCount int
+	nextSend       clock.Time
+}
+
+// getHeadTransmission returns the latest transmission of the head of the queue, if there is one.
+func (a *arbiter) getHeadTransmission() transmission {
+	if queue := a.getState().GetQueue(); len(queue) > 0 {
+		if head := a.contacts[getRequester(queue[0])]; head != nil {
+			return head.latest
+		}
+	}
+	return transmission{}
+}
+
+// isRenewable reports whether request belongs to a hold that is neither revoked nor ending. A hold
+// of an earlier generation may continue but not start.
+func (a *arbiter) isRenewable(request transmission) bool {
+	return request.FloorRequest != nil && a.endingToken != a.heldToken &&
+		(request.Holding || !floor.PrecedesGeneration(a.heldToken, a.floors.epoch.GetGeneration())) &&
+		floor.GetStatus(a.getState(), request.Entry).Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED
+}
+
+// deliverGrant runs when a command that may grant has committed. confirmed arrived before that
+// command was proposed, so if it is the new holder's, its nonce needs no further confirmation.
+func (a *arbiter) deliverGrant(confirmed transmission) {
+	if a.heldToken == 0 || a.notice.token == a.heldToken {
+		return
+	}
+	if a.isRenewable(confirmed) {
+		a.startGrantNotice(confirmed)
+	} else if holder := a.contacts[getRequester(a.getState().Grantee)]; holder != nil {
+		a.renewLease(holder.latest)
+	}
+}
+
+// renewLease grants a lease from the nonce of request, once a majority has confirmed the epoch.
+func (a *arbiter) renewLease(request transmission) {
+	if !a.isRenewable(request) {
+		return
+	}
+	a.renewedAt = a.getTime()
+	if request.Holding {
+		a.notice.remainingCount = 0
+	}
+	a.floors.confirmEpoch(func() {
+		if request.Holding {
+			a.floors.service.stats.Renewals++
+			a.sendGrant(request)
+		} else if a.isRenewable(request) {
+			a.startGrantNotice(request)
+		}
+	})
+}
+
+func (a *arbiter) startGrantNotice(confirmed transmission) {
+	count := noticeCount
+	if a.notice.token == a.heldToken && a.notice.remainingCount == 0 {
+		count = 1 // The handset is retransmitting.
+	}
+	a.notice = notice{a.heldToken, wire.FloorPhase_FLOOR_PHASE_GRANTED, confirmed, count, a.getEarliestHold()}
+	a.notifyHolder()
+}
+
+func (a *arbiter) sendGrant(confirmed transmission) {
+	if !a.isRenewable(confirmed) {
+		return
+	}
+	state := a.getState()
+	allowed, refusal := a.floors.checkPermission(a.group, state.Grantee)
+	if refusal != wire.Reason_REASON_UNSPECIFIED {
+		a.timer.ResetAfter(0) // evaluate revokes the hold.
+		return
+	}
+	a.floors.service.sendStatus(confirmed, &wire.FloorStatus{
+		Group: confirmed.Group, Entry: state.Grantee, Epoch: a.floors.epoch, Phase: wire.FloorPhase_FLOOR_PHASE_GRANTED,
+		Token: state.Token, Nonce: confirmed.Nonce, MaxBurstMs: uint32(allowed.maxBurst.Milliseconds()),
+	})
+}
+
+// notifyHolder sends the copy of a grant or revocation that is due.
+func (a *arbiter) notifyHolder() {
+	if a.heldToken == 0 || a.endingToken == a.heldToken {
+		return
+	}
+	state := a.getState()
+	if state.Revocation != wire.Reason_REASON_UNSPECIFIED && (a.notice.token != a.heldToken || a.notice.phase != wire.FloorPhase_FLOOR_PHASE_REVOKED) {
+		if holder := a.contacts[getRequester(state.Grantee)]; holder != nil && holder.latest.Entry.Request == state.Grantee.Request {
+			a.notice = notice{a.heldToken, wire.FloorPhase_FLOOR_PHASE_REVOKED, holder.latest, noticeCount, 0}
+		}
+	}
+	for a.notice.token == a.heldToken && a.notice.remainingCount > 0 && a.isDue(a.notice.nextSend) {
+		a.notice.remainingCount--
+		a.notice.nextSend = a.getTime().Add(noticeInterval * time.Duration(noticeCount-a.notice.remainingCount))
+		if a.notice.phase == wire.FloorPhase_FLOOR_PHASE_GRANTED {
+			a.sendGrant(a.notice.request)
+		} else {
+			a.floors.sendStatus(a.notice.request, floor.GetStatus(state, state.Grantee))
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package controller
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/mutation"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor"
+)
+
+// rangeFloors is the replica.StateMachine of one range's floors.
+type rangeFloors struct {
+	service  *Service
+	replica  *replica.Range
+	table    floor.Table
+	arbiters map[wire.ID]*arbiter
+	// epoch is that of this server's leadership, or nil. A new leadership has a new pointer.
+	epoch       *wire.FloorEpoch
+	leaderSince clock.Time
+}
+
+// mustMarshal encodes a message whose strings are known to be valid UTF-8.
+func mustMarshal(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func (f *rangeFloors) getArbiter(group wire.ID) *arbiter {
+	found := f.arbiters[group]
+	if found == nil {
+		found = newArbiter(f, group)
+		f.arbiters[group] = found
+	}
+	return found
+}
+
+// Apply implements replica.StateMachine.
+func (f *rangeFloors) Apply(encoded []byte) []byte {
+	command := &wire.FloorCommand{}
+	if err := proto.Unmarshal(encoded, command); err != nil {
+		f.service.env.Logger.Error("floor command does not parse", "range", f.replica.ID(), "error", err)
+		return nil
+	}
+	f.table.Apply(command)
+	if group := wire.ParseID(command.Group); f.table.GetFloor(group) != nil {
+		f.getArbiter(group).observeState(command)
+	}
+	return nil
+}
+
+// Query implements replica.StateMachine. The request is a group ID; the result is a FloorDescription.
+func (f *rangeFloors) Query(request []byte) []byte {
+	state := f.table.GetFloor(wire.ParseID(request))
+	description := &wire.FloorDescription{
+		Epoch: f.replica.Term(), Token: state.GetToken(), Queue: state.GetQueue(), Emergencies: state.GetEmergencies(),
+	}
+	if state.GetHeld() {
+		description.Holder = state.Grantee
+	}
+	return mustMarshal(description)
+}
+
+// Snapshot implements replica.StateMachine.
+func (f *rangeFloors) Snapshot() []byte { return mustMarshal(f.table.Snapshot()) }
+
+// Restore implements replica.StateMachine.
+func (f *rangeFloors) Restore(encoded []byte) error {
+	snapshot := &wire.FloorSnapshot{}
+	if err := proto.Unmarshal(encoded, snapshot); err != nil {
+		return fmt.Errorf("parse floor snapshot: %w", err)
+	}
+	if err := f.table.Restore(snapshot); err != nil {
+		return err
+	}
+	f.removeArbiters()
+	for _, group := range f.table.ListGroups() {
+		restored := f.getArbiter(group)
+		// A snapshot does not show when the previous hold ended.
+		restored.postponeNextHold(f.service.env.Scheduler.Now(), floor.MaxFrameLifetime)
+		restored.observeState(nil)
+	}
+	return nil
+}
+
+// HandleStatusChange implements replica.StateMachine.
+func (f *rangeFloors) HandleStatusChange() { f.isLeader() }
+
+// isLeader reports whether this server is the controller, and starts or ends its epoch if required.
+func (f *rangeFloors) isLeader() bool {
+	isLeader := f.replica.IsLeader()
+	if mutation.IsRemoved(mutation.EpochFence) && f.epoch != nil && !isLeader {
+		return true
+	}
+	if isLeader == (f.epoch != nil) && (!isLeader || f.epoch.Term == f.replica.Term() && f.epoch.Generation == f.replica.Generation()) {
+		return isLeader
+	}
+	f.epoch, f.leaderSince = nil, f.service.env.Scheduler.Now()
+	if isLeader {
+		f.epoch = &wire.FloorEpoch{Generation: f.replica.Generation(), Term: f.replica.Term()}
+	}
+	for _, group := range wire.SortedIDs(f.arbiters) {
+		f.arbiters[group].resetLeaderState()
+	}
+	return isLeader
+}
+
+// Close implements replica.StateMachine.
+func (f *rangeFloors) Close() {
+	f.epoch = nil
+	f.removeArbiters()
+	if f.service.ranges[f.replica.ID()] == f {
+		delete(f.service.ranges, f.replica.ID())
+	}
+}
+
+func (f *rangeFloors) removeArbiters() {
+	for _, removed := range f.arbiters {
+		removed.timer.Stop()
+	}
+	clear(f.arbiters)
+}
+
+// propose appends command to the log. done runs only if the epoch is then unchanged; isCommitted
+// therefore proves that a majority confirmed the epoch after this call.
+func (f *rangeFloors) propose(command *wire.FloorCommand, done func(isCommitted bool)) {
+	epoch := f.epoch
+	command.Generation = epoch.Generation
+	f.replica.Propose(wire.ModuleFloor, mustMarshal(command), func(_ []byte, err error) {
+		if f.epoch == epoch {
+			done(err == nil)
+		}
+	})
+}
+
+// confirmEpoch runs confirmed if a majority confirms this server's epoch after this call.
+func (f *rangeFloors) confirmEpoch(confirmed func()) {
+	if mutation.IsRemoved(mutation.EpochFence) {
+		confirmed()
+		return
+	}
+	epoch := f.epoch
+	f.replica.ConfirmLeadership(func(err error) {
+		if err == nil && f.epoch == epoch {
+			confirmed()
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package controller
+
+import (
+	"maps"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
+	"ringtalk/internal/network/transport"
+)
+
+// maxContactCount bounds the requests in progress per group. Handsets retransmit the excess.
+const maxContactCount = 4096
+
+// contact is the leader's means to reach one handset instance with an open request.
+type contact struct {
+	latest     transmission
+	receivedAt clock.Time
+	// isProposing suppresses duplicate log entries for retransmissions.
+	isProposing bool
+}
+
+// permission is what a group's definition allows one member.
+type permission struct {
+	maxPriority uint32
+	maxBurst    time.Duration
+	queueLimit  int
+}
+
+// checkPermission returns a reason if the handset of entry may not talk in the group.
+func (f *rangeFloors) checkPermission(groupID wire.ID, entry *wire.FloorEntry) (permission, wire.Reason) {
+	group := f.service.directory.GetGroup(groupID)
+	if group == nil {
+		return permission{}, wire.Reason_REASON_NO_SUCH_GROUP
+	}
+	member, isMember := group.GetMember(wire.HandsetID(entry.Handset))
+	switch {
+	case !isMember:
+		return permission{}, wire.Reason_REASON_NOT_MEMBER
+	case member.ReceiveOnly:
+		return permission{}, wire.Reason_REASON_RECEIVE_ONLY
+	}
+	return permission{uint32(member.MaxPriority), group.MaxBurst, group.QueueLimit}, wire.Reason_REASON_UNSPECIFIED
+}
+
+// handleRequest answers a request as the leader.
+func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
+	status := floor.GetStatus(f.table.GetFloor(group), request.Entry)
+	allowed, refusal := f.checkPermission(group, request.Entry)
+	isUnknown := status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN
+	switch {
+	case status.Phase == wire.FloorPhase_FLOOR_PHASE_ENDED:
+		f.sendStatus(request, status)
+	case isUnknown && refusal != wire.Reason_REASON_UNSPECIFIED:
+		f.refuseRequest(group, request, refusal)
+	case isUnknown && request.Acknowledged:
+		// The request ended so long ago that its outcome is no longer kept.
+		f.refuseRequest(group, request, wire.Reason_REASON_LEASE_EXPIRED)
+	default:
+		f.getArbiter(group).handleOpenRequest(request, status, allowed, refusal)
+	}
+}
+
+func (f *rangeFloors) sendStatus(request transmission, status floor.Status) {
+	f.service.sendStatus(request, &wire.FloorStatus{
+		Group: request.Group, Entry: request.Entry, Epoch: f.epoch,
+		Phase: status.Phase, Position: uint32(status.Position), Reason: status.Reason, Token: status.Token,
+	})
+}
+
+// refuseRequest refuses a request that is not in the log. A deposed leader must not: its
+// successor may have queued the request.
+func (f *rangeFloors) refuseRequest(group wire.ID, request transmission, reason wire.Reason) {
+	f.confirmEpoch(func() {
+		if floor.GetStatus(f.table.GetFloor(group), request.Entry).Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN {
+			f.sendStatus(request, floor.Status{Phase: wire.FloorPhase_FLOOR_PHASE_ENDED, Reason: reason})
+		}
+	})
+}
+
+func (a *arbiter) handleOpenRequest(request transmission, status floor.Status, allowed permission, refusal wire.Reason) {
+	sender := a.recordContact(request)
+	a.lastRequestAt = a.getTime()
+	isHolder := status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED || status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED
+	switch {
+	case sender == nil:
+		a.floors.service.endpoint.CountDrop(transport.DropOverloaded)
+	case sender.isProposing:
+	case request.Release:
+		a.handleRelease(sender, request, isHolder)
+	case isHolder && request.DeclinedToken == a.heldToken:
+		a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: a.heldToken})
+	case status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN:
+		a.proposeEnqueue(sender, request, allowed)
+	case status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED:
+		a.renewLease(request)
+	case status.Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED && refusal != wire.Reason_REASON_UNSPECIFIED:
+		a.proposeEnd(sender, request, refusal)
+	default:
+		a.floors.sendStatus(request, status)
+	}
+}
+
+func (a *arbiter) handleRelease(sender *contact, request transmission, isHolder bool) {
+	if isHolder {
+		a.isGrantDue = a.markHoldEnding() && !request.Holding
+		silence := time.Duration(request.SilenceMs) * time.Millisecond
+		a.endingAt = min(a.endingAt, a.getTime().Add(clock.MaxDrift(silence)-silence))
+		a.timer.ResetAfter(0)
+	}
+	reason := wire.Reason_REASON_CANCELLED
+	if request.Holding {
+		reason = wire.Reason_REASON_RELEASED
+	}
+	a.proposeEnd(sender, request, reason)
+}
+
+// recordContact returns the contact of the request's sender, or nil if there is no room for it.
+func (a *arbiter) recordContact(request transmission) *contact {
+	key := getRequester(request.Entry)
+	sender := a.contacts[key]
+	if sender == nil {
+		if len(a.contacts) >= maxContactCount {
+			return nil
+		}
+		if a.contacts == nil {
+			a.contacts = map[requester]*contact{}
+		}
+		sender = &contact{latest: request}
+		a.contacts[key] = sender
+	}
+	if request.Entry.Request >= sender.latest.Entry.Request {
+		sender.latest, sender.receivedAt = request, a.getTime()
+	}
+	return sender
+}
+
+// removeEndedContacts forgets the handsets that have no open request.
+func (a *arbiter) removeEndedContacts() {
+	maps.DeleteFunc(a.contacts, func(_ requester, candidate *contact) bool {
+		phase := floor.GetStatus(a.getState(), candidate.latest.Entry).Phase
+		return !candidate.isProposing && (phase == wire.FloorPhase_FLOOR_PHASE_ENDED || phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN)
+	})
+}
+
+func (a *arbiter) proposeEnd(sender *contact, request transmission, reason wire.Reason) {
+	a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: request.Entry, Reason: reason})
+}
+
+func (a *arbiter) proposeAndAnswer(sender *contact, request transmission, command *wire.FloorCommand) {
+	sender.isProposing, command.Group = true, request.Group
+	a.floors.propose(command, func(isCommitted bool) {
+		sender.isProposing = false
+		a.timer.ResetAfter(0)
+		if isCommitted {
+			a.sendStatusUnlessGranted(request)
+		}
+	})
+}
+
+// sendStatusUnlessGranted leaves grants to sendGrant, which applies the rules of the lease.
+func (a *arbiter) sendStatusUnlessGranted(request transmission) {
+	if status := floor.GetStatus(a.getState(), request.Entry); status.Phase != wire.FloorPhase_FLOOR_PHASE_GRANTED {
+		a.floors.sendStatus(request, status)
+	}
+}
+
+func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed permission) {
+	state := a.getState()
+	request.Entry.Priority = min(max(request.Entry.Priority, 1), allowed.maxPriority)
+	// Counting the proposals in progress keeps a flood of presses out of the log.
+	if floor.IsQueueFull(len(state.GetQueue())+a.pendingQueueCount, request.Entry.Priority, allowed.queueLimit) {
+		delete(a.contacts, getRequester(request.Entry))
+		a.floors.refuseRequest(a.group, request, wire.Reason_REASON_QUEUE_FULL)
+		return
+	}
+	command := &wire.FloorCommand{
+		Operation: wire.FloorCommand_OPERATION_ENQUEUE, Group: request.Group, Entry: request.Entry,
+		QueueLimit: uint32(allowed.queueLimit), Token: state.GetToken(),
+	}
+	if !state.GetHeld() && a.getTime() >= a.getEarliestHold().Add(-grantLeadTime) {
+		command.Operation = wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT
+	}
+	sender.isProposing = true
+	a.pendingQueueCount++
+	a.floors.propose(command, func(isCommitted bool) {
+		sender.isProposing = false
+		a.pendingQueueCount--
+		a.timer.ResetAfter(0)
+		if !isCommitted {
+			return
+		}
+		a.sendStatusUnlessGranted(request)
+		if command.Operation == wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT {
+			a.deliverGrant(request)
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package controller
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// maxHopCount allows a fan-out server and then a follower to forward a request.
+	maxHopCount = 2
+	// proxyRetention exceeds the interval at which a handset repeats an open request.
+	proxyRetention = 5 * time.Second
+	// maxProxiedCount bounds the requests remembered per proxyRetention.
+	maxProxiedCount = 65536
+)
+
+// requester identifies one run of a handset's program.
+type requester struct {
+	handset  string
+	instance uint64
+}
+
+func getRequester(entry *wire.FloorEntry) requester {
+	return requester{entry.GetHandset(), entry.GetInstance()}
+}
+
+type proxyKey struct {
+	requester
+	group wire.ID
+}
+
+// proxyTable remembers the session of each forwarded request for at least proxyRetention.
+type proxyTable struct {
+	current, previous map[proxyKey]*transport.Session
+	rotatedAt         clock.Time
+}
+
+func (t *proxyTable) storeSession(now clock.Time, key proxyKey, session *transport.Session) {
+	if t.current == nil || now.Sub(t.rotatedAt) > proxyRetention || len(t.current) >= maxProxiedCount {
+		t.current, t.previous, t.rotatedAt = map[proxyKey]*transport.Session{}, t.current, now
+	}
+	t.current[key] = session
+}
+
+func (t *proxyTable) findSession(key proxyKey) *transport.Session {
+	if session := t.current[key]; session != nil {
+		return session
+	}
+	return t.previous[key]
+}
+
+// transmission is one received FloorRequest, with the path for its answer.
+type transmission struct {
+	*wire.FloorRequest
+	session *transport.Session
+}
+
+func (s *Service) handleRequest(session *transport.Session, request *wire.FloorRequest) {
+	group := wire.ParseID(request.Group)
+	if group.IsZero() || request.Entry == nil {
+		s.endpoint.CountDrop(transport.DropMalformed)
+		return
+	}
+	s.stats.RequestsReceived++
+	if peer := session.Peer(); !peer.IsServer() {
+		request.Entry.Handset, request.Proxy, request.HopCount = peer.Name, nil, 0
+		// The entry goes into the log, which must not store whatever a handset appends to it.
+		request.Entry.ProtoReflect().SetUnknown(nil)
+		request.ProtoReflect().SetUnknown(nil)
+	}
+	if floors := s.ranges[s.getRangeID(group)]; floors != nil && floors.isLeader() {
+		floors.handleRequest(group, transmission{request, session})
+	} else {
+		s.forwardRequest(group, transmission{request, session})
+	}
+}
+
+func (s *Service) forwardRequest(group wire.ID, request transmission) {
+	rangeID := s.getRangeID(group)
+	descriptor := s.ring.LocateRange(rangeID)
+	local := s.host.GetRange(rangeID)
+	if local != nil && (request.Overdue || local.Leader().IsZero()) {
+		local.SuspectLeader()
+	}
+	if request.HopCount >= maxHopCount {
+		return
+	}
+	targets := []wire.ID{descriptor.Leader}
+	if local != nil && local.IsCurrent() && !local.Leader().IsZero() {
+		targets[0] = local.Leader()
+	} else if request.Overdue || !s.ring.IsAlive(descriptor.Leader) {
+		targets = descriptor.ListServers()
+	}
+	if request.HopCount == 0 {
+		request.Proxy = s.ring.SelfID().Bytes()
+		s.proxied.storeSession(s.env.Scheduler.Now(), proxyKey{getRequester(request.Entry), group}, request.session)
+	}
+	request.HopCount++
+	s.stats.RequestsForwarded++
+	for _, target := range targets {
+		if target != s.ring.SelfID() {
+			s.ring.SendProto(target, wire.KindFloorRequest, request.FloorRequest)
+		}
+	}
+}
+
+func (s *Service) sendStatus(request transmission, status *wire.FloorStatus) {
+	if request.Proxy == nil {
+		request.session.SendProto(wire.KindFloorStatus, status)
+	} else {
+		s.ring.SendProto(wire.ParseID(request.Proxy), wire.KindFloorStatus, status)
+	}
+}
+
+func (s *Service) handleProxiedStatus(_ *transport.Session, status *wire.FloorStatus) {
+	if session := s.proxied.findSession(proxyKey{getRequester(status.Entry), wire.ParseID(status.Group)}); session != nil {
+		session.SendProto(wire.KindFloorStatus, status)
+	}
+}

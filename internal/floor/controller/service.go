@@ -1,0 +1,68 @@
+// Package controller runs the floors of the ranges that this server replicates, and forwards floor
+// requests for other ranges to their leaders.
+package controller
+
+import (
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/network/transport"
+)
+
+// Stats holds counters since the start of the server.
+type Stats struct {
+	RequestsReceived  uint64
+	RequestsForwarded uint64
+	// Grants, Renewals and LeaseExpiries count what this server decided as a leader.
+	Grants        uint64
+	Renewals      uint64
+	LeaseExpiries uint64
+}
+
+// Service is the floor control of one server. It is not safe for concurrent use.
+type Service struct {
+	env       machine.Environment
+	endpoint  *transport.Endpoint
+	ring      *overlay.Overlay
+	host      *replica.Host
+	directory *directory.Service
+	ranges    map[wire.RangeID]*rangeFloors
+	proxied   proxyTable
+	stats     Stats
+}
+
+// New registers the floor state machine with host, which must not have started.
+func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host, groups *directory.Service) *Service {
+	s := &Service{env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, ranges: map[wire.RangeID]*rangeFloors{}}
+	host.Register(wire.ModuleFloor, func(local *replica.Range) replica.StateMachine {
+		floors := &rangeFloors{service: s, replica: local, arbiters: map[wire.ID]*arbiter{}}
+		s.ranges[local.ID()] = floors
+		return floors
+	})
+	transport.HandleProto(endpoint, wire.KindFloorRequest, transport.FromAnyone, s.handleRequest)
+	transport.HandleProto(endpoint, wire.KindFloorStatus, transport.FromServers, s.handleProxiedStatus)
+	return s
+}
+
+// Stats returns the counters.
+func (s *Service) Stats() Stats { return s.stats }
+
+// AuthorizeTalker returns the request that holds or last held the group's floor, if it has the
+// given token and handset name, and the latest expiry that its frames may have. Otherwise, or
+// without a local replica, it returns nil.
+func (s *Service) AuthorizeTalker(group wire.ID, token uint64, handset []byte) (*wire.FloorEntry, clock.Time) {
+	floors := s.ranges[s.getRangeID(group)]
+	if floors == nil {
+		return nil, 0
+	}
+	state := floors.table.GetFloor(group)
+	if state.GetGrantee() == nil || state.Token != token || state.Grantee.Handset != string(handset) {
+		return nil, 0
+	}
+	return state.Grantee, floors.getArbiter(group).frameExpiryLimit
+}
+
+func (s *Service) getRangeID(group wire.ID) wire.RangeID { return group.Range(s.ring.RangeCount()) }

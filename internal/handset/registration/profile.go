@@ -1,0 +1,42 @@
+package registration
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+)
+
+// Profile is what the directory says about a handset. Its slices are never modified.
+type Profile struct {
+	// Role is the role of an enrolled handset, which may be newer than the one in its certificate.
+	// It is empty if the CA issued the certificate directly.
+	Role string
+	// Groups lists the standing groups, sorted by name.
+	Groups []Membership
+	// Incidents lists the open incidents, oldest first.
+	Incidents []Membership
+}
+
+// Membership is a group that the handset may join.
+type Membership struct {
+	Name        string
+	ReceiveOnly bool
+	// OpenedAt is zero for a standing group.
+	OpenedAt time.Time
+}
+
+func decodeProfile(message *wire.HandsetProfile) Profile {
+	profile := Profile{Role: message.Role}
+	for _, assignment := range message.Assignments {
+		membership := Membership{Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly}
+		if assignment.IncidentOpenedAtMs == 0 {
+			profile.Groups = append(profile.Groups, membership)
+			continue
+		}
+		membership.OpenedAt = time.UnixMilli(assignment.IncidentOpenedAtMs).UTC()
+		profile.Incidents = append(profile.Incidents, membership)
+	}
+	slices.SortStableFunc(profile.Incidents, func(a, b Membership) int { return a.OpenedAt.Compare(b.OpenedAt) })
+	return profile
+}

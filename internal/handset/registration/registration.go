@@ -1,0 +1,176 @@
+// Package registration keeps a handset registered with a replica of its directory record, which
+// pushes the handset's groups and incidents to it. The package is deterministic and single-threaded.
+package registration
+
+import (
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/sessionpool"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// refreshInterval also bounds how long the crash of a registrar goes unnoticed.
+	refreshInterval = 15 * time.Second
+	// An unanswered request is repeated at intervals that rise from the minimum to the maximum.
+	minRetryInterval = 300 * time.Millisecond
+	maxRetryInterval = 3 * time.Second
+	// attemptsPerServer is how many unanswered requests precede a change of server.
+	attemptsPerServer = 3
+)
+
+// Registration is one handset's registration.
+type Registration struct {
+	env       machine.Environment
+	pool      *sessionpool.Pool
+	onProfile func(Profile)
+	timer     *clock.Timer
+
+	// registrar is the acquired session to the current or prospective registrar. While it is nil,
+	// requests go to any server, which redirects them.
+	registrar *transport.Session
+	// candidates are the untried servers of the latest redirect.
+	candidates []*wire.RegistrarAddress
+	revision   *wire.DirectoryRevision
+	// attemptCount counts the requests sent since the last success, and serverAttemptCount the
+	// attempts to reach registrar.
+	attemptCount       int
+	serverAttemptCount int
+	// lacksSession is set if the latest attempt found no session to any server.
+	lacksSession bool
+	isRegistered bool
+	isClosed     bool
+}
+
+// New starts to register. onProfile receives the first profile and each newer one.
+func New(env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, onProfile func(Profile)) *Registration {
+	r := &Registration{env: env, pool: pool, onProfile: onProfile}
+	r.timer = env.Scheduler.AfterFunc(0, r.sendRequest)
+	transport.HandleProto(endpoint, wire.KindRegistrationResponse, transport.FromServers, r.handleResponse)
+	endpoint.Handle(wire.KindRegistrarHint, transport.FromServers, r.handleHint)
+	endpoint.OnEstablished(func(session *transport.Session) {
+		if !r.isClosed && (session == r.registrar || r.lacksSession && session.Peer().IsServer()) {
+			r.serverAttemptCount = 0
+			r.timer.ResetAfter(0)
+		}
+	})
+	return r
+}
+
+// Refresh renews the registration now, for example after a change of network.
+func (r *Registration) Refresh() {
+	if !r.isClosed {
+		r.attemptCount = 0
+		r.timer.ResetAfter(0)
+	}
+}
+
+// Close ends the registration. No callback follows.
+func (r *Registration) Close() {
+	r.isClosed = true
+	r.timer.Stop()
+	r.replaceRegistrar(nil)
+}
+
+func (r *Registration) sendRequest() {
+	if r.registrar == nil || r.serverAttemptCount >= attemptsPerServer {
+		if r.isRegistered {
+			// The search for another registrar starts without backoff.
+			r.isRegistered, r.attemptCount = false, 0
+		}
+		r.replaceRegistrar(r.acquireCandidate())
+	}
+	session := r.registrar
+	if session == nil {
+		session = r.pool.PickEntry(r.attemptCount)
+	}
+	r.lacksSession = session == nil
+	if session != nil && session.IsEstablished() {
+		session.SendProtoWithOptions(wire.KindRegistrationRequest, &wire.RegistrationRequest{ProfileRevision: r.revision},
+			transport.SendOptions{IsDeferrable: r.isRegistered})
+		r.attemptCount++
+	}
+	r.serverAttemptCount++
+	r.timer.ResetAfter(r.env.AddJitter(min(minRetryInterval*time.Duration(max(r.attemptCount, 1)), maxRetryInterval)))
+}
+
+// acquireCandidate returns a session to the next candidate, or nil if none is left.
+func (r *Registration) acquireCandidate() *transport.Session {
+	for len(r.candidates) > 0 {
+		candidate := r.candidates[0]
+		r.candidates = r.candidates[1:]
+		if address, err := netip.ParseAddrPort(candidate.Address); err == nil {
+			return r.pool.Acquire(wire.ParseID(candidate.Id), address)
+		}
+	}
+	return nil
+}
+
+// replaceRegistrar releases the current registrar and takes over an acquired session, or nil.
+func (r *Registration) replaceRegistrar(session *transport.Session) {
+	if previous := r.registrar; previous != nil {
+		if previous != session {
+			previous.Send(wire.KindDeregistration, nil)
+		}
+		r.pool.Release(previous)
+	}
+	r.registrar, r.serverAttemptCount = session, 0
+}
+
+func (r *Registration) handleResponse(session *transport.Session, response *wire.RegistrationResponse) {
+	if r.isClosed {
+		return
+	}
+	if r.registrar == nil || r.registrar == session {
+		if response.IsRegistered {
+			r.handleSuccess(session)
+		} else {
+			r.handleRedirect(response.Registrars)
+		}
+	}
+	if response.Profile != nil {
+		r.handleProfile(session, response.Profile)
+	}
+}
+
+// handleHint brings the next refresh forward if another server suspects the registrar.
+func (r *Registration) handleHint(_ *transport.Session, server []byte) {
+	if r.registrar != nil && r.registrar.Peer().ID == wire.ParseID(server) {
+		r.timer.ResetIfEarlier(r.env.Scheduler.Now().Add(r.env.AddJitter(minRetryInterval)))
+	}
+}
+
+func (r *Registration) handleSuccess(session *transport.Session) {
+	if r.registrar == nil {
+		r.replaceRegistrar(r.pool.Acquire(session.Peer().ID, session.RemoteAddress()))
+	}
+	r.isRegistered, r.candidates, r.attemptCount, r.serverAttemptCount = true, nil, 0, 0
+	r.timer.ResetAt(session.AlignSendTime(r.env.Scheduler.Now().Add(r.env.AddJitter(refreshInterval))))
+}
+
+func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {
+	r.replaceRegistrar(nil)
+	if len(r.candidates) == 0 {
+		r.env.Random.Shuffle(len(registrars), func(i, j int) { registrars[i], registrars[j] = registrars[j], registrars[i] })
+		r.candidates = registrars
+	}
+	// Later redirects wait for the retry timer, since servers may redirect to each other.
+	if r.attemptCount < attemptsPerServer {
+		r.timer.ResetAfter(0)
+	}
+}
+
+func (r *Registration) handleProfile(session *transport.Session, profile *wire.HandsetProfile) {
+	isNew := r.revision == nil || profile.Revision.IsAfter(r.revision)
+	if isNew {
+		r.revision = profile.Revision
+	}
+	session.SendProto(wire.KindRegistrationRequest, &wire.RegistrationRequest{ProfileRevision: r.revision, IsAcknowledgement: true})
+	if isNew {
+		r.onProfile(decodeProfile(profile))
+	}
+}

@@ -1,0 +1,112 @@
+package sessionpool
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// A further bootstrap address is dialed at most once per bootstrapInterval.
+	bootstrapInterval     = 250 * time.Millisecond
+	maxBootstrapDialCount = 3
+	// bootstrapSeriesLength is how many addresses one PickEntry dials in turn, unless one answers.
+	bootstrapSeriesLength = 6
+	// minDialDuration gives a busy server time to admit a handshake before it is abandoned.
+	minDialDuration = 2 * time.Second
+	// addressPollInterval is how often new bootstrap addresses are looked for while no dial is answered.
+	addressPollInterval = time.Second
+)
+
+// bootstrapState is the search for any server among Config.Bootstrap.
+type bootstrapState struct {
+	bootstrapIndex     int
+	bootstrapDials     []*transport.Session
+	nextBootstrap      clock.Time
+	bootstrapTimer     *clock.Timer
+	remainingDialCount int
+	addressPollTimer   *clock.Timer
+}
+
+func (p *Pool) startBootstrapSeries() {
+	p.remainingDialCount = bootstrapSeriesLength
+	p.dialBootstrap()
+}
+
+func (p *Pool) dialBootstrap() {
+	now := p.env.Scheduler.Now()
+	if now < p.nextBootstrap {
+		return
+	}
+	p.refreshBootstrapAddresses()
+	addresses := p.config.Bootstrap
+	if len(p.bootstrapDials) >= len(addresses) {
+		return
+	}
+	p.nextBootstrap = now.Add(bootstrapInterval)
+	if len(p.bootstrapDials) == maxBootstrapDialCount {
+		p.bootstrapDials[0].Close()
+		p.bootstrapDials = slices.Delete(p.bootstrapDials, 0, 1)
+		p.nextBootstrap = now.Add(minDialDuration / maxBootstrapDialCount)
+	}
+	p.bootstrapIndex = (p.bootstrapIndex + 1) % len(addresses)
+	if len(p.entries) == 1 && p.entries[0].session.RemoteAddress() == addresses[p.bootstrapIndex] {
+		p.bootstrapIndex = (p.bootstrapIndex + 1) % len(addresses) // The caller needs another server.
+	}
+	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(addresses[p.bootstrapIndex], wire.ID{}))
+	p.addressPollTimer.ResetIfEarlier(now.Add(addressPollInterval))
+	if p.remainingDialCount--; p.remainingDialCount > 0 {
+		p.bootstrapTimer.ResetAt(p.nextBootstrap)
+	}
+}
+
+// pollBootstrapAddresses dials a new address without waiting for the backoff of PickEntry's caller.
+func (p *Pool) pollBootstrapAddresses() {
+	if p.refreshBootstrapAddresses() {
+		p.nextBootstrap = 0
+		p.startBootstrapSeries()
+	} else if len(p.bootstrapDials) > 0 {
+		p.addressPollTimer.ResetAfter(addressPollInterval)
+	}
+}
+
+// refreshBootstrapAddresses closes the unanswered dials if there is a new address, and reports whether it did.
+func (p *Pool) refreshBootstrapAddresses() bool {
+	if len(p.bootstrapDials) == 0 || p.config.RefreshBootstrap == nil {
+		return false
+	}
+	latest := p.config.RefreshBootstrap()
+	if !slices.ContainsFunc(latest, func(address netip.AddrPort) bool { return !slices.Contains(p.config.Bootstrap, address) }) {
+		return false
+	}
+	for _, dial := range p.bootstrapDials {
+		dial.Close()
+	}
+	p.config.Bootstrap, p.bootstrapDials = latest, nil
+	return true
+}
+
+// adoptBootstrapSession keeps the first bootstrap session that is established, and closes the rest.
+func (p *Pool) adoptBootstrapSession(session *transport.Session) {
+	if !slices.Contains(p.bootstrapDials, session) {
+		return
+	}
+	dials, existing := p.bootstrapDials, p.findEntry(session.Peer().ID)
+	p.bootstrapDials = nil
+	p.bootstrapTimer.Stop()
+	for _, dial := range dials {
+		if dial == session && existing == nil {
+			p.markUnused(p.addEntry(session.Peer().ID, session))
+		} else {
+			dial.Close()
+		}
+	}
+	if existing != nil {
+		p.followAddress(existing, session.RemoteAddress())
+		p.config.OnRediscovered(existing.server, session.RemoteAddress())
+	}
+}

@@ -1,0 +1,197 @@
+package fanout
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+)
+
+// minRouteInterval keeps two servers that disagree from moving a subscriber back and forth.
+const minRouteInterval = time.Second
+
+// AddEntry subscribes through a server that need not belong to the group's route. It delivers
+// frames and names the route. It replaces earlier entries that do not answer.
+func (s *Subscription) AddEntry(server wire.ID, address netip.AddrPort) {
+	if s.findParent(server) != nil {
+		return
+	}
+	s.removeParents(func(parent *parent) bool { return !parent.isAssigned && !parent.isResponsive() })
+	entry := s.connectParent(server, address)
+	entry.requestedMode = ModeAll
+	s.parents, s.entryDeadline = append(s.parents, entry), s.env.Scheduler.Now().Add(entryTimeout)
+	s.timer.ResetAfter(0)
+}
+
+// OfferRoute adopts a route from another source than a parent, unless a newer one is in force.
+func (s *Subscription) OfferRoute(route *wire.Route) {
+	s.refreshRestartedParents(s.env.Scheduler.Now(), nil, route)
+	if s.route == nil || route.CompareVersion(s.route) >= 0 && !hasSameAssignment(route, s.route) {
+		s.adoptRoute(route)
+	}
+}
+
+func (s *Subscription) connectParent(server wire.ID, address netip.AddrPort) *parent {
+	s.config.Connector.Connect(server, address)
+	return &parent{connector: s.config.Connector, id: server, minNonce: clock.Never}
+}
+
+// getPrimary returns the first usable parent of the route, or nil. One that may be cut off comes last.
+func (s *Subscription) getPrimary(now clock.Time) (primary *parent) {
+	for _, parent := range s.parents {
+		if parent.isAssigned && parent.isUsable(now) && (primary == nil || primary.mayBeCutOff && !parent.mayBeCutOff) {
+			primary = parent
+		}
+	}
+	return primary
+}
+
+// considerRoute decides on the route that sender named. Servers compute fan-out assignments from
+// their own view of the ring, so only the primary parent may change an assignment, unless it may be cut off.
+func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
+	if len(route.GetParents()) == 0 {
+		return
+	}
+	now := s.env.Scheduler.Now()
+	s.refreshRestartedParents(now, sender, route)
+	order, primary := route.CompareVersion(s.route), s.getPrimary(now)
+	switch {
+	case s.route == nil || order > 0 && (!route.Delegated || !s.route.Delegated):
+		s.adoptRoute(route)
+	case hasSameAssignment(route, s.route):
+		if order >= 0 {
+			s.adoptRoute(route)
+		}
+	case order < 0 && !route.Delegated:
+		// The epoch fence: the sender has not heard of the latest handoff.
+	case primary != nil && primary != sender && (!primary.mayBeCutOff || sender.mayBeCutOff):
+		if primary.unansweredCount == 0 {
+			primary.nextSend = now
+		}
+	case now.Sub(s.routeChangedAt) < minRouteInterval && !removesOnlyReplicas(route, s.route):
+		sender.nextSend = s.routeChangedAt.Add(minRouteInterval)
+	default:
+		s.adoptRoute(route)
+	}
+}
+
+// refreshRestartedParents subscribes again wherever route shows a new boot ID.
+func (s *Subscription) refreshRestartedParents(now clock.Time, sender *parent, route *wire.Route) {
+	for _, named := range route.Parents {
+		parent := s.findParent(wire.ParseID(named.Id))
+		if parent != nil && parent != sender && parent.bootID != 0 && parent.bootID != named.BootId && parent.reportedBootID != named.BootId {
+			parent.reportedBootID, parent.nextSend, parent.warmAt = named.BootId, now, clock.Never
+			s.timer.ResetAt(now)
+		}
+	}
+}
+
+// removesOnlyReplicas reports whether next adds no parent to current, and so cannot start an
+// oscillation. A talker must leave a stopping replica before its listeners do.
+func removesOnlyReplicas(next, current *wire.Route) bool {
+	return !next.Delegated && !current.Delegated &&
+		!slices.ContainsFunc(next.Parents, func(named *wire.Parent) bool { return !hasParent(current, wire.ParseID(named.Id)) })
+}
+
+// hasSameAssignment reports whether two routes need the same subscriptions. The order of replicas
+// does not matter; that of a fan-out server and its standby does.
+func hasSameAssignment(a, b *wire.Route) bool {
+	listServers := func(route *wire.Route) []wire.ID {
+		servers := make([]wire.ID, len(route.Parents))
+		for index, named := range route.Parents {
+			servers[index] = wire.ParseID(named.Id)
+		}
+		if !route.Delegated {
+			slices.SortFunc(servers, wire.ID.Compare)
+		}
+		return servers
+	}
+	return a.Delegated == b.Delegated && slices.Equal(listServers(a), listServers(b))
+}
+
+func (s *Subscription) adoptRoute(route *wire.Route) {
+	if s.route == nil || !hasSameAssignment(route, s.route) {
+		s.routeChangedAt, s.settledSince = s.env.Scheduler.Now(), 0
+	}
+	var parents []*parent
+	for _, named := range route.Parents {
+		id := wire.ParseID(named.Id)
+		address, err := netip.ParseAddrPort(named.Address)
+		if err != nil || id == s.config.Self {
+			continue
+		}
+		// Connecting again passes on a changed address.
+		parent := s.connectParent(id, address)
+		if existing := s.findParent(id); existing != nil {
+			s.config.Connector.Disconnect(id)
+			parent = existing
+		}
+		parent.isAssigned, parent.isLeader = true, named.IsLeader
+		parents = append(parents, parent)
+	}
+	for _, parent := range s.parents {
+		if !slices.Contains(parents, parent) {
+			parent.isAssigned, parent.isLeader = false, false
+			parents = append(parents, parent)
+		}
+	}
+	s.route, s.parents, s.hasNewRoute = route, parents, true
+	s.timer.ResetAfter(0)
+}
+
+// selectMode returns the mode that the route requires of an assigned parent.
+func (s *Subscription) selectMode(now clock.Time, assigned *parent) wire.SubscribeMode {
+	isPrimary := assigned == s.getPrimary(now)
+	if s.route.Delegated {
+		if isPrimary {
+			return ModeAll
+		}
+		return ModeStandby
+	}
+	// The talker may be using the replica that this node cannot reach.
+	if isPrimary && slices.ContainsFunc(s.parents, func(other *parent) bool { return other.isAssigned && !other.isUsable(now) }) {
+		return ModeAll
+	}
+	return ModeSource
+}
+
+// isSettled reports whether the assigned parents alone deliver every frame.
+func (s *Subscription) isSettled(now clock.Time) bool {
+	return s.getPrimary(now) != nil && !slices.ContainsFunc(s.parents, func(parent *parent) bool {
+		return parent.isAssigned && parent.isUsable(now) && parent.confirmedMode < s.selectMode(now, parent)
+	})
+}
+
+// assignModes raises modes at once. It lowers them, and removes old parents, only after the
+// assigned parents have been settled for retirementDelay.
+func (s *Subscription) assignModes(now clock.Time) {
+	mayRetire := false
+	if s.isSettled(now) {
+		if s.settledSince == 0 {
+			s.settledSince = now
+		}
+		retireAt := s.settledSince.Add(retirementDelay)
+		if mayRetire = now >= retireAt; !mayRetire {
+			s.timer.ResetIfEarlier(retireAt)
+		}
+	} else {
+		s.settledSince = 0
+	}
+	if mayRetire {
+		isPrimaryCutOff := s.getPrimary(now).mayBeCutOff
+		s.removeParents(func(parent *parent) bool {
+			return !parent.isAssigned && (!isPrimaryCutOff || !parent.mayReachReplicas())
+		})
+	}
+	for _, parent := range s.parents {
+		if !parent.isAssigned {
+			continue
+		}
+		if mode := s.selectMode(now, parent); mode > parent.requestedMode || mayRetire && mode < parent.requestedMode {
+			parent.requestedMode, parent.confirmedMode = mode, min(mode, parent.confirmedMode)
+			parent.scheduleRefresh(now)
+		}
+	}
+}

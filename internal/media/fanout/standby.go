@@ -1,0 +1,35 @@
+package fanout
+
+import (
+	"slices"
+
+	"ringtalk/internal/base/wire"
+)
+
+// maxStandbySearchCount ends the search for a standby, since the group may have no majority at all.
+const maxStandbySearchCount = 8
+
+// retainStandbys keeps a fan-out server that the route no longer lists, for as long as it answers
+// and its own route lists it. A primary that is cut off regards its standby as down and omits it,
+// exactly when the subscriber needs it.
+func (s *Subscription) retainStandbys() {
+	if !s.route.GetDelegated() {
+		return
+	}
+	for _, parent := range s.parents {
+		parent.isAssigned = hasParent(s.route, parent.id) || parent.isSelfAssigned && parent.isConfirmed()
+	}
+}
+
+// needsStandby reports whether parents answer but all of those may be cut off. They cannot name a
+// server beyond their partition, so the subscriber must find one.
+func (s *Subscription) needsStandby() bool {
+	return s.standbySearchCount < maxStandbySearchCount &&
+		slices.ContainsFunc(s.parents, (*parent).isResponsive) && !slices.ContainsFunc(s.parents, (*parent).mayReachReplicas)
+}
+
+func (p *parent) mayReachReplicas() bool { return p.isResponsive() && !p.mayBeCutOff }
+
+func hasParent(route *wire.Route, server wire.ID) bool {
+	return slices.ContainsFunc(route.GetParents(), func(named *wire.Parent) bool { return wire.ParseID(named.Id) == server })
+}

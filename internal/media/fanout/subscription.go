@@ -1,0 +1,342 @@
+package fanout
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// RefreshInterval is the mean time between refreshes at one parent. It keeps NAT mappings open.
+	RefreshInterval = 12 * time.Second
+	// MaxGroupsPerHandset is the most groups that one handset receives at a time.
+	MaxGroupsPerHandset = 256
+
+	// retirementDelay is how long an old parent overlaps with the assigned ones.
+	retirementDelay = 500 * time.Millisecond
+	// replyAllowance is added to a round trip for a parent that must first consult a replica.
+	replyAllowance       = 60 * time.Millisecond
+	maxRetryInterval     = time.Second
+	refusedRetryInterval = 5 * time.Second
+	minDiscoveryInterval = 200 * time.Millisecond
+	maxDiscoveryInterval = 4 * time.Second
+	// entryTimeout bounds the wait for an entry server, whose round trip may be seconds.
+	entryTimeout = time.Second
+	// refusalThreshold hides the refusals of a replica that has not yet applied a new membership.
+	refusalThreshold = 3
+	// The first Subscribe of a join has extra copies, since its loss would triple the time to audio.
+	extraJoinCopyCount = 2
+)
+
+// State summarizes a Subscription.
+type State uint8
+
+// The states of a Subscription.
+const (
+	Joining     State = iota // No parent has answered yet.
+	Joined                   // A parent has confirmed the subscription.
+	Interrupted              // The parents have stopped answering.
+	Refused                  // The servers refuse; see Subscription.Refusal.
+)
+
+// SubscriptionConfig connects a Subscription to its owner.
+type SubscriptionConfig struct {
+	Group wire.ID
+	// Self is never used as a parent.
+	Self      wire.ID
+	Connector Connector
+	// Discover runs, with backoff, while no parent answers. It calls AddEntry or OfferRoute.
+	Discover func(attempt int)
+	// CompleteRequest sets the owner's fields of each outgoing Subscribe.
+	CompleteRequest func(server wire.ID, request *wire.Subscribe)
+	// OnChange runs after the state or the route has changed.
+	OnChange func()
+}
+
+// Subscription keeps one node subscribed to a group: it refreshes its parents, follows route
+// changes make-before-break, and bypasses parents that fail.
+type Subscription struct {
+	env    machine.Environment
+	config SubscriptionConfig
+	timer  *clock.Timer
+	// parents has the assigned ones first, in the order of the route.
+	parents        []*parent
+	route          *wire.Route
+	routeChangedAt clock.Time
+	hasNewRoute    bool
+	settledSince   clock.Time
+	lastNonce      clock.Time
+	refreshPhase   time.Duration
+	congestedUntil clock.Time
+
+	state            State
+	refusal          wire.Reason
+	refusalCount     int
+	refusedNonce     int64
+	discoveryAttempt int
+	lastDiscovery    clock.Time
+	nextDiscovery    clock.Time
+	entryDeadline    clock.Time
+	// standbySearchCount counts the discoveries since every parent that answers may be cut off.
+	standbySearchCount int
+}
+
+// NewSubscription returns a subscription that starts at the scheduler's next Advance.
+func NewSubscription(env machine.Environment, config SubscriptionConfig) *Subscription {
+	s := &Subscription{env: env, config: config, refreshPhase: time.Duration(env.Random.Int64N(int64(RefreshInterval)))}
+	s.timer = env.Scheduler.AfterFunc(0, s.update)
+	return s
+}
+
+// State returns the summary of the subscription.
+func (s *Subscription) State() State { return s.state }
+
+// IsJoinOverdue reports whether no server has admitted the node and some retry is in its backoff.
+func (s *Subscription) IsJoinOverdue() bool {
+	return s.state == Joining && slices.ContainsFunc(s.parents, func(entry *parent) bool { return !entry.isResponsive() })
+}
+
+// Refusal returns why the state is Refused.
+func (s *Subscription) Refusal() wire.Reason { return s.refusal }
+
+// Route returns the route in force, or nil before the first one.
+func (s *Subscription) Route() *wire.Route { return s.route }
+
+// Refresh sends a Subscribe to every parent now.
+func (s *Subscription) Refresh() {
+	for _, parent := range s.parents {
+		parent.scheduleRefresh(s.env.Scheduler.Now())
+	}
+	s.timer.ResetAfter(0)
+}
+
+// RefreshParent sends a Subscribe to server now, and reports whether it is a parent.
+func (s *Subscription) RefreshParent(server wire.ID) bool {
+	parent := s.findParent(server)
+	if parent != nil {
+		parent.scheduleRefresh(s.env.Scheduler.Now())
+		s.timer.ResetAfter(0)
+	}
+	return parent != nil
+}
+
+// HandleEstablished resumes whatever waited for a session to server.
+func (s *Subscription) HandleEstablished(server wire.ID) {
+	if s.RefreshParent(server) || !s.needsEntry() {
+		return
+	}
+	if s.state == Refused {
+		// The backoff stays, since each later attempt dials another server.
+		s.config.Discover(0)
+		return
+	}
+	s.nextDiscovery, s.discoveryAttempt = 0, 0
+	s.timer.ResetAfter(0)
+}
+
+// OfferEntry subscribes through a server that has just proved reachable, unless a parent answers.
+func (s *Subscription) OfferEntry(server wire.ID, address netip.AddrPort) {
+	if s.needsEntry() && !s.RefreshParent(server) {
+		s.AddEntry(server, address)
+	}
+}
+
+// Close unsubscribes from every parent.
+func (s *Subscription) Close() {
+	s.timer.Stop()
+	s.removeParents(func(*parent) bool { return true })
+}
+
+// Unsubscribe ends the subscription to group at the peer of session.
+func Unsubscribe(now clock.Time, session *transport.Session, group wire.ID) {
+	session.SendProto(wire.KindSubscribe, &wire.Subscribe{Group: group.Bytes(), Nonce: int64(now)})
+}
+
+// HandleReply processes a SubscribeReply, and reports whether it confirms the latest request.
+func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) bool {
+	now, parent := s.env.Scheduler.Now(), s.findParent(server)
+	if parent == nil || clock.Time(reply.Nonce) < parent.minNonce || parent.wasSuspended(now) {
+		return false
+	}
+	s.timer.ResetAt(now)
+	parent.replyDelay, parent.repliedAt = now.Sub(clock.Time(reply.Nonce)), now
+	if reply.Refusal != wire.Reason_REASON_UNSPECIFIED {
+		if parent.confirmedMode != ModeNone {
+			parent.scheduleRefresh(now)
+		}
+		parent.confirmedMode, s.refusal = ModeNone, reply.Refusal
+		if reply.Nonce != s.refusedNonce { // The copies of one request count once.
+			s.refusedNonce = reply.Nonce
+			s.refusalCount++
+		}
+		return false
+	}
+	hasMoved := parent.observedAddress != "" && parent.observedAddress != reply.ObservedAddress
+	hasRestarted := parent.bootID != 0 && parent.bootID != reply.BootId
+	if hasMoved || hasRestarted {
+		// The other parents probably have the old address, or restarted too.
+		for _, other := range s.parents {
+			other.nextSend, other.observedAddress = now, ""
+		}
+	}
+	parent.confirmedMode, parent.bootID, parent.observedAddress = reply.Mode, reply.BootId, reply.ObservedAddress
+	parent.unansweredCount, parent.nextSend = 0, s.computeRefreshTime(now, parent)
+	parent.warmAt = now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond)
+	if parent.isSuspect = parent.isSuspect && s.isSlow(now.Sub(clock.Time(reply.Nonce))); parent.isSuspect {
+		parent.bypass(now)
+	}
+	s.refusalCount = 0
+	if !reply.MayBeCutOff {
+		s.discoveryAttempt, s.standbySearchCount = 0, 0
+	}
+	parent.isSelfAssigned = reply.Route.GetDelegated() && hasParent(reply.Route, server)
+	parent.mayBeCutOff, parent.isStalling = reply.MayBeCutOff, reply.IsStalling
+	s.considerRoute(parent, reply.Route)
+	return true
+}
+
+// computeRefreshTime spreads the parents' refreshes evenly over RefreshInterval. If all parents
+// restart during a silence, only a refresh reveals it, and the next one is then at most a
+// fraction of the interval away.
+func (s *Subscription) computeRefreshTime(now clock.Time, refreshed *parent) clock.Time {
+	rank, count := 0, 1
+	for _, other := range s.parents {
+		if other.isAssigned && other != refreshed {
+			rank, count = rank+max(refreshed.id.Compare(other.id), 0), count+1
+		}
+	}
+	earliest := now.Add(maxRetryInterval)
+	phase := s.refreshPhase + RefreshInterval*time.Duration(rank)/time.Duration(count)
+	refreshAt := earliest.Add(RefreshInterval - (time.Duration(earliest)+phase)%RefreshInterval)
+	if session := refreshed.getSession(); session != nil {
+		return session.AlignSendTime(refreshAt)
+	}
+	return refreshAt
+}
+
+func (s *Subscription) findParent(server wire.ID) *parent {
+	for _, parent := range s.parents {
+		if parent.id == server {
+			return parent
+		}
+	}
+	return nil
+}
+
+func (s *Subscription) removeParents(shouldRemove func(*parent) bool) {
+	s.parents = slices.DeleteFunc(s.parents, func(parent *parent) bool {
+		if !shouldRemove(parent) {
+			return false
+		}
+		if session := parent.getSession(); session != nil {
+			Unsubscribe(s.issueNonce(), session, s.config.Group)
+		}
+		s.config.Connector.Disconnect(parent.id)
+		return true
+	})
+}
+
+// issueNonce returns the current time, made strictly increasing.
+func (s *Subscription) issueNonce() clock.Time {
+	s.lastNonce = max(s.lastNonce+1, s.env.Scheduler.Now())
+	return s.lastNonce
+}
+
+// update does everything that is due, and arms the timer for what is not.
+func (s *Subscription) update() {
+	now := s.env.Scheduler.Now()
+	s.retainStandbys()
+	s.assignModes(now)
+	for _, parent := range s.parents {
+		if now >= parent.nextSend {
+			s.sendSubscribe(now, parent)
+		}
+		s.timer.ResetIfEarlier(parent.nextSend)
+		if now < parent.bypassUntil {
+			s.timer.ResetIfEarlier(parent.bypassUntil)
+		}
+	}
+	if s.needsEntry() {
+		s.discoverParents(now)
+	} else if s.route == nil {
+		s.timer.ResetIfEarlier(s.entryDeadline)
+	}
+	if state := s.computeState(); state != s.state || s.hasNewRoute {
+		s.state, s.hasNewRoute = state, false
+		s.config.OnChange()
+	}
+}
+
+func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
+	if parent.wasSuspended(now) {
+		parent.scheduleRefresh(now)
+	}
+	isPeriodic := parent.minNonce != clock.Never && parent.unansweredCount == 0 && parent.confirmedMode == parent.requestedMode
+	nonce := s.issueNonce()
+	parent.minNonce = min(parent.minNonce, nonce)
+	if session := parent.getSession(); session != nil {
+		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
+		s.config.CompleteRequest(parent.id, request)
+		session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isPeriodic})
+		if s.route == nil && s.discoveryAttempt == 1 && parent.unansweredCount == 0 {
+			for range extraJoinCopyCount {
+				session.Flush()
+				session.SendProto(wire.KindSubscribe, request)
+			}
+		}
+	}
+	parent.unansweredCount++
+	if parent.unansweredCount == unresponsiveAttemptCount+1 {
+		s.timer.ResetAt(now) // The other parents' modes change.
+	}
+	limit := maxRetryInterval
+	if s.state == Refused {
+		limit = refusedRetryInterval
+	}
+	roundTrip := parent.getReplyDelay(now)
+	backoff := s.env.ComputeBackoff(roundTrip/4+replyAllowance, limit, parent.unansweredCount-unresponsiveAttemptCount)
+	parent.nextSend = now.Add(roundTrip + backoff)
+}
+
+// needsEntry reports whether no parent answers, none has named a route within entryTimeout, or all may be cut off.
+func (s *Subscription) needsEntry() bool {
+	return !slices.ContainsFunc(s.parents, (*parent).isResponsive) || s.route == nil && s.env.Scheduler.Now() >= s.entryDeadline || s.needsStandby()
+}
+
+func (s *Subscription) discoverParents(now clock.Time) {
+	if now >= s.nextDiscovery {
+		s.lastDiscovery = now
+		s.nextDiscovery = now.Add(s.env.ComputeBackoff(minDiscoveryInterval, maxDiscoveryInterval, s.discoveryAttempt))
+		if s.needsStandby() {
+			s.standbySearchCount++
+		}
+		s.config.Discover(s.discoveryAttempt)
+		s.discoveryAttempt++
+	}
+	s.timer.ResetIfEarlier(s.nextDiscovery)
+}
+
+// endDiscoveryBackoff looks for a parent soon if none answers, because a request waits for one.
+func (s *Subscription) endDiscoveryBackoff() {
+	if s.needsEntry() {
+		s.nextDiscovery = min(s.nextDiscovery, s.lastDiscovery.Add(minDiscoveryInterval))
+		s.timer.ResetIfEarlier(s.nextDiscovery)
+	}
+}
+
+func (s *Subscription) computeState() State {
+	switch {
+	case slices.ContainsFunc(s.parents, (*parent).isConfirmed):
+		return Joined
+	case s.refusalCount >= refusalThreshold:
+		return Refused
+	case s.state == Joined && s.refusalCount == 0:
+		return Interrupted
+	}
+	return s.state
+}

@@ -1,0 +1,229 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// After promptAuthorizeCount requests for one handset, the retry interval doubles up to its maximum.
+	authorizeRetryInterval    = 80 * time.Millisecond
+	maxAuthorizeRetryInterval = time.Second
+	promptAuthorizeCount      = 4
+	// maxAuthorizeBatchSize keeps a request and its reply within one datagram each.
+	maxAuthorizeBatchSize = 56
+	// minAuthorizeInterval separates the requests of a fan-out server in a large ring, so that a
+	// replica's request rate does not grow with the rate of joins.
+	minAuthorizeInterval = 20 * time.Millisecond
+	// proxyTimeout is how long an entry server waits for any verdict from its fan-out servers.
+	proxyTimeout = promptAuthorizeCount * authorizeRetryInterval
+)
+
+// membershipChecks is the state of a stream's requests for verdicts.
+type membershipChecks struct {
+	proxied         []proxiedCheck
+	nextRequestAt   clock.Time
+	unansweredSince clock.Time
+}
+
+// definition is what forwarding needs to know of a group.
+type definition struct {
+	// version is zero if the group does not exist or no replica has answered yet.
+	version     uint64
+	memberCount int
+	isIncident  bool
+}
+
+// buildAuthorizeReply reads the local replica.
+func (s *Service) buildAuthorizeReply(groupID wire.ID, handsets [][]byte) *wire.AuthorizeReply {
+	group := s.directory.GetGroup(groupID)
+	if group == nil {
+		return &wire.AuthorizeReply{Group: groupID.Bytes(), Denied: handsets}
+	}
+	reply := &wire.AuthorizeReply{Group: groupID.Bytes(), Version: group.Version, MemberCount: uint32(group.MemberCount()), IsIncident: group.IsIncident}
+	for _, handset := range handsets {
+		if _, isMember := group.GetMember(wire.ParseID(handset)); isMember {
+			reply.Allowed = append(reply.Allowed, handset)
+		} else {
+			reply.Denied = append(reply.Denied, handset)
+		}
+	}
+	return reply
+}
+
+// setVersion stores the group's version. A new one makes the servers that depend on this one
+// refresh, learn it, and check their subscribers again.
+func (t *stream) setVersion(version uint64) {
+	if version == t.definition.version {
+		return
+	}
+	t.definition.version = version
+	for _, child := range t.subscribers {
+		if child.isEntry || child.isServer && t.isSource() {
+			child.requestRefresh()
+		}
+	}
+}
+
+func (t *stream) setDefinition(reply *wire.AuthorizeReply) {
+	t.setVersion(reply.Version)
+	t.definition = definition{reply.Version, int(reply.MemberCount), reply.IsIncident}
+}
+
+// authorizeHandset reports whether child is a member as far as this server knows, and starts a
+// check if that knowledge is missing or outdated. It removes a child that is not a member.
+func (t *stream) authorizeHandset(child *subscriber) bool {
+	switch {
+	case !child.needsAuthorization():
+	case t.isSource():
+		t.applyVerdict(child, t.service.buildAuthorizeReply(t.group, [][]byte{child.id[:]}))
+	default:
+		t.scheduleAuthorization(child.nextAuthorizeAt)
+	}
+	return child.authorizedVersion != 0
+}
+
+func (t *stream) applyVerdict(child *subscriber, reply *wire.AuthorizeReply) {
+	isChild := func(handset []byte) bool { return wire.ParseID(handset) == child.id }
+	// A replica that is cut off may lack a new group or member, so the join stays pending.
+	isRefusable := child.authorizedVersion != 0 || !t.layout.mayBeCutOff
+	if slices.ContainsFunc(reply.Allowed, isChild) {
+		child.authorizedVersion, child.nextAuthorizeAt, child.authorizeCount = reply.Version, 0, 0
+	} else if isRefusable && slices.ContainsFunc(reply.Denied, isChild) {
+		reason := wire.Reason_REASON_NOT_MEMBER
+		if reply.Version == 0 {
+			reason = wire.Reason_REASON_NO_SUCH_GROUP
+		}
+		child.authorizedVersion = 0
+		t.service.endpoint.CountDrop(transport.DropUnauthorized)
+		t.service.sendRefusal(child.session, t.group, child.nonce, reason)
+		t.removeSubscriber(child)
+	}
+}
+
+// scheduleAuthorization makes requestAuthorization run at earliest, and after any Subscribe that is due.
+func (t *stream) scheduleAuthorization(earliest clock.Time) {
+	t.authorizeTimer.ResetIfEarlier(max(earliest, t.checks.nextRequestAt, t.getTime()))
+}
+
+func (c *subscriber) needsAuthorization() bool {
+	return !c.isServer && (c.authorizedVersion == 0 || c.authorizedVersion != c.stream.definition.version)
+}
+
+// requestAuthorization asks the nearest parent about the subscribers whose membership is unknown
+// or outdated. A repeated request goes to every parent.
+func (t *stream) requestAuthorization() {
+	if t.isSource() || t.upstream == nil {
+		return
+	}
+	t.checkAuthorizationTimeout()
+	if !t.hasUpstreamSession() {
+		t.authorizeTimer.ResetAfter(authorizeRetryInterval)
+		return
+	}
+	now := t.getTime()
+	handsets, isRepeated := t.appendProxiedChecks(nil)
+	for _, child := range t.subscribers {
+		if !child.needsAuthorization() {
+			continue
+		}
+		if now >= child.nextAuthorizeAt {
+			handsets, isRepeated = append(handsets, child.id[:]), isRepeated || child.authorizeCount > 0
+			child.authorizeCount++
+			child.nextAuthorizeAt = now.Add(computeAuthorizeTimeout(child.authorizeCount))
+		}
+		t.scheduleAuthorization(child.nextAuthorizeAt)
+	}
+	for batch := range slices.Chunk(handsets, maxAuthorizeBatchSize) {
+		t.sendAuthorizeRequest(batch, isRepeated)
+	}
+}
+
+func computeAuthorizeTimeout(requestCount int) time.Duration {
+	const maxDoublingCount = 4
+	return min(authorizeRetryInterval<<min(max(requestCount-promptAuthorizeCount, 0), maxDoublingCount), maxAuthorizeRetryInterval)
+}
+
+// endAuthorizationBackoff runs when a parent may have become reachable.
+func (t *stream) endAuthorizationBackoff() {
+	for _, child := range t.subscribers {
+		if child.authorizeCount > promptAuthorizeCount {
+			child.nextAuthorizeAt = 0
+		}
+	}
+	t.scheduleAuthorization(0)
+}
+
+// checkAuthorizationTimeout moves an entry server to the replicas if its fan-out servers give no verdict.
+func (t *stream) checkAuthorizationTimeout() {
+	switch {
+	case !t.usesFanoutServers() || !slices.ContainsFunc(t.subscribers, (*subscriber).needsAuthorization):
+		t.checks.unansweredSince = 0
+	case t.checks.unansweredSince == 0:
+		t.checks.unansweredSince = t.getTime()
+	case t.getTime().Sub(t.checks.unansweredSince) >= proxyTimeout:
+		t.subscribeToReplicas()
+	}
+}
+
+func (t *stream) sendAuthorizeRequest(handsets [][]byte, isRepeated bool) {
+	parentIndex := 0
+	if self := t.service.ring.Self(); t.service.isLargeRing() && slices.ContainsFunc(t.layout.fanoutServers, t.service.isSelf) {
+		t.checks.nextRequestAt = t.getTime().Add(minAuthorizeInterval)
+		// Without a replica in this site, the first parent is the controller. The followers have less to do.
+		if !slices.ContainsFunc(t.layout.replicas, func(replica overlay.Member) bool { return replica.Site == self.Site }) {
+			parentIndex = 1 + int(self.ID[0])%(overlay.ReplicaCount-1)
+		}
+	}
+	request := &wire.AuthorizeRequest{Group: t.group.Bytes(), Handsets: handsets}
+	t.upstream.SendRequest(wire.KindAuthorizeRequest, request, parentIndex, isRepeated, transport.SendOptions{})
+}
+
+func (s *Service) handleAuthorizeRequest(session *transport.Session, request *wire.AuthorizeRequest) {
+	group := wire.ParseID(request.Group)
+	child := s.findSubscriber(session, group)
+	if s.getSourceTime(group.Range(s.ring.RangeCount())) != 0 {
+		session.SendProto(wire.KindAuthorizeReply, s.buildAuthorizeReply(group, request.Handsets))
+		if child != nil {
+			child.stream.announceIfOverloaded()
+		}
+	} else if child != nil && child.isEntry {
+		child.stream.addProxiedChecks(session, request.Handsets)
+	}
+}
+
+func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.AuthorizeReply) {
+	t := s.streams[wire.ParseID(reply.Group)]
+	if t == nil || t.isSource() {
+		return
+	}
+	t.checks.unansweredSince = 0
+	// A lagging replica may report an older version, or not have the group yet.
+	if reply.Version < t.definition.version {
+		return
+	}
+	if t.definition != (definition{reply.Version, int(reply.MemberCount), reply.IsIncident}) {
+		t.setDefinition(reply)
+		t.refreshRole()
+	}
+	t.answerProxiedChecks(reply)
+	for _, child := range slices.Backward(t.subscribers) {
+		if !child.isServer {
+			t.applyVerdict(child, reply)
+		}
+	}
+	t.admitSubscribers()
+}
+
+// noteGroupVersion records the version in a parent's SubscribeReply. If it is newer, or says that
+// the group is gone, every membership is checked again.
+func (t *stream) noteGroupVersion(version uint64) {
+	if !t.isSource() && (version == 0 || version > t.definition.version) {
+		t.setVersion(version)
+	}
+}

@@ -1,0 +1,52 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
+)
+
+// A replica sends hints every hintInterval during the first hintDuration of a burst.
+const (
+	hintInterval = 250 * time.Millisecond
+	hintDuration = 3 * hintInterval
+)
+
+// sendBurstHints tells the other replicas which listeners have not acknowledged the burst. Only
+// the talker's replica sends to them, so one that cannot reach it would hear nothing until its
+// next refresh.
+func (t *stream) sendBurstHints() {
+	var handsets [][]byte
+	for _, child := range t.subscribers {
+		if !child.isServer && !t.isDelegated(child) && child.acknowledgedToken < t.burst.token && t.isBurstFor(child) {
+			handsets = append(handsets, child.id[:])
+		}
+	}
+	if len(handsets) > 0 && t.getTime().Sub(t.burst.startedAt) < hintDuration {
+		t.hintTimer.ResetAfter(hintInterval)
+	}
+	for batch := range slices.Chunk(handsets, maxAuthorizeBatchSize) {
+		hint := &wire.BurstHint{Group: t.group.Bytes(), Token: t.burst.token, Replica: t.service.ring.SelfID().Bytes(), Handsets: batch}
+		for _, replica := range t.layout.replicas[:t.layout.liveCount] {
+			if !t.service.isSelf(replica) {
+				t.service.ring.SendProto(replica.ID, wire.KindBurstHint, hint)
+			}
+		}
+	}
+}
+
+func (s *Service) handleBurstHint(_ *transport.Session, hint *wire.BurstHint) {
+	t, handsets := s.streams[wire.ParseID(hint.Group)], hint.Handsets
+	if t == nil {
+		return
+	}
+	hint.Handsets = nil
+	for _, child := range t.subscribers {
+		if child.mode != fanout.ModeNone && slices.ContainsFunc(handsets, func(handset []byte) bool { return wire.ParseID(handset) == child.id }) {
+			child.session.SendProto(wire.KindBurstHint, hint)
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package forwarder
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+)
+
+const (
+	// delegationThreshold is the member count above which fan-out servers serve the listeners.
+	delegationThreshold = 96
+	membersPerServer    = 64
+	// maxFanoutServerCount bounds the copies that a replica sends of each batch.
+	maxFanoutServerCount = 96
+	// relayThreshold is the member count from which a standing group uses relays. A delegated
+	// incident group always does.
+	relayThreshold = 1000
+)
+
+// layout is this server's view of which servers carry a group. Views may differ, since any server
+// can serve any group.
+type layout struct {
+	descriptor overlay.RangeDescriptor
+	// replicas has liveCount servers that are not known to be down, and then the others.
+	replicas  []overlay.Member
+	liveCount int
+	// mayBeCutOff means that this server reaches no majority of the voters.
+	mayBeCutOff bool
+	// fanoutServers is empty unless the group is delegated.
+	fanoutServers []overlay.Member
+	usesRelays    bool
+}
+
+func (l layout) isEqual(other layout) bool {
+	return !l.descriptor.Supersedes(other.descriptor) && !other.descriptor.Supersedes(l.descriptor) &&
+		l.liveCount == other.liveCount && l.usesRelays == other.usesRelays &&
+		slices.Equal(l.replicas, other.replicas) && slices.Equal(l.fanoutServers, other.fanoutServers)
+}
+
+// reachesMinority reports whether fewer voters are live than down. A handoff adds a second replica
+// to one site, first as a learner and then as a fourth voter, so a tie is decided by the sites.
+func (l layout) reachesMinority() bool {
+	if l.liveCount == len(l.replicas) {
+		return false
+	}
+	voters := l.descriptor.ListVoters()
+	countVoters := func(replicas []overlay.Member) (voterCount, siteCount int) {
+		sites := map[string]bool{}
+		for _, replica := range replicas {
+			if slices.Contains(voters, replica.ID) {
+				voterCount, sites[replica.Site] = voterCount+1, true
+			}
+		}
+		return voterCount, len(sites)
+	}
+	liveVoterCount, liveSiteCount := countVoters(l.replicas[:l.liveCount])
+	downVoterCount, downSiteCount := countVoters(l.replicas[l.liveCount:])
+	return cmp.Or(liveVoterCount-downVoterCount, liveSiteCount-downSiteCount) < 0
+}
+
+// redundancy is the best standby that the fan-out servers can offer a listener.
+type redundancy int
+
+const (
+	noStandby redundancy = iota
+	standbyInSameSite
+	standbyInOtherSite
+)
+
+func (l layout) getRedundancy() redundancy {
+	switch {
+	case len(l.fanoutServers) < 2:
+		return noStandby
+	case slices.ContainsFunc(l.fanoutServers, func(server overlay.Member) bool { return server.Site != l.fanoutServers[0].Site }):
+		return standbyInOtherSite
+	}
+	return standbyInSameSite
+}
+
+// ListFanoutServers returns the servers to which a group of memberCount members is delegated: in
+// each site, the successors of a position derived from the group's ID.
+func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Member {
+	sites := s.ring.Sites()
+	if memberCount <= delegationThreshold || len(sites) == 0 {
+		return nil
+	}
+	serverCount := min((memberCount+membersPerServer-1)/membersPerServer, maxFanoutServerCount)
+	position := wire.HashID("fanout", string(group[:]))
+	var servers []overlay.Member
+	for _, site := range sites {
+		servers = append(servers, s.ring.ListSuccessors(position, site, (serverCount+len(sites)-1)/len(sites))...)
+	}
+	return servers
+}
+
+func (t *stream) computeLayout() layout {
+	ring := t.service.ring
+	result := layout{descriptor: ring.LocateRange(t.rangeID)}
+	if local := t.service.host.GetRange(t.rangeID); t.isSource() && local.Descriptor().Supersedes(result.descriptor) {
+		result.descriptor = local.Descriptor()
+	}
+	var down, stopping []overlay.Member
+	for _, id := range result.descriptor.ListServers() {
+		switch member, isKnown := ring.GetMember(id); {
+		case !isKnown || !member.Address.IsValid():
+		case member.State == overlay.StateStopping:
+			stopping = append(stopping, member)
+		case !ring.IsAlive(id):
+			down = append(down, member)
+		default:
+			result.replicas = append(result.replicas, member)
+		}
+	}
+	if len(result.replicas) == 0 {
+		result.replicas = stopping
+	}
+	result.liveCount = len(result.replicas)
+	result.replicas = append(result.replicas, down...)
+	result.mayBeCutOff = result.reachesMinority()
+	result.fanoutServers = t.service.ListFanoutServers(t.group, t.definition.memberCount)
+	// A server that may be cut off must not take its listeners away from those that it cannot reach.
+	if result.mayBeCutOff && len(result.fanoutServers) > 0 && len(t.layout.fanoutServers) > 0 && ring.Self().State == overlay.StateActive {
+		result.fanoutServers = t.layout.fanoutServers
+	}
+	result.usesRelays = len(result.fanoutServers) > 0 && (t.definition.isIncident || t.definition.memberCount >= relayThreshold)
+	return result
+}
+
+// isUrgentChange reports whether subscribers must learn of a new layout before their next refresh.
+// They need not if servers have only returned, or if one of the replicas to which they all subscribe
+// has failed: after a partition, that would concern every handset at once. A server that returns to
+// give them a standby, or one in another site, is the exception.
+func (t *stream) isUrgentChange(current layout) bool {
+	previous, ring := t.layout, t.service.ring
+	return len(current.replicas) != len(previous.replicas) || len(current.fanoutServers) > 0 && current.mayBeCutOff && !previous.mayBeCutOff ||
+		current.getRedundancy() > previous.getRedundancy() || current.usesRelays != previous.usesRelays ||
+		(len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
+		slices.ContainsFunc(previous.replicas, func(replica overlay.Member) bool { return !slices.Contains(current.replicas, replica) }) ||
+		slices.ContainsFunc(previous.fanoutServers, func(server overlay.Member) bool {
+			latest, _ := ring.GetMember(server.ID)
+			return latest != server || !ring.IsAlive(server.ID)
+		})
+}
+
+func (t *stream) isDelegated(child *subscriber) bool {
+	return !child.isServer && (child.useHomeServer || len(t.layout.fanoutServers) > 0)
+}
+
+// assignParents returns the servers to which child should subscribe, the preferred one first.
+func (t *stream) assignParents(child *subscriber) []overlay.Member {
+	if !t.isDelegated(child) {
+		return t.listReplicas(child.site)
+	}
+	candidates := t.layout.fanoutServers
+	if child.useHomeServer {
+		candidates = t.service.ListFanoutServers(child.id, delegationThreshold+1)
+	}
+	primary, isFound := selectServer(candidates, child.id, wire.ID{}, func(site string) bool { return site == child.site })
+	if !isFound {
+		return nil
+	}
+	standby, isFound := selectServer(candidates, child.id, primary.ID, func(site string) bool { return site != primary.Site })
+	if !isFound {
+		return []overlay.Member{primary}
+	}
+	return []overlay.Member{primary, standby}
+}
+
+// listReplicas orders the replicas for a talker in site. Those that probably have a majority come
+// first, and among them that of the site, then the leader.
+func (t *stream) listReplicas(site string) []overlay.Member {
+	getRank := func(member overlay.Member) (rank int) {
+		if member.Site != site {
+			rank += 2
+		}
+		if member.ID != t.layout.descriptor.Leader {
+			rank++
+		}
+		return rank
+	}
+	replicas := slices.Clone(t.layout.replicas)
+	preferred := replicas[:t.layout.liveCount]
+	if t.layout.mayBeCutOff {
+		slices.Reverse(replicas)
+		preferred = replicas[:len(replicas)-t.layout.liveCount]
+	}
+	slices.SortStableFunc(preferred, func(a, b overlay.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return replicas
+}
+
+// selectServer picks a candidate other than excluded by rendezvous hashing, in a preferred site if
+// there is one. A change of the candidates therefore moves only the handsets that it must.
+func selectServer(candidates []overlay.Member, handset, excluded wire.ID, isPreferred func(site string) bool) (selected overlay.Member, isFound bool) {
+	var key [2 * wire.IDSize]byte
+	copy(key[:], handset[:])
+	var bestScore uint64
+	for _, candidate := range candidates {
+		copy(key[wire.IDSize:], candidate.ID[:])
+		score := xxhash.Sum64(key[:]) >> 1
+		if isPreferred(candidate.Site) {
+			score |= 1 << 63
+		}
+		if candidate.ID != excluded && score >= bestScore {
+			selected, bestScore, isFound = candidate, score, true
+		}
+	}
+	return selected, isFound
+}
+
+func (t *stream) buildRoute(parents []overlay.Member, isDelegated bool) *wire.Route {
+	descriptor := t.layout.descriptor
+	route := &wire.Route{
+		Epoch:       &wire.FloorEpoch{Generation: descriptor.Generation, Term: descriptor.Term},
+		ConfigIndex: descriptor.ConfigIndex, Delegated: isDelegated, UsesRelays: isDelegated && t.layout.usesRelays,
+	}
+	for _, member := range parents {
+		route.Parents = append(route.Parents, &wire.Parent{
+			Id: member.ID.Bytes(), Address: member.Address.String(), BootId: member.BootID,
+			IsLeader: !isDelegated && member.ID == descriptor.Leader,
+		})
+	}
+	return route
+}
+
+// computeFingerprint returns a nonzero hash of what a subscriber must learn at once: its parents,
+// their restarts, the preferred one, and whether this server may be cut off. A new leader can wait
+// for the next refresh, since any parent forwards floor requests.
+func (t *stream) computeFingerprint(parents []overlay.Member) (fingerprint uint64) {
+	for index, member := range parents {
+		hash := xxhash.Sum64(member.ID[:]) ^ member.BootID
+		if index == 0 {
+			hash *= 3
+		}
+		fingerprint += hash
+	}
+	if t.layout.mayBeCutOff {
+		fingerprint++
+	}
+	fingerprint <<= 2
+	switch {
+	case t.layout.usesRelays:
+		return fingerprint | 3
+	case len(t.layout.fanoutServers) > 0:
+		return fingerprint | 2
+	}
+	return fingerprint | 1
+}

@@ -1,0 +1,206 @@
+// Package forwarder is a server's part of the media tree. For each group with local subscribers it
+// keeps a stream, which takes frames from the talker (on a replica of the group) or from the
+// replicas (on any other server), and copies them to the subscribers. All of it is soft state.
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor/controller"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// ringChangeDelay combines the reactions to several membership changes.
+	ringChangeDelay = 20 * time.Millisecond
+	// handoverQuietTime is how long a subscriber that was told to move may take to do so.
+	handoverQuietTime = 2 * time.Second
+)
+
+// Stats holds gauges, and counters since the start of the server.
+type Stats struct {
+	StreamCount     int
+	SubscriberCount int
+	// FramesSent counts first transmissions of a frame to a handset.
+	FramesSent uint64
+	// JoinsAdmitted counts handsets that became listeners here, standby subscriptions excluded.
+	JoinsAdmitted uint64
+	JoinsRefused  uint64
+	NacksReceived uint64
+	// RepairsSent counts the datagrams that answered a NACK or repeated the start of a burst.
+	RepairsSent uint64
+}
+
+// GroupDescription is this server's part in one group.
+type GroupDescription struct {
+	// ListenerCount includes the relays and their children.
+	ListenerCount int `json:"listener_count"`
+	StandbyCount  int `json:"standby_count"`
+	ServerCount   int `json:"server_count"`
+	RelayCount    int `json:"relay_count"`
+	RelayedCount  int `json:"relayed_count"`
+	// FramesSent and JoinsAdmitted are as in Stats. They restart after streamRetention without subscribers.
+	FramesSent    uint64 `json:"frames_sent"`
+	JoinsAdmitted uint64 `json:"joins_admitted"`
+}
+
+// Service is the media forwarding of one server. It is not safe for concurrent use.
+type Service struct {
+	env        machine.Environment
+	endpoint   *transport.Endpoint
+	ring       *overlay.Overlay
+	host       *replica.Host
+	directory  *directory.Service
+	controller *controller.Service
+
+	streams       map[wire.ID]*stream
+	rangeStreams  map[wire.RangeID][]*stream
+	subscriptions map[*transport.Session][]*subscriber
+	// upstreamUsers lists the streams that are subscribed to each server.
+	upstreamUsers map[wire.ID][]*stream
+	// sourceSince is when each local replica became able to accept a talker's frames.
+	sourceSince     map[wire.RangeID]clock.Time
+	ringChangeTimer *clock.Timer
+	changedServers  map[wire.ID]bool
+	announcements   map[wire.ID]announcement
+
+	codec         fanout.Codec
+	bundle        wire.RelayBundle
+	bundleMessage []byte
+	repairBudget  repairBudget
+	stats         Stats
+}
+
+// New returns a service without streams.
+func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host, groups *directory.Service, floors *controller.Service) *Service {
+	s := &Service{
+		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, controller: floors,
+		streams:        map[wire.ID]*stream{},
+		rangeStreams:   map[wire.RangeID][]*stream{},
+		subscriptions:  map[*transport.Session][]*subscriber{},
+		upstreamUsers:  map[wire.ID][]*stream{},
+		announcements:  map[wire.ID]announcement{},
+		changedServers: map[wire.ID]bool{},
+		sourceSince:    map[wire.RangeID]clock.Time{},
+	}
+	s.ringChangeTimer = env.Scheduler.NewTimer(s.updateAffectedStreams)
+	ring.OnMemberChange(func(server wire.ID) {
+		s.changedServers[server] = true
+		s.ringChangeTimer.ResetIfEarlier(env.Scheduler.Now().Add(ringChangeDelay))
+	})
+	host.OnRangeChange(s.handleRangeChange)
+	groups.OnGroupChange(func(group wire.ID) {
+		if changed := s.streams[group]; changed != nil {
+			changed.scheduleUpdate()
+		}
+	})
+	endpoint.OnClosed(s.handleSessionClosed)
+	transport.HandleProto(endpoint, wire.KindSubscribe, transport.FromAnyone, s.handleSubscribe)
+	transport.HandleProto(endpoint, wire.KindAuthorizeRequest, transport.FromServers, s.handleAuthorizeRequest)
+	transport.HandleProto(endpoint, wire.KindAuthorizeReply, transport.FromServers, s.handleAuthorizeReply)
+	transport.HandleProto(endpoint, wire.KindBurstHint, transport.FromServers, s.handleBurstHint)
+	endpoint.Handle(wire.KindTalk, transport.FromAnyone, s.handleTalk)
+	fanout.HandleRange(endpoint, wire.KindNack, transport.FromAnyone, s.handleNack)
+	fanout.HandleRange(endpoint, wire.KindBurstAck, transport.FromAnyone, s.handleBurstAck)
+	s.registerUpstreamHandlers()
+	s.registerAnnouncementHandlers()
+	return s
+}
+
+// Stats returns the gauges and counters.
+func (s *Service) Stats() Stats {
+	s.stats.StreamCount = len(s.streams)
+	return s.stats
+}
+
+// DescribeGroup returns this server's part in a group.
+func (s *Service) DescribeGroup(group wire.ID) (description GroupDescription) {
+	described := s.streams[group]
+	if described == nil {
+		return description
+	}
+	description.FramesSent, description.JoinsAdmitted = described.framesSent, described.joinsAdmitted
+	for _, child := range described.subscribers {
+		switch {
+		case child.isServer:
+			description.ServerCount++
+		case child.mode == fanout.ModeStandby:
+			description.StandbyCount++
+		case child.mode != fanout.ModeNone:
+			description.ListenerCount++
+		}
+		description.RelayCount += min(len(child.children), 1)
+		description.RelayedCount += len(child.children)
+	}
+	return description
+}
+
+// IsIdle reports whether every subscriber that should move to another server has done so or has
+// stopped answering. A stopping or draining server waits for it.
+func (s *Service) IsIdle() bool {
+	if s.ringChangeTimer.IsArmed() {
+		return false
+	}
+	for _, candidate := range s.streams {
+		for _, child := range candidate.subscribers {
+			if s.env.Scheduler.Since(max(child.lastHeard, candidate.layoutChangedAt)) < handoverQuietTime &&
+				!slices.ContainsFunc(candidate.assignParents(child), s.isSelf) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *Service) isSelf(member overlay.Member) bool { return member.ID == s.ring.SelfID() }
+
+// getSourceTime returns since when the local replica of a range can authorize members and talkers,
+// or zero if there is none that can.
+func (s *Service) getSourceTime(rangeID wire.RangeID) clock.Time {
+	if local := s.host.GetRange(rangeID); local == nil || !local.IsCurrent() {
+		delete(s.sourceSince, rangeID)
+	} else if s.sourceSince[rangeID] == 0 {
+		s.sourceSince[rangeID] = s.env.Scheduler.Now()
+	}
+	return s.sourceSince[rangeID]
+}
+
+// updateAffectedStreams updates the streams that use a changed server. A layout costs a pass over
+// the ring, so the others wait for their periodic update or, if empty, for their next subscriber.
+func (s *Service) updateAffectedStreams() {
+	isReplicaChanged := func(replica overlay.Replica) bool { return s.changedServers[replica.Server] }
+	isMemberChanged := func(member overlay.Member) bool { return s.changedServers[member.ID] }
+	var affected []*stream
+	for _, t := range s.streams {
+		if (len(t.subscribers) > 0 || t.upstream != nil) && (s.changedServers[s.ring.SelfID()] ||
+			slices.ContainsFunc(t.layout.descriptor.Replicas, isReplicaChanged) || slices.ContainsFunc(t.layout.fanoutServers, isMemberChanged)) {
+			affected = append(affected, t)
+		}
+	}
+	clear(s.changedServers)
+	slices.SortFunc(affected, func(a, b *stream) int { return a.group.Compare(b.group) })
+	for _, t := range affected {
+		t.scheduleUpdate()
+	}
+}
+
+func (s *Service) handleRangeChange(rangeID wire.RangeID) {
+	s.getSourceTime(rangeID)
+	for _, changed := range s.rangeStreams[rangeID] {
+		changed.scheduleUpdate()
+	}
+}
+
+func (s *Service) handleSessionClosed(session *transport.Session) {
+	for _, child := range slices.Clone(s.subscriptions[session]) {
+		child.stream.removeSubscriber(child)
+	}
+}

@@ -1,0 +1,140 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// updateInterval bounds the delay of the changes that no observer reports.
+	updateInterval = 2 * time.Second
+	// subscriptionTimeout is three refresh intervals with their jitter.
+	subscriptionTimeout = 4 * fanout.RefreshInterval
+	// upstreamRetention keeps the frames coming between the joins that one server admits.
+	upstreamRetention = time.Second
+	// streamRetention is how long a stream that has had listeners keeps its counters without any.
+	streamRetention = 10 * time.Minute
+)
+
+// stream is one group on this server.
+type stream struct {
+	service *Service
+	group   wire.ID
+	rangeID wire.RangeID
+	timer   *clock.Timer
+
+	// sourceSince is nonzero if a local replica lets this server accept the talker's frames.
+	sourceSince     clock.Time
+	definition      definition
+	layout          layout
+	layoutChangedAt clock.Time
+
+	subscribers []*subscriber
+	emptySince  clock.Time
+	buffer      fanout.Buffer
+	burst       burstState
+	nacks       nackCounter
+
+	// upstream is the subscription to the replicas or to fan-out servers, or nil if no subscriber needs one.
+	upstream         *fanout.Receiver
+	upstreamNeededAt clock.Time
+	// requiresReplicas keeps upstream from using fan-out servers.
+	requiresReplicas bool
+	checks           membershipChecks
+	// talker is the handset or entry server whose frames were last passed upstream.
+	talker *transport.Session
+
+	authorizeTimer *clock.Timer
+	announceTimer  *clock.Timer
+	hintTimer      *clock.Timer
+
+	framesSent, joinsAdmitted uint64
+}
+
+func (s *Service) getOrCreateStream(group wire.ID) *stream {
+	if existing := s.streams[group]; existing != nil {
+		return existing
+	}
+	created := &stream{service: s, group: group, rangeID: group.Range(s.ring.RangeCount()), emptySince: s.env.Scheduler.Now()}
+	created.timer = s.env.Scheduler.AfterFunc(updateInterval, created.update)
+	created.authorizeTimer = s.env.Scheduler.NewTimer(created.requestAuthorization)
+	created.announceTimer = s.env.Scheduler.NewTimer(created.repeatBurstStart)
+	created.hintTimer = s.env.Scheduler.NewTimer(created.sendBurstHints)
+	s.streams[group] = created
+	s.rangeStreams[created.rangeID] = append(s.rangeStreams[created.rangeID], created)
+	created.refreshRole()
+	return created
+}
+
+func (t *stream) getTime() clock.Time { return t.service.env.Scheduler.Now() }
+
+func (t *stream) isSource() bool { return t.sourceSince != 0 }
+
+func (t *stream) scheduleUpdate() { t.timer.ResetAfter(0) }
+
+// refreshRole reads the local replica and the ring.
+func (t *stream) refreshRole() {
+	t.sourceSince = t.service.getSourceTime(t.rangeID)
+	if t.isSource() {
+		t.setDefinition(t.service.buildAuthorizeReply(t.group, nil))
+	}
+	if current := t.computeLayout(); !current.isEqual(t.layout) {
+		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
+		t.layout, t.layoutChangedAt = current, t.getTime()
+		for _, child := range t.subscribers {
+			if (isUrgent || child.useHomeServer || hasLostReplica && child.isServer) && child.routeFingerprint != 0 && child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
+				child.requestRefresh()
+			}
+		}
+	}
+}
+
+// update reacts to changes of the range, the group and the ring, and expires soft state.
+func (t *stream) update() {
+	now := t.getTime()
+	// Aligned deadlines let one wake-up of the server serve all of its streams.
+	t.timer.ResetAt(now - now%clock.Time(updateInterval) + clock.Time(updateInterval))
+	t.refreshRole()
+	for _, child := range slices.Backward(t.subscribers) {
+		if now.Sub(child.lastHeard) > subscriptionTimeout {
+			t.removeSubscriber(child)
+		} else {
+			child.sendDueNotice(now)
+		}
+	}
+	t.updateUpstream()
+	t.admitSubscribers()
+	t.offerRelays()
+	if len(t.subscribers) > 0 || t.upstream != nil {
+		return
+	}
+	if removeAt := t.emptySince.Add(streamRetention); t.joinsAdmitted > 0 && now < removeAt {
+		t.buffer, t.talker = fanout.Buffer{}, nil
+		t.timer.ResetAt(removeAt)
+	} else {
+		t.close()
+	}
+}
+
+func (t *stream) close() {
+	t.timer.Stop()
+	t.authorizeTimer.Stop()
+	t.announceTimer.Stop()
+	t.hintTimer.Stop()
+	delete(t.service.streams, t.group)
+	removeElement(t.service.rangeStreams, t.rangeID, t)
+}
+
+// removeElement removes one occurrence of element from the list under key, and an empty list.
+func removeElement[K, V comparable](lists map[K][]V, key K, element V) {
+	index := slices.Index(lists[key], element)
+	lists[key] = slices.Delete(lists[key], index, index+1)
+	if len(lists[key]) == 0 {
+		delete(lists, key)
+	}
+}

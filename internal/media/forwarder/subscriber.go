@@ -1,0 +1,259 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// maxSubscriberCount bounds the subscriptions of a server. Further joins are refused as overloaded.
+	maxSubscriberCount = 200_000
+	// warmUpDuration is how long listeners take to subscribe to a new or restarted replica.
+	warmUpDuration = 2500 * time.Millisecond
+	// A RouteChanged notice is repeated until the subscriber refreshes, at intervals that grow by
+	// routeNoticeInterval.
+	routeNoticeInterval = 150 * time.Millisecond
+	routeNoticeCount    = 8
+)
+
+// subscriber is one session's subscription to one stream.
+type subscriber struct {
+	// The fields that every batch reads come first, to share cache lines.
+	session *transport.Session
+	id      wire.ID
+	// mode is in force; it is ModeNone until the subscriber is authorized.
+	mode              wire.SubscribeMode
+	isServer          bool
+	acknowledgedToken uint64
+	relayState
+
+	stream *stream
+	index  int
+
+	requestedMode wire.SubscribeMode
+	site          string
+	useHomeServer bool
+	nonce         int64
+	nonceBootID   uint64
+	lastHeard     clock.Time
+	isReplyDue    bool
+	isCounted     bool
+	// isEntry marks a server that takes frames and verdicts from this one instead of the replicas.
+	isEntry bool
+	// authorizedVersion is the version of the group that listed the handset as a member.
+	authorizedVersion uint64
+	nextAuthorizeAt   clock.Time
+	authorizeCount    int
+
+	routeFingerprint uint64
+	remainingNotices int
+	nextNotice       clock.Time
+	repairQuota      repairQuota
+}
+
+func (s *Service) findSubscriber(session *transport.Session, group wire.ID) *subscriber {
+	for _, child := range s.subscriptions[session] {
+		if child.stream.group == group {
+			return child
+		}
+	}
+	return nil
+}
+
+func (s *Service) handleSubscribe(session *transport.Session, request *wire.Subscribe) {
+	group := wire.ParseID(request.Group)
+	if group.IsZero() || request.Mode < fanout.ModeNone || request.Mode > fanout.ModeAll || len(request.Site) > identity.MaxNameLength {
+		s.endpoint.CountDrop(transport.DropMalformed)
+		return
+	}
+	child := s.findSubscriber(session, group)
+	if child == nil && request.Mode != fanout.ModeNone {
+		child = s.addSubscriber(session, group, request)
+	}
+	switch {
+	case child == nil || child.isReordered(request.Nonce):
+	case request.Mode == fanout.ModeNone:
+		child.stream.removeSubscriber(child)
+	default:
+		child.stream.applyRequest(child, request)
+	}
+}
+
+// isReordered reports whether a newer request has been processed. A server's session survives a
+// restart of that server and of its clock, so nonces are comparable only within one boot ID.
+func (c *subscriber) isReordered(nonce int64) bool {
+	return nonce < c.nonce && c.nonceBootID == c.getBootID()
+}
+
+// getBootID returns zero for a handset.
+func (c *subscriber) getBootID() uint64 {
+	member, _ := c.stream.service.ring.GetMember(c.id)
+	return member.BootID
+}
+
+// addSubscriber returns nil if this server takes no further subscription of the session.
+func (s *Service) addSubscriber(session *transport.Session, group wire.ID, request *wire.Subscribe) *subscriber {
+	peer := session.Peer()
+	if s.stats.SubscriberCount >= maxSubscriberCount || !peer.IsServer() && len(s.subscriptions[session]) >= fanout.MaxGroupsPerHandset {
+		s.sendRefusal(session, group, request.Nonce, wire.Reason_REASON_OVERLOADED)
+		return nil
+	}
+	if s.ring.Self().State != overlay.StateActive && s.host.GetRange(group.Range(s.ring.RangeCount())) == nil {
+		if !peer.IsServer() && request.Mode == fanout.ModeAll {
+			s.getOrCreateStream(group).sendRedirect(session, request)
+		}
+		return nil
+	}
+	parent := s.getOrCreateStream(group)
+	if peer.IsServer() && !parent.removeEarlierSubscription(peer.ID, request.Nonce) {
+		return nil
+	}
+	if len(parent.subscribers) == 0 {
+		parent.refreshRole()
+		parent.timer.ResetIfEarlier(parent.getTime().Add(updateInterval))
+	}
+	child := &subscriber{session: session, stream: parent, id: peer.ID, isServer: peer.IsServer(), index: len(parent.subscribers)}
+	parent.subscribers = append(parent.subscribers, child)
+	s.subscriptions[session] = append(s.subscriptions[session], child)
+	s.stats.SubscriberCount++
+	return child
+}
+
+// removeEarlierSubscription ends a server's subscription on another session, which would get a second
+// copy of each frame. Two servers can have one session in each direction. It reports false if that
+// subscription is the newer one.
+func (t *stream) removeEarlierSubscription(server wire.ID, nonce int64) bool {
+	for _, child := range t.subscribers {
+		if child.id == server {
+			if child.isReordered(nonce) {
+				return false
+			}
+			t.removeSubscriber(child)
+			break
+		}
+	}
+	return true
+}
+
+// removeSubscriber moves the last subscriber to the index of child.
+func (t *stream) removeSubscriber(child *subscriber) {
+	child.leaveRelay()
+	child.releaseChildren()
+	lastIndex := len(t.subscribers) - 1
+	t.subscribers[child.index], t.subscribers[lastIndex].index = t.subscribers[lastIndex], child.index
+	t.subscribers = slices.Delete(t.subscribers, lastIndex, lastIndex+1)
+	t.emptySince = t.getTime()
+	removeElement(t.service.subscriptions, child.session, child)
+	t.service.stats.SubscriberCount--
+}
+
+func (s *Service) sendRefusal(session *transport.Session, group wire.ID, nonce int64, reason wire.Reason) {
+	s.stats.JoinsRefused++
+	session.SendProto(wire.KindSubscribeReply, &wire.SubscribeReply{Group: group.Bytes(), Nonce: nonce, Refusal: reason})
+}
+
+// sendRedirect names the replicas to a handset that joins through a server which is leaving.
+func (t *stream) sendRedirect(session *transport.Session, request *wire.Subscribe) {
+	t.refreshRole()
+	session.SendProto(wire.KindSubscribeReply, &wire.SubscribeReply{
+		Group: request.Group, Nonce: request.Nonce, Route: t.buildRoute(t.listReplicas(request.Site), false),
+		BootId: t.service.ring.Self().BootID, ObservedAddress: session.RemoteAddress().String(),
+	})
+}
+
+func (t *stream) applyRequest(child *subscriber, request *wire.Subscribe) {
+	child.requestedMode, child.site, child.useHomeServer = request.Mode, request.Site, request.UseHomeServer
+	child.nonce, child.lastHeard, child.isReplyDue, child.remainingNotices = request.Nonce, t.getTime(), true, 0
+	child.nonceBootID = child.getBootID()
+	t.applyRelayRequest(child, request)
+	child.isEntry = child.isServer && request.IsEntry
+	if (t.upstream == nil || child.isEntry && t.usesFanoutServers()) && t.needsUpstream(child) {
+		t.updateUpstream()
+	}
+	t.admitSubscriber(child)
+}
+
+// admitSubscribers continues every admission that was waiting, and checks memberships again
+// after a change of the group.
+func (t *stream) admitSubscribers() {
+	for _, child := range slices.Backward(t.subscribers) {
+		t.admitSubscriber(child)
+	}
+}
+
+// admitSubscriber starts delivery once child is authorized, and replies once this server receives
+// the group's frames and has validated the address of child. It may remove child.
+func (t *stream) admitSubscriber(child *subscriber) {
+	if !child.isServer && !t.authorizeHandset(child) {
+		return
+	}
+	if child.mode != child.requestedMode {
+		t.changeMode(child)
+	}
+	if child.isReplyDue && !child.session.IsValidatingAddress() && (child.isServer && !child.isEntry || t.canDeliver()) {
+		child.isReplyDue = false
+		t.sendReply(child)
+	}
+}
+
+func (t *stream) changeMode(child *subscriber) {
+	previousMode := child.mode
+	child.mode = child.requestedMode
+	if child.mode != fanout.ModeStandby && !child.isServer && !child.isCounted {
+		child.isCounted = true
+		t.joinsAdmitted++
+		t.service.stats.JoinsAdmitted++
+	}
+	if child.mode > previousMode && t.isBurstFor(child) {
+		t.sendBacklog(child, 0, 0)
+	}
+	if previousMode == fanout.ModeStandby && child.mode == fanout.ModeAll {
+		if parents := t.assignParents(child); len(parents) > 0 && !t.service.isSelf(parents[0]) {
+			t.service.ring.Suspect(parents[0].ID)
+		}
+	}
+}
+
+func (t *stream) sendReply(child *subscriber) {
+	parents := t.assignParents(child)
+	child.routeFingerprint = t.computeFingerprint(parents)
+	warmUp := warmUpDuration
+	var groupVersion *uint64
+	if t.isSource() || child.isEntry {
+		groupVersion = &t.definition.version
+	}
+	if t.isSource() {
+		warmUp = max(t.sourceSince.Add(warmUpDuration).Sub(t.getTime()), 0)
+	}
+	child.session.SendProto(wire.KindSubscribeReply, &wire.SubscribeReply{
+		Group: t.group.Bytes(), Nonce: child.nonce, Mode: child.mode, Route: t.buildRoute(parents, t.isDelegated(child)),
+		BootId: t.service.ring.Self().BootID, WarmUpMs: uint32(warmUp.Milliseconds()),
+		ObservedAddress: child.session.RemoteAddress().String(), IsRelayed: child.relay != nil, GroupVersion: groupVersion,
+		MayBeCutOff: t.isDelegated(child) && t.layout.mayBeCutOff, IsStalling: t.service.env.Scheduler.IsStalling(),
+	})
+}
+
+// requestRefresh makes the subscriber send a Subscribe, whose reply tells it what has changed.
+func (c *subscriber) requestRefresh() {
+	c.remainingNotices, c.nextNotice = routeNoticeCount, 0
+	c.sendDueNotice(c.stream.getTime())
+}
+
+func (c *subscriber) sendDueNotice(now clock.Time) {
+	if c.remainingNotices == 0 {
+		return
+	}
+	if now >= c.nextNotice {
+		c.remainingNotices--
+		c.nextNotice = now.Add(routeNoticeInterval * time.Duration(routeNoticeCount-c.remainingNotices))
+		c.session.SendProto(wire.KindRouteChanged, &wire.RouteChanged{Group: c.stream.group.Bytes()})
+	}
+	c.stream.timer.ResetIfEarlier(c.nextNotice)
+}

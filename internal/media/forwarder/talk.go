@@ -1,0 +1,62 @@
+package forwarder
+
+import (
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
+)
+
+// handleTalk accepts a talker's frames if a local replica shows its grant. A server without a
+// replica passes them to one.
+func (s *Service) handleTalk(session *transport.Session, message []byte) {
+	now := s.env.Scheduler.Now()
+	batch, err := s.codec.Decode(now, session, message)
+	if err != nil || len(message) > transport.MaxUnfragmentedSize {
+		s.endpoint.CountDrop(transport.DropMalformed)
+		return
+	}
+	peer := session.Peer()
+	if !peer.IsServer() && peer.Name != string(batch.Talker) {
+		s.endpoint.CountDrop(transport.DropUnauthorized)
+		return
+	}
+	t := s.streams[batch.Group]
+	if t == nil {
+		return
+	}
+	if !t.isSource() {
+		if child := s.findSubscriber(session, batch.Group); child != nil && (child.authorizedVersion != 0 || child.isEntry) && t.upstream != nil {
+			t.passUpstream(session, batch)
+		}
+		return
+	}
+	grantee, expiryLimit := s.controller.AuthorizeTalker(batch.Group, batch.Token, batch.Talker)
+	if grantee == nil {
+		s.endpoint.CountDrop(transport.DropUnauthorized)
+		return
+	}
+	batch.Priority = uint8(grantee.Priority)
+	expiryLimit = min(expiryLimit, now.Add(floor.GetFrameLifetime(grantee)))
+	for index := range batch.Frames {
+		batch.Frames[index].Expiry = min(batch.Frames[index].Expiry, expiryLimit)
+	}
+	t.forwardFrames(t.buffer.Insert(now, batch, fanout.FromTalker), fanout.FromTalker, batch.Flags)
+	if batch.Flags&wire.BatchRequestsAck != 0 {
+		ack := wire.FrameRange{Group: batch.Group, Token: batch.Token, First: batch.FirstSequence, End: batch.EndSequence()}
+		if batch.Flags&wire.BatchEndsBurst != 0 {
+			ack.End++
+		}
+		fanout.SendRange(session, wire.KindTalkAck, ack)
+	}
+}
+
+func (t *stream) passUpstream(talker *transport.Session, batch *wire.FrameBatch) {
+	t.talker = talker
+	t.upstream.SelectTalkTargets(1, batch.Flags&wire.BatchRequestsAck != 0, func(session *transport.Session, isFailover bool) {
+		if isFailover {
+			batch.Flags |= wire.BatchRequestsAck
+		}
+		session.Send(wire.KindTalk, t.service.codec.Encode(batch))
+	})
+}

@@ -1,0 +1,170 @@
+package forwarder
+
+import (
+	"net/netip"
+	"slices"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
+)
+
+// upstreamConnector implements fanout.Connector for one stream with the overlay's sessions.
+type upstreamConnector struct{ stream *stream }
+
+func (c upstreamConnector) Connect(server wire.ID, _ netip.AddrPort) {
+	service := c.stream.service
+	service.upstreamUsers[server] = append(service.upstreamUsers[server], c.stream)
+	service.ring.Watch(server)
+}
+
+func (c upstreamConnector) Disconnect(server wire.ID) {
+	removeElement(c.stream.service.upstreamUsers, server, c.stream)
+	c.stream.service.ring.Unwatch(server)
+}
+
+func (c upstreamConnector) GetSession(server wire.ID) *transport.Session {
+	return c.stream.service.ring.GetSession(server)
+}
+
+func (s *Service) registerUpstreamHandlers() {
+	s.endpoint.Handle(wire.KindFrames, transport.FromServers, s.codec.NewFramesHandler(s.env.Scheduler, s.endpoint, s.receiveUpstreamBatch))
+	transport.HandleProto(s.endpoint, wire.KindSubscribeReply, transport.FromServers, s.handleUpstreamReply)
+	transport.HandleProto(s.endpoint, wire.KindRouteChanged, transport.FromServers, func(session *transport.Session, notice *wire.RouteChanged) {
+		if t := s.findUpstreamUser(wire.ParseID(notice.Group)); t != nil {
+			t.upstream.RefreshParent(session.Peer().ID)
+		}
+	})
+	fanout.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
+		if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
+			t.upstream.RecordTalkAck(session.Peer().ID, ack.End, session.RoundTripTime())
+			fanout.SendRange(t.talker, wire.KindTalkAck, ack)
+		}
+	})
+	s.endpoint.OnEstablished(func(session *transport.Session) { s.refreshUpstreamUsers(session.Peer().ID) })
+	s.ring.OnMemberChange(s.refreshUpstreamUsers)
+}
+
+// refreshUpstreamUsers ends the backoff toward a server that may have become reachable.
+func (s *Service) refreshUpstreamUsers(server wire.ID) {
+	for _, t := range s.upstreamUsers[server] {
+		t.upstream.RefreshParent(server)
+		t.endAuthorizationBackoff()
+	}
+}
+
+// findUpstreamUser returns the group's stream if it has an upstream subscription, or else nil.
+func (s *Service) findUpstreamUser(group wire.ID) *stream {
+	if t := s.streams[group]; t != nil && t.upstream != nil {
+		return t
+	}
+	return nil
+}
+
+// needsUpstream reports whether child needs frames or membership checks from other replicas.
+// Replicas do not bridge for each other, since two that did would never stop.
+func (t *stream) needsUpstream(child *subscriber) bool {
+	if child.isServer && !child.isEntry {
+		return child.requestedMode == fanout.ModeAll && t.isSource() && !t.layout.descriptor.HasReplica(child.id)
+	}
+	return !t.isSource() || child.requestedMode != fanout.ModeSource
+}
+
+// canDeliver reports whether frames of the group reach this server. One that is cut off from the
+// replicas stops answering, so that its listeners use their standby.
+func (t *stream) canDeliver() bool {
+	return t.isSource() || t.upstream != nil && t.upstream.State() == fanout.Joined && t.layout.liveCount > 0
+}
+
+// updateUpstream starts, redirects or ends the upstream subscription.
+func (t *stream) updateUpstream() {
+	isNeeded := slices.ContainsFunc(t.subscribers, t.needsUpstream)
+	if isNeeded {
+		t.upstreamNeededAt = t.getTime()
+	}
+	switch {
+	case t.upstream == nil && isNeeded:
+		t.upstream = fanout.NewReceiver(t.service.env, fanout.SubscriptionConfig{
+			Group: t.group, Self: t.service.ring.SelfID(), Connector: upstreamConnector{t},
+			Discover: func(int) { t.subscribeToReplicas() },
+			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) {
+				request.Site, request.IsEntry = t.service.ring.Self().Site, t.usesFanoutServers()
+			},
+			OnChange: t.admitSubscribers,
+		}, &t.buffer)
+		t.offerLocalRoute()
+	case t.upstream == nil:
+	case t.getTime().Sub(t.upstreamNeededAt) > upstreamRetention:
+		t.upstream.Close()
+		t.upstream, t.requiresReplicas, t.checks = nil, false, membershipChecks{}
+	default:
+		t.offerLocalRoute()
+	}
+}
+
+func (t *stream) offerLocalRoute() {
+	if parents := t.selectFanoutParents(); parents != nil {
+		t.upstream.OfferRoute(t.buildRoute(parents, true))
+	} else {
+		t.upstream.OfferRoute(t.buildRoute(t.listReplicas(t.service.ring.Self().Site), false))
+	}
+}
+
+// subscribeToReplicas makes the replicas the parents for as long as the subscription lasts.
+func (t *stream) subscribeToReplicas() {
+	t.requiresReplicas = true
+	t.offerLocalRoute()
+}
+
+// usesFanoutServers reports whether the upstream subscription is that of an entry server.
+func (t *stream) usesFanoutServers() bool { return t.upstream.Route().GetDelegated() }
+
+// selectFanoutParents returns a fan-out server and a standby if this server only admits handsets to
+// an announced group, and otherwise nil. A server that is or was the parent of an entry server
+// stays with the replicas, so differing views of the ring cause no cycle.
+func (t *stream) selectFanoutParents() []overlay.Member {
+	announced, isAnnounced := t.service.announcements[t.group]
+	if !isAnnounced || announced.isExpired(t.getTime()) || t.requiresReplicas || t.isSource() {
+		return nil
+	}
+	candidates := t.service.ListFanoutServers(t.group, max(announced.memberCount, t.definition.memberCount))
+	t.requiresReplicas = slices.ContainsFunc(candidates, t.service.isSelf) || slices.ContainsFunc(t.layout.replicas, t.service.isSelf) ||
+		slices.ContainsFunc(t.subscribers, func(child *subscriber) bool { return child.isEntry })
+	self := t.service.ring.Self()
+	primary, _ := selectServer(candidates, self.ID, wire.ID{}, func(site string) bool { return site == self.Site })
+	standby, hasStandby := selectServer(candidates, self.ID, primary.ID, func(site string) bool { return site != primary.Site })
+	if t.requiresReplicas || !hasStandby {
+		return nil
+	}
+	return []overlay.Member{primary, standby}
+}
+
+func (t *stream) hasUpstreamSession() bool {
+	return slices.ContainsFunc(t.upstream.Route().GetParents(), func(parent *wire.Parent) bool {
+		session := t.service.ring.GetSession(wire.ParseID(parent.Id))
+		return session != nil && session.IsEstablished()
+	})
+}
+
+func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.SubscribeReply) {
+	t := s.findUpstreamUser(wire.ParseID(reply.Group))
+	if t == nil {
+		return
+	}
+	if t.usesFanoutServers() {
+		reply.Route = nil // It names the replicas.
+	}
+	if t.upstream.HandleReply(session.Peer().ID, reply) && reply.GroupVersion != nil {
+		t.noteGroupVersion(*reply.GroupVersion)
+		t.admitSubscribers()
+	}
+}
+
+func (s *Service) receiveUpstreamBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
+	t := s.findUpstreamUser(batch.Group)
+	if t != nil {
+		t.forwardFrames(t.upstream.HandleBatch(session, batch, fanout.FromParent), fanout.FromParent, batch.Flags)
+	}
+	return t != nil
+}

@@ -1,0 +1,192 @@
+// Package playout is the adaptive jitter buffer: it decides when each received frame is played.
+package playout
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
+)
+
+const (
+	// maxDelay is the age at which a frame is played even though its predecessor is missing.
+	maxDelay = fanout.PlayoutDeadline - wire.FrameDuration
+	// After a stall of this process, the first playable frame is always close to its deadline, where an
+	// unusual error of the estimated capture time would make it late. stalledDeadline then applies.
+	stalledDeadline = fanout.PlayoutDeadline - 15*time.Millisecond
+	// maxPause is the longest that a missing frame delays a later one that has arrived. It keeps
+	// the gap below the 200 ms that are promised during planned changes.
+	maxPause = 190 * time.Millisecond
+	// safeDelay is the delay from which any frame that meets its deadline also meets maxPause.
+	safeDelay = fanout.PlayoutDeadline + wire.FrameDuration - maxPause
+	// maxTargetDelay leaves time before the deadline for a timer that fires late on a busy device.
+	maxTargetDelay = 280 * time.Millisecond
+	// adaptationStep is the most that the delay changes per frame.
+	adaptationStep = 3 * time.Millisecond
+	// reorderAllowance lets the first datagram of a long retransmission arrive after the second.
+	reorderAllowance = 15 * time.Millisecond
+	// repairAllowance is added to a round trip for the time until a loss is noticed.
+	repairAllowance = 25 * time.Millisecond
+)
+
+// Path describes the network path of a burst.
+type Path interface {
+	// ArrivalDelay returns the age by which nearly every frame arrives unless it is lost.
+	ArrivalDelay() time.Duration
+	// RepairTime returns how long one retransmission takes.
+	RepairTime() time.Duration
+	// SetWaitLimit says at what age playback stops waiting for a missing frame.
+	SetWaitLimit(age time.Duration)
+}
+
+// Output receives what a Player plays. Its methods may call Player.Close.
+type Output interface {
+	StartBurst(burst *wire.FrameBatch)
+	PlayFrame(token uint64, frame *fanout.Slot)
+	EndBurst(token uint64)
+}
+
+// Player plays the frames of a fanout.Buffer in order and at most once.
+//
+// A burst starts as soon as jitter permits. Its delay then grows until one retransmission fits
+// without a pause. A missing frame is awaited until its deadline, or for maxPause.
+type Player struct {
+	scheduler *clock.Scheduler
+	buffer    *fanout.Buffer
+	// path is nil if frames are played as soon as they are in order.
+	path      Path
+	output    Output
+	timer     *clock.Timer
+	createdAt clock.Time
+	isClosed  bool
+
+	token        uint64
+	isPlaying    bool
+	nextSequence uint32
+	delay        time.Duration
+	pauseEnd     clock.Time
+}
+
+// NewPlayer returns an idle player. With a nil path it adds no delay, for an output that has its
+// own jitter buffer.
+func NewPlayer(scheduler *clock.Scheduler, buffer *fanout.Buffer, path Path, output Output) *Player {
+	p := &Player{scheduler: scheduler, buffer: buffer, path: path, output: output, createdAt: scheduler.Now()}
+	// An earlier player of the same buffer may have played what is in it.
+	p.token, p.nextSequence = buffer.Burst().Token, buffer.NextSequence()
+	p.timer = scheduler.NewTimer(p.Advance)
+	return p
+}
+
+// Close stops the player without a further call to its output.
+func (p *Player) Close() {
+	p.isClosed = true
+	p.timer.Stop()
+}
+
+// Advance plays what is due. Call it after each insertion into the buffer.
+func (p *Player) Advance() {
+	for !p.isClosed {
+		if next := p.step(p.scheduler.Now()); next == clock.Never {
+			p.timer.Stop()
+			return
+		} else if next > p.scheduler.Now() {
+			p.timer.ResetAt(next)
+			return
+		}
+	}
+}
+
+// step makes at most one call to the output and returns now, or else returns when one is due.
+func (p *Player) step(now clock.Time) clock.Time {
+	if token := p.buffer.Burst().Token; token != p.token {
+		if p.isPlaying {
+			return p.endBurstAt(now, now)
+		}
+		p.token, p.nextSequence = token, 0
+	}
+	frame := p.buffer.FindPlayable(now, p.nextSequence)
+	switch {
+	case frame == nil && !p.isPlaying:
+		return clock.Never
+	case frame == nil:
+		return p.endBurstAt(now, p.computeEndTime(now))
+	case !p.isPlaying:
+		p.startBurst(now, frame)
+		return now
+	case now.Sub(frame.Capture) >= stalledDeadline && p.scheduler.HasStalled(fanout.PlayoutDeadline):
+		p.nextSequence = frame.Sequence + 1
+		return now
+	}
+	dueAt := frame.Capture.Add(p.delay)
+	if frame.Arrival < p.pauseEnd {
+		// A corrected clock offset can make consecutive capture times jump.
+		dueAt = min(dueAt, p.pauseEnd)
+	}
+	if frame.Sequence != p.nextSequence {
+		dueAt = min(frame.Capture.Add(maxDelay), max(p.pauseEnd, frame.Arrival.Add(reorderAllowance)))
+	} else if p.mayPauseTooLong(now, frame) {
+		dueAt = max(dueAt, frame.Capture.Add(safeDelay))
+	}
+	dueAt = min(dueAt, frame.Expiry.Add(-wire.FrameDuration))
+	if now < dueAt {
+		return dueAt
+	}
+	p.nextSequence, p.pauseEnd = frame.Sequence+1, now.Add(maxPause)
+	p.adaptDelay(max(dueAt, frame.Arrival).Sub(frame.Capture))
+	p.output.PlayFrame(p.token, frame)
+	return now
+}
+
+// mayPauseTooLong reports whether the successor of frame is missing on a path whose repairs can
+// exceed maxPause. Holding frame back then divides that pause in two.
+func (p *Player) mayPauseTooLong(now clock.Time, frame *fanout.Slot) bool {
+	if p.path == nil || p.delay >= safeDelay || 3*p.path.RepairTime() < maxPause || p.buffer.HasEnded() && frame.Sequence+1 == p.buffer.NextSequence() {
+		return false
+	}
+	successor := p.buffer.FindPlayable(now, frame.Sequence+1)
+	return successor == nil || successor.Sequence != frame.Sequence+1
+}
+
+func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {
+	p.isPlaying, p.pauseEnd = true, clock.Never
+	if p.path != nil {
+		p.delay = min(p.path.ArrivalDelay(), maxTargetDelay)
+	}
+	// A late entrant neither waits for earlier frames nor starts with ones that are about to expire.
+	if first.Sequence > p.nextSequence && first.Capture.Add(-time.Duration(first.Sequence)*wire.FrameDuration) < p.createdAt && p.nextSequence == 0 {
+		for frame := first; frame != nil && (frame == first || now.Sub(frame.Capture) >= p.delay); frame = p.buffer.FindPlayable(now, frame.Sequence+1) {
+			p.nextSequence = frame.Sequence
+		}
+	}
+	p.output.StartBurst(p.buffer.Burst())
+}
+
+// adaptDelay moves from the delay that the latest frame had toward the target.
+func (p *Player) adaptDelay(current time.Duration) {
+	if p.path != nil {
+		target := min(p.path.ArrivalDelay()+p.path.RepairTime()+repairAllowance, maxTargetDelay)
+		p.delay = min(max(target, current-adaptationStep), current+adaptationStep, maxDelay)
+		p.path.SetWaitLimit(min(p.delay+maxPause-wire.FrameDuration, fanout.PlayoutDeadline))
+	}
+}
+
+// computeEndTime returns when the burst is over if no further frame arrives.
+func (p *Player) computeEndTime(now clock.Time) clock.Time {
+	switch {
+	case !p.buffer.HasEnded():
+		return p.buffer.LastArrival().Add(fanout.BurstTimeout)
+	case p.nextSequence < p.buffer.NextSequence():
+		return p.buffer.LastArrival().Add(fanout.PlayoutDeadline)
+	}
+	return now
+}
+
+func (p *Player) endBurstAt(now, endTime clock.Time) clock.Time {
+	if now < endTime {
+		return endTime
+	}
+	p.isPlaying = false
+	p.output.EndBurst(p.token)
+	return now
+}

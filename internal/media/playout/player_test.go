@@ -1,0 +1,135 @@
+package playout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
+)
+
+const (
+	startTime    = clock.Time(time.Hour)
+	arrivalDelay = 50 * time.Millisecond
+	repairTime   = 50 * time.Millisecond
+)
+
+type fixture struct {
+	scheduler       *clock.Scheduler
+	buffer          fanout.Buffer
+	player          *Player
+	sequences       []uint32
+	delays          []time.Duration
+	endCount        int
+	extraRepairTime time.Duration
+}
+
+func newFixture() *fixture {
+	f := &fixture{scheduler: clock.NewScheduler(startTime)}
+	f.player = NewPlayer(f.scheduler, &f.buffer, f, f)
+	return f
+}
+
+func (f *fixture) ArrivalDelay() time.Duration { return arrivalDelay }
+func (f *fixture) RepairTime() time.Duration   { return repairTime + f.extraRepairTime }
+func (f *fixture) SetWaitLimit(time.Duration)  {}
+func (f *fixture) StartBurst(*wire.FrameBatch) {}
+func (f *fixture) EndBurst(uint64)             { f.endCount++ }
+func (f *fixture) PlayFrame(_ uint64, frame *fanout.Slot) {
+	f.sequences, f.delays = append(f.sequences, frame.Sequence), append(f.delays, f.scheduler.Since(frame.Capture))
+}
+
+func (f *fixture) scheduleFrame(sequence uint32, age, lifetime time.Duration) {
+	capture := startTime.Add(time.Duration(sequence) * wire.FrameDuration)
+	f.scheduler.NewTimer(func() {
+		batch := &wire.FrameBatch{Token: 1, FirstSequence: sequence, Frames: []wire.Frame{{Capture: capture, Expiry: capture.Add(lifetime)}}}
+		f.buffer.Insert(f.scheduler.Now(), batch, fanout.FromParent)
+		f.player.Advance()
+	}).ResetAt(capture.Add(age))
+}
+
+func (f *fixture) runTimers() {
+	for f.scheduler.NextDeadline() != clock.Never {
+		f.scheduler.Advance(f.scheduler.NextDeadline())
+	}
+}
+
+func TestDelayStartsLowAndGrowsToFitOneRepair(t *testing.T) {
+	f := newFixture()
+	for sequence := range uint32(100) {
+		f.scheduleFrame(sequence, 30*time.Millisecond, time.Second)
+	}
+	f.runTimers()
+	require.Equal(t, []time.Duration{arrivalDelay, arrivalDelay + adaptationStep}, f.delays[:2])
+	require.Equal(t, arrivalDelay+repairTime+repairAllowance, f.delays[99])
+	require.Equal(t, 1, f.endCount, "a burst whose talker disappears must end")
+}
+
+func TestReorderedFirstFrameIsAwaited(t *testing.T) {
+	f := newFixture()
+	f.scheduleFrame(0, 380*time.Millisecond, time.Second)
+	f.scheduleFrame(1, 0, time.Second)
+	f.scheduleFrame(1, 370*time.Millisecond, time.Second)
+	f.runTimers()
+	require.Equal(t, []uint32{0, 1}, f.sequences)
+}
+
+func TestMissingFrameDelaysItsSuccessorByAtMostMaxPause(t *testing.T) {
+	f := newFixture()
+	f.scheduleFrame(0, 0, time.Second)
+	f.scheduleFrame(2, 0, time.Second)
+	f.runTimers()
+	require.Equal(t, maxPause, f.delays[1]+2*wire.FrameDuration-f.delays[0])
+}
+
+func TestRepairAtTheDeadlineEarlyInABurstPausesAtMostMaxPause(t *testing.T) {
+	f := newFixture()
+	f.extraRepairTime = 25 * time.Millisecond
+	f.scheduleFrame(0, 0, time.Second)
+	f.scheduleFrame(1, fanout.PlayoutDeadline-1, time.Second)
+	f.runTimers()
+	require.LessOrEqual(t, f.delays[1]+wire.FrameDuration-f.delays[0], maxPause)
+}
+
+func TestJumpOfCaptureTimesPausesAtMostMaxPause(t *testing.T) {
+	f := newFixture()
+	expiry := startTime.Add(time.Second)
+	frames := []wire.Frame{{Capture: startTime.Add(-270 * time.Millisecond), Expiry: expiry}, {Capture: startTime, Expiry: expiry}}
+	f.buffer.Insert(startTime, &wire.FrameBatch{Token: 1, Frames: frames}, fanout.FromParent)
+	f.player.Advance()
+	f.runTimers()
+	require.LessOrEqual(t, f.delays[1], maxPause)
+}
+
+func TestLateAndExpiredFramesAreSkipped(t *testing.T) {
+	f := newFixture()
+	f.scheduleFrame(0, fanout.PlayoutDeadline, time.Second)
+	f.scheduleFrame(1, 100*time.Millisecond, 100*time.Millisecond)
+	f.scheduleFrame(2, 0, time.Second)
+	f.runTimers()
+	require.Equal(t, []uint32{2}, f.sequences)
+}
+
+func TestBufferedFrameIsNotPlayedAfterSuspend(t *testing.T) {
+	f := newFixture()
+	f.scheduleFrame(0, 0, 200*time.Millisecond)
+	f.scheduler.Advance(startTime)
+	f.scheduler.Advance(startTime.Add(200 * time.Millisecond))
+	f.runTimers()
+	require.Empty(t, f.sequences)
+}
+
+func TestFrameCloseToItsDeadlineIsSkippedAfterAStall(t *testing.T) {
+	f := newFixture()
+	for sequence := range uint32(3) {
+		f.scheduleFrame(sequence, 0, time.Second)
+	}
+	for len(f.sequences) == 0 {
+		f.scheduler.Advance(f.scheduler.NextDeadline())
+	}
+	f.scheduler.Advance(startTime.Add(wire.FrameDuration + fanout.PlayoutDeadline - time.Millisecond))
+	require.Equal(t, []uint32{0, 2}, f.sequences)
+}

@@ -1,0 +1,193 @@
+// Package eventloop drives machine.Machine values on real UDP sockets and a real clock.
+//
+// One goroutine, the one that calls Run, owns a Loop, its Ports and their machines. Unless a method
+// says that it is safe for concurrent use, call it only from that goroutine or before Run.
+//
+//	loop, err := eventloop.New(eventloop.Config{})
+//	port, err := loop.Listen(eventloop.PortConfig{Address: address})
+//	port.Attach(newMachine(port.Environment()))
+//	go loop.Run(ctx)
+//	err = port.Call(func() { /* use the machine */ })
+package eventloop
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ringtalk/internal/base/clock"
+)
+
+// maxPostedCalls bounds the calls that wait for the loop. Post blocks while the queue is full.
+const maxPostedCalls = 4096
+
+// ErrStopped is returned for a call that cannot run because the loop has stopped.
+var ErrStopped = errors.New("event loop stopped")
+
+// Config configures a Loop. The zero value is valid.
+type Config struct {
+	// CoalesceInterval is the longest time by which a busy loop delays an event in order to handle
+	// several in one wake-up. A lightly loaded loop never delays. Zero disables coalescing.
+	CoalesceInterval time.Duration
+}
+
+// DefaultCoalesceInterval suits servers; journal/wake-up-cost.md has the trade-off.
+const DefaultCoalesceInterval = 4 * time.Millisecond
+
+// Loop runs any number of machines on one goroutine.
+type Loop struct {
+	poller    *poller
+	scheduler *clock.Scheduler
+	pacer     pacer
+	deferral  deferral
+	delayed   delayQueue
+	// pendingPorts are the ports whose machines need Advance in this iteration.
+	pendingPorts []*Port
+	sharedSocket *socket
+
+	posted     chan func()
+	isStopping atomic.Bool
+	// isWakePending limits wake-up system calls to one per iteration.
+	isWakePending atomic.Bool
+	// closeMutex keeps the poller open while another goroutine wakes it.
+	closeMutex sync.Mutex
+	isClosed   bool
+	done       chan struct{}
+}
+
+// New returns a loop without ports. Only Run releases its resources; to discard a loop that has not
+// run, call Stop and then Run.
+func New(config Config) (*Loop, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	return &Loop{
+		poller:    poller,
+		scheduler: clock.NewScheduler(Now()),
+		pacer:     pacer{interval: config.CoalesceInterval},
+		posted:    make(chan func(), maxPostedCalls),
+		done:      make(chan struct{}),
+	}, nil
+}
+
+// Scheduler returns the timers that belong to no machine. Their callbacks reach a machine through
+// Port.Invoke.
+func (l *Loop) Scheduler() *clock.Scheduler { return l.scheduler }
+
+// Run handles events until Stop is called or ctx ends, in which cases it returns nil. It then sends
+// the pending datagrams and closes all sockets. Call it once.
+func (l *Loop) Run(ctx context.Context) error {
+	defer l.close()
+	defer context.AfterFunc(ctx, l.Stop)()
+	for {
+		l.runPostedCalls()
+		l.scheduler.Advance(Now())
+		l.advancePendingPorts()
+		l.poller.flush()
+		if l.isStopping.Load() {
+			return nil
+		}
+		if err := l.receiveDatagrams(); err != nil {
+			return err
+		}
+	}
+}
+
+// receiveDatagrams waits for the next event, and passes the datagrams that have arrived to their ports.
+func (l *Loop) receiveDatagrams() error {
+	now, deadline := Now(), l.pacer.limitDeadline(l.scheduler.NextDeadline())
+	if delay := l.pacer.computeDelay(now); delay > 0 {
+		l.poller.sleep(delay)
+		now = Now()
+		deadline = now
+	}
+	datagramCount, deferrableCount, err := l.poller.poll(now, l.deferral.adjustDeadline(now, deadline), l.deferral.isActive())
+	l.deferral.recordPoll(Now(), deferrableCount)
+	if l.pacer.recordWakeUp(now, datagramCount) {
+		l.poller.setLoaded(l.pacer.isLoaded())
+	}
+	return err
+}
+
+func (l *Loop) runPostedCalls() {
+	l.isWakePending.Store(false)
+	for range len(l.posted) {
+		l.scheduler.SetTime(Now())
+		(<-l.posted)()
+	}
+}
+
+func (l *Loop) advancePendingPorts() {
+	// A machine's callback can append to pendingPorts.
+	for index := 0; index < len(l.pendingPorts); index++ {
+		port := l.pendingPorts[index]
+		port.isPending = false
+		port.advance()
+	}
+	clear(l.pendingPorts)
+	l.pendingPorts = l.pendingPorts[:0]
+}
+
+// Stop makes Run return after its current iteration. It is safe for concurrent use and does not wait.
+func (l *Loop) Stop() {
+	l.isStopping.Store(true)
+	l.wake()
+}
+
+// Done returns a channel that is closed when Run has ended. It is safe for concurrent use.
+func (l *Loop) Done() <-chan struct{} { return l.done }
+
+// Post queues call for the loop's goroutine. Calls run in order; those still queued when the loop
+// stops never run. Post is safe for concurrent use. It blocks while 4,096 calls are queued, so the
+// loop's own goroutine must not use it.
+func (l *Loop) Post(call func()) error {
+	if l.isStopping.Load() {
+		return ErrStopped
+	}
+	select {
+	case l.posted <- call:
+		l.wake()
+		return nil
+	case <-l.done:
+		return ErrStopped
+	}
+}
+
+// Call is like Post, but waits until call has returned. If it returns ErrStopped, call did not run.
+func (l *Loop) Call(call func()) error {
+	finished := make(chan struct{}, 1)
+	if err := l.Post(func() { call(); finished <- struct{}{} }); err != nil {
+		return err
+	}
+	select {
+	case <-finished:
+	case <-l.done:
+		if len(finished) == 0 {
+			return ErrStopped
+		}
+	}
+	return nil
+}
+
+func (l *Loop) wake() {
+	if l.isWakePending.Swap(true) {
+		return
+	}
+	l.closeMutex.Lock()
+	defer l.closeMutex.Unlock()
+	if !l.isClosed {
+		l.poller.wake()
+	}
+}
+
+func (l *Loop) close() {
+	l.isStopping.Store(true)
+	l.closeMutex.Lock()
+	defer l.closeMutex.Unlock()
+	l.isClosed = true
+	l.poller.close()
+	close(l.done)
+}

@@ -1,0 +1,242 @@
+//go:build !portable
+
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"ringtalk/internal/base/clock"
+)
+
+// Indexes into waiter.watched.
+const (
+	wakeIndex = iota
+	timerIndex
+	primaryIndex
+	deferredIndex
+	secondaryIndex
+	watchedCount
+)
+
+// maxUnparkedTime is how long the loop may run without parking before it wakes the runtime's monitor.
+const maxUnparkedTime = 10 * time.Millisecond
+
+// reservedProcessors counts the loops of this process that wait without releasing their processor.
+var reservedProcessors atomic.Int32
+
+// waiter blocks the loop until a descriptor is readable. It makes no ordinary system call, because
+// each one wakes the runtime's monitor thread, which then polls for up to a millisecond of CPU time
+// (journal/wake-up-cost.md). It has two modes instead:
+//
+//   - A lightly loaded loop parks its goroutine in the runtime's network poller.
+//   - A loaded loop reserves one of the GOMAXPROCS processors and blocks in a raw system call,
+//     which the runtime can interrupt with a signal. One processor always stays unreserved.
+type waiter struct {
+	// watched holds an eventfd, a timerfd, the primary and the deferred socket or -1, and an epoll
+	// instance with the other sockets.
+	watched       [watchedCount]unix.PollFd
+	timerDeadline clock.Time
+	hasProcessor  bool
+
+	// parkingFile is an epoll instance in the runtime's network poller. It contains the watched
+	// descriptors only if isParkingEnabled, so that otherwise datagrams wake no runtime thread.
+	parkingFile       *os.File
+	parkingDescriptor int
+	parkingConnection syscall.RawConn
+	isParkingEnabled  bool
+	parkedAt          clock.Time
+	// checkReadiness is the callback of parkingConnection.Read, and counts its calls in checkCount.
+	checkReadiness func(uintptr) bool
+	checkCount     int
+}
+
+func newWaiter() (*waiter, error) {
+	wakeDescriptor, wakeErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	timerDescriptor, timerErr := unix.TimerfdCreate(suspendAwareClockID, unix.TFD_CLOEXEC)
+	secondaryDescriptor, secondaryErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	parkingDescriptor, parkingErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err := errors.Join(wakeErr, timerErr, secondaryErr, parkingErr)
+	if err == nil {
+		err = unix.SetNonblock(parkingDescriptor, true)
+	}
+	w := &waiter{parkingDescriptor: parkingDescriptor, parkingFile: os.NewFile(uintptr(parkingDescriptor), "epoll")}
+	for index, descriptor := range [...]int{
+		wakeIndex: wakeDescriptor, timerIndex: timerDescriptor, primaryIndex: -1, deferredIndex: -1, secondaryIndex: secondaryDescriptor,
+	} {
+		w.watched[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
+	}
+	w.checkReadiness = func(uintptr) bool {
+		w.checkCount++
+		return pollDescriptors(w.watched[:], &unix.Timespec{})
+	}
+	if err == nil {
+		w.parkingConnection, err = w.parkingFile.SyscallConn()
+	}
+	if err != nil {
+		w.close()
+		return nil, fmt.Errorf("create event loop descriptors: %w", err)
+	}
+	return w, nil
+}
+
+// pollDescriptors calls ppoll, and returns false only if it timed out.
+func pollDescriptors(descriptors []unix.PollFd, timeout *unix.Timespec) bool {
+	readyCount, _, _ := unix.RawSyscall6(unix.SYS_PPOLL,
+		uintptr(unsafe.Pointer(&descriptors[0])), uintptr(len(descriptors)), uintptr(unsafe.Pointer(timeout)), 0, 0, 0)
+	return readyCount != 0
+}
+
+func (w *waiter) isReadable(index int) bool { return w.watched[index].Revents != 0 }
+
+// setLoaded selects the mode of the following waits.
+func (w *waiter) setLoaded(isLoaded bool) {
+	hadProcessor := w.hasProcessor
+	if hadProcessor {
+		reservedProcessors.Add(-1)
+	}
+	w.hasProcessor = isLoaded && reserveProcessor()
+	if !w.hasProcessor {
+		return
+	}
+	if !hadProcessor {
+		wakeRuntimeMonitor()
+	}
+	// Gosched wakes another thread, which then waits for the runtime's timers in place of this one.
+	runtime.Gosched()
+}
+
+func reserveProcessor() bool {
+	if int(reservedProcessors.Add(1)) < runtime.GOMAXPROCS(0) {
+		return true
+	}
+	reservedProcessors.Add(-1)
+	return false
+}
+
+// wakeRuntimeMonitor makes an ordinary system call. While the loop does not park, other goroutines
+// depend on the monitor thread to poll the network for them.
+func wakeRuntimeMonitor() { _, _ = unix.Poll(nil, 0) }
+
+// wait returns when a watched descriptor is readable, at deadline, or after a signal.
+func (w *waiter) wait(now, deadline clock.Time) error {
+	if err := errors.Join(w.setParkingEnabled(!w.hasProcessor), w.setTimer(now, deadline)); err != nil {
+		return err
+	}
+	w.checkCount = 0
+	switch {
+	case deadline <= now:
+		pollDescriptors(w.watched[:], &unix.Timespec{})
+	case w.hasProcessor:
+		pollDescriptors(w.watched[:], nil)
+	default:
+		if err := w.parkingConnection.Read(w.checkReadiness); err != nil {
+			return fmt.Errorf("wait for events: %w", err)
+		}
+	}
+	switch {
+	case w.hasProcessor:
+		renewTimeSlice()
+	case w.checkCount > 1:
+		w.parkedAt = Now()
+	case now.Sub(w.parkedAt) > maxUnparkedTime:
+		wakeRuntimeMonitor()
+		runtime.Gosched()
+	}
+	if w.isReadable(wakeIndex) {
+		w.transferWakeCounter(unix.SYS_READ)
+	}
+	return nil
+}
+
+// setTimer programs the timerfd, which also clears its readiness. A runtime timer would wake the
+// monitor thread too.
+func (w *waiter) setTimer(now, deadline clock.Time) error {
+	if deadline <= now || deadline == w.timerDeadline {
+		return nil
+	}
+	w.timerDeadline = deadline
+	var setting unix.ItimerSpec
+	if deadline != clock.Never {
+		setting.Value = unix.NsecToTimespec(int64(deadline))
+	}
+	return os.NewSyscallError("timerfd_settime", unix.TimerfdSettime(int(w.watched[timerIndex].Fd), unix.TFD_TIMER_ABSTIME, &setting, nil))
+}
+
+func (w *waiter) setParkingEnabled(isEnabled bool) (err error) {
+	if isEnabled == w.isParkingEnabled {
+		return nil
+	}
+	w.isParkingEnabled = isEnabled
+	for _, watched := range w.watched {
+		if watched.Fd >= 0 {
+			err = errors.Join(err, setEpollMembership(w.parkingDescriptor, int(watched.Fd), isEnabled))
+		}
+	}
+	return err
+}
+
+func setEpollMembership(epollDescriptor, descriptor int, isMember bool) error {
+	operation := unix.EPOLL_CTL_DEL
+	if isMember {
+		operation = unix.EPOLL_CTL_ADD
+	}
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(epollDescriptor, operation, descriptor, &event))
+}
+
+// setWatched replaces the socket at index; nil means none.
+func (w *waiter) setWatched(index int, s *socket) (err error) {
+	previous, descriptor := int(w.watched[index].Fd), -1
+	if s != nil {
+		descriptor = s.descriptor
+	}
+	w.watched[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
+	if !w.isParkingEnabled || descriptor == previous {
+		return nil
+	}
+	if previous >= 0 {
+		err = setEpollMembership(w.parkingDescriptor, previous, false)
+	}
+	if descriptor >= 0 {
+		err = errors.Join(err, setEpollMembership(w.parkingDescriptor, descriptor, true))
+	}
+	return err
+}
+
+// sleep ignores sockets and timers for duration, but not wake. It keeps the processor, so duration
+// must be a few milliseconds at most.
+func (w *waiter) sleep(duration time.Duration) {
+	if !w.hasProcessor {
+		runtime.Gosched() // There may be no other processor for the goroutines that the loop has woken.
+	}
+	timeout := unix.NsecToTimespec(int64(duration))
+	pollDescriptors(w.watched[:wakeIndex+1], &timeout)
+}
+
+// wake interrupts the current or the next wait. It is safe for concurrent use.
+func (w *waiter) wake() { w.transferWakeCounter(unix.SYS_WRITE) }
+
+// transferWakeCounter increments or resets the eventfd, which cannot block.
+func (w *waiter) transferWakeCounter(systemCall uintptr) {
+	counter := uint64(1)
+	_, _, _ = unix.RawSyscall(systemCall, uintptr(w.watched[wakeIndex].Fd), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
+}
+
+func (w *waiter) close() {
+	w.setLoaded(false)
+	w.parkingFile.Close()
+	for _, watched := range w.watched {
+		if watched.Fd >= 0 {
+			unix.Close(int(watched.Fd))
+		}
+	}
+}

@@ -1,0 +1,133 @@
+// Package httpapi has what the HTTP API's server and its clients share: bearer tokens, the error
+// format, the enrollment messages, and a JSON client that fails over between servers.
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"ringtalk/internal/base/identity"
+)
+
+const (
+	// RequestTimeout is how long a server works on one request.
+	RequestTimeout = time.Minute
+	dialTimeout    = 3 * time.Second
+	// idleConnectionTimeout is below the server's, so that no request crosses the server's close.
+	idleConnectionTimeout = 30 * time.Second
+	// maxErrorSize bounds the error body that a client reads, in bytes.
+	maxErrorSize = 64 << 10
+	// maxUnavailableResponses is how many servers must report a missing majority before a call
+	// fails. A single one may be on the minority side of a partition.
+	maxUnavailableResponses = 2
+)
+
+var defaultHTTPClient = &http.Client{Transport: NewTransport()}
+
+// NewTransport returns the default HTTP transport of a Caller, which gives up on an unresponsive
+// server so that the next one is tried.
+func NewTransport() *http.Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	transport.ResponseHeaderTimeout = RequestTimeout + dialTimeout
+	transport.IdleConnTimeout = idleConnectionTimeout
+	return transport
+}
+
+// CallerConfig says which servers a Caller uses and as whom.
+type CallerConfig struct {
+	// URLs are the base URLs of one or more servers, such as https://talk1.example.org:7443.
+	URLs []string
+	// Credentials authenticate the requests. They may be nil for enrollment.
+	Credentials *identity.Credentials
+	// HTTPClient may be nil.
+	HTTPClient *http.Client
+}
+
+// Caller sends JSON requests and tries the next server when one fails. It is safe for concurrent use.
+type Caller struct {
+	config CallerConfig
+	// preferredIndex is the index of the URL to try first.
+	preferredIndex atomic.Int64
+}
+
+// NewCaller validates config. It opens no connection.
+func NewCaller(config CallerConfig) (*Caller, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("no server URL is given")
+	}
+	for _, text := range config.URLs {
+		if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("server URL %q is not of the form https://host:port or http://host:port", text)
+		}
+	}
+	config.HTTPClient = cmp.Or(config.HTTPClient, defaultHTTPClient)
+	return &Caller{config: config}, nil
+}
+
+// Call sends input, unless it is nil, and decodes the response into output, unless that is nil.
+// An unsuccessful response yields an *Error.
+func (c *Caller) Call(ctx context.Context, method, path string, input, output any) (err error) {
+	var body []byte
+	if input != nil {
+		if body, err = json.Marshal(input); err != nil {
+			return fmt.Errorf("encode request for %s: %w", path, err)
+		}
+	}
+	var failures []error
+	firstIndex, unavailableCount := int(c.preferredIndex.Load()), 0
+	for offset := range c.config.URLs {
+		index := (firstIndex + offset) % len(c.config.URLs)
+		err := c.callServer(ctx, method, c.config.URLs[index], path, body, output)
+		if err == nil || IsRefusal(err) {
+			return err
+		}
+		c.preferredIndex.Store(int64(index + 1))
+		failures = append(failures, err)
+		if GetStatus(err) == http.StatusServiceUnavailable {
+			unavailableCount++
+		}
+		if unavailableCount == maxUnavailableResponses || ctx.Err() != nil {
+			break
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (c *Caller) callServer(ctx context.Context, method, baseURL, path string, body []byte, output any) error {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(baseURL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.config.Credentials != nil {
+		token := signToken(c.config.Credentials, time.Now().Add(requestTokenLifetime), digestRequest(method, path, body))
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := c.config.HTTPClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		failure := NewError(response.StatusCode, "%s %s: %s", method, request.URL, response.Status)
+		// A proxy's body is not JSON; the status line is then the message.
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(failure)
+		return failure
+	}
+	if err := json.NewDecoder(response.Body).Decode(cmp.Or[any](output, &json.RawMessage{})); err != nil {
+		return fmt.Errorf("decode response of %s: %w", request.URL, err)
+	}
+	return nil
+}

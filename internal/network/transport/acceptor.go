@@ -1,0 +1,210 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+)
+
+const (
+	// confirmationTimeout is how long an answered initiation is remembered. Together with
+	// admissionInterval it bounds their number to about 3,000.
+	confirmationTimeout = 3 * time.Second
+	// maxEarlyBytes bounds the data packets buffered for one handshake before its confirmation.
+	maxEarlyBytes = 4096
+	// rejectionLogInterval is the minimum time between two log records about rejected peers.
+	rejectionLogInterval = time.Second
+)
+
+// acceptor performs the responder's side of all inbound handshakes.
+type acceptor struct {
+	endpoint *Endpoint
+	// sessions finds the inbound session that a repeated handshake continues.
+	sessions map[dialID]*Session
+
+	// handshakesByRemote holds the elements of queued and answered.
+	handshakesByRemote map[remoteIndex]*inboundHandshake
+	// unconfirmed holds, by local index, the elements of answered that await their confirmation.
+	unconfirmed map[uint32]*inboundHandshake
+	queued      []*inboundHandshake
+	answered    []*inboundHandshake
+
+	admissionTimer     *clock.Timer
+	expiryTimer        *clock.Timer
+	nextAdmissionAt    clock.Time
+	nextRejectionLogAt clock.Time
+	cookieKey          [32]byte
+}
+
+// dialID identifies one Dial call of one peer.
+type dialID struct {
+	peerID wire.ID
+	secret [dialSecretSize]byte
+}
+
+type inboundHandshake struct {
+	remote      remoteIndex
+	initiation  []byte
+	localIndex  uint32
+	state       *noise.HandshakeState
+	response    []byte
+	firstSentAt clock.Time
+	lastSentAt  clock.Time
+	// earlyDatagrams are data packets that arrived before the confirmation.
+	earlyDatagrams [][]byte
+	earlyBytes     int
+}
+
+func newAcceptor(e *Endpoint) *acceptor {
+	a := &acceptor{
+		endpoint:           e,
+		sessions:           map[dialID]*Session{},
+		handshakesByRemote: map[remoteIndex]*inboundHandshake{},
+		unconfirmed:        map[uint32]*inboundHandshake{},
+	}
+	a.admissionTimer = e.env.Scheduler.NewTimer(a.admitInitiations)
+	a.expiryTimer = e.env.Scheduler.NewTimer(a.expireHandshakes)
+	e.readEntropy(a.cookieKey[:])
+	return a
+}
+
+func (e *Endpoint) findInboundHandshake(localIndex uint32) *inboundHandshake {
+	if e.acceptor == nil {
+		return nil
+	}
+	return e.acceptor.unconfirmed[localIndex]
+}
+
+func (h *inboundHandshake) bufferEarlyDatagram(datagram []byte) bool {
+	if h.earlyBytes+len(datagram) > maxEarlyBytes {
+		return false
+	}
+	h.earlyBytes += len(datagram)
+	h.earlyDatagrams = append(h.earlyDatagrams, bytes.Clone(datagram))
+	return true
+}
+
+func (a *acceptor) answerInitiation(h *inboundHandshake) {
+	e := a.endpoint
+	h.localIndex, h.firstSentAt = e.allocateIndex(), e.now()
+	if err := a.buildResponse(h); err != nil {
+		e.CountDrop(DropMalformed)
+		delete(a.handshakesByRemote, h.remote)
+		return
+	}
+	a.unconfirmed[h.localIndex] = h
+	a.answered = append(a.answered, h)
+	a.expiryTimer.ResetIfEarlier(e.now().Add(confirmationTimeout))
+	a.sendResponse(h)
+}
+
+func (a *acceptor) buildResponse(h *inboundHandshake) (err error) {
+	e := a.endpoint
+	h.state = e.newHandshakeState(false, h.initiation[:cookieOffset])
+	if _, _, _, err := h.state.ReadMessage(nil, h.initiation[ephemeralOffset:]); err != nil {
+		return err
+	}
+	fields := appendTime(append(binary.BigEndian.AppendUint32(nil, h.localIndex), e.instanceID[:]...), e.now())
+	h.response, _, _, err = h.state.WriteMessage(
+		appendPrefix(nil, packetResponse, h.remote.index), append(fields, e.config.Credentials.Certificate.Marshal()...))
+	return err
+}
+
+// sendResponse sends nothing if the handshake is still queued or already confirmed.
+func (a *acceptor) sendResponse(h *inboundHandshake) {
+	if h.response == nil {
+		a.endpoint.CountDrop(DropReplayed)
+		return
+	}
+	h.lastSentAt = a.endpoint.now()
+	a.endpoint.sendDatagram(h.remote.address, h.response)
+}
+
+func (a *acceptor) expireHandshakes() {
+	for len(a.answered) > 0 {
+		if deadline := a.answered[0].firstSentAt.Add(confirmationTimeout); deadline > a.endpoint.now() {
+			a.expiryTimer.ResetAt(deadline)
+			return
+		}
+		h := popFirst(&a.answered)
+		delete(a.handshakesByRemote, h.remote)
+		delete(a.unconfirmed, h.localIndex)
+	}
+}
+
+func (e *Endpoint) handleConfirmation(source netip.AddrPort, index uint32, message []byte) {
+	if h := e.findInboundHandshake(index); h != nil {
+		e.acceptor.confirmHandshake(h, message)
+	} else if keys := e.keysByIndex[index]; keys != nil {
+		// The dialer has received nothing under these keys yet.
+		e.CountDrop(DropReplayed)
+		keys.session.beginDatagram()
+	} else {
+		e.reportUnknownSession(source, index)
+	}
+}
+
+// confirmHandshake processes at most one confirmation per admitted initiation, so the admission
+// rate also bounds the cost of confirmations.
+func (a *acceptor) confirmHandshake(h *inboundHandshake, message []byte) {
+	e := a.endpoint
+	state, earlyDatagrams := h.state, h.earlyDatagrams
+	h.state, h.response, h.earlyDatagrams = nil, nil, nil
+	delete(a.unconfirmed, h.localIndex)
+	payload, receive, send, err := state.ReadMessage(nil, message)
+	if err != nil {
+		e.CountDrop(DropUnauthenticated)
+		return
+	}
+	keys := e.newSessionKeys(h.localIndex, h.remote.index, send, receive)
+	peer, err := e.verifyPeer(payload[confirmationFieldsSize:], state.PeerStatic())
+	if err != nil {
+		a.rejectPeer(h.remote.address, keys, err)
+		return
+	}
+	a.establishSession(h, keys, peer, payload)
+	for _, datagram := range earlyDatagrams {
+		e.handleData(h.remote.address, h.localIndex, datagram)
+	}
+}
+
+func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer identity.Identity, fields []byte) {
+	e := a.endpoint
+	id := dialID{peer.ID, [dialSecretSize]byte(fields)}
+	handshakeNumber := binary.BigEndian.Uint32(fields[dialSecretSize:])
+	s := a.sessions[id]
+	if s == nil {
+		s = e.newSession(h.remote.address)
+		s.dialSecret, s.acceptorInstanceID = id.secret, e.instanceID
+		s.peerClock = newPeerClock(parseTime(fields[dialSecretSize+counterSize:]), h.firstSentAt, h.lastSentAt, e.now())
+		a.sessions[id] = s
+	} else if handshakeNumber <= s.handshakeNumber {
+		// The dialer has abandoned this handshake and completed a later one.
+		e.CountDrop(DropReplayed)
+		return
+	}
+	// The confirmation proves that the response reached the source of the initiation.
+	s.address, s.candidate, s.handshakeNumber = h.remote.address, nil, handshakeNumber
+	s.installKeys(keys)
+	s.beginDatagram()
+	s.completeHandshake(peer)
+}
+
+// rejectPeer sends the reason under keys, which authenticates it, and keeps no state.
+func (a *acceptor) rejectPeer(address netip.AddrPort, keys *sessionKeys, reason error) {
+	e := a.endpoint
+	e.CountDrop(DropUnauthorized)
+	if e.now() >= a.nextRejectionLogAt {
+		a.nextRejectionLogAt = e.now().Add(rejectionLogInterval)
+		e.env.Logger.Warn("rejected a handshake", "address", address, "error", reason)
+	}
+	buffer := appendRecord(newDatagramBuffer(), wire.KindSessionReject, encodeRejection(reason))
+	e.sendDatagram(address, keys.seal(&e.nonceBuffer, packetData, buffer))
+}

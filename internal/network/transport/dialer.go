@@ -1,0 +1,284 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+)
+
+const (
+	// Handshake packets are retransmitted at jittered intervals that grow by half each time.
+	initialRetryInterval = 120 * time.Millisecond
+	maxRetryInterval     = time.Second
+	// rejectedRetryInterval is the delay before a rejected session dials again.
+	rejectedRetryInterval = 2 * time.Second
+)
+
+type dialPhase uint8
+
+const (
+	// phaseIdle: no handshake is in progress. If the timer is armed, one starts when it fires.
+	phaseIdle dialPhase = iota
+	// phaseInitiating: the initiation is retransmitted until the response arrives.
+	phaseInitiating
+	// phaseConfirming: the confirmation is retransmitted until a datagram arrives under the new keys.
+	phaseConfirming
+)
+
+// dialer performs the initiator's side of every handshake of one session.
+type dialer struct {
+	clockHistory clockHistory
+	session      *Session
+	// expectedID is the required peer; zero accepts any server.
+	expectedID wire.ID
+	// registeredIndex is this dialer's key in Endpoint.dialersByRemote.
+	registeredIndex uint32
+	// areKeysSuspect is set by an unknown-session hint, and cleared by the next handshake.
+	areKeysSuspect bool
+	// isPeerExpired is set when the peer's certificate is found expired, and cleared likewise.
+	isPeerExpired bool
+
+	phase         dialPhase
+	timer         *clock.Timer
+	retryInterval time.Duration
+	// packet is the initiation or confirmation to retransmit.
+	packet      []byte
+	state       *noise.HandshakeState
+	localIndex  uint32
+	firstSentAt clock.Time
+	lastSentAt  clock.Time
+}
+
+// Dial returns a session to address at once, and retries the handshake until the session is closed.
+// The peer must be the node expectedID, or any server if expectedID is zero.
+func (e *Endpoint) Dial(address netip.AddrPort, expectedID wire.ID) *Session {
+	s := e.newSession(netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
+	e.readEntropy(s.dialSecret[:])
+	s.dialer = &dialer{session: s, expectedID: expectedID}
+	s.dialer.timer = e.env.Scheduler.NewTimer(s.dialer.handleTimeout)
+	s.dialer.restart()
+	return s
+}
+
+// restart abandons any handshake in progress and sends a new initiation. Existing keys stay in use.
+func (d *dialer) restart() {
+	d.reset()
+	e := d.session.endpoint
+	d.localIndex = e.allocateIndex()
+	e.dialersByIndex[d.localIndex] = d
+	header := buildVersionedHeader(packetInitiation, d.localIndex, e.config.Credentials.OverlayID)
+	d.state = e.newHandshakeState(true, header)
+	ephemeralKey, _, _, err := d.state.WriteMessage(nil, nil)
+	initiation := make([]byte, initiationSize)
+	copy(initiation, header)
+	copy(initiation[ephemeralOffset:], mustSucceed(ephemeralKey, err))
+	d.firstSentAt = e.now()
+	d.enterPhase(phaseInitiating, initiation)
+}
+
+// requestHandshake schedules a handshake unless one is in progress or scheduled. Handshakes start
+// at least initialRetryInterval apart, which bounds the cost of forged hints.
+func (d *dialer) requestHandshake() {
+	if !d.timer.IsArmed() {
+		d.timer.ResetAt(max(d.firstSentAt.Add(initialRetryInterval), d.session.endpoint.now()))
+	}
+}
+
+// retryAfter abandons any handshake in progress and starts another after about delay.
+func (d *dialer) retryAfter(delay time.Duration) {
+	d.reset()
+	d.timer.ResetAfter(d.session.endpoint.env.AddJitter(delay))
+}
+
+func (d *dialer) reset() {
+	if d.phase == phaseInitiating {
+		delete(d.session.endpoint.dialersByIndex, d.localIndex)
+	}
+	d.phase, d.packet, d.state = phaseIdle, nil, nil
+	d.timer.Stop()
+}
+
+func (d *dialer) stop() {
+	d.reset()
+	d.unregisterIndex()
+}
+
+func (d *dialer) unregisterIndex() {
+	table := d.session.endpoint.dialersByRemote
+	table[d.registeredIndex] = slices.DeleteFunc(table[d.registeredIndex], func(other *dialer) bool { return other == d })
+	if len(table[d.registeredIndex]) == 0 {
+		delete(table, d.registeredIndex)
+	}
+}
+
+func (d *dialer) enterPhase(phase dialPhase, packet []byte) {
+	d.phase, d.packet, d.retryInterval = phase, packet, initialRetryInterval
+	d.transmit()
+}
+
+func (d *dialer) transmit() {
+	e := d.session.endpoint
+	e.sendDatagram(d.session.address, d.packet)
+	d.lastSentAt = e.now()
+	d.timer.ResetAfter(e.env.AddJitter(d.retryInterval))
+	d.retryInterval = min(d.retryInterval*3/2, maxRetryInterval)
+}
+
+func (d *dialer) handleTimeout() {
+	switch s := d.session; d.phase {
+	case phaseIdle:
+		d.restart()
+	case phaseInitiating:
+		d.transmit()
+	case phaseConfirming:
+		d.transmit()
+		// If the local address has changed, only a datagram under the new keys redirects the reply.
+		s.transmit(s.newestKeys, newDatagramBuffer(), SendOptions{})
+	}
+}
+
+// handleInitiationReply processes a response, a cookie or a refusal, given without its prefix.
+func (e *Endpoint) handleInitiationReply(packetType packetType, index uint32, body []byte) {
+	d := e.dialersByIndex[index]
+	switch {
+	case d == nil:
+		e.CountDrop(DropReplayed)
+	case packetType == packetResponse:
+		d.handleResponse(body)
+	case packetType == packetCookie:
+		d.handleCookie(body[:cookieSize])
+	default:
+		// A refusal is not authenticated, so it is reported but discards no keys.
+		if err := e.checkCompatibility(body); err != nil {
+			d.reportRejection(err)
+		}
+	}
+}
+
+func (d *dialer) handleCookie(cookie []byte) {
+	if field := d.packet[cookieOffset:ephemeralOffset]; !bytes.Equal(field, cookie) {
+		copy(field, cookie)
+		d.transmit()
+	}
+}
+
+func (d *dialer) handleResponse(message []byte) {
+	s, e := d.session, d.session.endpoint
+	payload, _, _, err := d.state.ReadMessage(nil, message)
+	if err != nil {
+		// The library does not restore its state after every kind of failure.
+		e.CountDrop(DropUnauthenticated)
+		d.retryAfter(d.retryInterval)
+		return
+	}
+	peer, err := d.verifyAcceptor(payload[responseFieldsSize:])
+	if err != nil {
+		// Anyone on the path can send such a response, so it discards no keys.
+		e.CountDrop(DropUnauthorized)
+		d.reportRejection(err)
+		return
+	}
+	s.handshakeNumber++
+	fields := appendTime(binary.BigEndian.AppendUint32(bytes.Clone(s.dialSecret[:]), s.handshakeNumber), e.now())
+	acceptorIndex := binary.BigEndian.Uint32(payload)
+	confirmation, send, receive, err := d.state.WriteMessage(
+		appendPrefix(nil, packetConfirmation, acceptorIndex), append(fields, e.config.Credentials.Certificate.Marshal()...))
+	if err != nil {
+		d.reportRejection(err)
+		return
+	}
+	d.observeInstance([instanceIDSize]byte(payload[indexSize:]), parseTime(payload[indexSize+instanceIDSize:]))
+	d.installKeys(e.newSessionKeys(d.localIndex, acceptorIndex, send, receive))
+	d.reset()
+	d.enterPhase(phaseConfirming, confirmation)
+	s.completeHandshake(peer)
+}
+
+func (d *dialer) verifyAcceptor(certificate []byte) (identity.Identity, error) {
+	peer, err := d.session.endpoint.verifyPeer(certificate, d.state.PeerStatic())
+	isExpected := peer.ID == d.expectedID || (d.expectedID.IsZero() && peer.IsServer())
+	if err == nil && !isExpected {
+		err = fmt.Errorf("%w: %s %q answered at %s", ErrUnexpectedPeer, peer.Kind, peer.Name, d.session.address)
+	}
+	return peer, err
+}
+
+// observeInstance discards all state that refers to an earlier instance of the peer. That includes
+// the keys: a delayed datagram of that instance would carry readings of another clock.
+func (d *dialer) observeInstance(instanceID [instanceIDSize]byte, peerTime clock.Time) {
+	s := d.session
+	if instanceID != s.acceptorInstanceID {
+		s.acceptorInstanceID, s.tagCipher = instanceID, nil
+		s.discardKeys()
+		s.discardFragments()
+	}
+	if !s.IsEstablished() || d.areKeysSuspect {
+		s.replacePeerClock(newPeerClock(peerTime, d.firstSentAt, d.lastSentAt, s.endpoint.now()))
+	}
+}
+
+// installKeys continues to send with working keys until the peer has the new ones, so that a lost
+// confirmation delays no message.
+func (d *dialer) installKeys(keys *sessionKeys) {
+	s := d.session
+	s.installKeys(keys)
+	if s.previousKeys != nil && !d.areKeysSuspect {
+		s.sendKeys = s.previousKeys
+	}
+	d.areKeysSuspect, d.isPeerExpired = false, false
+	d.unregisterIndex()
+	d.registeredIndex = keys.remoteIndex
+	s.endpoint.dialersByRemote[keys.remoteIndex] = append(s.endpoint.dialersByRemote[keys.remoteIndex], d)
+}
+
+// handleKeyConfirmation is called for each authentic datagram under the newest keys.
+func (d *dialer) handleKeyConfirmation() {
+	d.session.sendKeys = d.session.newestKeys
+	if d.phase == phaseConfirming {
+		d.reset()
+	}
+}
+
+// handleUnknownSession starts a handshake. The hint is not authenticated, so the keys stay in use.
+func (e *Endpoint) handleUnknownSession(index uint32) {
+	dialers := e.dialersByRemote[index]
+	if len(dialers) == 0 {
+		e.CountDrop(DropUnknownSession)
+	}
+	for _, d := range dialers {
+		d.areKeysSuspect = true
+		if d.phase == phaseConfirming {
+			d.reset()
+		}
+		d.requestHandshake()
+	}
+}
+
+// checkPeerCertificate is called periodically. A peer whose certificate has expired has until the
+// next call to present a renewed one in a handshake; then the keys are discarded.
+func (d *dialer) checkPeerCertificate(isExpired bool) {
+	if isExpired {
+		if d.isPeerExpired && d.session.IsEstablished() {
+			d.session.discardKeys()
+			d.reset()
+		}
+		d.requestHandshake()
+	}
+	d.isPeerExpired = isExpired
+}
+
+func (d *dialer) reportRejection(err error) {
+	d.retryAfter(rejectedRetryInterval)
+	for _, observer := range d.session.endpoint.rejectedObservers {
+		observer(d.session, err)
+	}
+}

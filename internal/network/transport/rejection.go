@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+)
+
+// Reasons for which a handshake is rejected, besides those of package identity.
+var (
+	// ErrUnauthorized means that Config.Authorize of either side returned an error other than
+	// identity.ErrRevoked.
+	ErrUnauthorized = errors.New("not authorized")
+	// ErrWrongVersion means that the peer uses another wire.ProtocolVersion.
+	ErrWrongVersion = errors.New("wrong protocol version")
+	// ErrUnexpectedPeer means that the node at the dialed address is not the one passed to Dial.
+	ErrUnexpectedPeer = errors.New("unexpected peer")
+)
+
+const maxRejectionTextSize = 512
+
+// rejectionCauses is indexed by the first byte of a wire.KindSessionReject message.
+var rejectionCauses = []error{
+	identity.ErrRevoked, identity.ErrExpired, identity.ErrUntrusted, identity.ErrWrongOverlay, identity.ErrMalformed,
+	ErrUnauthorized,
+}
+
+// encodeRejection returns the cause of an error of verifyPeer, followed by the rest of its text.
+func encodeRejection(err error) []byte {
+	code := slices.IndexFunc(rejectionCauses, func(cause error) bool { return errors.Is(err, cause) })
+	text := strings.TrimPrefix(err.Error(), rejectionCauses[code].Error()+": ")
+	return append([]byte{byte(code)}, text[:min(len(text), maxRejectionTextSize)]...)
+}
+
+func (s *Session) handleReject(payload []byte) {
+	if !s.IsDialed() || len(payload) == 0 || int(payload[0]) >= len(rejectionCauses) {
+		s.endpoint.CountDrop(DropMalformed)
+		return
+	}
+	s.discardKeys()
+	s.dialer.reportRejection(fmt.Errorf("%s %q rejected the handshake: %w: %s",
+		s.peer.Kind, s.peer.Name, rejectionCauses[payload[0]], strings.ToValidUTF8(string(payload[1:]), "")))
+}
+
+// checkCompatibility checks the version and the overlay ID that follow the prefix of an initiation
+// or a refusal.
+func (e *Endpoint) checkCompatibility(fields []byte) error {
+	if version := fields[0]; version != wire.ProtocolVersion {
+		return fmt.Errorf("%w: the peer uses version %d, expected %d", ErrWrongVersion, version, wire.ProtocolVersion)
+	}
+	if overlayID, expected := wire.ID(fields[1:]), e.config.Credentials.OverlayID; overlayID != expected {
+		return fmt.Errorf("%w: the peer belongs to overlay %s, expected %s", identity.ErrWrongOverlay, overlayID, expected)
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"crypto/cipher"
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+)
+
+// IdleTimeout is how long an inbound session lasts without a datagram from its peer. The transport
+// sends no keepalives: the first datagram after a longer silence is lost and causes a handshake.
+const IdleTimeout = 60 * time.Second
+
+// Session is an association with one peer. The same Session represents it, on both sides, across
+// address changes and repeated handshakes; a dialed Session also survives a restart of the peer.
+type Session struct {
+	// The fields that every sent datagram reads come first, to share cache lines.
+	endpoint *Endpoint
+	// sendKeys is newestKeys, or previousKeys until the peer confirms a rekey; nil if not established.
+	sendKeys *sessionKeys
+	// buffer is the datagram under construction, or nil.
+	buffer []byte
+	// isDeferrable means that buffer has messages and that all of them are deferrable.
+	isDeferrable bool
+	address      netip.AddrPort
+	// candidate is a new address of the peer that is not yet validated, or nil.
+	candidate *candidatePath
+	peerClock peerClock
+
+	newestKeys   *sessionKeys
+	previousKeys *sessionKeys
+	lastReceived clock.Time
+	peer         identity.Identity
+	// dialer is nil for an inbound session.
+	dialer *dialer
+	// expiryTimer checks for idleness and for expiry of the peer's certificate.
+	expiryTimer *clock.Timer
+	isClosed    bool
+
+	// dialSecret is chosen by Dial and sent in every handshake. It identifies the session.
+	dialSecret [dialSecretSize]byte
+	// acceptorInstanceID is the instanceID of the accepting endpoint.
+	acceptorInstanceID [instanceIDSize]byte
+	// handshakeNumber orders the handshakes of this session.
+	handshakeNumber uint32
+
+	// These are created on first use.
+	tagCipher        cipher.Block
+	fragmentSender   *fragmentSender
+	fragmentReceiver *fragmentReceiver
+}
+
+func (e *Endpoint) newSession(address netip.AddrPort) *Session {
+	s := &Session{endpoint: e, address: address}
+	s.expiryTimer = e.env.Scheduler.NewTimer(s.checkExpiry)
+	e.createdCount++
+	e.sessions[s] = e.createdCount
+	return s
+}
+
+// Peer returns the identity verified by the latest handshake, or the zero Identity before the first.
+func (s *Session) Peer() identity.Identity { return s.peer }
+
+// RemoteAddress returns the dialed address, or the peer's latest validated address.
+func (s *Session) RemoteAddress() netip.AddrPort { return s.address }
+
+// IsEstablished reports whether the session has keys. It does not imply that the peer is reachable.
+func (s *Session) IsEstablished() bool { return s.sendKeys != nil }
+
+// IsDialed reports whether this endpoint created the session with Dial.
+func (s *Session) IsDialed() bool { return s.dialer != nil }
+
+// IsClosed reports whether the session has ended.
+func (s *Session) IsClosed() bool { return s.isClosed }
+
+// IsAccepted reports whether the session is established and the peer has accepted the certificate.
+func (s *Session) IsAccepted() bool {
+	return s.IsEstablished() && (!s.IsDialed() || s.dialer.phase != phaseConfirming)
+}
+
+// LastReceived returns when the latest authentic datagram arrived, or zero if none has.
+func (s *Session) LastReceived() clock.Time {
+	if s.isLoopback() {
+		return s.endpoint.now()
+	}
+	return s.lastReceived
+}
+
+// Close sends the pending datagram with a notice to the peer, discards unacknowledged fragments and
+// runs the OnClosed observers. Closing a closed session has no effect.
+func (s *Session) Close() {
+	if s.isLoopback() {
+		return
+	}
+	if s.IsEstablished() {
+		s.Send(wire.KindSessionClose, nil)
+		s.Flush()
+	}
+	s.terminate()
+}
+
+func (s *Session) handleClose([]byte) {
+	if s.IsDialed() {
+		s.discardKeys()
+		s.dialer.retryAfter(initialRetryInterval)
+	} else {
+		s.terminate()
+	}
+}
+
+// terminate ends the session without notifying the peer.
+func (s *Session) terminate() {
+	if s.isClosed {
+		return
+	}
+	e := s.endpoint
+	s.isClosed = true
+	s.discardKeys()
+	s.discardFragments()
+	s.expiryTimer.Stop()
+	delete(e.sessions, s)
+	if s.IsDialed() {
+		s.dialer.stop()
+	} else {
+		delete(e.acceptor.sessions, dialID{s.peer.ID, s.dialSecret})
+	}
+	for _, observer := range e.closedObservers {
+		observer(s)
+	}
+}
+
+// completeHandshake records a successful handshake and runs the OnEstablished observers.
+func (s *Session) completeHandshake(peer identity.Identity) {
+	e := s.endpoint
+	s.peer, s.lastReceived = peer, e.now()
+	s.expiryTimer.ResetAfter(IdleTimeout)
+	e.stats.HandshakesCompleted++
+	for _, observer := range e.establishedObservers {
+		if s.IsEstablished() {
+			observer(s)
+		}
+	}
+}
+
+func (s *Session) checkExpiry() {
+	e := s.endpoint
+	isCertificateExpired := s.peer.CheckExpiry(e.env.WallClock()) != nil
+	if s.sendKeys == s.newestKeys {
+		s.discardPreviousKeys()
+	}
+	idleDeadline := s.lastReceived.Add(IdleTimeout)
+	switch {
+	case s.IsDialed():
+		s.dialer.checkPeerCertificate(isCertificateExpired)
+		s.expiryTimer.ResetAfter(IdleTimeout)
+	case idleDeadline <= e.now():
+		s.terminate()
+	case isCertificateExpired:
+		s.Close()
+	default:
+		s.expiryTimer.ResetAt(idleDeadline)
+	}
+}

@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
+)
+
+func TestBatchRepeatsOnlyUnansweredChanges(t *testing.T) {
+	refused := ChangeResult{Failure: httpapi.NewError(http.StatusConflict, "already exists")}
+	unanswered := ChangeResult{Failure: httpapi.NewError(http.StatusServiceUnavailable, "no majority")}
+	resultsByFirstName := map[string][]ChangeResult{
+		"alice": {{EnrollmentCode: "A"}, refused, unanswered},
+		"carol": {{EnrollmentCode: "C"}},
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var changes []directory.HandsetChange
+		assert.NoError(t, json.NewDecoder(request.Body).Decode(&changes))
+		assert.NoError(t, json.NewEncoder(writer).Encode(resultsByFirstName[changes[0].Name]))
+	}))
+	defer server.Close()
+	client, err := NewClient(ClientConfig{URLs: []string{server.URL}})
+	require.NoError(t, err)
+
+	results, err := client.ChangeHandsets(t.Context(), []directory.HandsetChange{{Name: "alice"}, {Name: "bob"}, {Name: "carol"}})
+	require.NoError(t, err)
+	assert.Equal(t, []ChangeResult{{EnrollmentCode: "A"}, refused, {EnrollmentCode: "C"}}, results)
+}

@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+)
+
+const (
+	groupsPath       = "/v1/groups"
+	groupChangesPath = "/v1/group-changes"
+)
+
+func (h *Handler) addGroupRoutes() {
+	const groupPath, role = groupsPath + "/{name}", identity.RoleDispatcher
+	h.route("GET "+groupsPath, role, h.listGroups)
+	h.route("GET "+groupPath, role, h.getGroup)
+	h.route("POST "+groupPath, role, withBody(h.changeGroup))
+	h.route("DELETE "+groupPath, role, func(r *request) (any, error) {
+		return h.changeGroup(r, directory.GroupChange{Mode: directory.ModeDelete})
+	})
+	h.route("POST "+groupChangesPath, role, withBody(func(r *request, changes []directory.GroupChange) (any, error) {
+		return applyChanges(r, h.config.Directory.ChangeGroups, changes)
+	}))
+}
+
+func (h *Handler) listGroups(r *request) (any, error) {
+	withMembers, err := parseParameter(r, "members", strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	groups, err := await(r, func(done func([]directory.GroupInfo, error)) { h.config.Directory.ListGroups(withMembers, done) })
+	slices.SortFunc(groups, func(a, b directory.GroupInfo) int { return strings.Compare(a.Name, b.Name) })
+	return groups, err
+}
+
+func (h *Handler) getGroup(r *request) (any, error) {
+	return await(r, func(done func(directory.GroupInfo, error)) { h.config.Directory.FetchGroup(r.PathValue("name"), done) })
+}
+
+func (h *Handler) changeGroup(r *request, change directory.GroupChange) (any, error) {
+	change.Name = r.PathValue("name")
+	return takeResult(applyChanges(r, h.config.Directory.ChangeGroups, []directory.GroupChange{change}))
+}
+
+// ListGroups returns all groups, incident groups included, sorted by name and without members.
+func (c *Client) ListGroups(ctx context.Context) ([]directory.GroupInfo, error) {
+	return callForResult[[]directory.GroupInfo](ctx, c, http.MethodGet, groupsPath, nil)
+}
+
+// ListGroupsWithMembers is ListGroups with the members.
+func (c *Client) ListGroupsWithMembers(ctx context.Context) ([]directory.GroupInfo, error) {
+	return callForResult[[]directory.GroupInfo](ctx, c, http.MethodGet, groupsPath+"?members=true", nil)
+}
+
+// GetGroup returns a group with its members.
+func (c *Client) GetGroup(ctx context.Context, name string) (directory.GroupInfo, error) {
+	return callForResult[directory.GroupInfo](ctx, c, http.MethodGet, joinPath(groupsPath, name), nil)
+}
+
+// ChangeGroup applies one change.
+func (c *Client) ChangeGroup(ctx context.Context, change directory.GroupChange) error {
+	if err := change.Validate(); err != nil {
+		return convertError(err)
+	}
+	return c.Call(ctx, http.MethodPost, joinPath(groupsPath, change.Name), change, nil)
+}
+
+// AddMembers adds handsets with default permissions to an existing group.
+func (c *Client) AddMembers(ctx context.Context, group string, handsets ...string) error {
+	return c.ChangeGroup(ctx, directory.GroupChange{Mode: directory.ModeUpdate, Name: group, Members: directory.NewMembers(handsets...)})
+}
+
+// DeleteGroup deletes a group.
+func (c *Client) DeleteGroup(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, joinPath(groupsPath, name), nil, nil)
+}
+
+// PutGroups applies any number of changes in batches, and stops after a batch with a failure.
+func (c *Client) PutGroups(ctx context.Context, changes []directory.GroupChange) error {
+	for batch := range slices.Chunk(changes, MaxBatchSize) {
+		results, err := postChanges(ctx, c, groupChangesPath, batch, maxBatchRetries)
+		if err = cmp.Or(err, FindFailure(results)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

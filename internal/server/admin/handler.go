@@ -1,0 +1,151 @@
+// Package admin is the authenticated HTTP API of a server, and its Go client.
+// docs/administration.md is the reference.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
+)
+
+// Limits on the requests in progress and on the size of a body in bytes. Handsets enroll and renew
+// under limits of their own, so that they cannot lock out a dispatcher.
+const (
+	maxAdminRequests   = 128
+	maxAdminBodySize   = 32 << 20
+	maxHandsetRequests = 256
+	maxHandsetBodySize = 4 << 10
+	// bodyTimeout bounds the time in which a client must send its body.
+	bodyTimeout = 20 * time.Second
+)
+
+// Config connects a Handler to its server.
+type Config struct {
+	Directory *directory.Service
+	// Operations serves the routes about servers, ranges and floors. If it is nil, they are absent.
+	Operations *operations.Service
+	// SetIsolation runs on the event loop. It is nil unless the server permits fault injection.
+	SetIsolation func(Isolation)
+	// Post runs a function on the event loop that owns Directory.
+	Post func(func()) error
+	// Credentials are the server's. They say which certificates to trust.
+	Credentials *identity.Credentials
+	// Authority signs handset certificates. If it is nil, this server neither enrolls nor renews.
+	Authority *identity.Authority
+	// CertificateLifetime is the validity of those certificates. Zero means identity.DefaultLifetime.
+	CertificateLifetime time.Duration
+	Logger              *slog.Logger
+}
+
+// Handler serves the paths under /v1/.
+type Handler struct {
+	config                   Config
+	mux                      *http.ServeMux
+	adminLimit, handsetLimit requestLimit
+}
+
+type requestLimit struct {
+	slots       chan struct{}
+	maxBodySize int64
+}
+
+// serveFunc returns the value to encode as the JSON response, or an error.
+type serveFunc func(*request) (any, error)
+
+// NewHandler returns a Handler with the routes of the directory.
+func NewHandler(config Config) *Handler {
+	h := &Handler{
+		config:       config,
+		mux:          http.NewServeMux(),
+		adminLimit:   requestLimit{make(chan struct{}, maxAdminRequests), maxAdminBodySize},
+		handsetLimit: requestLimit{make(chan struct{}, maxHandsetRequests), maxHandsetBodySize},
+	}
+	h.addGroupRoutes()
+	h.addHandsetRoutes()
+	h.addIncidentRoutes()
+	h.addAuditRoutes()
+	h.addEnrollmentRoutes()
+	if config.Operations != nil {
+		h.addServerRoutes()
+		h.addRangeRoutes()
+		h.addFloorRoutes()
+	}
+	return h
+}
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	h.mux.ServeHTTP(writer, httpRequest)
+}
+
+// route adds an endpoint for callers with at least requiredRole.
+func (h *Handler) route(pattern string, requiredRole identity.Role, serve serveFunc) {
+	limit := h.adminLimit
+	if requiredRole == identity.RoleCrew {
+		limit = h.handsetLimit
+	}
+	h.addEndpoint(pattern, func(r *request) (any, error) {
+		token, err := h.authenticate(r)
+		if err != nil {
+			return nil, err
+		}
+		return limit.admit(r, func(r *request) (any, error) {
+			if err := h.authorize(r, token, requiredRole); err != nil {
+				return nil, err
+			}
+			return serve(r)
+		})
+	})
+}
+
+func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		ctx, cancel := context.WithTimeout(httpRequest.Context(), httpapi.RequestTimeout)
+		defer cancel()
+		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer}
+		response, err := serve(r)
+		status := http.StatusOK
+		if err != nil {
+			failure := convertError(err)
+			status, response = failure.Status, failure
+		}
+		h.logRequest(r, status, err)
+		writer.Header().Set("Content-Type", "application/json")
+		writer.Header().Set("Cache-Control", "no-store")
+		writer.WriteHeader(status)
+		// An error here means that the client has gone.
+		_ = json.NewEncoder(writer).Encode(response)
+	})
+}
+
+// admit reads the body and runs serve, if both are within the limits.
+func (l requestLimit) admit(r *request, serve serveFunc) (any, error) {
+	select {
+	case l.slots <- struct{}{}:
+		defer func() { <-l.slots }()
+	default:
+		return nil, httpapi.NewError(http.StatusTooManyRequests, "%d requests are in progress; retry later", cap(l.slots))
+	}
+	if err := r.readBody(l.maxBodySize); err != nil {
+		return nil, err
+	}
+	return serve(r)
+}
+
+func (h *Handler) logRequest(r *request, status int, err error) {
+	level := slog.LevelInfo
+	if r.Method == http.MethodGet && status != http.StatusUnauthorized && status != http.StatusForbidden {
+		level = slog.LevelDebug
+	}
+	attributes := []any{"actor", r.caller.Name, "method", r.Method, "path", r.URL.Path, "status", status, "remote_address", r.RemoteAddr}
+	if err != nil {
+		attributes = append(attributes, "error", err)
+	}
+	h.config.Logger.Log(r.Context(), level, "API request", attributes...)
+}

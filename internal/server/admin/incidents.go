@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
+)
+
+const (
+	incidentsPath = "/v1/incidents"
+	// maxIncidentWait bounds how long opening an incident waits for acknowledgements.
+	maxIncidentWait      = 30 * time.Second
+	incidentPollInterval = 200 * time.Millisecond
+)
+
+func (h *Handler) addIncidentRoutes() {
+	const incidentPath, role = incidentsPath + "/{name}", identity.RoleDispatcher
+	h.route("POST "+incidentsPath, role, withBody(h.openIncident))
+	h.route("GET "+incidentPath, role, func(r *request) (any, error) { return h.fetchIncident(r, r.PathValue("name")) })
+	h.route("DELETE "+incidentPath, role, func(r *request) (any, error) {
+		return noContent{}, awaitError(r, func(done func(error)) { h.config.Directory.CloseIncident(r.caller.Name, r.PathValue("name"), done) })
+	})
+}
+
+func (h *Handler) openIncident(r *request, spec directory.IncidentSpec) (any, error) {
+	wait, err := parseParameter(r, "wait", time.ParseDuration)
+	if err != nil {
+		return nil, err
+	}
+	if wait < 0 || wait > maxIncidentWait {
+		return nil, httpapi.NewError(http.StatusBadRequest, "wait is %s, expected 0s to %s", wait, maxIncidentWait)
+	}
+	if err := awaitError(r, func(done func(error)) { h.config.Directory.OpenIncident(r.caller.Name, spec, done) }); err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(wait); ; time.Sleep(incidentPollInterval) {
+		incident, err := h.fetchIncident(r, spec.Name)
+		if err != nil || len(incident.NotReached) == 0 || !time.Now().Before(deadline) {
+			return incident, err
+		}
+	}
+}
+
+func (h *Handler) fetchIncident(r *request, name string) (directory.IncidentInfo, error) {
+	return await(r, func(done func(directory.IncidentInfo, error)) { h.config.Directory.FetchIncident(name, done) })
+}
+
+// OpenIncident opens or extends an incident. It returns when all members are reached, or after wait.
+func (c *Client) OpenIncident(ctx context.Context, spec directory.IncidentSpec, wait time.Duration) (directory.IncidentInfo, error) {
+	path := incidentsPath + "?" + url.Values{"wait": {wait.String()}}.Encode()
+	return callForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
+}
+
+// GetIncident returns an incident and the members that are not reached.
+func (c *Client) GetIncident(ctx context.Context, name string) (directory.IncidentInfo, error) {
+	return callForResult[directory.IncidentInfo](ctx, c, http.MethodGet, joinPath(incidentsPath, name), nil)
+}
+
+// CloseIncident deletes an incident group.
+func (c *Client) CloseIncident(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, joinPath(incidentsPath, name), nil, nil)
+}

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
+)
+
+const rangesPath = "/v1/ranges"
+
+func (h *Handler) addRangeRoutes() {
+	const rangePath, role = rangesPath + "/{id}", identity.RoleOperator
+	h.route("GET "+rangePath+"/snapshot", role, h.withRange(h.exportRange))
+	h.route("PUT "+rangePath+"/snapshot", role, h.withRange(h.importRange))
+	h.route("GET "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
+	h.route("POST "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
+}
+
+// withRange adapts a function that takes the range of the request's path.
+func (h *Handler) withRange(serve func(*request, wire.RangeID) (any, error)) serveFunc {
+	return func(r *request) (any, error) {
+		rangeCount := h.config.Operations.Overlay.RangeCount()
+		index, err := strconv.Atoi(r.PathValue("id"))
+		if err != nil || index < 0 || index >= rangeCount {
+			return nil, httpapi.NewError(http.StatusNotFound, "range is %q, expected 0 to %d", r.PathValue("id"), rangeCount-1)
+		}
+		return serve(r, wire.RangeID(index))
+	}
+}
+
+func (h *Handler) exportRange(r *request, rangeID wire.RangeID) (any, error) {
+	return await(r, func(done func([]byte, error)) { h.config.Operations.Host.ExportRange(rangeID, done) })
+}
+
+func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
+	var snapshot []byte
+	if err := r.decodeBody(&snapshot); err != nil {
+		return nil, err
+	}
+	err := awaitError(r, func(done func(error)) { h.config.Operations.Host.ImportRange(rangeID, snapshot, done) })
+	if errors.Is(err, replica.ErrInvalidRequest) {
+		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
+	}
+	return noContent{}, err
+}
+
+func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {
+	return await(r, func(done func(operations.RangeRecovery, error)) {
+		h.config.Operations.RecoverRange(rangeID, r.Method != http.MethodPost, done)
+	})
+}
+
+func formatRangePath(rangeID wire.RangeID, resource string) string {
+	return fmt.Sprintf("%s/%d/%s", rangesPath, rangeID, resource)
+}
+
+// ExportRange returns a consistent snapshot of one range.
+func (c *Client) ExportRange(ctx context.Context, rangeID wire.RangeID) ([]byte, error) {
+	return callForResult[[]byte](ctx, c, http.MethodGet, formatRangePath(rangeID, "snapshot"), nil)
+}
+
+// ImportRange replaces the state of one range with a snapshot, in a new generation.
+func (c *Client) ImportRange(ctx context.Context, rangeID wire.RangeID, snapshot []byte) error {
+	return c.Call(ctx, http.MethodPut, formatRangePath(rangeID, "snapshot"), snapshot, nil)
+}

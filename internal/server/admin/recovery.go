@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
+)
+
+// recoveryConcurrency overlaps the timeouts with which each range proves that it has no majority.
+const recoveryConcurrency = maxAdminRequests * 3 / 4
+
+// Recovery describes the forced recovery of all ranges that have no majority.
+type Recovery struct {
+	IsApplied bool `json:"is_applied"`
+	// Lost names the servers whose replicas are abandoned.
+	Lost   []string `json:"lost"`
+	Groups []string `json:"groups"`
+	// Ranges starts with those that have no survivor.
+	Ranges []operations.RangeRecovery `json:"ranges"`
+}
+
+// PlanRecovery finds the ranges without a majority. It changes nothing.
+func (c *Client) PlanRecovery(ctx context.Context) (Recovery, error) {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return Recovery{}, err
+	}
+	plan := Recovery{Groups: status.GroupsWithoutMajority}
+	for _, unavailable := range status.WithoutMajority {
+		plan.Ranges = append(plan.Ranges, operations.RangeRecovery{ID: unavailable.ID})
+	}
+	return c.requestRecovery(ctx, http.MethodGet, plan)
+}
+
+// ApplyRecovery executes plan, provided that confirmedLost includes every server of plan.Lost.
+func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost []string) (Recovery, error) {
+	for _, name := range plan.Lost {
+		if !slices.Contains(confirmedLost, name) {
+			return plan, fmt.Errorf("nothing was changed: the recovery also abandons the replicas of %s, which is not confirmed as lost", name)
+		}
+	}
+	plan.IsApplied = true
+	return c.requestRecovery(ctx, http.MethodPost, plan)
+}
+
+// requestRecovery replaces recovery.Ranges with the server's answers, omitting the available ranges.
+func (c *Client) requestRecovery(ctx context.Context, method string, recovery Recovery) (Recovery, error) {
+	results := make([]*operations.RangeRecovery, len(recovery.Ranges))
+	var group errgroup.Group
+	group.SetLimit(recoveryConcurrency)
+	for index, planned := range recovery.Ranges {
+		group.Go(func() error {
+			err := c.Call(ctx, method, formatRangePath(planned.ID, "recovery"), nil, &results[index])
+			if err != nil && httpapi.GetStatus(err) != http.StatusConflict {
+				return fmt.Errorf("range %d: %w", planned.ID, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	recovery.Ranges, recovery.Lost = nil, nil
+	for _, result := range results {
+		if result != nil {
+			recovery.Ranges, recovery.Lost = append(recovery.Ranges, *result), append(recovery.Lost, result.Lost...)
+		}
+	}
+	slices.SortStableFunc(recovery.Ranges, func(left, right operations.RangeRecovery) int { return cmp.Compare(left.Survivor, right.Survivor) })
+	slices.Sort(recovery.Lost)
+	recovery.Lost = slices.Compact(recovery.Lost)
+	return recovery, err
+}

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
+)
+
+// request is an HTTP request whose body has been read.
+type request struct {
+	*http.Request
+	handler *Handler
+	writer  http.ResponseWriter
+	body    []byte
+	// caller is the authenticated identity, with its current role.
+	caller identity.Identity
+}
+
+// noContent is the response of a request that returns nothing.
+type noContent struct{}
+
+var statusByCode = map[directory.ErrorCode]int{
+	directory.CodeInvalid:   http.StatusBadRequest,
+	directory.CodeNotFound:  http.StatusNotFound,
+	directory.CodeConflict:  http.StatusConflict,
+	directory.CodeForbidden: http.StatusForbidden,
+}
+
+func (r *request) readBody(maxSize int64) (err error) {
+	if r.Body == nil {
+		return nil
+	}
+	// An in-process writer has no connection, and needs no deadline.
+	controller := http.NewResponseController(r.writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	r.body, err = io.ReadAll(io.LimitReader(r.Body, maxSize+1))
+	_ = controller.SetReadDeadline(time.Time{})
+	if err != nil {
+		return httpapi.NewError(http.StatusBadRequest, "read request body: %v", err)
+	}
+	if int64(len(r.body)) > maxSize {
+		return httpapi.NewError(http.StatusRequestEntityTooLarge, "request body exceeds %d bytes", maxSize)
+	}
+	return nil
+}
+
+// decodeBody decodes the JSON body into value. An unknown field is an error.
+func (r *request) decodeBody(value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(r.body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return httpapi.NewError(http.StatusBadRequest, "decode request body: %v", err)
+	}
+	if len(bytes.TrimSpace(r.body[decoder.InputOffset():])) > 0 {
+		return httpapi.NewError(http.StatusBadRequest, "request body continues after its JSON value")
+	}
+	return nil
+}
+
+// withBody adapts a function that takes the decoded JSON body.
+func withBody[Body any](serve func(*request, Body) (any, error)) serveFunc {
+	return func(r *request) (any, error) {
+		var body Body
+		if err := r.decodeBody(&body); err != nil {
+			return nil, err
+		}
+		return serve(r, body)
+	}
+}
+
+// parseParameter converts a query parameter. An absent parameter yields the zero value.
+func parseParameter[T any](r *request, name string, parse func(string) (T, error)) (value T, err error) {
+	text := r.URL.Query().Get(name)
+	if text == "" {
+		return value, nil
+	}
+	if value, err = parse(text); err != nil {
+		return value, httpapi.NewError(http.StatusBadRequest, "query parameter %s: %v", name, err)
+	}
+	return value, nil
+}
+
+// await runs start on the event loop and waits until it has called done, or the request has ended.
+func await[T any](r *request, start func(done func(T, error))) (value T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	done := func(value T, err error) { results <- result{value, err} }
+	if err := r.handler.config.Post(func() { start(done) }); err != nil {
+		return value, err
+	}
+	select {
+	case finished := <-results:
+		return finished.value, finished.err
+	case <-r.Context().Done():
+		return value, fmt.Errorf("%s %s did not finish: %w", r.Method, r.URL.Path, r.Context().Err())
+	}
+}
+
+// awaitError is await for an operation without a result.
+func awaitError(r *request, start func(done func(error))) error {
+	_, err := await(r, func(done func(noContent, error)) { start(func(err error) { done(noContent{}, err) }) })
+	return err
+}
+
+// awaitValue is await for an operation that cannot fail by itself.
+func awaitValue[T any](r *request, start func(done func(T))) (T, error) {
+	return await(r, func(done func(T, error)) { start(func(value T) { done(value, nil) }) })
+}
+
+// convertError chooses the status of an error. One that is not a refusal is temporary.
+func convertError(err error) *httpapi.Error {
+	status := httpapi.GetStatus(err)
+	if refusal, isRefusal := errors.AsType[*directory.Error](err); isRefusal {
+		status = statusByCode[refusal.Code]
+	}
+	return &httpapi.Error{Status: cmp.Or(status, http.StatusServiceUnavailable), Message: err.Error()}
+}

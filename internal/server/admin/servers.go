@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
+)
+
+const (
+	statusPath    = "/v1/status"
+	serversPath   = "/v1/servers"
+	isolationPath = "/v1/isolation"
+
+	drainPollInterval = 200 * time.Millisecond
+	// drainContactTimeout is how long a draining server may be unreachable before the wait fails.
+	drainContactTimeout = 30 * time.Second
+)
+
+// Isolation is an injected fault that cuts a server off from the other servers.
+type Isolation struct {
+	IsIsolated bool `json:"is_isolated"`
+	// Reachable names the servers that are exempt.
+	Reachable []string `json:"reachable"`
+}
+
+func (h *Handler) addServerRoutes() {
+	const serverPath = serversPath + "/{name}"
+	service := h.config.Operations
+	h.route("GET "+statusPath, identity.RoleDispatcher, func(r *request) (any, error) {
+		return awaitValue(r, service.FetchStatus)
+	})
+	h.route("GET "+serverPath, identity.RoleDispatcher, func(r *request) (any, error) {
+		return await(r, func(done func(operations.ServerStatus, error)) { service.FetchServerStatus(r.PathValue("name"), done) })
+	})
+	h.route("DELETE "+serverPath, identity.RoleOperator, func(r *request) (any, error) {
+		return noContent{}, awaitError(r, func(done func(error)) { service.RemoveServer(r.PathValue("name"), done) })
+	})
+	h.route("PUT "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
+	h.route("DELETE "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
+	h.route("PUT "+isolationPath, identity.RoleOperator, withBody(h.setIsolation))
+}
+
+func (h *Handler) setDraining(r *request) (any, error) {
+	return await(r, func(done func(operations.ServerStatus, error)) {
+		h.config.Operations.SetDraining(r.PathValue("name"), r.Method == http.MethodPut, done)
+	})
+}
+
+func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {
+	if h.config.SetIsolation == nil {
+		return nil, httpapi.NewError(http.StatusForbidden, "fault_injection is not enabled in the configuration of %s", h.config.Credentials.Name)
+	}
+	return awaitValue(r, func(done func(noContent)) {
+		h.config.SetIsolation(isolation)
+		done(noContent{})
+	})
+}
+
+// GetStatus returns the state of all servers and of the ranges that need attention.
+func (c *Client) GetStatus(ctx context.Context) (operations.ClusterStatus, error) {
+	return callForResult[operations.ClusterStatus](ctx, c, http.MethodGet, statusPath, nil)
+}
+
+// GetServerStatus returns the state and the counters of one server.
+func (c *Client) GetServerStatus(ctx context.Context, name string) (operations.ServerStatus, error) {
+	return callForResult[operations.ServerStatus](ctx, c, http.MethodGet, joinPath(serversPath, name), nil)
+}
+
+// DrainServer starts a drain and waits until shutdown is safe. onProgress may be nil. The drain
+// continues if the wait ends early.
+func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(operations.ServerStatus)) error {
+	status, err := callForResult[operations.ServerStatus](ctx, c, http.MethodPut, joinPath(serversPath, name)+"/drain", nil)
+	for reachedAt := time.Now(); err == nil && !status.IsDrained; status, err = c.GetServerStatus(ctx, name) {
+		switch {
+		case !status.IsReachable && time.Since(reachedAt) > drainContactTimeout:
+			return fmt.Errorf("server %s has not answered for %s during its drain", name, drainContactTimeout)
+		case !status.IsReachable:
+		case status.State == overlay.StateActive.String():
+			return fmt.Errorf("the drain of %s was cancelled", name)
+		default:
+			if reachedAt = time.Now(); onProgress != nil {
+				onProgress(status)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("server %s is still draining, with %d replicas: %w", name, status.ReplicaCount, ctx.Err())
+		case <-time.After(drainPollInterval):
+		}
+	}
+	return err
+}
+
+// CancelDrain returns a draining or drained server to service.
+func (c *Client) CancelDrain(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, joinPath(serversPath, name)+"/drain", nil, nil)
+}
+
+// RemoveServer removes an unreachable server from the ring.
+func (c *Client) RemoveServer(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, joinPath(serversPath, name), nil, nil)
+}
+
+// SetIsolation applies an Isolation to the server that receives the request.
+func (c *Client) SetIsolation(ctx context.Context, isIsolated bool, reachable []string) error {
+	return c.Call(ctx, http.MethodPut, isolationPath, Isolation{IsIsolated: isIsolated, Reachable: reachable}, nil)
+}

@@ -1,0 +1,61 @@
+// Package node assembles the deterministic layers of a server into one machine.Machine, which both
+// the server process and the simulator drive.
+package node
+
+import (
+	"fmt"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/floor/controller"
+	"ringtalk/internal/media/forwarder"
+	"ringtalk/internal/network/transport"
+	"ringtalk/internal/server/operations"
+)
+
+// Config describes one server. Overlay.Name is taken from Credentials.
+type Config struct {
+	Credentials *identity.Credentials
+	Disk        storage.Disk
+	Overlay     overlay.Config
+}
+
+// Node is a server without I/O. The embedded Service gives access to each layer, and to the
+// server's readiness and handover.
+type Node struct {
+	machine.Machine
+	*operations.Service
+}
+
+// New loads the replicas from config.Disk and returns a server that starts at its first Advance.
+func New(env machine.Environment, config Config) (*Node, error) {
+	if !config.Credentials.IsServer() {
+		return nil, fmt.Errorf("the credentials of %q are a handset's, expected a server's", config.Credentials.Name)
+	}
+	var layers operations.Components
+	layers.Endpoint = transport.NewEndpoint(env, transport.Config{
+		Credentials: config.Credentials, AcceptInbound: true,
+		Authorize: func(peer identity.Identity) error { return layers.Directory.Authorize(peer) },
+	})
+	config.Overlay.Name = config.Credentials.Name
+	var err error
+	if layers.Overlay, err = overlay.New(env, layers.Endpoint, config.Overlay); err != nil {
+		return nil, err
+	}
+	layers.Host = replica.NewHost(env, layers.Endpoint, layers.Overlay, replica.Config{Disk: config.Disk})
+	layers.Directory = directory.New(env, layers.Endpoint, layers.Overlay, layers.Host)
+	layers.Controller = controller.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory)
+	layers.Forwarder = forwarder.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory, layers.Controller)
+	node := &Node{Machine: layers.Endpoint, Service: operations.New(env, layers)}
+	if err := layers.Host.Start(); err != nil {
+		return nil, err
+	}
+	return node, nil
+}
+
+// IsReady reports whether CheckReadiness returns nil.
+func (n *Node) IsReady() bool { return n.CheckReadiness() == nil }

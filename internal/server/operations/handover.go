@@ -1,0 +1,196 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+)
+
+const (
+	drainMethod method[bool, ServerStatus] = "drain"
+
+	handoverPollInterval = 50 * time.Millisecond
+	// settlePeriod is how long a server must hold nothing before shutdown is safe. Meanwhile its
+	// state and the new leaders spread by gossip, and it still redirects stale senders.
+	settlePeriod = 750 * time.Millisecond
+	// probeDuration is how long a drain request waits for the failure detector.
+	probeDuration = 700 * time.Millisecond
+)
+
+var errDrainCancelled = errors.New("a later request cancelled the drain")
+
+type handover struct {
+	handoverTimer *clock.Timer
+	// emptySince is since when the server has held nothing that its state requires it to hand over.
+	emptySince    clock.Time
+	isGatewayIdle func() bool
+	// drainWaiters share the probe that probeTimer ends.
+	drainWaiters []func(ServerStatus, error)
+	probeTimer   *clock.Timer
+}
+
+func (s *Service) initializeHandover() {
+	s.isGatewayIdle = func() bool { return true }
+	s.handoverTimer = s.env.Scheduler.AfterFunc(handoverPollInterval, s.pollHandover)
+	s.probeTimer = s.env.Scheduler.NewTimer(func() { s.finishProbe(s.BeginDrain()) })
+}
+
+// SetGatewayCheck makes every handover also wait until isIdle returns true.
+func (s *Service) SetGatewayCheck(isIdle func() bool) { s.isGatewayIdle = isIdle }
+
+// CheckReadiness returns nil if the server has joined, has recovered its replicas and is active.
+// Only then is it safe to stop the next server of a rolling restart.
+func (s *Service) CheckReadiness() error {
+	switch self := s.Overlay.Self(); {
+	case self.State != overlay.StateActive:
+		return fmt.Errorf("the server's state is %s", self.State)
+	case !s.Overlay.IsJoined():
+		return errors.New("no other server has answered the join request")
+	case s.Overlay.IsDiskStalled(self.ID):
+		return errors.New("the disk is stalled or full")
+	case !s.Host.IsReady():
+		stats := s.Host.Stats()
+		return fmt.Errorf("not all replicas have caught up with a leader (%d replicas, %d recovering)", stats.ReplicaCount, stats.RecoveringCount)
+	default:
+		return nil
+	}
+}
+
+// BeginStop hands over leadership and subscribers before a restart. The replicas stay.
+func (s *Service) BeginStop() {
+	if s.Overlay.Self().State == overlay.StateActive {
+		s.changeState(overlay.StateStopping)
+	}
+}
+
+// BeginDrain hands over everything, and then announces that the server has left. It refuses if a
+// range would lose its majority.
+func (s *Service) BeginDrain() error {
+	if s.isLeaving() {
+		return nil
+	}
+	if s.Overlay.Self().State == overlay.StateStopping {
+		return errors.New("the server is stopping")
+	}
+	if err := s.Host.CheckRemoval(); err != nil {
+		return err
+	}
+	s.changeState(overlay.StateDraining)
+	return nil
+}
+
+// IsHandedOver reports whether the handover of BeginStop or BeginDrain has finished.
+func (s *Service) IsHandedOver() bool {
+	return s.emptySince != 0 && s.env.Scheduler.Since(s.emptySince) >= settlePeriod
+}
+
+func (s *Service) isLeaving() bool {
+	state := s.Overlay.Self().State
+	return state == overlay.StateDraining || state == overlay.StateLeft
+}
+
+func (s *Service) changeState(state overlay.State) {
+	s.env.Logger.Info("server state changed", "state", state.String())
+	s.Overlay.SetState(state)
+	s.emptySince = 0
+	s.handoverTimer.ResetAfter(handoverPollInterval)
+}
+
+func (s *Service) pollHandover() {
+	state := s.Overlay.Self().State
+	if state == overlay.StateActive {
+		return
+	}
+	s.handoverTimer.ResetAfter(handoverPollInterval)
+	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && (!s.isLeaving() || s.Host.IsDrained())
+	switch {
+	case !isEmpty:
+		s.emptySince = 0
+	case s.emptySince == 0:
+		s.emptySince = s.env.Scheduler.Now()
+	case state == overlay.StateDraining && s.hasWitness() && s.IsHandedOver():
+		s.changeState(overlay.StateLeft)
+	}
+}
+
+// hasWitness probes an active server and reports whether it has answered recently. Without one,
+// nobody would learn that this server has left, and placement would count on it until the hold-down.
+func (s *Service) hasWitness() bool {
+	successors := s.Overlay.ListSuccessors(s.Overlay.SelfID(), "", 1)
+	if len(successors) == 0 {
+		return false
+	}
+	s.Overlay.Suspect(successors[0].ID)
+	session := s.Overlay.GetSession(successors[0].ID)
+	return session != nil && session.IsEstablished() && s.env.Scheduler.Since(session.LastReceived()) < settlePeriod/2
+}
+
+// SetDraining starts or cancels the drain of the named server.
+func (s *Service) SetDraining(name string, isDraining bool, done func(ServerStatus, error)) {
+	member, err := s.findServer(name)
+	if err != nil {
+		done(ServerStatus{}, err)
+		return
+	}
+	drainMethod.call(s, member.ID, isDraining, done)
+}
+
+func (s *Service) setLocalDraining(isDraining bool, done func(ServerStatus, error)) {
+	if isDraining && !s.isLeaving() {
+		s.drainAfterProbe(done)
+		return
+	}
+	if !isDraining {
+		s.finishProbe(errDrainCancelled)
+		if s.isLeaving() {
+			s.changeState(overlay.StateActive)
+		}
+	}
+	done(s.describeSelf(), nil)
+}
+
+// drainAfterProbe determines the liveness of the servers that share a range with this one, and then
+// calls BeginDrain. Heartbeats alone miss a failure for over a second.
+func (s *Service) drainAfterProbe(done func(ServerStatus, error)) {
+	if len(s.drainWaiters) >= maxPendingCalls {
+		done(ServerStatus{}, errTooManyCalls)
+		return
+	}
+	if s.drainWaiters = append(s.drainWaiters, done); s.probeTimer.IsArmed() {
+		return
+	}
+	s.probeTimer.ResetAfter(probeDuration)
+	for _, local := range s.Host.ListLocalRanges() {
+		for _, peer := range local.Descriptor().ListServers() {
+			s.Overlay.Suspect(peer)
+		}
+	}
+}
+
+func (s *Service) finishProbe(err error) {
+	s.probeTimer.Stop()
+	for _, done := range s.drainWaiters {
+		done(s.describeSelf(), err)
+	}
+	s.drainWaiters = nil
+}
+
+// RemoveServer removes a server that will not return from the ring. It refuses if the server answers.
+func (s *Service) RemoveServer(name string, done func(error)) {
+	member, err := s.findServer(name)
+	if err != nil {
+		done(err)
+		return
+	}
+	reportMethod.call(s, member.ID, false, func(_ report, err error) {
+		if err == nil {
+			done(newRefusal(directory.CodeConflict, "server %s is running; drain it instead", name))
+		} else {
+			done(s.Overlay.RemoveMember(member.ID))
+		}
+	})
+}

@@ -1,0 +1,22 @@
+package operations
+
+import (
+	"errors"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/replica"
+)
+
+// RecoverRange rebuilds a range whose majority is permanently lost, or only says how it would.
+func (s *Service) RecoverRange(rangeID wire.RangeID, isDryRun bool, done func(RangeRecovery, error)) {
+	s.Host.ForceRecovery(rangeID, isDryRun, func(result replica.RecoveryReport, err error) {
+		if errors.Is(err, replica.ErrRangeAvailable) {
+			err = newRefusal(directory.CodeConflict, "range %d has a majority and needs no recovery", rangeID)
+		}
+		done(RangeRecovery{
+			ID: rangeID, Survivor: s.getServerName(result.Survivor), LastIndex: result.LastIndex,
+			Lost: s.listServerNames(result.Lost, nil),
+		}, err)
+	})
+}

@@ -1,0 +1,112 @@
+package operations
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+)
+
+// reportMethod takes whether to include the ranges.
+const reportMethod method[bool, report] = "report"
+
+// ratePeriod is the period over which DatagramsPerSecond is averaged.
+const ratePeriod = 2 * time.Second
+
+// report is what one server contributes to a ClusterStatus.
+type report struct {
+	Server ServerStatus `json:"server"`
+	// Available lists the local ranges whose leader and majority this server can reach.
+	Available []wire.RangeID `json:"available,omitempty"`
+	// UnavailableGroups names the groups of each other local range.
+	UnavailableGroups map[wire.RangeID][]string `json:"unavailable_groups,omitempty"`
+}
+
+func (s *Service) buildReport(includesRanges bool) (report, error) {
+	result := report{Server: s.describeSelf()}
+	if !includesRanges {
+		return result, nil
+	}
+	result.UnavailableGroups = map[wire.RangeID][]string{}
+	for _, local := range s.Host.ListLocalRanges() {
+		if hasMajority, _ := s.AssessRange(local); hasMajority {
+			result.Available = append(result.Available, local.ID())
+			continue
+		}
+		for _, group := range s.Directory.ListLocalGroups(local.ID()) {
+			result.UnavailableGroups[local.ID()] = append(result.UnavailableGroups[local.ID()], group.Name)
+		}
+	}
+	return result, nil
+}
+
+// AssessRange returns this server's view of one of its replicas.
+func (s *Service) AssessRange(local *replica.Range) (hasMajority, isUnderReplicated bool) {
+	isUnhealthy := func(id wire.ID) bool { return !s.Overlay.IsAlive(id) || s.Overlay.IsDiskStalled(id) }
+	voters := local.Descriptor().ListVoters()
+	healthyCount := len(slices.DeleteFunc(slices.Clone(voters), isUnhealthy))
+	hasMajority = local.IsCurrent() && !isUnhealthy(local.Leader()) && 2*healthyCount > len(voters)
+	return hasMajority, hasMajority && healthyCount < overlay.ReplicaCount
+}
+
+func describeMember(member overlay.Member) ServerStatus {
+	status := ServerStatus{
+		Name: member.Name, Site: member.Site, ID: member.ID.String(), URL: member.URL,
+		State: member.State.String(), IsFailed: member.IsFailed,
+	}
+	if member.Address.IsValid() {
+		status.Address = member.Address.String()
+	}
+	return status
+}
+
+func (s *Service) describeSelf() ServerStatus {
+	transportStats, replicaStats, forwarderStats := s.Endpoint.Stats(), s.Host.Stats(), s.Forwarder.Stats()
+	status := describeMember(s.Overlay.Self())
+	status.IsReachable, status.IsReady = true, s.CheckReadiness() == nil
+	status.IsDiskStalled = replicaStats.IsDiskStalled
+	status.IsDrained = s.Overlay.Self().State == overlay.StateLeft && s.IsHandedOver()
+	status.ReplicaCount, status.LeaderCount = replicaStats.ReplicaCount, replicaStats.LeaderCount
+	status.SessionCount, status.SubscriptionCount = transportStats.SessionCount, forwarderStats.SubscriberCount
+	status.DatagramsSent, status.DatagramsReceived = transportStats.DatagramsSent, transportStats.DatagramsReceived
+	status.DatagramsPerSecond = s.datagramRate
+	status.FramesSent = forwarderStats.FramesSent
+	status.CertificateExpiresAt = s.Endpoint.Credentials().ExpiresAt
+	for _, local := range s.Host.ListLocalRanges() {
+		if local.Leader() == s.Overlay.SelfID() && local.HandoffPhase() != replica.PhaseStable {
+			status.HandoffRanges = append(status.HandoffRanges, local.ID())
+		}
+	}
+	return status
+}
+
+// startRateSampling keeps datagramRate current.
+func (s *Service) startRateSampling() {
+	sampledAt, sampledCount := s.env.Scheduler.Now(), s.countDatagrams()
+	s.env.Scheduler.AfterFunc(ratePeriod, func() {
+		s.datagramRate = int(float64(s.countDatagrams()-sampledCount) / s.env.Scheduler.Since(sampledAt).Seconds())
+		s.startRateSampling()
+	})
+}
+
+func (s *Service) countDatagrams() uint64 {
+	stats := s.Endpoint.Stats()
+	return stats.DatagramsSent + stats.DatagramsReceived
+}
+
+// FetchServerStatus asks the named server for its status. IsReachable is false if it does not answer.
+func (s *Service) FetchServerStatus(name string, done func(ServerStatus, error)) {
+	member, err := s.findServer(name)
+	if err != nil {
+		done(ServerStatus{}, err)
+		return
+	}
+	reportMethod.call(s, member.ID, false, func(result report, err error) {
+		if err != nil {
+			result.Server = describeMember(member)
+		}
+		done(result.Server, nil)
+	})
+}

@@ -1,0 +1,81 @@
+// Package operations answers an operator's requests about servers and ranges: status, the state of
+// a group's call, drain, forced recovery and backup. Any server accepts any request and asks the
+// others over the overlay. The package is deterministic and not safe for concurrent use.
+package operations
+
+import (
+	"fmt"
+
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor/controller"
+	"ringtalk/internal/media/forwarder"
+	"ringtalk/internal/network/transport"
+)
+
+// Components are the layers of one server.
+type Components struct {
+	Endpoint   *transport.Endpoint
+	Overlay    *overlay.Overlay
+	Host       *replica.Host
+	Directory  *directory.Service
+	Controller *controller.Service
+	Forwarder  *forwarder.Service
+}
+
+// Service executes operator requests. A refusal is a *directory.Error.
+type Service struct {
+	Components
+	env          machine.Environment
+	datagramRate int
+	callTable
+	handover
+	// statusWaiters share the round of calls in progress. The HTTP API bounds their number.
+	statusWaiters []func(ClusterStatus)
+}
+
+// New returns a Service and registers its message handlers.
+func New(env machine.Environment, components Components) *Service {
+	s := &Service{Components: components, env: env}
+	s.initializeCalls()
+	s.initializeHandover()
+	s.startRateSampling()
+	reportMethod.register(s, s.buildReport)
+	treeNodeMethod.register(s, s.describeTreeNode)
+	drainMethod.registerAsync(s, s.setLocalDraining)
+	return s
+}
+
+func newRefusal(code directory.ErrorCode, format string, arguments ...any) error {
+	return &directory.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (s *Service) findServer(name string) (overlay.Member, error) {
+	member, isKnown := s.Overlay.GetMember(wire.ServerID(name))
+	if !isKnown {
+		return member, newRefusal(directory.CodeNotFound, "no server is named %q", name)
+	}
+	return member, nil
+}
+
+// getServerName returns the name of a member, the Node-ID of any other server, or "" for zero.
+func (s *Service) getServerName(id wire.ID) string {
+	if member, isKnown := s.Overlay.GetMember(id); isKnown || id.IsZero() {
+		return member.Name
+	}
+	return id.String()
+}
+
+// listServerNames returns the names of the servers that satisfy isSelected.
+func (s *Service) listServerNames(ids []wire.ID, isSelected func(wire.ID) bool) []string {
+	names := []string{}
+	for _, id := range ids {
+		if isSelected == nil || isSelected(id) {
+			names = append(names, s.getServerName(id))
+		}
+	}
+	return names
+}

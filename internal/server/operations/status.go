@@ -1,0 +1,104 @@
+package operations
+
+import (
+	"slices"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+)
+
+// FetchStatus asks every server for its report, and combines those that arrive. It needs no majority.
+func (s *Service) FetchStatus(done func(ClusterStatus)) {
+	if s.statusWaiters = append(s.statusWaiters, done); len(s.statusWaiters) > 1 {
+		return
+	}
+	members := slices.DeleteFunc(s.Overlay.Members(), func(member overlay.Member) bool { return member.State == overlay.StateLeft })
+	servers := make([]wire.ID, len(members))
+	for index, member := range members {
+		servers[index] = member.ID
+	}
+	reportMethod.callAll(s, servers, true, func(reports map[wire.ID]report) {
+		status, waiters := s.combineReports(members, reports), s.statusWaiters
+		s.statusWaiters = nil
+		for _, waiter := range waiters {
+			waiter(status)
+		}
+	})
+}
+
+// rangeEvidence is what the reports say about one range.
+type rangeEvidence struct {
+	isAvailable, isInHandoff bool
+	groups                   []string
+}
+
+func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]report) ClusterStatus {
+	status := ClusterStatus{
+		OverlayID: s.Endpoint.Credentials().OverlayID.String(), Time: s.env.WallClock().UTC(),
+		ReportedBy: s.Overlay.Self().Name, RangeCount: s.Overlay.RangeCount(), Handoffs: []RangeStatus{},
+		UnderReplicated: []RangeStatus{}, WithoutMajority: []RangeStatus{}, GroupsWithoutMajority: []string{},
+	}
+	evidence := make([]rangeEvidence, status.RangeCount)
+	for _, member := range members {
+		server := describeMember(member)
+		if result, hasAnswered := reports[member.ID]; hasAnswered {
+			server = result.Server
+			result.addEvidence(evidence)
+		}
+		status.Servers, status.Sites = append(status.Servers, server), append(status.Sites, member.Site)
+	}
+	isUnhealthy := func(id wire.ID) bool { return !reports[id].Server.IsReachable || reports[id].Server.IsDiskStalled }
+	for index, known := range evidence {
+		description := s.describeRange(wire.RangeID(index), isUnhealthy)
+		// A report may predate a failure that this round of calls has detected.
+		healthyCount := len(description.Voters) - len(description.Unhealthy)
+		if !known.isAvailable || 2*healthyCount <= len(description.Voters) {
+			status.WithoutMajority = append(status.WithoutMajority, description)
+			status.GroupsWithoutMajority = append(status.GroupsWithoutMajority, known.groups...)
+			continue
+		}
+		if healthyCount < overlay.ReplicaCount {
+			status.UnderReplicated = append(status.UnderReplicated, description)
+		}
+		if known.isInHandoff || len(description.From)+len(description.To) > 0 {
+			status.Handoffs = append(status.Handoffs, description)
+		}
+	}
+	for _, names := range []*[]string{&status.Sites, &status.GroupsWithoutMajority} {
+		slices.Sort(*names)
+		*names = slices.Compact(*names)
+	}
+	return status
+}
+
+func (r report) addEvidence(evidence []rangeEvidence) {
+	getEvidence := func(id wire.RangeID) *rangeEvidence {
+		if int(id) >= len(evidence) {
+			return &rangeEvidence{}
+		}
+		return &evidence[id]
+	}
+	for _, id := range r.Available {
+		getEvidence(id).isAvailable = true
+	}
+	for _, id := range r.Server.HandoffRanges {
+		getEvidence(id).isInHandoff = true
+	}
+	for id, groups := range r.UnavailableGroups {
+		getEvidence(id).groups = append(getEvidence(id).groups, groups...)
+	}
+}
+
+func (s *Service) describeRange(rangeID wire.RangeID, isUnhealthy func(wire.ID) bool) RangeStatus {
+	descriptor, placement := s.Overlay.LocateRange(rangeID), s.Overlay.PlaceRange(rangeID)
+	voters := descriptor.ListVoters()
+	isNotVoter := func(id wire.ID) bool { return !slices.Contains(voters, id) }
+	return RangeStatus{
+		ID: rangeID, Leader: s.getServerName(descriptor.Leader), Term: descriptor.Term,
+		Voters:    s.listServerNames(voters, nil),
+		Learners:  s.listServerNames(descriptor.ListServers(), isNotVoter),
+		Unhealthy: s.listServerNames(voters, isUnhealthy),
+		From:      s.listServerNames(voters, func(id wire.ID) bool { return !slices.Contains(placement, id) }),
+		To:        s.listServerNames(placement, isNotVoter),
+	}
+}

@@ -1,0 +1,123 @@
+package operations
+
+import (
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/media/forwarder"
+)
+
+// ClusterStatus is the ring as one server sees it after asking all others.
+type ClusterStatus struct {
+	OverlayID string `json:"overlay_id"`
+	// Time is the wall clock of the server named by ReportedBy.
+	Time       time.Time `json:"time"`
+	ReportedBy string    `json:"reported_by"`
+	RangeCount int       `json:"range_count"`
+	Sites      []string  `json:"sites"`
+	// Servers is ordered by Node-ID, and omits the servers that have left.
+	Servers []ServerStatus `json:"servers"`
+	// Handoffs lists the ranges that are moving, or are not where the ring places them.
+	Handoffs []RangeStatus `json:"handoffs"`
+	// UnderReplicated lists the ranges that have a majority but fewer than three healthy voters.
+	UnderReplicated []RangeStatus `json:"under_replicated"`
+	// WithoutMajority lists the ranges that have no leader supported by a majority.
+	WithoutMajority []RangeStatus `json:"without_majority"`
+	// GroupsWithoutMajority names the groups of those ranges, as far as a replica is reachable.
+	GroupsWithoutMajority []string `json:"groups_without_majority"`
+}
+
+// ServerStatus describes one server. The fields after IsReachable are set only if it is true.
+type ServerStatus struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// ID is the Node-ID in hexadecimal.
+	ID      string `json:"id"`
+	Address string `json:"address"`
+	URL     string `json:"url"`
+	// State is active, stopping, draining or left.
+	State string `json:"state"`
+	// IsFailed means that the hold-down period has passed and the server's replicas are replaced.
+	IsFailed    bool `json:"is_failed"`
+	IsReachable bool `json:"is_reachable"`
+
+	IsReady       bool `json:"is_ready"`
+	IsDiskStalled bool `json:"is_disk_stalled"`
+	// IsDrained means that a drain has finished and shutdown is safe.
+	IsDrained    bool `json:"is_drained"`
+	ReplicaCount int  `json:"replica_count"`
+	LeaderCount  int  `json:"leader_count"`
+	// HandoffRanges lists the ranges that this server leads and is moving now.
+	HandoffRanges        []wire.RangeID `json:"handoff_ranges,omitempty"`
+	SessionCount         int            `json:"session_count"`
+	SubscriptionCount    int            `json:"subscription_count"`
+	DatagramsSent        uint64         `json:"datagrams_sent"`
+	DatagramsReceived    uint64         `json:"datagrams_received"`
+	DatagramsPerSecond   int            `json:"datagrams_per_second"`
+	FramesSent           uint64         `json:"frames_sent"`
+	CertificateExpiresAt time.Time      `json:"certificate_expires_at,omitzero"`
+}
+
+// RangeStatus describes one range by the names of its servers.
+type RangeStatus struct {
+	ID       wire.RangeID `json:"id"`
+	Leader   string       `json:"leader"`
+	Term     uint64       `json:"term"`
+	Voters   []string     `json:"voters"`
+	Learners []string     `json:"learners,omitempty"`
+	// Unhealthy lists the voters that are unreachable or have a stalled disk.
+	Unhealthy []string `json:"unhealthy,omitempty"`
+	// From lists the voters that the ring no longer selects, and To their replacements.
+	From []string `json:"from,omitempty"`
+	To   []string `json:"to,omitempty"`
+}
+
+// GroupStatus describes a group, its floor and its distribution tree.
+type GroupStatus struct {
+	directory.GroupInfo
+	Range RangeStatus `json:"range"`
+	// Controller is the leader of Range.
+	Controller string `json:"controller"`
+	// HasMajority is false if the controller did not answer. Only Name, Range, Controller
+	// and Tree are then set.
+	HasMajority bool   `json:"has_majority"`
+	Epoch       uint64 `json:"epoch"`
+	// Token is that of the latest grant.
+	Token uint64 `json:"token"`
+	// Holder is nil while the floor is idle.
+	Holder *FloorRequest  `json:"holder"`
+	Queue  []FloorRequest `json:"queue"`
+	// Emergencies names the handsets whose emergency no dispatcher has acknowledged.
+	Emergencies []string `json:"emergencies"`
+	// Connected names the members that are registered.
+	Connected []string   `json:"connected"`
+	Tree      []TreeNode `json:"tree"`
+}
+
+// FloorRequest is the request that holds the floor, or one that waits for it.
+type FloorRequest struct {
+	Handset  string `json:"handset"`
+	Priority int    `json:"priority"`
+}
+
+// TreeNode is one server that forwards a group's frames.
+type TreeNode struct {
+	Server string `json:"server"`
+	Site   string `json:"site"`
+	// Role is controller, follower or fanout.
+	Role        string `json:"role"`
+	IsReachable bool   `json:"is_reachable"`
+	forwarder.GroupDescription
+}
+
+// RangeRecovery describes the forced recovery of one range.
+type RangeRecovery struct {
+	ID wire.RangeID `json:"id"`
+	// Survivor is the server from whose log the range continues. If it is empty, the range
+	// restarts without any data.
+	Survivor string `json:"survivor"`
+	// LastIndex is the end of the survivor's log. Later changes are lost.
+	LastIndex uint64   `json:"last_index"`
+	Lost      []string `json:"lost"`
+}

@@ -1,0 +1,117 @@
+package generator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/workload"
+)
+
+// handsetFault is a fault of the workload whose targets are handsets.
+type handsetFault struct {
+	workload.Fault
+	index       int
+	targetCount atomic.Int64
+	// talkers is nil unless the target is workload.TargetTalker.
+	talkers *talkerSelector
+}
+
+func planHandsetFaults(plan *workload.Plan) []*handsetFault {
+	var faults []*handsetFault
+	for index, planned := range plan.Workload.Faults {
+		if !planned.AffectsHandsets() {
+			continue
+		}
+		fault := &handsetFault{Fault: planned, index: index}
+		if planned.Target == workload.TargetTalker {
+			fault.talkers = newTalkerSelector(plan.FindBusiestGroup(planned.At.Duration()), planned.Count)
+		}
+		faults = append(faults, fault)
+	}
+	return faults
+}
+
+func (g *Generator) runFault(ctx context.Context, fault *handsetFault) {
+	if fault.talkers != nil {
+		g.runTalkerFault(ctx, fault)
+	} else if g.clock.SleepUntil(ctx, fault.At.Duration()) {
+		g.injectFault(ctx, fault, g.selectTargets(fault))
+	}
+}
+
+func (g *Generator) runTalkerFault(ctx context.Context, fault *handsetFault) {
+	var injections sync.WaitGroup
+	defer injections.Wait()
+	fault.talkers.arm(g.clock.ConvertPlanTime(fault.At.Duration()))
+	loadEnded := time.After(g.config.Plan.Workload.Duration.Duration() - g.clock.ReadPlanTime())
+	for {
+		select {
+		case talker := <-fault.talkers.selected:
+			injections.Go(func() {
+				if g.config.HostCount > 1 {
+					time.Sleep(talkerAnnouncementDelay)
+				}
+				g.injectFault(ctx, fault, []*simulatedHandset{talker})
+			})
+		case <-loadEnded:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// injectFault applies fault to targets, reverts it after its duration and records it.
+func (g *Generator) injectFault(ctx context.Context, fault *handsetFault, targets []*simulatedHandset) {
+	if len(targets) == 0 {
+		return
+	}
+	fault.targetCount.Add(int64(len(targets)))
+	record := history.Record{Type: history.TypeFault, Time: g.clock.ReadHistoryTime(), Action: string(fault.Action)}
+	for _, target := range targets {
+		record.Targets = append(record.Targets, target.plan.Name)
+	}
+	g.config.Logf("%s", fault.Describe(record.Targets))
+	endAt := g.clock.ReadPlanTime() + fault.Duration.Duration()
+	isTemporary := fault.Duration > 0 && endAt <= g.config.Plan.Workload.GetFinishDeadline()
+	apply, revert := selectOperations(fault.Action, isTemporary)
+	g.applyToHandsets(targets, apply)
+	if revert != nil && isTemporary && g.clock.SleepUntil(ctx, endAt) {
+		g.applyToHandsets(targets, revert)
+		record.EndTime = g.clock.ReadHistoryTime()
+	}
+	g.config.History.Add(&record)
+}
+
+func selectOperations(action workload.Action, isTemporary bool) (apply, revert func(*simulatedHandset)) {
+	switch {
+	case action == workload.ActionPause && isTemporary:
+		return (*simulatedHandset).pause, (*simulatedHandset).resume
+	case action == workload.ActionKill, action == workload.ActionPause: // No peer can tell an endless pause from a kill.
+		return (*simulatedHandset).kill, (*simulatedHandset).restart
+	case action == workload.ActionDrain:
+		return (*simulatedHandset).drain, nil
+	case action == workload.ActionRoam:
+		return (*simulatedHandset).roam, nil
+	default:
+		return func(h *simulatedHandset) { h.impairRelay(action) }, (*simulatedHandset).restoreRelay
+	}
+}
+
+func (g *Generator) applyToHandsets(targets []*simulatedHandset, operation func(*simulatedHandset)) {
+	// A call per handset keeps the loops on schedule while thousands of handsets restart.
+	var calls sync.WaitGroup
+	for _, shard := range g.shards {
+		calls.Go(func() {
+			for _, target := range targets {
+				if target.shard == shard {
+					shard.call(func() { operation(target) })
+				}
+			}
+		})
+	}
+	calls.Wait()
+}

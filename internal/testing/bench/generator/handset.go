@@ -1,0 +1,130 @@
+package generator
+
+import (
+	"fmt"
+
+	"ringtalk/client"
+	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/workload"
+)
+
+// bootstrapCount is the length of a handset's server list. Consecutive servers are in different sites.
+const bootstrapCount = 3
+
+type handsetState uint8
+
+const (
+	stateStopped handsetState = iota // Not started yet, or killed.
+	stateOnline
+	statePaused
+	stateRemoved // It never starts again.
+)
+
+// simulatedHandset is one user and device. It belongs to the loop of its shard.
+type simulatedHandset struct {
+	state handsetState
+	// instance is replaced at each start.
+	instance    *client.InlineHandset
+	shard       *shard
+	recorder    *history.Recorder
+	memberships []*membership
+	traffic     trafficMeter
+
+	index       int
+	plan        *workload.Handset
+	credentials *client.Credentials
+}
+
+func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
+	config := &shard.generator.config
+	plan := &config.Plan.Handsets[index]
+	credentials, err := config.IssueCredentials(plan.Name)
+	if err != nil {
+		return nil, err
+	}
+	h := &simulatedHandset{
+		shard: shard, index: index, plan: plan, credentials: credentials,
+		recorder: history.NewRecorder(plan.Name, config.History),
+	}
+	for _, planned := range plan.Memberships {
+		h.memberships = append(h.memberships, newMembership(h, planned))
+	}
+	shard.handsets = append(shard.handsets, h)
+	return h, nil
+}
+
+// start boots the handset and joins the groups that its user has asked for.
+func (h *simulatedHandset) start() {
+	instance, err := h.shard.loop.AddHandset(h.buildConfig(), h.buildLink())
+	if err != nil {
+		h.shard.recordFailure(fmt.Errorf("start %s: %w", h.plan.Name, err))
+		return
+	}
+	if h.instance != nil {
+		h.recorder.RecordOnline(h.shard.generator.convertTime(instance.Now()))
+	}
+	h.instance, h.state = instance, stateOnline
+	h.registerAddress()
+	h.joinRequestedGroups()
+}
+
+func (h *simulatedHandset) buildConfig() client.Config {
+	servers, settings := h.shard.generator.config.ListServers(), h.shard.generator.config.Plan.Workload
+	config := client.Config{
+		Credentials:       h.credentials,
+		Site:              workload.FormatSiteName(h.plan.Site),
+		FramesPerDatagram: settings.FramesPerDatagram,
+		UseHomeServer:     settings.UseHomeServer,
+		OnEvent:           h.handleEvent,
+		OnFrame:           h.handleFrame,
+	}
+	for offset := range min(bootstrapCount, len(servers)) {
+		config.Servers = append(config.Servers, servers[(h.index+offset)%len(servers)].String())
+	}
+	if h.plan.CanRelay {
+		config.Relay.UplinkBitsPerSecond = settings.RelayUplinkKbps * 1000
+	}
+	return config
+}
+
+func (h *simulatedHandset) joinRequestedGroups() {
+	for _, membership := range h.memberships {
+		if membership.state == joinRequested {
+			h.invoke(membership.join)
+		}
+	}
+}
+
+// invoke runs operation, which may use the instance, unless the handset is offline.
+func (h *simulatedHandset) invoke(operation func()) {
+	if h.state == stateOnline {
+		h.instance.Invoke(operation)
+	}
+}
+
+// readTime returns the clock reading on which the instance based its latest decision.
+func (h *simulatedHandset) readTime() history.Time {
+	return h.shard.generator.convertTime(h.instance.Now())
+}
+
+func (h *simulatedHandset) findMembership(groupName string) *membership {
+	for _, membership := range h.memberships {
+		if membership.groupName == groupName {
+			return membership
+		}
+	}
+	return nil
+}
+
+func (h *simulatedHandset) handleEvent(event client.Event) {
+	if membership := h.findMembership(event.Group); membership != nil && h.state == stateOnline {
+		h.recorder.RecordEvent(h.readTime(), event)
+		membership.handleEvent(event)
+	}
+}
+
+func (h *simulatedHandset) handleFrame(frame client.Frame) {
+	if h.state == stateOnline {
+		h.findMembership(frame.Group).playFrame(frame)
+	}
+}

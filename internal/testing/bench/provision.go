@@ -1,0 +1,66 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/testing/workload"
+)
+
+const (
+	groupsPerRequest = 500
+	putGroupsTimeout = 10 * time.Second
+)
+
+// provisionGroups creates the standing groups. The first is created last, so that its existence
+// tells other hosts that all exist.
+func (h *host) provisionGroups(ctx context.Context) error {
+	groups := h.plan.Groups[:h.plan.Workload.Groups.Count]
+	h.logf("creating %d groups", len(groups))
+	for batch := range slices.Chunk(groups[1:], groupsPerRequest) {
+		if err := h.putGroups(ctx, batch...); err != nil {
+			return err
+		}
+	}
+	return h.putGroups(ctx, groups[0])
+}
+
+func (h *host) waitForGroups(ctx context.Context) error {
+	const pollInterval = time.Second
+	h.logf("waiting for the first host to create the groups")
+	for {
+		// One attempt per interval, because every generator host polls.
+		err := h.admin.CallOnce(ctx, pollInterval, func(ctx context.Context, client *admin.Client) error {
+			_, err := client.GetGroup(ctx, h.plan.Groups[0].Name)
+			return err
+		})
+		if err == nil {
+			return nil
+		}
+		if !h.clock.SleepUntil(ctx, h.clock.ReadPlanTime()+pollInterval) {
+			return fmt.Errorf("the groups were not created before the start time: %w", err)
+		}
+	}
+}
+
+func (h *host) putGroups(ctx context.Context, groups ...workload.Group) error {
+	var changes []directory.GroupChange
+	for _, group := range groups {
+		change := directory.GroupChange{Name: group.Name, IsIncident: group.IsIncident}
+		for _, member := range group.Members {
+			change.Members = append(change.Members, directory.MemberSpec{Name: h.plan.Handsets[member.Handset].Name})
+		}
+		changes = append(changes, change)
+	}
+	err := h.admin.Call(ctx, putGroupsTimeout, func(ctx context.Context, client *admin.Client) error {
+		return client.PutGroups(ctx, changes)
+	})
+	if err != nil {
+		return fmt.Errorf("create %s: %w", groups[0].Name, err)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"ringtalk/internal/testing/history"
+)
+
+// Distribution summarizes durations in milliseconds. It is all zero if there is no sample.
+type Distribution struct {
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+	Count int64   `json:"count"`
+}
+
+func (d Distribution) String() string {
+	return fmt.Sprintf("p50 %.1f  p99 %.1f  p99.9 %.1f  max %.1f ms  (%d samples)", d.P50, d.P99, d.P999, d.Max, d.Count)
+}
+
+// histogramResolution is the width of a bucket. Samples are rounded up to it.
+const histogramResolution history.Time = 10
+
+// histogram counts samples by value. The zero value is empty.
+type histogram struct {
+	weights     map[history.Time]int64
+	totalWeight int64
+}
+
+func (h *histogram) addSample(value history.Time, weight int) {
+	if h.weights == nil {
+		h.weights = map[history.Time]int64{}
+	}
+	h.weights[(max(value, 0)+histogramResolution-1)/histogramResolution*histogramResolution] += int64(weight)
+	h.totalWeight += int64(weight)
+}
+
+// computeDistribution returns nearest-rank percentiles.
+func (h *histogram) computeDistribution() Distribution {
+	values := slices.Sorted(maps.Keys(h.weights))
+	findQuantile := func(permille int64) float64 {
+		var cumulativeWeight int64
+		for _, value := range values {
+			if cumulativeWeight += h.weights[value]; cumulativeWeight*1000 >= h.totalWeight*permille {
+				return convertToMilliseconds(value)
+			}
+		}
+		return 0
+	}
+	return Distribution{findQuantile(500), findQuantile(990), findQuantile(999), findQuantile(1000), h.totalWeight}
+}
+
+func convertToMilliseconds(duration history.Time) float64 {
+	return float64(duration) / float64(millisecond)
+}

@@ -1,0 +1,105 @@
+package checker
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/history"
+)
+
+func TestPairIsMissedBelow99Percent(t *testing.T) {
+	for lostCount, expectedRate := range map[uint32]float64{2: 0, 3: 0.5} {
+		builder := newHistory()
+		builder.addLossyBurst(lostCount)
+		report := builder.requireReport(t)
+		assert.Equal(t, expectedRate, report.MissedBurstRate)
+		assert.EqualValues(t, lostCount, report.LostFrames)
+	}
+}
+
+func TestMissIsDescribedAndCountedInItsSections(t *testing.T) {
+	builder := newHistory()
+	builder.records[0].Incident = true
+	builder.addLossyBurst(5)
+	builder.addFault(900, 0, "kill")
+	report := builder.requireReport(t)
+	assert.EqualValues(t, 1, report.Incident.MissedPairs)
+	assert.EqualValues(t, 1, report.FaultWindows.MissedPairs)
+	assert.Zero(t, report.Standing.ExpectedPairs)
+	assert.Equal(t, ByFaultKind[float64]{Failure: 120}, report.MaxGap)
+	require.Len(t, report.MissSamples, 1)
+	assert.Equal(t, [][2]int{{50, 54}}, report.MissSamples[0].LostRanges)
+	assert.Equal(t, "lost_middle", report.MissSamples[0].Cause)
+}
+
+func TestOfflineAndRecentMembersAreNotExpected(t *testing.T) {
+	builder := newHistory()
+	builder.addBurst()
+	builder.addRecord(history.TypeOffline, 2000, "c")
+	builder.addRecord(history.TypeJoin, -999, "recent")
+	builder.addRecord(history.TypeJoin, -1000, "expected")
+	report := builder.requireReport(t)
+	assert.EqualValues(t, 2, report.ExpectedPairs)
+	assert.Equal(t, map[string]int{"lost_all": 1}, report.MissesByCause)
+}
+
+func TestRefusedPressIsMissedByAllListeners(t *testing.T) {
+	for _, testCase := range []struct {
+		reason         string
+		quorumLoss     bool
+		expectedMisses int64
+	}{{"no_quorum", false, 2}, {"no_quorum", true, 0}, {"overloaded", false, 2}, {"queue_full", false, 0}} {
+		builder := newHistory()
+		builder.addFault(-100, 5000, "kill").QuorumLoss = testCase.quorumLoss
+		builder.addRecord(history.TypeRequest, 0, "a")
+		builder.addRefusal(1500, testCase.reason)
+		assert.Equal(t, testCase.expectedMisses, builder.requireReport(t).MissedPairs, "%+v", testCase)
+	}
+}
+
+func TestLatenciesAreClassified(t *testing.T) {
+	builder := newHistory()
+	builder.addLossyBurst(0)
+	builder.addRecord(history.TypeJoin, 2000, "d")
+	builder.addRun("d", 105, 199)
+	builder.addPressedHold(4450, 6000, "b", 2).Reason = "preempted"
+	builder.addQueuedPress(5900, "c", 3)
+	builder.addHold(6500, 7000, "c", 3)
+	report := builder.requireReport(t)
+	assert.Equal(t, Distribution{100, 100, 100, 100, 1}, report.PressToGrant)
+	assert.Equal(t, Distribution{250, 250, 250, 250, 2}, report.PressToEar)
+	assert.Equal(t, 450.0, report.ReleaseToGrant.Max)
+	assert.Equal(t, 600.0, report.EmergencyToGrant.Max)
+	assert.Equal(t, 250.0, report.JoinToAudio.Max)
+	assert.Equal(t, 150.0, report.FrameDelay.P50)
+}
+
+func TestPercentilesUseNearestRank(t *testing.T) {
+	var samples histogram
+	for value := range history.Time(1000) {
+		samples.addSample((value+1)*millisecond, 2)
+	}
+	assert.Equal(t, Distribution{500, 990, 999, 1000, 2000}, samples.computeDistribution())
+}
+
+func FuzzCheck(f *testing.F) {
+	for _, testCase := range ruleCases {
+		builder := newHistory()
+		testCase.build(builder, true)
+		var text []byte
+		for _, record := range builder.records {
+			text = record.AppendLine(text)
+		}
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		checker := New()
+		_ = history.Read(bytes.NewReader(input), checker)
+		if report, err := checker.Check(Options{}); err == nil {
+			assert.NotEmpty(t, report.FormatSummary())
+		}
+	})
+}

@@ -1,0 +1,167 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"ringtalk/internal/testing/history"
+)
+
+// handsetHistory is when one handset was offline.
+type handsetHistory struct {
+	name        string
+	transitions []transition
+	offline     []interval
+	// resets are the instants at which the handset lost its state.
+	resets []interval
+}
+
+func (h *handsetHistory) buildIntervals() { h.offline = pairTransitions(h.transitions) }
+
+func (h *handsetHistory) isOfflineDuring(period interval) bool {
+	return slices.ContainsFunc(h.offline, period.overlaps)
+}
+
+// groupHistory is everything recorded about one group.
+type groupHistory struct {
+	name       string
+	isIncident bool
+	members    map[*handsetHistory]*member
+	// sortRecords orders sortedMembers by name, requests by press, and holds by grant.
+	sortedMembers []*member
+	requests      []*request
+	holds         []*request
+	holdsByToken  map[uint64]*request
+}
+
+// member is one handset's view of one group.
+type member struct {
+	handset     *handsetHistory
+	transitions []transition
+	memberships []interval
+	// runs is ordered by token and then by time.
+	runs      []playRun
+	usesRelay bool
+}
+
+// playRun is a play record. It holds no pointer, because a history has millions.
+type playRun struct {
+	interval
+	token                       uint64
+	maxDelay                    history.Time
+	firstSequence, lastSequence uint32
+	relayedFrames               uint32
+	isCorrupt                   bool
+}
+
+func (r *playRun) countFrames() int { return int(r.lastSequence-r.firstSequence) + 1 }
+
+// Add implements history.Sink.
+func (c *Checker) Add(record *history.Record) {
+	c.endTime = max(c.endTime, record.Time)
+	switch record.Type {
+	case history.TypePlay:
+		c.endTime = max(c.endTime, record.EndTime)
+		listener := c.getMember(record)
+		listener.usesRelay = listener.usesRelay || record.RelayedFrames > 0
+		listener.runs = append(listener.runs, playRun{
+			interval: interval{record.Time, record.EndTime}, token: record.Token, maxDelay: record.MaxDelay,
+			firstSequence: record.FirstSequence, lastSequence: record.LastSequence,
+			relayedFrames: record.RelayedFrames, isCorrupt: record.Corrupt,
+		})
+	case history.TypeJoin, history.TypeLeave:
+		listener := c.getMember(record)
+		listener.transitions = append(listener.transitions, transition{record.Time, record.Type == history.TypeJoin})
+		if record.Incident {
+			c.getGroup(record.Group).isIncident = true
+		}
+	case history.TypeOffline, history.TypeOnline:
+		handset, isOffline := c.getHandset(record.Handset), record.Type == history.TypeOffline
+		handset.transitions = append(handset.transitions, transition{record.Time, isOffline})
+		if isOffline && !record.Suspended {
+			handset.resets = append(handset.resets, interval{record.Time, record.Time})
+		}
+	case history.TypeFault:
+		c.faults = append(c.faults, newFault(record))
+	default:
+		c.addRequestRecord(record)
+	}
+}
+
+func (c *Checker) getHandset(name string) *handsetHistory {
+	return getOrCreate(c.handsets, name, func() *handsetHistory { return &handsetHistory{name: name} })
+}
+
+func (c *Checker) getGroup(name string) *groupHistory {
+	return getOrCreate(c.groups, name, func() *groupHistory {
+		return &groupHistory{name: name, members: map[*handsetHistory]*member{}, holdsByToken: map[uint64]*request{}}
+	})
+}
+
+func (c *Checker) getMember(record *history.Record) *member {
+	handset := c.getHandset(record.Handset)
+	return getOrCreate(c.getGroup(record.Group).members, handset, func() *member { return &member{handset: handset} })
+}
+
+func getOrCreate[K comparable, V any](table map[K]*V, key K, create func() *V) *V {
+	value := table[key]
+	if value == nil {
+		value = create()
+		table[key] = value
+	}
+	return value
+}
+
+func (g *groupHistory) sortRecords() {
+	slices.SortStableFunc(g.requests, func(a, b *request) int { return cmp.Compare(a.pressTime, b.pressTime) })
+	for _, request := range g.requests {
+		if request.grantTime != never {
+			g.holds = append(g.holds, request)
+			g.holdsByToken[request.token] = request
+		}
+	}
+	slices.SortStableFunc(g.holds, func(a, b *request) int {
+		return cmp.Or(cmp.Compare(a.grantTime, b.grantTime), cmp.Compare(a.token, b.token))
+	})
+	for index := 1; index < len(g.holds); index++ {
+		g.holds[index-1].successor = g.holds[index]
+	}
+	g.sortedMembers = slices.SortedFunc(maps.Values(g.members), func(a, b *member) int {
+		return cmp.Compare(a.handset.name, b.handset.name)
+	})
+	for _, member := range g.sortedMembers {
+		member.memberships = pairTransitions(member.transitions)
+		slices.SortFunc(member.runs, func(a, b playRun) int {
+			return cmp.Or(cmp.Compare(a.token, b.token), cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end),
+				cmp.Compare(a.firstSequence, b.firstSequence))
+		})
+	}
+}
+
+// getPreviousHold returns the hold before holds[index], or nil.
+func (g *groupHistory) getPreviousHold(index int) *request {
+	if index == 0 {
+		return nil
+	}
+	return g.holds[index-1]
+}
+
+// findRuns returns the member's runs with token, in the order of playout.
+func (m *member) findRuns(token uint64) []playRun {
+	start, _ := slices.BinarySearchFunc(m.runs, token, func(run playRun, token uint64) int {
+		return cmp.Compare(run.token, token)
+	})
+	end := start
+	for end < len(m.runs) && m.runs[end].token == token {
+		end++
+	}
+	return m.runs[start:end]
+}
+
+// isExpectedToHear reports whether the member is joined and online from joinAllowance before
+// capture until the last frame of capture is due.
+func (m *member) isExpectedToHear(capture interval) bool {
+	period := interval{capture.start - joinAllowance, capture.end + history.MaxFrameDelay}
+	return slices.ContainsFunc(m.memberships, period.isWithin) && !m.handset.isOfflineDuring(period)
+}

@@ -1,0 +1,95 @@
+package checker
+
+import (
+	"slices"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/history"
+)
+
+// checkHoldEnd checks that no failure ended the call of a connected talker (P3).
+func (a *analysis) checkHoldEnd(hold *request) {
+	if hold.endTime == never {
+		return
+	}
+	switch hold.endReason {
+	case handset.ReasonReleased, handset.ReasonPreempted, handset.ReasonRevoked, handset.ReasonMaxBurst:
+	default:
+		if !a.mayBeDisconnected(hold.handset, interval{hold.endTime - silentHolderTimeout, hold.endTime + millisecond}) {
+			a.addViolation(ruleCallEnded, hold.endTime, "%v lost token %d with reason %q although the talker was online and a majority was reachable",
+				hold, hold.token, hold.endReason)
+		}
+	}
+}
+
+// checkListener checks and measures everything that listener played, or should have played, in group.
+func (a *analysis) checkListener(group *groupHistory, listener *member) {
+	for index := range listener.runs {
+		run := &listener.runs[index]
+		a.checkRunToken(group, listener, run)
+		a.checkRunFrames(group, listener, run)
+		if index > 0 {
+			a.checkRunOrder(group, listener, &listener.runs[index-1], run)
+		}
+	}
+	var gaps []gap
+	for _, hold := range group.holds {
+		if hold.handset == listener.handset {
+			continue
+		}
+		runs := listener.findRuns(hold.token)
+		a.measureRuns(hold, listener, runs)
+		if hold.frameCount > 0 && listener.isExpectedToHear(interval{hold.grantTime, hold.endTime}) {
+			burstGaps := a.findGaps(hold, runs)
+			a.measurePair(hold, listener, runs, burstGaps)
+			gaps = append(gaps, burstGaps...)
+		} else if len(runs) > 0 { // The promises still cover the part for which the listener was connected.
+			gaps = append(gaps, slices.DeleteFunc(a.findGaps(hold, runs), func(candidate gap) bool {
+				return !listener.isExpectedToHear(candidate.getCapturePeriod())
+			})...)
+		}
+	}
+	a.checkGaps(listener, gaps)
+}
+
+// checkRunFrames checks that the frames of run are timely and are those that the talker sent (P3).
+func (a *analysis) checkRunFrames(group *groupHistory, listener *member, run *playRun) {
+	report := func(violated rule, problem string) {
+		a.addViolation(violated, run.start, "handset %s played frames %d to %d of token %d in group %s %s",
+			listener.handset.name, run.firstSequence, run.lastSequence, run.token, group.name, problem)
+	}
+	hold := group.holdsByToken[run.token]
+	if hold == nil {
+		return
+	}
+	if a.isLate(run) && !a.hasFailureOnPath(hold, listener, run.interval) {
+		report(ruleLateFrame, "up to "+run.maxDelay.String()+" after capture")
+	}
+	if run.isCorrupt {
+		report(ruleAlteredFrame, "with an altered payload")
+	}
+	if hold.endTime != never && int(run.lastSequence) >= hold.frameCount {
+		report(ruleAlteredFrame, "although the talker captured fewer")
+	}
+}
+
+// hasFailureOnPath reports whether a failure can explain a late frame, which then only counts as lost.
+func (a *analysis) hasFailureOnPath(hold *request, listener *member, period interval) bool {
+	_, failures := a.faults.findCauses(hold, listener, period)
+	return len(failures) > 0
+}
+
+// checkRunOrder checks that run repeats no frame of the previous run and follows it in order (P3).
+// A handset that has lost its state in between is a new listener.
+func (a *analysis) checkRunOrder(group *groupHistory, listener *member, previous, run *playRun) {
+	if previous.token == run.token && (run.firstSequence <= previous.lastSequence || run.start < previous.end) &&
+		!slices.ContainsFunc(listener.handset.resets, interval{previous.end, run.start}.overlaps) {
+		a.addViolation(ruleFrameOrder, run.start, "handset %s played frames %d to %d of token %d in group %s, and frames %d to %d from %v to %v",
+			listener.handset.name, run.firstSequence, run.lastSequence, run.token, group.name,
+			previous.firstSequence, previous.lastSequence, previous.start, previous.end)
+	}
+}
+
+func (a *analysis) isLate(run *playRun) bool {
+	return run.maxDelay > history.MaxFrameDelay+a.clockError
+}

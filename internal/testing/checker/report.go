@@ -1,0 +1,121 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringtalk/internal/testing/history"
+)
+
+// Report is the verdict on a history and the figures that follow from it.
+type Report struct {
+	// Violations maps each of "P1" to "P5" to a count.
+	Violations       map[string]int `json:"violations"`
+	ViolationsByRule map[string]int `json:"violations_by_rule,omitempty"`
+	ViolationSamples []Violation    `json:"violation_samples,omitempty"`
+
+	Figures
+	// RelayShare is the share of the incident groups' listener-frames that relays delivered.
+	RelayShare float64 `json:"relay_share"`
+	Standing   Figures `json:"standing_groups"`
+	Incident   Figures `json:"incident_groups"`
+	// FaultWindows covers the requests that are open during a fault or the 5 s after it.
+	FaultWindows Figures `json:"fault_windows"`
+	// FaultPeriods is the union of those windows, in order.
+	FaultPeriods []Period `json:"fault_periods,omitempty"`
+
+	// MissesByCause counts the missed pairs by where frames were lost or why the press failed.
+	MissesByCause map[string]int `json:"misses_by_cause,omitempty"`
+	// MissSamples holds the bursts that the most listeners missed.
+	MissSamples []*Miss `json:"miss_samples,omitempty"`
+}
+
+// Period is a time interval of the history.
+type Period struct {
+	Start history.Time `json:"t"`
+	End   history.Time `json:"end_t"`
+}
+
+// Figures measures a set of requests and their bursts.
+type Figures struct {
+	// MissedBurstRate is MissedPairs over ExpectedPairs. A pair is a listener and a burst.
+	MissedBurstRate float64 `json:"missed_burst_rate"`
+	ExpectedPairs   int64   `json:"expected_pairs"`
+	MissedPairs     int64   `json:"missed_pairs"`
+
+	PressToEar       Distribution         `json:"press_to_ear_ms"`
+	PressToGrant     Distribution         `json:"press_to_grant_ms"`
+	ReleaseToGrant   Distribution         `json:"release_to_grant_ms"`
+	EmergencyToGrant Distribution         `json:"emergency_to_grant_ms"`
+	JoinToAudio      Distribution         `json:"join_to_audio_ms"`
+	FrameDelay       Distribution         `json:"frame_delay_ms"` // Each frame counts with the maximum of its play record.
+	MaxGap           ByFaultKind[float64] `json:"max_gap_ms"`
+
+	// ExpectedFrames and LostFrames cover the expected pairs.
+	ExpectedFrames int64 `json:"expected_frames"`
+	LostFrames     int64 `json:"lost_frames"`
+	// LostFramesByFault covers the frames for which both talker and listener were online.
+	LostFramesByFault       ByFaultKind[int64] `json:"lost_frames_by_fault"`
+	ListenerFrames          int64              `json:"listener_frames"`
+	RelayedFrames           int64              `json:"relayed_frames"`
+	ListenerFramesPerSecond float64            `json:"listener_frames_per_s"`
+
+	Requests        int64          `json:"requests"`
+	Grants          int64          `json:"grants"`
+	GrantsPerSecond float64        `json:"grants_per_s"`
+	Refusals        map[string]int `json:"refusals"`
+}
+
+// ByFaultKind splits a figure by the kind of fault that can explain it.
+type ByFaultKind[T any] struct {
+	Planned T `json:"planned"`
+	Failure T `json:"failure"`
+	NoFault T `json:"no_fault"`
+}
+
+func newReport() *Report {
+	return &Report{
+		Violations:       map[string]int{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0},
+		ViolationsByRule: map[string]int{},
+		MissesByCause:    map[string]int{},
+	}
+}
+
+// CountViolations returns the number of violations of all promises.
+func (r *Report) CountViolations() int {
+	total := 0
+	for _, count := range r.Violations {
+		total += count
+	}
+	return total
+}
+
+func (a *analysis) finishReport(duration time.Duration) {
+	report := a.report
+	report.Figures = a.total.computeFigures(duration)
+	report.Standing = a.standing.computeFigures(duration)
+	report.Incident = a.incident.computeFigures(duration)
+	periods, length := a.mergeFaultWindows()
+	report.FaultPeriods, report.FaultWindows = periods, a.faultWindows.computeFigures(length)
+	report.RelayShare = computeRatio(report.Incident.RelayedFrames, float64(report.Incident.ListenerFrames))
+	slices.SortStableFunc(report.ViolationSamples, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortStableFunc(report.MissSamples, func(a, b *Miss) int { return cmp.Compare(b.ListenerCount, a.ListenerCount) })
+	report.MissSamples = report.MissSamples[:min(len(report.MissSamples), maxMissSamples)]
+}
+
+// mergeFaultWindows returns the union of the fault windows and its length.
+func (a *analysis) mergeFaultWindows() (periods []Period, length time.Duration) {
+	for _, fault := range a.faults.scheduled {
+		end := min(fault.window.end, a.endTime)
+		if last := len(periods) - 1; last >= 0 && fault.window.start <= periods[last].End {
+			periods[last].End = max(periods[last].End, end)
+		} else {
+			periods = append(periods, Period{fault.window.start, end})
+		}
+	}
+	for _, period := range periods {
+		length += time.Duration(period.End-period.Start) * time.Microsecond
+	}
+	return periods, length
+}

@@ -1,0 +1,87 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/history"
+)
+
+// request is one press and its outcome. A granted request is also called a hold.
+// The time of a step that did not occur is never.
+type request struct {
+	id       string
+	handset  *handsetHistory
+	group    *groupHistory
+	priority int
+
+	pressTime, queueTime, cancelTime, refusalTime, grantTime, endTime history.Time
+	// pressCount counts request records; outcomeCount counts granted and refused records.
+	pressCount, outcomeCount int
+	refusalReason, endReason handset.Reason
+
+	token      uint64
+	frameCount int
+	// successor is the next hold of the group, or nil.
+	successor *request
+	// wonIdleFloor and tallies are set by measureGrant and measureRequest.
+	wonIdleFloor bool
+	tallies      tallySet
+	// miss is set once a listener has missed the burst.
+	miss *Miss
+}
+
+func (r *request) String() string {
+	return fmt.Sprintf("request %s of handset %s in group %s", r.id, r.handset.name, r.group.name)
+}
+
+// getAnswerTime returns when the press was first acknowledged, granted or refused.
+func (r *request) getAnswerTime() history.Time { return min(r.queueTime, r.getOutcomeTime()) }
+
+func (r *request) getOutcomeTime() history.Time { return min(r.grantTime, r.refusalTime) }
+
+// getCaptureTime returns when frame sequence was captured, if the talker was not paused.
+func (r *request) getCaptureTime(sequence int) history.Time {
+	return r.grantTime + history.Time(sequence)*frameDuration
+}
+
+func (c *Checker) addRequestRecord(record *history.Record) {
+	entry := getOrCreate(c.requests, record.Request, func() *request {
+		return &request{id: record.Request, queueTime: never, cancelTime: never, refusalTime: never, grantTime: never, endTime: never}
+	})
+	switch record.Type {
+	case history.TypeRequest:
+		entry.pressCount++
+		entry.pressTime, entry.priority = record.Time, record.Priority
+		entry.handset, entry.group = c.getHandset(record.Handset), c.getGroup(record.Group)
+	case history.TypeQueued:
+		entry.queueTime = min(entry.queueTime, record.Time)
+	case history.TypeCancel:
+		entry.cancelTime = min(entry.cancelTime, record.Time)
+	case history.TypeRefused:
+		entry.outcomeCount++
+		entry.refusalTime, entry.refusalReason = record.Time, handset.Reason(record.Reason)
+	case history.TypeGranted:
+		entry.outcomeCount++
+		entry.grantTime, entry.token = record.Time, record.Token
+	case history.TypeFloorEnd:
+		entry.endTime, entry.endReason, entry.frameCount = record.Time, handset.Reason(record.Reason), record.FrameCount
+	}
+}
+
+// linkRequests adds each request to its group.
+func (c *Checker) linkRequests() error {
+	for _, id := range slices.Sorted(maps.Keys(c.requests)) {
+		entry := c.requests[id]
+		if entry.pressCount != 1 {
+			return fmt.Errorf("invalid history: request %q has %d records of type request, expected 1", id, entry.pressCount)
+		}
+		if entry.endTime < entry.grantTime {
+			return fmt.Errorf("invalid history: request %q has a floor_end record without an earlier granted record", id)
+		}
+		entry.group.requests = append(entry.group.requests, entry)
+	}
+	return nil
+}

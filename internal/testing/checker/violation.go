@@ -1,0 +1,52 @@
+package checker
+
+import (
+	"fmt"
+
+	"ringtalk/internal/testing/history"
+)
+
+// Violation is one breach of a promise.
+type Violation struct {
+	// Promise is "P1" to "P5".
+	Promise string       `json:"promise"`
+	Rule    string       `json:"rule"`
+	Time    history.Time `json:"t"`
+	Message string       `json:"message"`
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s %s at %v: %s", v.Promise, v.Rule, v.Time, v.Message)
+}
+
+// rule is one way to break a promise.
+type rule struct{ promise, name string }
+
+var (
+	ruleOverlappingHolds      = rule{"P1", "overlapping_holds"}
+	ruleTokenOrder            = rule{"P1", "token_order"}
+	ruleUngrantedToken        = rule{"P1", "ungranted_token"}
+	ruleSupersededFrame       = rule{"P1", "superseded_frame"}
+	ruleLostRequest           = rule{"P2", "lost_request"}
+	ruleMultipleOutcomes      = rule{"P2", "multiple_outcomes"}
+	ruleRefusalReason         = rule{"P2", "refusal_reason"}
+	ruleQueueOrder            = rule{"P2", "queue_order"}
+	ruleFrameOrder            = rule{"P3", "frame_order"}
+	ruleLateFrame             = rule{"P3", "late_frame"}
+	ruleAlteredFrame          = rule{"P3", "altered_frame"}
+	ruleAudioLoss             = rule{"P3", "audio_loss"}
+	ruleCallEnded             = rule{"P3", "call_ended"}
+	rulePlannedGap            = rule{"P4", "planned_gap"}
+	ruleLateAnswer            = rule{"P5", "late_answer"}
+	ruleAcceptedWithoutQuorum = rule{"P5", "accepted_without_quorum"}
+	ruleNoResumption          = rule{"P5", "no_resumption"}
+)
+
+func (a *analysis) addViolation(violated rule, time history.Time, format string, arguments ...any) {
+	a.report.Violations[violated.promise]++
+	a.report.ViolationsByRule[violated.name]++
+	if a.report.ViolationsByRule[violated.name] <= maxSamplesPerRule {
+		a.report.ViolationSamples = append(a.report.ViolationSamples,
+			Violation{violated.promise, violated.name, time, fmt.Sprintf(format, arguments...)})
+	}
+}

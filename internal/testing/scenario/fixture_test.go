@@ -1,0 +1,118 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/media/forwarder"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/checker"
+	"ringtalk/internal/testing/sim"
+)
+
+// wideAreaLink is the storm workloads' link without its loss, so that tests can require every frame.
+var wideAreaLink = netem.Profile{Delay: 30 * time.Millisecond, Jitter: 15 * time.Millisecond}
+
+type fixture struct {
+	*sim.Cluster
+	t       *testing.T
+	group   *sim.Group
+	members []*sim.Handset
+}
+
+func startCluster(t *testing.T, serverCount int) *fixture {
+	return startConfiguredCluster(t, sim.Config{ServerCount: serverCount})
+}
+
+// startConfiguredCluster sets the seed and the wide-area network in config.
+func startConfiguredCluster(t *testing.T, config sim.Config) *fixture {
+	t.Parallel()
+	config.Seed, config.HandsetLink, config.SiteDelay = 1, wideAreaLink, 15*time.Millisecond
+	cluster, err := sim.NewCluster(config)
+	require.NoError(t, err)
+	return &fixture{Cluster: cluster, t: t}
+}
+
+// startSmallGroup returns six servers and a group with two members in each of three sites.
+func startSmallGroup(t *testing.T) *fixture {
+	f := startCluster(t, 6)
+	f.createGroup(false, f.AddHandsets(6, handset.RelayConfig{}))
+	return f
+}
+
+func (f *fixture) createGroup(isIncident bool, members []*sim.Handset) {
+	var err error
+	f.members = members
+	f.group, err = f.CreateGroup("north", isIncident, members)
+	require.NoError(f.t, err)
+	f.RunFor(5 * time.Second)
+}
+
+func (f *fixture) changeGroup(change directory.GroupChange) {
+	change.Name = f.group.Name
+	isDone := false
+	f.Servers[0].Call(func() {
+		f.Servers[0].Node.Directory.ChangeGroups("test", []directory.GroupChange{change}, func(outcomes []directory.Outcome) {
+			require.NoError(f.t, directory.FindError(outcomes))
+			isDone = true
+		})
+	})
+	f.requireWithin(3*time.Second, func() bool { return isDone })
+}
+
+func (f *fixture) requireWithin(timeout time.Duration, condition func() bool) {
+	f.t.Helper()
+	require.True(f.t, f.WaitUntil(condition, timeout), "the condition did not hold within %v", timeout)
+}
+
+func (f *fixture) startTalking(talker *sim.Handset) *sim.Press {
+	f.t.Helper()
+	press := talker.PressButton(f.group, sim.PressConfig{})
+	f.requireWithin(time.Second, press.IsGranted)
+	return press
+}
+
+func (f *fixture) enqueuePress(requester *sim.Handset) *sim.Press {
+	f.t.Helper()
+	press := requester.PressButton(f.group, sim.PressConfig{Duration: time.Second})
+	f.requireWithin(time.Second, press.IsQueued)
+	return press
+}
+
+func (f *fixture) describeGroup(server *sim.Server) forwarder.GroupDescription {
+	return server.Node.Forwarder.DescribeGroup(wire.GroupID(f.group.Name))
+}
+
+// findFanoutServer returns the server with the most listeners among those that are no replica.
+func (f *fixture) findFanoutServer() *sim.Server {
+	candidates := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
+		return slices.Contains(f.ListReplicas(f.group), server)
+	})
+	busiest := slices.MaxFunc(candidates, func(a, b *sim.Server) int { return f.describeGroup(a).ListenerCount - f.describeGroup(b).ListenerCount })
+	require.Positive(f.t, f.describeGroup(busiest).ListenerCount)
+	return busiest
+}
+
+func (f *fixture) requirePromises() *checker.Report {
+	f.t.Helper()
+	report, err := f.CheckHistory(checker.Options{})
+	require.NoError(f.t, err)
+	require.Zero(f.t, report.CountViolations(), report.FormatSummary())
+	return report
+}
+
+func (f *fixture) requireEveryFrame() *checker.Report {
+	f.t.Helper()
+	report := f.requirePromises()
+	require.Positive(f.t, report.ExpectedFrames)
+	require.Zero(f.t, report.LostFrames, report.FormatSummary())
+	require.LessOrEqual(f.t, report.MaxGap.Planned, 60.0)
+	require.LessOrEqual(f.t, report.MaxGap.Failure, 200.0)
+	return report
+}

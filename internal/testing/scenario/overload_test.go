@@ -1,0 +1,54 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/checker"
+	"ringtalk/internal/testing/workload"
+)
+
+// Retransmissions that multiply the load of servers which have fallen behind keep them behind.
+func TestQueuesAtAllServersDoNotDoubleTheTraffic(t *testing.T) {
+	f := startCluster(t, 3)
+	f.createGroup(false, f.AddHandsets(60, handset.RelayConfig{}))
+	f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	idle := f.MeasureTraffic(func() { f.RunFor(2 * time.Second) })
+	congested := f.MeasureTraffic(func() {
+		for step := range 100 {
+			for _, server := range f.Servers {
+				server.SetLink(netem.Profile{Delay: time.Duration(min(step%14, 14-step%14)) * 15 * time.Millisecond})
+			}
+			f.RunFor(40 * time.Millisecond)
+		}
+	})
+	require.Less(t, congested.ServerPacketRate/idle.ServerPacketRate, 2.0)
+}
+
+func TestQueueDuringReconnectionCausesNoLateFrame(t *testing.T) {
+	f := startSmallGroup(t)
+	outage := f.InjectServerFault(workload.ActionKill, f.Servers...)
+	f.RunFor(time.Second)
+	talker := f.members[0]
+	talker.Uplink.Profile.Delay += 200 * time.Millisecond
+	for _, listener := range f.members[1:] {
+		listener.Downlink.Profile.Delay += 100 * time.Millisecond
+	}
+	outage.End()
+	f.RunFor(10 * time.Second)
+	f.startTalking(talker)
+	f.RunFor(3 * time.Second)
+	for _, member := range f.members {
+		member.SetLink(wideAreaLink)
+	}
+	f.RunFor(3 * time.Second)
+	report, err := f.CheckHistory(checker.Options{})
+	require.NoError(t, err)
+	require.Positive(t, report.ListenerFrames)
+	require.LessOrEqual(t, report.FrameDelay.Max, 400.0)
+}

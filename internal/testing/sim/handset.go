@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/simnet"
+)
+
+// HandsetConfig describes a handset.
+type HandsetConfig struct {
+	Name  string
+	Site  int
+	Relay handset.RelayConfig
+}
+
+// Handset is a simulated handset and its user. Its methods record what they do in the history.
+type Handset struct {
+	*simnet.Host
+	Credentials *identity.Credentials
+	// Core is the machine of the latest start.
+	Core *handset.Handset
+	// OnEvent and OnFrame, if not nil, observe the handset. They run inside its machine.
+	OnEvent func(handset.Event)
+	OnFrame func(handset.Frame)
+	// PlayedFrames and RelayedFrames count over all groups.
+	PlayedFrames, RelayedFrames int
+
+	cluster     *Cluster
+	relay       handset.RelayConfig
+	recorder    *history.Recorder
+	memberships []*membership
+	bootstrap   []netip.AddrPort
+	faultCount  int
+	isClosing   bool
+}
+
+// membership is a group that the user has asked to join.
+type membership struct {
+	group       string
+	isReceiving bool
+	// press is the open press, or nil.
+	press *Press
+}
+
+// AddHandset starts a handset.
+func (c *Cluster) AddHandset(config HandsetConfig) *Handset {
+	added := &Handset{
+		Host:        c.createHost(config.Name, config.Site, c.config.HandsetLink),
+		cluster:     c,
+		relay:       config.Relay,
+		Credentials: c.issueCredentials(config.Name, identity.KindHandset),
+		recorder:    history.NewRecorder(config.Name, &c.sink),
+	}
+	c.Handsets = append(c.Handsets, added)
+	added.startCore()
+	return added
+}
+
+// AddHandsets starts count handsets with generated names, and assigns them to the sites in turn.
+func (c *Cluster) AddHandsets(count int, relay handset.RelayConfig) []*Handset {
+	var added []*Handset
+	for range count {
+		index := len(c.Handsets)
+		added = append(added, c.AddHandset(HandsetConfig{fmt.Sprintf("handset-%d", index), index % c.config.SiteCount, relay}))
+	}
+	return added
+}
+
+// JoinGroup asks to receive group, also after each restart of the handset.
+func (h *Handset) JoinGroup(group *Group) {
+	h.recorder.RecordJoin(h.getHistoryTime(), group.Name, group.IsIncident)
+	h.memberships = append(h.memberships, &membership{group: group.Name})
+	if !h.isClosing {
+		h.Call(func() { requireSuccess(h.Core.Join(group.Name)) })
+	}
+}
+
+// IsReceiving reports whether the handset runs and has a subscription to each of its groups.
+func (h *Handset) IsReceiving() bool {
+	return h.IsRunning() && !slices.ContainsFunc(h.memberships, func(joined *membership) bool { return !joined.isReceiving })
+}
+
+// IsHealthy reports whether the handset runs without a fault.
+func (h *Handset) IsHealthy() bool { return h.IsRunning() && h.faultCount == 0 }
+
+func (h *Handset) getHistoryTime() history.Time { return history.ConvertDuration(h.TrueTime()) }
+
+func (h *Handset) canRelay() bool { return h.relay.UplinkBitsPerSecond > 0 }
+
+func (h *Handset) startCore() {
+	config := h.cluster.config
+	h.bootstrap = h.cluster.sampleBootstrapAddresses(nil)
+	h.Core = requireValue(handset.New(h.Boot(), handset.Config{
+		Credentials: h.Credentials, Servers: h.bootstrap, RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
+		FramesPerDatagram: config.FramesPerDatagram, UseHomeServer: config.UseHomeServer,
+		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
+	}))
+	h.isClosing = false
+	h.Attach(h.Core)
+	for _, joined := range h.memberships {
+		h.Call(func() { requireSuccess(h.Core.Join(joined.group)) })
+	}
+}
+
+// resolveBootstrapAddresses simulates an operator who points the handset's server names at other
+// servers, but only when the last of the original ones has been removed.
+func (h *Handset) resolveBootstrapAddresses() []netip.AddrPort {
+	var addresses []netip.AddrPort
+	for _, server := range h.cluster.Servers {
+		if !server.IsRemoved && slices.Contains(h.bootstrap, server.Address()) {
+			return h.bootstrap
+		}
+		if server.isPermanent() && len(addresses) < len(h.bootstrap) {
+			addresses = append(addresses, server.Address())
+		}
+	}
+	return addresses
+}
+
+// discardState records that the handset is offline and ends its presses.
+func (h *Handset) discardState() {
+	h.recorder.RecordOffline(h.getHistoryTime())
+	for _, joined := range h.memberships {
+		if joined.press != nil {
+			joined.press.finish(handset.ReasonOffline)
+		}
+		joined.isReceiving = false
+	}
+}
+
+func (h *Handset) findMembership(group string) *membership {
+	for _, joined := range h.memberships {
+		if joined.group == group {
+			return joined
+		}
+	}
+	return nil
+}
+
+func (h *Handset) handleEvent(event handset.Event) {
+	if h.cluster.config.Log != nil {
+		h.cluster.Logger().Debug(string(event.Type), "host", h.Name(), "group", event.Group, "token", event.Token, "reason", event.Reason)
+	}
+	h.recorder.RecordEvent(h.getHistoryTime(), event)
+	if joined := h.findMembership(event.Group); joined != nil {
+		switch event.Type {
+		case handset.EventJoined, handset.EventInterrupted, handset.EventJoinRefused:
+			joined.isReceiving = event.Type == handset.EventJoined
+		}
+		if joined.press != nil {
+			joined.press.handleEvent(event)
+		}
+	}
+	if h.OnEvent != nil {
+		h.OnEvent(event)
+	}
+}
+
+func (h *Handset) handleFrame(frame handset.Frame) {
+	now := h.getHistoryTime()
+	captureTime, isIntact := history.VerifyPayload(frame.Payload, buildFrameKey(frame.Group, frame.Token, frame.Sequence), now)
+	h.recorder.RecordFrame(now, frame, time.Duration(now-captureTime)*time.Microsecond, isIntact)
+	h.PlayedFrames++
+	if frame.Relayed {
+		h.RelayedFrames++
+	}
+	if h.OnFrame != nil {
+		h.OnFrame(frame)
+	}
+}

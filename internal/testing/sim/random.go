@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+)
+
+const (
+	// faultPhaseDuration is how long a random scenario starts presses and faults.
+	faultPhaseDuration = 25 * time.Second
+	// hotGroupSize is above the size at which a group is delegated to fan-out servers.
+	hotGroupSize = 100
+)
+
+// relayBudget allows a relay its maximum number of children.
+var relayBudget = handset.RelayConfig{UplinkBitsPerSecond: 1_000_000}
+
+// StormLink is the handset link of the storm workloads.
+var StormLink = netem.Profile{
+	Delay: 30 * time.Millisecond, Jitter: 15 * time.Millisecond, LossPercent: 1, LossBurst: 2, DuplicatePercent: 0.1,
+}
+
+// scenario is one random execution: a small cluster under load and faults, and then a fault-free
+// phase in which every group must work again.
+type scenario struct {
+	*Cluster
+	random *rand.Rand
+	groups []*Group
+	// allowsOverlap lets server failures overlap, which tests safety without a majority. Otherwise a
+	// majority is always reachable, and the checker holds the cluster to every time limit.
+	allowsOverlap bool
+	endTime       time.Duration
+	// exclusiveUntil postpones other server faults while a sequence of faults runs.
+	exclusiveUntil time.Duration
+	// coverage counts the injected faults by kind.
+	coverage map[string]int
+}
+
+func sampleConfig(seed uint64, random *rand.Rand, output Output) Config {
+	return Config{
+		Output: output, Seed: seed,
+		ServerCount: sampleElement(random, 3, 3, 4, 5, 6),
+		SiteCount:   sampleElement(random, 1, 3, 3),
+		RangeCount:  sampleElement(random, 1, 2, 4),
+		HandsetLink: sampleElement(random, netem.Profile{}, StormLink, StormLink),
+		ServerLink: sampleElement(random, netem.Profile{}, netem.Profile{Jitter: 2 * time.Millisecond, DuplicatePercent: 1},
+			netem.Profile{Jitter: 2 * time.Millisecond, LossPercent: 0.5}),
+		SiteDelay:         sampleElement(random, 0, 15*time.Millisecond),
+		DiskLatency:       sampleElement(random, 200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond),
+		HoldDown:          sampleElement(random, 3*time.Second, time.Minute),
+		FramesPerDatagram: sampleElement(random, 0, 0, 0, 1),
+	}
+}
+
+// createGroups creates small standing groups. One scenario in 8 also opens an incident with relays
+// during the faults, and a quarter of those incidents are hot groups.
+func (s *scenario) createGroups() error {
+	crew := s.AddHandsets(3+s.random.IntN(3), handset.RelayConfig{})
+	for index := range 1 + s.random.IntN(2) {
+		group, err := s.CreateGroup(fmt.Sprintf("group-%d-%d", index, s.random.IntN(100)), false, sampleElements(s.random, crew, 4))
+		if err != nil {
+			return err
+		}
+		s.groups = append(s.groups, group)
+	}
+	if s.random.IntN(8) == 0 {
+		size := sampleElement(s.random, 8, 12, 16, hotGroupSize)
+		s.AddHandsets(size/4, relayBudget)
+		s.AddHandsets(size-size/4, handset.RelayConfig{})
+		s.AfterFunc(sampleDuration(s.random, 0, faultPhaseDuration/3), s.openIncident)
+	}
+	return nil
+}
+
+func (s *scenario) openIncident() {
+	incident := &Group{Name: "incident", IsIncident: true, Members: listNames(s.Handsets)}
+	s.coverage["incident"]++
+	if len(incident.Members) >= hotGroupSize {
+		s.coverage["hot_group"]++
+	}
+	s.beginStoringGroups([]*Group{incident}, func() {
+		if s.Now() >= s.endTime {
+			return
+		}
+		s.groups = append(s.groups, incident)
+		for _, member := range s.Handsets {
+			s.AfterFunc(sampleDuration(s.random, 0, 2*time.Second), func() { member.JoinGroup(incident) })
+		}
+	})
+}
+
+// repeatRandomly calls step at exponentially distributed intervals until the fault phase ends.
+func (s *scenario) repeatRandomly(meanInterval time.Duration, step func()) {
+	s.AfterFunc(time.Duration(s.random.ExpFloat64()*float64(meanInterval)), func() {
+		if s.Now() < s.endTime {
+			step()
+			s.repeatRandomly(meanInterval, step)
+		}
+	})
+}
+
+func (s *scenario) pressRandomly() {
+	config := PressConfig{
+		Priority:    sampleElement[handset.Priority](s.random, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3),
+		Duration:    sampleDuration(s.random, frameDuration, sampleElement(s.random, 300*time.Millisecond, 2*time.Second, 10*time.Second)),
+		CancelAfter: sampleElement(s.random, 50*time.Millisecond, 2*time.Second, 10*time.Second, 0, 0),
+	}
+	group := sampleElement(s.random, s.groups...)
+	for _, user := range sampleElements(s.random, s.Handsets, sampleElement(s.random, 1, 1, 1, 2)) {
+		user.PressButton(group, config)
+	}
+}
+
+func (s *scenario) runFaultPhase() {
+	s.endTime = s.Now() + faultPhaseDuration
+	s.repeatRandomly(sampleElement(s.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second), s.pressRandomly)
+	s.scheduleFaults()
+	s.RunFor(faultPhaseDuration)
+}

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"io"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/workload"
+)
+
+// fixedSeedCount is the number of seeds, from 1, that every test run covers.
+const fixedSeedCount = 120
+
+func TestFixedSeedsPassAndCoverEveryFault(t *testing.T) {
+	var totals Totals
+	require.NoError(t, RunSeeds(t.Context(), 1, fixedSeedCount, runtime.GOMAXPROCS(0), func(result Result) {
+		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --seed %d --log", result.Seed)
+		totals.AddResult(result)
+	}))
+	otherActions := []workload.Action{workload.ActionAdd, workload.ActionWipe, workload.ActionRollback, ActionCutLinks, actionPartition, actionCutAccess}
+	for _, actions := range [][]workload.Action{serverActions, handsetActions, relayActions, otherActions} {
+		for _, action := range actions {
+			assert.Contains(t, totals.Coverage, string(action))
+		}
+	}
+	for _, step := range handoffStepNames {
+		assert.Contains(t, totals.Coverage, "handoff_at_"+step)
+	}
+	assert.Contains(t, totals.Coverage, "hot_group")
+}
+
+func TestSeedReproducesExecution(t *testing.T) {
+	for seed := range uint64(12) {
+		first, second := RunSeed(seed, Output{}), RunSeed(seed, Output{Log: io.Discard})
+		require.NotZero(t, first.Fingerprint)
+		require.Equal(t, first, second, "seed %d", seed)
+	}
+}

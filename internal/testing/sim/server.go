@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/server/node"
+	"ringtalk/internal/testing/simnet"
+)
+
+// Server is a simulated server.
+type Server struct {
+	*simnet.Host
+	ID wire.ID
+	// Node is the machine of the latest start.
+	Node *node.Node
+	Disk *storage.MemoryDisk
+	// IsRemoved is set when a drain has completed and the server has stopped.
+	IsRemoved bool
+
+	cluster      *Cluster
+	credentials  *identity.Credentials
+	knownMembers []overlay.Member
+	sessionList  []byte
+	diskCopy     *storage.MemoryDisk
+	isDraining   bool
+	faultCount   int
+}
+
+func (c *Cluster) createServer(site int) *Server {
+	name := fmt.Sprintf("server-%d", len(c.Servers))
+	server := &Server{
+		Host:        c.createHost(name, site, c.config.ServerLink),
+		ID:          wire.ServerID(name),
+		Disk:        storage.NewMemoryDisk(),
+		cluster:     c,
+		credentials: c.issueCredentials(name, identity.KindServer),
+		diskCopy:    storage.NewMemoryDisk(),
+	}
+	c.Servers = append(c.Servers, server)
+	return server
+}
+
+// IsReady reports whether the server runs and has recovered its replicas, even if it drains.
+func (s *Server) IsReady() bool {
+	return s.IsRunning() && s.Node.Overlay.IsJoined() && s.Node.Host.IsReady()
+}
+
+// IsHealthy reports whether the server runs without a fault other than a drain.
+func (s *Server) IsHealthy() bool { return s.IsRunning() && s.faultCount == 0 }
+
+// SaveDiskCopy replaces the copy that ActionRollback restores, which is at first the initial disk.
+func (s *Server) SaveDiskCopy() { s.diskCopy = s.Disk.Clone() }
+
+// isPermanent reports whether the server has not been asked to leave.
+func (s *Server) isPermanent() bool { return !s.isDraining }
+
+func (s *Server) startNode() {
+	cluster, environment := s.cluster, s.Boot()
+	s.Disk.Attach(environment.Scheduler, func() time.Duration {
+		return sampleDuration(s.Random(), cluster.config.DiskLatency/2, cluster.config.DiskLatency*3/2)
+	})
+	config := overlay.Config{
+		Name: s.Name(), Site: s.Site(), Address: s.Address(),
+		RangeCount: cluster.config.RangeCount, Members: s.knownMembers, HoldDown: cluster.config.HoldDown,
+	}
+	if len(s.knownMembers) <= 1 {
+		config.Bootstrap = cluster.sampleBootstrapAddresses(s)
+	}
+	s.Node = requireValue(node.New(environment, node.Config{Credentials: s.credentials, Disk: s.Disk, Overlay: config}))
+	s.Node.Host.OnRangeChange(func(rangeID wire.RangeID) {
+		if cluster.OnRangeChange != nil {
+			cluster.OnRangeChange(s, rangeID)
+		}
+	})
+	if s.sessionList != nil {
+		requireSuccess(s.Node.Endpoint.ReportLostSessions(s.sessionList))
+	}
+	s.Attach(s.Node)
+}
+
+// stopNode keeps the membership table for the next start, as the server process does.
+func (s *Server) stopNode() {
+	s.requireNoRaftError()
+	s.knownMembers = s.Node.Overlay.ListMembersToStore()
+	s.sessionList = s.Node.Endpoint.ExportHandsetSessions()
+	s.Crash()
+}
+
+// requireNoRaftError reports a panic in Raft, which a server survives by restarting the replica.
+func (s *Server) requireNoRaftError() {
+	if restartCount := s.Node.Host.Stats().ReplicaRestarts; restartCount > 0 {
+		panic(fmt.Sprintf("%s restarted %d replicas after an error in Raft", s.Name(), restartCount))
+	}
+}
+
+// sampleBootstrapAddresses returns the addresses of a few permanent servers other than excluded.
+func (c *Cluster) sampleBootstrapAddresses(excluded *Server) []netip.AddrPort {
+	const addressCount = 6
+	var addresses []netip.AddrPort
+	offset := c.Random().IntN(len(c.Servers))
+	for index := 0; index < len(c.Servers) && len(addresses) < addressCount; index++ {
+		if server := c.Servers[(offset+index)%len(c.Servers)]; server != excluded && server.isPermanent() {
+			addresses = append(addresses, server.Address())
+		}
+	}
+	return addresses
+}

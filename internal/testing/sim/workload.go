@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"ringtalk/internal/deployment"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/checker"
+	"ringtalk/internal/testing/workload"
+)
+
+const (
+	// rampDuration is the period over which the initial handsets start.
+	rampDuration = 5 * time.Second
+	// settleDuration separates the last initial join from the idle measurement.
+	settleDuration   = 2 * time.Second
+	progressInterval = 5 * time.Second
+)
+
+// WorkloadOptions configures RunWorkload.
+type WorkloadOptions struct {
+	Output
+	Acceleration
+	// IsSilent makes holders send no frames, which leaves only the control plane.
+	IsSilent bool
+	// Progress, if not nil, receives a line for each phase and fault.
+	Progress io.Writer
+}
+
+// workloadRun is one execution of a plan. Its slices are indexed like those of the plan.
+type workloadRun struct {
+	*Cluster
+	plan     *workload.Plan
+	options  WorkloadOptions
+	groups   []*Group
+	handsets []*Handset
+	// untargetedFaultCount is the number of faults that have not found a target yet.
+	untargetedFaultCount int
+}
+
+// RunWorkload runs a benchmark workload in simulated time. Nodes have unlimited CPU and bandwidth,
+// so the report shows what the protocol costs in delay, loss and packets.
+func RunWorkload(definition *workload.Workload, options WorkloadOptions) (*WorkloadReport, error) {
+	cluster, err := NewCluster(Config{
+		Output: options.Output, Acceleration: options.Acceleration, Seed: uint64(definition.Seed),
+		ServerCount: definition.Servers, SiteCount: definition.Sites, RangeCount: cmp.Or(definition.Ranges, deployment.SelectRangeCount(definition.Servers)),
+		HandsetLink: definition.Network.BuildHandsetProfile(), SiteDelay: definition.Network.SiteDelay.Duration(),
+		FrameBytes: definition.Talk.FrameBytes, FramesPerDatagram: definition.FramesPerDatagram, UseHomeServer: definition.UseHomeServer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	options.Progress = cmp.Or(options.Progress, io.Discard)
+	run := &workloadRun{Cluster: cluster, plan: workload.NewPlan(definition), options: options}
+	run.printProgress("%d servers are ready", definition.Servers)
+	if err := run.provisionGroups(); err != nil {
+		return nil, err
+	}
+	if err := run.connectHandsets(); err != nil {
+		return nil, err
+	}
+	return run.measureLoad()
+}
+
+func (r *workloadRun) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(r.options.Progress, "%7.2fs  %s\n", r.Now().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (r *workloadRun) provisionGroups() error {
+	for _, planned := range r.plan.Groups {
+		group := &Group{Name: planned.Name, IsIncident: planned.IsIncident}
+		for _, member := range planned.Members {
+			group.Members = append(group.Members, r.plan.Handsets[member.Handset].Name)
+		}
+		r.groups = append(r.groups, group)
+	}
+	return r.StoreGroups(selectElements(r.groups, func(group *Group) bool { return !group.IsIncident })...)
+}
+
+func (r *workloadRun) connectHandsets() error {
+	initialCount := r.plan.Workload.Handsets
+	r.printProgress("starting %d handsets over %v", initialCount, rampDuration)
+	r.handsets = make([]*Handset, len(r.plan.Handsets))
+	for index := range initialCount {
+		r.AfterFunc(rampDuration*time.Duration(index)/time.Duration(initialCount), func() { r.startHandset(index) })
+	}
+	r.RunFor(rampDuration)
+	if err := r.waitForSubscriptions(r.Handsets); err != nil {
+		return err
+	}
+	r.printProgress("all handsets receive their groups")
+	r.RunFor(settleDuration)
+	return nil
+}
+
+func (r *workloadRun) startHandset(index int) {
+	planned := r.plan.Handsets[index]
+	config := HandsetConfig{Name: planned.Name, Site: planned.Site}
+	if planned.CanRelay {
+		config.Relay.UplinkBitsPerSecond = r.plan.Workload.RelayUplinkKbps * 1000
+	}
+	started := r.AddHandset(config)
+	r.handsets[index] = started
+	for _, membership := range planned.Memberships {
+		if membership.JoinAt == workload.BeforeStart {
+			started.JoinGroup(r.groups[membership.Group])
+		}
+	}
+}
+
+// scheduleLoad schedules the plan from now. Steps at the same time keep the order create, start,
+// join, press.
+func (r *workloadRun) scheduleLoad() {
+	scheduleStep := func(offset time.Duration, step func()) {
+		if offset >= 0 && offset <= r.plan.Workload.Duration.Duration() {
+			r.AfterFunc(offset, step)
+		}
+	}
+	for index, group := range r.plan.Groups {
+		scheduleStep(group.CreateAt, func() { r.beginStoringGroups(r.groups[index:index+1], func() {}) })
+	}
+	for index, planned := range r.plan.Handsets {
+		scheduleStep(planned.StartAt, func() { r.startHandset(index) })
+		for _, membership := range planned.Memberships {
+			scheduleStep(membership.JoinAt, func() { r.handsets[index].JoinGroup(r.groups[membership.Group]) })
+		}
+	}
+	for _, press := range r.plan.Presses {
+		scheduleStep(press.At, func() { r.executePress(press) })
+	}
+	for _, departure := range r.plan.Departures {
+		scheduleStep(departure.At, func() { r.executeDeparture(departure) })
+	}
+	for index, fault := range r.plan.Workload.Faults {
+		r.untargetedFaultCount++
+		scheduleStep(fault.At.Duration(), func() { r.executeFault(index) })
+	}
+}
+
+func (r *workloadRun) executePress(press workload.Press) {
+	config := PressConfig{
+		Duration:    time.Duration(press.FrameCount) * frameDuration,
+		CancelAfter: r.plan.Workload.Talk.CancelAfter.Duration(),
+		IsSilent:    r.options.IsSilent,
+	}
+	if press.IsEmergency {
+		config.Priority = handset.PriorityEmergency
+	}
+	r.handsets[press.Handset].PressButton(r.groups[press.Group], config)
+}
+
+func (r *workloadRun) executeDeparture(departure workload.Departure) {
+	action := workload.ActionDrain
+	if departure.IsSilent {
+		action = workload.ActionKill
+	}
+	if relay := r.handsets[departure.Handset]; relay.IsHealthy() {
+		r.InjectHandsetFault(action, relay).Record.Churn = true
+	}
+}
+
+func (r *workloadRun) measureLoad() (*WorkloadReport, error) {
+	definition, report := r.plan.Workload, &WorkloadReport{}
+	report.Idle = r.MeasureTraffic(func() { r.RunFor(definition.IdleDuration.Duration()) })
+	r.printProgress("the load starts")
+	r.scheduleLoad()
+	report.Load = r.MeasureTraffic(func() {
+		for remaining := definition.Duration.Duration(); remaining > 0; remaining -= progressInterval {
+			r.RunFor(min(remaining, progressInterval))
+			r.printProgress("%v of load remain", max(remaining-progressInterval, 0))
+		}
+	})
+	options := checker.Options{Duration: definition.Duration.Duration(), LoadEnd: r.getHistoryTime()}
+	pressing := selectElements(r.Handsets, (*Handset).hasOpenPress)
+	r.WaitUntil(func() bool { return !slices.ContainsFunc(pressing, (*Handset).hasOpenPress) }, definition.FinishDuration.Duration())
+	if r.untargetedFaultCount > 0 {
+		return nil, fmt.Errorf("invalid run: %d faults found no target", r.untargetedFaultCount)
+	}
+	var err error
+	if report.Report, err = r.CheckHistory(options); err != nil {
+		return nil, err
+	}
+	return report, nil
+}

@@ -1,0 +1,116 @@
+package simnet
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/base/machine"
+)
+
+// Packet is a datagram as Network.Filter sees it.
+type Packet struct {
+	Source      *Host
+	Destination *Host
+	// Datagram may be modified by the filter, and is valid only during the call.
+	Datagram []byte
+}
+
+type route struct{ source, destination *Host }
+
+// Block drops what source sends to destination, until as many Unblock calls or a Heal call.
+func (n *Network) Block(source, destination *Host) { n.blockCounts[route{source, destination}]++ }
+
+// Unblock reverses one Block call.
+func (n *Network) Unblock(source, destination *Host) {
+	key := route{source, destination}
+	if n.blockCounts[key]--; n.blockCounts[key] <= 0 {
+		delete(n.blockCounts, key)
+	}
+}
+
+// Partition blocks both directions between each host of left and each other host of right.
+func (n *Network) Partition(left, right []*Host) {
+	for _, leftHost := range left {
+		for _, rightHost := range right {
+			if leftHost != rightHost {
+				n.Block(leftHost, rightHost)
+				n.Block(rightHost, leftHost)
+			}
+		}
+	}
+}
+
+// Heal reverses every Block and Partition call.
+func (n *Network) Heal() { clear(n.blockCounts) }
+
+// Inject delivers a copy of datagram after delay, without applying links, blocks or the filter.
+func (n *Network) Inject(source, destination netip.AddrPort, datagram []byte, delay time.Duration) {
+	if host := n.hostsByAddress[destination]; host != nil {
+		host.shard.queue.push(queueEntry{time: n.now + delay, host: host, event: host.shard.copyDatagram(source, destination, datagram)})
+	}
+}
+
+// FindHost returns the host that has address, or nil.
+func (n *Network) FindHost(address netip.AddrPort) *Host { return n.hostsByAddress[address] }
+
+func (n *Network) allocateAddress() netip.AddrPort {
+	n.addressCount++
+	octets := [4]byte{10, byte(n.addressCount >> 16), byte(n.addressCount >> 8), byte(n.addressCount)}
+	return netip.AddrPortFrom(netip.AddrFrom4(octets), 7000)
+}
+
+func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram []byte) {
+	if len(datagram) > machine.MaxDatagramSize {
+		panic(fmt.Sprintf("host %s sent %d bytes; MaxDatagramSize is %d", source.Name(), len(datagram), machine.MaxDatagramSize))
+	}
+	source.counters.PacketsSent++
+	source.counters.BytesSent += int64(len(datagram))
+	const fnvPrime = 0x100000001b3
+	local := source.shard
+	local.fingerprint = (local.fingerprint ^ uint64(local.now) ^ uint64(source.index)<<40 ^ uint64(len(datagram))<<20) * fnvPrime
+
+	destination := n.hostsByAddress[address]
+	if destination == nil || n.blockCounts[route{source, destination}] > 0 {
+		return
+	}
+	if n.Filter != nil {
+		datagram = append([]byte(nil), datagram...)
+		if !n.Filter(Packet{source, destination, datagram}) {
+			return
+		}
+	}
+	delay := n.BaseDelay
+	if source.config.Site != destination.config.Site {
+		delay += n.SiteDelay
+	}
+	upstream := source.Uplink.Transmit()
+	for _, uplinkDelay := range upstream.Delays[:upstream.Count] {
+		linkTime := local.now + delay + uplinkDelay
+		if destination.shard == local {
+			destination.passDownlink(source.address, address, datagram, linkTime)
+		} else {
+			local.outbox = append(local.outbox, queueEntry{time: linkTime, host: destination, event: local.copyDatagram(source.address, address, datagram)})
+		}
+	}
+}
+
+// passDownlink schedules the arrivals of a datagram that reaches the host's link at linkTime.
+func (h *Host) passDownlink(source, destination netip.AddrPort, datagram []byte, linkTime time.Duration) {
+	downstream := h.Downlink.Transmit()
+	for _, delay := range downstream.Delays[:downstream.Count] {
+		h.shard.queue.push(queueEntry{time: linkTime + delay, host: h, event: h.shard.copyDatagram(source, destination, datagram)})
+	}
+}
+
+func (s *shard) copyDatagram(source, destination netip.AddrPort, datagram []byte) *event {
+	var arrival *event
+	if lastIndex := len(s.freeEvents) - 1; lastIndex >= 0 {
+		arrival, s.freeEvents = s.freeEvents[lastIndex], s.freeEvents[:lastIndex]
+	} else {
+		arrival = new(event)
+	}
+	arrival.source, arrival.destination = source, destination
+	arrival.datagram = append(arrival.datagram[:0], datagram...)
+	return arrival
+}

@@ -1,0 +1,121 @@
+// Package workload parses benchmark workloads and expands them into a seeded plan. The same
+// workload always gives the same plan, so hosts that share a run need not exchange it.
+// docs/benchmarking.md describes every key.
+package workload
+
+import (
+	"time"
+
+	"ringtalk/internal/network/netem"
+)
+
+// Seconds is a time span in a workload file.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Milliseconds is a time span in a workload file.
+type Milliseconds float64
+
+// Duration converts m.
+func (m Milliseconds) Duration() time.Duration {
+	return time.Duration(float64(m) * float64(time.Millisecond))
+}
+
+// Workload is the content of a workload file.
+type Workload struct {
+	Name          string     `json:"name" required:"true"`
+	Seed          int64      `json:"seed"`
+	Duration      Seconds    `json:"duration_s" required:"true"`
+	Servers       int        `json:"servers" required:"true"`
+	Sites         int        `json:"sites"`
+	Handsets      int        `json:"handsets" required:"true"`
+	RelayFraction float64    `json:"relay_fraction"`
+	Groups        Groups     `json:"groups" required:"true"`
+	Talk          Talk       `json:"talk" required:"true"`
+	Network       Network    `json:"network"`
+	RelayChurn    RelayChurn `json:"relay_churn"`
+	Incidents     []Incident `json:"incidents"`
+	Faults        []Fault    `json:"faults"`
+
+	// IdleDuration is the silent period before the load, in which idle costs are measured.
+	IdleDuration Seconds `json:"idle_s"`
+	// FinishDuration limits how long after Duration presses and faults may continue.
+	FinishDuration Seconds `json:"finish_s"`
+	// Ranges is the overlay's range count. Zero derives it from Servers.
+	Ranges int `json:"ranges"`
+	// FramesPerDatagram is the talkers' packetization. Zero selects the client's default.
+	FramesPerDatagram int `json:"frames_per_datagram"`
+	// UseHomeServer makes each handset receive all of its groups through one server.
+	UseHomeServer bool `json:"home_server"`
+	// RelayUplinkKbps is the uplink budget of each handset that can relay.
+	RelayUplinkKbps int `json:"relay_uplink_kbps"`
+}
+
+// GetFinishDeadline returns the time at which the remaining presses are released.
+func (w *Workload) GetFinishDeadline() time.Duration {
+	return (w.Duration + w.FinishDuration).Duration()
+}
+
+// Groups describes the standing groups.
+type Groups struct {
+	Count    int     `json:"count" required:"true"`
+	SizeZipf float64 `json:"size_zipf"`
+	MinSize  int     `json:"min_size"`
+	// MaxSize is limited to the number of handsets. Zero means no other limit.
+	MaxSize    int     `json:"max_size"`
+	PerHandset float64 `json:"per_handset"`
+}
+
+// Talk describes the presses in the standing groups, and the bursts in all groups.
+type Talk struct {
+	RequestsPerSecond float64      `json:"requests_per_s"`
+	ActivityZipf      float64      `json:"activity_zipf"`
+	BurstMedian       Milliseconds `json:"burst_ms_median"`
+	// BurstP99 of zero gives every burst the median duration.
+	BurstP99          Milliseconds `json:"burst_ms_p99"`
+	FrameBytes        int          `json:"frame_bytes"`
+	EmergencyFraction float64      `json:"emergency_fraction"`
+	// CancelAfter of zero means that a requester waits until the run ends.
+	CancelAfter          Milliseconds `json:"cancel_after_ms"`
+	SimultaneousFraction float64      `json:"simultaneous_fraction"`
+}
+
+// Network describes the impairments of the handsets' links and the delay between sites.
+type Network struct {
+	HandsetDelay       Milliseconds `json:"handset_delay_ms"`
+	HandsetJitter      Milliseconds `json:"handset_jitter_ms"`
+	HandsetLossPercent float64      `json:"handset_loss_percent"`
+	HandsetLossBurst   float64      `json:"handset_loss_burst"`
+	DuplicatePercent   float64      `json:"duplicate_percent"`
+	SiteDelay          Milliseconds `json:"site_delay_ms"`
+}
+
+// BuildHandsetProfile returns the impairment of each direction of a handset's link.
+func (n Network) BuildHandsetProfile() netem.Profile {
+	return netem.Profile{
+		Delay:            n.HandsetDelay.Duration(),
+		Jitter:           n.HandsetJitter.Duration(),
+		LossPercent:      n.HandsetLossPercent,
+		LossBurst:        n.HandsetLossBurst,
+		DuplicatePercent: n.DuplicatePercent,
+	}
+}
+
+// RelayChurn describes the relays that leave. A new relay joins the groups of each.
+type RelayChurn struct {
+	PercentPerMinute float64 `json:"percent_per_min"`
+	SilentFraction   float64 `json:"silent_fraction"`
+}
+
+// Incident describes a group that is created during the run.
+type Incident struct {
+	At                Seconds `json:"at_s" required:"true"`
+	Members           int     `json:"members" required:"true"`
+	JoinWindow        Seconds `json:"join_window_s"`
+	RequestsPerSecond float64 `json:"requests_per_s"`
+	// InitialMembers join at At, in addition to Members, whose JoinWindow starts JoinDelay later.
+	InitialMembers int     `json:"initial_members"`
+	JoinDelay      Seconds `json:"join_delay_s"`
+}
