@@ -217,7 +217,7 @@ func (d *dialer) verifyAcceptor(certificate []byte) (identity.Identity, error) {
 func (d *dialer) observeInstance(instanceID [instanceIDSize]byte, peerTime clock.Time) {
 	s := d.session
 	if instanceID != s.acceptorInstanceID {
-		s.acceptorInstanceID, s.tagCipher = instanceID, nil
+		s.acceptorInstanceID, s.tagMAC = instanceID, nil
 		s.discardKeys()
 		s.discardFragments()
 	}

@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"crypto/cipher"
+	"hash"
 	"net/netip"
 	"time"
 
@@ -48,7 +48,7 @@ type Session struct {
 	handshakeNumber uint32
 
 	// These are created on first use.
-	tagCipher        cipher.Block
+	tagMAC           hash.Hash
 	fragmentSender   *fragmentSender
 	fragmentReceiver *fragmentReceiver
 }

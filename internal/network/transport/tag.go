@@ -1,42 +1,35 @@
 package transport
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/subtle"
+	"hash"
 )
 
-const (
-	tagKeySize  = 16
-	tagKeyLabel = "ringtalk relay tag"
-)
+const tagKeyLabel = "ringtalk relay tag 2"
 
 // TagKey is a key that only the two sides of a session have.
 type TagKey struct {
-	cipher cipher.Block
+	mac hash.Hash
 	// buffer belongs to the endpoint, and saves an allocation per tag.
-	buffer *[32]byte
+	buffer *[sha256.Size]byte
 }
 
 // GetTagKey returns the session's TagKey. It survives rekeying, and changes only when the accepting
 // side restarts, so that side may retain it.
 func (s *Session) GetTagKey() TagKey {
-	if s.tagCipher == nil {
-		key := mustSucceed(hkdf.Key(sha256.New, s.dialSecret[:], s.acceptorInstanceID[:], tagKeyLabel, tagKeySize))
-		s.tagCipher = mustSucceed(aes.NewCipher(key))
+	if s.tagMAC == nil {
+		key := mustSucceed(hkdf.Key(sha256.New, s.dialSecret[:], s.acceptorInstanceID[:], tagKeyLabel, sha256.Size))
+		s.tagMAC = hmac.New(sha256.New, key)
 	}
-	return TagKey{s.tagCipher, &s.endpoint.tagBuffer}
+	return TagKey{s.tagMAC, &s.endpoint.tagBuffer}
 }
 
-// ComputeTag returns the AES-128 CBC-MAC (ISO/IEC 9797-1, algorithm 1) of digest. That MAC is secure
-// only because all inputs under one key have the same length.
-func (k TagKey) ComputeTag(digest [32]byte) [16]byte {
+// ComputeTag returns the first 16 bytes of the HMAC-SHA-256 of digest.
+func (k TagKey) ComputeTag(digest [sha256.Size]byte) [16]byte {
 	*k.buffer = digest
-	state, lastBlock := k.buffer[:aes.BlockSize], k.buffer[aes.BlockSize:]
-	k.cipher.Encrypt(state, state)
-	subtle.XORBytes(state, state, lastBlock)
-	k.cipher.Encrypt(state, state)
-	return [16]byte(state)
+	k.mac.Reset()
+	k.mac.Write(k.buffer[:])
+	return [16]byte(k.mac.Sum(k.buffer[:0]))
 }
