@@ -59,7 +59,7 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 	names := slices.Clone(c.Servers)
 	resolver := &serverResolver{resolvedAt: time.Now(), resolve: func() ([]netip.AddrPort, error) { return resolveServers(names) }}
 	return handset.Config{
-		Credentials:       c.Credentials,
+		Credentials:       c.Credentials.convert(),
 		Servers:           servers,
 		RefreshServers:    resolver.refreshAddresses,
 		Site:              c.Site,
@@ -67,9 +67,9 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 		UseHomeServer:     c.UseHomeServer,
 		Instance:          c.Instance,
 		ImmediatePlayout:  c.ImmediatePlayout,
-		Relay:             c.Relay,
-		OnEvent:           c.OnEvent,
-		OnFrame:           c.OnFrame,
+		Relay:             handset.RelayConfig(c.Relay),
+		OnEvent:           func(event handset.Event) { c.OnEvent(convertEvent(event)) },
+		OnFrame:           func(frame handset.Frame) { c.OnFrame(Frame(frame)) },
 	}, nil
 }
 

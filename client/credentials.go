@@ -1,14 +1,39 @@
 package client
 
-import "ringtalk/internal/base/identity"
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
 
-// Credentials holds a handset's certificate, its private key and the overlay's public key.
-type Credentials = identity.Credentials
+	"ringtalk/internal/base/identity"
+)
 
-// LoadCredentials reads the credentials file that enrollment wrote to path.
-func LoadCredentials(path string) (*Credentials, error) { return identity.LoadCredentials(path) }
+// Credentials is what a handset needs to authenticate itself and its servers. It is immutable.
+type Credentials struct {
+	// Certificate provides the fields Name (string), Role (a fmt.Stringer: "crew", "dispatcher" or
+	// "operator"), IssuedAt and ExpiresAt (time.Time).
+	identity.Certificate
+	// PrivateKey is the secret that belongs to Certificate.
+	PrivateKey *ecdh.PrivateKey
+	// AuthorityKeys are the trusted CA keys: one, or two during a rotation.
+	AuthorityKeys []ed25519.PublicKey
+}
+
+// LoadCredentials reads the credentials file that enrollment or Save wrote to path.
+func LoadCredentials(path string) (*Credentials, error) {
+	credentials, err := identity.LoadCredentials(path)
+	return (*Credentials)(credentials), err
+}
 
 // ParseCredentials parses the content of a credentials file.
 func ParseCredentials(content []byte) (*Credentials, error) {
-	return identity.ParseCredentials(content)
+	credentials, err := identity.ParseCredentials(content)
+	return (*Credentials)(credentials), err
 }
+
+// Marshal returns the content of a credentials file, which includes the private key.
+func (c *Credentials) Marshal() []byte { return c.convert().Marshal() }
+
+// Save replaces the file at path atomically and durably. Only its owner can read it.
+func (c *Credentials) Save(path string) error { return c.convert().Save(path) }
+
+func (c *Credentials) convert() *identity.Credentials { return (*identity.Credentials)(c) }

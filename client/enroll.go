@@ -61,11 +61,12 @@ func (c EnrollmentConfig) requestCredentials(ctx context.Context, path string, c
 	if err != nil {
 		return nil, err
 	}
-	return identity.NewCredentials(certificate, privateKey, response.AuthorityKeys)
+	credentials, err := identity.NewCredentials(certificate, privateKey, response.AuthorityKeys)
+	return (*Credentials)(credentials), err
 }
 
 func (c EnrollmentConfig) newCaller(credentials *Credentials) (*httpapi.Caller, error) {
-	caller, err := httpapi.NewCaller(httpapi.CallerConfig{URLs: c.URLs, Credentials: credentials, HTTPClient: c.HTTPClient})
+	caller, err := httpapi.NewCaller(httpapi.CallerConfig{URLs: c.URLs, Credentials: credentials.convert(), HTTPClient: c.HTTPClient})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}

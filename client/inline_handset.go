@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/netip"
+	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/handset"
@@ -9,10 +10,10 @@ import (
 )
 
 // InlineHandset is a handset whose callbacks run on the goroutine of its Loop, without a queue or
-// a copy. They must not block. All of its methods belong to that goroutine, and the promoted ones,
-// such as Join and Press, must be called from Invoke or from the handset's callbacks and timers.
+// a copy. They must not block. All of its methods belong to that goroutine. Those that it shares
+// with Handset must be called from Invoke or from the handset's callbacks and timers.
 type InlineHandset struct {
-	*handset.Handset
+	core      *handset.Handset
 	port      *eventloop.Port
 	scheduler *clock.Scheduler
 }
@@ -21,32 +22,69 @@ type InlineHandset struct {
 func (h *InlineHandset) Invoke(operation func()) { h.port.Invoke(operation) }
 
 // Now returns the handset's latest clock reading, from which Event.Lease and Frame.Lifetime count.
-func (h *InlineHandset) Now() Time { return h.scheduler.Now() }
+func (h *InlineHandset) Now() Time { return Time(h.scheduler.Now()) }
 
 // NewTimer returns a stopped timer that fires only while the handset runs.
-func (h *InlineHandset) NewTimer(callback func()) *Timer { return h.scheduler.NewTimer(callback) }
+func (h *InlineHandset) NewTimer(callback func()) *Timer {
+	return &Timer{h.scheduler.NewTimer(callback)}
+}
 
 // Address returns the handset's local address.
 func (h *InlineHandset) Address() netip.AddrPort { return h.port.Address() }
 
-// SetPaused stops or continues the handset's timers and input, as a suspend of the device would.
-func (h *InlineHandset) SetPaused(isPaused bool) {
-	if isPaused {
-		h.port.Pause()
-	} else {
-		h.port.Resume()
-	}
+// Join starts to receive group. EventJoined or EventJoinRefused follows.
+func (h *InlineHandset) Join(group string) error { return h.core.Join(group) }
+
+// Leave is like Handset.Leave.
+func (h *InlineHandset) Leave(group string) { h.core.Leave(group) }
+
+// Press is like Handset.Press.
+func (h *InlineHandset) Press(group string, priority Priority) (RequestID, error) {
+	request, err := h.core.Press(group, handset.Priority(priority))
+	return RequestID(request), err
 }
 
-// Rebind moves the handset to another local address and tells its servers.
-func (h *InlineHandset) Rebind(address netip.AddrPort) error {
-	if err := h.port.Rebind(address); err != nil {
-		return err
-	}
-	h.Invoke(h.NotifyNetworkChange)
-	return nil
+// Resume is like Handset.Resume, for a group that is joined.
+func (h *InlineHandset) Resume(group string, request RequestID, priority Priority, nextSequence uint32) error {
+	return h.core.Resume(group, handset.RequestID(request), handset.Priority(priority), nextSequence)
 }
 
-// Abort removes the handset from its loop without notice to anyone. For a planned departure, call
-// Close with Abort as its argument.
+// Release is like Handset.Release.
+func (h *InlineHandset) Release(group string) { h.core.Release(group) }
+
+// Abandon is like Handset.Abandon.
+func (h *InlineHandset) Abandon(group string) { h.core.Abandon(group) }
+
+// SendFrame is like Handset.SendFrame.
+func (h *InlineHandset) SendFrame(group string, payload []byte) error {
+	return h.core.SendFrame(group, payload)
+}
+
+// SendFrameCapturedAt is like Handset.SendFrameCapturedAt.
+func (h *InlineHandset) SendFrameCapturedAt(group string, payload []byte, age time.Duration) error {
+	return h.core.SendFrameCapturedAt(group, payload, age)
+}
+
+// SetRelay is like Handset.SetRelay.
+func (h *InlineHandset) SetRelay(relay RelayConfig) { h.core.SetRelay(handset.RelayConfig(relay)) }
+
+// SetCredentials makes the handset use renewed credentials. Its sessions and holds continue.
+func (h *InlineHandset) SetCredentials(credentials *Credentials) {
+	h.core.SetCredentials(credentials.convert())
+}
+
+// NotifyNetworkChange is like Handset.NotifyNetworkChange.
+func (h *InlineHandset) NotifyNetworkChange() { h.core.NotifyNetworkChange() }
+
+// Profile is like Handset.Profile.
+func (h *InlineHandset) Profile() Profile { return convertProfile(h.core.Profile()) }
+
+// Stats is like Handset.Stats.
+func (h *InlineHandset) Stats() Stats { return Stats(h.core.Stats()) }
+
+// Close ends all presses, hands over any relay children and leaves all groups. It then calls done,
+// which is usually Abort.
+func (h *InlineHandset) Close(done func()) { h.core.Close(done) }
+
+// Abort removes the handset from its loop without notice to anyone.
 func (h *InlineHandset) Abort() { h.port.Close() }

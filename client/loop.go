@@ -4,37 +4,34 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"time"
 
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/testhook"
 	"ringtalk/internal/network/eventloop"
-	"ringtalk/internal/network/netem"
 )
 
-type (
-	// LoopConfig configures a Loop. The zero value is valid.
-	LoopConfig = eventloop.Config
-	// Impairment injects loss, delay and duplication into a handset's link, for tests.
-	Impairment = eventloop.Impairment
-	// Delivery is an Impairment's decision on one datagram.
-	Delivery = netem.Delivery
-	// Time is a reading of the clock of Now.
-	Time = clock.Time
-	// Timer is a reusable one-shot timer that belongs to the goroutine of a Loop.
-	Timer = clock.Timer
-)
+func init() {
+	testhook.AddHandset = func(loop, config any, port eventloop.PortConfig) (any, testhook.Parts, error) {
+		inline, err := loop.(*Loop).addHandset(config.(Config), port)
+		if err != nil {
+			return nil, testhook.Parts{}, err
+		}
+		return inline, testhook.Parts{Core: inline.core, Port: inline.port}, nil
+	}
+}
 
-// Now reads the monotonic clock on which leases and frames expire. It counts suspend time.
-func Now() Time { return eventloop.Now() }
+// LoopConfig configures a Loop. The zero value is valid.
+type LoopConfig struct {
+	// CoalesceInterval is the longest time by which a busy loop delays an event in order to handle
+	// several in one wake-up. A lightly loaded loop never delays. Zero disables coalescing.
+	CoalesceInterval time.Duration
+}
 
-// Link says how an InlineHandset reaches the network. The zero value is a socket of its own.
+// Link says how an InlineHandset reaches the network.
 type Link struct {
-	// Address is the local address. Port 0 selects a free port.
+	// Address is the local address of the handset's socket. The zero value selects a free port.
 	Address netip.AddrPort
-	// ShareSocket uses one socket for all such handsets of a loop, where the system allows it.
-	// Address must then be an IPv4 loopback address that is unique in the loop.
-	ShareSocket bool
-	Impairment  Impairment
 }
 
 // Loop runs any number of handsets on one goroutine.
@@ -46,7 +43,7 @@ type Loop struct {
 
 // StartLoop starts a loop without handsets.
 func StartLoop(config LoopConfig) (*Loop, error) {
-	events, err := eventloop.New(config)
+	events, err := eventloop.New(eventloop.Config{CoalesceInterval: config.CoalesceInterval})
 	if err != nil {
 		return nil, err
 	}
@@ -68,18 +65,23 @@ func (l *Loop) Call(operation func() error) (err error) {
 }
 
 // NewTimer returns a stopped timer. Call it on the loop's goroutine.
-func (l *Loop) NewTimer(callback func()) *Timer { return l.events.Scheduler().NewTimer(callback) }
+func (l *Loop) NewTimer(callback func()) *Timer {
+	return &Timer{l.events.Scheduler().NewTimer(callback)}
+}
 
 // AddHandset starts a handset. Call it on the loop's goroutine.
 func (l *Loop) AddHandset(config Config, link Link) (*InlineHandset, error) {
+	return l.addHandset(config, eventloop.PortConfig{Address: link.Address})
+}
+
+func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*InlineHandset, error) {
 	config.applyDefaults()
 	coreConfig, err := config.buildCoreConfig()
 	if err != nil {
 		return nil, err
 	}
-	port, err := l.events.Listen(eventloop.PortConfig{
-		Address: link.Address, ShareSocket: link.ShareSocket, Impairment: link.Impairment, Logger: config.Logger,
-	})
+	portConfig.Logger = config.Logger
+	port, err := l.events.Listen(portConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +91,7 @@ func (l *Loop) AddHandset(config Config, link Link) (*InlineHandset, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	port.Attach(core)
-	return &InlineHandset{Handset: core, port: port, scheduler: port.Environment().Scheduler}, nil
+	return &InlineHandset{core: core, port: port, scheduler: port.Environment().Scheduler}, nil
 }
 
 // Close stops the loop and aborts its handsets. It returns the socket error that stopped the loop

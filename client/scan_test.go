@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"ringtalk/internal/handset/registration"
 )
 
 // scanFixture is a scanner with a subscriber that only records the joined groups.
@@ -38,7 +36,7 @@ func (f *scanFixture) listJoinedGroups() []string { return slices.Sorted(maps.Ke
 func (f *scanFixture) setIncidents(names ...string) {
 	f.profile.Incidents = nil
 	for _, name := range names {
-		f.profile.Incidents = append(f.profile.Incidents, registration.Membership{Name: name})
+		f.profile.Incidents = append(f.profile.Incidents, Membership{Name: name})
 	}
 	f.handleEvent(Event{Type: EventProfileChanged})
 }

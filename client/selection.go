@@ -3,8 +3,6 @@ package client
 import (
 	"fmt"
 	"slices"
-
-	"ringtalk/internal/handset/registration"
 )
 
 // MaxScannedGroups is the maximum length of Selection.Scanned.
@@ -84,10 +82,10 @@ func (s Selection) listGroups() []string {
 }
 
 // followIncidents makes s.Incidents match openIncidents, which is ordered oldest first.
-func (s *Selection) followIncidents(openIncidents []registration.Membership) {
+func (s *Selection) followIncidents(openIncidents []Membership) {
 	for index := len(s.Incidents) - 1; index >= 0; index-- {
 		group := s.Incidents[index].Group
-		if !slices.ContainsFunc(openIncidents, func(open registration.Membership) bool { return open.Name == group }) {
+		if !slices.ContainsFunc(openIncidents, func(open Membership) bool { return open.Name == group }) {
 			s.closeIncident(index)
 		}
 	}

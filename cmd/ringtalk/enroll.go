@@ -37,7 +37,7 @@ func enrollHandset(s *adminSession, args []string) error {
 }
 
 func renewCredentials(s *adminSession, _ []string) error {
-	credentials, err := client.Renew(s.ctx, s.getEnrollmentConfig(), s.config.Credentials)
+	credentials, err := client.Renew(s.ctx, s.getEnrollmentConfig(), (*client.Credentials)(s.config.Credentials))
 	if err != nil {
 		return err
 	}

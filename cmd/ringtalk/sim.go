@@ -6,10 +6,12 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"ringtalk/internal/base/hugepage"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -88,7 +90,7 @@ func (f *simFlags) runWorkload(command *cobra.Command, output sim.Output) error 
 		definition.Seed = int64(f.firstSeed)
 	}
 	signal.Reset(os.Interrupt, syscall.SIGTERM) // A simulation has nothing to clean up.
-	sim.ReserveHugePages()
+	hugepage.Reserve(debug.SetMemoryLimit(-1))  // It has an effect only if GOMEMLIMIT is set.
 	report, err := sim.RunWorkload(definition, sim.WorkloadOptions{
 		Output: output, Acceleration: f.acceleration, IsSilent: f.isSilent, Progress: command.ErrOrStderr(),
 	})

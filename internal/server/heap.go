@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"ringtalk/internal/base/hugepage"
 )
 
 // Between two collections the heap grows by minHeapGrowthBytes or by minGCPercent of the live heap,
@@ -19,10 +21,13 @@ const (
 	gcPercentStep = 5
 )
 
+// hugePageHeapBytes covers the heap of a server with about 8,000 sessions.
+const hugePageHeapBytes = 48 << 20
+
 // ConfigureHeap tunes the Go heap of a process that runs only a server. Call it once, before Run.
 // The environment variable GOGC overrides the pacing of collections.
 func ConfigureHeap() {
-	reserveHugePages()
+	hugepage.Reserve(hugePageHeapBytes)
 	if os.Getenv("GOGC") == "" {
 		paceNextCollection(0)
 	}

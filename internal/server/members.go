@@ -69,43 +69,22 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 	return config, nil
 }
 
-// watchMembers returns a channel that holds the latest table to store. A change of this server's
-// own state is passed on at once, so that a restart resumes a drain.
-func (s *server) watchMembers() <-chan []overlay.Member {
-	tables := make(chan []overlay.Member, 1)
-	ring, scheduler := s.node.Overlay, s.port.Environment().Scheduler
-	timer := scheduler.NewTimer(func() { replaceValue(tables, ring.ListMembersToStore()) })
+// watchMembers stores the membership table, so that a restart does not depend on the bootstrap
+// servers. A change of this server's own state is stored at once, so that a restart resumes a drain.
+func (s *server) watchMembers() *stateFile {
+	ring := s.node.Overlay
+	file := s.newStateFile(datadirectory.MembersFileName, func() []byte { return encodeMembers(ring.ListMembersToStore()) })
 	ring.OnMemberChange(func(id wire.ID) {
 		if id == ring.SelfID() {
-			timer.ResetAfter(0)
+			file.scheduleSave(0)
 		} else {
-			timer.ResetIfEarlier(scheduler.Now().Add(memberSaveDelay))
+			file.scheduleSave(memberSaveDelay)
 		}
 	})
-	return tables
+	return file
 }
 
-// persistMembers stores the table, so that a restart does not depend on the bootstrap servers.
-func (s *server) persistMembers(ctx context.Context, tables <-chan []overlay.Member) {
-	var saved []overlay.Member
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case members := <-tables:
-			if slices.Equal(members, saved) {
-				continue
-			}
-			if err := saveMembers(s.config.DataDirectory, members); err != nil {
-				s.logger.Warn("cannot store the membership table", "error", err)
-			} else {
-				saved = members
-			}
-		}
-	}
-}
-
-func saveMembers(directory string, members []overlay.Member) error {
+func encodeMembers(members []overlay.Member) []byte {
 	stored := make([]datadirectory.Member, len(members))
 	for index, member := range members {
 		stored[index] = datadirectory.Member{
@@ -116,5 +95,5 @@ func saveMembers(directory string, members []overlay.Member) error {
 			stored[index].Address = member.Address.String()
 		}
 	}
-	return datadirectory.SaveMembers(directory, stored)
+	return datadirectory.EncodeMembers(stored)
 }

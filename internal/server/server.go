@@ -116,14 +116,13 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.replaceAdminHandler()
 	handler := s.buildHTTPHandler()
-	memberChanges, stateFiles := s.watchMembers(), []*stateFile{s.watchRevocations(), s.watchSessions()}
+	stateFiles := []*stateFile{s.watchMembers(), s.watchRevocations(), s.watchSessions()}
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, lifetime := errgroup.WithContext(lifetime)
 	group.Go(func() error { return s.loop.Run(lifetime) })
 	group.Go(func() error { return s.serveHTTP(lifetime, listener, handler) })
 	group.Go(func() error { s.maintainKeys(lifetime); return nil })
-	group.Go(func() error { s.persistMembers(lifetime, memberChanges); return nil })
 	for _, file := range stateFiles {
 		group.Go(func() error { file.writeChanges(lifetime); return nil })
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -33,7 +34,7 @@ type stateFile struct {
 
 // openStateFile passes the stored content, if there is any, to restore. The loop must not run yet.
 func (s *server) openStateFile(name string, restore func([]byte) error, export func() []byte) *stateFile {
-	f := &stateFile{server: s, path: filepath.Join(s.config.DataDirectory, name), contents: make(chan []byte, 1)}
+	f := s.newStateFile(name, export)
 	stored, err := os.ReadFile(f.path)
 	if err == nil {
 		err = restore(stored)
@@ -41,6 +42,12 @@ func (s *server) openStateFile(name string, restore func([]byte) error, export f
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.logger.Warn("ignoring a state file", "path", f.path, "error", err)
 	}
+	return f
+}
+
+// newStateFile returns a file whose content comes from export, which runs on the event loop.
+func (s *server) newStateFile(name string, export func() []byte) *stateFile {
+	f := &stateFile{server: s, path: filepath.Join(s.config.DataDirectory, name), contents: make(chan []byte, 1)}
 	f.saveTimer = s.port.Environment().Scheduler.NewTimer(func() { replaceValue(f.contents, export()) })
 	return f
 }
@@ -52,13 +59,19 @@ func (f *stateFile) scheduleSave(delay time.Duration) {
 
 // writeChanges runs until ctx ends.
 func (f *stateFile) writeChanges(ctx context.Context) {
+	var saved []byte
 	for isFailing := false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case content := <-f.contents:
+			if saved != nil && bytes.Equal(content, saved) {
+				continue
+			}
 			err := identity.WriteSecretFile(f.path, content)
+			saved = content
 			if err != nil {
+				saved = nil
 				if !isFailing {
 					f.server.logger.Warn("cannot write a state file", "path", f.path, "error", err)
 				}

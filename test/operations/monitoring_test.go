@@ -101,7 +101,7 @@ func TestEndpointsRefuseInsufficientRoleAndInvalidInput(t *testing.T) {
 	} {
 		credentials, err := cluster.IssueHandset(test.role.String(), test.role)
 		require.NoError(t, err)
-		caller, err := admin.NewClient(admin.ClientConfig{URLs: cluster.ListURLs(), Credentials: credentials})
+		caller, err := admin.NewClient(admin.ClientConfig{URLs: cluster.ListURLs(), Credentials: (*identity.Credentials)(credentials)})
 		require.NoError(t, err)
 		method, path, _ := strings.Cut(test.request, " ")
 		err = caller.Call(t.Context(), method, path, test.body, nil)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 )
 
 // The ports lie below the ephemeral range, so no outgoing socket takes one while its server restarts.
@@ -33,6 +34,9 @@ func ReserveAddress() (address string, reservation io.Closer, err error) {
 }
 
 func checkAddressIsFree(address string) error {
+	// A child process that is forked meanwhile would keep the sockets bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"time"
 
+	"ringtalk/client"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/server/admin"
@@ -16,15 +17,17 @@ func (c *Cluster) NewAdminClient() (*admin.Client, error) {
 }
 
 // IssueHandset returns credentials straight from the authority, without an enrollment code.
-func (c *Cluster) IssueHandset(name string, role identity.Role) (*identity.Credentials, error) {
-	return c.Deployment.Authority.Issue(rand.Reader, time.Now(), identity.Request{Name: name, Kind: identity.KindHandset, Role: role})
+func (c *Cluster) IssueHandset(name string, role identity.Role) (*client.Credentials, error) {
+	request := identity.Request{Name: name, Kind: identity.KindHandset, Role: role}
+	credentials, err := c.Deployment.Authority.Issue(rand.Reader, time.Now(), request)
+	return (*client.Credentials)(credentials), err
 }
 
 // PutGroup creates the group if necessary, and adds the named handsets to it.
 func (c *Cluster) PutGroup(ctx context.Context, group string, members ...string) error {
-	client, err := c.NewAdminClient()
+	adminClient, err := c.NewAdminClient()
 	if err != nil {
 		return err
 	}
-	return client.PutGroups(ctx, []directory.GroupChange{{Name: group, Members: directory.NewMembers(members...)}})
+	return adminClient.PutGroups(ctx, []directory.GroupChange{{Name: group, Members: directory.NewMembers(members...)}})
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -84,7 +85,8 @@ func (a *adminProxy) executeCall(ctx context.Context, call callFields) (json.Raw
 		return nil, fmt.Errorf("path %q does not start with /v1/", call.Path)
 	}
 	caller, err := httpapi.NewCaller(httpapi.CallerConfig{
-		URLs: []string{localAdminURL}, Credentials: a.credentials.Load(), HTTPClient: a.httpClient,
+		URLs: []string{localAdminURL}, HTTPClient: a.httpClient,
+		Credentials: (*identity.Credentials)(a.credentials.Load()),
 	})
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/coder/websocket/wsjson"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/client"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/testing/clustertest"
@@ -37,7 +38,7 @@ func dialGateway(t *testing.T, url string) testPage {
 }
 
 // attachPage sends the hello and pings, and waits until the group "north" is joined.
-func attachPage(t *testing.T, url string, credentials *identity.Credentials) testPage {
+func attachPage(t *testing.T, url string, credentials *client.Credentials) testPage {
 	page := dialGateway(t, url)
 	page.sendText(fmt.Sprintf(`{"type":"hello","version":1,"instance":"7","credentials":%q,"selection":{"selected":"north"}}`,
 		credentials.Marshal()))

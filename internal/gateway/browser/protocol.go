@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/base/clock"
 )
 
 // The page's side of this protocol is web/src/core/protocol.ts. Control messages are JSON text and
@@ -83,7 +82,7 @@ type eventFields struct {
 }
 
 // describeEvent converts event, whose Lease counts from occurredAt.
-func describeEvent(event client.Event, occurredAt clock.Time) eventFields {
+func describeEvent(event client.Event, occurredAt client.Time) eventFields {
 	fields := eventFields{
 		Type: event.Type, Group: event.Group, Token: event.Token, Request: event.Request,
 		Position: event.Position, Reason: event.Reason, Talker: event.Talker, Priority: event.Priority,
@@ -97,7 +96,7 @@ func describeEvent(event client.Event, occurredAt clock.Time) eventFields {
 	return fields
 }
 
-func convertToMillis(instant clock.Time) int64 { return time.Duration(instant).Milliseconds() }
+func convertToMillis(instant client.Time) int64 { return time.Duration(instant).Milliseconds() }
 
 // frame is one Opus packet, in either direction.
 type frame struct {

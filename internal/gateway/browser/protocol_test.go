@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
-	"ringtalk/internal/base/clock"
 )
 
 func FuzzParseFrame(f *testing.F) {
@@ -31,7 +30,7 @@ func FuzzParsePageMessage(f *testing.F) {
 }
 
 func TestLeaseExpiryIsRoundedDown(t *testing.T) {
-	occurredAt := clock.Time(0).Add(time.Second + 999*time.Microsecond)
+	occurredAt := client.Time(0).Add(time.Second + 999*time.Microsecond)
 	require.EqualValues(t, 4000, describeEvent(client.Event{Lease: 3 * time.Second}, occurredAt).LeaseExpiry)
 	require.Zero(t, describeEvent(client.Event{Type: client.EventGranted}, occurredAt).LeaseExpiry)
 }

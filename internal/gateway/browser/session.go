@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/base/clock"
 )
 
 // session is the handset that a gateway runs for one page. This file executes the page's
@@ -106,7 +105,7 @@ func (s *session) transmitFrame(message []byte) error {
 	if err != nil {
 		return err
 	}
-	capturedAt := clock.Time(0).Add(time.Duration(frame.timeMillis) * time.Millisecond)
+	capturedAt := client.Time(0).Add(time.Duration(frame.timeMillis) * time.Millisecond)
 	err = s.handset.SendFrameCapturedAt(frame.group, frame.payload, client.Now().Sub(capturedAt))
 	if errors.Is(err, client.ErrNotHolder) {
 		return nil // The frame was in transit when the hold ended.

@@ -12,16 +12,17 @@ import (
 	"github.com/icholy/digest"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/client"
 	"ringtalk/internal/base/identity"
 )
 
 // issueCredentials returns credentials of testUser in an overlay without servers.
-func issueCredentials(t testing.TB) *identity.Credentials {
+func issueCredentials(t testing.TB) *client.Credentials {
 	authority, err := identity.NewAuthority(rand.Reader)
 	require.NoError(t, err)
 	credentials, err := authority.Issue(rand.Reader, time.Now(), identity.Request{Name: testUser, Kind: identity.KindHandset})
 	require.NoError(t, err)
-	return credentials
+	return (*client.Credentials)(credentials)
 }
 
 // startIsolatedGateway starts a gateway whose only server never answers.

@@ -52,7 +52,7 @@ func startNetwork(t *testing.T) *network {
 	return &network{cluster: cluster, gateway: gateway, native: connectNativeHandset(t, cluster), stopGateway: stopGateway}
 }
 
-func createGateway(t testing.TB, credentials *identity.Credentials, servers []string, logger *slog.Logger) *Gateway {
+func createGateway(t testing.TB, credentials *client.Credentials, servers []string, logger *slog.Logger) *Gateway {
 	path := filepath.Join(t.TempDir(), "console.credentials")
 	require.NoError(t, credentials.Save(path))
 	gateway, err := Listen(Config{
@@ -64,7 +64,7 @@ func createGateway(t testing.TB, credentials *identity.Credentials, servers []st
 	return gateway
 }
 
-func startGateway(t *testing.T, credentials *identity.Credentials, servers []string) (*Gateway, context.CancelFunc) {
+func startGateway(t *testing.T, credentials *client.Credentials, servers []string) (*Gateway, context.CancelFunc) {
 	gateway := createGateway(t, credentials, servers, slog.Default().With("test", t.Name()))
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)

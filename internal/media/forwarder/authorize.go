@@ -135,18 +135,14 @@ func (t *stream) requestAuthorization() {
 		if now >= child.nextAuthorizeAt {
 			handsets, isRepeated = append(handsets, child.id[:]), isRepeated || child.authorizeCount > 0
 			child.authorizeCount++
-			child.nextAuthorizeAt = now.Add(computeAuthorizeTimeout(child.authorizeCount))
+			retryCount := child.authorizeCount - promptAuthorizeCount
+			child.nextAuthorizeAt = now.Add(t.service.env.ComputeBackoff(authorizeRetryInterval, maxAuthorizeRetryInterval, retryCount))
 		}
 		t.scheduleAuthorization(child.nextAuthorizeAt)
 	}
 	for batch := range slices.Chunk(handsets, maxAuthorizeBatchSize) {
 		t.sendAuthorizeRequest(batch, isRepeated)
 	}
-}
-
-func computeAuthorizeTimeout(requestCount int) time.Duration {
-	const maxDoublingCount = 4
-	return min(authorizeRetryInterval<<min(max(requestCount-promptAuthorizeCount, 0), maxDoublingCount), maxAuthorizeRetryInterval)
 }
 
 // endAuthorizationBackoff runs when a parent may have become reachable.

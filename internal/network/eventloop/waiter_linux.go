@@ -143,8 +143,7 @@ func (w *waiter) wait(now, deadline clock.Time) error {
 		}
 	}
 	switch {
-	case w.hasProcessor:
-		renewTimeSlice()
+	case w.hasProcessor: // The runtime preempts the loop when other goroutines need its processor.
 	case w.checkCount > 1:
 		w.parkedAt = Now()
 	case now.Sub(w.parkedAt) > maxUnparkedTime:

@@ -62,7 +62,7 @@ func (f *directoryFixture) enrollHandset(name, role string, tags ...string) *cli
 }
 
 func (f *directoryFixture) newClient(credentials *client.Credentials) *admin.Client {
-	created, err := admin.NewClient(admin.ClientConfig{URLs: f.cluster.ListURLs(), Credentials: credentials})
+	created, err := admin.NewClient(admin.ClientConfig{URLs: f.cluster.ListURLs(), Credentials: (*identity.Credentials)(credentials)})
 	require.NoError(f.t, err)
 	return created
 }
@@ -227,7 +227,7 @@ func TestRevocationStopsAudioAndSurvivesRestart(t *testing.T) {
 	}
 	require.NoError(t, f.cluster.WaitUntilReady(t.Context()))
 	for _, url := range f.cluster.ListURLs() {
-		lostClient, err := admin.NewClient(admin.ClientConfig{URLs: []string{url}, Credentials: lostCredentials})
+		lostClient, err := admin.NewClient(admin.ClientConfig{URLs: []string{url}, Credentials: (*identity.Credentials)(lostCredentials)})
 		require.NoError(t, err)
 		f.waitUntil("revocation after restart", func() bool {
 			_, err := lostClient.ListGroups(t.Context())

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	membersFileName      = "members.json"
+	// MembersFileName is the file of the membership table.
+	MembersFileName      = "members.json"
 	membersFormatVersion = 1
 )
 
@@ -43,16 +44,18 @@ func GetStorePath(directory string) string { return filepath.Join(directory, "st
 
 // SaveMembers replaces the stored membership table atomically.
 func SaveMembers(directory string, members []Member) error {
-	content, err := json.Marshal(membersFile{FormatVersion: membersFormatVersion, Members: members})
-	if err != nil {
-		return err
-	}
-	return identity.WriteSecretFile(filepath.Join(directory, membersFileName), content)
+	return identity.WriteSecretFile(filepath.Join(directory, MembersFileName), EncodeMembers(members))
+}
+
+// EncodeMembers returns the content of the file MembersFileName.
+func EncodeMembers(members []Member) []byte {
+	content, _ := json.Marshal(membersFile{FormatVersion: membersFormatVersion, Members: members}) // No field can fail.
+	return content
 }
 
 // LoadMembers returns the stored membership table, which is empty in a new directory.
 func LoadMembers(directory string) ([]Member, error) {
-	path := filepath.Join(directory, membersFileName)
+	path := filepath.Join(directory, MembersFileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

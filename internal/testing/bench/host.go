@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"time"
 
+	"ringtalk/client"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/serverconfig"
@@ -114,7 +115,7 @@ func (h *host) selectLoopCount(handsetCount int, coreShare float64) int {
 // startGenerator completes config with what does not depend on the number of hosts.
 func (h *host) startGenerator(config generator.Config) (err error) {
 	config.Plan, config.Origin, config.History, config.Logf = h.plan, h.clock.Origin, h.history, h.logf
-	config.IssueCredentials = func(name string) (*identity.Credentials, error) {
+	config.IssueCredentials = func(name string) (*client.Credentials, error) {
 		return h.cluster.IssueHandset(name, identity.RoleCrew)
 	}
 	h.logf("connecting %d handsets on %d event loops", len(config.Handsets), config.LoopCount)

@@ -111,7 +111,7 @@ func startCluster(ctx context.Context, scenario *harness.Scenario, deployment *h
 func (v Variant) buildHandsetConfig(cluster *localcluster.Cluster, client *harness.Client, framesPerDatagram int) (handset.Config, error) {
 	credentials, err := cluster.IssueHandset(formatHandsetName(client), identity.RoleCrew)
 	config := handset.Config{
-		Credentials:       credentials,
+		Credentials:       (*identity.Credentials)(credentials),
 		Site:              localcluster.FormatSiteName(client.Index % serverCount),
 		FramesPerDatagram: framesPerDatagram,
 		UseHomeServer:     v.UsesHomeServer,

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/hugepage"
 	"ringtalk/internal/testing/bench/runclock"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
@@ -43,7 +45,7 @@ type Config struct {
 	FindSite         func(netip.AddrPort) int
 	IssueCredentials func(handsetName string) (*client.Credentials, error)
 	// Origin is the local clock reading at history time zero.
-	Origin client.Time
+	Origin clock.Time
 	// History must be safe for concurrent use.
 	History history.Sink
 	// Logf prints progress.
@@ -62,9 +64,15 @@ type Generator struct {
 	faults   []*handsetFault
 }
 
+const (
+	// heapBytesPerHandset includes the garbage between two collections.
+	heapBytesPerHandset = 256 << 10
+	maxHugePageBytes    = 4 << 30
+)
+
 // New starts the event loops and issues the handsets' credentials.
 func New(config Config) (*Generator, error) {
-	reserveHugePages(len(config.Handsets))
+	hugepage.Reserve(min(int64(len(config.Handsets))*heapBytesPerHandset, maxHugePageBytes))
 	g := &Generator{
 		config:   config,
 		clock:    runclock.Clock{Origin: config.Origin},
@@ -96,13 +104,13 @@ func (g *Generator) Connect(ctx context.Context, rampDuration time.Duration) {
 }
 
 // Run executes the plan from loadStart, lets the open presses end, and completes the history.
-func (g *Generator) Run(ctx context.Context, loadStart client.Time) Report {
+func (g *Generator) Run(ctx context.Context, loadStart clock.Time) Report {
 	g.clock.LoadStart = loadStart
 	schedules := g.planLoad()
 	g.callShards(func(s *shard) {
-		s.startSchedule(loadStart, schedules[s])
-		s.startLagProbe(loadStart)
-		s.startTrafficMeters(loadStart)
+		s.startSchedule(client.Time(loadStart), schedules[s])
+		s.startLagProbe(client.Time(loadStart))
+		s.startTrafficMeters(client.Time(loadStart))
 	})
 	var faultGroup sync.WaitGroup
 	for _, fault := range g.faults {
@@ -164,5 +172,5 @@ func (g *Generator) waitUntil(ctx context.Context, condition func(*shard) bool) 
 }
 
 func (g *Generator) convertTime(reading client.Time) history.Time {
-	return history.ConvertDuration(reading.Sub(g.config.Origin))
+	return history.ConvertDuration(reading.Sub(client.Time(g.config.Origin)))
 }

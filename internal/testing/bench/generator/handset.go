@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"ringtalk/client"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/testhook"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
@@ -23,8 +25,9 @@ const (
 // simulatedHandset is one user and device. It belongs to the loop of its shard.
 type simulatedHandset struct {
 	state handsetState
-	// instance is replaced at each start.
+	// instance and its parts are replaced at each start.
 	instance    *client.InlineHandset
+	parts       testhook.Parts
 	shard       *shard
 	recorder    *history.Recorder
 	memberships []*membership
@@ -55,15 +58,16 @@ func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
 
 // start boots the handset and joins the groups that its user has asked for.
 func (h *simulatedHandset) start() {
-	instance, err := h.shard.loop.AddHandset(h.buildConfig(), h.buildLink())
+	added, parts, err := testhook.AddHandset(h.shard.loop, h.buildConfig(), h.buildPortConfig())
 	if err != nil {
 		h.shard.recordFailure(fmt.Errorf("start %s: %w", h.plan.Name, err))
 		return
 	}
+	instance := added.(*client.InlineHandset)
 	if h.instance != nil {
 		h.recorder.RecordOnline(h.shard.generator.convertTime(instance.Now()))
 	}
-	h.instance, h.state = instance, stateOnline
+	h.instance, h.parts, h.state = instance, parts, stateOnline
 	h.registerAddress()
 	h.joinRequestedGroups()
 }
@@ -118,7 +122,10 @@ func (h *simulatedHandset) findMembership(groupName string) *membership {
 
 func (h *simulatedHandset) handleEvent(event client.Event) {
 	if membership := h.findMembership(event.Group); membership != nil && h.state == stateOnline {
-		h.recorder.RecordEvent(h.readTime(), event)
+		h.recorder.RecordEvent(h.readTime(), handset.Event{
+			Type: handset.EventType(event.Type), Group: event.Group, Token: event.Token,
+			Reason: handset.Reason(event.Reason), Lease: event.Lease, FrameCount: event.FrameCount,
+		})
 		membership.handleEvent(event)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"ringtalk/client"
+	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/netem"
 )
 
@@ -33,18 +33,19 @@ func (h *simulatedHandset) registerAddress() {
 // roam moves the handset to a new source address.
 func (h *simulatedHandset) roam() {
 	if h.state == stateOnline {
-		h.shard.recordFailure(h.instance.Rebind(h.shard.generator.allocateAddress()))
+		h.shard.recordFailure(h.parts.Port.Rebind(h.shard.generator.allocateAddress()))
+		h.instance.Invoke(h.instance.NotifyNetworkChange)
 		h.registerAddress()
 	}
 }
 
-func (h *simulatedHandset) buildLink() client.Link {
+func (h *simulatedHandset) buildPortConfig() eventloop.PortConfig {
 	generator := h.shard.generator
 	seed := uint64(generator.config.Plan.Workload.Seed)<<32 + 2*uint64(h.index)
-	return client.Link{
+	return eventloop.PortConfig{
 		Address:     generator.allocateAddress(),
 		ShareSocket: !generator.config.HostAddress.IsValid(),
-		Impairment: client.Impairment{
+		Impairment: eventloop.Impairment{
 			Inbound:  h.buildDirection(seed),
 			Outbound: h.buildDirection(seed + 1),
 		},
@@ -52,11 +53,11 @@ func (h *simulatedHandset) buildLink() client.Link {
 }
 
 // buildDirection returns the impairment of one direction of the handset's link.
-func (h *simulatedHandset) buildDirection(seed uint64) func(netip.AddrPort) client.Delivery {
+func (h *simulatedHandset) buildDirection(seed uint64) func(netip.AddrPort) netem.Delivery {
 	shard, site := h.shard, h.plan.Site
 	network := shard.generator.config.Plan.Workload.Network
 	link, siteDelay := netem.NewLink(network.BuildHandsetProfile(), seed), network.SiteDelay.Duration()
-	return func(remote netip.AddrPort) client.Delivery {
+	return func(remote netip.AddrPort) netem.Delivery {
 		shard.counters.Datagrams++
 		h.traffic.datagramCount++
 		delivery := link.Transmit()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
@@ -98,7 +99,7 @@ func (m *membership) playFrame(frame client.Frame) {
 	shard, now := m.handset.shard, m.handset.readTime()
 	captureTime, isIntact := history.VerifyPayload(frame.Payload, m.getFrameKey(frame.Token, frame.Sequence), now)
 	delay := time.Duration(max(now-captureTime, 0)) * time.Microsecond
-	m.handset.recorder.RecordFrame(now, frame, delay, isIntact && len(frame.Payload) == len(shard.payload))
+	m.handset.recorder.RecordFrame(now, handset.Frame(frame), delay, isIntact && len(frame.Payload) == len(shard.payload))
 	m.handset.traffic.quietSeconds = 0
 	shard.counters.ListenerFrames++
 	shard.frameDelays.AddSample(delay)

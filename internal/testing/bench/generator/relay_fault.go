@@ -29,7 +29,7 @@ func (h *simulatedHandset) impairRelay(action workload.Action) {
 			forward(message)
 		}
 	}
-	h.invoke(func() { instance.SetRelayFilter(filter) })
+	h.invoke(func() { h.parts.Core.SetRelayFilter(filter) })
 }
 
-func (h *simulatedHandset) restoreRelay() { h.instance.SetRelayFilter(nil) }
+func (h *simulatedHandset) restoreRelay() { h.parts.Core.SetRelayFilter(nil) }

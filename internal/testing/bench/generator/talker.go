@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"ringtalk/client"
+	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
@@ -24,24 +25,24 @@ type burst struct {
 
 // press skips a press whose handset is offline or still has an open press in the group.
 func (m *membership) press(planned workload.Press) {
-	handset := m.handset
-	if handset.state != stateOnline || m.burst != nil {
-		handset.shard.skippedPresses++
+	talker := m.handset
+	if talker.state != stateOnline || m.burst != nil {
+		talker.shard.skippedPresses++
 		return
 	}
 	priority := client.PriorityNormal
 	if planned.IsEmergency {
 		priority = client.PriorityEmergency
 	}
-	handset.invoke(func() {
-		m.burst = &burst{timer: handset.instance.NewTimer(m.release), frameCount: planned.FrameCount}
-		if cancelAfter := handset.shard.generator.config.Plan.Workload.Talk.CancelAfter; cancelAfter > 0 {
+	talker.invoke(func() {
+		m.burst = &burst{timer: talker.instance.NewTimer(m.release), frameCount: planned.FrameCount}
+		if cancelAfter := talker.shard.generator.config.Plan.Workload.Talk.CancelAfter; cancelAfter > 0 {
 			m.burst.timer.ResetAfter(cancelAfter.Duration())
 		}
-		handset.shard.openPresses[m] = struct{}{}
-		handset.recorder.RecordPress(handset.readTime(), m.groupName, priority)
-		if _, err := handset.instance.Press(m.groupName, priority); err != nil {
-			handset.shard.recordFailure(fmt.Errorf("%s cannot press in %s: %w", handset.plan.Name, m.groupName, err))
+		talker.shard.openPresses[m] = struct{}{}
+		talker.recorder.RecordPress(talker.readTime(), m.groupName, handset.Priority(priority))
+		if _, err := talker.instance.Press(m.groupName, priority); err != nil {
+			talker.shard.recordFailure(fmt.Errorf("%s cannot press in %s: %w", talker.plan.Name, m.groupName, err))
 			m.closePress()
 		}
 	})
@@ -56,20 +57,20 @@ func (m *membership) startTalking(token uint64) {
 }
 
 func (m *membership) captureFrame() {
-	handset, burst := m.handset, m.burst
+	talker, burst := m.handset, m.burst
 	if burst.capturedCount == burst.frameCount {
 		m.release()
 		return
 	}
-	captureTime := handset.readTime()
-	history.FillPayload(handset.shard.payload, m.getFrameKey(burst.token, uint32(burst.capturedCount)), captureTime)
+	captureTime := talker.readTime()
+	history.FillPayload(talker.shard.payload, m.getFrameKey(burst.token, uint32(burst.capturedCount)), captureTime)
 	// If the hold has ended, EventFloorEnded follows and stops the timer.
-	if handset.instance.SendFrame(m.groupName, handset.shard.payload) == nil {
-		handset.recorder.CountCapturedFrame(m.groupName)
+	if talker.instance.SendFrame(m.groupName, talker.shard.payload) == nil {
+		talker.recorder.CountCapturedFrame(m.groupName)
 		burst.capturedCount++
-		m.observeTalker(handset, burst.token, captureTime)
+		m.observeTalker(talker, burst.token, captureTime)
 	}
-	if now := handset.instance.Now(); now.Sub(burst.nextCapture) > maxCaptureBacklog {
+	if now := talker.instance.Now(); now.Sub(burst.nextCapture) > maxCaptureBacklog {
 		burst.nextCapture = now
 	}
 	burst.nextCapture = burst.nextCapture.Add(client.FrameDuration)

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"time"
+
+	"ringtalk/internal/handset/registration"
+)
+
+// Profile is what the directory says about a handset.
+type Profile struct {
+	// Role is the role of an enrolled handset, which may be newer than the one in its certificate.
+	// It is empty if the CA issued the certificate directly.
+	Role string
+	// Groups lists the standing groups, sorted by name.
+	Groups []Membership
+	// Incidents lists the open incidents, oldest first.
+	Incidents []Membership
+}
+
+// Membership is a group that the handset may join.
+type Membership struct {
+	Name        string
+	ReceiveOnly bool
+	// OpenedAt is zero for a standing group.
+	OpenedAt time.Time
+}
+
+func convertProfile(profile registration.Profile) Profile {
+	return Profile{
+		Role:      profile.Role,
+		Groups:    convertMemberships(profile.Groups),
+		Incidents: convertMemberships(profile.Incidents),
+	}
+}
+
+func convertMemberships(memberships []registration.Membership) (converted []Membership) {
+	for _, membership := range memberships {
+		converted = append(converted, Membership(membership))
+	}
+	return converted
+}
