@@ -84,7 +84,7 @@ func (c *Checker) Add(record *history.Record) {
 		}
 	case history.TypeFault:
 		c.faults = append(c.faults, newFault(record))
-	default:
+	case history.TypeRequest, history.TypeQueued, history.TypeCancel, history.TypeRefused, history.TypeGranted, history.TypeFloorEnd:
 		c.addRequestRecord(record)
 	}
 }

@@ -15,8 +15,12 @@ func (r *Record) AppendLine(buffer []byte) []byte {
 	line.addString("group", r.Group)
 	line.addString("request", r.Request)
 	line.addString("reason", r.Reason)
+	line.addString("action", r.Action)
+	line.addString("dispatcher", r.Dispatcher)
+	line.addFlag("catch_up", r.CatchUp)
 	line.addFlag("incident", r.Incident)
 	line.addFlag("suspended", r.Suspended)
+	line.addOptionalTime("capture_t", r.CaptureTime)
 	switch r.Type {
 	case TypeRequest:
 		line.addInteger("priority", int64(r.Priority))
@@ -28,6 +32,20 @@ func (r *Record) AppendLine(buffer []byte) []byte {
 		r.addPlayFields(&line)
 	case TypeFault:
 		r.addFaultFields(&line)
+	case TypeRecovered:
+		line.addUnsigned("token", r.Token)
+		line.addInteger("frame_count", int64(r.FrameCount))
+	case TypeAlarmRaised, TypeAlarmSeen:
+		line.addUnsigned("sequence", r.Sequence)
+	case TypeQuorumLoss:
+		line.addOptionalTime("end_t", r.EndTime)
+		line.addMarshaled("groups", r.Groups)
+		line.addFlag("certain", r.Certain)
+	case TypeRestriction:
+		line.addOptionalTime("end_t", r.EndTime)
+	case TypeGroupLimits:
+		line.addInteger("max_burst_us", int64(r.MaxBurst))
+		line.addInteger("queue_limit", int64(r.QueueLimit))
 	}
 	return append(line, "}\n"...)
 }
@@ -45,11 +63,8 @@ func (r *Record) addPlayFields(line *jsonObject) {
 }
 
 func (r *Record) addFaultFields(line *jsonObject) {
-	line.addString("action", r.Action)
 	line.addMarshaled("targets", append([]string{}, r.Targets...))
-	if r.EndTime != 0 {
-		line.addInteger("end_t", int64(r.EndTime))
-	}
+	line.addOptionalTime("end_t", r.EndTime)
 	line.addFlag("churn", r.Churn)
 	line.addFlag("quorum_loss", r.QuorumLoss)
 	if len(r.NoQuorumGroups) > 0 {
@@ -70,6 +85,13 @@ func (o *jsonObject) addInteger(key string, value int64) {
 
 func (o *jsonObject) addUnsigned(key string, value uint64) {
 	*o = strconv.AppendUint(o.appendKey(key), value, 10)
+}
+
+// addOptionalTime omits a zero value.
+func (o *jsonObject) addOptionalTime(key string, value Time) {
+	if value != 0 {
+		o.addInteger(key, int64(value))
+	}
 }
 
 // addFlag omits a false value.

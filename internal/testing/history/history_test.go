@@ -26,13 +26,19 @@ func (l recordList) encodeLines() []byte {
 }
 
 var sampleRecords = recordList{
-	{Type: TypeJoin, Handset: "crew \"é\"\n", Group: "g", Incident: true},
+	{Type: TypeJoin, Handset: "crew \"é\"\n", Group: "g", Incident: true, CatchUp: true},
 	{Type: TypeOffline, Time: 1, Handset: "a", Suspended: true},
 	{Type: TypeRequest, Time: 2, Handset: "a", Group: "g", Request: "r", Priority: 3},
-	{Type: TypeGranted, Time: 3, Request: "r", Token: 1 << 63},
+	{Type: TypeGranted, Time: 3, Request: "r", Token: 1 << 63, CaptureTime: 2},
 	{Type: TypeFloorEnd, Time: 4, Request: "r", Reason: "released", FrameCount: 9},
 	{Type: TypePlay, Time: 5, EndTime: 6, Handset: "b", Group: "g", Token: 7, LastSequence: 8, MaxDelay: 9, RelayedFrames: 2, Corrupt: true},
 	{Type: TypeFault, Time: 6, EndTime: 7, Action: "kill", Targets: []string{"s"}, Churn: true, QuorumLoss: true, NoQuorumGroups: []string{"g"}},
+	{Type: TypeRecovered, Time: 7, Handset: "b", Group: "g", Token: 7, FrameCount: 9},
+	{Type: TypeAlarmRaised, Time: 8, Handset: "a", Sequence: 2},
+	{Type: TypeAlarmSeen, Time: 9, Handset: "a", Sequence: 2, Dispatcher: "d"},
+	{Type: TypeQuorumLoss, Time: 10, EndTime: 11, Groups: []string{"g"}, Certain: true},
+	{Type: TypeRestriction, Time: 11, EndTime: 12, Handset: "a", Group: "g", Action: ActionRemove},
+	{Type: TypeGroupLimits, Group: "g", MaxBurst: 13, QueueLimit: 14},
 }
 
 func TestFilesPreserveRecords(t *testing.T) {

@@ -4,6 +4,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -21,18 +22,25 @@ type Type string
 
 // The record types, with the fields that each uses besides Type and Time.
 const (
-	TypeJoin     Type = "join"      // Handset, Group, Incident
+	TypeJoin     Type = "join"      // Handset, Group, Incident, CatchUp
 	TypeLeave    Type = "leave"     // Handset, Group
 	TypeOffline  Type = "offline"   // Handset, Suspended
-	TypeOnline   Type = "online"    // Handset
+	TypeOnline   Type = "online"    // Handset; Dispatcher if it is a console, which must then see every alarm
 	TypeRequest  Type = "request"   // Handset, Group, Request, Priority
 	TypeQueued   Type = "queued"    // Request
 	TypeCancel   Type = "cancel"    // Request
 	TypeRefused  Type = "refused"   // Request, Reason
-	TypeGranted  Type = "granted"   // Request, Token
+	TypeGranted  Type = "granted"   // Request, Token; CaptureTime if frame 0 was captured earlier
 	TypeFloorEnd Type = "floor_end" // Request, Reason, FrameCount
 	TypePlay     Type = "play"      // Handset, Group, Token, EndTime and the fields of a run of frames
 	TypeFault    Type = "fault"     // EndTime if it ends, and the fields of a fault
+
+	TypeRecovered   Type = "recovered"    // Handset, Group, Token, FrameCount
+	TypeAlarmRaised Type = "alarm_raised" // Handset, Sequence
+	TypeAlarmSeen   Type = "alarm_seen"   // Handset, Sequence, Dispatcher
+	TypeQuorumLoss  Type = "quorum_loss"  // Groups, Certain; EndTime if it ends
+	TypeRestriction Type = "restriction"  // Action; Handset and Group, or empty for all; EndTime if it ends
+	TypeGroupLimits Type = "group_limits" // Group, MaxBurst, QueueLimit; zero is the default
 )
 
 // The fault actions that are planned changes. Every other action is a failure.
@@ -40,6 +48,20 @@ const (
 	ActionAdd     = "add"
 	ActionDrain   = "drain"   // Also a relay's planned departure.
 	ActionRestart = "restart" // A graceful stop and a start.
+)
+
+// The actions of a restriction. Its period begins when an operator asks for it, and ends when it
+// has certainly been lifted.
+const (
+	// ActionRevokeHold may end a hold.
+	ActionRevokeHold = "revoke_hold"
+	// ActionMute may also refuse the handset's presses, or lower their priority.
+	ActionMute = "mute"
+	// ActionRemove may also keep the handset from listening.
+	ActionRemove = "remove"
+	// ActionExclude is the part of ActionRemove that is certain: from the confirmation of the
+	// removal until an operator asks to lift it.
+	ActionExclude = "exclude"
 )
 
 // Record is one line of a history.
@@ -58,6 +80,19 @@ type Record struct {
 	Incident bool `json:"incident"`
 	// Suspended means that the offline handset keeps its state, so its requests must still end.
 	Suspended bool `json:"suspended"`
+	// CatchUp means that the member fetches each burst that it missed.
+	CatchUp     bool `json:"catch_up"`
+	CaptureTime Time `json:"capture_t"`
+
+	// Sequence numbers the alarms of Handset.
+	Sequence   uint64 `json:"sequence"`
+	Dispatcher string `json:"dispatcher"`
+
+	MaxBurst   Time `json:"max_burst_us"`
+	QueueLimit int  `json:"queue_limit"`
+	// Groups may have no majority from Time to EndTime. If Certain is set, they have none.
+	Groups  []string `json:"groups"`
+	Certain bool     `json:"certain"`
 
 	FirstSequence uint32 `json:"first_seq"`
 	LastSequence  uint32 `json:"last_seq"`
@@ -100,9 +135,9 @@ func (r *Record) Validate() error {
 	var isValid bool
 	var requirement string
 	switch r.Type {
-	case TypeJoin, TypeLeave:
+	case TypeJoin, TypeLeave, TypeRecovered:
 		isValid, requirement = r.Handset != "" && r.Group != "", "handset and group"
-	case TypeOffline, TypeOnline:
+	case TypeOffline, TypeOnline, TypeAlarmRaised:
 		isValid, requirement = r.Handset != "", "handset"
 	case TypeRequest:
 		isValid, requirement = r.Handset != "" && r.Group != "" && r.Request != "", "handset, group and request"
@@ -115,6 +150,15 @@ func (r *Record) Validate() error {
 		requirement = "handset, group, first_seq <= last_seq and t <= end_t"
 	case TypeFault:
 		isValid, requirement = r.Action != "", "action"
+	case TypeAlarmSeen:
+		isValid, requirement = r.Handset != "" && r.Dispatcher != "", "handset and dispatcher"
+	case TypeQuorumLoss:
+		isValid, requirement = len(r.Groups) > 0, "groups"
+	case TypeRestriction:
+		isValid = slices.Contains([]string{ActionRevokeHold, ActionMute, ActionRemove, ActionExclude}, r.Action)
+		requirement = "the action revoke_hold, mute, remove or exclude"
+	case TypeGroupLimits:
+		isValid, requirement = r.Group != "", "group"
 	default:
 		return fmt.Errorf("unknown record type %q", r.Type)
 	}

@@ -10,6 +10,9 @@ import (
 // Recorder turns the actions, events and frames of one handset into records. One Recorder serves
 // all restarts of its handset. It is not safe for concurrent use.
 type Recorder struct {
+	// CatchUp declares, in later join records, that the handset fetches each burst that it missed.
+	CatchUp bool
+
 	sink       Sink
 	handset    string
 	pressCount int
@@ -22,7 +25,9 @@ type openPress struct {
 	group, request      string
 	isQueued, isGranted bool
 	leaseDeadline       Time
-	frameCount          int
+	// captureTime is that of frame 0 if it precedes the grant, and otherwise zero.
+	captureTime Time
+	frameCount  int
 }
 
 // NewRecorder returns a recorder for the named handset.
@@ -32,7 +37,27 @@ func NewRecorder(handsetName string, sink Sink) *Recorder {
 
 // RecordJoin records that the user asks to join group.
 func (r *Recorder) RecordJoin(now Time, group string, isIncident bool) {
-	r.sink.Add(&Record{Type: TypeJoin, Time: now, Handset: r.handset, Group: group, Incident: isIncident})
+	r.sink.Add(&Record{Type: TypeJoin, Time: now, Handset: r.handset, Group: group, Incident: isIncident, CatchUp: r.CatchUp})
+}
+
+// RecordRecovered records that the handset has the whole burst, with every payload verified.
+func (r *Recorder) RecordRecovered(now Time, group string, token uint64, frameCount int) {
+	r.sink.Add(&Record{Type: TypeRecovered, Time: now, Handset: r.handset, Group: group, Token: token, FrameCount: frameCount})
+}
+
+// RecordAlarmRaised records the alarm of an emergency press.
+func (r *Recorder) RecordAlarmRaised(now Time, sequence uint64) {
+	r.sink.Add(&Record{Type: TypeAlarmRaised, Time: now, Handset: r.handset, Sequence: sequence})
+}
+
+// RecordDispatcher records that the handset is a console, which must see every alarm of the run.
+func (r *Recorder) RecordDispatcher(now Time) {
+	r.sink.Add(&Record{Type: TypeOnline, Time: now, Handset: r.handset, Dispatcher: r.handset})
+}
+
+// RecordAlarmSeen records that this console has the alarms of sender up to sequence.
+func (r *Recorder) RecordAlarmSeen(now Time, sender string, sequence uint64) {
+	r.sink.Add(&Record{Type: TypeAlarmSeen, Time: now, Handset: sender, Sequence: sequence, Dispatcher: r.handset})
 }
 
 // RecordPress records a press in a group that has no open press. Call it before Handset.Press,
@@ -49,6 +74,13 @@ func (r *Recorder) RecordPress(now Time, group string, priority handset.Priority
 func (r *Recorder) RecordCancel(now Time, group string) {
 	if press := r.findPress(group); press != nil && !press.isGranted {
 		r.sink.Add(&Record{Type: TypeCancel, Time: now, Request: press.request})
+	}
+}
+
+// RecordEarlyCapture notes that frame 0 of the open press in group is captured before its grant.
+func (r *Recorder) RecordEarlyCapture(now Time, group string) {
+	if press := r.findPress(group); press != nil {
+		press.captureTime = now
 	}
 }
 
@@ -74,7 +106,7 @@ func (r *Recorder) RecordEvent(now Time, event handset.Event) {
 		}
 	case handset.EventGranted:
 		press.isGranted, press.leaseDeadline = true, now+ConvertDuration(event.Lease)
-		r.sink.Add(&Record{Type: TypeGranted, Time: now, Request: press.request, Token: event.Token})
+		r.sink.Add(&Record{Type: TypeGranted, Time: now, Request: press.request, Token: event.Token, CaptureTime: press.captureTime})
 	case handset.EventLeaseRenewed:
 		press.leaseDeadline = now + ConvertDuration(event.Lease)
 	case handset.EventRefused:
