@@ -25,6 +25,14 @@ type Delivery struct {
 	Delays [2]time.Duration
 }
 
+// AddDelay returns d with every copy later by delay.
+func (d Delivery) AddDelay(delay time.Duration) Delivery {
+	for index := range d.Count {
+		d.Delays[index] += delay
+	}
+	return d
+}
+
 // Link is the state of one direction of a link. The zero value is a perfect link.
 // It is not safe for concurrent use.
 type Link struct {

@@ -64,6 +64,10 @@ type Config struct {
 
 	HandsetLink, ServerLink netem.Profile
 	SiteDelay               time.Duration
+	// HandsetAccess adds a radio and a NAT to HandsetLink. See Cluster.StartLinkSchedules.
+	HandsetAccess netem.AccessProfile
+	// ServerPacketsPerSecond is the argument of simnet.Host.SetCapacity. Default unlimited.
+	ServerPacketsPerSecond int
 	// DiskLatency is the mean duration of a write. Default 2 ms.
 	DiskLatency time.Duration
 	// HoldDown is overlay.Config.HoldDown.
@@ -91,6 +95,8 @@ type Cluster struct {
 	checker   *checker.Checker
 	sink      synchronizedSink
 	faults    []*Fault
+	// linkScheduleStart is zero before StartLinkSchedules.
+	linkScheduleStart time.Duration
 }
 
 // synchronizedSink takes the records of sites that run in parallel.

@@ -58,6 +58,7 @@ func (c *Cluster) AddHandset(config HandsetConfig) *Handset {
 		recorder:    history.NewRecorder(config.Name, &c.sink),
 	}
 	c.Handsets = append(c.Handsets, added)
+	c.attachAccess(added)
 	added.startCore()
 	return added
 }

@@ -42,6 +42,7 @@ func (c *Cluster) createServer(site int) *Server {
 		credentials: c.issueCredentials(name, identity.KindServer),
 		diskCopy:    storage.NewMemoryDisk(),
 	}
+	server.SetCapacity(c.config.ServerPacketsPerSecond)
 	c.Servers = append(c.Servers, server)
 	return server
 }

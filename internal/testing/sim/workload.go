@@ -42,13 +42,14 @@ type workloadRun struct {
 	untargetedFaultCount int
 }
 
-// RunWorkload runs a benchmark workload in simulated time. Nodes have unlimited CPU and bandwidth,
-// so the report shows what the protocol costs in delay, loss and packets.
+// RunWorkload runs a benchmark workload in simulated time. Unless the workload limits them, nodes
+// have unlimited CPU and bandwidth, so the report shows what the protocol costs in delay, loss and packets.
 func RunWorkload(definition *workload.Workload, options WorkloadOptions) (*WorkloadReport, error) {
 	cluster, err := NewCluster(Config{
 		Output: options.Output, Acceleration: options.Acceleration, Seed: uint64(definition.Seed),
 		ServerCount: definition.Servers, SiteCount: definition.Sites, RangeCount: cmp.Or(definition.Ranges, deployment.SelectRangeCount(definition.Servers)),
 		HandsetLink: definition.Network.BuildHandsetProfile(), SiteDelay: definition.Network.SiteDelay.Duration(),
+		HandsetAccess: definition.Network.BuildAccessProfile(), ServerPacketsPerSecond: definition.ServerPacketsPerSecond,
 		FrameBytes: definition.Talk.FrameBytes, FramesPerDatagram: definition.FramesPerDatagram, UseHomeServer: definition.UseHomeServer,
 	})
 	if err != nil {
@@ -165,6 +166,7 @@ func (r *workloadRun) executeDeparture(departure workload.Departure) {
 
 func (r *workloadRun) measureLoad() (*WorkloadReport, error) {
 	definition, report := r.plan.Workload, &WorkloadReport{}
+	r.StartLinkSchedules()
 	report.Idle = r.MeasureTraffic(func() { r.RunFor(definition.IdleDuration.Duration()) })
 	r.printProgress("the load starts")
 	r.scheduleLoad()

@@ -6,6 +6,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -19,6 +20,8 @@ func (r *workloadRun) executeFault(index int) {
 		switch {
 		case planned.Action == workload.ActionAdd:
 			targets = r.addPlannedServers(index)
+		case planned.Action == workload.ActionStall:
+			targets = r.stallServers(planned, r.selectServers(planned, busiest, random), random)
 		case planned.AffectsHandsets():
 			targets = r.applyToHandsets(planned, r.selectHandsets(planned, busiest, random))
 		default:
@@ -105,6 +108,13 @@ func (r *workloadRun) applyToServers(planned workload.Fault, busiest *Group, tar
 			fault.Record.NoQuorumGroups = []string{busiest.Name}
 		}
 		scheduleFaultEnd(fault, planned)
+	}
+	return listNames(targets)
+}
+
+func (r *workloadRun) stallServers(planned workload.Fault, targets []*Server, random *rand.Rand) (names []string) {
+	if len(targets) > 0 {
+		scheduleFaultEnd(r.StallServers(func() *netem.Outages { return planned.NewStalls(random) }, targets...), planned)
 	}
 	return listNames(targets)
 }

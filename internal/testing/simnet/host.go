@@ -32,6 +32,8 @@ type HostConfig struct {
 type Host struct {
 	// Uplink and Downlink carry what the host sends and receives. A test may change their fields.
 	Uplink, Downlink *netem.Link
+	// Access, if not nil, adds a radio and a NAT to the links. Its times are true times.
+	Access *netem.Access
 
 	network  *Network
 	shard    *shard
@@ -52,6 +54,8 @@ type Host struct {
 	paused        bool
 	heldDatagrams []event
 	heldCalls     []func()
+	// processor is nil while the host has unlimited capacity and has never stalled.
+	processor *processor
 }
 
 // AddHost adds a host with a new address and no machine.
@@ -92,6 +96,9 @@ func (h *Host) ChangeAddress() { h.SetAddress(h.network.allocateAddress()) }
 func (h *Host) SetAddress(address netip.AddrPort) {
 	if h.network.hostsByAddress[h.address] == h {
 		delete(h.network.hostsByAddress, h.address)
+	}
+	if h.Access != nil {
+		h.Access.NAT.Reset()
 	}
 	h.address = address
 	h.network.hostsByAddress[address] = h
@@ -137,6 +144,9 @@ func (h *Host) Attach(attached machine.Machine) {
 func (h *Host) Crash() {
 	h.crashCount++
 	h.machine, h.paused, h.heldDatagrams, h.heldCalls = nil, false, nil, nil
+	if h.processor != nil {
+		h.processor.reset()
+	}
 }
 
 // IsRunning reports whether the host has a machine and is not paused.
@@ -165,7 +175,7 @@ func (h *Host) Resume() {
 }
 
 // Call runs function as a call into the machine, with an Advance before and after it. The call is
-// deferred while the host is paused, and discarded if the host has no machine.
+// deferred while the host is paused or busy, and discarded if the host has no machine.
 func (h *Host) Call(function func()) {
 	h.advanceMachine()
 	switch {
@@ -174,6 +184,9 @@ func (h *Host) Call(function func()) {
 		h.heldCalls = append(h.heldCalls, function)
 	case h.inMachine:
 		function()
+	case h.isBusy():
+		h.processor.calls = append(h.processor.calls, function)
+		h.scheduleWakeup(h.processor.busyUntil)
 	default:
 		h.inMachine = true
 		function()
@@ -193,7 +206,14 @@ func (h *Host) CallAfter(delay time.Duration, function func()) {
 }
 
 func (h *Host) receiveDatagram(arrival *event) {
-	if arrival.destination == h.address {
+	switch {
+	case arrival.isAtAccess:
+		h.passAccess(arrival)
+	case arrival.destination != h.address:
+	case h.processor != nil:
+		h.enqueueDatagram(arrival)
+		h.advanceMachine()
+	default:
 		h.deliverDatagram(arrival)
 		h.advanceMachine()
 	}
@@ -225,6 +245,14 @@ func (h *Host) advanceMachine() {
 	if !h.IsRunning() || h.inMachine {
 		return
 	}
+	if h.processor != nil {
+		h.runIteration()
+	} else {
+		h.runTimers()
+	}
+}
+
+func (h *Host) runTimers() {
 	running := h.machine // A callback may crash the host during Advance.
 	h.inMachine = true
 	running.Advance(h.Now())

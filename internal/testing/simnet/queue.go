@@ -11,6 +11,8 @@ type event struct {
 	source      netip.AddrPort
 	destination netip.AddrPort
 	datagram    []byte
+	// isAtAccess marks a datagram that has yet to pass the Access and the Downlink of its host.
+	isAtAccess bool
 }
 
 // queueEntry is a timer of host (event is nil), a callback of the network (host is nil), or a

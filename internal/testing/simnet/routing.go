@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/network/netem"
 )
 
 // Packet is a datagram as Network.Filter sees it.
@@ -52,12 +53,12 @@ func (n *Network) Inject(source, destination netip.AddrPort, datagram []byte, de
 }
 
 // FindHost returns the host that has address, or nil.
-func (n *Network) FindHost(address netip.AddrPort) *Host { return n.hostsByAddress[address] }
+func (n *Network) FindHost(address netip.AddrPort) *Host { return n.findDestination(address) }
 
 func (n *Network) allocateAddress() netip.AddrPort {
 	n.addressCount++
 	octets := [4]byte{10, byte(n.addressCount >> 16), byte(n.addressCount >> 8), byte(n.addressCount)}
-	return netip.AddrPortFrom(netip.AddrFrom4(octets), 7000)
+	return netip.AddrPortFrom(netip.AddrFrom4(octets), hostPort)
 }
 
 func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram []byte) {
@@ -70,8 +71,12 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 	local := source.shard
 	local.fingerprint = (local.fingerprint ^ uint64(local.now) ^ uint64(source.index)<<40 ^ uint64(len(datagram))<<20) * fnvPrime
 
-	destination := n.hostsByAddress[address]
+	delay := n.BaseDelay + source.chargeDatagram()
+	destination := n.findDestination(address)
 	if destination == nil || n.blockCounts[route{source, destination}] > 0 {
+		if source.Access != nil {
+			source.passUplink(address, len(datagram)) // It still uses the radio and opens the NAT.
+		}
 		return
 	}
 	if n.Filter != nil {
@@ -80,24 +85,35 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 			return
 		}
 	}
-	delay := n.BaseDelay
 	if source.config.Site != destination.config.Site {
 		delay += n.SiteDelay
 	}
-	upstream := source.Uplink.Transmit()
+	upstream, sourceAddress := source.passUplink(address, len(datagram))
 	for _, uplinkDelay := range upstream.Delays[:upstream.Count] {
 		linkTime := local.now + delay + uplinkDelay
 		if destination.shard == local {
-			destination.passDownlink(source.address, address, datagram, linkTime)
+			destination.passDownlink(sourceAddress, address, datagram, linkTime)
 		} else {
-			local.outbox = append(local.outbox, queueEntry{time: linkTime, host: destination, event: local.copyDatagram(source.address, address, datagram)})
+			local.outbox = append(local.outbox, queueEntry{time: linkTime, host: destination, event: local.copyDatagram(sourceAddress, address, datagram)})
 		}
 	}
 }
 
 // passDownlink schedules the arrivals of a datagram that reaches the host's link at linkTime.
 func (h *Host) passDownlink(source, destination netip.AddrPort, datagram []byte, linkTime time.Duration) {
-	downstream := h.Downlink.Transmit()
+	if h.Access == nil {
+		h.scheduleArrivals(h.Downlink.Transmit(), source, destination, datagram, linkTime)
+		return
+	}
+	// An Access has state, so it must see the datagrams in the order of their linkTime.
+	arrival := h.shard.copyDatagram(source, destination, datagram)
+	arrival.isAtAccess = true
+	h.shard.queue.push(queueEntry{time: linkTime, host: h, event: arrival})
+}
+
+func (h *Host) scheduleArrivals(
+	downstream netem.Delivery, source, destination netip.AddrPort, datagram []byte, linkTime time.Duration,
+) {
 	for _, delay := range downstream.Delays[:downstream.Count] {
 		h.shard.queue.push(queueEntry{time: linkTime + delay, host: h, event: h.shard.copyDatagram(source, destination, datagram)})
 	}
@@ -110,7 +126,7 @@ func (s *shard) copyDatagram(source, destination netip.AddrPort, datagram []byte
 	} else {
 		arrival = new(event)
 	}
-	arrival.source, arrival.destination = source, destination
+	arrival.source, arrival.destination, arrival.isAtAccess = source, destination, false
 	arrival.datagram = append(arrival.datagram[:0], datagram...)
 	return arrival
 }

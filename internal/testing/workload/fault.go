@@ -2,8 +2,11 @@ package workload
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"ringtalk/internal/network/netem"
 )
 
 // Action is what a fault does.
@@ -18,6 +21,7 @@ const (
 	ActionAdd         Action = "add"
 	ActionWipe        Action = "wipe"
 	ActionRollback    Action = "rollback"
+	ActionStall       Action = "stall"
 	ActionRoam        Action = "roam"
 	ActionRelayDrop   Action = "relay_drop"
 	ActionRelayDelay  Action = "relay_delay"
@@ -57,6 +61,7 @@ var (
 		ActionIsolate:     serverTargets,
 		ActionWipe:        serverTargets,
 		ActionRollback:    serverTargets,
+		ActionStall:       serverTargets,
 		ActionAdd:         {TargetRandom, TargetSite},
 		ActionRoam:        handsetTargets,
 		ActionRelayDrop:   {TargetRelay},
@@ -76,6 +81,10 @@ type Fault struct {
 	// Duration of zero makes the fault last until the end of the run, except that ActionWipe and
 	// ActionRollback then restart the server at once.
 	Duration Seconds `json:"duration_s"`
+	// With ActionStall, each target stops for exponentially distributed times with the mean
+	// StallMean, for StallFraction of Duration.
+	StallMean     Milliseconds `json:"stall_ms"`
+	StallFraction float64      `json:"stall_fraction"`
 }
 
 // Describe returns a line of progress output for the fault and the names of its targets.
@@ -86,6 +95,11 @@ func (f Fault) Describe(targets []string) string {
 		names += fmt.Sprintf(" and %d more", len(targets)-maxListedTargets)
 	}
 	return fmt.Sprintf("fault at %g s: %s %s (%s)", f.At, f.Action, f.Target, names)
+}
+
+// NewStalls returns the stalls of one target of ActionStall, timed from the start of the fault.
+func (f Fault) NewStalls(random *rand.Rand) *netem.Outages {
+	return netem.NewOutages(f.StallMean.Duration(), f.StallFraction, random.Uint64())
 }
 
 // IsPlanned reports whether the fault is a planned change rather than a failure.

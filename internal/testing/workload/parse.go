@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 )
@@ -16,6 +17,9 @@ func Load(path string) (*Workload, error) {
 		return nil, fmt.Errorf("read workload: %w", err)
 	}
 	workload, err := Parse(content)
+	if err == nil {
+		err = workload.Network.HandsetTrace.load(filepath.Dir(path))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("workload %s: %w", path, err)
 	}
@@ -23,11 +27,13 @@ func Load(path string) (*Workload, error) {
 }
 
 // Parse decodes a workload, applies the defaults and validates it. An unknown key is an error.
+// Unlike Load, it does not read the traces.
 func Parse(content []byte) (*Workload, error) {
 	workload := &Workload{
 		Sites:           1,
 		Groups:          Groups{MinSize: 2, PerHandset: 1},
 		Talk:            Talk{BurstMedian: 3900, FrameBytes: 60},
+		Network:         Network{NAT: NAT{Timeout: defaultNATTimeout}},
 		IdleDuration:    2,
 		FinishDuration:  30,
 		RelayUplinkKbps: 512,
@@ -67,6 +73,9 @@ func checkKeys(document any, structType reflect.Type, prefix string) error {
 	object, _ := document.(map[string]any)
 	var missingKey string
 	for field := range structType.Fields() {
+		if !field.IsExported() {
+			continue
+		}
 		key := field.Tag.Get("json")
 		value := object[key]
 		delete(object, key)

@@ -71,7 +71,11 @@ func (p *Plan) planPresses() {
 func (p *pressPlanner) planPoissonProcess(group Group) {
 	workload := p.plan.Workload
 	for at := Seconds(max(group.CreateAt, 0).Seconds()); ; {
-		at += Seconds(p.timing.ExpFloat64() / group.RequestsPerSecond)
+		if interval := Seconds(p.timing.ExpFloat64() / group.RequestsPerSecond); group.IsIncident {
+			at += interval
+		} else {
+			at = workload.Talk.addInterval(at, interval)
+		}
 		if at >= workload.Duration {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"ringtalk/internal/base/wire"
@@ -17,6 +18,7 @@ const (
 	maxHandsetCount            = 2_000_000
 	maxMembershipCount         = 50_000_000
 	maxPressCount              = 50_000_000
+	maxSurgeCount              = 100
 )
 
 // minFrameBytes holds a capture time and a check value.
@@ -46,9 +48,19 @@ func (w *Workload) Validate() error {
 		checkRange("relay_uplink_kbps", w.RelayUplinkKbps, 1, 1_000_000),
 		checkRange("relay_churn.percent_per_min", w.RelayChurn.PercentPerMinute, 0, 6000),
 		checkRange("relay_churn.silent_fraction", w.RelayChurn.SilentFraction, 0, 1),
+		checkRange("server_packets_per_s", w.ServerPacketsPerSecond, 0, 1_000_000_000),
+		checkRange("server_cores", w.ServerCores, 0, 1024),
+		checkRange("length of talk.surges", len(w.Talk.Surges), 0, maxSurgeCount),
 		w.Groups.validate(w.Handsets),
 		w.Talk.validate(),
 		w.Network.validate(),
+	}
+	for index, surge := range w.Talk.Surges {
+		prefix := fmt.Sprintf("talk.surges[%d].", index)
+		failures = append(failures,
+			checkRange(prefix+"at_s", surge.At, 0, w.Duration),
+			checkRange(prefix+"duration_s", surge.Duration, 0, maxDuration),
+			checkRange(prefix+"factor", surge.Factor, 0, 1000))
 	}
 	for index, incident := range w.Incidents {
 		failures = append(failures, w.validateIncident(incident, fmt.Sprintf("incidents[%d].", index)))
@@ -93,17 +105,6 @@ func (t Talk) validate() error {
 	)
 }
 
-func (n Network) validate() error {
-	return errors.Join(
-		checkRange("network.handset_delay_ms", n.HandsetDelay, 0, 10_000),
-		checkRange("network.handset_jitter_ms", n.HandsetJitter, 0, 10_000),
-		checkRange("network.handset_loss_percent", n.HandsetLossPercent, 0, 99),
-		checkRange("network.handset_loss_burst", n.HandsetLossBurst, 0, 10_000),
-		checkRange("network.duplicate_percent", n.DuplicatePercent, 0, 100),
-		checkRange("network.site_delay_ms", n.SiteDelay, 0, 10_000),
-	)
-}
-
 func (w *Workload) validateIncident(incident Incident, prefix string) error {
 	return errors.Join(
 		checkRange(prefix+"at_s", incident.At, 0, w.Duration),
@@ -127,15 +128,30 @@ func (w *Workload) validateFault(fault Fault, prefix string) error {
 		checkRange(prefix+"at_s", fault.At, 0, w.Duration),
 		checkRange(prefix+"count", fault.Count, 1, maxHandsetCount),
 		checkRange(prefix+"duration_s", fault.Duration, 0, maxDuration),
+		fault.validateStall(prefix),
 	)
+}
+
+func (f Fault) validateStall(prefix string) error {
+	switch {
+	case f.Action == ActionStall:
+		return errors.Join(
+			checkRange(prefix+"stall_ms", f.StallMean, 1, 3_600_000),
+			checkRange(prefix+"stall_fraction", f.StallFraction, 0.0001, 0.99),
+		)
+	case f.StallMean != 0 || f.StallFraction != 0:
+		return fmt.Errorf("%saction is %q, but stall_ms and stall_fraction require %q", prefix, f.Action, ActionStall)
+	default:
+		return nil
+	}
 }
 
 // validateTotals bounds the products of keys that are each within their range.
 func (w *Workload) validateTotals() error {
-	requestRate, serverCount := w.Talk.RequestsPerSecond, w.Servers
+	pressCount, serverCount := w.Talk.RequestsPerSecond*w.Talk.integrateSurgeFactor(w.Duration), w.Servers
 	membershipCount := max(int(float64(w.Handsets)*w.Groups.PerHandset), w.Groups.Count*w.Groups.MinSize)
 	for _, incident := range w.Incidents {
-		requestRate += incident.RequestsPerSecond
+		pressCount += incident.RequestsPerSecond * float64(w.Duration)
 		membershipCount += incident.InitialMembers + incident.Members
 	}
 	for _, fault := range w.Faults {
@@ -144,7 +160,7 @@ func (w *Workload) validateTotals() error {
 		}
 	}
 	return errors.Join(
-		checkRange("the total number of presses", int(requestRate*float64(w.Duration)), 0, maxPressCount),
+		checkRange("the total number of presses", math.Floor(pressCount), 0, maxPressCount),
 		checkRange("the total number of memberships", membershipCount, 0, maxMembershipCount),
 		checkRange("the total number of servers", serverCount, 0, maxServerCount),
 		checkRange("the total number of relay departures", w.countRelayDepartures(), 0, maxHandsetCount),

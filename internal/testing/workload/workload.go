@@ -3,11 +3,7 @@
 // docs/benchmarking.md describes every key.
 package workload
 
-import (
-	"time"
-
-	"ringtalk/internal/network/netem"
-)
+import "time"
 
 // Seconds is a time span in a workload file.
 type Seconds float64
@@ -38,6 +34,13 @@ type Workload struct {
 	RelayChurn    RelayChurn `json:"relay_churn"`
 	Incidents     []Incident `json:"incidents"`
 	Faults        []Fault    `json:"faults"`
+
+	// CatchUp makes handsets fetch and verify every burst that they missed.
+	CatchUp bool `json:"catch_up"`
+	// ServerPacketsPerSecond is the capacity of a simulated server. Zero means no limit.
+	ServerPacketsPerSecond int `json:"server_packets_per_s"`
+	// ServerCores is the number of cores to which each server process is pinned. Zero means all.
+	ServerCores int `json:"server_cores"`
 
 	// IdleDuration is the silent period before the load, in which idle costs are measured.
 	IdleDuration Seconds `json:"idle_s"`
@@ -80,27 +83,14 @@ type Talk struct {
 	// CancelAfter of zero means that a requester waits until the run ends.
 	CancelAfter          Milliseconds `json:"cancel_after_ms"`
 	SimultaneousFraction float64      `json:"simultaneous_fraction"`
+	Surges               []Surge      `json:"surges"`
 }
 
-// Network describes the impairments of the handsets' links and the delay between sites.
-type Network struct {
-	HandsetDelay       Milliseconds `json:"handset_delay_ms"`
-	HandsetJitter      Milliseconds `json:"handset_jitter_ms"`
-	HandsetLossPercent float64      `json:"handset_loss_percent"`
-	HandsetLossBurst   float64      `json:"handset_loss_burst"`
-	DuplicatePercent   float64      `json:"duplicate_percent"`
-	SiteDelay          Milliseconds `json:"site_delay_ms"`
-}
-
-// BuildHandsetProfile returns the impairment of each direction of a handset's link.
-func (n Network) BuildHandsetProfile() netem.Profile {
-	return netem.Profile{
-		Delay:            n.HandsetDelay.Duration(),
-		Jitter:           n.HandsetJitter.Duration(),
-		LossPercent:      n.HandsetLossPercent,
-		LossBurst:        n.HandsetLossBurst,
-		DuplicatePercent: n.DuplicatePercent,
-	}
+// Surge multiplies Talk.RequestsPerSecond for a period. The factors of overlapping surges multiply.
+type Surge struct {
+	At       Seconds `json:"at_s" required:"true"`
+	Duration Seconds `json:"duration_s" required:"true"`
+	Factor   float64 `json:"factor" required:"true"`
 }
 
 // RelayChurn describes the relays that leave. A new relay joins the groups of each.

@@ -1,0 +1,76 @@
+package netem
+
+import (
+	"net/netip"
+	"time"
+)
+
+// AccessProfile describes what lies between a handset and the network, in addition to a Link in
+// each direction. The zero value has no effect.
+type AccessProfile struct {
+	Schedule Schedule
+	DRX      DRX
+	NAT      NATProfile
+}
+
+// HasSchedule reports whether the profile has outages or a trace.
+func (p AccessProfile) HasSchedule() bool {
+	hasOutages := p.Schedule.OutageMean > 0 && p.Schedule.OutageFraction > 0
+	return hasOutages || p.Schedule.Traces[Uplink] != nil || p.Schedule.Traces[Downlink] != nil
+}
+
+// IsZero reports whether the profile has no effect.
+func (p AccessProfile) IsZero() bool {
+	return !p.HasSchedule() && p.DRX.Cycle == 0 && p.NAT.FilteringFraction+p.NAT.SymmetricFraction == 0
+}
+
+// Access is the radio of one handset and the NAT behind it. It is not safe for concurrent use.
+type Access struct {
+	NAT   *NAT
+	radio *Radio
+	// scheduleStart is the time zero of radio.
+	scheduleStart time.Duration
+}
+
+// NewAccess returns an access network whose schedule has not started.
+func NewAccess(profile AccessProfile, seed uint64) *Access {
+	return &Access{
+		NAT:           NewNAT(profile.NAT.SelectType(seed), profile.NAT.Timeout),
+		radio:         NewRadio(profile.Schedule, profile.DRX, seed),
+		scheduleStart: Never / 4,
+	}
+}
+
+// StartSchedule makes outages and traces apply from start on. It may be called once.
+func (a *Access) StartSchedule(start time.Duration) {
+	shift := a.scheduleStart - start
+	a.radio.wakeTime += shift
+	a.radio.lastActivity += shift
+	a.scheduleStart = start
+}
+
+// Send returns the outcome of a datagram of size bytes that the handset sends over link at now, and
+// the source that destination sees.
+func (a *Access) Send(link *Link, now time.Duration, destination netip.AddrPort, size int) (Delivery, Binding) {
+	delivery := a.transmit(Uplink, link, now, size)
+	if delivery.Count == 0 {
+		return delivery, 0
+	}
+	return delivery, a.NAT.MapOutbound(destination, now+delivery.Delays[0])
+}
+
+// Receive returns the outcome of a datagram of size bytes that reaches the NAT's binding at now.
+func (a *Access) Receive(link *Link, now time.Duration, source netip.AddrPort, binding Binding, size int) Delivery {
+	if !a.NAT.AcceptsInbound(source, binding, now) {
+		return Delivery{}
+	}
+	return a.transmit(Downlink, link, now, size)
+}
+
+func (a *Access) transmit(direction Direction, link *Link, now time.Duration, size int) Delivery {
+	wait, isDelivered := a.radio.Transmit(direction, now-a.scheduleStart, size)
+	if !isDelivered {
+		return Delivery{}
+	}
+	return link.Transmit().AddDelay(wait)
+}
