@@ -12,6 +12,7 @@ import (
 )
 
 func init() {
+	testhook.StartLoop = func(config eventloop.Config) (any, error) { return startLoop(config) }
 	testhook.AddHandset = func(loop, config any, port eventloop.PortConfig) (any, testhook.Parts, error) {
 		inline, err := loop.(*Loop).addHandset(config.(Config), port)
 		if err != nil {
@@ -43,7 +44,11 @@ type Loop struct {
 
 // StartLoop starts a loop without handsets.
 func StartLoop(config LoopConfig) (*Loop, error) {
-	events, err := eventloop.New(eventloop.Config{CoalesceInterval: config.CoalesceInterval})
+	return startLoop(eventloop.Config{CoalesceInterval: config.CoalesceInterval})
+}
+
+func startLoop(config eventloop.Config) (*Loop, error) {
+	events, err := eventloop.New(config)
 	if err != nil {
 		return nil, err
 	}

@@ -64,7 +64,8 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 	if err != nil {
 		return err
 	}
-	if s.loop, err = eventloop.New(eventloop.Config{CoalesceInterval: eventloop.DefaultCoalesceInterval}); err != nil {
+	loopConfig := eventloop.Config{CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true}
+	if s.loop, err = eventloop.New(loopConfig); err != nil {
 		return err
 	}
 	if err := s.createNode(disk, overlayConfig); err != nil {

@@ -16,3 +16,6 @@ type Parts struct {
 // AddHandset is client.Loop.AddHandset with a full port configuration. Package client sets it.
 // loop is a *client.Loop, config a client.Config, and inline a *client.InlineHandset.
 var AddHandset func(loop, config any, port eventloop.PortConfig) (inline any, parts Parts, err error)
+
+// StartLoop is client.StartLoop with a full loop configuration. Package client sets it. loop is a *client.Loop.
+var StartLoop func(config eventloop.Config) (loop any, err error)

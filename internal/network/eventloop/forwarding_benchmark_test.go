@@ -21,16 +21,6 @@ const coalesceVariable = "RINGTALK_BENCHMARK_COALESCE_INTERVAL"
 
 const listenerCount = 2000
 
-// funcMachine is a machine whose HandleDatagram is a function.
-type funcMachine struct {
-	*clock.Scheduler
-	handle func(now clock.Time, source netip.AddrPort, datagram []byte)
-}
-
-func (m funcMachine) HandleDatagram(now clock.Time, source netip.AddrPort, datagram []byte) {
-	m.handle(now, source, datagram)
-}
-
 func attachFunc(t testing.TB, loop *Loop, config PortConfig, handle func(clock.Time, netip.AddrPort, []byte)) *Port {
 	port, err := loop.Listen(config)
 	require.NoError(t, err)
@@ -49,7 +39,7 @@ func BenchmarkForwarderProcess(b *testing.B) {
 	if err != nil {
 		b.Skip("runs only as a child process")
 	}
-	loop, err := New(Config{CoalesceInterval: interval})
+	loop, err := New(Config{CoalesceInterval: interval, IsDedicated: true})
 	require.NoError(b, err)
 	var port *Port
 	sentCount := 0

@@ -31,6 +31,10 @@ type Config struct {
 	// CoalesceInterval is the longest time by which a busy loop delays an event in order to handle
 	// several in one wake-up. A lightly loaded loop never delays. Zero disables coalescing.
 	CoalesceInterval time.Duration
+	// IsDedicated lets a busy loop keep one of the GOMAXPROCS processors while it waits, which makes
+	// its wake-ups cheaper (journal/wake-up-cost.md). Set it only in a program whose main job is this
+	// loop: in a library it would take that processor from the application.
+	IsDedicated bool
 }
 
 // DefaultCoalesceInterval suits servers; journal/wake-up-cost.md has the trade-off.
@@ -60,7 +64,7 @@ type Loop struct {
 // New returns a loop without ports. Only Run releases its resources; to discard a loop that has not
 // run, call Stop and then Run.
 func New(config Config) (*Loop, error) {
-	poller, err := newPoller()
+	poller, err := newPoller(config)
 	if err != nil {
 		return nil, err
 	}

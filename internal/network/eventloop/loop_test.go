@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"runtime/metrics"
 	"strconv"
 	"sync"
 	"testing"
@@ -38,13 +39,27 @@ func (r *recorder) HandleDatagram(_ clock.Time, source netip.AddrPort, datagram 
 	r.datagrams <- pausedDatagram{source, bytes.Clone(datagram)}
 }
 
+// funcMachine is a machine whose HandleDatagram is a function.
+type funcMachine struct {
+	*clock.Scheduler
+	handle func(now clock.Time, source netip.AddrPort, datagram []byte)
+}
+
+func (m funcMachine) HandleDatagram(now clock.Time, source netip.AddrPort, datagram []byte) {
+	m.handle(now, source, datagram)
+}
+
 type fixture struct {
 	*Loop
 	t *testing.T
 }
 
 func startLoop(t *testing.T) fixture {
-	loop, err := New(Config{CoalesceInterval: DefaultCoalesceInterval})
+	return startLoopWithConfig(t, Config{CoalesceInterval: DefaultCoalesceInterval, IsDedicated: true})
+}
+
+func startLoopWithConfig(t *testing.T, config Config) fixture {
+	loop, err := New(config)
 	require.NoError(t, err)
 	result := make(chan error)
 	go func() { result <- loop.Run(t.Context()) }()
@@ -233,5 +248,39 @@ func TestLoadedLoopLetsOtherGoroutinesRun(t *testing.T) {
 			f.Stop()
 			receiveValue(t, f.Done())
 		}
+	}
+}
+
+func TestLoadedLoopOfALibraryReleasesItsProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	for _, interval := range []time.Duration{0, 20 * time.Millisecond} {
+		f := startLoopWithConfig(t, Config{CoalesceInterval: interval})
+		r := f.addRecorder(loopbackConfig)
+		var timer *clock.Timer
+		require.NoError(t, r.port.Post(func() {
+			r.port.Attach(funcMachine{r.Scheduler, func(clock.Time, netip.AddrPort, []byte) {}})
+			timer = r.AfterFunc(0, func() {
+				for range 16 {
+					r.port.SendDatagram(r.port.Address(), []byte{0})
+				}
+				timer.ResetAfter(2 * time.Millisecond)
+			})
+		}))
+		for isLoaded := false; !isLoaded; time.Sleep(time.Millisecond) {
+			f.runCall(func() { isLoaded = f.pacer.isLoaded() })
+		}
+		// Only this goroutine runs while the loop waits. A loop that kept its processor would always count.
+		samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}}
+		const sampleCount = 200
+		releasedCount := 0
+		for range sampleCount {
+			time.Sleep(time.Millisecond)
+			if metrics.Read(samples); samples[0].Value.Uint64() == 1 {
+				releasedCount++
+			}
+		}
+		require.Greater(t, releasedCount, sampleCount/20, "coalescing interval %s", interval)
+		f.Stop()
+		receiveValue(t, f.Done())
 	}
 }

@@ -40,8 +40,8 @@ type poller struct {
 	outputSocket *socket
 }
 
-func newPoller() (*poller, error) {
-	waiter, err := newWaiter()
+func newPoller(config Config) (*poller, error) {
+	waiter, err := newWaiter(config.IsDedicated)
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ type receivedDatagram struct {
 
 func (d receivedDatagram) dispatch() { d.port.receive(Now(), d.source, d.content) }
 
-func newPoller() (*poller, error) {
+func newPoller(Config) (*poller, error) {
 	return &poller{
 		sockets:  map[*socket]struct{}{},
 		received: make(chan receivedDatagram, maxReceivedDatagrams),

@@ -37,14 +37,15 @@ var reservedProcessors atomic.Int32
 // each one wakes the runtime's monitor thread, which then polls for up to a millisecond of CPU time
 // (journal/wake-up-cost.md). It has two modes instead:
 //
-//   - A lightly loaded loop parks its goroutine in the runtime's network poller.
-//   - A loaded loop reserves one of the GOMAXPROCS processors and blocks in a raw system call,
-//     which the runtime can interrupt with a signal. One processor always stays unreserved.
+//   - A loaded loop with Config.IsDedicated reserves one of the GOMAXPROCS processors and blocks in a
+//     raw system call, which the runtime can interrupt with a signal. One processor stays unreserved.
+//   - Any other loop parks its goroutine in the runtime's network poller.
 type waiter struct {
 	// watched holds an eventfd, a timerfd, the primary and the deferred socket or -1, and an epoll
 	// instance with the other sockets.
 	watched       [watchedCount]unix.PollFd
 	timerDeadline clock.Time
+	isDedicated   bool
 	hasProcessor  bool
 
 	// parkingFile is an epoll instance in the runtime's network poller. It contains the watched
@@ -59,7 +60,7 @@ type waiter struct {
 	checkCount     int
 }
 
-func newWaiter() (*waiter, error) {
+func newWaiter(isDedicated bool) (*waiter, error) {
 	wakeDescriptor, wakeErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	timerDescriptor, timerErr := unix.TimerfdCreate(suspendAwareClockID, unix.TFD_CLOEXEC)
 	secondaryDescriptor, secondaryErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -68,7 +69,10 @@ func newWaiter() (*waiter, error) {
 	if err == nil {
 		err = unix.SetNonblock(parkingDescriptor, true)
 	}
-	w := &waiter{parkingDescriptor: parkingDescriptor, parkingFile: os.NewFile(uintptr(parkingDescriptor), "epoll")}
+	w := &waiter{
+		isDedicated: isDedicated, parkingDescriptor: parkingDescriptor,
+		parkingFile: os.NewFile(uintptr(parkingDescriptor), "epoll"),
+	}
 	for index, descriptor := range [...]int{
 		wakeIndex: wakeDescriptor, timerIndex: timerDescriptor, primaryIndex: -1, deferredIndex: -1, secondaryIndex: secondaryDescriptor,
 	} {
@@ -103,7 +107,7 @@ func (w *waiter) setLoaded(isLoaded bool) {
 	if hadProcessor {
 		reservedProcessors.Add(-1)
 	}
-	w.hasProcessor = isLoaded && reserveProcessor()
+	w.hasProcessor = isLoaded && w.isDedicated && reserveProcessor()
 	if !w.hasProcessor {
 		return
 	}
@@ -211,11 +215,12 @@ func (w *waiter) setWatched(index int, s *socket) (err error) {
 	return err
 }
 
-// sleep ignores sockets and timers for duration, but not wake. It keeps the processor, so duration
-// must be a few milliseconds at most.
+// sleep ignores sockets and timers for duration, which must be a few milliseconds at most. A wake
+// call ends it early only if the loop has reserved a processor.
 func (w *waiter) sleep(duration time.Duration) {
 	if !w.hasProcessor {
-		runtime.Gosched() // There may be no other processor for the goroutines that the loop has woken.
+		time.Sleep(duration)
+		return
 	}
 	timeout := unix.NsecToTimespec(int64(duration))
 	pollDescriptors(w.watched[:wakeIndex+1], &timeout)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/handset/testhook"
+	"ringtalk/internal/network/eventloop"
 )
 
 const (
@@ -35,13 +37,13 @@ type shard struct {
 }
 
 func startShard(generator *Generator) (*shard, error) {
-	loop, err := client.StartLoop(client.LoopConfig{CoalesceInterval: coalesceInterval})
+	loop, err := testhook.StartLoop(eventloop.Config{CoalesceInterval: coalesceInterval, IsDedicated: true})
 	if err != nil {
 		return nil, err
 	}
 	return &shard{
 		generator:   generator,
-		loop:        loop,
+		loop:        loop.(*client.Loop),
 		openPresses: map[*membership]struct{}{},
 		siteCache:   map[netip.AddrPort]int{},
 		payload:     make([]byte, generator.config.Plan.Workload.Talk.FrameBytes),
