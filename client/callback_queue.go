@@ -23,7 +23,7 @@ type pendingCallback struct {
 
 // callbackQueue carries events and frames from the loop to the goroutine that runs the callbacks.
 type callbackQueue struct {
-	pending chan pendingCallback
+	pending chan *pendingCallback
 	onEvent func(Event)
 	onFrame func(Frame)
 	// deliveredAt is when the latest callback started.
@@ -31,13 +31,13 @@ type callbackQueue struct {
 }
 
 func newCallbackQueue(config Config) *callbackQueue {
-	return &callbackQueue{pending: make(chan pendingCallback, maxPendingCallbacks), onEvent: config.OnEvent, onFrame: config.OnFrame}
+	return &callbackQueue{pending: make(chan *pendingCallback, maxPendingCallbacks), onEvent: config.OnEvent, onFrame: config.OnFrame}
 }
 
 // pushEvent returns false if the queue is full.
 func (q *callbackQueue) pushEvent(now Time, event Event) bool {
 	select {
-	case q.pending <- pendingCallback{queuedAt: now, event: &event}:
+	case q.pending <- &pendingCallback{queuedAt: now, event: &event}:
 		return true
 	default:
 		return false
@@ -48,13 +48,13 @@ func (q *callbackQueue) pushEvent(now Time, event Event) bool {
 func (q *callbackQueue) pushFrame(now Time, frame Frame) {
 	if len(q.pending) < maxPendingFrames {
 		frame.Payload = bytes.Clone(frame.Payload)
-		q.pending <- pendingCallback{queuedAt: now, frame: frame}
+		q.pending <- &pendingCallback{queuedAt: now, frame: frame}
 	}
 }
 
 // deliver runs one callback. Time spent in the queue counts against leases and frame lifetimes.
 // A frame that has become late is dropped, as is an expired one, whose token may have been superseded.
-func (q *callbackQueue) deliver(now Time, callback pendingCallback) {
+func (q *callbackQueue) deliver(now Time, callback *pendingCallback) {
 	q.deliveredAt = now
 	queueDelay := q.deliveredAt.Sub(callback.queuedAt)
 	if event := callback.event; event != nil {

@@ -9,7 +9,7 @@ import (
 // Handset is one connected handset with its own socket. It is safe for concurrent use, also from
 // its callbacks. After Close, methods return ErrClosed or a zero value.
 type Handset struct {
-	loop      *Loop
+	loop      *loopShare
 	inline    *InlineHandset
 	callbacks *callbackQueue
 	// scanner and hasOverflowed belong to the loop's goroutine.
@@ -23,21 +23,31 @@ type Handset struct {
 // Connect starts a handset and returns without waiting for a server; EventConnected follows. The
 // caller must call Run to receive callbacks.
 func Connect(config Config) (*Handset, error) {
-	if config.Renewal != nil {
-		if err := config.Renewal.validate(); err != nil {
-			return nil, err
-		}
-	}
 	loop, err := StartLoop(LoopConfig{})
 	if err != nil {
 		return nil, err
 	}
+	return connectOnLoop(newLoopShare(loop, true), config)
+}
+
+// Connect is like the function Connect, but runs the handset on l, which saves the buffers and
+// descriptors of a loop of its own. Any goroutine but the loop's may use it.
+func (l *Loop) Connect(config Config) (*Handset, error) {
+	return connectOnLoop(newLoopShare(l, false), config)
+}
+
+func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
+	if config.Renewal != nil {
+		if err := config.Renewal.validate(); err != nil {
+			return nil, errors.Join(err, share.Close(nil))
+		}
+	}
 	config.applyDefaults()
-	h := &Handset{loop: loop, callbacks: newCallbackQueue(config)}
+	h := &Handset{loop: share, callbacks: newCallbackQueue(config)}
 	h.scanner = newScanner(h.queueEvent, h.queueFrame)
 	config.OnEvent, config.OnFrame = h.scanner.handleEvent, h.scanner.handleFrame
-	err = loop.Call(func() (err error) {
-		if h.inline, err = loop.AddHandset(config, Link{}); err != nil {
+	err := share.Call(func() (err error) {
+		if h.inline, err = share.loop.AddHandset(config, Link{}); err != nil {
 			return err
 		}
 		h.scanner.subscriber = h.inline
@@ -45,7 +55,7 @@ func Connect(config Config) (*Handset, error) {
 		return err
 	})
 	if err != nil {
-		return nil, errors.Join(err, loop.Close())
+		return nil, errors.Join(err, share.Close(h.inline))
 	}
 	if config.Renewal != nil {
 		go h.renewAutomatically(config)
@@ -140,7 +150,7 @@ func (h *Handset) closeWithCause(cause error) {
 		case <-departed:
 		case <-h.loop.stopped:
 		}
-		h.closeCause = errors.Join(cause, h.loop.Close())
+		h.closeCause = errors.Join(cause, h.loop.Close(h.inline))
 	})
 }
 

@@ -37,9 +37,10 @@ type Link struct {
 
 // Loop runs any number of handsets on one goroutine.
 type Loop struct {
-	events  *eventloop.Loop
-	stopped chan struct{}
-	runErr  error
+	events *eventloop.Loop
+	// lifetime ends when the loop has stopped.
+	lifetime context.Context
+	runErr   error
 }
 
 // StartLoop starts a loop without handsets.
@@ -52,9 +53,10 @@ func startLoop(config eventloop.Config) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	loop := &Loop{events: events, stopped: make(chan struct{})}
+	lifetime, markStopped := context.WithCancel(context.Background())
+	loop := &Loop{events: events, lifetime: lifetime}
 	go func() {
-		defer close(loop.stopped)
+		defer markStopped()
 		loop.runErr = events.Run(context.Background())
 	}()
 	return loop, nil
@@ -103,6 +105,6 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 // earlier, if any. Any other goroutine may use it, repeatedly.
 func (l *Loop) Close() error {
 	l.events.Stop()
-	<-l.stopped
+	<-l.lifetime.Done()
 	return l.runErr
 }

@@ -24,7 +24,10 @@ type gatewayMount struct {
 func (s *server) mountGateway(adminHandler http.Handler) http.Handler {
 	mount := &gatewayMount{
 		server: s,
-		config: browser.Config{Site: s.config.Site, ListServers: s.listGatewayServers, AdminHandler: adminHandler, Logger: s.logger},
+		config: browser.Config{
+			Site: s.config.Site, ListServers: s.listGatewayServers, AdminHandler: adminHandler,
+			FetchFloor: s.fetchGatewayFloor, Logger: s.logger,
+		},
 	}
 	mount.current.Store(browser.New(mount.config))
 	mount.followState()
@@ -50,6 +53,21 @@ func (m *gatewayMount) followState() {
 		}(m.current.Load())
 	}
 	m.isDraining = !isActive
+}
+
+// fetchGatewayFloor is a browser.FloorFetcher.
+func (s *server) fetchGatewayFloor(group string, done func(*wire.FloorDescription)) {
+	err := s.port.Post(func() {
+		s.node.Controller.FetchFloor(wire.GroupID(group), func(description *wire.FloorDescription, err error) {
+			if err != nil {
+				description = nil
+			}
+			done(description)
+		})
+	})
+	if err != nil {
+		done(nil)
+	}
 }
 
 // listGatewayServers returns this server, followed by the other servers in service.

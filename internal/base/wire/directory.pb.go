@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1474,6 +1473,7 @@ type DirectoryQuery struct {
 	//	*DirectoryQuery_Handsets_
 	//	*DirectoryQuery_Audit_
 	//	*DirectoryQuery_CodeHash
+	//	*DirectoryQuery_Search
 	Query         isDirectoryQuery_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1552,6 +1552,15 @@ func (x *DirectoryQuery) GetCodeHash() []byte {
 	return nil
 }
 
+func (x *DirectoryQuery) GetSearch() *SearchQuery {
+	if x != nil {
+		if x, ok := x.Query.(*DirectoryQuery_Search); ok {
+			return x.Search
+		}
+	}
+	return nil
+}
+
 type isDirectoryQuery_Query interface {
 	isDirectoryQuery_Query()
 }
@@ -1572,6 +1581,10 @@ type DirectoryQuery_CodeHash struct {
 	CodeHash []byte `protobuf:"bytes,4,opt,name=code_hash,json=codeHash,proto3,oneof"` // Selects the handset with this enrollment code.
 }
 
+type DirectoryQuery_Search struct {
+	Search *SearchQuery `protobuf:"bytes,50,opt,name=search,proto3,oneof"`
+}
+
 func (*DirectoryQuery_Groups_) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_Handsets_) isDirectoryQuery_Query() {}
@@ -1580,11 +1593,14 @@ func (*DirectoryQuery_Audit_) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_CodeHash) isDirectoryQuery_Query() {}
 
+func (*DirectoryQuery_Search) isDirectoryQuery_Query() {}
+
 type DirectoryAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []*GroupRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	Handsets      []*HandsetRecord       `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
 	Audit         []*AuditRecord         `protobuf:"bytes,3,rep,name=audit,proto3" json:"audit,omitempty"`
+	Search        *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1636,6 +1652,13 @@ func (x *DirectoryAnswer) GetHandsets() []*HandsetRecord {
 func (x *DirectoryAnswer) GetAudit() []*AuditRecord {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *DirectoryAnswer) GetSearch() *SearchAnswer {
+	if x != nil {
+		return x.Search
 	}
 	return nil
 }
@@ -2419,7 +2442,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\"h\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"h\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
@@ -2552,12 +2575,13 @@ const file_directory_proto_rawDesc = "" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xcd\x03\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xfe\x03\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x126\n" +
 	"\x05audit\x18\x03 \x01(\v2\x1e.ringtalk.DirectoryQuery.AuditH\x00R\x05audit\x12\x1d\n" +
-	"\tcode_hash\x18\x04 \x01(\fH\x00R\bcodeHash\x1aA\n" +
+	"\tcode_hash\x18\x04 \x01(\fH\x00R\bcodeHash\x12/\n" +
+	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1aA\n" +
 	"\x06Groups\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\fwith_members\x18\x02 \x01(\bR\vwithMembers\x1a4\n" +
@@ -2569,11 +2593,12 @@ const file_directory_proto_rawDesc = "" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x19\n" +
 	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limitB\a\n" +
-	"\x05query\"\xa2\x01\n" +
+	"\x05query\"\xd2\x01\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12+\n" +
-	"\x05audit\x18\x03 \x03(\v2\x15.ringtalk.AuditRecordR\x05audit\"\xb6\x03\n" +
+	"\x05audit\x18\x03 \x03(\v2\x15.ringtalk.AuditRecordR\x05audit\x12.\n" +
+	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\"\xb6\x03\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -2671,6 +2696,8 @@ var file_directory_proto_goTypes = []any{
 	(*DirectoryQuery_Groups)(nil),   // 31: ringtalk.DirectoryQuery.Groups
 	(*DirectoryQuery_Handsets)(nil), // 32: ringtalk.DirectoryQuery.Handsets
 	(*DirectoryQuery_Audit)(nil),    // 33: ringtalk.DirectoryQuery.Audit
+	(*SearchQuery)(nil),             // 34: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 35: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	2,  // 0: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
@@ -2693,28 +2720,30 @@ var file_directory_proto_depIdxs = []int32{
 	31, // 17: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
 	32, // 18: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
 	33, // 19: ringtalk.DirectoryQuery.audit:type_name -> ringtalk.DirectoryQuery.Audit
-	3,  // 20: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	5,  // 21: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	18, // 22: ringtalk.DirectoryAnswer.audit:type_name -> ringtalk.AuditRecord
-	3,  // 23: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	5,  // 24: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	6,  // 25: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	12, // 26: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	18, // 27: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	17, // 28: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	22, // 29: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	22, // 30: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	4,  // 31: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	24, // 32: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	25, // 33: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	22, // 34: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	22, // 35: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 36: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	34, // 20: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	3,  // 21: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	5,  // 22: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	18, // 23: ringtalk.DirectoryAnswer.audit:type_name -> ringtalk.AuditRecord
+	35, // 24: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	3,  // 25: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	5,  // 26: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	6,  // 27: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	12, // 28: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	18, // 29: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	17, // 30: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	22, // 31: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	22, // 32: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	4,  // 33: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	24, // 34: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	25, // 35: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	22, // 36: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	22, // 37: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 38: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -2722,6 +2751,7 @@ func file_directory_proto_init() {
 	if File_directory_proto != nil {
 		return
 	}
+	file_search_proto_init()
 	file_directory_proto_msgTypes[10].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
@@ -2735,6 +2765,7 @@ func file_directory_proto_init() {
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_Audit_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
+		(*DirectoryQuery_Search)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

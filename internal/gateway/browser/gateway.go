@@ -17,11 +17,13 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/sync/semaphore"
 
+	"ringtalk/client"
+	"ringtalk/internal/base/wire"
 	"ringtalk/web"
 )
 
 const (
-	// maxPages bounds the WebSockets of one gateway. Each has a UDP socket and an event loop.
+	// maxPages bounds the WebSockets of one gateway. Each has a UDP socket.
 	maxPages = 1024
 	// drainTimeout is how long Drain waits for pages to move.
 	drainTimeout = 3 * time.Second
@@ -39,6 +41,10 @@ type Server struct {
 	Address netip.AddrPort `json:"-"`
 }
 
+// FloorFetcher reads a group's floor from its controller, and passes nil to done if that fails. It
+// must be safe for concurrent use.
+type FloorFetcher func(group string, done func(*wire.FloorDescription))
+
 // Config describes a gateway. All fields are required.
 type Config struct {
 	Site string
@@ -47,6 +53,7 @@ type Config struct {
 	ListServers func() []Server
 	// AdminHandler is the local admin API, which authenticates each request itself.
 	AdminHandler http.Handler
+	FetchFloor   FloorFetcher
 	Logger       *slog.Logger
 }
 
@@ -54,6 +61,9 @@ type Config struct {
 type Gateway struct {
 	config Config
 	routes *http.ServeMux
+	floors floorMonitor
+	// getLoop returns the event loop of all pages' handsets, and starts it for the first page.
+	getLoop func() (*client.Loop, error)
 	// pageSlots has one unit acquired for each open WebSocket.
 	pageSlots *semaphore.Weighted
 	drainOnce sync.Once
@@ -68,10 +78,12 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config:    config,
 		routes:    http.NewServeMux(),
+		floors:    floorMonitor{fetchFloor: config.FetchFloor, watches: map[string]*floorWatch{}},
 		pageSlots: semaphore.NewWeighted(maxPages),
 		draining:  make(chan struct{}),
 	}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
+	g.getLoop = sync.OnceValues(g.startLoop)
 	g.routes.HandleFunc("GET /{$}", serveBundle)
 	g.routes.HandleFunc("GET /assets/{name}", serveBundle)
 	g.routes.HandleFunc("POST /browser/enroll", g.serveEnrollment)
@@ -98,6 +110,21 @@ func (g *Gateway) Drain(ctx context.Context) {
 			g.config.Logger.Warn("disconnecting browser pages that did not move to another server", "error", err)
 		}
 	})
+}
+
+// startLoop starts a loop that stops when the gateway has drained.
+func (g *Gateway) startLoop() (*client.Loop, error) {
+	loop, err := client.StartLoop(client.LoopConfig{})
+	if err == nil {
+		context.AfterFunc(g.lifetime, func() {
+			// The delay lets the handsets of the disconnected pages leave their groups.
+			time.Sleep(drainTimeout)
+			if err := loop.Close(); err != nil {
+				g.config.Logger.Warn("the event loop of the browser gateway failed", "error", err)
+			}
+		})
+	}
+	return loop, err
 }
 
 func serveBundle(w http.ResponseWriter, r *http.Request) {

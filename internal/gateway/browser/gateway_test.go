@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime/pprof"
 	"strings"
 	"testing"
 	"time"
@@ -104,6 +105,30 @@ func TestGateway(t *testing.T) {
 			page.sendText(fmt.Sprintf(`{"type":"call","method":"DELETE","path":%q}`, path))
 			require.Contains(t, page.readUntil(`"reply"`), expectedError)
 		}
+	})
+	t.Run("a page is told who holds the floors of its own groups only", func(t *testing.T) {
+		require.NoError(t, cluster.PutGroup(t.Context(), "south", "truck-2"))
+		require.NoError(t, cluster.PutGroup(t.Context(), "west", "truck-1"))
+		page := attachPage(t, urls[0], crew)
+		page.sendText(`{"type":"watch","groups":["south","west"]}`)
+		require.Contains(t, page.readUntil(`"floor"`), `{"group":"west","isAvailable":true,"token":"0"}`)
+		page.sendText(`{"type":"press","group":"west","request":1,"priority":1}`)
+		require.Contains(t, page.readUntil(`"floor"`), `"holder":{"handset":"truck-1","priority":1}`)
+		page.sendText(`{"type":"release","group":"west"}`)
+		require.NotContains(t, page.readUntil(`"floor"`), `"holder"`)
+	})
+	t.Run("pages share one event loop", func(t *testing.T) {
+		countLoops := func() int {
+			var stacks strings.Builder
+			require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 2))
+			return strings.Count(stacks.String(), "eventloop.(*Loop).Run(")
+		}
+		attachPage(t, urls[0], crew)
+		loopCount := countLoops()
+		for range 3 {
+			attachPage(t, urls[0], crew)
+		}
+		require.LessOrEqual(t, countLoops(), loopCount)
 	})
 	t.Run("a hold moves to another gateway with its token", func(t *testing.T) {
 		for _, url := range urls {

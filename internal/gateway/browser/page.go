@@ -56,6 +56,7 @@ func (p *page) serve(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, wsjson.Write(ctx, p.socket, gatewayMessage{"type": "rejected", "error": err.Error()}))
 	}
+	defer session.floors.close()
 	go func() { p.disconnect(p.writeMessages(ctx)) }()
 	go func() { p.disconnect(session.handset.Run(ctx)) }()
 	go func() { p.disconnect(session.reportGatewayState(ctx)) }()

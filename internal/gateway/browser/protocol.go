@@ -22,6 +22,8 @@ type pageMessage struct {
 	Type string `json:"type"`
 	// SentAt is the page's clock in a "hello" or "ping". The pong echoes it.
 	SentAt float64 `json:"sentAt"`
+	// Groups are those whose floor a "watch" requests.
+	Groups []string `json:"groups"`
 	helloFields
 	selectionFields
 	pressFields

@@ -54,8 +54,11 @@ func (s *session) reportEvent(event client.Event) {
 	if event.Reason == client.ReasonOffline {
 		return // Only this gateway's handset is closing. The page continues its press through another.
 	}
-	if event.Type == client.EventConnected {
+	switch event.Type {
+	case client.EventConnected:
 		s.markAuthenticated()
+	case client.EventJoined, client.EventJoinRefused, client.EventLeft:
+		s.floors.setJoined(event.Group, event.Type == client.EventJoined)
 	}
 	switch event.Type {
 	case client.EventProfileChanged:
@@ -89,6 +92,7 @@ func (s *session) reportProfileLocked() {
 			receiveOnly = append(receiveOnly, membership.Name)
 		}
 	}
+	s.floors.setProfileGroups(groups)
 	s.page.sendMessage(gatewayMessage{
 		"type": "profile", "role": profile.Role, "groups": groups, "receiveOnly": receiveOnly,
 		"selection": selection, "revision": s.selectionRevision,

@@ -16,6 +16,7 @@ type session struct {
 	page    *page
 	handset *client.Handset
 	admin   *adminProxy
+	floors  floorSubscription
 	// authenticated is closed when a server has first accepted the page's credentials.
 	authenticated     chan struct{}
 	markAuthenticated func()
@@ -31,10 +32,15 @@ func startSession(page *page, hello pageMessage) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	loop, err := page.gateway.getLoop()
+	if err != nil {
+		return nil, err
+	}
 	config := page.gateway.config
 	s := &session{
 		page:          page,
 		admin:         newAdminProxy(config.AdminHandler, page.remoteAddress, credentials),
+		floors:        floorSubscription{page: page},
 		authenticated: make(chan struct{}),
 	}
 	s.markAuthenticated = sync.OnceFunc(func() { close(s.authenticated) })
@@ -42,7 +48,7 @@ func startSession(page *page, hello pageMessage) (*session, error) {
 	for _, server := range sampleServers(config.ListServers()) {
 		addresses = append(addresses, server.Address.String())
 	}
-	s.handset, err = client.Connect(client.Config{
+	s.handset, err = loop.Connect(client.Config{
 		Credentials:      credentials,
 		Servers:          addresses,
 		Site:             config.Site,
@@ -64,6 +70,8 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		s.page.sendPong(message.SentAt)
 	case "selection":
 		return s.setSelection(message.selectionFields)
+	case "watch":
+		return s.floors.request(message.Groups)
 	case "press":
 		s.openPress(message.pressFields)
 	case "release":

@@ -71,6 +71,7 @@ func NewHandler(config Config) *Handler {
 	h.addHandsetRoutes()
 	h.addIncidentRoutes()
 	h.addAuditRoutes()
+	h.addSearchRoutes()
 	h.addEnrollmentRoutes()
 	if config.Operations != nil {
 		h.addServerRoutes()

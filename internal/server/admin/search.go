@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"cmp"
+	"strconv"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+)
+
+const defaultSearchLimit = 50
+
+func (h *Handler) addSearchRoutes() {
+	h.route("GET /v1/search", identity.RoleDispatcher, func(r *request) (any, error) {
+		limit, err := parseParameter(r, "limit", strconv.Atoi)
+		if err != nil {
+			return nil, err
+		}
+		parameters := r.URL.Query()
+		query := directory.SearchQuery{
+			Kind: directory.SearchKind(parameters.Get("kind")), Text: parameters.Get("text"),
+			After: parameters.Get("after"), Limit: cmp.Or(limit, defaultSearchLimit),
+		}
+		return await(r, func(done func(directory.SearchResult, error)) { h.config.Directory.Search(query, done) })
+	})
+}
