@@ -16,7 +16,7 @@ const (
 	certificateHeaderSize = 111
 	issuerPrefixSize      = 4
 
-	// MaxCertificateSize is the longest encoded certificate, in bytes.
+	// MaxCertificateSize is the longest encoded certificate that is not delegated, in bytes.
 	MaxCertificateSize = certificateHeaderSize + MaxNameLength + ed25519.SignatureSize
 )
 
@@ -36,6 +36,8 @@ type Certificate struct {
 
 	issuerPrefix [issuerPrefixSize]byte
 	encoded      []byte
+	// delegator is the handset's own certificate if IsDelegated.
+	delegator *Certificate
 }
 
 // certificateHeader is the big-endian start of a certificate. The name and the Ed25519 signature
@@ -54,6 +56,13 @@ type certificateHeader struct {
 
 // ParseCertificate decodes a certificate without verifying its signature. It does not retain encoded.
 func ParseCertificate(encoded []byte) (Certificate, error) {
+	if len(encoded) > 0 && encoded[0] == delegationVersion {
+		return parseDelegation(encoded)
+	}
+	return parseIssuedCertificate(encoded)
+}
+
+func parseIssuedCertificate(encoded []byte) (Certificate, error) {
 	nameEnd := len(encoded) - ed25519.SignatureSize
 	var header certificateHeader
 	if _, err := binary.Decode(encoded[:max(nameEnd, 0)], binary.BigEndian, &header); err != nil {
@@ -76,7 +85,7 @@ func ParseCertificate(encoded []byte) (Certificate, error) {
 	if err := subject.validate(); err != nil {
 		return Certificate{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return Certificate{subject, header.PublicKey, header.IssuerPrefix, bytes.Clone(encoded)}, nil
+	return Certificate{subject, header.PublicKey, header.IssuerPrefix, bytes.Clone(encoded), nil}, nil
 }
 
 // Marshal returns the encoding that ParseCertificate accepts.
@@ -100,6 +109,9 @@ func signCertificate(header certificateHeader, name string, key ed25519.PrivateK
 }
 
 func (c Certificate) verifyIssuer(authorityKeys []ed25519.PublicKey) error {
+	if c.delegator != nil {
+		return c.verifyDelegation(authorityKeys)
+	}
 	signedSize := len(c.encoded) - ed25519.SignatureSize
 	for _, key := range authorityKeys {
 		if signedSize > 0 && bytes.HasPrefix(key, c.issuerPrefix[:]) &&

@@ -80,6 +80,10 @@ func (c *Credentials) VerifyPeer(peer Certificate, now time.Time) error {
 	if err := peer.verifyIssuer(c.AuthorityKeys); err != nil {
 		return err
 	}
+	if peer.IsDelegated && peer.ExpiresAt.Sub(now) > maxDelegationLifetime {
+		return fmt.Errorf("%w: the delegation of handset %q is valid until %s, the limit is %s from now",
+			ErrUntrusted, peer.Name, peer.ExpiresAt.Format(time.RFC3339), maxDelegationLifetime)
+	}
 	return peer.CheckExpiry(now)
 }
 

@@ -80,6 +80,8 @@ type Identity struct {
 	// IssuedAt and ExpiresAt are in UTC, with millisecond resolution.
 	IssuedAt  time.Time
 	ExpiresAt time.Time
+	// IsDelegated means that the key is a gateway's, which the handset has authorized until ExpiresAt.
+	IsDelegated bool
 }
 
 // IsServer reports whether the node is a server.

@@ -27,6 +27,7 @@ type Service struct {
 	shards          map[wire.RangeID]*shard
 	groupObservers  []func(groupID wire.ID)
 	submitObservers []func(GroupChange)
+	auditObservers  []func(*wire.AuditRecord)
 
 	outboxSender *outboxSender
 	registrar    *registrar

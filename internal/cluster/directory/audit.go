@@ -1,0 +1,34 @@
+package directory
+
+import (
+	"strings"
+
+	"ringtalk/internal/base/wire"
+)
+
+// RecordAudit adds an event outside the directory to the audit log. It returns at once and needs no
+// majority. A zero entry.Time means now. Entries that are equal in every field are stored once, so
+// several servers may record one event if they give it the same Time.
+func (s *Service) RecordAudit(entry AuditEntry) {
+	if entry.Time.IsZero() {
+		entry.Time = s.env.WallClock()
+	}
+	repair := func(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
+	s.publishAudit([]*wire.AuditRecord{{
+		TimeMs: entry.Time.UnixMilli(), Actor: repair(entry.Actor), Action: entry.Action,
+		Target: repair(entry.Target), Detail: repair(entry.Detail),
+	}})
+}
+
+// OnAudit adds an observer of the records that this server must store. It may see a record repeatedly.
+func (s *Service) OnAudit(observer func(*wire.AuditRecord)) {
+	s.auditObservers = append(s.auditObservers, observer)
+}
+
+func (s *Service) publishAudit(records []*wire.AuditRecord) {
+	for _, record := range records {
+		for _, observer := range s.auditObservers {
+			observer(record)
+		}
+	}
+}
