@@ -64,8 +64,8 @@ func (p *press) transmitIfDue() {
 			Release: p.phase == phaseReleasing, Acknowledged: p.position != 0 || p.token != 0, DeclinedToken: p.declinedToken,
 		}
 		// Another gateway may have held a resumed press.
-		request.Holding = p.token != 0 || request.Release && (p.call.handset.hasResumed || p.wasForgotten)
-		if sender := p.call.sender; request.Release && !p.call.handset.hasResumed && sender != nil && sender.batch.Token == p.token {
+		request.Holding = p.token != 0 || request.Release && (p.isResumed || p.wasForgotten)
+		if sender := p.call.sender; request.Release && !p.isResumed && sender != nil && sender.batch.Token == p.token {
 			request.SilenceMs = uint32(min(now.Sub(sender.lastCapture), floor.LeaseDuration).Milliseconds())
 		}
 		p.call.receiver.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, transport.SendOptions{IsDeferrable: isRenewal})

@@ -24,7 +24,8 @@ func (h *Handset) Press(group string, priority Priority) (RequestID, error) {
 func (h *Handset) Resume(group string, request RequestID, priority Priority, nextSequence uint32) error {
 	started, err := h.startPress(group, request, priority)
 	if err == nil {
-		h.hasResumed, started.firstSequence = true, nextSequence%wire.SequenceLimit
+		started.isResumed, started.firstSequence = true, nextSequence%wire.SequenceLimit
+		h.lastResumedRequest = max(h.lastResumedRequest, request)
 	}
 	return err
 }
@@ -44,9 +45,17 @@ func (h *Handset) startPress(group string, request RequestID, priority Priority)
 	return c.addPress(request, priority), nil
 }
 
-// Release ends the hold in a group, or cancels the request. Without either it has no effect.
+// mayBeResumed reports whether request may belong to the user of a gateway, here or on another handset
+// with the same Config.Instance.
+func (h *Handset) mayBeResumed(request RequestID) bool {
+	isLaterPress := request > h.lastResumedRequest && request <= h.lastRequest
+	return h.lastResumedRequest != 0 && !isLaterPress
+}
+
+// Release ends the hold in a group, or cancels the request. Without either it has no effect. It also
+// ends a resumed request in a group that has just been left.
 func (h *Handset) Release(group string) {
-	if c, err := h.findJoinedCall(group); err == nil && len(c.presses) > 0 {
+	if c := h.findCall(wire.GroupID(group)); c != nil && len(c.presses) > 0 {
 		latest := c.presses[len(c.presses)-1]
 		if open := c.getOpenPress(); open != nil {
 			latest = open
@@ -103,7 +112,7 @@ func (c *call) handleFloorStatus(status *wire.FloorStatus) {
 	request := RequestID(status.Entry.Request)
 	if known := c.findPress(request); known != nil {
 		known.handleStatus(status)
-	} else if status.Phase != wire.FloorPhase_FLOOR_PHASE_ENDED && !c.handset.hasResumed {
+	} else if status.Phase != wire.FloorPhase_FLOOR_PHASE_ENDED && !c.handset.mayBeResumed(request) {
 		// A delayed copy of a refused request has reached the queue.
 		forgotten := c.addPress(request, PriorityNormal)
 		forgotten.wasForgotten = true

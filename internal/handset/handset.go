@@ -37,11 +37,11 @@ type Handset struct {
 	// calls includes those that were left and are finishing.
 	calls       []*call
 	lastRequest RequestID
-	// hasResumed means that presses belong to a user behind a gateway; see Resume.
-	hasResumed bool
-	relay      relayRole
-	connection connectionMonitor
-	codec      fanout.Codec
+	// lastResumedRequest is the highest request that was passed to Resume, or zero.
+	lastResumedRequest RequestID
+	relay              relayRole
+	connection         connectionMonitor
+	codec              fanout.Codec
 	// handleFrames processes a batch from a parent, also one inside a relay bundle.
 	handleFrames func(*transport.Session, []byte)
 	stats        Stats

@@ -59,6 +59,8 @@ type press struct {
 	maxBurstEnd   clock.Time
 	// wasForgotten marks a press that was created again only to end it, and may have held the floor.
 	wasForgotten bool
+	// isResumed marks the press of a user behind a gateway; see Handset.Resume.
+	isResumed bool
 
 	exchange exchange
 }
@@ -130,7 +132,7 @@ func (p *press) end(reason Reason) {
 	switch {
 	case p.phase == phaseHolding:
 		// A resumed burst may continue on another gateway unless its user ends it.
-		frameCount := p.call.sender.finish(!p.call.handset.hasResumed || reason != ReasonOffline && reason != ReasonLeaseExpired)
+		frameCount := p.call.sender.finish(!p.isResumed || reason != ReasonOffline && reason != ReasonLeaseExpired)
 		p.emitEvent(Event{Type: EventFloorEnded, Reason: reason, FrameCount: frameCount})
 	case reason == ReasonReleased:
 		p.emitEvent(Event{Type: EventRefused, Reason: ReasonCancelled})
@@ -138,7 +140,7 @@ func (p *press) end(reason Reason) {
 		p.emitEvent(Event{Type: EventRefused, Reason: reason})
 	}
 	p.phase = phaseStopped
-	if !p.call.handset.hasResumed {
+	if !p.isResumed {
 		p.startRelease()
 	}
 }
@@ -175,7 +177,7 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 	case wire.FloorPhase_FLOOR_PHASE_GRANTED:
 		p.handleGrant(status)
 	case wire.FloorPhase_FLOOR_PHASE_REVOKED, wire.FloorPhase_FLOOR_PHASE_ENDED:
-		if p.phase < phaseHolding && status.Reason == wire.Reason_REASON_PREEMPTED && !p.call.handset.hasResumed {
+		if p.phase < phaseHolding && status.Reason == wire.Reason_REASON_PREEMPTED && !p.isResumed {
 			p.declineGrant(status.Token)
 		} else if p.isOpen() {
 			p.end(convertReason(status.Reason))

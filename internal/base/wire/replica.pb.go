@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -781,8 +780,10 @@ type RangeRaftMessage struct {
 	// The messages of an election name the committed entry of the sender's configuration.
 	ConfigurationIndex uint64 `protobuf:"varint,2,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	ConfigurationTerm  uint64 `protobuf:"varint,3,opt,name=configuration_term,json=configurationTerm,proto3" json:"configuration_term,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// leader_commit is the leader's commit index, if that of the message is lower.
+	LeaderCommit  uint64 `protobuf:"varint,4,opt,name=leader_commit,json=leaderCommit,proto3" json:"leader_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeRaftMessage) Reset() {
@@ -832,6 +833,13 @@ func (x *RangeRaftMessage) GetConfigurationIndex() uint64 {
 func (x *RangeRaftMessage) GetConfigurationTerm() uint64 {
 	if x != nil {
 		return x.ConfigurationTerm
+	}
+	return 0
+}
+
+func (x *RangeRaftMessage) GetLeaderCommit() uint64 {
+	if x != nil {
+		return x.LeaderCommit
 	}
 	return 0
 }
@@ -1366,11 +1374,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x0erecovery_query\x18\x06 \x01(\v2\x1c.ringtalk.RangeRecoveryQueryH\x00R\rrecoveryQuery\x12H\n" +
 	"\x0frecovery_answer\x18\a \x01(\v2\x1d.ringtalk.RangeRecoveryAnswerH\x00R\x0erecoveryAnswer\x12/\n" +
 	"\x06notice\x18\b \x01(\x0e2\x15.ringtalk.RangeNoticeH\x00R\x06noticeB\x06\n" +
-	"\x04body\"\x8c\x01\n" +
+	"\x04body\"\xb1\x01\n" +
 	"\x10RangeRaftMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\x12/\n" +
 	"\x13configuration_index\x18\x02 \x01(\x04R\x12configurationIndex\x12-\n" +
-	"\x12configuration_term\x18\x03 \x01(\x04R\x11configurationTerm\"j\n" +
+	"\x12configuration_term\x18\x03 \x01(\x04R\x11configurationTerm\x12#\n" +
+	"\rleader_commit\x18\x04 \x01(\x04R\fleaderCommit\"j\n" +
 	"\fRangeAbsence\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -358,12 +357,14 @@ type SubscribeReply struct {
 	ObservedAddress string `protobuf:"bytes,8,opt,name=observed_address,json=observedAddress,proto3" json:"observed_address,omitempty"`
 	// The parent sends through the relay that the Subscribe named.
 	IsRelayed bool `protobuf:"varint,9,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
-	// Set by a replica: the version of the group's definition, or zero if it does not exist.
+	// Set for a server: the version of the group's definition, or zero if it does not exist.
 	GroupVersion *uint64 `protobuf:"varint,10,opt,name=group_version,json=groupVersion,proto3,oneof" json:"group_version,omitempty"`
 	// Set by a fan-out server that reaches no majority of the replicas, and may therefore miss a burst.
 	MayBeCutOff bool `protobuf:"varint,11,opt,name=may_be_cut_off,json=mayBeCutOff,proto3" json:"may_be_cut_off,omitempty"`
 	// The parent's process has recently stalled more than once, so talkers prefer another.
-	IsStalling    bool `protobuf:"varint,12,opt,name=is_stalling,json=isStalling,proto3" json:"is_stalling,omitempty"`
+	IsStalling bool `protobuf:"varint,12,opt,name=is_stalling,json=isStalling,proto3" json:"is_stalling,omitempty"`
+	// As in AuthorizeReply, for group_version.
+	AsOf          *DirectoryRevision `protobuf:"bytes,45,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +481,13 @@ func (x *SubscribeReply) GetIsStalling() bool {
 		return x.IsStalling
 	}
 	return false
+}
+
+func (x *SubscribeReply) GetAsOf() *DirectoryRevision {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
 }
 
 // RouteChanged asks a subscriber to refresh its subscription now.
@@ -656,11 +664,13 @@ type AuthorizeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Zero if the group does not exist.
-	Version       uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	MemberCount   uint32   `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	IsIncident    bool     `protobuf:"varint,4,opt,name=is_incident,json=isIncident,proto3" json:"is_incident,omitempty"`
-	Allowed       [][]byte `protobuf:"bytes,5,rep,name=allowed,proto3" json:"allowed,omitempty"`
-	Denied        [][]byte `protobuf:"bytes,6,rep,name=denied,proto3" json:"denied,omitempty"`
+	Version     uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	MemberCount uint32   `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	IsIncident  bool     `protobuf:"varint,4,opt,name=is_incident,json=isIncident,proto3" json:"is_incident,omitempty"`
+	Allowed     [][]byte `protobuf:"bytes,5,rep,name=allowed,proto3" json:"allowed,omitempty"`
+	Denied      [][]byte `protobuf:"bytes,6,rep,name=denied,proto3" json:"denied,omitempty"`
+	// The generation and the applied log index of the replica that read the group.
+	AsOf          *DirectoryRevision `protobuf:"bytes,45,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +743,13 @@ func (x *AuthorizeReply) GetAllowed() [][]byte {
 func (x *AuthorizeReply) GetDenied() [][]byte {
 	if x != nil {
 		return x.Denied
+	}
+	return nil
+}
+
+func (x *AuthorizeReply) GetAsOf() *DirectoryRevision {
+	if x != nil {
+		return x.AsOf
 	}
 	return nil
 }
@@ -909,7 +926,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\vfloor.proto\"\x9f\x02\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\x9f\x02\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -931,7 +948,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xbf\x03\n" +
+	"usesRelays\"\xf1\x03\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -948,7 +965,8 @@ const file_subscription_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01\x12#\n" +
 	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOff\x12\x1f\n" +
 	"\vis_stalling\x18\f \x01(\bR\n" +
-	"isStallingB\x10\n" +
+	"isStalling\x120\n" +
+	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOfB\x10\n" +
 	"\x0e_group_version\"$\n" +
 	"\fRouteChanged\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\"m\n" +
@@ -959,7 +977,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\bhandsets\x18\x04 \x03(\fR\bhandsets\"D\n" +
 	"\x10AuthorizeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
-	"\bhandsets\x18\x02 \x03(\fR\bhandsets\"\xb6\x01\n" +
+	"\bhandsets\x18\x02 \x03(\fR\bhandsets\"\xe8\x01\n" +
 	"\x0eAuthorizeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -967,7 +985,8 @@ const file_subscription_proto_rawDesc = "" +
 	"\vis_incident\x18\x04 \x01(\bR\n" +
 	"isIncident\x12\x18\n" +
 	"\aallowed\x18\x05 \x03(\fR\aallowed\x12\x16\n" +
-	"\x06denied\x18\x06 \x03(\fR\x06denied\"L\n" +
+	"\x06denied\x18\x06 \x03(\fR\x06denied\x120\n" +
+	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\"L\n" +
 	"\x11GroupAnnouncement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"R\n" +
@@ -1015,6 +1034,7 @@ var file_subscription_proto_goTypes = []any{
 	(*RelayProbe)(nil),        // 11: ringtalk.RelayProbe
 	(*FloorEpoch)(nil),        // 12: ringtalk.FloorEpoch
 	(Reason)(0),               // 13: ringtalk.Reason
+	(*DirectoryRevision)(nil), // 14: ringtalk.DirectoryRevision
 }
 var file_subscription_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.Subscribe.mode:type_name -> ringtalk.SubscribeMode
@@ -1023,11 +1043,13 @@ var file_subscription_proto_depIdxs = []int32{
 	0,  // 3: ringtalk.SubscribeReply.mode:type_name -> ringtalk.SubscribeMode
 	13, // 4: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
 	3,  // 5: ringtalk.SubscribeReply.route:type_name -> ringtalk.Route
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	14, // 6: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	14, // 7: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_subscription_proto_init() }
@@ -1035,6 +1057,7 @@ func file_subscription_proto_init() {
 	if File_subscription_proto != nil {
 		return
 	}
+	file_directory_proto_init()
 	file_floor_proto_init()
 	file_subscription_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

@@ -189,6 +189,7 @@ func (h *Host) notifyObservers(rangeID wire.RangeID) {
 func (h *Host) sweepReplicas() {
 	h.sweepTimer.ResetAfter(sweepInterval)
 	for r := range h.iterateReplicas {
+		r.checkApplyLag()
 		published := h.overlay.LocateRange(r.id)
 		isOutdated := r.configuration.isOlderThan(published.Generation, published.ConfigIndex)
 		switch {

@@ -67,7 +67,7 @@ func (r *Range) startNode() {
 
 // stopNode ends all activity of the replica and fails its pending proposals and reads.
 func (r *Range) stopNode() {
-	r.node, r.leaderID, r.catchUpIndex = nil, raft.None, 0
+	r.node, r.leaderID, r.currency = nil, raft.None, currency{}
 	r.readyTimer.Stop()
 	r.election.reset()
 	r.stopRecovery()
@@ -155,6 +155,7 @@ func (r *Range) handleReady(ready *raft.Ready) {
 			r.sendRaftMessage(message)
 		}
 	}
+	r.recordMajorityContact(ready)
 	r.establishLeadership()
 	r.updateElectionTimer()
 	r.notifyStatus()

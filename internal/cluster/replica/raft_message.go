@@ -20,6 +20,9 @@ func (r *Range) sendRaftMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		r.recordTransmission(message)
+		if message.GetCommit() < r.hardState.Commit {
+			body.LeaderCommit = r.hardState.Commit
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		// Raft does not use this field of a response. It tells the leader when it can be quiescent.
 		message.Commit = new(r.hardState.Commit)
@@ -90,14 +93,22 @@ func (r *Range) handleRaftMessage(envelope *wire.RangeEnvelope) {
 	r.learnConfiguration(envelope.GetRaft())
 	if message.GetType() == raftpb.MsgPreVote {
 		r.handlePreVote(message)
-	} else if r.node != nil && r.prepareStep(message) {
+	} else if r.node != nil && r.prepareStep(message, envelope.GetRaft().LeaderCommit) {
 		r.stepNode(message)
 	}
 }
 
+func isFromLeader(message *raftpb.Message) bool {
+	kind := message.GetType()
+	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+}
+
 // prepareStep records and adjusts a peer's message, and reports whether Raft may see it.
-func (r *Range) prepareStep(message *raftpb.Message) bool {
+func (r *Range) prepareStep(message *raftpb.Message, leaderCommit uint64) bool {
 	last := r.log.getLast()
+	if isFromLeader(message) && message.GetTerm() >= r.Term() {
+		r.recordLeaderContact(max(message.GetCommit(), leaderCommit))
+	}
 	switch message.GetType() {
 	case raftpb.MsgVote:
 		return r.mayVoteFor(message)

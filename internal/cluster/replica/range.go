@@ -43,8 +43,7 @@ type Range struct {
 	recovery *recovery
 	// voteFloor is the newest entry that the replica may have acknowledged and does not have, or zero.
 	voteFloor position
-	// catchUpIndex is the first commit index that a leader sent after the start, or zero.
-	catchUpIndex   uint64
+	currency
 	notifiedStatus status
 }
 
@@ -82,9 +81,6 @@ func (r *Range) Leader() wire.ID { return r.findServer(r.leaderID) }
 // IsLeader reports whether this replica leads and has applied every entry of earlier terms.
 // Another replica may already have replaced it: only ConfirmLeadership excludes that.
 func (r *Range) IsLeader() bool { return r.leadership != nil && r.leadership.isEstablished }
-
-// IsCurrent reports whether the replica has recovered and caught up with a leader since it started.
-func (r *Range) IsCurrent() bool { return r.catchUpIndex != 0 && r.applied.index >= r.catchUpIndex }
 
 // Descriptor returns this replica's view of the range. It lists each server once.
 func (r *Range) Descriptor() overlay.RangeDescriptor {

@@ -22,6 +22,9 @@ const (
 	minAuthorizeInterval = 20 * time.Millisecond
 	// proxyTimeout is how long an entry server waits for any verdict from its fan-out servers.
 	proxyTimeout = promptAuthorizeCount * authorizeRetryInterval
+	// outdatedVerdictLifetime is how long a handset is served after its server has learned that the
+	// group changed, if no new verdict arrives.
+	outdatedVerdictLifetime = 2500 * time.Millisecond
 )
 
 // membershipChecks is the state of a stream's requests for verdicts.
@@ -29,23 +32,21 @@ type membershipChecks struct {
 	proxied         []proxiedCheck
 	nextRequestAt   clock.Time
 	unansweredSince clock.Time
+	// hasParentReport says that a parent of the upstream subscription has reported the group's version.
+	hasParentReport bool
 }
 
-// definition is what forwarding needs to know of a group.
-type definition struct {
-	// version is zero if the group does not exist or no replica has answered yet.
-	version     uint64
-	memberCount int
-	isIncident  bool
-}
-
-// buildAuthorizeReply reads the local replica.
+// buildAuthorizeReply reads the local replica, which must exist.
 func (s *Service) buildAuthorizeReply(groupID wire.ID, handsets [][]byte) *wire.AuthorizeReply {
-	group := s.directory.GetGroup(groupID)
-	if group == nil {
-		return &wire.AuthorizeReply{Group: groupID.Bytes(), Denied: handsets}
+	local, group := s.host.GetRange(groupID.Range(s.ring.RangeCount())), s.directory.GetGroup(groupID)
+	reply := &wire.AuthorizeReply{
+		Group: groupID.Bytes(), AsOf: &wire.DirectoryRevision{Generation: local.Generation(), Version: local.AppliedIndex()},
 	}
-	reply := &wire.AuthorizeReply{Group: groupID.Bytes(), Version: group.Version, MemberCount: uint32(group.MemberCount()), IsIncident: group.IsIncident}
+	if group == nil {
+		reply.Denied = handsets
+		return reply
+	}
+	reply.Version, reply.MemberCount, reply.IsIncident = group.Version, uint32(group.MemberCount()), group.IsIncident
 	for _, handset := range handsets {
 		if _, isMember := group.GetMember(wire.ParseID(handset)); isMember {
 			reply.Allowed = append(reply.Allowed, handset)
@@ -56,50 +57,31 @@ func (s *Service) buildAuthorizeReply(groupID wire.ID, handsets [][]byte) *wire.
 	return reply
 }
 
-// setVersion stores the group's version. A new one makes the servers that depend on this one
-// refresh, learn it, and check their subscribers again.
-func (t *stream) setVersion(version uint64) {
-	if version == t.definition.version {
-		return
-	}
-	t.definition.version = version
-	for _, child := range t.subscribers {
-		if child.isEntry || child.isServer && t.isSource() {
-			child.requestRefresh()
-		}
-	}
-}
-
-func (t *stream) setDefinition(reply *wire.AuthorizeReply) {
-	t.setVersion(reply.Version)
-	t.definition = definition{reply.Version, int(reply.MemberCount), reply.IsIncident}
-}
-
 // authorizeHandset reports whether child is a member as far as this server knows, and starts a
 // check if that knowledge is missing or outdated. It removes a child that is not a member.
 func (t *stream) authorizeHandset(child *subscriber) bool {
 	switch {
 	case !child.needsAuthorization():
-	case t.isSource():
+	case t.isSource() && t.service.getSourceTime(t.rangeID) != 0:
 		t.applyVerdict(child, t.service.buildAuthorizeReply(t.group, [][]byte{child.id[:]}))
 	default:
 		t.scheduleAuthorization(child.nextAuthorizeAt)
 	}
-	return child.authorizedVersion != 0
+	return child.isAuthorized
 }
 
 func (t *stream) applyVerdict(child *subscriber, reply *wire.AuthorizeReply) {
 	isChild := func(handset []byte) bool { return wire.ParseID(handset) == child.id }
 	// A replica that is cut off may lack a new group or member, so the join stays pending.
-	isRefusable := child.authorizedVersion != 0 || !t.layout.mayBeCutOff
+	isRefusable := child.isAuthorized || !t.layout.mayBeCutOff
 	if slices.ContainsFunc(reply.Allowed, isChild) {
-		child.authorizedVersion, child.nextAuthorizeAt, child.authorizeCount = reply.Version, 0, 0
+		child.isAuthorized, child.outdatedAt, child.nextAuthorizeAt, child.authorizeCount = true, 0, 0, 0
 	} else if isRefusable && slices.ContainsFunc(reply.Denied, isChild) {
 		reason := wire.Reason_REASON_NOT_MEMBER
 		if reply.Version == 0 {
 			reason = wire.Reason_REASON_NO_SUCH_GROUP
 		}
-		child.authorizedVersion = 0
+		child.isAuthorized = false
 		t.service.endpoint.CountDrop(transport.DropUnauthorized)
 		t.service.sendRefusal(child.session, t.group, child.nonce, reason)
 		t.removeSubscriber(child)
@@ -112,7 +94,23 @@ func (t *stream) scheduleAuthorization(earliest clock.Time) {
 }
 
 func (c *subscriber) needsAuthorization() bool {
-	return !c.isServer && (c.authorizedVersion == 0 || c.authorizedVersion != c.stream.definition.version)
+	return !c.isServer && (!c.isAuthorized || c.outdatedAt != 0)
+}
+
+// expireVerdicts removes the handsets whose verdict has been outdated for outdatedVerdictLifetime.
+// They subscribe again, and then wait for a verdict like any join.
+func (t *stream) expireVerdicts() {
+	for _, child := range slices.Backward(t.subscribers) {
+		if !child.isAuthorized || child.outdatedAt == 0 {
+			continue
+		}
+		if expiry := child.outdatedAt.Add(outdatedVerdictLifetime); t.getTime() < expiry {
+			t.scheduleAuthorization(expiry)
+		} else {
+			child.requestRefresh()
+			t.removeSubscriber(child)
+		}
+	}
 }
 
 // requestAuthorization asks the nearest parent about the subscribers whose membership is unknown
@@ -121,6 +119,7 @@ func (t *stream) requestAuthorization() {
 	if t.isSource() || t.upstream == nil {
 		return
 	}
+	t.expireVerdicts()
 	t.checkAuthorizationTimeout()
 	if !t.hasUpstreamSession() {
 		t.authorizeTimer.ResetAfter(authorizeRetryInterval)
@@ -183,7 +182,7 @@ func (t *stream) sendAuthorizeRequest(handsets [][]byte, isRepeated bool) {
 func (s *Service) handleAuthorizeRequest(session *transport.Session, request *wire.AuthorizeRequest) {
 	group := wire.ParseID(request.Group)
 	child := s.findSubscriber(session, group)
-	if s.getSourceTime(group.Range(s.ring.RangeCount())) != 0 {
+	if s.getSourceTime(group.Range(s.ring.RangeCount())) != 0 && (child == nil || child.stream.isSource()) {
 		session.SendProto(wire.KindAuthorizeReply, s.buildAuthorizeReply(group, request.Handsets))
 		if child != nil {
 			child.stream.announceIfOverloaded()
@@ -199,12 +198,11 @@ func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.Authori
 		return
 	}
 	t.checks.unansweredSince = 0
-	// A lagging replica may report an older version, or not have the group yet.
-	if reply.Version < t.definition.version {
+	previous := t.definition
+	if !t.adoptDefinition(reply) {
 		return
 	}
-	if t.definition != (definition{reply.Version, int(reply.MemberCount), reply.IsIncident}) {
-		t.setDefinition(reply)
+	if previous.memberCount != t.definition.memberCount || previous.isIncident != t.definition.isIncident {
 		t.refreshRole()
 	}
 	t.answerProxiedChecks(reply)
@@ -214,12 +212,4 @@ func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.Authori
 		}
 	}
 	t.admitSubscribers()
-}
-
-// noteGroupVersion records the version in a parent's SubscribeReply. If it is newer, or says that
-// the group is gone, every membership is checked again.
-func (t *stream) noteGroupVersion(version uint64) {
-	if !t.isSource() && (version == 0 || version > t.definition.version) {
-		t.setVersion(version)
-	}
 }

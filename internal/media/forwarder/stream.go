@@ -79,10 +79,7 @@ func (t *stream) scheduleUpdate() { t.timer.ResetAfter(0) }
 
 // refreshRole reads the local replica and the ring.
 func (t *stream) refreshRole() {
-	t.sourceSince = t.service.getSourceTime(t.rangeID)
-	if t.isSource() {
-		t.setDefinition(t.service.buildAuthorizeReply(t.group, nil))
-	}
+	t.readLocalReplica()
 	if current := t.computeLayout(); !current.isEqual(t.layout) {
 		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
 		t.layout, t.layoutChangedAt = current, t.getTime()

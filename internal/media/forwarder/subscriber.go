@@ -47,10 +47,12 @@ type subscriber struct {
 	isCounted     bool
 	// isEntry marks a server that takes frames and verdicts from this one instead of the replicas.
 	isEntry bool
-	// authorizedVersion is the version of the group that listed the handset as a member.
-	authorizedVersion uint64
-	nextAuthorizeAt   clock.Time
-	authorizeCount    int
+	// isAuthorized is the latest verdict on a handset.
+	isAuthorized bool
+	// outdatedAt is when the group changed after that verdict, or after the last reply to a server. It is zero otherwise.
+	outdatedAt      clock.Time
+	nextAuthorizeAt clock.Time
+	authorizeCount  int
 
 	routeFingerprint uint64
 	remainingNotices int
@@ -225,19 +227,17 @@ func (t *stream) sendReply(child *subscriber) {
 	parents := t.assignParents(child)
 	child.routeFingerprint = t.computeFingerprint(parents)
 	warmUp := warmUpDuration
-	var groupVersion *uint64
-	if t.isSource() || child.isEntry {
-		groupVersion = &t.definition.version
-	}
 	if t.isSource() {
 		warmUp = max(t.sourceSince.Add(warmUpDuration).Sub(t.getTime()), 0)
 	}
-	child.session.SendProto(wire.KindSubscribeReply, &wire.SubscribeReply{
+	reply := &wire.SubscribeReply{
 		Group: t.group.Bytes(), Nonce: child.nonce, Mode: child.mode, Route: t.buildRoute(parents, t.isDelegated(child)),
 		BootId: t.service.ring.Self().BootID, WarmUpMs: uint32(warmUp.Milliseconds()),
-		ObservedAddress: child.session.RemoteAddress().String(), IsRelayed: child.relay != nil, GroupVersion: groupVersion,
+		ObservedAddress: child.session.RemoteAddress().String(), IsRelayed: child.relay != nil,
 		MayBeCutOff: t.isDelegated(child) && t.layout.mayBeCutOff, IsStalling: t.service.env.Scheduler.IsStalling(),
-	})
+	}
+	t.addVersion(child, reply)
+	child.session.SendProto(wire.KindSubscribeReply, reply)
 }
 
 // requestRefresh makes the subscriber send a Subscribe, whose reply tells it what has changed.
@@ -247,6 +247,9 @@ func (c *subscriber) requestRefresh() {
 }
 
 func (c *subscriber) sendDueNotice(now clock.Time) {
+	if c.remainingNotices == 0 && c.isServer && c.outdatedAt != 0 {
+		c.remainingNotices = 1 // A server that takes frames must learn the group's new version.
+	}
 	if c.remainingNotices == 0 {
 		return
 	}

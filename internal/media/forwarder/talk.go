@@ -26,13 +26,13 @@ func (s *Service) handleTalk(session *transport.Session, message []byte) {
 		return
 	}
 	if !t.isSource() {
-		if child := s.findSubscriber(session, batch.Group); child != nil && (child.authorizedVersion != 0 || child.isEntry) && t.upstream != nil {
+		if child := s.findSubscriber(session, batch.Group); child != nil && (child.isAuthorized || child.isEntry) && t.upstream != nil {
 			t.passUpstream(session, batch)
 		}
 		return
 	}
 	grantee, expiryLimit := s.controller.AuthorizeTalker(batch.Group, batch.Token, batch.Talker)
-	if grantee == nil {
+	if grantee == nil || t.hasSilentLeader() {
 		s.endpoint.CountDrop(transport.DropUnauthorized)
 		return
 	}

@@ -156,14 +156,14 @@ func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.Su
 		reply.Route = nil // It names the replicas.
 	}
 	if t.upstream.HandleReply(session.Peer().ID, reply) && reply.GroupVersion != nil {
-		t.noteGroupVersion(*reply.GroupVersion)
+		t.noteGroupVersion(reply)
 		t.admitSubscribers()
 	}
 }
 
 func (s *Service) receiveUpstreamBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	t := s.findUpstreamUser(batch.Group)
-	if t != nil {
+	if t != nil && t.mayForwardFromParents() {
 		t.forwardFrames(t.upstream.HandleBatch(session, batch, fanout.FromParent), fanout.FromParent, batch.Flags)
 	}
 	return t != nil

@@ -54,11 +54,13 @@ func (f *fixture) createGroup(isIncident bool, members []*sim.Handset) {
 	f.RunFor(5 * time.Second)
 }
 
-func (f *fixture) changeGroup(change directory.GroupChange) {
+func (f *fixture) changeGroup(change directory.GroupChange) { f.changeGroupAt(f.Servers[0], change) }
+
+func (f *fixture) changeGroupAt(server *sim.Server, change directory.GroupChange) {
 	change.Name = f.group.Name
 	isDone := false
-	f.Servers[0].Call(func() {
-		f.Servers[0].Node.Directory.ChangeGroups("test", []directory.GroupChange{change}, func(outcomes []directory.Outcome) {
+	server.Call(func() {
+		server.Node.Directory.ChangeGroups("test", []directory.GroupChange{change}, func(outcomes []directory.Outcome) {
 			require.NoError(f.t, directory.FindError(outcomes))
 			isDone = true
 		})

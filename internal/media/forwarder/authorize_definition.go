@@ -1,0 +1,122 @@
+package forwarder
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
+)
+
+// A group's definition travels along the same edges as its frames. The replica that accepts a burst has
+// applied every change that precedes the grant, and each server tells the servers that subscribe to
+// it. A server that hears of a newer definition than its replica has does not use that replica.
+
+// maxLeaderSilence is how long after its last contact with a leader a replica accepts a talker's frames.
+// Every renewal of a lease is such a contact, so a talker who continues has a leader that this replica
+// does not hear.
+const maxLeaderSilence = floor.LeaseDuration + time.Second
+
+// definition is what forwarding needs to know of a group.
+type definition struct {
+	// version is zero if the group does not exist or no replica has answered yet.
+	version uint64
+	// asOf is the newest state of the range in which the group is known to have had version. It is
+	// nil if the report came from a server of an earlier release.
+	asOf        *wire.DirectoryRevision
+	memberCount int
+	isIncident  bool
+}
+
+// hasVersion reports whether a report describes the same members as d. A restore or a forced recovery
+// reuses versions in a new generation.
+func (d definition) hasVersion(version uint64, asOf *wire.DirectoryRevision) bool {
+	return version == d.version && (asOf == nil || d.asOf == nil || asOf.Generation == d.asOf.Generation)
+}
+
+// supersedes reports whether d is newer than a report.
+func (d definition) supersedes(version uint64, asOf *wire.DirectoryRevision) bool {
+	switch {
+	case d.hasVersion(version, asOf):
+		return false
+	case asOf == nil || d.asOf == nil:
+		return version != 0 && version < d.version
+	}
+	return d.asOf.IsAfter(asOf)
+}
+
+// adoptVersion stores a report of the group's version, unless it returns false because a newer one is
+// known. A change outdates every verdict, and makes the subscribed servers refresh and so learn it.
+func (t *stream) adoptVersion(version uint64, asOf *wire.DirectoryRevision) bool {
+	if t.definition.supersedes(version, asOf) {
+		return false
+	}
+	if t.definition.hasVersion(version, asOf) {
+		if asOf.IsAfter(t.definition.asOf) {
+			t.definition.asOf = asOf
+		}
+		return true
+	}
+	t.definition.version, t.definition.asOf = version, asOf
+	for _, child := range t.subscribers {
+		if child.outdatedAt == 0 {
+			child.outdatedAt = t.getTime()
+		}
+		if child.isServer {
+			child.requestRefresh()
+		}
+	}
+	return true
+}
+
+// adoptDefinition is adoptVersion for a report that includes the group's size and kind.
+func (t *stream) adoptDefinition(reply *wire.AuthorizeReply) bool {
+	isAdopted := t.adoptVersion(reply.Version, reply.AsOf)
+	if isAdopted {
+		t.definition.memberCount, t.definition.isIncident = int(reply.MemberCount), reply.IsIncident
+	}
+	return isAdopted
+}
+
+// readLocalReplica makes the stream a source if the local replica is current and has the newest known
+// definition of the group.
+func (t *stream) readLocalReplica() {
+	t.sourceSince = t.service.getSourceTime(t.rangeID)
+	if t.isSource() && !t.adoptDefinition(t.service.buildAuthorizeReply(t.group, nil)) {
+		t.sourceSince = 0
+	}
+}
+
+// addVersion puts the group's version in the reply to a server, unless no replica has reported it yet.
+func (t *stream) addVersion(child *subscriber, reply *wire.SubscribeReply) {
+	if !child.isServer {
+		return
+	}
+	child.outdatedAt = 0
+	if t.definition.asOf != nil || t.definition.version != 0 {
+		reply.GroupVersion, reply.AsOf = &t.definition.version, t.definition.asOf
+	}
+}
+
+// noteGroupVersion records the version in a parent's SubscribeReply.
+func (t *stream) noteGroupVersion(reply *wire.SubscribeReply) {
+	t.checks.hasParentReport = true
+	isKnown := t.definition.hasVersion(reply.GetGroupVersion(), reply.AsOf)
+	if t.adoptVersion(reply.GetGroupVersion(), reply.AsOf) && !isKnown && t.isSource() {
+		t.refreshRole()
+	}
+}
+
+// hasSilentLeader reports whether the local replica, if there is one, would have heard from the leader
+// of a burst in progress and has not.
+func (t *stream) hasSilentLeader() bool {
+	local := t.service.host.GetRange(t.rangeID)
+	return local != nil && local.IsCurrent() && !local.HasLeaderContact(maxLeaderSilence)
+}
+
+// mayForwardFromParents reports whether the verdicts are recent enough for a parent's frames. Those of
+// a replica with a silent leader may be of any age, so a parent must confirm them first.
+func (t *stream) mayForwardFromParents() bool {
+	isOutdated := func(child *subscriber) bool { return child.isAuthorized && child.outdatedAt != 0 }
+	return !t.hasSilentLeader() || t.checks.hasParentReport && !slices.ContainsFunc(t.subscribers, isOutdated)
+}

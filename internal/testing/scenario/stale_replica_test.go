@@ -1,0 +1,184 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/network/transport"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// removalTimeout is how long a removed member may still hear its group.
+const removalTimeout = 5 * time.Second
+
+// forEachStaleReplica runs test with each fault that keeps a follower from applying changes. makeStale
+// injects the fault and returns the follower.
+func forEachStaleReplica(t *testing.T, test func(t *testing.T, f *fixture, makeStale func() *sim.Server)) {
+	for _, action := range []workload.Action{sim.ActionFillDisk, sim.ActionStallDisk, sim.ActionCutLinks, workload.ActionIsolate} {
+		// A group of 99 is delegated to fan-out servers.
+		for _, memberCount := range []int{6, 99} {
+			t.Run(fmt.Sprint(action, " with ", memberCount, " members"), func(t *testing.T) {
+				f := startCluster(t, 6)
+				f.createGroup(false, f.AddHandsets(memberCount, handset.RelayConfig{}))
+				test(t, f, func() *sim.Server {
+					replicas := f.ListReplicas(f.group)
+					targets := replicas[1:2]
+					if action == sim.ActionCutLinks {
+						targets = replicas[:2]
+					}
+					f.InjectServerFault(action, targets...)
+					return replicas[1]
+				})
+			})
+		}
+	}
+}
+
+func (f *fixture) listMembersInSite(site string) []*sim.Handset {
+	return slices.DeleteFunc(slices.Clone(f.members), func(member *sim.Handset) bool { return member.Site() != site })
+}
+
+// changeGroupAtController is changeGroup for a cluster in which some servers are cut off.
+func (f *fixture) changeGroupAtController(change directory.GroupChange) {
+	f.changeGroupAt(f.FindController(f.group), change)
+}
+
+func countPlayedFrames(handsets []*sim.Handset) (count int) {
+	for _, listener := range handsets {
+		count += listener.PlayedFrames
+	}
+	return count
+}
+
+// The talker is in the site of the stale replica, which therefore accepts its frames.
+func TestMemberRemovedBehindStaleReplicaHearsNeitherThisBurstNorTheNext(t *testing.T) {
+	forEachStaleReplica(t, func(t *testing.T, f *fixture, makeStale func() *sim.Server) {
+		talker := f.listMembersInSite(f.ListReplicas(f.group)[1].Site())[0]
+		others := slices.DeleteFunc(slices.Clone(f.members), func(member *sim.Handset) bool { return member == talker })
+		removed, remaining := others[:3], others[3:]
+		press := f.startTalking(talker)
+		f.RunFor(time.Second)
+		makeStale()
+		f.changeGroupAtController(directory.GroupChange{RemovedMembers: []string{removed[0].Name(), removed[1].Name(), removed[2].Name()}})
+		f.RunFor(removalTimeout)
+		removedCount := countPlayedFrames(removed)
+		for range 2 {
+			remainingCount := countPlayedFrames(remaining)
+			f.RunFor(2 * time.Second)
+			require.False(t, press.IsEnded())
+			require.Greater(t, countPlayedFrames(remaining), remainingCount+90*len(remaining))
+			press.ReleaseButton()
+			f.RunFor(5 * time.Second)
+			press = f.startTalking(talker)
+			f.RunFor(500 * time.Millisecond)
+		}
+		require.Equal(t, removedCount, countPlayedFrames(removed))
+	})
+}
+
+func TestRemovedMemberGetsNoFrameByAskingTheStaleReplica(t *testing.T) {
+	forEachStaleReplica(t, func(t *testing.T, f *fixture, makeStale func() *sim.Server) {
+		raw := f.replaceWithRawClient(f.members[1])
+		makeStale()
+		f.changeGroupAtController(directory.GroupChange{RemovedMembers: []string{raw.Name()}})
+		f.RunFor(removalTimeout)
+		holder := f.startTalking(f.members[0])
+		f.RunFor(time.Second)
+		group := wire.GroupID(f.group.Name)
+		for range 100 {
+			raw.sendToAll(func(session *transport.Session) {
+				session.SendProto(wire.KindSubscribe, &wire.Subscribe{Group: group.Bytes(), Nonce: int64(raw.Now()), Mode: fanout.ModeAll})
+				fanout.SendRange(session, wire.KindNack, wire.FrameRange{Group: group, Token: holder.Token, CopyCount: 1})
+			})
+			f.RunFor(wire.FrameDuration)
+		}
+		require.Zero(t, raw.frameCount)
+	})
+}
+
+func TestRemovedTalkerIsNotPlayedThroughStaleReplica(t *testing.T) {
+	forEachStaleReplica(t, func(t *testing.T, f *fixture, makeStale func() *sim.Server) {
+		holder := f.startTalking(f.members[0])
+		makeStale()
+		f.changeGroupAtController(directory.GroupChange{RemovedMembers: []string{f.members[0].Name()}})
+		raw := f.replaceWithRawClient(f.members[0])
+		f.RunFor(removalTimeout)
+		playedCount := countPlayedFrames(f.members)
+		f.injectFrames(raw, raw.Name(), holder.Token)
+		require.Equal(t, playedCount, countPlayedFrames(f.members))
+	})
+}
+
+func TestReplicaWithFullDiskServesMemberThatItLacks(t *testing.T) {
+	f := startSmallGroup(t)
+	stale := f.ListReplicas(f.group)[1]
+	f.InjectServerFault(sim.ActionFillDisk, stale)
+	added := f.AddHandsets(1, handset.RelayConfig{})[0]
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers(added.Name())})
+	f.RunFor(3 * time.Second)
+	added.JoinGroup(f.group)
+	f.requireWithin(2*time.Second, func() bool { return f.describeGroup(stale).ListenerCount == len(f.members)+1 })
+}
+
+func TestLargeGroupAdmitsMembersAfterRecoveryLosesItsLatestChange(t *testing.T) {
+	f := startHotGroup(t)
+	replicas := f.ListReplicas(f.group)
+	survivor, rejoining := replicas[1], f.members[:30]
+	isolation := f.InjectServerFault(workload.ActionIsolate, survivor)
+	added := f.AddHandsets(1, handset.RelayConfig{})[0]
+	for _, name := range []string{"first", "second", added.Name()} {
+		f.changeGroupAtController(directory.GroupChange{Members: directory.NewMembers(name)})
+	}
+	added.JoinGroup(f.group)
+	f.requireWithin(5*time.Second, added.IsReceiving)
+	f.InjectServerFault(workload.ActionKill, replicas[0], replicas[2])
+	isolation.End()
+	f.RunFor(3 * time.Second)
+	isRecovered := false
+	survivor.Call(func() {
+		survivor.Node.Host.ForceRecovery(f.GetRangeID(f.group), false, func(_ replica.RecoveryReport, err error) {
+			require.NoError(t, err)
+			isRecovered = true
+		})
+	})
+	f.requireWithin(10*time.Second, func() bool { return isRecovered })
+	f.RunFor(removalTimeout)
+
+	f.InjectHandsetFault(workload.ActionKill, rejoining...).End()
+	f.requireWithin(3*time.Second, func() bool {
+		return !slices.ContainsFunc(rejoining, func(member *sim.Handset) bool { return !member.IsReceiving() })
+	})
+	f.startTalking(rejoining[0])
+	f.RunFor(time.Second)
+	require.False(t, slices.ContainsFunc(rejoining[1:], func(member *sim.Handset) bool { return member.PlayedFrames == 0 }))
+	require.Zero(t, added.PlayedFrames, "the recovered range does not list this handset")
+}
+
+func TestLargeGroupFollowsRestoreOfEarlierDefinition(t *testing.T) {
+	f := startHotGroup(t)
+	server, rangeID := f.Servers[0], f.GetRangeID(f.group)
+	var backup []byte
+	server.Call(func() { server.Node.Host.ExportRange(rangeID, func(snapshot []byte, _ error) { backup = snapshot }) })
+	f.requireWithin(time.Second, func() bool { return backup != nil })
+	added := f.AddHandsets(1, handset.RelayConfig{})[0]
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers(added.Name()), RemovedMembers: []string{f.members[1].Name()}})
+	added.JoinGroup(f.group)
+	f.requireWithin(5*time.Second, added.IsReceiving)
+
+	server.Call(func() { server.Node.Host.ImportRange(rangeID, backup, func(err error) { require.NoError(t, err) }) })
+	f.RunFor(15 * time.Second)
+	f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	require.Zero(t, added.PlayedFrames)
+	require.Positive(t, f.members[1].PlayedFrames)
+}
