@@ -36,8 +36,12 @@ func installFaultInjector(port *eventloop.Port, ring *overlay.Overlay, siteDelay
 	}
 	ring.OnMemberChange(recordMember)
 	port.SetImpairment(eventloop.Impairment{
-		Inbound:  func(source netip.AddrPort) netem.Delivery { return injector.transmit(source, &injector.directLink) },
-		Outbound: func(peer netip.AddrPort) netem.Delivery { return injector.transmit(peer, &injector.interSiteLink) },
+		Inbound: func(source netip.AddrPort, _ int) netem.Delivery {
+			return injector.transmit(source, &injector.directLink)
+		},
+		Outbound: func(peer netip.AddrPort, _ int) (netem.Delivery, *eventloop.Port) {
+			return injector.transmit(peer, &injector.interSiteLink), nil
+		},
 	})
 	return injector
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment"
@@ -32,6 +33,9 @@ type Config struct {
 	// CommandPrefix precedes each server's command line, as in {"taskset", "-c", "0-3"}. The
 	// command must replace itself with the server.
 	CommandPrefix []string
+	// CoreCount, if not zero, pins each server to this many cores. Servers share cores only if the
+	// host has too few.
+	CoreCount int
 	// Environment holds further KEY=VALUE pairs for the servers.
 	Environment []string
 
@@ -55,6 +59,7 @@ type Cluster struct {
 	HTTPClient *http.Client
 
 	config           Config
+	startedCount     atomic.Int32
 	mutex            sync.Mutex
 	servers          []*Server
 	portReservations []io.Closer

@@ -40,10 +40,12 @@ type Server struct {
 
 	config          Config
 	readinessClient *http.Client
-	mutex           sync.Mutex
-	process         *process
-	exitErr         error
-	isClosed        bool
+	// getCoreOffset returns the number of cores that the servers started earlier have taken.
+	getCoreOffset func() int
+	mutex         sync.Mutex
+	process       *process
+	exitErr       error
+	isClosed      bool
 }
 
 type process struct {
@@ -51,6 +53,8 @@ type process struct {
 	exited         chan struct{}
 	waitErr        error
 	isExitExpected bool
+	// pauseCount is the number of Pause calls without a Resume call.
+	pauseCount int
 }
 
 func (c *Cluster) newServer(name string) (*Server, error) {
@@ -63,6 +67,7 @@ func (c *Cluster) newServer(name string) (*Server, error) {
 		Name: name, Site: config.Site, URL: config.HTTP.URL, ConfigPath: configPath, DataDirectory: config.DataDirectory,
 		LogPath: filepath.Join(filepath.Dir(configPath), "server.log"), config: c.config,
 		readinessClient: &http.Client{Transport: c.HTTPClient.Transport, Timeout: readinessTimeout},
+		getCoreOffset:   sync.OnceValue(func() int { return int(c.startedCount.Add(1)-1) * c.config.CoreCount }),
 	}
 	if server.Address, err = serverconfig.ResolveAddress(context.Background(), config.Address); err != nil {
 		return nil, err
@@ -93,7 +98,7 @@ func (s *Server) Start() error {
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	if err := startPinned(command, s.getCoreOffset(), s.config.CoreCount); err != nil {
 		return fmt.Errorf("start %s: %w", s.Name, err)
 	}
 	s.process, s.exitErr = &process{handle: command.Process, exited: make(chan struct{})}, nil
@@ -158,7 +163,7 @@ func (s *Server) Pause() error {
 	return err
 }
 
-// Resume sends SIGCONT.
+// Resume reverses one Pause call, and sends SIGCONT if no other remains.
 func (s *Server) Resume() error {
 	_, err := s.sendSignal(syscall.SIGCONT)
 	return err
@@ -170,8 +175,15 @@ func (s *Server) sendSignal(signal syscall.Signal) (*process, error) {
 	if s.process == nil {
 		return nil, fmt.Errorf("%s is not running", s.Name)
 	}
-	if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
+	switch signal {
+	case syscall.SIGKILL, syscall.SIGTERM:
 		s.process.isExitExpected = true
+	case syscall.SIGSTOP:
+		s.process.pauseCount++
+	case syscall.SIGCONT:
+		if s.process.pauseCount = max(s.process.pauseCount-1, 0); s.process.pauseCount > 0 {
+			return s.process, nil
+		}
 	}
 	return s.process, s.process.handle.Signal(signal)
 }

@@ -13,8 +13,19 @@ const maxDelayedDatagrams = 1 << 18
 // Impairment injects loss, delay and duplication between a machine and its socket. Each function is
 // called once per datagram, on the loop's goroutine. A nil function leaves its direction unimpaired.
 type Impairment struct {
-	Inbound  func(source netip.AddrPort) netem.Delivery
-	Outbound func(destination netip.AddrPort) netem.Delivery
+	Inbound func(source netip.AddrPort, size int) netem.Delivery
+	// Outbound also returns the result of OpenAlias from which the datagram leaves, or nil.
+	Outbound func(destination netip.AddrPort, size int) (netem.Delivery, *Port)
+}
+
+// OpenAlias gives p's machine a further address, as a NAT does. The alias has its own
+// Impairment.Inbound, and must be closed separately.
+func (p *Port) OpenAlias(config PortConfig) (*Port, error) {
+	alias, err := p.loop.Listen(config)
+	if err == nil {
+		alias.receiver = p
+	}
+	return alias, err
 }
 
 // SetImpairment replaces PortConfig.Impairment.

@@ -181,8 +181,11 @@ func TestImpairmentDropsDelaysAndDuplicates(t *testing.T) {
 	f := startLoop(t)
 	r := f.addRecorder(loopbackConfig)
 	var delivery netem.Delivery
-	impair := func(netip.AddrPort) netem.Delivery { return delivery }
-	f.runCall(func() { r.port.SetImpairment(Impairment{Inbound: impair, Outbound: impair}) })
+	impairment := Impairment{
+		Inbound:  func(netip.AddrPort, int) netem.Delivery { return delivery },
+		Outbound: func(netip.AddrPort, int) (netem.Delivery, *Port) { return delivery, nil },
+	}
+	f.runCall(func() { r.port.SetImpairment(impairment) })
 	f.sendText(r, r.port.Address(), "lost")
 	f.runCall(func() { delivery = netem.Delivery{Count: 2, Delays: [2]time.Duration{delay, delay}} })
 	sentAt := Now()

@@ -38,6 +38,8 @@ type Port struct {
 	config  PortConfig
 	env     machine.Environment
 	machine machine.Machine
+	// receiver gets the port's datagrams. It is the port itself, unless that is an alias.
+	receiver *Port
 	// socket is nil once the port is closed.
 	socket  *socket
 	address netip.AddrPort
@@ -61,6 +63,7 @@ type pausedDatagram struct {
 func (l *Loop) Listen(config PortConfig) (*Port, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	p := &Port{loop: l, config: config}
+	p.receiver = p
 	if err := p.bind(config.Address); err != nil {
 		return nil, err
 	}
@@ -132,7 +135,8 @@ func (p *Port) Close() {
 // SendDatagram implements machine.Sender.
 func (p *Port) SendDatagram(destination netip.AddrPort, datagram []byte) {
 	if impair := p.config.Impairment.Outbound; impair != nil {
-		p.loop.delayed.schedule(impair(destination), (*Port).transmit, p, destination, datagram)
+		delivery, alias := impair(destination, len(datagram))
+		p.loop.delayed.schedule(delivery, (*Port).transmit, cmp.Or(alias, p), destination, datagram)
 	} else {
 		p.transmit(destination, datagram)
 	}
@@ -148,9 +152,9 @@ func (p *Port) transmit(destination netip.AddrPort, datagram []byte) {
 func (p *Port) receive(now clock.Time, source netip.AddrPort, datagram []byte) {
 	p.loop.scheduler.SetTime(now)
 	if impair := p.config.Impairment.Inbound; impair != nil {
-		p.loop.delayed.schedule(impair(source), (*Port).deliver, p, source, datagram)
+		p.loop.delayed.schedule(impair(source, len(datagram)), (*Port).deliver, p.receiver, source, datagram)
 	} else {
-		p.deliver(source, datagram)
+		p.receiver.deliver(source, datagram)
 	}
 }
 

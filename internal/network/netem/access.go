@@ -13,19 +13,15 @@ type AccessProfile struct {
 	NAT      NATProfile
 }
 
-// HasSchedule reports whether the profile has outages or a trace.
-func (p AccessProfile) HasSchedule() bool {
-	hasOutages := p.Schedule.OutageMean > 0 && p.Schedule.OutageFraction > 0
-	return hasOutages || p.Schedule.Traces[Uplink] != nil || p.Schedule.Traces[Downlink] != nil
-}
-
 // IsZero reports whether the profile has no effect.
 func (p AccessProfile) IsZero() bool {
-	return !p.HasSchedule() && p.DRX.Cycle == 0 && p.NAT.FilteringFraction+p.NAT.SymmetricFraction == 0
+	return !p.Schedule.IsLimited() && p.DRX.Cycle == 0 && p.NAT.FilteringFraction+p.NAT.SymmetricFraction == 0
 }
 
 // Access is the radio of one handset and the NAT behind it. It is not safe for concurrent use.
 type Access struct {
+	// Seed is the argument of NewAccess.
+	Seed  uint64
 	NAT   *NAT
 	radio *Radio
 	// scheduleStart is the time zero of radio.
@@ -35,6 +31,7 @@ type Access struct {
 // NewAccess returns an access network whose schedule has not started.
 func NewAccess(profile AccessProfile, seed uint64) *Access {
 	return &Access{
+		Seed:          seed,
 		NAT:           NewNAT(profile.NAT.SelectType(seed), profile.NAT.Timeout),
 		radio:         NewRadio(profile.Schedule, profile.DRX, seed),
 		scheduleStart: Never / 4,

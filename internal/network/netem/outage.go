@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -18,7 +19,7 @@ type Interval struct{ Start, End time.Duration }
 type Outages struct {
 	meanOutage, meanGap float64
 	random              *rand.Rand
-	// upcoming holds the outages that have been drawn and have not ended, and at least one.
+	// upcoming holds the outages that have been drawn and not discarded, and at least one.
 	upcoming []Interval
 }
 
@@ -34,29 +35,24 @@ func NewOutages(mean time.Duration, fraction float64, seed uint64) *Outages {
 	}
 }
 
-// FindNext returns the first outage that ends after now. Successive values of now must not decrease.
+// FindNext returns the first outage that ends after now, and discards the earlier ones. Successive
+// values of now must not decrease.
 func (o *Outages) FindNext(now time.Duration) Interval {
-	o.drawUntil(now)
-	o.upcoming = slices.DeleteFunc(o.upcoming, func(outage Interval) bool { return outage.End <= now })
-	return o.upcoming[0]
-}
-
-// covers reports whether at, which must not be before now, is in an outage. now is that of FindNext.
-func (o *Outages) covers(now, at time.Duration) bool {
-	if at < o.FindNext(now).Start {
-		return false
+	next := o.search(now)
+	if o.upcoming[0] != next {
+		o.upcoming = slices.DeleteFunc(o.upcoming, func(outage Interval) bool { return outage.End <= now })
 	}
-	o.drawUntil(at)
-	return slices.ContainsFunc(o.upcoming, func(outage Interval) bool { return outage.Start <= at && at < outage.End })
+	return next
 }
 
-// drawUntil extends upcoming to an outage that ends after at.
-func (o *Outages) drawUntil(at time.Duration) {
+// search returns the first outage that ends after at, among those that FindNext has not discarded.
+func (o *Outages) search(at time.Duration) Interval {
 	for last := o.upcoming[len(o.upcoming)-1]; last.End <= max(at, 0); {
 		last.Start = last.End + o.sampleDuration(o.meanGap)
 		last.End = last.Start + o.sampleDuration(o.meanOutage)
 		o.upcoming = append(o.upcoming, last)
 	}
+	return o.upcoming[sort.Search(len(o.upcoming), func(index int) bool { return o.upcoming[index].End > max(at, 0) })]
 }
 
 // sampleDuration returns a positive duration. Its upper bound prevents an overflow.

@@ -21,6 +21,12 @@ type Schedule struct {
 	Traces [2]Trace
 }
 
+// IsLimited reports whether the schedule has outages or a trace.
+func (s Schedule) IsLimited() bool {
+	hasOutages := s.OutageMean > 0 && s.OutageFraction > 0
+	return hasOutages || s.Traces[Uplink] != nil || s.Traces[Downlink] != nil
+}
+
 // DRX describes discontinuous reception. The zero value is a radio that is always awake.
 type DRX struct {
 	// After Inactivity without a datagram, the downlink delivers only once per Cycle.
@@ -65,7 +71,8 @@ func (r *Radio) Transmit(direction Direction, now time.Duration, size int) (wait
 		departure = r.queues[direction].enqueue(trace, departure+r.traceOffset, size) - r.traceOffset
 	}
 	r.lastActivity = max(r.lastActivity, departure)
-	return departure - now, !r.outages[direction].covers(now, departure)
+	r.outages[direction].FindNext(now) // No later datagram departs before now.
+	return departure - now, departure < r.outages[direction].search(departure).Start
 }
 
 // wakeUp returns the time from which the radio is awake for a datagram that is ready at now.
@@ -79,4 +86,20 @@ func (r *Radio) wakeUp(direction Direction, now time.Duration) time.Duration {
 	awake := max(now, r.wakeTime)
 	r.lastActivity = max(r.lastActivity, awake)
 	return awake
+}
+
+// FindOpening returns the first time from at on at which direction can pass a datagram, whatever the
+// traffic. The calls may come in any order, but must not be mixed with calls of Transmit.
+func (r *Radio) FindOpening(direction Direction, at time.Duration) time.Duration {
+	for trace := r.traces[direction]; at >= 0; {
+		if trace != nil {
+			at = trace.getTime(trace.findIndex(at+r.traceOffset)) - r.traceOffset
+		}
+		outage := r.outages[direction].search(at)
+		if at < outage.Start {
+			break
+		}
+		at = outage.End
+	}
+	return at
 }

@@ -63,7 +63,8 @@ func RunHost(ctx context.Context, options HostOptions) error {
 // computeRunID hashes what all hosts must agree on.
 func (o HostOptions) computeRunID() uint64 {
 	hash := fnv.New64a()
-	_ = json.NewEncoder(hash).Encode([]any{o.Workload, o.Layout, o.StartTime.UnixNano()}) // These types always encode.
+	traces := o.Workload.Network.BuildAccessProfile().Schedule.Traces
+	_ = json.NewEncoder(hash).Encode([]any{o.Workload, traces, o.Layout, o.StartTime.UnixNano()}) // These types always encode.
 	return hash.Sum64()
 }
 
@@ -116,7 +117,7 @@ func (d *distributedHost) setUp(ctx context.Context) error {
 }
 
 func (d *distributedHost) openCluster(directory string) error {
-	cluster, err := localcluster.Open(localcluster.Config{Directory: directory, Binary: d.Binary})
+	cluster, err := localcluster.Open(localcluster.Config{Directory: directory, Binary: d.Binary, CoreCount: d.Workload.ServerCores})
 	if err != nil {
 		return err
 	}

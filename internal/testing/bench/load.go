@@ -23,6 +23,9 @@ func (h *host) getIdleStart() time.Duration {
 // runLoad runs this host's roles through the idle period and the load.
 func (h *host) runLoad(ctx context.Context) {
 	h.logf("measuring idle cost; the load starts in %.1f s", -h.clock.ReadPlanTime().Seconds())
+	if h.generator != nil {
+		h.generator.StartLinkSchedules(h.clock.LoadStart.Add(-h.plan.Workload.IdleDuration.Duration()))
+	}
 	for _, planTime := range []time.Duration{h.getIdleStart() + idleMargin, -idleMargin} {
 		h.clock.SleepUntil(ctx, planTime)
 		h.result.IdleSample = h.takeSample(ctx)

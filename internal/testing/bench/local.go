@@ -65,7 +65,7 @@ func (h *host) setUpLocalRun(ctx context.Context) error {
 	settings := h.plan.Workload
 	h.logf("workload %s: starting %d servers in %d sites", settings.Name, settings.Servers, settings.Sites)
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
-		Directory: h.getOverlayDirectory(), Binary: h.options.Binary,
+		Directory: h.getOverlayDirectory(), Binary: h.options.Binary, CoreCount: settings.ServerCores,
 		ServerCount: settings.Servers, SiteCount: settings.Sites, RangeCount: settings.Ranges, Options: buildServerOptions(settings),
 	})
 	if err != nil {

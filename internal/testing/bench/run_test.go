@@ -107,6 +107,23 @@ func TestHandsetFaultsIncidentAndChurn(t *testing.T) {
 	require.Positive(t, report.Incidents[0].MaxServerFrameShare)
 }
 
+// cellularNetwork has outages, DRX, and all three kinds of NAT.
+const cellularNetwork = `"network": {"handset_delay_ms": 5, "handset_loss_percent": 2, "handset_outage_ms": 40,
+	"drx": {"inactivity_ms": 400, "cycle_ms": 80}, "nat": {"filtering_fraction": 0.4, "symmetric_fraction": 0.4}}`
+
+func TestCellularLinksAndStalls(t *testing.T) {
+	t.Parallel()
+	report, counts := runWorkload(t, cellularNetwork+`, "faults": [
+		{"at_s": 0, "action": "stall", "target": "all", "duration_s": 5, "stall_ms": 20, "stall_fraction": 0.2},
+		{"at_s": 1, "action": "roam", "count": 10},
+		{"at_s": 2, "action": "kill", "target": "handset", "count": 10, "duration_s": 0.5},
+		{"at_s": 3, "action": "pause", "target": "follower", "duration_s": 0.5}]`)
+	requireSafeRun(t, report)
+	require.Equal(t, 1, counts["stall"])
+	require.Equal(t, 1, counts["link_model"])
+	require.Equal(t, 30, counts["link"])
+}
+
 func TestFaultWithoutTargetInvalidatesTheRun(t *testing.T) {
 	t.Parallel()
 	report, _ := runWorkload(t, `"duration_s": 1, "faults": [{"at_s": 0, "action": "kill", "target": "relay"}]`)
@@ -158,7 +175,7 @@ func newLoopbackLayout() Layout {
 
 func TestRunOnSeveralHosts(t *testing.T) {
 	t.Parallel()
-	options := buildOptions(t, `"servers": 6, "faults": [
+	options := buildOptions(t, cellularNetwork+`, "servers": 6, "faults": [
 		{"at_s": 1, "action": "kill", "target": "controller", "duration_s": 1},
 		{"at_s": 2, "action": "roam", "count": 4},
 		{"at_s": 3, "action": "roam", "target": "talker"},
@@ -176,6 +193,7 @@ func TestRunOnSeveralHosts(t *testing.T) {
 	require.Equal(t, 4, report.Faults[1].TargetCount)
 	require.Equal(t, 3, report.Faults[3].TargetCount)
 	require.Equal(t, 1, countRecords(t, merge.HistoryPath)["add"])
+	require.Equal(t, 30, countRecords(t, merge.HistoryPath)["link"])
 
 	removeResult := func(index int) {
 		require.NoError(t, os.Remove(filepath.Join(outputDirectory, fmt.Sprint("host-", index, resultFileSuffix))))

@@ -41,6 +41,11 @@ func (r *Record) AppendLine(buffer []byte) []byte {
 		line.addOptionalTime("end_t", r.EndTime)
 		line.addMarshaled("groups", r.Groups)
 		line.addFlag("certain", r.Certain)
+	case TypeLinkModel:
+		line.addMarshaled("model", r.Model)
+	case TypeLink:
+		line.addString("site", r.Site)
+		line.addUnsigned("seed", r.Seed)
 	case TypeRestriction:
 		line.addOptionalTime("end_t", r.EndTime)
 	case TypeGroupLimits:
@@ -111,7 +116,7 @@ func (o *jsonObject) addString(key, value string) {
 }
 
 func (o *jsonObject) addMarshaled(key string, value any) {
-	encoded, _ := json.Marshal(value) // Strings and slices of strings always marshal.
+	encoded, _ := json.Marshal(value) // The fields of a Record always marshal.
 	*o = append(o.appendKey(key), encoded...)
 }
 

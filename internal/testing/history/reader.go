@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	maxLineSize = 16 << 20
+	// maxLineSize holds a link model with two traces of netem.MaxTraceLength.
+	maxLineSize = 96 << 20
 	// A batch of batchLineCount lines is parsed in parallel, in chunks of chunkLineCount lines.
 	batchLineCount = 1 << 15
 	chunkLineCount = 1 << 11

@@ -41,6 +41,9 @@ const (
 	TypeQuorumLoss  Type = "quorum_loss"  // Groups, Certain; EndTime if it ends
 	TypeRestriction Type = "restriction"  // Action; Handset and Group, or empty for all; EndTime if it ends
 	TypeGroupLimits Type = "group_limits" // Group, MaxBurst, QueueLimit; zero is the default
+
+	TypeLinkModel Type = "link_model" // Model; only with outages or traces
+	TypeLink      Type = "link"       // Handset, Site, Seed; Time is the start of the link's schedule
 )
 
 // The fault actions that are planned changes. Every other action is a failure.
@@ -93,6 +96,11 @@ type Record struct {
 	// Groups may have no majority from Time to EndTime. If Certain is set, they have none.
 	Groups  []string `json:"groups"`
 	Certain bool     `json:"certain"`
+
+	Model *LinkModel `json:"model"`
+	Site  string     `json:"site"`
+	// Seed is the argument of netem.NewRadio.
+	Seed uint64 `json:"seed"`
 
 	FirstSequence uint32 `json:"first_seq"`
 	LastSequence  uint32 `json:"last_seq"`
@@ -159,6 +167,10 @@ func (r *Record) Validate() error {
 		requirement = "the action revoke_hold, mute, remove or exclude"
 	case TypeGroupLimits:
 		isValid, requirement = r.Group != "", "group"
+	case TypeLinkModel:
+		return r.Model.validate()
+	case TypeLink:
+		isValid, requirement = r.Handset != "", "handset"
 	default:
 		return fmt.Errorf("unknown record type %q", r.Type)
 	}

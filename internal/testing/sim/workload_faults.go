@@ -21,7 +21,7 @@ func (r *workloadRun) executeFault(index int) {
 		case planned.Action == workload.ActionAdd:
 			targets = r.addPlannedServers(index)
 		case planned.Action == workload.ActionStall:
-			targets = r.stallServers(planned, r.selectServers(planned, busiest, random), random)
+			targets = r.stallServers(index, r.selectServers(planned, busiest, random))
 		case planned.AffectsHandsets():
 			targets = r.applyToHandsets(planned, r.selectHandsets(planned, busiest, random))
 		default:
@@ -112,9 +112,10 @@ func (r *workloadRun) applyToServers(planned workload.Fault, busiest *Group, tar
 	return listNames(targets)
 }
 
-func (r *workloadRun) stallServers(planned workload.Fault, targets []*Server, random *rand.Rand) (names []string) {
+func (r *workloadRun) stallServers(faultIndex int, targets []*Server) (names []string) {
 	if len(targets) > 0 {
-		scheduleFaultEnd(r.StallServers(func() *netem.Outages { return planned.NewStalls(random) }, targets...), planned)
+		newStalls := func(server string) *netem.Outages { return r.plan.NewStalls(faultIndex, server) }
+		scheduleFaultEnd(r.StallServers(newStalls, targets...), r.plan.Workload.Faults[faultIndex])
 	}
 	return listNames(targets)
 }

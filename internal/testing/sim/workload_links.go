@@ -2,6 +2,7 @@ package sim
 
 import (
 	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -12,27 +13,38 @@ func (c *Cluster) attachAccess(added *Handset) {
 	}
 	added.Access = netem.NewAccess(c.config.HandsetAccess, workload.DeriveLinkSeed(int64(c.config.Seed), added.Name()))
 	if c.linkScheduleStart > 0 {
-		added.Access.StartSchedule(c.linkScheduleStart)
+		c.startLinkSchedule(added)
 	}
+}
+
+func (c *Cluster) startLinkSchedule(target *Handset) {
+	target.Access.StartSchedule(c.linkScheduleStart)
+	c.sink.Add(&history.Record{
+		Type: history.TypeLink, Time: history.ConvertDuration(c.linkScheduleStart),
+		Handset: target.Name(), Site: target.Site(), Seed: target.Access.Seed,
+	})
 }
 
 // StartLinkSchedules starts the outages and traces of Config.HandsetAccess, also for handsets that
 // are added later. DRX and NAT apply without it. It may be called once.
 func (c *Cluster) StartLinkSchedules() {
+	if !c.config.HandsetAccess.Schedule.IsLimited() {
+		return
+	}
 	c.linkScheduleStart = c.Now()
+	model := history.NewLinkModel(c.config.HandsetLink, c.config.HandsetAccess, c.config.SiteDelay)
+	c.sink.Add(&history.Record{Type: history.TypeLinkModel, Time: c.getHistoryTime(), Model: model})
 	for _, started := range c.Handsets {
-		if started.Access != nil {
-			started.Access.StartSchedule(c.linkScheduleStart)
-		}
+		c.startLinkSchedule(started)
 	}
 }
 
 // StallServers stops each of targets during its own result of newStalls, timed from now, until the
 // fault ends. The targets count as available, so they remain candidates for other faults.
-func (c *Cluster) StallServers(newStalls func() *netem.Outages, targets ...*Server) *Fault {
+func (c *Cluster) StallServers(newStalls func(server string) *netem.Outages, targets ...*Server) *Fault {
 	fault, start := c.beginFault(workload.ActionStall, listNames(targets)), c.Now()
 	for _, target := range targets {
-		stalls := newStalls()
+		stalls := newStalls(target.Name())
 		var scheduleStall func(next netem.Interval)
 		scheduleStall = func(next netem.Interval) {
 			c.AfterFunc(start+next.Start-c.Now(), func() {

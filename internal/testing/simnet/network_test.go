@@ -17,13 +17,14 @@ import (
 // recordingMachine stores the datagrams that it receives.
 type recordingMachine struct {
 	*clock.Scheduler
-	host     *Host
-	sender   machine.Sender
-	received []string
+	host       *Host
+	sender     machine.Sender
+	received   []string
+	lastSource netip.AddrPort
 }
 
-func (m *recordingMachine) HandleDatagram(_ clock.Time, _ netip.AddrPort, datagram []byte) {
-	m.received = append(m.received, string(datagram))
+func (m *recordingMachine) HandleDatagram(_ clock.Time, source netip.AddrPort, datagram []byte) {
+	m.received, m.lastSource = append(m.received, string(datagram)), source
 }
 
 func (m *recordingMachine) sendText(peer *recordingMachine, text string) {

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -97,9 +96,11 @@ func (f Fault) Describe(targets []string) string {
 	return fmt.Sprintf("fault at %g s: %s %s (%s)", f.At, f.Action, f.Target, names)
 }
 
-// NewStalls returns the stalls of one target of ActionStall, timed from the start of the fault.
-func (f Fault) NewStalls(random *rand.Rand) *netem.Outages {
-	return netem.NewOutages(f.StallMean.Duration(), f.StallFraction, random.Uint64())
+// NewStalls returns the stalls of one target of a fault with ActionStall, timed from its start.
+func (p *Plan) NewStalls(faultIndex int, server string) *netem.Outages {
+	fault := p.Workload.Faults[faultIndex]
+	seed := DeriveLinkSeed(p.NewFaultRandom(faultIndex).Int64(), server)
+	return netem.NewOutages(fault.StallMean.Duration(), fault.StallFraction, seed)
 }
 
 // IsPlanned reports whether the fault is a planned change rather than a failure.

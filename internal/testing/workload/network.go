@@ -148,8 +148,8 @@ func readTrace(path string) (netem.Trace, error) {
 	return trace, err
 }
 
-// DeriveLinkSeed returns the seed of a handset's netem.Access in a run with the given seed.
-func DeriveLinkSeed(seed int64, handset string) uint64 {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", seed, handset))
+// DeriveLinkSeed returns the seed of the named node's schedule in a run with the given seed.
+func DeriveLinkSeed(seed int64, name string) uint64 {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", seed, name))
 	return binary.BigEndian.Uint64(digest[:])
 }

@@ -32,6 +32,7 @@ type simulatedHandset struct {
 	recorder    *history.Recorder
 	memberships []*membership
 	traffic     trafficMeter
+	link        *handsetLink
 
 	index       int
 	plan        *workload.Handset
@@ -48,6 +49,7 @@ func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
 	h := &simulatedHandset{
 		shard: shard, index: index, plan: plan, credentials: credentials,
 		recorder: history.NewRecorder(plan.Name, config.History),
+		link:     newHandsetLink(config.Plan.Workload, index, plan.Name),
 	}
 	for _, planned := range plan.Memberships {
 		h.memberships = append(h.memberships, newMembership(h, planned))
@@ -58,7 +60,8 @@ func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
 
 // start boots the handset and joins the groups that its user has asked for.
 func (h *simulatedHandset) start() {
-	added, parts, err := testhook.AddHandset(h.shard.loop, h.buildConfig(), h.buildPortConfig())
+	h.link.resetNAT()
+	added, parts, err := testhook.AddHandset(h.shard.loop, h.buildConfig(), h.buildPortConfig(0))
 	if err != nil {
 		h.shard.recordFailure(fmt.Errorf("start %s: %w", h.plan.Name, err))
 		return
@@ -68,7 +71,7 @@ func (h *simulatedHandset) start() {
 		h.recorder.RecordOnline(h.shard.generator.convertTime(instance.Now()))
 	}
 	h.instance, h.parts, h.state = instance, parts, stateOnline
-	h.registerAddress()
+	h.registerAddress(instance.Address())
 	h.joinRequestedGroups()
 }
 

@@ -1,12 +1,18 @@
 package generator
 
 import (
+	"fmt"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"ringtalk/client"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/workload"
 )
 
 // addressBook assigns the addresses of one host's handsets. It is safe for concurrent use.
@@ -26,47 +32,117 @@ func (g *Generator) allocateAddress() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(number >> 16), byte(number >> 8), byte(number)}), 0)
 }
 
-func (h *simulatedHandset) registerAddress() {
-	h.shard.generator.addresses.sites.Store(h.instance.Address(), h.plan.Site)
+func (h *simulatedHandset) registerAddress(address netip.AddrPort) {
+	h.shard.generator.addresses.sites.Store(address, h.plan.Site)
+}
+
+// handsetLink is what lies between a handset and its socket. It outlasts restarts of the handset.
+type handsetLink struct {
+	uplink, downlink *netem.Link
+	// access is nil if the workload has no outages, trace, DRX or NAT. Its clock is client.Now.
+	access *netem.Access
+	// aliases holds the external addresses of a symmetric NAT.
+	aliases map[netem.Binding]*eventloop.Port
+}
+
+func newHandsetLink(settings *workload.Workload, index int, name string) *handsetLink {
+	profile, seed := settings.Network.BuildHandsetProfile(), uint64(settings.Seed)<<32+2*uint64(index)
+	link := &handsetLink{downlink: netem.NewLink(profile, seed), uplink: netem.NewLink(profile, seed+1)}
+	if access := settings.Network.BuildAccessProfile(); !access.IsZero() {
+		link.access = netem.NewAccess(access, workload.DeriveLinkSeed(settings.Seed, name))
+		link.aliases = map[netem.Binding]*eventloop.Port{}
+		link.access.NAT.OnExpiry = link.closeAlias
+	}
+	return link
+}
+
+func (l *handsetLink) closeAlias(binding netem.Binding) {
+	if alias := l.aliases[binding]; alias != nil {
+		alias.Close()
+		delete(l.aliases, binding)
+	}
+}
+
+func (l *handsetLink) resetNAT() {
+	if l.access != nil {
+		l.access.NAT.Reset()
+	}
+}
+
+// StartLinkSchedules starts the handsets' outages and traces at start, and records them in the history.
+func (g *Generator) StartLinkSchedules(start clock.Time) {
+	settings, historyStart := g.config.Plan.Workload, g.convertTime(client.Time(start))
+	profile := settings.Network.BuildAccessProfile()
+	if !profile.Schedule.IsLimited() {
+		return
+	}
+	model := history.NewLinkModel(settings.Network.BuildHandsetProfile(), profile, settings.Network.SiteDelay.Duration())
+	g.config.History.Add(&history.Record{Type: history.TypeLinkModel, Time: historyStart, Model: model})
+	g.callShards(func(s *shard) {
+		for _, h := range s.handsets {
+			h.link.access.StartSchedule(time.Duration(start))
+			g.config.History.Add(&history.Record{
+				Type: history.TypeLink, Time: historyStart, Handset: h.plan.Name,
+				Site: workload.FormatSiteName(h.plan.Site), Seed: h.link.access.Seed,
+			})
+		}
+	})
 }
 
 // roam moves the handset to a new source address.
 func (h *simulatedHandset) roam() {
 	if h.state == stateOnline {
+		h.link.resetNAT()
 		h.shard.recordFailure(h.parts.Port.Rebind(h.shard.generator.allocateAddress()))
 		h.instance.Invoke(h.instance.NotifyNetworkChange)
-		h.registerAddress()
+		h.registerAddress(h.instance.Address())
 	}
 }
 
-func (h *simulatedHandset) buildPortConfig() eventloop.PortConfig {
+// buildPortConfig allocates an address for a binding of the handset's NAT.
+func (h *simulatedHandset) buildPortConfig(binding netem.Binding) eventloop.PortConfig {
 	generator := h.shard.generator
-	seed := uint64(generator.config.Plan.Workload.Seed)<<32 + 2*uint64(h.index)
+	impairInbound := func(source netip.AddrPort, size int) netem.Delivery {
+		if h.link.access == nil {
+			return h.finishDelivery(h.link.downlink.Transmit(), source)
+		}
+		now := time.Duration(client.Now())
+		return h.finishDelivery(h.link.access.Receive(h.link.downlink, now, source, binding, size), source)
+	}
 	return eventloop.PortConfig{
 		Address:     generator.allocateAddress(),
 		ShareSocket: !generator.config.HostAddress.IsValid(),
-		Impairment: eventloop.Impairment{
-			Inbound:  h.buildDirection(seed),
-			Outbound: h.buildDirection(seed + 1),
-		},
+		Impairment:  eventloop.Impairment{Inbound: impairInbound, Outbound: h.impairOutbound},
 	}
 }
 
-// buildDirection returns the impairment of one direction of the handset's link.
-func (h *simulatedHandset) buildDirection(seed uint64) func(netip.AddrPort) netem.Delivery {
-	shard, site := h.shard, h.plan.Site
-	network := shard.generator.config.Plan.Workload.Network
-	link, siteDelay := netem.NewLink(network.BuildHandsetProfile(), seed), network.SiteDelay.Duration()
-	return func(remote netip.AddrPort) netem.Delivery {
-		shard.counters.Datagrams++
-		h.traffic.datagramCount++
-		delivery := link.Transmit()
-		if siteDelay > 0 && shard.findSite(remote) != site {
-			delivery.Delays[0] += siteDelay
-			delivery.Delays[1] += siteDelay
-		}
-		return delivery
+func (h *simulatedHandset) impairOutbound(destination netip.AddrPort, size int) (netem.Delivery, *eventloop.Port) {
+	link := h.link
+	if link.access == nil {
+		return h.finishDelivery(link.uplink.Transmit(), destination), nil
 	}
+	delivery, binding := link.access.Send(link.uplink, time.Duration(client.Now()), destination, size)
+	if binding != 0 && link.aliases[binding] == nil {
+		alias, err := h.parts.Port.OpenAlias(h.buildPortConfig(binding))
+		if err != nil {
+			h.shard.recordFailure(fmt.Errorf("open a NAT binding of %s: %w", h.plan.Name, err))
+			return netem.Delivery{}, nil
+		}
+		link.aliases[binding] = alias
+		h.registerAddress(alias.Address())
+	}
+	return h.finishDelivery(delivery, destination), link.aliases[binding]
+}
+
+// finishDelivery counts a datagram, and adds the delay between the sites of the handset and remote.
+func (h *simulatedHandset) finishDelivery(delivery netem.Delivery, remote netip.AddrPort) netem.Delivery {
+	h.shard.counters.Datagrams++
+	h.traffic.datagramCount++
+	siteDelay := h.shard.generator.config.Plan.Workload.Network.SiteDelay
+	if siteDelay > 0 && h.shard.findSite(remote) != h.plan.Site {
+		return delivery.AddDelay(siteDelay.Duration())
+	}
+	return delivery
 }
 
 // findSite returns the site of a remote address, or -1.

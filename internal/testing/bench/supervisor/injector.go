@@ -56,6 +56,10 @@ func (i *injector) impairServers(ctx context.Context) error {
 	if len(servers) == 0 {
 		return err
 	}
+	if i.fault.Action == workload.ActionStall {
+		i.stallServers(ctx, servers)
+		return nil
+	}
 	endAt := i.clock.ReadPlanTime() + i.fault.Duration.Duration()
 	i.recordStart()
 	err = applyToServers(servers, func(server *localcluster.Server) error { return i.applyAction(ctx, server, names) })
@@ -77,6 +81,7 @@ func (i *injector) recordStart() {
 }
 
 // acquireLocalServers returns the named servers that run on this host and are under no other fault.
+// A stall leaves its targets available to other faults.
 func (i *injector) acquireLocalServers(names []string) []*localcluster.Server {
 	var servers []*localcluster.Server
 	for _, name := range names {
@@ -84,7 +89,11 @@ func (i *injector) acquireLocalServers(names []string) []*localcluster.Server {
 		if server == nil || server.ProcessID() == 0 {
 			continue
 		}
-		if _, isTaken := i.impaired.LoadOrStore(name, i.fault.Action); !isTaken {
+		isTaken := i.isImpaired(name)
+		if i.fault.Action != workload.ActionStall {
+			_, isTaken = i.impaired.LoadOrStore(name, i.fault.Action)
+		}
+		if !isTaken {
 			servers, i.result.Targets = append(servers, server), append(i.result.Targets, name)
 		}
 	}
