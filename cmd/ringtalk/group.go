@@ -33,8 +33,12 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 	})
 	command.Flags().DurationVar(&maxBurst, "max-burst", 0, fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))
 	command.Flags().IntVar(&change.QueueLimit, "queue-limit", 0, fmt.Sprintf("most queued floor requests (initially %d)", directory.DefaultQueueLimit))
+	command.Flags().Func("retention", "how long recordings are kept: off, default, or a duration such as 36h or 90d", func(text string) error {
+		change.Retention = new(directory.Retention)
+		return change.Retention.UnmarshalText([]byte(text))
+	})
 	if mode == directory.ModeUpdate {
-		command.MarkFlagsOneRequired("max-burst", "queue-limit")
+		command.MarkFlagsOneRequired("max-burst", "queue-limit", "retention")
 	}
 	return command
 }

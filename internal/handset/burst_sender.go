@@ -62,6 +62,7 @@ func (s *burstSender) addFrame(payload []byte, capture clock.Time) error {
 	if !s.buffer.HasRoom(now, s.batch.FirstSequence) {
 		return ErrFrameRateTooHigh
 	}
+	s.call.handset.recordings.AddFrame(s.call.group, payload)
 	s.batch.Frames = append(s.batch.Frames, wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload})
 	s.lastCapture = max(s.lastCapture, capture)
 	isBatchFull := s.batch.EndSequence()-s.sentEnd >= uint32(s.batch.FramesPerDatagram)

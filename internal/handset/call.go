@@ -61,6 +61,7 @@ func (h *Handset) Join(group string) error {
 	c.player = playout.NewPlayer(h.env.Scheduler, &c.buffer, path, c)
 	c.leftAt, c.reportedState = 0, fanout.Joining
 	c.leaveTimer.Stop()
+	h.recordings.Join(group)
 	c.handleSubscriptionChange()
 	return nil
 }
@@ -98,6 +99,7 @@ func (c *call) leave(reason Reason) {
 	}
 	c.leftAt = c.getTime()
 	c.player.Close()
+	c.handset.recordings.Leave(c.group)
 	if open := c.getOpenPress(); open != nil {
 		open.end(reason)
 	}
@@ -133,6 +135,7 @@ func (c *call) completeSubscribe(server wire.ID, request *wire.Subscribe) {
 	request.Site, request.UseHomeServer = c.handset.config.Site, c.handset.config.UseHomeServer
 	request.RelayCapacity = uint32(c.handset.relay.getCapacity(c))
 	c.relayLink.completeSubscribe(server, request)
+	c.handset.recordings.SendReceipts(server, c.group)
 }
 
 func (c *call) handleSubscriptionChange() {
@@ -162,6 +165,7 @@ func (c *call) receiveBatch(session *transport.Session, batch *wire.FrameBatch, 
 	if c.hasLeft() || string(batch.Talker) == c.handset.name {
 		return
 	}
+	c.handset.recordings.ObserveBatch(session.Peer().ID, batch)
 	insertion := c.receiver.HandleBatch(session, batch, origin)
 	c.relayLink.rateDelivery(batch, insertion, origin)
 	if insertion.StartsBurst || !insertion.New.IsEmpty() {
@@ -178,6 +182,7 @@ func (c *call) StartBurst(burst *wire.FrameBatch) {
 // PlayFrame implements playout.Output.
 func (c *call) PlayFrame(token uint64, frame *fanout.Slot) {
 	c.handset.stats.FramesPlayed++
+	c.handset.recordings.ObservePlayout(c.group, token)
 	if onFrame := c.handset.config.OnFrame; onFrame != nil {
 		now := c.getTime()
 		onFrame(Frame{

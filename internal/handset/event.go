@@ -83,6 +83,9 @@ type Event struct {
 	MaxBurst   time.Duration
 	FrameCount int
 	Err        error
+	// Recording and PlayedFrameCount are set in EventBurstMissed.
+	Recording        *wire.BurstInfo
+	PlayedFrameCount int
 }
 
 // Frame is 20 ms of audio, delivered at the moment when it must be played.

@@ -70,6 +70,7 @@ func (h *Handset) Release(group string) {
 func (h *Handset) Abandon(group string) {
 	if c, err := h.findJoinedCall(group); err == nil && c.getOpenPress() != nil {
 		c.getOpenPress().remove()
+		h.recordings.EndHold(c.group, false)
 	}
 }
 

@@ -17,6 +17,7 @@ func (h *Handset) registerHandlers() {
 	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
 	transport.HandleProto(h.endpoint, wire.KindRelayProbe, transport.FromHandsets, h.handleRelayProbe)
 	transport.HandleProto(h.endpoint, wire.KindSubscribeReply, transport.FromServers, func(session *transport.Session, reply *wire.SubscribeReply) {
+		h.recordings.ObserveSubscribeReply(session.Peer().ID, reply)
 		if c := h.findCall(wire.ParseID(reply.Group)); c != nil && c.receiver.HandleReply(session.Peer().ID, reply) {
 			c.relayLink.handleSubscribeReply(session, reply)
 		}
@@ -48,6 +49,7 @@ func (h *Handset) registerHandlers() {
 	fanout.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
 		if c := h.findCall(ack.Group); c != nil && c.sender != nil {
 			c.sender.handleAck(session.Peer().ID, ack)
+			h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
 		}
 	})
 }

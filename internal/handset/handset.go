@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/recordingclient"
 	"ringtalk/internal/handset/registration"
 	"ringtalk/internal/handset/sessionpool"
 	"ringtalk/internal/media/fanout"
@@ -33,6 +34,7 @@ type Handset struct {
 	pool         *sessionpool.Pool
 	registration *registration.Registration
 	profile      registration.Profile
+	recordings   *recordingclient.Client
 
 	// calls includes those that were left and are finishing.
 	calls       []*call
@@ -46,6 +48,7 @@ type Handset struct {
 	handleFrames func(*transport.Session, []byte)
 	stats        Stats
 	isClosed     bool
+	closedAt     clock.Time
 
 	// Events wait here until the protocol code has returned, so that callbacks see a consistent state.
 	pendingEvents []Event
@@ -65,6 +68,7 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 		Bootstrap: config.Servers, RefreshBootstrap: config.RefreshServers, OnRediscovered: h.handleRediscovered,
 	})
 	h.registration = registration.New(env, endpoint, h.pool, h.handleProfile)
+	h.startRecordingClient()
 	h.startConnectionMonitor()
 	h.registerHandlers()
 	h.SetRelay(config.Relay)
@@ -76,6 +80,7 @@ func (h *Handset) Profile() registration.Profile { return h.profile }
 
 func (h *Handset) handleProfile(profile registration.Profile) {
 	h.profile = profile
+	h.recordings.SetProfileGroups(listGroupNames(profile))
 	h.emitEvent(Event{Type: EventProfileChanged})
 	for _, pending := range h.calls {
 		if pending.receiver.State() == fanout.Refused || pending.receiver.IsJoinOverdue() {
@@ -113,7 +118,7 @@ func (h *Handset) NotifyNetworkChange() {
 // Close leaves every group in an orderly way and closes the sessions. It calls done within a second.
 func (h *Handset) Close(done func()) {
 	if !h.isClosed {
-		h.isClosed = true
+		h.isClosed, h.closedAt = true, h.env.Scheduler.Now()
 		h.registration.Close()
 		h.connection.timer.Stop()
 		for _, open := range h.calls {
@@ -121,10 +126,12 @@ func (h *Handset) Close(done func()) {
 		}
 	}
 	h.env.Scheduler.AfterFunc(closePollInterval, func() {
-		if len(h.calls) > 0 {
+		if len(h.calls) > 0 || h.recordings.IsBusy() && h.env.Scheduler.Since(h.closedAt) < closeTimeout {
 			h.Close(done)
 			return
 		}
+		h.recordings.Close()
+		h.deliverEvents()
 		h.endpoint.CloseSessions(func(identity.Identity) bool { return true })
 		done()
 	})

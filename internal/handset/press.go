@@ -132,7 +132,9 @@ func (p *press) end(reason Reason) {
 	switch {
 	case p.phase == phaseHolding:
 		// A resumed burst may continue on another gateway unless its user ends it.
-		frameCount := p.call.sender.finish(!p.isResumed || reason != ReasonOffline && reason != ReasonLeaseExpired)
+		endsBurst := !p.isResumed || reason != ReasonOffline && reason != ReasonLeaseExpired
+		frameCount := p.call.sender.finish(endsBurst)
+		p.call.handset.recordings.EndHold(p.call.group, endsBurst)
 		p.emitEvent(Event{Type: EventFloorEnded, Reason: reason, FrameCount: frameCount})
 	case reason == ReasonReleased:
 		p.emitEvent(Event{Type: EventRefused, Reason: ReasonCancelled})
@@ -230,6 +232,7 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	maxBurst := time.Duration(status.MaxBurstMs) * time.Millisecond
 	p.phase, p.token, p.entry, p.maxBurstEnd = phaseHolding, status.Token, status.Entry, now.Add(maxBurst)
 	p.timer.ResetIfEarlier(p.maxBurstEnd)
+	p.call.handset.recordings.StartHold(p.call.name, p.token, p.firstSequence)
 	p.call.startSender(p)
 	p.emitEvent(Event{Type: EventGranted, Lease: leaseEnd.Sub(now), MaxBurst: maxBurst})
 }

@@ -144,6 +144,7 @@ type MemberRecord struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	ReceiveOnly   bool                   `protobuf:"varint,2,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
 	MaxPriority   uint32                 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"` // 0 selects the default.
+	VersionAge    uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`   // In a stored group: its version minus the version that added the member.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +200,13 @@ func (x *MemberRecord) GetMaxPriority() uint32 {
 	return 0
 }
 
+func (x *MemberRecord) GetVersionAge() uint64 {
+	if x != nil {
+		return x.VersionAge
+	}
+	return 0
+}
+
 type GroupRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -209,7 +217,8 @@ type GroupRecord struct {
 	CreatedAtMs   int64                  `protobuf:"varint,6,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	CreatedBy     string                 `protobuf:"bytes,7,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
 	Members       []*MemberRecord        `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
-	MemberCount   uint32                 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"` // Also set when a query omits the members.
+	MemberCount   uint32                 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`     // Also set when a query omits the members.
+	RetentionS    *int64                 `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"` // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +316,13 @@ func (x *GroupRecord) GetMemberCount() uint32 {
 	return 0
 }
 
+func (x *GroupRecord) GetRetentionS() int64 {
+	if x != nil && x.RetentionS != nil {
+		return *x.RetentionS
+	}
+	return 0
+}
+
 // The copy of one membership that is kept in the handset's record. The highest version wins.
 type Assignment struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -399,6 +415,7 @@ type HandsetRecord struct {
 	IsRevoked       bool                   `protobuf:"varint,11,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	LastIssuedAtS   int64                  `protobuf:"varint,12,opt,name=last_issued_at_s,json=lastIssuedAtS,proto3" json:"last_issued_at_s,omitempty"` // No certificate of this handset has a later issue date.
 	MinIssuedAtS    int64                  `protobuf:"varint,13,opt,name=min_issued_at_s,json=minIssuedAtS,proto3" json:"min_issued_at_s,omitempty"`    // Certificates with an earlier issue date are revoked.
+	EnrolledAtS     int64                  `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"`         // The issue date of the current device's earliest known certificate.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -520,6 +537,13 @@ func (x *HandsetRecord) GetLastIssuedAtS() int64 {
 func (x *HandsetRecord) GetMinIssuedAtS() int64 {
 	if x != nil {
 		return x.MinIssuedAtS
+	}
+	return 0
+}
+
+func (x *HandsetRecord) GetEnrolledAtS() int64 {
+	if x != nil {
+		return x.EnrolledAtS
 	}
 	return 0
 }
@@ -1473,6 +1497,7 @@ type DirectoryQuery struct {
 	//	*DirectoryQuery_Handsets_
 	//	*DirectoryQuery_Audit_
 	//	*DirectoryQuery_CodeHash
+	//	*DirectoryQuery_RecordingAccess
 	//	*DirectoryQuery_Search
 	Query         isDirectoryQuery_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
@@ -1552,6 +1577,15 @@ func (x *DirectoryQuery) GetCodeHash() []byte {
 	return nil
 }
 
+func (x *DirectoryQuery) GetRecordingAccess() *RecordingAccessQuery {
+	if x != nil {
+		if x, ok := x.Query.(*DirectoryQuery_RecordingAccess); ok {
+			return x.RecordingAccess
+		}
+	}
+	return nil
+}
+
 func (x *DirectoryQuery) GetSearch() *SearchQuery {
 	if x != nil {
 		if x, ok := x.Query.(*DirectoryQuery_Search); ok {
@@ -1581,6 +1615,10 @@ type DirectoryQuery_CodeHash struct {
 	CodeHash []byte `protobuf:"bytes,4,opt,name=code_hash,json=codeHash,proto3,oneof"` // Selects the handset with this enrollment code.
 }
 
+type DirectoryQuery_RecordingAccess struct {
+	RecordingAccess *RecordingAccessQuery `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3,oneof"`
+}
+
 type DirectoryQuery_Search struct {
 	Search *SearchQuery `protobuf:"bytes,50,opt,name=search,proto3,oneof"`
 }
@@ -1593,16 +1631,19 @@ func (*DirectoryQuery_Audit_) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_CodeHash) isDirectoryQuery_Query() {}
 
+func (*DirectoryQuery_RecordingAccess) isDirectoryQuery_Query() {}
+
 func (*DirectoryQuery_Search) isDirectoryQuery_Query() {}
 
 type DirectoryAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []*GroupRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	Handsets      []*HandsetRecord       `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
-	Audit         []*AuditRecord         `protobuf:"bytes,3,rep,name=audit,proto3" json:"audit,omitempty"`
-	Search        *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Groups          []*GroupRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	Handsets        []*HandsetRecord       `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
+	Audit           []*AuditRecord         `protobuf:"bytes,3,rep,name=audit,proto3" json:"audit,omitempty"`
+	RecordingAccess *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
+	Search          *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DirectoryAnswer) Reset() {
@@ -1656,11 +1697,122 @@ func (x *DirectoryAnswer) GetAudit() []*AuditRecord {
 	return nil
 }
 
+func (x *DirectoryAnswer) GetRecordingAccess() *RecordingAccessAnswer {
+	if x != nil {
+		return x.RecordingAccess
+	}
+	return nil
+}
+
 func (x *DirectoryAnswer) GetSearch() *SearchAnswer {
 	if x != nil {
 		return x.Search
 	}
 	return nil
+}
+
+type RecordingAccessQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Handsets      [][]byte               `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordingAccessQuery) Reset() {
+	*x = RecordingAccessQuery{}
+	mi := &file_directory_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingAccessQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingAccessQuery) ProtoMessage() {}
+
+func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
+func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RecordingAccessQuery) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *RecordingAccessQuery) GetHandsets() [][]byte {
+	if x != nil {
+		return x.Handsets
+	}
+	return nil
+}
+
+type RecordingAccessAnswer struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	MemberVersions []uint64               `protobuf:"varint,1,rep,packed,name=member_versions,json=memberVersions,proto3" json:"member_versions,omitempty"` // Per handset: the version that added it, or 0.
+	RetentionS     int64                  `protobuf:"varint,2,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecordingAccessAnswer) Reset() {
+	*x = RecordingAccessAnswer{}
+	mi := &file_directory_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingAccessAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingAccessAnswer) ProtoMessage() {}
+
+func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
+func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
+	if x != nil {
+		return x.MemberVersions
+	}
+	return nil
+}
+
+func (x *RecordingAccessAnswer) GetRetentionS() int64 {
+	if x != nil {
+		return x.RetentionS
+	}
+	return 0
 }
 
 type DirectorySnapshot struct {
@@ -1674,13 +1826,14 @@ type DirectorySnapshot struct {
 	Outbox             []*DirectoryChange     `protobuf:"bytes,7,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	Audit              []*AuditRecord         `protobuf:"bytes,8,rep,name=audit,proto3" json:"audit,omitempty"`
 	Results            []*DirectoryResult     `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
+	ClosedIncidents    []*GroupRecord         `protobuf:"bytes,25,rep,name=closed_incidents,json=closedIncidents,proto3" json:"closed_incidents,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1845,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1858,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -1771,6 +1924,13 @@ func (x *DirectorySnapshot) GetResults() []*DirectoryResult {
 	return nil
 }
 
+func (x *DirectorySnapshot) GetClosedIncidents() []*GroupRecord {
+	if x != nil {
+		return x.ClosedIncidents
+	}
+	return nil
+}
+
 // Orders the states of a range. A restore or forced recovery raises the generation.
 type DirectoryRevision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1782,7 +1942,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1954,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1967,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -1835,7 +1995,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2007,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2020,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -1887,7 +2047,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2059,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2072,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -1940,7 +2100,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2112,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2125,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -2001,7 +2161,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2173,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2186,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -2060,7 +2220,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2232,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2245,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -2112,7 +2272,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2284,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2297,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -2164,7 +2324,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2336,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2349,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -2217,7 +2377,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2389,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2402,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -2276,7 +2436,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2448,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2488,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2500,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2542,7 @@ type DirectoryQuery_Audit struct {
 
 func (x *DirectoryQuery_Audit) Reset() {
 	*x = DirectoryQuery_Audit{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2554,7 @@ func (x *DirectoryQuery_Audit) String() string {
 func (*DirectoryQuery_Audit) ProtoMessage() {}
 
 func (x *DirectoryQuery_Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,11 +2602,13 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"h\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\x89\x01\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
-	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\"\xb7\x02\n" +
+	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x12\x1f\n" +
+	"\vversion_age\x18\x19 \x01(\x04R\n" +
+	"versionAge\"\xed\x02\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -2460,14 +2622,17 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"created_by\x18\a \x01(\tR\tcreatedBy\x120\n" +
 	"\amembers\x18\b \x03(\v2\x16.ringtalk.MemberRecordR\amembers\x12!\n" +
-	"\fmember_count\x18\t \x01(\rR\vmemberCount\"\xb6\x01\n" +
+	"\fmember_count\x18\t \x01(\rR\vmemberCount\x12$\n" +
+	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
+	"retentionS\x88\x01\x01B\x0e\n" +
+	"\f_retention_s\"\xb6\x01\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\freceive_only\x18\x03 \x01(\bR\vreceiveOnly\x121\n" +
 	"\x15incident_opened_at_ms\x18\x04 \x01(\x03R\x12incidentOpenedAtMs\x12\"\n" +
-	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\"\xd1\x03\n" +
+	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\"\xf5\x03\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2485,7 +2650,8 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"is_revoked\x18\v \x01(\bR\tisRevoked\x12'\n" +
 	"\x10last_issued_at_s\x18\f \x01(\x03R\rlastIssuedAtS\x12%\n" +
-	"\x0fmin_issued_at_s\x18\r \x01(\x03R\fminIssuedAtS\"\x9e\x01\n" +
+	"\x0fmin_issued_at_s\x18\r \x01(\x03R\fminIssuedAtS\x12\"\n" +
+	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\"\x9e\x01\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
@@ -2575,12 +2741,13 @@ const file_directory_proto_rawDesc = "" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xfe\x03\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xcb\x04\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x126\n" +
 	"\x05audit\x18\x03 \x01(\v2\x1e.ringtalk.DirectoryQuery.AuditH\x00R\x05audit\x12\x1d\n" +
-	"\tcode_hash\x18\x04 \x01(\fH\x00R\bcodeHash\x12/\n" +
+	"\tcode_hash\x18\x04 \x01(\fH\x00R\bcodeHash\x12K\n" +
+	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x12/\n" +
 	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1aA\n" +
 	"\x06Groups\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
@@ -2593,12 +2760,20 @@ const file_directory_proto_rawDesc = "" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x19\n" +
 	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limitB\a\n" +
-	"\x05query\"\xd2\x01\n" +
+	"\x05query\"\x9e\x02\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12+\n" +
-	"\x05audit\x18\x03 \x03(\v2\x15.ringtalk.AuditRecordR\x05audit\x12.\n" +
-	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\"\xb6\x03\n" +
+	"\x05audit\x18\x03 \x03(\v2\x15.ringtalk.AuditRecordR\x05audit\x12J\n" +
+	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
+	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\"H\n" +
+	"\x14RecordingAccessQuery\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
+	"\bhandsets\x18\x02 \x03(\fR\bhandsets\"a\n" +
+	"\x15RecordingAccessAnswer\x12'\n" +
+	"\x0fmember_versions\x18\x01 \x03(\x04R\x0ememberVersions\x12\x1f\n" +
+	"\vretention_s\x18\x02 \x01(\x03R\n" +
+	"retentionS\"\xf8\x03\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -2608,7 +2783,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x13revocations_version\x18\x06 \x01(\x04R\x12revocationsVersion\x121\n" +
 	"\x06outbox\x18\a \x03(\v2\x19.ringtalk.DirectoryChangeR\x06outbox\x12+\n" +
 	"\x05audit\x18\b \x03(\v2\x15.ringtalk.AuditRecordR\x05audit\x123\n" +
-	"\aresults\x18\t \x03(\v2\x19.ringtalk.DirectoryResultR\aresults\"M\n" +
+	"\aresults\x18\t \x03(\v2\x19.ringtalk.DirectoryResultR\aresults\x12@\n" +
+	"\x10closed_incidents\x18\x19 \x03(\v2\x15.ringtalk.GroupRecordR\x0fclosedIncidents\"M\n" +
 	"\x11DirectoryRevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2660,7 +2836,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -2683,21 +2859,23 @@ var file_directory_proto_goTypes = []any{
 	(*AuditRecord)(nil),             // 18: ringtalk.AuditRecord
 	(*DirectoryQuery)(nil),          // 19: ringtalk.DirectoryQuery
 	(*DirectoryAnswer)(nil),         // 20: ringtalk.DirectoryAnswer
-	(*DirectorySnapshot)(nil),       // 21: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 22: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 23: ringtalk.RegistrationRequest
-	(*RegistrarAddress)(nil),        // 24: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 25: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 26: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 27: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 28: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 29: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 30: ringtalk.RevocationList
-	(*DirectoryQuery_Groups)(nil),   // 31: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 32: ringtalk.DirectoryQuery.Handsets
-	(*DirectoryQuery_Audit)(nil),    // 33: ringtalk.DirectoryQuery.Audit
-	(*SearchQuery)(nil),             // 34: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 35: ringtalk.SearchAnswer
+	(*RecordingAccessQuery)(nil),    // 21: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 22: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 23: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 24: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 25: ringtalk.RegistrationRequest
+	(*RegistrarAddress)(nil),        // 26: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 27: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 28: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 29: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 30: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 31: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 32: ringtalk.RevocationList
+	(*DirectoryQuery_Groups)(nil),   // 33: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 34: ringtalk.DirectoryQuery.Handsets
+	(*DirectoryQuery_Audit)(nil),    // 35: ringtalk.DirectoryQuery.Audit
+	(*SearchQuery)(nil),             // 36: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 37: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	2,  // 0: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
@@ -2717,33 +2895,36 @@ var file_directory_proto_depIdxs = []int32{
 	15, // 14: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
 	16, // 15: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
 	6,  // 16: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	31, // 17: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	32, // 18: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	33, // 19: ringtalk.DirectoryQuery.audit:type_name -> ringtalk.DirectoryQuery.Audit
-	34, // 20: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	3,  // 21: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	5,  // 22: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	18, // 23: ringtalk.DirectoryAnswer.audit:type_name -> ringtalk.AuditRecord
-	35, // 24: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	3,  // 25: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	5,  // 26: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	6,  // 27: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	12, // 28: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	18, // 29: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	17, // 30: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	22, // 31: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	22, // 32: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	4,  // 33: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	24, // 34: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	25, // 35: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	22, // 36: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	22, // 37: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 38: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	33, // 17: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	34, // 18: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	35, // 19: ringtalk.DirectoryQuery.audit:type_name -> ringtalk.DirectoryQuery.Audit
+	21, // 20: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	36, // 21: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	3,  // 22: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	5,  // 23: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	18, // 24: ringtalk.DirectoryAnswer.audit:type_name -> ringtalk.AuditRecord
+	22, // 25: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	37, // 26: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	3,  // 27: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	5,  // 28: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	6,  // 29: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	12, // 30: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	18, // 31: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	17, // 32: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	3,  // 33: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	24, // 34: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	24, // 35: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	4,  // 36: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	26, // 37: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	27, // 38: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	24, // 39: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	24, // 40: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 41: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -2752,6 +2933,7 @@ func file_directory_proto_init() {
 		return
 	}
 	file_search_proto_init()
+	file_directory_proto_msgTypes[1].OneofWrappers = []any{}
 	file_directory_proto_msgTypes[10].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
@@ -2765,6 +2947,7 @@ func file_directory_proto_init() {
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_Audit_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
+		(*DirectoryQuery_RecordingAccess)(nil),
 		(*DirectoryQuery_Search)(nil),
 	}
 	type x struct{}
@@ -2773,7 +2956,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

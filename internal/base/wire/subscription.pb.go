@@ -364,7 +364,9 @@ type SubscribeReply struct {
 	// The parent's process has recently stalled more than once, so talkers prefer another.
 	IsStalling bool `protobuf:"varint,12,opt,name=is_stalling,json=isStalling,proto3" json:"is_stalling,omitempty"`
 	// As in AuthorizeReply, for group_version.
-	AsOf          *DirectoryRevision `protobuf:"bytes,45,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf *DirectoryRevision `protobuf:"bytes,45,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The latest token whose hold has ended. Absent if the parent does not record or does not know it yet.
+	EndedToken    *uint64 `protobuf:"varint,25,opt,name=ended_token,json=endedToken,proto3,oneof" json:"ended_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *SubscribeReply) GetAsOf() *DirectoryRevision {
 		return x.AsOf
 	}
 	return nil
+}
+
+func (x *SubscribeReply) GetEndedToken() uint64 {
+	if x != nil && x.EndedToken != nil {
+		return *x.EndedToken
+	}
+	return 0
 }
 
 // RouteChanged asks a subscriber to refresh its subscription now.
@@ -948,7 +957,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xf1\x03\n" +
+	"usesRelays\"\xa7\x04\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -966,8 +975,11 @@ const file_subscription_proto_rawDesc = "" +
 	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOff\x12\x1f\n" +
 	"\vis_stalling\x18\f \x01(\bR\n" +
 	"isStalling\x120\n" +
-	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOfB\x10\n" +
-	"\x0e_group_version\"$\n" +
+	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\x12$\n" +
+	"\vended_token\x18\x19 \x01(\x04H\x01R\n" +
+	"endedToken\x88\x01\x01B\x10\n" +
+	"\x0e_group_versionB\x0e\n" +
+	"\f_ended_token\"$\n" +
 	"\fRouteChanged\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\"m\n" +
 	"\tBurstHint\x12\x14\n" +

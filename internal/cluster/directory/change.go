@@ -46,6 +46,8 @@ type GroupChange struct {
 	// replaced group.
 	MaxBurstMillis int `json:"max_burst_ms,omitempty"`
 	QueueLimit     int `json:"queue_limit,omitempty"`
+	// Retention applies to the group's later recordings. Nil keeps it.
+	Retention *Retention `json:"retention,omitempty"`
 	// Members are added, or have their permissions replaced. They need no handset record.
 	Members        []MemberSpec `json:"members,omitempty"`
 	RemovedMembers []string     `json:"removed_members,omitempty"`
@@ -118,6 +120,7 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 			IsIncident: c.IsIncident,
 			MaxBurstMs: uint32(c.MaxBurstMillis),
 			QueueLimit: uint32(c.QueueLimit),
+			RetentionS: (*int64)(c.Retention),
 			Members:    convertAll(c.Members, MemberSpec.encode),
 		},
 		RemovedMembers: c.RemovedMembers,

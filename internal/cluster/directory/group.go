@@ -26,10 +26,13 @@ type Group struct {
 	IsIncident bool
 	MaxBurst   time.Duration
 	QueueLimit int
+	Retention  Retention
 
 	createdAtMillis int64
 	createdBy       string
 	members         map[wire.ID]Member
+	// memberVersions has the version that added each member.
+	memberVersions map[wire.ID]uint64
 }
 
 // MemberCount returns the number of members, connected or not.
@@ -67,6 +70,8 @@ func decodeGroup(record *wire.GroupRecord) *Group {
 		createdAtMillis: record.CreatedAtMs,
 		createdBy:       record.CreatedBy,
 		members:         decodeMembers(record.Members),
+		memberVersions:  decodeMemberVersions(record),
+		Retention:       Retention(record.GetRetentionS()),
 	}
 }
 
@@ -80,14 +85,16 @@ func (g *Group) encode(withMembers bool) *wire.GroupRecord {
 		CreatedAtMs: g.createdAtMillis,
 		CreatedBy:   g.createdBy,
 		MemberCount: uint32(len(g.members)),
+		RetentionS:  new(int64(g.Retention)),
 	}
 	if !withMembers {
 		return record
 	}
 	record.Members = make([]*wire.MemberRecord, 0, len(g.members))
-	for _, member := range g.members {
+	for id, member := range g.members {
 		record.Members = append(record.Members, &wire.MemberRecord{
 			Name: member.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
+			VersionAge: g.Version - g.memberVersions[id],
 		})
 	}
 	slices.SortFunc(record.Members, func(a, b *wire.MemberRecord) int { return strings.Compare(a.Name, b.Name) })

@@ -14,6 +14,7 @@ type GroupInfo struct {
 	IsIncident     bool      `json:"is_incident"`
 	MaxBurstMillis int       `json:"max_burst_ms"`
 	QueueLimit     int       `json:"queue_limit"`
+	Retention      Retention `json:"retention"`
 	CreatedAt      time.Time `json:"created_at"`
 	CreatedBy      string    `json:"created_by"`
 	MemberCount    int       `json:"member_count"`
@@ -62,6 +63,7 @@ func describeGroup(record *wire.GroupRecord) GroupInfo {
 		IsIncident:     record.IsIncident,
 		MaxBurstMillis: int(record.MaxBurstMs),
 		QueueLimit:     int(record.QueueLimit),
+		Retention:      Retention(record.GetRetentionS()),
 		CreatedAt:      time.UnixMilli(record.CreatedAtMs).UTC(),
 		CreatedBy:      record.CreatedBy,
 		MemberCount:    int(record.MemberCount),

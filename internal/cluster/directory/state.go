@@ -31,6 +31,7 @@ type state struct {
 	outbox             outbox
 	audit              []*wire.AuditRecord
 	results            []*wire.DirectoryResult
+	closedIncidents    []*Group
 }
 
 func newState(rangeCount int) *state {

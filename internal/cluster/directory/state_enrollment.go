@@ -53,7 +53,7 @@ func (t *transaction) redeemCode(redemption *wire.CodeRedemption) *Error {
 func (t *transaction) enrollHandset(record *wire.HandsetRecord) {
 	hasEarlierCertificates := record.LastIssuedAtS != 0
 	record.LastIssuedAtS = max(record.LastIssuedAtS+1, t.timeMillis/1000)
-	record.IsEnrolled, record.IsRevoked = true, false
+	record.IsEnrolled, record.IsRevoked, record.EnrolledAtS = true, false, record.LastIssuedAtS
 	var details []string
 	if hasEarlierCertificates {
 		record.MinIssuedAtS = record.LastIssuedAtS
@@ -72,6 +72,9 @@ func (t *transaction) renewCertificate(renewal *wire.CertificateRenewal) *Error 
 		return newError(CodeForbidden, "certificate of handset %q is revoked", record.Name)
 	}
 	record.LastIssuedAtS = max(record.LastIssuedAtS, t.timeMillis/1000)
+	if record.EnrolledAtS == 0 {
+		record.EnrolledAtS = renewal.IssuedAtS
+	}
 	t.result.Approval = &wire.CertificateApproval{Handset: record.Name, Role: renewal.Role, IssuedAtS: record.LastIssuedAtS}
 	if record.IsEnrolled {
 		t.result.Approval.Role = record.Role

@@ -37,7 +37,8 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	if err := t.outbox.checkCapacity(len(edit.stored) + len(edit.removed)); err != nil {
 		return err
 	}
-	details := slices.Concat(group.applySettings(change), group.applyMemberEdit(edit))
+	t.trackRecordingAccess(group, change, edit)
+	details := slices.Concat(group.applySettings(change), group.applyRetention(change.Group.RetentionS), group.applyMemberEdit(edit))
 	t.sendAssignments(group, edit)
 	if change.Mode == wire.GroupChange_MODE_DELETE {
 		action = "delete"

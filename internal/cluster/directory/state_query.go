@@ -21,6 +21,8 @@ func (s *state) answerQuery(encoded []byte) *wire.DirectoryAnswer {
 		answer.Handsets = s.selectHandsets(query.Handsets)
 	case *wire.DirectoryQuery_Audit_:
 		answer.Audit = s.selectAuditRecords(query.Audit)
+	case *wire.DirectoryQuery_RecordingAccess:
+		answer.RecordingAccess = s.answerRecordingAccess(query.RecordingAccess)
 	case *wire.DirectoryQuery_Search:
 		answer.Search = s.search(query.Search)
 	case *wire.DirectoryQuery_CodeHash:

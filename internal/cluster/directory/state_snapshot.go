@@ -20,6 +20,7 @@ func (s *state) encodeSnapshot() []byte {
 		RevocationsVersion: s.revocationsVersion,
 		Audit:              s.audit,
 		Results:            s.results,
+		ClosedIncidents:    convertAll(s.closedIncidents, func(closed *Group) *wire.GroupRecord { return closed.encode(true) }),
 	}
 	for _, destination := range slices.Sorted(maps.Keys(s.outbox)) {
 		snapshot.Outbox = s.outbox[destination].appendEntries(snapshot.Outbox, 0)
@@ -41,6 +42,9 @@ func decodeSnapshot(encoded []byte, rangeCount int) (*state, error) {
 	s.audit, s.results = snapshot.Audit, snapshot.Results
 	for _, record := range snapshot.Groups {
 		s.groups[wire.GroupID(record.Name)] = decodeGroup(record)
+	}
+	for _, record := range snapshot.ClosedIncidents {
+		s.closedIncidents = append(s.closedIncidents, decodeGroup(record))
 	}
 	for _, record := range snapshot.Handsets {
 		s.handsets[wire.HandsetID(record.Name)] = record

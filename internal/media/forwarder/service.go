@@ -60,6 +60,7 @@ type Service struct {
 	host       *replica.Host
 	directory  *directory.Service
 	controller *controller.Service
+	observer   Observer
 
 	streams       map[wire.ID]*stream
 	rangeStreams  map[wire.RangeID][]*stream
@@ -82,7 +83,7 @@ type Service struct {
 // New returns a service without streams.
 func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host, groups *directory.Service, floors *controller.Service) *Service {
 	s := &Service{
-		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, controller: floors,
+		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, controller: floors, observer: absentObserver{},
 		streams:        map[wire.ID]*stream{},
 		rangeStreams:   map[wire.RangeID][]*stream{},
 		subscriptions:  map[*transport.Session][]*subscriber{},

@@ -237,6 +237,7 @@ func (t *stream) sendReply(child *subscriber) {
 		MayBeCutOff: t.isDelegated(child) && t.layout.mayBeCutOff, IsStalling: t.service.env.Scheduler.IsStalling(),
 	}
 	t.addVersion(child, reply)
+	reply.EndedToken = t.service.observer.GetEndedToken(t.group)
 	child.session.SendProto(wire.KindSubscribeReply, reply)
 }
 

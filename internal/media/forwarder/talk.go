@@ -36,6 +36,7 @@ func (s *Service) handleTalk(session *transport.Session, message []byte) {
 		s.endpoint.CountDrop(transport.DropUnauthorized)
 		return
 	}
+	s.observer.HandleTalk(batch)
 	batch.Priority = uint8(grantee.Priority)
 	expiryLimit = min(expiryLimit, now.Add(floor.GetFrameLifetime(grantee)))
 	for index := range batch.Frames {

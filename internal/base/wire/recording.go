@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// Kinds of the recording messages. Each carries the message of the same name in recording.proto.
+const (
+	KindUploadFrames Kind = 208 + iota
+	KindUploadRequest
+	KindUploadReply
+	KindListRequest
+	KindListReply
+	KindDownloadRequest
+	KindDownloadReply
+	KindReceiptsRequest
+	KindReceiptsReply
+	KindBurstNotice
+	KindArchiveCall
+	KindArchiveResult
+)
+
+const (
+	// MaxAudioSize bounds the audio of one recording, in bytes: an hour at 70 kbit/s.
+	MaxAudioSize = 32 << 20
+	// AudioChunkSize is the size of each chunk of a download but the last, in bytes.
+	AudioChunkSize = 1088
+	// MaxChunksPerRequest bounds DownloadRequest.ChunkIndexes.
+	MaxChunksPerRequest = 32
+	// MaxReceiptsPerRequest keeps a ReceiptsRequest within one datagram.
+	MaxReceiptsPerRequest = 48
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeAudioChecksum returns the CRC-32C of audio.
+func ComputeAudioChecksum(audio []byte) uint32 { return crc32.Checksum(audio, castagnoliTable) }
+
+// AppendAudioFrame appends one frame to the audio of a recording: its length plus one as a varint,
+// and its payload. A nil payload is a missing frame, which takes one zero byte.
+func AppendAudioFrame(audio, payload []byte) []byte {
+	if payload == nil {
+		return append(audio, 0)
+	}
+	return append(binary.AppendUvarint(audio, uint64(len(payload))+1), payload...)
+}
+
+// ParseAudio returns the frames of audio, which they alias. A missing frame is nil.
+func ParseAudio(audio []byte) (frames [][]byte, err error) {
+	for len(audio) > 0 {
+		value, prefixSize := binary.Uvarint(audio)
+		if prefixSize <= 0 || value > uint64(min(len(audio)-prefixSize, MaxFramePayloadSize))+1 {
+			return nil, ErrMalformedMedia
+		}
+		audio = audio[prefixSize:]
+		var payload []byte
+		if value > 0 {
+			payload, audio = audio[:value-1:value-1], audio[value-1:]
+		}
+		frames = append(frames, payload)
+	}
+	return frames, nil
+}
+
+// IsRecorded reports whether the group's recording was on during the hold.
+func (b *BurstInfo) IsRecorded() bool { return b.GetExpiresAtMs() != 0 }
+
+// IsComplete reports whether the burst will not change any more: its frame count is final, and
+// every frame is present unless recording is off.
+func (b *BurstInfo) IsComplete() bool {
+	return b.GetIsFinal() && (b.PresentFrameCount == b.FrameCount || !b.IsRecorded())
+}
+
+// Supersedes reports whether b has more of the burst than other, which may be nil.
+func (b *BurstInfo) Supersedes(other *BurstInfo) bool {
+	switch {
+	case other == nil:
+		return true
+	case b.PresentFrameCount != other.PresentFrameCount:
+		return b.PresentFrameCount > other.PresentFrameCount
+	case b.IsFinal != other.IsFinal:
+		return b.IsFinal
+	}
+	return b.HasEnded && !other.HasEnded
+}

@@ -1,0 +1,81 @@
+package directory
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Retention is how long recordings are kept, in seconds, or one of the constants. As text it is
+// "default", "off", a number of days such as "90d", or a duration such as "36h".
+type Retention int64
+
+// The retentions that are not durations. The values are stored.
+const (
+	RetentionDefault Retention = 0
+	RetentionOff     Retention = -1
+)
+
+const (
+	day          = 24 * time.Hour
+	minRetention = time.Minute
+	maxRetention = 36_500 * day
+)
+
+// Resolve returns r as a duration, which is zero if recording is off. RetentionDefault yields fallback.
+func (r Retention) Resolve(fallback time.Duration) time.Duration {
+	if r == RetentionDefault {
+		return fallback
+	}
+	return time.Duration(max(r, 0)) * time.Second
+}
+
+// String returns the text that UnmarshalText accepts.
+func (r Retention) String() string {
+	switch duration := r.Resolve(0); {
+	case r == RetentionDefault:
+		return "default"
+	case duration == 0:
+		return "off"
+	case duration%day == 0:
+		return fmt.Sprintf("%dd", duration/day)
+	case duration%time.Hour == 0:
+		return fmt.Sprintf("%dh", duration/time.Hour)
+	default:
+		return duration.String()
+	}
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Retention) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Retention) UnmarshalText(text []byte) error {
+	value := strings.ToLower(strings.TrimSpace(string(text)))
+	if named, isNamed := map[string]Retention{"default": RetentionDefault, "off": RetentionOff}[value]; isNamed {
+		*r = named
+		return nil
+	}
+	duration, err := time.ParseDuration(value)
+	if digits, isInDays := strings.CutSuffix(value, "d"); isInDays {
+		var dayCount uint64
+		dayCount, err = strconv.ParseUint(digits, 10, 16)
+		duration = time.Duration(dayCount) * day
+	}
+	if err != nil || duration < minRetention || duration > maxRetention {
+		return fmt.Errorf("retention is %.40q, expected off, default, or a duration from 1m to 36500d such as 36h or 90d", text)
+	}
+	*r = Retention(duration / time.Second)
+	return nil
+}
+
+// applyRetention sets the retention if seconds is not nil, and returns audit details. Even a change
+// that replaces the group keeps it otherwise, so that a roster import cannot shorten it.
+func (g *Group) applyRetention(seconds *int64) (details []string) {
+	if seconds == nil || Retention(*seconds) == g.Retention {
+		return nil
+	}
+	g.Retention = Retention(*seconds)
+	return []string{"retention " + g.Retention.String()}
+}

@@ -1,0 +1,174 @@
+// Package recordingclient is a handset's part of recording: it uploads the handset's bursts, finds
+// out which bursts it missed, downloads recordings, and reports what it played. It only observes the
+// live path. It is deterministic, does no I/O, and is not safe for concurrent use.
+package recordingclient
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// maxServerCount bounds the servers that are remembered per group.
+	maxServerCount = 4
+	// liveAudioTimeout is how long after its last frame a burst still counts as live audio.
+	liveAudioTimeout = 300 * time.Millisecond
+)
+
+// Errors of List and Download.
+var (
+	ErrNotEntitled     = errors.New("the handset is not entitled to this recording")
+	ErrNoRecording     = errors.New("the recording does not exist or has expired")
+	ErrTooManyRequests = errors.New("too many requests for recordings are pending")
+)
+
+// Reason says why a burst was not stored or was missed.
+type Reason string
+
+// The reasons for a burst that was not stored. ReasonOffline also applies.
+const (
+	ReasonRecordingOff  Reason = "recording_off"
+	ReasonDiskFull      Reason = "disk_full"
+	ReasonIncomplete    Reason = "incomplete"
+	ReasonTooLarge      Reason = "too_large"
+	ReasonUploadRefused Reason = "upload_refused"
+	ReasonUnsupported   Reason = "unsupported"
+)
+
+// The reasons for a missed burst.
+const (
+	ReasonOffline    Reason = "offline"
+	ReasonOtherGroup Reason = "other_group"
+	ReasonFramesLost Reason = "frames_lost"
+)
+
+// Sessions gives access to the handset's sessions to servers.
+type Sessions interface {
+	GetSession(server wire.ID) *transport.Session
+	PickEntry(attempt int) *transport.Session
+}
+
+// Config connects a Client to its handset.
+type Config struct {
+	Sessions Sessions
+	// OnUploadEnded reports the outcome of a burst. An empty reason means that it is stored.
+	OnUploadEnded func(group string, token uint64, frameCount int, reason Reason)
+	// OnMissed reports a burst that was not played whole; again if info was not complete at first.
+	OnMissed func(info *wire.BurstInfo, playedFrameCount int, reason Reason)
+}
+
+// Client holds the recording state of one handset.
+type Client struct {
+	env    machine.Environment
+	config Config
+	name   string
+
+	groups    map[wire.ID]*groupState
+	exchanges map[uint64]*exchange
+	lastID    uint64
+	uploads   []*upload
+	downloads []*download
+	// hasSeenSupport says that some server has shown that it records.
+	hasSeenSupport bool
+	lastLiveAudio  clock.Time
+	// stalledExchangeCount is the number of exchanges that wait for a sign that the link works again.
+	stalledExchangeCount         int
+	uploadWindow, downloadWindow window
+	profileGroups                []string
+	stateTimer                   *clock.Timer
+}
+
+// groupState is kept for each group that the handset has joined, has left or has in its profile.
+type groupState struct {
+	client *Client
+	name   string
+	id     wire.ID
+	// servers has the group's parents, first the one that most likely has the latest burst.
+	servers []wire.ID
+	// hold is the upload of the hold in progress, or nil.
+	hold *upload
+	listener
+	receiptQueue
+}
+
+// New returns a Client and registers its message handlers.
+func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *Client {
+	c := &Client{
+		env: env, config: config, name: endpoint.Credentials().Name,
+		groups: map[wire.ID]*groupState{}, exchanges: map[uint64]*exchange{},
+	}
+	c.stateTimer = env.Scheduler.NewTimer(c.repeatStates)
+	handleReplies[wire.UploadReply](c, endpoint, wire.KindUploadReply)
+	handleReplies[wire.ListReply](c, endpoint, wire.KindListReply)
+	handleReplies[wire.DownloadReply](c, endpoint, wire.KindDownloadReply)
+	handleReplies[wire.ReceiptsReply](c, endpoint, wire.KindReceiptsReply)
+	transport.HandleProto(endpoint, wire.KindBurstNotice, transport.FromServers, c.handleNotice)
+	return c
+}
+
+func (c *Client) getTime() clock.Time { return c.env.Scheduler.Now() }
+
+func (c *Client) getOrCreateGroup(name string) *groupState {
+	id := wire.GroupID(name)
+	if c.groups[id] == nil {
+		c.groups[id] = &groupState{client: c, name: name, id: id}
+	}
+	return c.groups[id]
+}
+
+// ObserveSubscribeReply takes note of a parent and of the latest burst that has ended.
+func (c *Client) ObserveSubscribeReply(server wire.ID, reply *wire.SubscribeReply) {
+	c.resumeStalledExchanges()
+	group := c.groups[wire.ParseID(reply.Group)]
+	if group == nil || reply.EndedToken == nil {
+		return
+	}
+	c.hasSeenSupport = true
+	if !slices.Contains(group.servers, server) {
+		group.servers = slices.DeleteFunc(group.servers, func(id wire.ID) bool { return c.config.Sessions.GetSession(id) == nil })
+		group.servers = append(group.servers[:min(len(group.servers), maxServerCount-1)], server)
+	}
+	group.observeEndedToken(reply.GetEndedToken())
+}
+
+// ObserveTalkAck takes note of the server that receives the handset's frames.
+func (c *Client) ObserveTalkAck(server, group wire.ID) {
+	if state := c.groups[group]; state != nil {
+		state.preferServer(server)
+	}
+}
+
+func (g *groupState) preferServer(server wire.ID) {
+	if index := slices.Index(g.servers, server); index > 0 {
+		g.servers[0], g.servers[index] = server, g.servers[0]
+	}
+}
+
+func (c *Client) hasLiveAudio() bool {
+	return c.lastLiveAudio != 0 && c.env.Scheduler.Since(c.lastLiveAudio) < liveAudioTimeout
+}
+
+// IsBusy reports whether a burst of this handset has not been confirmed as stored by a server that records.
+func (c *Client) IsBusy() bool { return c.hasSeenSupport && len(c.uploads) > 0 }
+
+// Close sends the remaining receipts once, reports every unconfirmed burst as not stored, and stops
+// all timers. Call it before the sessions are closed.
+func (c *Client) Close() {
+	for _, pending := range slices.Clone(c.uploads) {
+		pending.finish(ReasonOffline)
+	}
+	for _, id := range wire.SortedIDs(c.groups) {
+		c.groups[id].sendLastReceipts()
+	}
+	for _, open := range c.exchanges {
+		open.stop()
+	}
+	c.stateTimer.Stop()
+	clear(c.groups)
+}

@@ -1,0 +1,217 @@
+package recordingclient
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// playoutTimeout is how long after the last batch a frame may still be played.
+	playoutTimeout = 400 * time.Millisecond
+	// correctionTimeout is how long a burst that was played whole waits for ReportUnheard.
+	correctionTimeout = 2 * time.Second
+	// An incomplete burst is queried every pollInterval for promptPollCount times. The interval then
+	// doubles up to maxPollInterval. A BurstNotice ends the wait.
+	pollInterval    = 300 * time.Millisecond
+	promptPollCount = 20
+	maxPollInterval = time.Hour
+	// incompleteTimeout is how long after its hold a burst may take to complete before it is reported anyway.
+	incompleteTimeout = 3 * time.Second
+	// A burst can start and end unseen during a join that takes longer than slowJoinDuration.
+	slowJoinDuration = 700 * time.Millisecond
+	// maxSpanCount bounds the unresolved spans of a group. The oldest two are then merged.
+	maxSpanCount = 256
+)
+
+// listener finds the bursts of one group that the handset did not play whole.
+type listener struct {
+	// joinedAt is zero while the group is not joined.
+	joinedAt clock.Time
+	// Every token up to latestToken is resolved, is in spans, or precedes the join.
+	latestToken    uint64
+	hasLatestToken bool
+	// firstToken is the latest token that precedes the join.
+	firstToken uint64
+	spans      []*span
+}
+
+// span has the tokens with afterToken < token <= lastToken whose outcome is open. Only a span of
+// one token has playout data.
+type span struct {
+	group                 *groupState
+	afterToken, lastToken uint64
+	// notBefore, if not zero, excludes the bursts that started earlier.
+	notBefore clock.Time
+	exchange  *exchange
+	pollCount int
+
+	lastArrival clock.Time
+	hasEnd      bool
+	frameCount  uint32
+	// deliveredCount includes the frames that ReportUnheard has counted in unheardCount.
+	deliveredCount, unheardCount uint32
+	reason                       Reason
+	// endedAt is when a server first said that the hold had ended.
+	endedAt    clock.Time
+	isReported bool
+}
+
+// Join starts to track the bursts of group.
+func (c *Client) Join(group string) {
+	if state := c.getOrCreateGroup(group); state.joinedAt == 0 {
+		state.joinedAt = c.getTime()
+		state.reportState(wire.ReceiptType_RECEIPT_TYPE_JOINED)
+	}
+}
+
+// Leave stops tracking further bursts of group.
+func (c *Client) Leave(group wire.ID) {
+	state := c.groups[group]
+	if state == nil || state.joinedAt == 0 {
+		return
+	}
+	if latest := state.findSpan(state.latestToken); latest != nil && !latest.hasEnd && latest.reason == "" {
+		latest.reason = ReasonOtherGroup
+	}
+	state.joinedAt, state.hasLatestToken = 0, false
+	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
+}
+
+// ReportMissedAfter makes every burst after token that this handset does not play count as missed.
+func (c *Client) ReportMissedAfter(group string, token uint64) {
+	state := c.getOrCreateGroup(group)
+	if !state.hasLatestToken {
+		state.latestToken, state.hasLatestToken, state.firstToken = token, true, token
+	} else if token < state.firstToken {
+		state.addSpan(token, state.firstToken).exchange.startRound(0)
+		state.firstToken = token
+	}
+}
+
+// ObserveBatch takes note of a batch of another talker, even if its frames have expired.
+func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
+	state, now := c.groups[batch.Group], c.getTime()
+	if state == nil || state.joinedAt == 0 || batch.Token == 0 {
+		return
+	}
+	c.lastLiveAudio = now
+	c.resumeStalledExchanges()
+	state.preferServer(server)
+	isInProgressAtJoin := batch.FirstSequence > 0 && now.Sub(state.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
+	state.advanceTo(batch.Token, batch.Token-1)
+	observed := state.findSpan(batch.Token)
+	if observed == nil || observed.hasEnd && batch.EndSequence() <= observed.frameCount {
+		return
+	}
+	if observed.lastArrival == 0 && isInProgressAtJoin {
+		observed.reason = ReasonOtherGroup
+	}
+	observed.lastArrival, observed.frameCount = now, max(observed.frameCount, batch.EndSequence())
+	observed.hasEnd = batch.Flags&wire.BatchEndsBurst != 0
+	if observed.pollCount > 0 {
+		observed.pollCount = 0
+		observed.exchange.startRound(playoutTimeout)
+	}
+}
+
+// ObservePlayout counts a frame that was handed to the application.
+func (c *Client) ObservePlayout(group wire.ID, token uint64) {
+	if state := c.groups[group]; state != nil {
+		if played := state.findSpan(token); played != nil {
+			played.deliveredCount++
+		}
+	}
+}
+
+// ReportUnheard says that the user did not hear one frame that was handed to the application.
+func (c *Client) ReportUnheard(group string, token uint64, reason Reason) {
+	state := c.groups[wire.GroupID(group)]
+	if state == nil || token == 0 || token > state.latestToken {
+		return
+	}
+	unheard := state.findSpan(token)
+	if unheard == nil {
+		unheard = state.addSpan(token-1, token)
+		unheard.exchange.startRound(0)
+	}
+	unheard.unheardCount++
+	unheard.reason = reason
+}
+
+func (c *Client) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
+	state := c.groups[wire.ParseID(notice.Group)]
+	if state == nil || notice.Token == 0 {
+		return
+	}
+	if state.joinedAt != 0 && state.hasLatestToken {
+		state.advanceTo(notice.Token, notice.Token)
+	}
+	if noticed := state.findSpan(notice.Token); noticed != nil {
+		noticed.pollCount = 0
+		noticed.exchange.startRound(c.env.AddJitter(unavailableInterval))
+	}
+}
+
+func (g *groupState) observeEndedToken(token uint64) {
+	if g.joinedAt != 0 {
+		g.advanceTo(token, token)
+	}
+}
+
+func (g *groupState) observeOwnToken(token uint64) {
+	g.advanceTo(token, token-1)
+	if own := g.findSpan(token); own != nil {
+		own.remove()
+	}
+}
+
+// advanceTo opens spans for the tokens up to token. If it is the first since the join, the tokens
+// up to baseline precede the join.
+func (g *groupState) advanceTo(token, baseline uint64) {
+	if !g.hasLatestToken {
+		resolvedToken := g.latestToken
+		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
+		if baseline > resolvedToken && g.client.env.Scheduler.Since(g.joinedAt) > slowJoinDuration {
+			duringJoin := g.addSpan(resolvedToken, baseline)
+			duringJoin.notBefore = g.joinedAt
+			duringJoin.exchange.startRound(0)
+		}
+	}
+	if token <= g.latestToken {
+		return
+	}
+	if token-1 > g.latestToken {
+		g.addSpan(g.latestToken, token-1).exchange.startRound(0)
+	}
+	g.addSpan(token-1, token).exchange.startRound(playoutTimeout)
+	g.latestToken = token
+}
+
+func (g *groupState) addSpan(afterToken, lastToken uint64) *span {
+	if len(g.spans) >= maxSpanCount {
+		first, second := g.spans[0], g.spans[1]
+		first.remove()
+		*second = span{
+			group: g, exchange: second.exchange,
+			afterToken: min(first.afterToken, second.afterToken), lastToken: max(first.lastToken, second.lastToken),
+		}
+	}
+	added := &span{group: g, afterToken: afterToken, lastToken: lastToken}
+	added.exchange = newExchange(g, added.transmit, added.handleReply)
+	g.spans = append(g.spans, added)
+	return added
+}
+
+// findSpan returns the span of exactly token, or nil.
+func (g *groupState) findSpan(token uint64) *span {
+	for _, candidate := range slices.Backward(g.spans) {
+		if candidate.lastToken == token && candidate.isSingle() {
+			return candidate
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package recordingclient
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// The receipts of a joined group share the datagram of its next refresh. They are sent alone
+	// only after joinedReceiptDelay, and those of any other group after unjoinedReceiptDelay.
+	joinedReceiptDelay   = 20 * time.Second
+	unjoinedReceiptDelay = time.Second
+	// stateRepeatInterval keeps the state of a group that stays unjoined from expiring at the servers.
+	stateRepeatInterval = time.Hour
+	// maxReceiptCount bounds the unacknowledged receipts of a group. The oldest is then dropped.
+	maxReceiptCount = 1024
+)
+
+// receiptQueue has a group's receipts until a server acknowledges them.
+type receiptQueue struct {
+	receipts []queuedReceipt
+	// sentReceiptCount is the length of the prefix of receipts that the current round carries.
+	sentReceiptCount int
+	receiptExchange  *exchange
+	reportedState    wire.ReceiptType
+}
+
+type queuedReceipt struct {
+	*wire.Receipt
+	createdAt clock.Time
+}
+
+// SetProfileGroups names the groups of which the handset is a member.
+func (c *Client) SetProfileGroups(names []string) {
+	c.profileGroups = names
+	for _, name := range names {
+		if state := c.getOrCreateGroup(name); state.reportedState == wire.ReceiptType_RECEIPT_TYPE_UNSPECIFIED {
+			state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
+		}
+	}
+}
+
+// ReportReplayed says that the user has heard the recording of a burst to its end.
+func (c *Client) ReportReplayed(group string, token uint64) {
+	c.getOrCreateGroup(group).addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_REPLAYED, Token: token})
+}
+
+// SendReceipts sends the receipts of group to server, for which a datagram is about to leave.
+func (c *Client) SendReceipts(server, group wire.ID) {
+	state := c.groups[group]
+	if state == nil || len(state.receipts) == 0 || !slices.Contains(state.servers, server) {
+		return
+	}
+	if session := c.config.Sessions.GetSession(server); session != nil {
+		state.transmitReceipts(session)
+	}
+}
+
+func (c *Client) repeatStates() {
+	for _, name := range c.profileGroups {
+		if state := c.getOrCreateGroup(name); state.joinedAt == 0 {
+			state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
+		}
+	}
+}
+
+func (g *groupState) reportState(state wire.ReceiptType) {
+	if g.reportedState = state; state == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED {
+		g.client.stateTimer.ResetIfEarlier(g.client.getTime().Add(stateRepeatInterval))
+	}
+	g.addReceipt(&wire.Receipt{Type: state})
+}
+
+func (g *groupState) addReceipt(receipt *wire.Receipt) {
+	if g.receiptExchange == nil {
+		g.receiptExchange = newExchange(g, g.transmitReceipts, g.handleReceiptsReply)
+	}
+	if len(g.receipts) == maxReceiptCount {
+		g.receipts, g.sentReceiptCount = g.receipts[1:], max(g.sentReceiptCount-1, 0)
+	}
+	g.receipts = append(g.receipts, queuedReceipt{receipt, g.client.getTime()})
+	if len(g.receipts) == 1 || receipt.Token == 0 {
+		g.scheduleReceipts()
+	}
+}
+
+func (g *groupState) scheduleReceipts() {
+	g.sentReceiptCount = 0
+	switch {
+	case len(g.receipts) == 0:
+		g.receiptExchange.stop()
+	case g.joinedAt == 0 || len(g.receipts) >= wire.MaxReceiptsPerRequest:
+		g.receiptExchange.startRound(unjoinedReceiptDelay)
+	default:
+		g.receiptExchange.startRound(joinedReceiptDelay)
+	}
+}
+
+func (g *groupState) transmitReceipts(session *transport.Session) {
+	if !g.client.hasSeenSupport {
+		return
+	}
+	if g.sentReceiptCount == 0 {
+		g.sentReceiptCount = min(len(g.receipts), wire.MaxReceiptsPerRequest)
+	}
+	request := &wire.ReceiptsRequest{Id: g.receiptExchange.id, Group: g.id.Bytes()}
+	for _, queued := range g.receipts[:g.sentReceiptCount] {
+		if queued.Token == 0 {
+			queued.AgeMs = uint64(g.client.env.Scheduler.Since(queued.createdAt).Milliseconds())
+		}
+		request.Receipts = append(request.Receipts, queued.Receipt)
+	}
+	session.SendProtoWithOptions(wire.KindReceiptsRequest, request, transport.SendOptions{IsDeferrable: true})
+}
+
+func (g *groupState) handleReceiptsReply(*wire.ReceiptsReply) {
+	g.receipts = slices.Delete(g.receipts, 0, g.sentReceiptCount)
+	g.scheduleReceipts()
+}
+
+// sendLastReceipts sends all receipts without waiting for a reply, and says that the handset is closed.
+func (g *groupState) sendLastReceipts() {
+	for _, open := range slices.Clone(g.spans) {
+		if open.isPlayedWhole() {
+			open.resolveAsLive()
+		}
+	}
+	g.reportState(wire.ReceiptType_RECEIPT_TYPE_CLOSED)
+	session := g.receiptExchange.selectSession()
+	for session != nil && g.client.hasSeenSupport && len(g.receipts) > 0 {
+		g.transmitReceipts(session)
+		g.handleReceiptsReply(nil)
+	}
+}

@@ -1,0 +1,134 @@
+package recordingclient
+
+import (
+	"slices"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+var missedReceiptTypes = map[Reason]wire.ReceiptType{
+	ReasonOffline:    wire.ReceiptType_RECEIPT_TYPE_OFFLINE,
+	ReasonOtherGroup: wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP,
+	ReasonFramesLost: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST,
+}
+
+func (s *span) isSingle() bool { return s.afterToken+1 == s.lastToken }
+
+func (s *span) getPlayedCount() uint32 {
+	return s.deliveredCount - min(s.unheardCount, s.deliveredCount)
+}
+
+func (s *span) isPlayedWhole() bool { return s.hasEnd && s.getPlayedCount() >= s.frameCount }
+
+func (s *span) remove() {
+	s.exchange.stop()
+	s.group.spans = slices.DeleteFunc(s.group.spans, func(candidate *span) bool { return candidate == s })
+}
+
+// transmit queries the span, unless its burst is still playing or has been played whole.
+func (s *span) transmit(session *transport.Session) {
+	c := s.group.client
+	switch silence := c.env.Scheduler.Since(s.lastArrival); {
+	case s.lastArrival != 0 && silence < playoutTimeout:
+		s.exchange.postpone(playoutTimeout - silence)
+	case s.isPlayedWhole() && silence < correctionTimeout:
+		s.exchange.postpone(min(correctionTimeout-silence, playoutTimeout))
+	case s.isPlayedWhole():
+		s.resolveAsLive()
+	case !c.hasSeenSupport && s.exchange.isStalled:
+		s.remove()
+	case c.hasSeenSupport:
+		request := &wire.ListRequest{Id: s.exchange.id, Group: s.group.id.Bytes(), AfterToken: s.afterToken, LastToken: s.lastToken}
+		if s.notBefore != 0 {
+			request.MaxAgeMs = uint32(c.env.Scheduler.Since(s.notBefore).Milliseconds())
+		}
+		session.SendProto(wire.KindListRequest, request)
+	}
+}
+
+func (s *span) resolveAsLive() {
+	s.group.addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_LIVE, Token: s.lastToken})
+	s.remove()
+}
+
+func (s *span) handleReply(reply *wire.ListReply) {
+	switch {
+	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
+		s.exchange.retryElsewhere()
+	case s.isSingle() && len(reply.Bursts) == 1:
+		s.applyInfo(reply.Bursts[0])
+	default:
+		s.split(reply)
+	}
+}
+
+// split gives each listed burst its own span, and keeps the tokens that may still exist.
+func (s *span) split(reply *wire.ListReply) {
+	g, lastToken := s.group, s.lastToken
+	s.remove()
+	keepTokens := func(afterToken, lastToken uint64) *span {
+		kept := g.addSpan(afterToken, lastToken)
+		kept.notBefore, kept.pollCount = s.notBefore, s.pollCount
+		if kept.isSingle() && s.isSingle() {
+			kept.lastArrival, kept.deliveredCount, kept.unheardCount, kept.reason = s.lastArrival, s.deliveredCount, s.unheardCount, s.reason
+		}
+		return kept
+	}
+	bursts := slices.DeleteFunc(reply.Bursts, func(info *wire.BurstInfo) bool { return info.Token <= s.afterToken || info.Token > lastToken })
+	previousToken := max(s.afterToken, min(reply.NextToken, lastToken-1))
+	if previousToken > s.afterToken {
+		keepTokens(s.afterToken, previousToken).exchange.startRound(0)
+	}
+	for _, info := range slices.Backward(bursts) {
+		if reply.IsPartial && previousToken < info.Token-1 {
+			keepTokens(previousToken, info.Token-1).pollLater()
+		}
+		g.addSpan(info.Token-1, info.Token).applyInfo(info)
+		previousToken = info.Token
+	}
+	if reply.IsPartial && previousToken < lastToken {
+		keepTokens(previousToken, lastToken).pollLater()
+	}
+}
+
+// applyInfo resolves a span of one token, or queries it again later.
+func (s *span) applyInfo(info *wire.BurstInfo) {
+	c := s.group.client
+	if info.HasEnded && s.endedAt == 0 {
+		s.endedAt = c.getTime()
+	}
+	isMissed := s.getPlayedCount() < info.FrameCount
+	isOverdue := info.HasEnded && c.env.Scheduler.Since(s.endedAt) >= incompleteTimeout
+	switch {
+	case info.Talker == c.name, info.IsComplete() && info.FrameCount == 0:
+		s.remove()
+	case info.IsComplete() && !isMissed:
+		s.resolveAsLive()
+	case info.IsComplete():
+		s.remove()
+		s.reportMissed(info)
+	case isOverdue && isMissed && !s.isReported:
+		s.pollLater()
+		s.reportMissed(info)
+	default:
+		s.pollLater()
+	}
+}
+
+func (s *span) pollLater() {
+	s.pollCount++
+	s.exchange.startRound(s.group.client.env.ComputeBackoff(pollInterval, maxPollInterval, s.pollCount-promptPollCount))
+}
+
+func (s *span) reportMissed(info *wire.BurstInfo) {
+	reason := s.reason
+	if reason == "" && s.lastArrival == 0 {
+		reason = ReasonOffline
+	} else if _, isKnown := missedReceiptTypes[reason]; !isKnown {
+		reason = ReasonFramesLost
+	}
+	s.isReported, info.Group = true, s.group.name
+	s.group.addReceipt(&wire.Receipt{Type: missedReceiptTypes[reason], Token: info.Token, PlayedFrameCount: s.getPlayedCount()})
+	s.group.client.config.OnMissed(info, int(s.getPlayedCount()), reason)
+}

@@ -1,0 +1,188 @@
+package recordingclient
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// The handset keeps unconfirmed bursts up to these limits, and then gives up the oldest.
+	maxUploadCount = 1024
+	maxUploadBytes = 2 * wire.MaxAudioSize
+	// uploadDatagramSize bounds the encoded frames of one UploadFrames, in bytes.
+	uploadDatagramSize = transport.MaxUnfragmentedSize - 48
+	frameEncodingSize  = 3
+	// A server that has all frames confirms unasked. The handset asks again after confirmationInterval,
+	// which doubles up to maxConfirmationInterval.
+	confirmationInterval    = 1500 * time.Millisecond
+	maxConfirmationInterval = 15 * time.Second
+)
+
+// upload is the handset's copy of one of its bursts, until a server confirms that it is stored.
+type upload struct {
+	group         *groupState
+	token         uint64
+	firstSequence uint32
+	audio         []byte
+	// frameEnds has the offset in audio that follows each frame.
+	frameEnds  []uint32
+	isFinal    bool
+	isTooLarge bool
+
+	exchange *exchange
+	// missing has the frames that the first transmission of the round carries.
+	missing           []*wire.SequenceRange
+	sentDatagramCount int
+	pollCount         int
+}
+
+// StartHold begins the copy of a burst whose first frame here has firstSequence.
+func (c *Client) StartHold(group string, token uint64, firstSequence uint32) {
+	state := c.getOrCreateGroup(group)
+	c.EndHold(state.id, false)
+	state.hold = &upload{group: state, token: token, firstSequence: firstSequence}
+	state.observeOwnToken(token)
+}
+
+// AddFrame copies the next frame of the hold in group.
+func (c *Client) AddFrame(group wire.ID, payload []byte) {
+	c.lastLiveAudio = c.getTime()
+	if state := c.groups[group]; state != nil && state.hold != nil {
+		state.hold.addFrame(payload)
+	}
+}
+
+// EndHold starts the upload of the hold in group, if there is one. isFinal is false if the burst may
+// continue on another handset.
+func (c *Client) EndHold(group wire.ID, isFinal bool) {
+	if state := c.groups[group]; state != nil && state.hold != nil {
+		ended := state.hold
+		state.hold, ended.isFinal = nil, isFinal
+		ended.start()
+	}
+}
+
+// Upload offers the last frames of a hold that ended before they reached this handset.
+func (c *Client) Upload(group string, token uint64, firstSequence uint32, frames [][]byte) {
+	added := &upload{group: c.getOrCreateGroup(group), token: token, firstSequence: firstSequence, isFinal: true}
+	for _, payload := range frames {
+		added.addFrame(payload)
+	}
+	added.start()
+}
+
+func (u *upload) addFrame(payload []byte) {
+	if u.isTooLarge = u.isTooLarge || len(u.audio)+len(payload) > wire.MaxAudioSize; !u.isTooLarge {
+		u.audio = append(u.audio, payload...)
+		u.frameEnds = append(u.frameEnds, uint32(len(u.audio)))
+	}
+}
+
+func (u *upload) getEndSequence() uint32 { return u.firstSequence + uint32(len(u.frameEnds)) }
+
+func (u *upload) getFrame(sequence uint32) []byte {
+	index, start := sequence-u.firstSequence, uint32(0)
+	if index > 0 {
+		start = u.frameEnds[index-1]
+	}
+	return u.audio[start:u.frameEnds[index]]
+}
+
+func (u *upload) start() {
+	c := u.group.client
+	u.exchange = newExchange(u.group, u.transmit, u.handleReply)
+	if u.isTooLarge {
+		u.finish(ReasonTooLarge)
+		return
+	}
+	u.exchange.startRound(0)
+	c.uploads = append(c.uploads, u)
+	byteCount := 0
+	for _, pending := range c.uploads {
+		byteCount += len(pending.audio)
+	}
+	for byteCount > maxUploadBytes || len(c.uploads) > maxUploadCount {
+		byteCount -= len(c.uploads[0].audio)
+		c.uploads[0].finish(ReasonOffline)
+	}
+}
+
+func (u *upload) transmit(session *transport.Session) {
+	if !u.group.client.hasSeenSupport && u.exchange.isStalled && session.LastReceived() > u.exchange.firstSentAt {
+		u.finish(ReasonUnsupported)
+		return
+	}
+	// A repetition carries no frames, so that a stalled link does not queue copies of them.
+	u.sentDatagramCount = u.sendMissingFrames(session)
+	u.missing = nil
+	session.SendProto(wire.KindUploadRequest, &wire.UploadRequest{
+		Id: u.exchange.id, Group: u.group.id.Bytes(), Token: u.token,
+		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsFinal: u.isFinal,
+	})
+}
+
+// sendMissingFrames sends as many of u.missing as the window permits.
+func (u *upload) sendMissingFrames(session *transport.Session) (datagramCount int) {
+	c := u.group.client
+	limit := max(c.uploadWindow.getSize()/len(c.uploads), 1)
+	for _, span := range u.missing {
+		sequence, end := max(span.First, u.firstSequence), min(span.End, u.getEndSequence())
+		for ; sequence < end && datagramCount < limit; datagramCount++ {
+			message := &wire.UploadFrames{Group: u.group.id.Bytes(), Token: u.token, FirstSequence: sequence}
+			for size := 0; sequence < end; sequence++ {
+				payload := u.getFrame(sequence)
+				if size += len(payload) + frameEncodingSize; size > uploadDatagramSize {
+					break
+				}
+				message.Frames = append(message.Frames, payload)
+			}
+			session.SendProto(wire.KindUploadFrames, message)
+		}
+	}
+	return datagramCount
+}
+
+var uploadRefusalReasons = map[wire.RecordingRefusal]Reason{
+	wire.RecordingRefusal_RECORDING_REFUSAL_RECORDING_OFF: ReasonRecordingOff,
+	wire.RecordingRefusal_RECORDING_REFUSAL_DISK_FULL:     ReasonDiskFull,
+	wire.RecordingRefusal_RECORDING_REFUSAL_TOO_LARGE:     ReasonTooLarge,
+}
+
+func (u *upload) handleReply(reply *wire.UploadReply) {
+	c := u.group.client
+	if u.sentDatagramCount > 0 {
+		c.adaptWindow(&c.uploadWindow, u.exchange, u.sentDatagramCount)
+		u.sentDatagramCount = 0
+	}
+	switch reason, isKnownRefusal := uploadRefusalReasons[reply.Refusal]; {
+	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
+		u.exchange.retryElsewhere()
+	case isKnownRefusal:
+		u.finish(reason)
+	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
+		u.finish(ReasonUploadRefused)
+	case reply.Stored.IsComplete():
+		u.finish("")
+	case reply.Stored != nil:
+		u.finish(ReasonIncomplete)
+	case len(reply.Missing) > 0:
+		u.missing = reply.Missing
+		u.exchange.startRound(0)
+	default:
+		u.exchange.postpone(c.env.ComputeBackoff(confirmationInterval, maxConfirmationInterval, u.pollCount))
+		u.pollCount++
+	}
+}
+
+func (u *upload) finish(reason Reason) {
+	c := u.group.client
+	u.exchange.stop()
+	c.uploads = slices.DeleteFunc(c.uploads, func(candidate *upload) bool { return candidate == u })
+	// Only the handset on which a burst ends can tell what became of all of it.
+	if u.isFinal && u.getEndSequence() > 0 {
+		c.config.OnUploadEnded(u.group.name, u.token, int(u.getEndSequence()), reason)
+	}
+}
