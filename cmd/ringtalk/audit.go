@@ -7,31 +7,45 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/server/admin"
 )
 
 func init() {
-	var filter directory.AuditFilter
+	var filter audit.Filter
 	var maxAge time.Duration
-	template := cobra.Command{Use: "audit", Short: "List changes and who made them, newest first", Args: cobra.NoArgs}
+	template := cobra.Command{Use: "audit", Short: "List changes and events, and who caused them, newest first", Args: cobra.NoArgs}
 	command := newAdminCommand(template, func(s *adminSession, _ []string) error {
 		if maxAge != 0 {
 			filter.Since = time.Now().Add(-maxAge)
 		}
-		entries, err := s.client.ListAudit(s.ctx, filter)
-		if err != nil {
-			return err
-		}
-		return s.printResult(entries, func(w io.Writer) {
-			fmt.Fprintln(w, "TIME\tACTOR\tACTION\tTARGET\tDETAIL")
-			for _, entry := range entries {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", entry.Time.Format(time.RFC3339), entry.Actor, entry.Action, entry.Target, entry.Detail)
-			}
-		})
+		return printAudit(s, filter)
 	})
-	command.Flags().StringVar(&filter.Actor, "actor", "", "list only the changes made by this handset")
-	command.Flags().StringVar(&filter.Target, "target", "", "list only the changes of this group or handset")
-	command.Flags().DurationVar(&maxAge, "since", 0, "list only the changes within this duration, such as 24h")
-	command.Flags().IntVar(&filter.Limit, "limit", directory.DefaultAuditLimit, "most entries to list")
+	command.Flags().StringVar(&filter.Actor, "actor", "", "list only what this handset did")
+	command.Flags().StringVar(&filter.Target, "target", "", "list only the entries about this group, handset or server")
+	command.Flags().DurationVar(&maxAge, "since", 0, "list only the entries within this duration, such as 24h")
+	command.Flags().StringVar((*string)(&filter.Before), "before", "", "list only the entries older than the one with this `id`")
+	command.Flags().IntVar(&filter.Limit, "limit", admin.DefaultAuditLimit, "most entries to list, or 0 for all")
 	rootCommand.AddCommand(command)
+}
+
+func printAudit(s *adminSession, filter audit.Filter) error {
+	limit := filter.Limit
+	if limit > 0 {
+		filter.Limit++ // The extra entry shows that the list is incomplete.
+	}
+	entries, err := s.client.ListAudit(s.ctx, filter)
+	if err != nil {
+		return err
+	}
+	if limit > 0 && len(entries) > limit {
+		entries = entries[:limit]
+		defer fmt.Fprintf(s.command.ErrOrStderr(), "older entries exist; pass --limit 0 for all, or --before %s\n", entries[limit-1].ID)
+	}
+	return s.printResult(entries, func(w io.Writer) {
+		fmt.Fprintln(w, "TIME\tACTOR\tACTION\tTARGET\tDETAIL")
+		for _, entry := range entries {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", entry.Time.Format(time.RFC3339), entry.Actor, entry.Action, entry.Target, entry.Detail)
+		}
+	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/network/eventloop"
@@ -39,6 +40,7 @@ type server struct {
 	loop         *eventloop.Loop
 	port         *eventloop.Port
 	node         *node.Node
+	archive      audit.Config
 	setIsolation func(admin.Isolation)
 	adminHandler atomic.Pointer[admin.Handler]
 }
@@ -60,6 +62,11 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 		return err
 	}
 	defer disk.Close()
+	closeArchive, err := s.openArchive()
+	if err != nil {
+		return err
+	}
+	defer closeArchive()
 	overlayConfig, err := s.loadOverlayConfig(ctx)
 	if err != nil {
 		return err
@@ -100,7 +107,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	if s.port, err = s.loop.Listen(eventloop.PortConfig{Address: address, DeferDatagrams: true, Logger: s.logger}); err != nil {
 		return fmt.Errorf("listen on UDP %s: %w", address, err)
 	}
-	if s.node, err = node.New(s.port.Environment(), node.Config{Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig}); err != nil {
+	if s.node, err = node.New(s.port.Environment(), node.Config{Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig, Audit: s.archive}); err != nil {
 		return err
 	}
 	if s.config.FaultInjection != nil {

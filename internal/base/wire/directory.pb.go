@@ -1148,6 +1148,8 @@ type DirectoryCommand struct {
 	Actor         string                 `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
 	Changes       []*DirectoryChange     `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	Receipts      []*OutboxReceipt       `protobuf:"bytes,6,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// Servers that know only minor version 0 apply the command too, and ignore the fields that they lack.
+	MinorVersion  uint32 `protobuf:"varint,7,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1224,13 @@ func (x *DirectoryCommand) GetReceipts() []*OutboxReceipt {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *DirectoryCommand) GetMinorVersion() uint32 {
+	if x != nil {
+		return x.MinorVersion
+	}
+	return 0
 }
 
 type ChangeFailure struct {
@@ -1420,6 +1429,7 @@ type AuditRecord struct {
 	Action        string                 `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	Target        string                 `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
 	Detail        string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"` // Orders and distinguishes the records of one range within a millisecond.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1489,13 +1499,19 @@ func (x *AuditRecord) GetDetail() string {
 	return ""
 }
 
+func (x *AuditRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type DirectoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Query:
 	//
 	//	*DirectoryQuery_Groups_
 	//	*DirectoryQuery_Handsets_
-	//	*DirectoryQuery_Audit_
 	//	*DirectoryQuery_CodeHash
 	//	*DirectoryQuery_RecordingAccess
 	//	*DirectoryQuery_Search
@@ -1559,15 +1575,6 @@ func (x *DirectoryQuery) GetHandsets() *DirectoryQuery_Handsets {
 	return nil
 }
 
-func (x *DirectoryQuery) GetAudit() *DirectoryQuery_Audit {
-	if x != nil {
-		if x, ok := x.Query.(*DirectoryQuery_Audit_); ok {
-			return x.Audit
-		}
-	}
-	return nil
-}
-
 func (x *DirectoryQuery) GetCodeHash() []byte {
 	if x != nil {
 		if x, ok := x.Query.(*DirectoryQuery_CodeHash); ok {
@@ -1607,10 +1614,6 @@ type DirectoryQuery_Handsets_ struct {
 	Handsets *DirectoryQuery_Handsets `protobuf:"bytes,2,opt,name=handsets,proto3,oneof"`
 }
 
-type DirectoryQuery_Audit_ struct {
-	Audit *DirectoryQuery_Audit `protobuf:"bytes,3,opt,name=audit,proto3,oneof"`
-}
-
 type DirectoryQuery_CodeHash struct {
 	CodeHash []byte `protobuf:"bytes,4,opt,name=code_hash,json=codeHash,proto3,oneof"` // Selects the handset with this enrollment code.
 }
@@ -1627,8 +1630,6 @@ func (*DirectoryQuery_Groups_) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_Handsets_) isDirectoryQuery_Query() {}
 
-func (*DirectoryQuery_Audit_) isDirectoryQuery_Query() {}
-
 func (*DirectoryQuery_CodeHash) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_RecordingAccess) isDirectoryQuery_Query() {}
@@ -1639,7 +1640,6 @@ type DirectoryAnswer struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Groups          []*GroupRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	Handsets        []*HandsetRecord       `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
-	Audit           []*AuditRecord         `protobuf:"bytes,3,rep,name=audit,proto3" json:"audit,omitempty"`
 	RecordingAccess *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search          *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1686,13 +1686,6 @@ func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
 func (x *DirectoryAnswer) GetHandsets() []*HandsetRecord {
 	if x != nil {
 		return x.Handsets
-	}
-	return nil
-}
-
-func (x *DirectoryAnswer) GetAudit() []*AuditRecord {
-	if x != nil {
-		return x.Audit
 	}
 	return nil
 }
@@ -1824,7 +1817,7 @@ type DirectorySnapshot struct {
 	Revocations        []*Revocation          `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	RevocationsVersion uint64                 `protobuf:"varint,6,opt,name=revocations_version,json=revocationsVersion,proto3" json:"revocations_version,omitempty"`
 	Outbox             []*DirectoryChange     `protobuf:"bytes,7,rep,name=outbox,proto3" json:"outbox,omitempty"`
-	Audit              []*AuditRecord         `protobuf:"bytes,8,rep,name=audit,proto3" json:"audit,omitempty"`
+	Audit              []*AuditRecord         `protobuf:"bytes,8,rep,name=audit,proto3" json:"audit,omitempty"` // Only the latest, which may not be archived yet.
 	Results            []*DirectoryResult     `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
 	ClosedIncidents    []*GroupRecord         `protobuf:"bytes,25,rep,name=closed_incidents,json=closedIncidents,proto3" json:"closed_incidents,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -2530,74 +2523,6 @@ func (x *DirectoryQuery_Handsets) GetTags() []string {
 	return nil
 }
 
-type DirectoryQuery_Audit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
-	Target        string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
-	SinceMs       int64                  `protobuf:"varint,3,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DirectoryQuery_Audit) Reset() {
-	*x = DirectoryQuery_Audit{}
-	mi := &file_directory_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DirectoryQuery_Audit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DirectoryQuery_Audit) ProtoMessage() {}
-
-func (x *DirectoryQuery_Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DirectoryQuery_Audit.ProtoReflect.Descriptor instead.
-func (*DirectoryQuery_Audit) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17, 2}
-}
-
-func (x *DirectoryQuery_Audit) GetActor() string {
-	if x != nil {
-		return x.Actor
-	}
-	return ""
-}
-
-func (x *DirectoryQuery_Audit) GetTarget() string {
-	if x != nil {
-		return x.Target
-	}
-	return ""
-}
-
-func (x *DirectoryQuery_Audit) GetSinceMs() int64 {
-	if x != nil {
-		return x.SinceMs
-	}
-	return 0
-}
-
-func (x *DirectoryQuery_Audit) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
 var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
@@ -2715,14 +2640,15 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf5\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9a\x02\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05actor\x18\x04 \x01(\tR\x05actor\x123\n" +
 	"\achanges\x18\x05 \x03(\v2\x19.ringtalk.DirectoryChangeR\achanges\x123\n" +
-	"\breceipts\x18\x06 \x03(\v2\x17.ringtalk.OutboxReceiptR\breceipts\"S\n" +
+	"\breceipts\x18\x06 \x03(\v2\x17.ringtalk.OutboxReceiptR\breceipts\x12#\n" +
+	"\rminor_version\x18\a \x01(\rR\fminorVersion\"S\n" +
 	"\rChangeFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
@@ -2735,17 +2661,17 @@ const file_directory_proto_rawDesc = "" +
 	"\foperation_id\x18\x01 \x01(\x06R\voperationId\x123\n" +
 	"\bfailures\x18\x02 \x03(\v2\x17.ringtalk.ChangeFailureR\bfailures\x129\n" +
 	"\bapproval\x18\x03 \x01(\v2\x1d.ringtalk.CertificateApprovalR\bapproval\x126\n" +
-	"\vrevocations\x18\x04 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\"\x84\x01\n" +
+	"\vrevocations\x18\x04 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\"\xa0\x01\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xcb\x04\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xb1\x03\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
-	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x126\n" +
-	"\x05audit\x18\x03 \x01(\v2\x1e.ringtalk.DirectoryQuery.AuditH\x00R\x05audit\x12\x1d\n" +
+	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x12\x1d\n" +
 	"\tcode_hash\x18\x04 \x01(\fH\x00R\bcodeHash\x12K\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x12/\n" +
 	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1aA\n" +
@@ -2754,19 +2680,13 @@ const file_directory_proto_rawDesc = "" +
 	"\fwith_members\x18\x02 \x01(\bR\vwithMembers\x1a4\n" +
 	"\bHandsets\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
-	"\x04tags\x18\x02 \x03(\tR\x04tags\x1af\n" +
-	"\x05Audit\x12\x14\n" +
-	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06target\x18\x02 \x01(\tR\x06target\x12\x19\n" +
-	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitB\a\n" +
-	"\x05query\"\x9e\x02\n" +
+	"\x04tags\x18\x02 \x03(\tR\x04tagsB\a\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\xf7\x01\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
-	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12+\n" +
-	"\x05audit\x18\x03 \x03(\v2\x15.ringtalk.AuditRecordR\x05audit\x12J\n" +
+	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
-	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\"H\n" +
+	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06searchJ\x04\b\x03\x10\x04\"H\n" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
 	"\bhandsets\x18\x02 \x03(\fR\bhandsets\"a\n" +
@@ -2836,7 +2756,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -2873,9 +2793,8 @@ var file_directory_proto_goTypes = []any{
 	(*RevocationList)(nil),          // 32: ringtalk.RevocationList
 	(*DirectoryQuery_Groups)(nil),   // 33: ringtalk.DirectoryQuery.Groups
 	(*DirectoryQuery_Handsets)(nil), // 34: ringtalk.DirectoryQuery.Handsets
-	(*DirectoryQuery_Audit)(nil),    // 35: ringtalk.DirectoryQuery.Audit
-	(*SearchQuery)(nil),             // 36: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 37: ringtalk.SearchAnswer
+	(*SearchQuery)(nil),             // 35: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 36: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	2,  // 0: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
@@ -2897,34 +2816,32 @@ var file_directory_proto_depIdxs = []int32{
 	6,  // 16: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
 	33, // 17: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
 	34, // 18: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	35, // 19: ringtalk.DirectoryQuery.audit:type_name -> ringtalk.DirectoryQuery.Audit
-	21, // 20: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	36, // 21: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	3,  // 22: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	5,  // 23: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	18, // 24: ringtalk.DirectoryAnswer.audit:type_name -> ringtalk.AuditRecord
-	22, // 25: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	37, // 26: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	3,  // 27: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	5,  // 28: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	6,  // 29: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	12, // 30: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	18, // 31: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	17, // 32: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	3,  // 33: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	24, // 34: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	24, // 35: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	4,  // 36: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	26, // 37: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	27, // 38: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	24, // 39: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	24, // 40: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 41: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 19: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	35, // 20: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	3,  // 21: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	5,  // 22: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	22, // 23: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	36, // 24: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	3,  // 25: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	5,  // 26: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	6,  // 27: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	12, // 28: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	18, // 29: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	17, // 30: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	3,  // 31: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	24, // 32: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	24, // 33: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	4,  // 34: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	26, // 35: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	27, // 36: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	24, // 37: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	24, // 38: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 39: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -2945,7 +2862,6 @@ func file_directory_proto_init() {
 	file_directory_proto_msgTypes[17].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
-		(*DirectoryQuery_Audit_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
 		(*DirectoryQuery_RecordingAccess)(nil),
 		(*DirectoryQuery_Search)(nil),
@@ -2956,7 +2872,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

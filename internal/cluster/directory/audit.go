@@ -1,10 +1,12 @@
 package directory
 
 import (
-	"strings"
-
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 )
+
+// AuditEntry is one event of the audit log.
+type AuditEntry = audit.Entry
 
 // RecordAudit adds an event outside the directory to the audit log. It returns at once and needs no
 // majority. A zero entry.Time means now. Entries that are equal in every field are stored once, so
@@ -13,11 +15,7 @@ func (s *Service) RecordAudit(entry AuditEntry) {
 	if entry.Time.IsZero() {
 		entry.Time = s.env.WallClock()
 	}
-	repair := func(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
-	s.publishAudit([]*wire.AuditRecord{{
-		TimeMs: entry.Time.UnixMilli(), Actor: repair(entry.Actor), Action: entry.Action,
-		Target: repair(entry.Target), Detail: repair(entry.Detail),
-	}})
+	s.publishAudit([]*wire.AuditRecord{entry.Encode()})
 }
 
 // OnAudit adds an observer of the records that this server must store. It may see a record repeatedly.

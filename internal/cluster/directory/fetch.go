@@ -2,28 +2,11 @@ package directory
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
 )
-
-// Limits on the entries that one ListAudit call returns.
-const (
-	DefaultAuditLimit = 100
-	MaxAuditLimit     = 10_000
-)
-
-// AuditFilter selects audit entries. A zero field selects all.
-type AuditFilter struct {
-	Actor  string
-	Target string
-	Since  time.Time
-	// Limit is the largest number of entries, at most MaxAuditLimit. Zero means DefaultAuditLimit.
-	Limit int
-}
 
 // FetchGroup reads a group with its members. Like every read below, it is linearizable per range.
 func (s *Service) FetchGroup(name string, done func(GroupInfo, error)) {
@@ -62,33 +45,6 @@ func (s *Service) ListHandsets(tags []string, done func([]HandsetInfo, error)) {
 			handsets = append(handsets, convertAll(answer.Handsets, describeHandset)...)
 		},
 		func(err error) { done(handsets, err) })
-}
-
-// ListAudit reads the newest matching audit entries of all ranges, newest first.
-func (s *Service) ListAudit(filter AuditFilter, done func([]AuditEntry, error)) {
-	limit := cmp.Or(filter.Limit, DefaultAuditLimit)
-	if err := checkBounds("limit", limit, 1, MaxAuditLimit); err != nil {
-		done(nil, err)
-		return
-	}
-	query := &wire.DirectoryQuery_Audit{
-		Actor: filter.Actor, Target: filter.Target, SinceMs: filter.Since.UnixMilli(), Limit: uint32(limit),
-	}
-	var records []*wire.AuditRecord
-	keepNewest := func() {
-		slices.SortStableFunc(records, func(a, b *wire.AuditRecord) int { return cmp.Compare(b.TimeMs, a.TimeMs) })
-		records = records[:min(len(records), limit)]
-	}
-	s.fetchAllRanges(&wire.DirectoryQuery{Query: &wire.DirectoryQuery_Audit_{Audit: query}},
-		func(answer *wire.DirectoryAnswer) {
-			if records = append(records, answer.Audit...); len(records) > 2*limit {
-				keepNewest()
-			}
-		},
-		func(err error) {
-			keepNewest()
-			done(convertAll(records, describeAuditRecord), err)
-		})
 }
 
 func newGroupQuery(query *wire.DirectoryQuery_Groups) *wire.DirectoryQuery {

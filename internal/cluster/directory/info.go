@@ -47,15 +47,6 @@ type HandsetInfo struct {
 	CodeExpiresAt time.Time `json:"code_expires_at,omitzero"`
 }
 
-// AuditEntry records one change and who made it.
-type AuditEntry struct {
-	Time   time.Time `json:"time"`
-	Actor  string    `json:"actor"`
-	Action string    `json:"action"`
-	Target string    `json:"target"`
-	Detail string    `json:"detail,omitempty"`
-}
-
 func describeGroup(record *wire.GroupRecord) GroupInfo {
 	return GroupInfo{
 		Name:           record.Name,
@@ -99,14 +90,4 @@ func describeHandset(record *wire.HandsetRecord) HandsetInfo {
 		info.CodeExpiresAt = time.UnixMilli(record.CodeExpiresAtMs).UTC()
 	}
 	return info
-}
-
-func describeAuditRecord(record *wire.AuditRecord) AuditEntry {
-	return AuditEntry{
-		Time:   time.UnixMilli(record.TimeMs).UTC(),
-		Actor:  record.Actor,
-		Action: record.Action,
-		Target: record.Target,
-		Detail: record.Detail,
-	}
 }

@@ -25,6 +25,7 @@ func (s *Service) createShard(r *replica.Range) replica.StateMachine {
 
 func (s *shard) Apply(command []byte) []byte {
 	t := s.apply(command)
+	s.service.publishAudit(t.auditRecords)
 	s.service.notifyGroupObservers(t.changedGroups)
 	s.service.registrar.pushProfiles(wire.SortedIDs(t.changedProfiles))
 	s.HandleStatusChange()
@@ -43,6 +44,7 @@ func (s *shard) Restore(snapshot []byte) error {
 	affectedGroups := s.groups
 	maps.Copy(affectedGroups, restored.groups)
 	s.state = restored
+	s.service.publishAudit(s.audit)
 	s.service.notifyGroupObservers(wire.SortedIDs(affectedGroups))
 	s.service.registrar.pushProfiles(wire.SortedIDs(s.handsets))
 	s.HandleStatusChange()

@@ -11,6 +11,8 @@ import (
 const (
 	// formatVersion is the version of the stored commands and snapshots.
 	formatVersion = 1
+	// minorVersion rises with additions that servers of the same formatVersion can ignore.
+	minorVersion = 1
 	// maxRememberedResults is how many results a range keeps in order to detect a repeated command.
 	maxRememberedResults = 256
 )
@@ -50,6 +52,8 @@ type transaction struct {
 	*state
 	timeMillis      int64
 	actor           string
+	minorVersion    uint32
+	auditRecords    []*wire.AuditRecord
 	result          *wire.DirectoryResult
 	changedGroups   []wire.ID
 	changedProfiles map[wire.ID]struct{}
@@ -70,13 +74,14 @@ func (s *state) apply(encoded []byte) *transaction {
 		t.result = result
 		return t
 	}
-	t.timeMillis, t.actor = max(command.TimeMs, 1), command.Actor
+	t.timeMillis, t.actor, t.minorVersion = max(command.TimeMs, 1), command.Actor, command.MinorVersion
 	for index, change := range command.Changes {
 		s.version = max(s.version+1, uint64(t.timeMillis)*1000)
 		if err := t.applyChange(change); err != nil {
 			t.recordFailure(index, err)
 		}
 	}
+	t.updateAuditTail()
 	for _, receipt := range command.Receipts {
 		s.outbox.applyReceipt(receipt)
 	}

@@ -38,7 +38,8 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 		return err
 	}
 	t.trackRecordingAccess(group, change, edit)
-	details := slices.Concat(group.applySettings(change), group.applyRetention(change.Group.RetentionS), group.applyMemberEdit(edit))
+	settings := slices.Concat(group.applySettings(change), group.applyRetention(change.Group.RetentionS))
+	members := group.applyMemberEdit(edit)
 	t.sendAssignments(group, edit)
 	if change.Mode == wire.GroupChange_MODE_DELETE {
 		action = "delete"
@@ -46,10 +47,10 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	} else {
 		t.groups[groupID] = group
 	}
-	if action != "update" || len(details) > 0 {
+	if action != "update" || len(settings)+len(members) > 0 {
 		group.Version = t.version
 		t.changedGroups = append(t.changedGroups, groupID)
-		t.recordAudit(nameGroupAction(group, action), group.Name, details...)
+		t.recordGroupAudit(group, action, settings, members)
 	}
 	return nil
 }
@@ -129,26 +130,26 @@ func (e memberEdit) countResultingMembers(group *Group) int {
 }
 
 // applyMemberEdit changes the members and returns audit details.
-func (g *Group) applyMemberEdit(edit memberEdit) (details []string) {
+func (g *Group) applyMemberEdit(edit memberEdit) (details [][]string) {
 	if len(g.members) == 0 {
 		g.members = make(map[wire.ID]Member, len(edit.stored))
 	}
-	var added, modified, removed nameSummary
+	var added, modified, removed []string
 	for _, member := range edit.stored {
 		if previous, isMember := g.members[member.id]; !isMember {
-			added.add(formatMember(member.Member))
+			added = append(added, formatMember(member.Member))
 		} else if previous != member.Member {
-			modified.add(formatMember(member.Member))
+			modified = append(modified, formatMember(member.Member))
 		}
 		g.members[member.id] = member.Member
 	}
 	for _, member := range edit.removed {
 		if _, isMember := g.members[member.id]; isMember {
-			removed.add(member.Name)
+			removed = append(removed, member.Name)
 		}
 		delete(g.members, member.id)
 	}
-	return slices.Concat(added.describe("added"), modified.describe("modified"), removed.describe("removed"))
+	return describeMembers(added, modified, removed)
 }
 
 // sendAssignments queues an assignment even for an unchanged member, so that repeating a change

@@ -19,8 +19,6 @@ func (s *state) answerQuery(encoded []byte) *wire.DirectoryAnswer {
 		answer.Groups = s.selectGroups(query.Groups)
 	case *wire.DirectoryQuery_Handsets_:
 		answer.Handsets = s.selectHandsets(query.Handsets)
-	case *wire.DirectoryQuery_Audit_:
-		answer.Audit = s.selectAuditRecords(query.Audit)
 	case *wire.DirectoryQuery_RecordingAccess:
 		answer.RecordingAccess = s.answerRecordingAccess(query.RecordingAccess)
 	case *wire.DirectoryQuery_Search:
@@ -55,19 +53,4 @@ func (s *state) selectHandsets(query *wire.DirectoryQuery_Handsets) []*wire.Hand
 		}
 		return !record.IsDefined && len(listMemberships(record)) == 0
 	})
-}
-
-// selectAuditRecords returns the matching records, newest first.
-func (s *state) selectAuditRecords(query *wire.DirectoryQuery_Audit) (records []*wire.AuditRecord) {
-	for _, record := range slices.Backward(s.audit) {
-		if len(records) >= int(query.Limit) {
-			break
-		}
-		if record.TimeMs >= query.SinceMs &&
-			(query.Actor == "" || query.Actor == record.Actor) &&
-			(query.Target == "" || query.Target == record.Target) {
-			records = append(records, record)
-		}
-	}
-	return records
 }

@@ -175,14 +175,26 @@ func TestReenrollmentRevokesCertificateRenewedOnFastClock(t *testing.T) {
 	assert.Empty(t, f.applyChanges(newRenewal(replacement.Approval)).Failures)
 }
 
-func TestAuditLogIsBoundedAndNewestFirst(t *testing.T) {
+func TestAuditRecordsNameEveryMemberAndLeaveTheSnapshot(t *testing.T) {
 	f := newStateFixture()
-	for index := range maxAuditRecords + 1 {
-		f.applyChanges(GroupChange{Name: "north", Members: NewMembers(fmt.Sprint("handset-", index))}.encode())
+	var names []string
+	for index := range 2*maxAuditNames + 1 {
+		names = append(names, fmt.Sprint("handset-", index))
 	}
-	records := f.selectAuditRecords(&wire.DirectoryQuery_Audit{Actor: "olivia", Limit: MaxAuditLimit})
-	require.Len(t, records, maxAuditRecords)
-	assert.Equal(t, "added handset-4096", records[0].Detail)
+	var recorded []string
+	for _, record := range f.apply(f.encodeChanges(0, GroupChange{Name: "north", Members: NewMembers(names...)}.encode())).auditRecords {
+		_, list, _ := strings.Cut(record.Detail, "added ")
+		recorded = append(recorded, strings.Split(list, ", ")...)
+	}
+	assert.Equal(t, names, recorded)
+
+	for index := range 5000 {
+		f.applyChanges(GroupChange{Name: "south", QueueLimit: 1 + index%2}.encode())
+	}
+	assert.Less(t, len(marshal(&wire.DirectorySnapshot{Audit: f.audit})), 2*auditTailBytes)
+	f.timeMillis += auditTailAge.Milliseconds()
+	f.applyChanges(GroupChange{Name: "west"}.encode())
+	assert.Len(t, f.audit, 1)
 }
 
 func TestRestoredReplicaStaysIdentical(t *testing.T) {

@@ -115,7 +115,7 @@ func (b *batch) confirmRevocations(part *batchPart, revocations []*wire.Revocati
 }
 
 func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {
-	command.FormatVersion, command.TimeMs = formatVersion, s.env.WallClock().UnixMilli()
+	command.FormatVersion, command.MinorVersion, command.TimeMs = formatVersion, minorVersion, s.env.WallClock().UnixMilli()
 	return marshal(command)
 }
 

@@ -12,6 +12,8 @@ import (
 
 func formatSnapshotName(index int) string { return fmt.Sprint("ranges/", index) }
 
+func formatAuditPageName(index int) string { return fmt.Sprint("audit/", index) }
+
 // Encode returns the content of the file.
 func (b *Backup) Encode() ([]byte, error) {
 	var content bytes.Buffer
@@ -20,12 +22,16 @@ func (b *Backup) Encode() ([]byte, error) {
 	if err == nil {
 		err = json.NewEncoder(manifest).Encode(b.Manifest)
 	}
-	for index := 0; err == nil && index < len(b.snapshots); index++ {
-		var entry io.Writer
-		if entry, err = archive.Create(formatSnapshotName(index)); err == nil {
-			_, err = entry.Write(b.snapshots[index])
+	writeEntries := func(formatName func(int) string, contents [][]byte) {
+		for index := 0; err == nil && index < len(contents); index++ {
+			var entry io.Writer
+			if entry, err = archive.Create(formatName(index)); err == nil {
+				_, err = entry.Write(contents[index])
+			}
 		}
 	}
+	writeEntries(formatSnapshotName, b.snapshots)
+	writeEntries(formatAuditPageName, b.auditPages)
 	if err == nil {
 		err = archive.Close()
 	}
@@ -59,7 +65,7 @@ func Decode(content []byte) (*Backup, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", manifestName, err)
 	}
-	if backup.FormatVersion != formatVersion || backup.RangeCount < 1 || backup.RangeCount > overlay.MaxRangeCount {
+	if backup.FormatVersion < 1 || backup.FormatVersion > formatVersion || backup.RangeCount < 1 || backup.RangeCount > overlay.MaxRangeCount {
 		return nil, fmt.Errorf("format_version %d with range_count %d is not supported", backup.FormatVersion, backup.RangeCount)
 	}
 	backup.snapshots = make([][]byte, backup.RangeCount)
@@ -67,6 +73,13 @@ func Decode(content []byte) (*Backup, error) {
 		if backup.snapshots[index], err = readEntry(formatSnapshotName(index)); err != nil {
 			return nil, fmt.Errorf("range %d: %w", index, err)
 		}
+	}
+	for index := range backup.AuditPageCount {
+		page, err := readEntry(formatAuditPageName(index))
+		if err != nil {
+			return nil, fmt.Errorf("audit page %d: %w", index, err)
+		}
+		backup.auditPages = append(backup.auditPages, page)
 	}
 	return backup, nil
 }

@@ -19,7 +19,8 @@ type RestoreOptions struct {
 	Overwrites bool
 }
 
-// Restore replaces the state of the ranges. Each starts a new generation, whose tokens exceed
+// Restore replaces the state of the ranges. It adds the backup's audit entries to those present.
+// Each range starts a new generation, whose tokens exceed
 // those granted after the backup was made.
 func (b *Backup) Restore(ctx context.Context, client *admin.Client, options RestoreOptions) error {
 	if len(options.Ranges) == 0 {
@@ -31,6 +32,9 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, options Rest
 	err := forEachRange(ctx, options.Ranges, func(ctx context.Context, rangeID wire.RangeID) error {
 		return client.ImportRange(ctx, rangeID, b.snapshots[rangeID])
 	})
+	for index := 0; err == nil && index < len(b.auditPages); index++ {
+		err = client.ImportAudit(ctx, b.auditPages[index])
+	}
 	if err != nil {
 		return fmt.Errorf("the restore is incomplete; repeat it with --overwrite: %w", err)
 	}

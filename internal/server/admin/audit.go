@@ -3,38 +3,102 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/network/httpapi"
 )
 
 const auditPath = "/v1/audit"
 
+// Limits on the entries of one response.
+const (
+	DefaultAuditLimit = 100
+	MaxAuditLimit     = 10_000
+)
+
 func (h *Handler) addAuditRoutes() {
 	h.route("GET "+auditPath, identity.RoleOperator, h.listAudit)
+	h.route("POST "+auditPath, identity.RoleOperator, withBody(func(r *request, entries []audit.Entry) (any, error) {
+		if err := awaitError(r, func(done func(error)) { h.config.Operations.Archive.Import(entries, done) }); err != nil {
+			return nil, err
+		}
+		return noContent{}, h.recordAudit(r, "audit.import", "", strconv.Itoa(len(entries))+" entries")
+	}))
+}
+
+// recordAudit records an action of the caller that changes no range.
+func (h *Handler) recordAudit(r *request, action, target, detail string) error {
+	entry := audit.Entry{Actor: r.caller.Name, Action: action, Target: target, Detail: detail}
+	return h.config.Post(func() { h.config.Directory.RecordAudit(entry) })
 }
 
 func (h *Handler) listAudit(r *request) (any, error) {
 	limit, limitErr := parseParameter(r, "limit", strconv.Atoi)
 	since, sinceErr := parseParameter(r, "since", func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) })
-	if err := cmp.Or(limitErr, sinceErr); err != nil {
+	before, beforeErr := parseParameter(r, "before", audit.ParseID)
+	if err := cmp.Or(limitErr, sinceErr, beforeErr); err != nil {
 		return nil, err
 	}
-	filter := directory.AuditFilter{Actor: r.URL.Query().Get("actor"), Target: r.URL.Query().Get("target"), Since: since, Limit: limit}
-	return await(r, func(done func([]directory.AuditEntry, error)) { h.config.Directory.ListAudit(filter, done) })
+	if limit < 0 || limit > MaxAuditLimit {
+		return nil, httpapi.NewError(http.StatusBadRequest, "limit is %d, expected 1 to %d", limit, MaxAuditLimit)
+	}
+	query := r.URL.Query()
+	return h.fetchAudit(r, audit.Filter{
+		Actor: query.Get("actor"), Target: query.Get("target"), Since: since, Before: before, Limit: cmp.Or(limit, DefaultAuditLimit),
+	})
 }
 
-// ListAudit returns the newest matching audit entries, newest first.
-func (c *Client) ListAudit(ctx context.Context, filter directory.AuditFilter) ([]directory.AuditEntry, error) {
-	query := url.Values{
-		"actor":  {filter.Actor},
-		"target": {filter.Target},
-		"since":  {filter.Since.Format(time.RFC3339Nano)},
-		"limit":  {strconv.Itoa(filter.Limit)},
+// fetchAudit returns fewer than filter.Limit entries only if there are no more.
+func (h *Handler) fetchAudit(r *request, filter audit.Filter) ([]audit.Entry, error) {
+	entries := []audit.Entry{}
+	for {
+		page, err := await(r, func(done func(audit.Page, error)) { h.config.Operations.FetchAuditPage(filter, done) })
+		entries = append(entries, page.Entries...)
+		if err != nil || page.Next == "" || len(page.Entries) == filter.Limit {
+			return entries, err
+		}
+		filter.Before, filter.Limit = page.Next, filter.Limit-len(page.Entries)
 	}
-	return callForResult[[]directory.AuditEntry](ctx, c, http.MethodGet, auditPath+"?"+query.Encode(), nil)
+}
+
+// VisitAudit passes the matching entries to visit in pages, newest first. A filter.Limit of zero selects all.
+func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func([]audit.Entry) error) error {
+	for remainingCount := filter.Limit; ; {
+		pageSize := min(cmp.Or(remainingCount, MaxAuditLimit), MaxAuditLimit)
+		query := url.Values{
+			"actor": {filter.Actor}, "target": {filter.Target}, "since": {filter.Since.Format(time.RFC3339Nano)},
+			"before": {string(filter.Before)}, "limit": {strconv.Itoa(pageSize)},
+		}
+		entries, err := callForResult[[]audit.Entry](ctx, c, http.MethodGet, auditPath+"?"+query.Encode(), nil)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		// A server of the first release assigns no IDs and has no further pages.
+		filter.Before = entries[len(entries)-1].ID
+		if err := visit(entries); err != nil || len(entries) < pageSize || pageSize == remainingCount || filter.Before == "" {
+			return err
+		}
+		remainingCount = max(remainingCount-pageSize, 0)
+	}
+}
+
+// ListAudit returns the entries of VisitAudit.
+func (c *Client) ListAudit(ctx context.Context, filter audit.Filter) ([]audit.Entry, error) {
+	entries := []audit.Entry{}
+	err := c.VisitAudit(ctx, filter, func(page []audit.Entry) error {
+		entries = append(entries, page...)
+		return nil
+	})
+	return entries, err
+}
+
+// ImportAudit adds a JSON array of entries that ListAudit returned, for a restore.
+func (c *Client) ImportAudit(ctx context.Context, entries json.RawMessage) error {
+	return c.Call(ctx, http.MethodPost, auditPath, entries, nil)
 }

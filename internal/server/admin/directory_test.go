@@ -16,6 +16,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/network/httpapi"
@@ -138,7 +139,7 @@ func TestRolesLimitTheAPI(t *testing.T) {
 	_, err = f.ChangeHandset(ctx, directory.HandsetChange{Mode: directory.ModeRevoke, Name: f.cluster.Operator.Name})
 	assert.ErrorContains(t, err, "cannot revoke, delete or demote itself")
 
-	entries, err := f.ListAudit(ctx, directory.AuditFilter{Target: creation.Name})
+	entries, err := f.ListAudit(ctx, audit.Filter{Target: creation.Name})
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
 	assert.Equal(t, []string{"dana", "group.create"}, []string{entries[0].Actor, entries[0].Action})

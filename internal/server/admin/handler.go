@@ -29,7 +29,7 @@ const (
 // Config connects a Handler to its server.
 type Config struct {
 	Directory *directory.Service
-	// Operations serves the routes about servers, ranges and floors. If it is nil, they are absent.
+	// Operations serves the routes about servers, ranges, floors and the audit log. If it is nil, they are absent.
 	Operations *operations.Service
 	// SetIsolation runs on the event loop. It is nil unless the server permits fault injection.
 	SetIsolation func(Isolation)
@@ -70,10 +70,10 @@ func NewHandler(config Config) *Handler {
 	h.addGroupRoutes()
 	h.addHandsetRoutes()
 	h.addIncidentRoutes()
-	h.addAuditRoutes()
 	h.addSearchRoutes()
 	h.addEnrollmentRoutes()
 	if config.Operations != nil {
+		h.addAuditRoutes()
 		h.addServerRoutes()
 		h.addRangeRoutes()
 		h.addFloorRoutes()

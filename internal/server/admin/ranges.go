@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
@@ -49,13 +50,21 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	if errors.Is(err, replica.ErrInvalidRequest) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	}
-	return noContent{}, err
+	if err != nil {
+		return nil, err
+	}
+	return noContent{}, h.recordAudit(r, "range.restore", fmt.Sprint("range ", rangeID), "")
 }
 
 func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {
-	return await(r, func(done func(operations.RangeRecovery, error)) {
-		h.config.Operations.RecoverRange(rangeID, r.Method != http.MethodPost, done)
+	isDryRun := r.Method != http.MethodPost
+	recovery, err := await(r, func(done func(operations.RangeRecovery, error)) {
+		h.config.Operations.RecoverRange(rangeID, isDryRun, done)
 	})
+	if err != nil || isDryRun {
+		return recovery, err
+	}
+	return recovery, h.recordAudit(r, "range.recover", fmt.Sprint("range ", rangeID), "lost "+strings.Join(recovery.Lost, ", "))
 }
 
 func formatRangePath(rangeID wire.RangeID, resource string) string {

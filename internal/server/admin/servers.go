@@ -47,9 +47,14 @@ func (h *Handler) addServerRoutes() {
 }
 
 func (h *Handler) setDraining(r *request) (any, error) {
-	return await(r, func(done func(operations.ServerStatus, error)) {
-		h.config.Operations.SetDraining(r.PathValue("name"), r.Method == http.MethodPut, done)
+	name, isDraining := r.PathValue("name"), r.Method == http.MethodPut
+	status, err := await(r, func(done func(operations.ServerStatus, error)) {
+		h.config.Operations.SetDraining(name, isDraining, done)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return status, h.recordAudit(r, map[bool]string{true: "server.drain", false: "server.cancel_drain"}[isDraining], name, "")
 }
 
 func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {

@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
@@ -22,6 +23,7 @@ type Config struct {
 	Credentials *identity.Credentials
 	Disk        storage.Disk
 	Overlay     overlay.Config
+	Audit       audit.Config
 }
 
 // Node is a server without I/O. The embedded Service gives access to each layer, and to the
@@ -51,6 +53,9 @@ func New(env machine.Environment, config Config) (*Node, error) {
 	layers.Controller = controller.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory)
 	layers.Forwarder = forwarder.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory, layers.Controller)
 	node := &Node{Machine: layers.Endpoint, Service: operations.New(env, layers)}
+	if err := node.OpenArchive(config.Audit); err != nil {
+		return nil, err
+	}
 	if err := layers.Host.Start(); err != nil {
 		return nil, err
 	}

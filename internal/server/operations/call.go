@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -18,6 +19,8 @@ const (
 	// A call makes maxCallAttempts attempts, and ends sooner if the server is known to be down.
 	maxCallAttempts = 5
 	maxPendingCalls = 2 * overlay.MaxMemberCount
+	// unknownMethodText ends the refusal of a method that a later release added.
+	unknownMethodText = "is unknown to this release"
 )
 
 var errTooManyCalls = errors.New("too many operator requests are pending")
@@ -144,7 +147,7 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.Operat
 	if handle := s.handlers[request.Method]; handle != nil {
 		handle(request.Argument, sendReply)
 	} else {
-		sendReply(nil, fmt.Errorf("method %q is unknown to this release", request.Method))
+		sendReply(nil, fmt.Errorf("method %q %s", request.Method, unknownMethodText))
 	}
 }
 
@@ -156,4 +159,8 @@ func (s *Service) handleReply(session *transport.Session, reply *wire.OperationR
 	default:
 		s.finishCall(call, reply.Result, nil)
 	}
+}
+
+func isUnknownMethod(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), unknownMethodText)
 }

@@ -106,7 +106,7 @@ func (s *Service) pollHandover() {
 		return
 	}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
-	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && (!s.isLeaving() || s.Host.IsDrained())
+	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && (!s.isLeaving() || s.Host.IsDrained() && s.isArchiveHandedOver())
 	switch {
 	case !isEmpty:
 		s.emptySince = 0

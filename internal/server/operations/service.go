@@ -33,6 +33,7 @@ type Service struct {
 	datagramRate int
 	callTable
 	handover
+	auditReplication
 	// statusWaiters share the round of calls in progress. The HTTP API bounds their number.
 	statusWaiters []func(ClusterStatus)
 }

@@ -56,6 +56,8 @@ type Options struct {
 	HoldDown time.Duration `yaml:"hold_down,omitempty"`
 	// CertificateLifetime applies to the handset certificates that it issues. Zero means one year.
 	CertificateLifetime time.Duration `yaml:"certificate_lifetime,omitempty"`
+	// AuditRetention is how long this server keeps an audit entry. Zero means one year.
+	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string `yaml:"log_level,omitempty"`
 	// LogFormat is json (the default) or text.

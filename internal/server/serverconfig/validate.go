@@ -37,6 +37,7 @@ func (c Config) Validate() error {
 		checkValue(c.CertificateLifetime == 0 || c.CertificateLifetime >= time.Second, "certificate_lifetime", c.CertificateLifetime, "at least 1s"),
 		checkValue(c.RuntimeDirectory == "" || !strings.HasPrefix(filepath.Clean(c.RuntimeDirectory)+"/", filepath.Clean(c.DataDirectory)+"/"),
 			"runtime_directory", c.RuntimeDirectory, "a path outside data_directory"),
+		checkValue(c.AuditRetention == 0 || c.AuditRetention >= time.Hour, "audit_retention", c.AuditRetention, "at least 1h"),
 		checkValue(c.HoldDown == 0 || c.HoldDown >= time.Second, "hold_down", c.HoldDown, "at least 1s"),
 		checkValue(slices.Contains([]string{"", "debug", "info", "warn", "error"}, c.LogLevel), "log_level", c.LogLevel, "debug, info, warn or error"),
 		checkValue(slices.Contains([]string{"", "json", "text"}, c.LogFormat), "log_format", c.LogFormat, "json or text"),

@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/server/node"
@@ -73,7 +74,9 @@ func (s *Server) startNode() {
 	if len(s.knownMembers) <= 1 {
 		config.Bootstrap = cluster.sampleBootstrapAddresses(s)
 	}
-	s.Node = requireValue(node.New(environment, node.Config{Credentials: s.credentials, Disk: s.Disk, Overlay: config}))
+	// Every start loses the audit archive, which the other servers' copies must make up for.
+	archive := audit.Config{Table: storage.NewMemoryDisk()}
+	s.Node = requireValue(node.New(environment, node.Config{Credentials: s.credentials, Disk: s.Disk, Overlay: config, Audit: archive}))
 	s.Node.Host.OnRangeChange(func(rangeID wire.RangeID) {
 		if cluster.OnRangeChange != nil {
 			cluster.OnRangeChange(s, rangeID)

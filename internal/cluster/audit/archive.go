@@ -1,0 +1,195 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/storage"
+)
+
+const (
+	// DefaultRetention is how long an entry is kept.
+	DefaultRetention = 365 * 24 * time.Hour
+	// MaxPendingJobs bounds the calls of Config.Execute that have not finished.
+	MaxPendingJobs = 256
+
+	// flushDelay lets records share an fsync.
+	flushDelay      = 50 * time.Millisecond
+	flushRetryDelay = time.Second
+	// maxUnwrittenBytes bounds the records that wait for a stalled or full disk.
+	maxUnwrittenBytes = 256 << 20
+	expiryInterval    = time.Hour
+)
+
+var errBusy = errors.New("the audit archive has too many pending requests")
+
+// Config connects an Archive to its disk.
+type Config struct {
+	Table storage.Table
+	// Execute runs work, which blocks, after all earlier work, and then done on the event loop.
+	// If it is nil, both run on the event loop, which suits only a table in memory.
+	Execute func(work, done func())
+	// Retention is DefaultRetention if it is zero.
+	Retention time.Duration
+}
+
+// Archive stores the records of one server. Its methods and callbacks run on the event loop.
+type Archive struct {
+	env    machine.Environment
+	config Config
+	// table is used only by the work passed to config.Execute.
+	table           *table
+	pendingJobCount int
+	lastArrival     uint64
+	notifyArrival   func()
+
+	buffered []*wire.AuditRecord
+	// unwrittenBytes covers the buffered records and those that are being written.
+	unwrittenBytes int
+	droppedCount   int
+	flushTimer     *clock.Timer
+}
+
+// Open returns the archive in config.Table. notifyArrival runs after it has stored new records.
+func Open(env machine.Environment, config Config, notifyArrival func()) (*Archive, error) {
+	opened, err := openTable(config.Table)
+	if err != nil {
+		return nil, fmt.Errorf("open the audit archive: %w", err)
+	}
+	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	if config.Execute == nil {
+		config.Execute = func(work, done func()) { env.Scheduler.AfterFunc(0, func() { work(); done() }) }
+	}
+	a := &Archive{env: env, config: config, table: opened, lastArrival: opened.lastArrival, notifyArrival: notifyArrival}
+	a.flushTimer = env.Scheduler.NewTimer(a.flushRecords)
+	env.Scheduler.AfterFunc(time.Minute, a.deleteExpired)
+	return a, nil
+}
+
+// LastArrival returns the arrival number of the newest stored record, or zero.
+func (a *Archive) LastArrival() uint64 { return a.lastArrival }
+
+// IsFlushed reports whether every appended record is stored.
+func (a *Archive) IsFlushed() bool { return a.unwrittenBytes == 0 }
+
+// Append stores record soon. If the disk takes no writes for long, an entry counts the dropped records.
+func (a *Archive) Append(record *wire.AuditRecord) {
+	if a.unwrittenBytes >= maxUnwrittenBytes {
+		a.droppedCount++
+		return
+	}
+	a.buffered, a.unwrittenBytes = append(a.buffered, record), a.unwrittenBytes+measureRecord(record)
+	a.flushTimer.ResetIfEarlier(a.env.Scheduler.Now().Add(flushDelay))
+}
+
+func measureRecord(record *wire.AuditRecord) int { return proto.Size(record) + entryOverhead }
+
+func (a *Archive) flushRecords() {
+	records := a.buffered
+	if a.buffered = nil; len(records) == 0 {
+		return
+	}
+	a.storeRecords(records, func(err error) {
+		if err != nil {
+			a.env.Logger.Warn("cannot write the audit archive", "record_count", len(records), "error", err)
+			a.buffered = append(records, a.buffered...)
+			a.flushTimer.ResetAfter(flushRetryDelay)
+			return
+		}
+		for _, record := range records {
+			a.unwrittenBytes -= measureRecord(record)
+		}
+		if count := a.droppedCount; count > 0 {
+			a.droppedCount = 0
+			detail := fmt.Sprintf("a server dropped its copy of %d entries while its disk took no writes", count)
+			a.Append(Entry{Time: a.env.WallClock(), Action: "audit.gap", Detail: detail}.Encode())
+		}
+	})
+}
+
+func (a *Archive) storeRecords(records []*wire.AuditRecord, done func(error)) {
+	now, retained := a.env.WallClock(), a.selectRetained(records)
+	runJob(a, func() (struct{}, error) { return struct{}{}, a.table.storeRecords(&storage.Batch{}, retained, now) },
+		func(_ struct{}, err error) { done(err) })
+}
+
+// Import stores entries that an archive returned, and then calls done.
+func (a *Archive) Import(entries []Entry, done func(error)) {
+	a.storeRecords(encodeEntries(entries), done)
+}
+
+// ReadPage returns the newest entries that filter selects, among them those appended before the call.
+func (a *Archive) ReadPage(filter Filter, done func(Page, error)) {
+	a.flushRecords()
+	if cutoff := a.computeCutoff(); filter.Since.Before(cutoff) {
+		filter.Since = cutoff
+	}
+	runJob(a, func() (Page, error) { return a.table.readPage(filter) }, done)
+}
+
+// ReadTransfer returns the first records whose arrival numbers are above after.
+func (a *Archive) ReadTransfer(after uint64, done func(Transfer, error)) {
+	runJob(a, func() (Transfer, error) { return a.table.readTransfer(after) }, done)
+}
+
+// AcceptTransfer stores another archive's records, and returns the arrival number up to which this
+// archive has all of them. A transfer whose Through is zero only asks for that number.
+func (a *Archive) AcceptTransfer(transfer Transfer, done func(cursor uint64, err error)) {
+	now, records := a.env.WallClock(), a.selectRetained(encodeEntries(transfer.Entries))
+	runJob(a, func() (uint64, error) { return a.table.acceptTransfer(transfer, records, now) }, done)
+}
+
+func encodeEntries(entries []Entry) (records []*wire.AuditRecord) {
+	for _, entry := range entries {
+		records = append(records, entry.Encode())
+	}
+	return records
+}
+
+func (a *Archive) computeCutoff() time.Time { return a.env.WallClock().Add(-a.config.Retention) }
+
+func (a *Archive) selectRetained(records []*wire.AuditRecord) []*wire.AuditRecord {
+	cutoffMillis := a.computeCutoff().UnixMilli()
+	return slices.DeleteFunc(slices.Clone(records), func(record *wire.AuditRecord) bool { return record.TimeMs < cutoffMillis })
+}
+
+func (a *Archive) deleteExpired() {
+	cutoff := a.computeCutoff()
+	runJob(a, func() (bool, error) { return a.table.deleteExpired(cutoff) }, func(hasDeleted bool, err error) {
+		delay := expiryInterval
+		if hasDeleted && err == nil {
+			delay = flushRetryDelay
+		}
+		a.env.Scheduler.AfterFunc(delay, a.deleteExpired)
+	})
+}
+
+func runJob[Result any](a *Archive, work func() (Result, error), done func(Result, error)) {
+	var result Result
+	if a.pendingJobCount == MaxPendingJobs {
+		done(result, errBusy)
+		return
+	}
+	a.pendingJobCount++
+	var lastArrival uint64
+	var err error
+	a.config.Execute(func() {
+		result, err = work()
+		lastArrival = a.table.lastArrival
+	}, func() {
+		a.pendingJobCount--
+		if lastArrival > a.lastArrival {
+			a.lastArrival = lastArrival
+			a.notifyArrival()
+		}
+		done(result, err)
+	})
+}

@@ -1,0 +1,202 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/storage"
+)
+
+// The first byte of each stored key.
+const (
+	arrivalPrefix = 'a' // Then an arrival number. The value is the record's key.
+	cursorPrefix  = 'c' // Then a server's ID. The value is the last arrival number received from it.
+	recordPrefix  = 'r' // Then the record's key. The value is the record.
+	targetPrefix  = 't' // Then the hash of the target and the record's key. The value is the record's key.
+	versionPrefix = 'v' // The value is formatVersion.
+)
+
+const (
+	formatVersion = 1
+	// A page ends after maxPageBytes of entries, or after maxScanCount records were examined.
+	maxPageBytes = 128 << 10
+	maxScanCount = 20_000
+	// entryOverhead approximates the bytes of an entry in a message besides its stored form.
+	entryOverhead = 100
+)
+
+// table has the blocking operations of an archive.
+type table struct {
+	storage.Table
+	// lastArrival numbers the records in the order of their arrival. It is at least the wall clock
+	// in microseconds, so that a disk that is empty or an old copy does not repeat a number.
+	lastArrival uint64
+}
+
+// Transfer is the records of an archive whose arrival numbers are above After and at most Through.
+type Transfer struct {
+	Source  wire.ID `json:"source"`
+	After   uint64  `json:"after"`
+	Through uint64  `json:"through"`
+	Entries []Entry `json:"entries"`
+}
+
+func joinKey(prefix byte, parts ...[]byte) []byte {
+	return slices.Concat([]byte{prefix}, slices.Concat(parts...))
+}
+
+func encodeNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
+
+func openTable(disk storage.Table) (*table, error) {
+	t := &table{Table: disk}
+	version, err := t.Get(joinKey(versionPrefix))
+	if err != nil {
+		return nil, err
+	}
+	if version != nil && !bytes.Equal(version, []byte{formatVersion}) {
+		return nil, fmt.Errorf("the audit archive has format version %d, expected %d", version, formatVersion)
+	}
+	arrivals := storage.Bounds{Lower: joinKey(arrivalPrefix), Upper: joinKey(arrivalPrefix + 1), IsDescending: true}
+	return t, t.Scan(arrivals, func(key, _ []byte) bool {
+		t.lastArrival = binary.BigEndian.Uint64(key[1:])
+		return false
+	})
+}
+
+// storeRecords commits batch together with the records that are new.
+func (t *table) storeRecords(batch *storage.Batch, records []*wire.AuditRecord, now time.Time) error {
+	arrival := t.lastArrival
+	for _, record := range records {
+		key := computeKey(record)
+		stored, err := t.Get(joinKey(recordPrefix, key))
+		encoded, encodingErr := proto.Marshal(record)
+		if err = cmp.Or(err, encodingErr); err != nil {
+			return err
+		}
+		if stored == nil {
+			arrival = max(arrival+1, uint64(max(now.UnixMicro(), 0)))
+			batch.Put(joinKey(recordPrefix, key), encoded)
+			batch.Put(joinKey(targetPrefix, hashFields(record.Target), key), key)
+			batch.Put(joinKey(arrivalPrefix, encodeNumber(arrival)), key)
+		}
+	}
+	err := t.commitChanges(batch)
+	if err == nil {
+		t.lastArrival = arrival
+	}
+	return err
+}
+
+func (t *table) commitChanges(batch *storage.Batch) error {
+	if batch.IsEmpty() {
+		return nil
+	}
+	batch.Sync = true
+	batch.Put(joinKey(versionPrefix), []byte{formatVersion})
+	return t.Commit(batch)
+}
+
+// acceptTransfer stores a transfer that leaves no gap, and returns the cursor of its source.
+func (t *table) acceptTransfer(transfer Transfer, records []*wire.AuditRecord, now time.Time) (cursor uint64, err error) {
+	cursorKey := joinKey(cursorPrefix, transfer.Source[:])
+	stored, err := t.Get(cursorKey)
+	if stored != nil {
+		cursor = binary.BigEndian.Uint64(stored)
+	}
+	if err != nil || transfer.Through == 0 || transfer.After > cursor {
+		return cursor, err
+	}
+	batch := &storage.Batch{}
+	batch.Put(cursorKey, encodeNumber(transfer.Through))
+	return transfer.Through, t.storeRecords(batch, records, now)
+}
+
+// scanRecords visits the records of a range of record keys or of an index, until visit returns false
+// or a limit of the page is reached. It returns the last stored key, or nil if none remains.
+func (t *table) scanRecords(bounds storage.Bounds, visit func(Entry) (isSelected, hasRoom bool)) (lastKey []byte, err error) {
+	var scanCount, byteCount int
+	scanErr := t.Scan(bounds, func(storedKey, value []byte) bool {
+		key := storedKey[1:]
+		if storedKey[0] != recordPrefix {
+			key = value
+			value, err = t.Get(joinKey(recordPrefix, key))
+		}
+		record := &wire.AuditRecord{}
+		if err = cmp.Or(err, proto.Unmarshal(value, record)); err != nil || value == nil {
+			return err == nil
+		}
+		isSelected, hasRoom := visit(describeRecord(key, record))
+		if scanCount++; isSelected {
+			byteCount += len(value) + entryOverhead
+		}
+		if !hasRoom || scanCount == maxScanCount || byteCount >= maxPageBytes {
+			lastKey = bytes.Clone(storedKey)
+		}
+		return lastKey == nil
+	})
+	return lastKey, cmp.Or(err, scanErr)
+}
+
+func (t *table) readTransfer(after uint64) (Transfer, error) {
+	transfer := Transfer{After: after, Through: t.lastArrival}
+	bounds := storage.Bounds{Lower: joinKey(arrivalPrefix, encodeNumber(after+1)), Upper: joinKey(arrivalPrefix + 1)}
+	lastKey, err := t.scanRecords(bounds, func(entry Entry) (bool, bool) {
+		transfer.Entries = append(transfer.Entries, entry)
+		return true, true
+	})
+	if lastKey != nil {
+		transfer.Through = binary.BigEndian.Uint64(lastKey[1:])
+	}
+	return transfer, err
+}
+
+func (t *table) readPage(filter Filter) (page Page, err error) {
+	prefix := joinKey(recordPrefix)
+	if filter.Target != "" {
+		prefix = joinKey(targetPrefix, hashFields(filter.Target))
+	}
+	upper := filter.Before.decodeKey()
+	if upper == nil {
+		upper = []byte{0xff}
+	}
+	bounds := storage.Bounds{
+		Lower: slices.Concat(prefix, encodeTime(filter.Since.UnixMilli())), Upper: slices.Concat(prefix, upper), IsDescending: true,
+	}
+	lastKey, err := t.scanRecords(bounds, func(entry Entry) (isSelected, hasRoom bool) {
+		isSelected = entry.Actor == cmp.Or(filter.Actor, entry.Actor) && entry.Target == cmp.Or(filter.Target, entry.Target)
+		if isSelected {
+			page.Entries = append(page.Entries, entry)
+		}
+		return isSelected, len(page.Entries) < filter.Limit
+	})
+	if lastKey != nil {
+		page.Next = formatID(lastKey[len(prefix):])
+	}
+	return page, err
+}
+
+// deleteExpired deletes a part of what is older than cutoff, and reports whether there was any.
+func (t *table) deleteExpired(cutoff time.Time) (hasDeleted bool, err error) {
+	batch := &storage.Batch{}
+	records := storage.Bounds{Lower: joinKey(recordPrefix), Upper: joinKey(recordPrefix, encodeTime(cutoff.UnixMilli()))}
+	_, err = t.scanRecords(records, func(entry Entry) (bool, bool) {
+		batch.Delete(joinKey(recordPrefix, entry.ID.decodeKey()))
+		batch.Delete(joinKey(targetPrefix, hashFields(entry.Target), entry.ID.decodeKey()))
+		return false, true
+	})
+	arrivalCount := 0
+	arrivals := storage.Bounds{Lower: joinKey(arrivalPrefix), Upper: joinKey(arrivalPrefix, encodeTime(cutoff.UnixMicro()))}
+	scanErr := t.Scan(arrivals, func(key, _ []byte) bool {
+		batch.Delete(bytes.Clone(key))
+		arrivalCount++
+		return arrivalCount < maxScanCount
+	})
+	return !batch.IsEmpty(), cmp.Or(err, scanErr, t.commitChanges(batch))
+}

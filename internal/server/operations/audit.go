@@ -1,0 +1,168 @@
+package operations
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/overlay"
+)
+
+// Every server archives the audit records that it sees, and copies its archive to the archivists:
+// the voters of archivistRange. No step needs a majority.
+const (
+	archivistRange wire.RangeID = 0
+
+	auditTransferMethod method[audit.Transfer, uint64] = "audit_transfer"
+	auditPageMethod     method[auditQuery, audit.Page] = "audit_page"
+
+	// auditCopyDelay lets records share a transfer.
+	auditCopyDelay = 200 * time.Millisecond
+	// auditCheckInterval separates the checks for new archivists, and the retries of a failed transfer.
+	auditCheckInterval = 5 * time.Second
+)
+
+var errNoArchivist = fmt.Errorf("the audit log is on the replicas of range %d, and none of them answers", archivistRange)
+
+type auditQuery struct {
+	Filter audit.Filter `json:"filter"`
+	// Archivists are asked afterwards, so a server whose records they all have returns nothing.
+	Archivists []wire.ID `json:"archivists"`
+}
+
+type auditReplication struct {
+	// Archive is this server's part of the audit log.
+	Archive        *audit.Archive
+	auditCopies    map[wire.ID]*auditCopy
+	auditCopyTimer *clock.Timer
+}
+
+// auditCopy is the progress of copying the local archive to one run of an archivist.
+type auditCopy struct {
+	bootID uint64
+	// cursor is the arrival number up to which the archivist has the records, if isCursorKnown.
+	cursor        uint64
+	isCursorKnown bool
+	isInProgress  bool
+	// isUnsupported means that the archivist runs a release without an archive.
+	isUnsupported bool
+}
+
+// OpenArchive starts the audit log. It must be called before Host.Start.
+func (s *Service) OpenArchive(config audit.Config) (err error) {
+	s.auditCopies = map[wire.ID]*auditCopy{}
+	s.auditCopyTimer = s.env.Scheduler.AfterFunc(auditCheckInterval, s.copyArchive)
+	s.Archive, err = audit.Open(s.env, config, func() { s.auditCopyTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(auditCopyDelay)) })
+	if err != nil {
+		return err
+	}
+	s.Directory.OnAudit(s.Archive.Append)
+	auditTransferMethod.registerAsync(s, s.Archive.AcceptTransfer)
+	auditPageMethod.registerAsync(s, func(query auditQuery, done func(audit.Page, error)) {
+		if len(query.Archivists) > 0 && s.isArchiveCopied(query.Archivists) {
+			done(audit.Page{}, nil)
+			return
+		}
+		s.Archive.ReadPage(query.Filter, done)
+	})
+	return nil
+}
+
+func (s *Service) listArchivists() []wire.ID {
+	return slices.DeleteFunc(s.Overlay.LocateRange(archivistRange).ListVoters(), func(id wire.ID) bool {
+		return !s.Overlay.IsAlive(id) || s.Overlay.IsDiskStalled(id)
+	})
+}
+
+// findAuditCopy returns nil after a restart of the archivist, which may have lost its disk.
+func (s *Service) findAuditCopy(archivist wire.ID) *auditCopy {
+	member, _ := s.Overlay.GetMember(archivist)
+	if progress := s.auditCopies[archivist]; progress != nil && progress.bootID == member.BootID {
+		return progress
+	}
+	return nil
+}
+
+// isArchiveCopied reports whether each of the archivists has all records of this server.
+func (s *Service) isArchiveCopied(archivists []wire.ID) bool {
+	return s.Archive.IsFlushed() && !slices.ContainsFunc(archivists, s.isArchivistBehind)
+}
+
+func (s *Service) isArchivistBehind(archivist wire.ID) bool {
+	progress := s.findAuditCopy(archivist)
+	return archivist != s.Overlay.SelfID() && s.Archive.LastArrival() > 0 && (progress == nil || progress.cursor < s.Archive.LastArrival())
+}
+
+// isArchiveHandedOver reports whether a drain may end without the loss of a copy.
+func (s *Service) isArchiveHandedOver() bool {
+	return s.Overlay.IsDiskStalled(s.Overlay.SelfID()) || s.isArchiveCopied(slices.DeleteFunc(s.listArchivists(), func(id wire.ID) bool {
+		progress := s.findAuditCopy(id)
+		return progress != nil && progress.isUnsupported
+	}))
+}
+
+func (s *Service) copyArchive() {
+	s.auditCopyTimer.ResetAfter(auditCheckInterval)
+	for _, archivist := range s.listArchivists() {
+		if s.findAuditCopy(archivist) == nil {
+			member, _ := s.Overlay.GetMember(archivist)
+			s.auditCopies[archivist] = &auditCopy{bootID: member.BootID}
+		}
+		s.continueAuditCopy(archivist, s.auditCopies[archivist])
+	}
+}
+
+func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
+	if progress != s.findAuditCopy(archivist) || progress.isInProgress || !s.isArchivistBehind(archivist) {
+		return
+	}
+	finish := func(cursor uint64, err error) {
+		progress.isInProgress, progress.isUnsupported = false, isUnknownMethod(err)
+		if err != nil {
+			return
+		}
+		// A cursor beyond the archive counts the records of a disk that this server has lost.
+		if progress.cursor, progress.isCursorKnown = cursor, true; cursor > s.Archive.LastArrival() {
+			progress.cursor = 0
+		}
+		s.continueAuditCopy(archivist, progress)
+	}
+	send := func(transfer audit.Transfer, err error) {
+		if transfer.Source = s.Overlay.SelfID(); err != nil {
+			finish(0, err)
+			return
+		}
+		auditTransferMethod.call(s, archivist, transfer, finish)
+	}
+	if progress.isInProgress = true; progress.isCursorKnown {
+		s.Archive.ReadTransfer(progress.cursor, send)
+	} else {
+		send(audit.Transfer{}, nil)
+	}
+}
+
+// FetchAuditPage returns the newest entries that filter selects. It first asks the other servers for
+// what they have not yet copied, and then the archivists, so it misses no entry that is in transit.
+func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, error)) {
+	archivists := s.listArchivists()
+	var others []wire.ID
+	for _, member := range s.Overlay.Members() {
+		if member.State != overlay.StateLeft && s.Overlay.IsAlive(member.ID) && !slices.Contains(archivists, member.ID) {
+			others = append(others, member.ID)
+		}
+	}
+	auditPageMethod.callAll(s, others, auditQuery{filter, archivists}, func(pages map[wire.ID]audit.Page) {
+		auditPageMethod.callAll(s, archivists, auditQuery{Filter: filter}, func(archivistPages map[wire.ID]audit.Page) {
+			if len(archivistPages) == 0 {
+				done(audit.Page{}, errNoArchivist)
+				return
+			}
+			maps.Copy(pages, archivistPages)
+			done(audit.MergePages(slices.Collect(maps.Values(pages)), filter.Limit), nil)
+		})
+	})
+}
