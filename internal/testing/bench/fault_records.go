@@ -2,18 +2,9 @@ package bench
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"ringtalk/internal/testing/bench/supervisor"
 	"ringtalk/internal/testing/history"
-	"ringtalk/internal/testing/workload"
-)
-
-const (
-	replicaCount = 3
-	// restartAllowance is how long after the end of a failure its servers may still be unable to vote.
-	restartAllowance = 3 * time.Second
 )
 
 // mergeInjections joins the hosts' parts of each server fault, so that it counts as one failure.
@@ -51,32 +42,11 @@ func (r runResults) writeFaultRecords(sink history.Sink) {
 		fault := r.plan.Workload.Faults[index]
 		record := history.Record{
 			Type: history.TypeFault, Time: injection.Start, EndTime: injection.End, Action: string(fault.Action), Targets: injection.Targets,
-			QuorumLoss: !fault.IsPlanned() && r.mayLackQuorum(injections, injection.Applied),
 		}
 		if injection.NoQuorumGroup != "" && injection.Error == "" {
 			record.Time, record.NoQuorumGroups = injection.Applied, []string{injection.NoQuorumGroup}
 		}
 		sink.Add(&record)
 	}
-}
-
-// mayLackQuorum reports whether the servers that have failed at the given time can include a
-// majority of some range's replicas.
-func (r runResults) mayLackQuorum(injections []supervisor.Injection, at history.Time) bool {
-	var failedServers []workload.Server
-	for index, injection := range injections {
-		hasEnded := injection.End != 0 && injection.End+history.ConvertDuration(restartAllowance) < at
-		if r.plan.Workload.Faults[index].IsPlanned() || injection.Start > at || hasEnded {
-			continue
-		}
-		for _, server := range r.plan.Servers {
-			if slices.Contains(injection.Targets, server.Name) {
-				failedServers = append(failedServers, server)
-			}
-		}
-	}
-	settings := r.plan.Workload
-	return settings.Servers < replicaCount || slices.ContainsFunc(failedServers, func(server workload.Server) bool {
-		return server.Site != failedServers[0].Site || (settings.Sites < replicaCount && server != failedServers[0])
-	})
+	r.writeQuorumRecords(sink, injections)
 }

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/testing/bench/generator"
 	"ringtalk/internal/testing/bench/supervisor"
 	"ringtalk/internal/testing/checker"
@@ -25,7 +28,7 @@ func TestFaultPartsMergeIntoOneRecord(t *testing.T) {
 		}
 	}
 	results := runResults{plan: plan, hosts: []*hostResult{
-		{Injections: []*supervisor.Injection{newPart(0, "server-1", 100, 300, ""), {FaultIndex: 1}, newPart(2, "server-1", 6e6, 8e6, "group-1")}},
+		{RangeCount: 64, Injections: []*supervisor.Injection{newPart(0, "server-1", 100, 300, ""), {FaultIndex: 1}, newPart(2, "server-1", 6e6, 8e6, "group-1")}},
 		{Injections: []*supervisor.Injection{
 			newPart(0, "server-4", 110, 310, ""), newPart(1, "server-2", 200, 400, ""), newPart(2, "server-2", 7e6, 9e6, "group-1"),
 		}},
@@ -34,12 +37,44 @@ func TestFaultPartsMergeIntoOneRecord(t *testing.T) {
 	results.writeFaultRecords(&records)
 	require.Equal(t, recordList{
 		{Type: history.TypeFault, Action: "isolate", Time: 100, EndTime: 310, Targets: []string{"server-1", "server-4"}},
-		{Type: history.TypeFault, Action: "kill", Time: 200, EndTime: 400, Targets: []string{"server-2"}, QuorumLoss: true},
+		{Type: history.TypeFault, Action: "kill", Time: 200, EndTime: 400, Targets: []string{"server-2"}},
 		{
 			Type: history.TypeFault, Action: "kill", Time: 7e6 + 1, EndTime: 8e6, Targets: []string{"server-1", "server-2"},
-			QuorumLoss: true, NoQuorumGroups: []string{"group-1"},
+			NoQuorumGroups: []string{"group-1"},
 		},
-	}, records)
+	}, records[:3])
+}
+
+func TestLostMajorityCoversOnlyItsGroupsAndItsPeriod(t *testing.T) {
+	plan := workload.NewPlan(parseWorkload(t, `"servers": 9, "handsets": 300, "groups": {"count": 100, "min_size": 3},
+		"faults": [{"at_s": 1, "action": "kill"}, {"at_s": 2, "action": "kill", "duration_s": 2}]`))
+	var members []overlay.Member
+	for _, server := range plan.Servers {
+		members = append(members, overlay.Member{Name: server.Name, Site: workload.FormatSiteName(server.Site)})
+	}
+	placement, expected := overlay.PlaceRanges(members, 64), history.Record{Type: history.TypeQuorumLoss, Time: 2e6, EndTime: 7e6}
+	listReplicas := func(group workload.Group) (names []string) {
+		for _, server := range plan.Servers {
+			if slices.Contains(placement[wire.GroupID(group.Name).Range(64)], wire.ServerID(server.Name)) {
+				names = append(names, server.Name)
+			}
+		}
+		return names
+	}
+	targets := listReplicas(plan.Groups[0])
+	results := runResults{plan: plan, hosts: []*hostResult{{RangeCount: 64, Injections: []*supervisor.Injection{
+		{FaultIndex: 0, Targets: targets[:1], Start: 1e6},
+		{FaultIndex: 1, Targets: targets[1:2], Start: 2e6, End: 4e6},
+	}}}}
+	for _, group := range plan.Groups {
+		if replicas := listReplicas(group); slices.Contains(replicas, targets[0]) && slices.Contains(replicas, targets[1]) {
+			expected.Groups = append(expected.Groups, group.Name)
+		}
+	}
+	require.Less(t, len(expected.Groups), len(plan.Groups))
+	var records recordList
+	results.writeFaultRecords(&records)
+	require.Equal(t, recordList{expected}, records[2:])
 }
 
 func TestOneLateLoopInvalidatesTheRun(t *testing.T) {

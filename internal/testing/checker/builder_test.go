@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -52,6 +53,20 @@ func (b *historyBuilder) addPressedHold(start, end history.Time, name string, to
 	return b.addHold(start, end, name, token)
 }
 
+// addLongBurst adds 500 frames of handset a with token 1 from time zero, all of which b plays.
+func (b *historyBuilder) addLongBurst() {
+	b.addPressedHold(0, 10_000, "a", 1).FrameCount = 500
+	b.addRun("b", 0, 499)
+}
+
+// addPeriodicLoss adds the long burst, of which c loses the last lostCount frames of every period.
+func (b *historyBuilder) addPeriodicLoss(period, lostCount uint32) {
+	b.addLongBurst()
+	for first := uint32(0); first < 500; first += period {
+		b.addRun("c", first, min(first+period-lostCount, 500)-1)
+	}
+}
+
 // addBurst adds 200 frames of handset a with token 1 from time zero, all of which b plays.
 func (b *historyBuilder) addBurst() {
 	b.addPressedHold(0, 4000, "a", 1).FrameCount = 200
@@ -77,6 +92,36 @@ func (b *historyBuilder) addFault(start, end history.Time, action string) *histo
 	fault := b.addRecord(history.TypeFault, start, "")
 	fault.Action, fault.Targets, fault.EndTime = action, []string{"server"}, end*millisecond
 	return fault
+}
+
+// addQuorumLoss adds a period in which group may have no majority.
+func (b *historyBuilder) addQuorumLoss(start, end history.Time, group string) {
+	loss := b.addRecord(history.TypeQuorumLoss, start, "")
+	loss.Groups, loss.EndTime = []string{group}, end*millisecond
+}
+
+func (b *historyBuilder) addRestriction(start, end history.Time, action, name string) {
+	restriction := b.addRecord(history.TypeRestriction, start, name)
+	restriction.Action, restriction.EndTime = action, end*millisecond
+}
+
+// addAlarm raises an alarm of handset a. Each dispatcher sees it at its time, unless that is zero.
+func (b *historyBuilder) addAlarm(time history.Time, sequence uint64, seenTimes ...history.Time) {
+	b.addRecord(history.TypeAlarmRaised, time, "a").Sequence = sequence
+	for index, seenTime := range seenTimes {
+		dispatcher := fmt.Sprintf("dispatcher-%d", index)
+		b.addRecord(history.TypeOnline, -10_000, dispatcher).Dispatcher = dispatcher
+		if seenTime != 0 {
+			seen := b.addRecord(history.TypeAlarmSeen, seenTime, "a")
+			seen.Sequence, seen.Dispatcher = sequence, dispatcher
+		}
+	}
+}
+
+// addRecovery lets handset c obtain the burst.
+func (b *historyBuilder) addRecovery(time history.Time, frameCount int) {
+	recovered := b.addRecord(history.TypeRecovered, time, "c")
+	recovered.Token, recovered.FrameCount = 1, frameCount
 }
 
 // checkHistory checks the records in a shuffled order.

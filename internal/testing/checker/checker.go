@@ -1,4 +1,4 @@
-// Package checker judges a history against the promises P1 to P5 and computes the report figures
+// Package checker judges a history against the promises P1 to P8 and computes the report figures
 // that follow from it. docs/testing.md lists the rules.
 package checker
 
@@ -20,14 +20,19 @@ type Options struct {
 	Duration time.Duration
 	// LoadEnd, if not zero, excludes later grants and frames from the rates.
 	LoadEnd history.Time
+	// HasLosslessLinks means that only faults lose or delay packets, so no other frame may be lost.
+	HasLosslessLinks bool
 }
 
 // Checker is a history.Sink that indexes records for Check. It is not safe for concurrent use.
 type Checker struct {
-	handsets map[string]*handsetHistory
-	groups   map[string]*groupHistory
-	requests map[string]*request
-	faults   []*fault
+	handsets     map[string]*handsetHistory
+	groups       map[string]*groupHistory
+	requests     map[string]*request
+	faults       []*fault
+	restrictions []history.Record
+	// overload spans the requests that were refused as overloaded.
+	overload interval
 	endTime  history.Time
 }
 
@@ -37,6 +42,7 @@ func New() *Checker {
 		handsets: map[string]*handsetHistory{},
 		groups:   map[string]*groupHistory{},
 		requests: map[string]*request{},
+		overload: interval{never, -never},
 	}
 }
 
@@ -61,16 +67,20 @@ func (c *Checker) Check(options Options) (*Report, error) {
 		handset.buildIntervals()
 	}
 	run := &analysis{
-		clockError: history.ConvertDuration(options.ClockError),
-		endTime:    c.endTime,
-		loadEnd:    cmp.Or(options.LoadEnd, never),
-		faults:     newFaultIndex(c.faults, c.handsets),
-		report:     newReport(),
-		presses:    interval{never, -never},
+		clockError:       history.ConvertDuration(options.ClockError),
+		endTime:          c.endTime,
+		loadEnd:          cmp.Or(options.LoadEnd, never),
+		faults:           newFaultIndex(c.faults, c.handsets),
+		restrictions:     c.restrictions,
+		overload:         c.overload.extend(recoveryAllowance, recoveryAllowance),
+		hasLosslessLinks: options.HasLosslessLinks,
+		report:           newReport(),
+		presses:          interval{never, -never},
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.groups)) {
 		run.checkGroup(c.groups[name])
 	}
+	run.checkAlarms(c.handsets)
 	duration := options.Duration
 	if duration == 0 && run.presses.start < run.presses.end {
 		duration = time.Duration(run.presses.end-run.presses.start) * time.Microsecond
@@ -81,24 +91,28 @@ func (c *Checker) Check(options Options) (*Report, error) {
 
 // analysis is the state of one Check call.
 type analysis struct {
-	clockError history.Time
-	endTime    history.Time
-	loadEnd    history.Time
-	faults     *faultIndex
-	report     *Report
+	clockError       history.Time
+	endTime          history.Time
+	loadEnd          history.Time
+	faults           *faultIndex
+	restrictions     []history.Record
+	overload         interval
+	hasLosslessLinks bool
+	report           *Report
 	// presses spans all request records.
 	presses interval
 
 	total, standing, incident, faultWindows tally
+	alarmDelays                             histogram
 }
 
 func (a *analysis) checkGroup(group *groupHistory) {
 	group.sortRecords()
 	a.checkHolds(group)
 	a.checkQueueOrder(group)
-	a.checkResumption(group)
 	for _, request := range group.requests {
 		a.checkOutcome(request)
+		a.checkQueueProgress(request)
 		a.checkAnswer(request)
 		a.measureRequest(request)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ringtalk/internal/testing/history"
 )
@@ -11,19 +12,14 @@ import (
 // fault is an injected failure or planned change.
 type fault struct {
 	history.Record
-	// window is the period in which the fault counts as a cause.
+	// window is the period from the start of the fault until recoveryAllowance after its end.
 	window interval
 	// handsets are the targets that are handsets. A fault without any targets servers.
 	handsets []*handsetHistory
 }
 
 func newFault(record *history.Record) *fault {
-	created := &fault{Record: *record, window: interval{record.Time, max(record.Time, record.EndTime) + recoveryAllowance}}
-	created.QuorumLoss = record.QuorumLoss || len(record.NoQuorumGroups) > 0
-	if created.QuorumLoss && record.EndTime == 0 {
-		created.EndTime, created.window.end = never, never
-	}
-	return created
+	return &fault{Record: *record, window: interval{record.Time, max(record.Time, record.EndTime) + recoveryAllowance}}
 }
 
 func (f *fault) String() string {
@@ -35,6 +31,31 @@ func (f *fault) isPlanned() bool {
 	return f.Action == history.ActionAdd || f.Action == history.ActionDrain || f.Action == history.ActionRestart
 }
 
+func (f *fault) isServerFailure() bool { return len(f.handsets) == 0 && !f.isPlanned() }
+
+// isIntermittent reports whether the targets fail and recover repeatedly while the fault lasts.
+func (f *fault) isIntermittent() bool {
+	return f.Action == "stall" || f.Action == "degrade" || strings.HasPrefix(f.Action, "relay_")
+}
+
+// isCauseDuring reports whether the fault counts as a cause at some time in period. A server that
+// never returns does so without end, because an idle handset may notice its failure at any time.
+func (f *fault) isCauseDuring(period interval) bool {
+	return f.window.overlaps(period) || (f.isServerFailure() && f.EndTime == 0 && f.Time <= period.end)
+}
+
+// getLatestChange returns when, until limit, the targets last failed or recovered.
+func (f *fault) getLatestChange(limit history.Time) history.Time {
+	switch {
+	case f.EndTime != 0 && f.EndTime <= limit:
+		return f.EndTime
+	case f.isIntermittent():
+		return limit
+	default:
+		return f.Time
+	}
+}
+
 // canAffect reports whether the fault can be on the path from the talker of hold to listener.
 // A history does not name the servers or the relay of a path, so any of them may be.
 func (f *fault) canAffect(hold *request, listener *member) bool {
@@ -43,9 +64,9 @@ func (f *fault) canAffect(hold *request, listener *member) bool {
 	})
 }
 
-// faultIndex holds the faults in order of time, and two subsets that are searched more often.
+// faultIndex holds the faults in order of time. scheduled omits relay churn.
 type faultIndex struct {
-	all, scheduled, quorumLosses []*fault
+	all, scheduled []*fault
 }
 
 func newFaultIndex(faults []*fault, handsets map[string]*handsetHistory) *faultIndex {
@@ -59,9 +80,6 @@ func newFaultIndex(faults []*fault, handsets map[string]*handsetHistory) *faultI
 		}
 		if !fault.Churn {
 			index.scheduled = append(index.scheduled, fault)
-		}
-		if fault.QuorumLoss {
-			index.quorumLosses = append(index.quorumLosses, fault)
 		}
 	}
 	return index
@@ -77,15 +95,11 @@ func findLatest(faults []*fault, period interval) *fault {
 	return nil
 }
 
-func (i *faultIndex) mayLackQuorum(period interval) bool {
-	return findLatest(i.quorumLosses, period) != nil
-}
-
 // findCauses returns the faults that can have disturbed what listener heard of hold during period.
 func (i *faultIndex) findCauses(hold *request, listener *member, period interval) (planned, failures []*fault) {
 	for _, fault := range i.all {
 		switch {
-		case !fault.window.overlaps(period) || !fault.canAffect(hold, listener):
+		case !fault.isCauseDuring(period) || !fault.canAffect(hold, listener):
 		case fault.isPlanned():
 			planned = append(planned, fault)
 		default:
@@ -95,8 +109,20 @@ func (i *faultIndex) findCauses(hold *request, listener *member, period interval
 	return planned, failures
 }
 
-// mayBeDisconnected reports whether handset may have been out of contact with a majority of
-// replicas at some time in period.
-func (a *analysis) mayBeDisconnected(handset *handsetHistory, period interval) bool {
-	return handset.isOfflineDuring(interval{period.start - joinAllowance, period.end}) || a.faults.mayLackQuorum(period)
+// countRecentChanges returns the number of faults that satisfy isSelected and are in progress
+// during period, or ended less than electionAllowance before it.
+func (i *faultIndex) countRecentChanges(period interval, isSelected func(*fault) bool) int {
+	return countElements(i.scheduled, func(fault *fault) bool {
+		return isSelected(fault) && newInterval(&fault.Record).extend(0, electionAllowance).overlaps(period)
+	})
+}
+
+func countElements[T any](elements []T, predicate func(T) bool) int {
+	count := 0
+	for _, element := range elements {
+		if predicate(element) {
+			count++
+		}
+	}
+	return count
 }

@@ -53,7 +53,7 @@ func TestRefusedPressIsMissedByAllListeners(t *testing.T) {
 		expectedMisses int64
 	}{{"no_quorum", false, 2}, {"no_quorum", true, 0}, {"overloaded", false, 2}, {"queue_full", false, 0}} {
 		builder := newHistory()
-		builder.addFault(-100, 5000, "kill").QuorumLoss = testCase.quorumLoss
+		builder.addQuorumLoss(-100, 5000, selectValue(testCase.quorumLoss, "g", "other"))
 		builder.addRecord(history.TypeRequest, 0, "a")
 		builder.addRefusal(1500, testCase.reason)
 		assert.Equal(t, testCase.expectedMisses, builder.requireReport(t).MissedPairs, "%+v", testCase)
@@ -75,6 +75,63 @@ func TestLatenciesAreClassified(t *testing.T) {
 	assert.Equal(t, 600.0, report.EmergencyToGrant.Max)
 	assert.Equal(t, 250.0, report.JoinToAudio.Max)
 	assert.Equal(t, 150.0, report.FrameDelay.P50)
+}
+
+func TestExcusedFramesAreCountedByReason(t *testing.T) {
+	builder := newHistory()
+	builder.addLongBurst()
+	builder.addRun("c", 2, 99)
+	builder.addFault(2000, 2000, "kill")
+	builder.addRun("c", 130, 399)
+	builder.addQuorumLoss(8000, 0, "g")
+	report := builder.requireReport(t)
+	assert.Empty(t, report.ViolationSamples)
+	assert.Equal(t, map[string]int{"packet_loss": 2, "failure": 30, "quorum_loss": 100}, report.ExcusedFrames)
+	assert.Equal(t, 0.132, report.LostFrameRate)
+}
+
+func TestKilledTalkerIsNotInTheAdmittedRate(t *testing.T) {
+	builder := newHistory()
+	builder.addPressedHold(0, 4000, "a", 1).Reason = "offline"
+	builder.records[len(builder.records)-1].FrameCount = 200
+	builder.addRecord(history.TypeOffline, 4000, "a")
+	builder.addRun("b", 0, 190)
+	builder.addRun("c", 0, 199)
+	report := builder.requireReport(t)
+	assert.Empty(t, report.ViolationSamples)
+	assert.Equal(t, 0.5, report.MissedBurstRate)
+	assert.Zero(t, report.AdmittedMissedBurstRate)
+	assert.Zero(t, report.UnrecoveredPairs)
+}
+
+func TestAlarmFigures(t *testing.T) {
+	builder := newHistory()
+	builder.addAlarm(0, 1, 100, 0)
+	builder.addAlarm(200, 2, 400, 500)
+	builder.addAlarm(1000, 3, 1100, 0)
+	report := builder.requireReport(t)
+	assert.Equal(t, 1, report.LostAlarmCount)
+	assert.Equal(t, Distribution{200, 500, 500, 500, 5}, report.Alarm)
+}
+
+func TestMissedBurstIsUnrecoveredUntilItIsObtained(t *testing.T) {
+	builder := newHistory()
+	builder.addLossyBurst(5)
+	assert.EqualValues(t, 1, builder.requireReport(t).UnrecoveredPairs)
+	builder.addRecovery(4300, 200)
+	report := builder.requireReport(t)
+	assert.Equal(t, 300.0, report.CatchUp.Max)
+	assert.Zero(t, report.UnrecoveredPairs)
+}
+
+func TestCatchUpCountsFromWhenTheListenerIsOnline(t *testing.T) {
+	builder := newHistory()
+	builder.addBurst()
+	builder.addRecord(history.TypeOffline, 100, "c").Suspended = true
+	builder.addRecord(history.TypeOnline, 9000, "c")
+	assert.EqualValues(t, 1, builder.requireReport(t).UnrecoveredPairs)
+	builder.addRecovery(9300, 200)
+	assert.Equal(t, 300.0, builder.requireReport(t).CatchUp.Max)
 }
 
 func TestPercentilesUseNearestRank(t *testing.T) {

@@ -1,7 +1,10 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"sort"
 
 	"ringtalk/internal/testing/history"
 )
@@ -11,6 +14,8 @@ type gap struct {
 	hold *request
 	// lostCount frames from firstSequence were not played in time. A pause loses none.
 	firstSequence, lostCount int
+	// playedSequence is the last frame that was played before the gap, or -1.
+	playedSequence int
 	// duration is the time between the frames around the gap, and at least the lost audio.
 	duration history.Time
 }
@@ -22,15 +27,36 @@ func (g gap) String() string {
 
 func (g gap) getLostAudio() history.Time { return history.Time(g.lostCount) * frameDuration }
 
-func (g gap) getCapturePeriod() interval {
-	start := g.hold.getCaptureTime(g.firstSequence)
-	return interval{start, start + g.duration}
-}
-
 // getTransitPeriod returns the period in which a fault can have caused the gap.
 func (g gap) getTransitPeriod() interval {
-	capture := g.getCapturePeriod()
-	return interval{capture.start, capture.end + history.MaxFrameDelay}
+	end := g.hold.getLatestCaptureTime(g.firstSequence+g.lostCount) + g.duration - g.getLostAudio()
+	return interval{g.hold.getCaptureTime(g.firstSequence), end + history.MaxFrameDelay}
+}
+
+// appendPartsOutside appends the parts of the gap whose frames were certainly not captured during
+// period, and returns the number of its other frames.
+func (g gap) appendPartsOutside(parts []gap, period interval) (extended []gap, insideCount int) {
+	// A pause loses no frame, so it belongs to the frames on both of its sides.
+	first, count := g.firstSequence, g.lostCount
+	if count == 0 {
+		first, count = first-1, 2
+	}
+	start := first + sort.Search(count, func(offset int) bool { return g.hold.getLatestCaptureTime(first+offset) >= period.start })
+	end := first + sort.Search(count, func(offset int) bool { return g.hold.getCaptureTime(first+offset) > period.end })
+	if start >= end {
+		return append(parts, g), 0
+	}
+	if g.lostCount == 0 {
+		return parts, 0
+	}
+	for _, bounds := range [][2]int{{first, start}, {end, first + count}} {
+		part := g
+		part.firstSequence, part.lostCount = bounds[0], bounds[1]-bounds[0]
+		if part.duration = part.getLostAudio(); part.lostCount > 0 {
+			parts = append(parts, part)
+		}
+	}
+	return parts, end - start
 }
 
 // findGaps returns the gaps before, between and after the timely runs of one burst.
@@ -38,7 +64,7 @@ func (a *analysis) findGaps(hold *request, runs []playRun) []gap {
 	var gaps []gap
 	nextSequence, previousEnd := 0, never
 	addGap := func(endSequence int, pause history.Time) {
-		found := gap{hold: hold, firstSequence: nextSequence, lostCount: max(endSequence-nextSequence, 0)}
+		found := gap{hold: hold, firstSequence: nextSequence, playedSequence: nextSequence - 1, lostCount: max(endSequence-nextSequence, 0)}
 		if found.duration = max(pause, found.getLostAudio()); found.duration > 0 {
 			gaps = append(gaps, found)
 		}
@@ -53,32 +79,15 @@ func (a *analysis) findGaps(hold *request, runs []playRun) []gap {
 	return gaps
 }
 
-// checkGaps checks one listener's gaps in one group against the limits for failures (P3) and for
-// planned changes (P4). A gap that several failures can explain is divided evenly among them.
-func (a *analysis) checkGaps(listener *member, gaps []gap) {
-	lossByFailure := map[*fault]history.Time{}
+func countLostFrames(gaps []gap) int {
+	total := 0
 	for _, gap := range gaps {
-		period := gap.getTransitPeriod()
-		if gap.hold.handset.isOfflineDuring(interval{gap.hold.grantTime - joinAllowance, period.end}) {
-			continue
-		}
-		planned, failures := a.faults.findCauses(gap.hold, listener, period)
-		a.measureGap(gap, len(planned) > 0, len(failures) > 0)
-		if a.faults.mayLackQuorum(period) {
-			continue
-		}
-		for _, failure := range failures {
-			previousLoss := lossByFailure[failure]
-			lossByFailure[failure] += gap.getLostAudio() / history.Time(len(failures))
-			if previousLoss <= maxFailureLoss && lossByFailure[failure] > maxFailureLoss {
-				a.addViolation(ruleAudioLoss, period.start, "the %v cost handset %s %v of audio, ending with %v",
-					failure, listener.handset.name, lossByFailure[failure], gap)
-			}
-		}
-		if len(failures) == 0 && len(planned) > 0 && gap.duration > maxPlannedGap {
-			a.addViolation(rulePlannedGap, period.start, "handset %s had %v during the %v", listener.handset.name, gap, planned[0])
-		} else if len(failures) == 0 && gap.getLostAudio() > maxFailureLoss {
-			a.addViolation(ruleAudioLoss, period.start, "handset %s had %v without any fault", listener.handset.name, gap)
-		}
+		total += gap.lostCount
 	}
+	return total
+}
+
+// findLargestGap returns the gap that lost the most frames. gaps must not be empty.
+func findLargestGap(gaps []gap) gap {
+	return slices.MaxFunc(gaps, func(a, b gap) int { return cmp.Compare(a.lostCount, b.lostCount) })
 }

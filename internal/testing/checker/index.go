@@ -5,16 +5,19 @@ import (
 	"maps"
 	"slices"
 
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/testing/history"
 )
 
-// handsetHistory is when one handset was offline.
+// handsetHistory is when one handset was offline, and its alarms.
 type handsetHistory struct {
 	name        string
 	transitions []transition
 	offline     []interval
 	// resets are the instants at which the handset lost its state.
-	resets []interval
+	resets       []interval
+	isDispatcher bool
+	alarms       alarmHistory
 }
 
 func (h *handsetHistory) buildIntervals() { h.offline = pairTransitions(h.transitions) }
@@ -25,9 +28,12 @@ func (h *handsetHistory) isOfflineDuring(period interval) bool {
 
 // groupHistory is everything recorded about one group.
 type groupHistory struct {
-	name       string
-	isIncident bool
-	members    map[*handsetHistory]*member
+	name         string
+	isIncident   bool
+	maxBurst     history.Time
+	queueLimit   int
+	quorumLosses []quorumLoss
+	members      map[*handsetHistory]*member
 	// sortRecords orders sortedMembers by name, requests by press, and holds by grant.
 	sortedMembers []*member
 	requests      []*request
@@ -43,6 +49,10 @@ type member struct {
 	// runs is ordered by token and then by time.
 	runs      []playRun
 	usesRelay bool
+	// removals are the periods in which an operator may have removed the member.
+	removals            []interval
+	recoveries          []recovery
+	fetchesMissedBursts bool
 }
 
 // playRun is a play record. It holds no pointer, because a history has millions.
@@ -73,17 +83,32 @@ func (c *Checker) Add(record *history.Record) {
 	case history.TypeJoin, history.TypeLeave:
 		listener := c.getMember(record)
 		listener.transitions = append(listener.transitions, transition{record.Time, record.Type == history.TypeJoin})
+		listener.fetchesMissedBursts = listener.fetchesMissedBursts || record.CatchUp
 		if record.Incident {
 			c.getGroup(record.Group).isIncident = true
 		}
 	case history.TypeOffline, history.TypeOnline:
 		handset, isOffline := c.getHandset(record.Handset), record.Type == history.TypeOffline
 		handset.transitions = append(handset.transitions, transition{record.Time, isOffline})
+		handset.isDispatcher = handset.isDispatcher || record.Dispatcher != ""
 		if isOffline && !record.Suspended {
 			handset.resets = append(handset.resets, interval{record.Time, record.Time})
 		}
 	case history.TypeFault:
 		c.faults = append(c.faults, newFault(record))
+		c.addQuorumLoss(record, record.NoQuorumGroups, true)
+	case history.TypeQuorumLoss:
+		c.addQuorumLoss(record, record.Groups, record.Certain)
+	case history.TypeRestriction:
+		c.restrictions = append(c.restrictions, *record)
+	case history.TypeGroupLimits:
+		group := c.getGroup(record.Group)
+		group.maxBurst, group.queueLimit = cmp.Or(record.MaxBurst, group.maxBurst), cmp.Or(record.QueueLimit, group.queueLimit)
+	case history.TypeRecovered:
+		listener := c.getMember(record)
+		listener.recoveries = append(listener.recoveries, recovery{record.Time, record.Token, record.FrameCount})
+	case history.TypeAlarmRaised, history.TypeAlarmSeen:
+		c.addAlarmRecord(record)
 	case history.TypeRequest, history.TypeQueued, history.TypeCancel, history.TypeRefused, history.TypeGranted, history.TypeFloorEnd:
 		c.addRequestRecord(record)
 	}
@@ -95,7 +120,10 @@ func (c *Checker) getHandset(name string) *handsetHistory {
 
 func (c *Checker) getGroup(name string) *groupHistory {
 	return getOrCreate(c.groups, name, func() *groupHistory {
-		return &groupHistory{name: name, members: map[*handsetHistory]*member{}, holdsByToken: map[uint64]*request{}}
+		return &groupHistory{
+			name: name, maxBurst: history.ConvertDuration(directory.DefaultMaxBurst), queueLimit: directory.DefaultQueueLimit,
+			members: map[*handsetHistory]*member{}, holdsByToken: map[uint64]*request{},
+		}
 	})
 }
 
@@ -163,5 +191,6 @@ func (m *member) findRuns(token uint64) []playRun {
 // capture until the last frame of capture is due.
 func (m *member) isExpectedToHear(capture interval) bool {
 	period := interval{capture.start - joinAllowance, capture.end + history.MaxFrameDelay}
-	return slices.ContainsFunc(m.memberships, period.isWithin) && !m.handset.isOfflineDuring(period)
+	return slices.ContainsFunc(m.memberships, period.isWithin) && !m.handset.isOfflineDuring(period) &&
+		!slices.ContainsFunc(m.removals, period.overlaps)
 }

@@ -10,6 +10,29 @@ import (
 // interval is a closed time interval.
 type interval struct{ start, end history.Time }
 
+// newInterval returns the period of a record whose EndTime is zero if it does not end.
+func newInterval(record *history.Record) interval {
+	return interval{record.Time, cmp.Or(record.EndTime, never)}
+}
+
+func (i interval) extend(before, after history.Time) interval {
+	return interval{i.start - before, i.end + after}
+}
+
+func (i interval) measureOverlap(other interval) history.Time {
+	return max(min(i.end, other.end)-max(i.start, other.start), 0)
+}
+
+// findFreePeriod returns the first period of the given length from start that overlaps no obstacle.
+func findFreePeriod(obstacles []interval, start, length history.Time) interval {
+	for _, obstacle := range slices.SortedFunc(slices.Values(obstacles), func(a, b interval) int { return cmp.Compare(a.start, b.start) }) {
+		if obstacle.overlaps(interval{start, start + length}) {
+			start = obstacle.end
+		}
+	}
+	return interval{start, start + length}
+}
+
 func (i interval) overlaps(other interval) bool { return i.start <= other.end && other.start <= i.end }
 
 func (i interval) isWithin(other interval) bool { return other.start <= i.start && i.end <= other.end }

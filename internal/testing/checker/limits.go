@@ -24,6 +24,10 @@ const (
 	answerTimeout = 2 * second
 	// joinAllowance is how long after joining or coming online a member is expected to hear bursts.
 	joinAllowance = second
+	// maxRemovalDelay is how long a removed member may still listen and talk.
+	maxRemovalDelay = 5 * second
+	// maxAlarmDelay is the 1 s of P6, and another for the alarm to reach a server.
+	maxAlarmDelay = 2 * second
 	// minPlayedPercent is the share of a burst's frames below which a listener has missed it.
 	minPlayedPercent = 99
 )
@@ -32,6 +36,17 @@ const (
 const (
 	// recoveryAllowance is how long after its end a fault still counts as a cause.
 	recoveryAllowance = 5 * second
+	// electionAllowance is how long replicas may need to serve again once a majority is connected.
+	electionAllowance = 2 * second
+	// maxPacketLoss is the audio that one burst may lose without a failure. Random packet loss can
+	// defeat any number of copies, so the limit cannot be zero; it is that of a planned change.
+	maxPacketLoss = maxPlannedGap
+	// minLeaseOutage is the shortest disconnection, allowances included, that may end a lease.
+	minLeaseOutage = 1500 * millisecond
+	// maxBurstExcess is how far a handset that does not stop by itself may exceed the maximum burst.
+	maxBurstExcess = 5 * second
+	// maxCancellationDelay is how long a request may stay queued after its handset has given it up.
+	maxCancellationDelay = 60 * second
 	// minUnansweredWait is how long a user must have waited before a cancelled press that has no
 	// acknowledgement counts as unanswered.
 	minUnansweredWait = second

@@ -44,7 +44,7 @@ func (a *analysis) isMissedPress(request *request) bool {
 	wait := interval{request.pressTime, min(request.refusalTime, request.cancelTime, a.endTime)}
 	switch {
 	case request.grantTime != never, request.refusalReason == handset.ReasonQueueFull,
-		request.handset.isOfflineDuring(wait), a.faults.mayLackQuorum(wait):
+		request.handset.isOfflineDuring(wait), request.group.mayLackQuorum(wait), a.mayBeRestricted(request):
 		return false
 	case request.refusalReason == handset.ReasonCancelled:
 		return request.queueTime == never && wait.end-wait.start >= minUnansweredWait
@@ -112,30 +112,41 @@ func (a *analysis) measureRuns(hold *request, listener *member, runs []playRun) 
 	}
 }
 
+// isMissedWith reports whether a listener that had gaps has missed the burst.
+func (r *request) isMissedWith(gaps []gap) bool {
+	return (r.frameCount-countLostFrames(gaps))*100 < r.frameCount*minPlayedPercent
+}
+
 // measurePair measures a burst at a listener that is expected to hear all of it.
 func (a *analysis) measurePair(hold *request, listener *member, runs []playRun, gaps []gap) {
-	lostCount := 0
-	for _, gap := range gaps {
-		lostCount += gap.lostCount
-	}
+	lostCount := countLostFrames(gaps)
 	hold.tallies.addCount(counterExpectedPairs, 1)
 	hold.tallies.addCount(counterExpectedFrames, hold.frameCount)
 	hold.tallies.addCount(counterLostFrames, lostCount)
 	if hold.wonIdleFloor && len(runs) > 0 && runs[0].firstSequence == 0 {
 		hold.tallies.addSample(latencyPressToEar, runs[0].start-hold.pressTime, 1)
 	}
-	if (hold.frameCount-lostCount)*100 < hold.frameCount*minPlayedPercent {
+	isMissed := hold.isMissedWith(gaps)
+	if hold.endReason != handset.ReasonOffline {
+		hold.tallies.addCount(counterAdmittedPairs, 1)
+		if isMissed {
+			hold.tallies.addCount(counterMissedAdmittedPairs, 1)
+		}
+	}
+	if isMissed {
 		a.addMiss(hold, listener, classifyLoss(gaps), gaps)
 	}
 }
 
-// measureGap attributes a gap to a failure if one can explain it, and else to a planned change.
-func (a *analysis) measureGap(gap gap, hasPlannedCause, hasFailureCause bool) {
+// measureGap attributes a gap to a failure if its window contains it, and else to a planned change.
+func (a *analysis) measureGap(gap gap, listener *member) {
+	period := gap.getTransitPeriod()
+	planned, failures := a.faults.findCauses(gap.hold, listener, period)
 	for _, section := range gap.hold.tallies {
 		maxGap, lostFrames := &section.maxGap.NoFault, &section.lostFrames.NoFault
-		if hasFailureCause {
+		if findLatest(failures, period) != nil {
 			maxGap, lostFrames = &section.maxGap.Failure, &section.lostFrames.Failure
-		} else if hasPlannedCause {
+		} else if len(planned) > 0 {
 			maxGap, lostFrames = &section.maxGap.Planned, &section.lostFrames.Planned
 		}
 		*maxGap = max(*maxGap, convertToMilliseconds(gap.duration))

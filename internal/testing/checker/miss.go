@@ -3,7 +3,6 @@ package checker
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"ringtalk/internal/testing/history"
 )
@@ -35,7 +34,7 @@ func (m Miss) String() string {
 
 // classifyLoss names the part of the burst that contains the largest of gaps.
 func classifyLoss(gaps []gap) string {
-	largest := slices.MaxFunc(gaps, func(a, b gap) int { return cmp.Compare(a.lostCount, b.lostCount) })
+	largest := findLargestGap(gaps)
 	switch frameCount := largest.hold.frameCount; {
 	case largest.lostCount == frameCount:
 		return "lost_all"

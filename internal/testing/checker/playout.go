@@ -3,24 +3,8 @@ package checker
 import (
 	"slices"
 
-	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
 )
-
-// checkHoldEnd checks that no failure ended the call of a connected talker (P3).
-func (a *analysis) checkHoldEnd(hold *request) {
-	if hold.endTime == never {
-		return
-	}
-	switch hold.endReason {
-	case handset.ReasonReleased, handset.ReasonPreempted, handset.ReasonRevoked, handset.ReasonMaxBurst:
-	default:
-		if !a.mayBeDisconnected(hold.handset, interval{hold.endTime - silentHolderTimeout, hold.endTime + millisecond}) {
-			a.addViolation(ruleCallEnded, hold.endTime, "%v lost token %d with reason %q although the talker was online and a majority was reachable",
-				hold, hold.token, hold.endReason)
-		}
-	}
-}
 
 // checkListener checks and measures everything that listener played, or should have played, in group.
 func (a *analysis) checkListener(group *groupHistory, listener *member) {
@@ -32,24 +16,28 @@ func (a *analysis) checkListener(group *groupHistory, listener *member) {
 			a.checkRunOrder(group, listener, &listener.runs[index-1], run)
 		}
 	}
-	var gaps []gap
+	a.checkExclusions(group, listener)
+	a.checkRecoveries(group, listener)
+	listener.removals = a.listRestrictions(listener.handset, group, history.ActionRemove, history.ActionExclude)
+	account := lossAccount{analysis: a, listener: listener, lastPlayed: -never}
 	for _, hold := range group.holds {
 		if hold.handset == listener.handset {
 			continue
 		}
-		runs := listener.findRuns(hold.token)
+		runs, capture := listener.findRuns(hold.token), interval{hold.captureTime, hold.endTime}
 		a.measureRuns(hold, listener, runs)
-		if hold.frameCount > 0 && listener.isExpectedToHear(interval{hold.grantTime, hold.endTime}) {
-			burstGaps := a.findGaps(hold, runs)
-			a.measurePair(hold, listener, runs, burstGaps)
-			gaps = append(gaps, burstGaps...)
-		} else if len(runs) > 0 { // The promises still cover the part for which the listener was connected.
-			gaps = append(gaps, slices.DeleteFunc(a.findGaps(hold, runs), func(candidate gap) bool {
-				return !listener.isExpectedToHear(candidate.getCapturePeriod())
-			})...)
+		if hold.frameCount == 0 || !slices.ContainsFunc(listener.memberships, capture.overlaps) {
+			continue
 		}
+		gaps := a.findGaps(hold, runs)
+		if listener.isExpectedToHear(capture) {
+			a.measurePair(hold, listener, runs, gaps)
+		}
+		if hold.isMissedWith(gaps) && slices.ContainsFunc(listener.memberships, capture.extend(joinAllowance, 0).isWithin) {
+			a.checkCatchUp(hold, listener)
+		}
+		account.checkBurst(hold, runs, gaps)
 	}
-	a.checkGaps(listener, gaps)
 }
 
 // checkRunFrames checks that the frames of run are timely and are those that the talker sent (P3).

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/history"
 )
 
 // checkOutcome checks that a request has at most one outcome, that an acknowledged request has one,
@@ -15,9 +16,8 @@ func (a *analysis) checkOutcome(request *request) {
 	case request.outcomeCount == 0 && request.queueTime != never && a.canReceiveOutcome(request):
 		a.addViolation(ruleLostRequest, request.queueTime, "%v was acknowledged, but neither granted nor refused by the end of the history at %v",
 			request, a.endTime)
-	case request.refusalTime != never && !a.isRefusalPermitted(request):
-		a.addViolation(ruleRefusalReason, request.refusalTime, "%v (pressed at %v, acknowledged: %t) was refused with reason %q, which nothing in the history permits",
-			request, request.pressTime, request.queueTime != never, request.refusalReason)
+	case request.refusalTime != never:
+		a.checkRefusal(request)
 	}
 }
 
@@ -27,24 +27,34 @@ func (a *analysis) canReceiveOutcome(request *request) bool {
 		!request.handset.isOfflineDuring(interval{a.endTime + 1, never})
 }
 
-func (a *analysis) isRefusalPermitted(request *request) bool {
-	wait := interval{request.pressTime, request.refusalTime}
-	switch request.refusalReason {
-	case handset.ReasonQueueFull, handset.ReasonReceiveOnly, handset.ReasonNotMember, handset.ReasonNoSuchGroup,
-		handset.ReasonRevoked, handset.ReasonPreempted:
-		return true
-	case handset.ReasonNoQuorum, handset.ReasonOverloaded:
-		return request.queueTime == never
-	case handset.ReasonCancelled:
-		requester := request.group.members[request.handset]
-		hasLeft := requester != nil && !slices.ContainsFunc(requester.memberships, interval{wait.start, wait.end + 1}.isWithin)
-		return request.cancelTime <= request.refusalTime || hasLeft
-	case handset.ReasonOffline:
-		return request.handset.isOfflineDuring(wait)
-	case handset.ReasonLeaseExpired, handset.ReasonMaxBurst: // The grant ended before it reached the handset.
-		return a.mayBeDisconnected(request.handset, wait)
-	default:
-		return false
+// checkQueueProgress checks that the floor does not stay idle while an acknowledged request waits (P2).
+func (a *analysis) checkQueueProgress(waiting *request) {
+	wait := interval{waiting.queueTime, min(waiting.getOutcomeTime(), waiting.cancelTime)}
+	if waiting.queueTime == never || wait.end == never || wait.end-wait.start <= silentHolderTimeout {
+		return
+	}
+	idleSince := wait.start
+	for _, hold := range waiting.group.holds {
+		if hold.grantTime >= wait.end {
+			break
+		}
+		a.checkIdlePeriod(waiting, interval{idleSince, hold.grantTime})
+		idleSince = max(idleSince, hold.endTime)
+	}
+	a.checkIdlePeriod(waiting, interval{idleSince, wait.end})
+}
+
+// checkIdlePeriod allows one lease for the previous holder, one for each new controller, and one
+// for each request that was granted while its handset was unreachable.
+func (a *analysis) checkIdlePeriod(waiting *request, idle interval) {
+	if idle.end-idle.start <= silentHolderTimeout || a.mayBeDisconnected(waiting, idle) || a.overload.overlaps(idle) {
+		return
+	}
+	leaseCount := 1 + a.faults.countRecentChanges(idle, isServerFault) + a.countWaiting(waiting, idle, func(other *request) bool {
+		return a.mayBeDisconnected(other, interval{other.pressTime, idle.end}) || a.mayBeRestricted(other)
+	})
+	if idle.end-idle.start > history.Time(leaseCount)*silentHolderTimeout {
+		a.addViolation(ruleIdleFloor, idle.start, "%v waited for %v while nobody held the floor", waiting, idle.end-idle.start)
 	}
 }
 
@@ -61,8 +71,9 @@ func (a *analysis) checkQueueOrder(group *groupHistory) {
 		})
 		for _, other := range waiting {
 			// The turn of a disconnected requester can pass without a record.
-			mayHaveExpired := other.grantTime == never && a.mayBeDisconnected(other.handset, interval{other.pressTime, hold.grantTime})
-			if !mayHaveExpired && other.refusalReason != handset.ReasonPreempted && a.isAhead(other, hold, group.getPreviousHold(index)) {
+			mayHaveExpired := other.grantTime == never && a.mayBeDisconnected(other, interval{other.pressTime, hold.grantTime})
+			mayHaveLostTurn := mayHaveExpired || other.refusalReason == handset.ReasonPreempted
+			if !mayHaveLostTurn && a.isAhead(other, hold, group.getPreviousHold(index)) && !a.mayBeRestricted(other, history.ActionRevokeHold) {
 				a.addViolation(ruleQueueOrder, hold.grantTime, "%v (priority %d, pressed at %v) was granted before request %s (priority %d, acknowledged at %v)",
 					hold, hold.priority, hold.pressTime, other.id, other.priority, other.queueTime)
 			}

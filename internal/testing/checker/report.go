@@ -10,10 +10,17 @@ import (
 
 // Report is the verdict on a history and the figures that follow from it.
 type Report struct {
-	// Violations maps each of "P1" to "P5" to a count.
+	// Violations maps each of "P1" to "P8", and "other" if it has any, to a count.
 	Violations       map[string]int `json:"violations"`
 	ViolationsByRule map[string]int `json:"violations_by_rule,omitempty"`
 	ViolationSamples []Violation    `json:"violation_samples,omitempty"`
+	// ExcusedFrames counts the lost listener-frames that are no violation, by their excuse.
+	ExcusedFrames map[string]int `json:"excused_frames"`
+
+	// LostAlarmCount counts the alarms that some dispatcher never saw. Alarm has a sample per dispatcher.
+	AlarmCount     int          `json:"alarm_count"`
+	LostAlarmCount int          `json:"lost_alarm_count"`
+	Alarm          Distribution `json:"alarm_ms"`
 
 	Figures
 	// RelayShare is the share of the incident groups' listener-frames that relays delivered.
@@ -43,6 +50,11 @@ type Figures struct {
 	MissedBurstRate float64 `json:"missed_burst_rate"`
 	ExpectedPairs   int64   `json:"expected_pairs"`
 	MissedPairs     int64   `json:"missed_pairs"`
+	// AdmittedMissedBurstRate covers only granted bursts whose talker was not killed.
+	AdmittedMissedBurstRate float64 `json:"admitted_missed_burst_rate"`
+	// UnrecoveredPairs counts the missed pairs that the listener never obtained, unless it or the talker departed.
+	UnrecoveredPairs int64        `json:"unrecovered_pairs"`
+	CatchUp          Distribution `json:"catch_up_ms"`
 
 	PressToEar       Distribution         `json:"press_to_ear_ms"`
 	PressToGrant     Distribution         `json:"press_to_grant_ms"`
@@ -53,8 +65,9 @@ type Figures struct {
 	MaxGap           ByFaultKind[float64] `json:"max_gap_ms"`
 
 	// ExpectedFrames and LostFrames cover the expected pairs.
-	ExpectedFrames int64 `json:"expected_frames"`
-	LostFrames     int64 `json:"lost_frames"`
+	ExpectedFrames int64   `json:"expected_frames"`
+	LostFrames     int64   `json:"lost_frames"`
+	LostFrameRate  float64 `json:"lost_frame_rate"`
 	// LostFramesByFault covers the frames for which both talker and listener were online.
 	LostFramesByFault       ByFaultKind[int64] `json:"lost_frames_by_fault"`
 	ListenerFrames          int64              `json:"listener_frames"`
@@ -76,7 +89,8 @@ type ByFaultKind[T any] struct {
 
 func newReport() *Report {
 	return &Report{
-		Violations:       map[string]int{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0},
+		Violations:       map[string]int{"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0, "P6": 0, "P7": 0, "P8": 0},
+		ExcusedFrames:    map[string]int{},
 		ViolationsByRule: map[string]int{},
 		MissesByCause:    map[string]int{},
 	}
@@ -94,6 +108,7 @@ func (r *Report) CountViolations() int {
 func (a *analysis) finishReport(duration time.Duration) {
 	report := a.report
 	report.Figures = a.total.computeFigures(duration)
+	report.Alarm = a.alarmDelays.computeDistribution()
 	report.Standing = a.standing.computeFigures(duration)
 	report.Incident = a.incident.computeFigures(duration)
 	periods, length := a.mergeFaultWindows()

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +19,8 @@ type request struct {
 	priority int
 
 	pressTime, queueTime, cancelTime, refusalTime, grantTime, endTime history.Time
+	// captureTime is that of frame 0.
+	captureTime history.Time
 	// pressCount counts request records; outcomeCount counts granted and refused records.
 	pressCount, outcomeCount int
 	refusalReason, endReason handset.Reason
@@ -42,9 +45,34 @@ func (r *request) getAnswerTime() history.Time { return min(r.queueTime, r.getOu
 
 func (r *request) getOutcomeTime() history.Time { return min(r.grantTime, r.refusalTime) }
 
+func (r *request) isEmergency() bool { return r.priority >= int(handset.PriorityEmergency) }
+
+// getQueuePeriod returns when the request may have been in the controller's queue. The handset
+// decides on some refusals alone, and then cancels the request.
+func (r *request) getQueuePeriod() interval {
+	period := interval{r.pressTime, r.getOutcomeTime()}
+	switch r.refusalReason {
+	case handset.ReasonNoQuorum, handset.ReasonOffline:
+		period.end += maxCancellationDelay
+	case handset.ReasonCancelled:
+		period.end += silentHolderTimeout
+	}
+	return period
+}
+
 // getCaptureTime returns when frame sequence was captured, if the talker was not paused.
 func (r *request) getCaptureTime(sequence int) history.Time {
-	return r.grantTime + history.Time(sequence)*frameDuration
+	return r.captureTime + history.Time(sequence)*frameDuration
+}
+
+// getLatestCaptureTime bounds when frame sequence was captured. Once the talker has been offline,
+// it may have been paused for all of the time that its frames do not account for.
+func (r *request) getLatestCaptureTime(sequence int) history.Time {
+	earliest := r.getCaptureTime(sequence)
+	if r.endTime == never || !r.handset.isOfflineDuring(interval{r.captureTime, earliest}) {
+		return earliest
+	}
+	return earliest + max(r.endTime-r.getCaptureTime(r.frameCount), 0)
 }
 
 func (c *Checker) addRequestRecord(record *history.Record) {
@@ -65,7 +93,7 @@ func (c *Checker) addRequestRecord(record *history.Record) {
 		entry.refusalTime, entry.refusalReason = record.Time, handset.Reason(record.Reason)
 	case history.TypeGranted:
 		entry.outcomeCount++
-		entry.grantTime, entry.token = record.Time, record.Token
+		entry.grantTime, entry.token, entry.captureTime = record.Time, record.Token, cmp.Or(record.CaptureTime, record.Time)
 	case history.TypeFloorEnd:
 		entry.endTime, entry.endReason, entry.frameCount = record.Time, handset.Reason(record.Reason), record.FrameCount
 	}
@@ -82,6 +110,12 @@ func (c *Checker) linkRequests() error {
 			return fmt.Errorf("invalid history: request %q has a floor_end record without an earlier granted record", id)
 		}
 		entry.group.requests = append(entry.group.requests, entry)
+		if entry.isEmergency() {
+			entry.handset.alarms.pressCount++
+		}
+		if entry.refusalReason == handset.ReasonOverloaded {
+			c.overload = interval{min(c.overload.start, entry.pressTime), max(c.overload.end, entry.refusalTime)}
+		}
 	}
 	return nil
 }

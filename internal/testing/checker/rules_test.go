@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,12 +18,16 @@ func selectValue[T any](violates bool, violating, permitted T) T {
 	return permitted
 }
 
-// ruleCases build two histories each, which differ only in the value that decides the rule.
-var ruleCases = []struct {
+// ruleCase builds two histories, which differ only in the value that decides the rule.
+type ruleCase struct {
 	name     string
 	expected rule
 	build    func(b *historyBuilder, violates bool)
-}{
+}
+
+var ruleCases = slices.Concat(floorCases, lossCases, reasonCases, serviceCases)
+
+var floorCases = []ruleCase{
 	{"holds overlap", ruleOverlappingHolds, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 1000, "a", 1)
 		b.addPressedHold(selectValue[history.Time](violates, 999, 1000), 2000, "b", 2)
@@ -36,8 +41,11 @@ var ruleCases = []struct {
 		b.addPressedHold(selectValue[history.Time](violates, 4130, 4131), 5000, "b", 2)
 	}},
 	{"token was never granted", ruleUngrantedToken, func(b *historyBuilder, violates bool) {
-		b.addPressedHold(0, 20, "a", selectValue[uint64](violates, 2, 1)).FrameCount = 1
+		b.addPressedHold(0, 20, "a", 1).FrameCount = 1
 		b.addRun("b", 0, 0)
+		if b.addRun("c", 0, 0); violates {
+			b.addRun("c", 1, 1).Token = 2
+		}
 	}},
 	{"acknowledged request has no outcome", ruleLostRequest, func(b *historyBuilder, violates bool) {
 		b.addQueuedPress(0, "a", 1)
@@ -49,19 +57,6 @@ var ruleCases = []struct {
 		if violates {
 			b.addRefusal(-50, "no_quorum")
 		}
-	}},
-	{"acknowledged request ends with no_quorum", ruleRefusalReason, func(b *historyBuilder, violates bool) {
-		b.addQueuedPress(0, "a", 1)
-		b.addRefusal(500, selectValue(violates, "no_quorum", "not_member"))
-	}},
-	{"cancelled without a cancel", ruleRefusalReason, func(b *historyBuilder, violates bool) {
-		b.addQueuedPress(0, "a", 1)
-		b.addRecord(history.TypeCancel, selectValue[history.Time](violates, 600, 400), "a")
-		b.addRefusal(500, "cancelled")
-	}},
-	{"reason is not enumerated", ruleRefusalReason, func(b *historyBuilder, violates bool) {
-		b.addRecord(history.TypeRequest, 0, "a")
-		b.addRefusal(500, selectValue(violates, "handoff", "queue_full"))
 	}},
 	{"later request overtakes", ruleQueueOrder, func(b *historyBuilder, violates bool) {
 		b.addQueuedPress(0, "a", 1)
@@ -75,6 +70,11 @@ var ruleCases = []struct {
 		b.addQueuedPress(selectValue[history.Time](violates, 800, 1100), "a", 2)
 		b.addHold(1400, 2000, "b", 2)
 		b.addHold(3000, 4000, "a", 3)
+	}},
+	{"floor stays idle", ruleIdleFloor, func(b *historyBuilder, violates bool) {
+		b.addPressedHold(0, 1000, "b", 1)
+		b.addQueuedPress(100, "a", 1)
+		b.addHold(selectValue[history.Time](violates, 5001, 5000), 6000, "a", 2)
 	}},
 	{"frame repeats", ruleFrameOrder, func(b *historyBuilder, violates bool) {
 		b.addBurst()
@@ -110,28 +110,12 @@ var ruleCases = []struct {
 		b.addBurst()
 		b.addRun("c", 0, selectValue[uint32](violates, 200, 199))
 	}},
-	{"audio is lost without a fault", ruleAudioLoss, func(b *historyBuilder, violates bool) {
-		b.addLossyBurst(selectValue[uint32](violates, 51, 50))
-	}},
-	{"gaps of one failure add up", ruleAudioLoss, func(b *historyBuilder, violates bool) {
-		b.addBurst()
-		b.addFault(0, 0, "kill")
-		b.addRun("c", 30, 99)
-		b.addRun("c", selectValue[uint32](violates, 121, 120), 199)
-	}},
-	{"loss before the listener leaves", ruleAudioLoss, func(b *historyBuilder, violates bool) {
-		b.addLossyBurst(60)
-		b.addRecord(history.TypeLeave, selectValue[history.Time](violates, 3900, 1000), "c")
-	}},
-	{"crash ends the call", ruleCallEnded, func(b *historyBuilder, violates bool) {
-		b.addPressedHold(0, 4000, "a", 1).Reason = "lease_expired"
-		b.addFault(1000, 9000, "kill").QuorumLoss = !violates
-	}},
 	{"drain causes a gap", rulePlannedGap, func(b *historyBuilder, violates bool) {
 		b.addLossyBurst(selectValue[uint32](violates, 10, 9))
 		b.addFault(900, 2000, "drain")
 	}},
 	{"no_quorum is late", ruleLateAnswer, func(b *historyBuilder, violates bool) {
+		b.addQuorumLoss(0, 0, "g")
 		b.addRecord(history.TypeRequest, 0, "a")
 		b.addRefusal(selectValue[history.Time](violates, 2001, 2000), "no_quorum")
 	}},
@@ -140,7 +124,7 @@ var ruleCases = []struct {
 		b.addPressedHold(0, 1000, "a", 1)
 	}},
 	{"service does not resume", ruleNoResumption, func(b *historyBuilder, violates bool) {
-		b.addFault(0, selectValue[history.Time](violates, 1000, 9000), "kill").QuorumLoss = true
+		b.addQuorumLoss(0, selectValue[history.Time](violates, 5999, 6000), "g")
 		b.addRecord(history.TypeRequest, 8000, "a")
 		b.addRefusal(9500, "no_quorum")
 	}},

@@ -31,6 +31,7 @@ func (r *Report) FormatSummary() string {
 	for _, violation := range r.ViolationSamples {
 		fmt.Fprintf(&summary, "  %v\n", violation)
 	}
+	addLine("excused frames", "%s", FormatCounts(r.ExcusedFrames))
 	addMissRate("missed bursts", &r.Figures)
 	addMissRate("  standing groups", &r.Standing)
 	addMissRate("  incident groups", &r.Incident)
@@ -45,6 +46,14 @@ func (r *Report) FormatSummary() string {
 	addDistribution("emergency to grant", r.EmergencyToGrant)
 	addDistribution("join to audio", r.JoinToAudio)
 	addDistribution("frame delay", r.FrameDelay)
+	addDistribution("catch-up", r.CatchUp)
+	if r.CatchUp.Count > 0 {
+		addLine("  unrecovered", "%d pairs", r.UnrecoveredPairs)
+	}
+	addDistribution("alarm", r.Alarm)
+	if r.AlarmCount > 0 {
+		addLine("  lost", "%d of %d", r.LostAlarmCount, r.AlarmCount)
+	}
 	addLine("longest gap", "planned %.0f  failure %.0f  no fault %.0f ms", r.MaxGap.Planned, r.MaxGap.Failure, r.MaxGap.NoFault)
 	addLine("load", "%.0f listener-frames/s, %.1f grants/s, relay share %.2f", r.ListenerFramesPerSecond, r.GrantsPerSecond, r.RelayShare)
 	addLine("requests", "%d, granted %d, refused: %s", r.Requests, r.Grants, FormatCounts(r.Refusals))

@@ -13,6 +13,9 @@ const (
 	counterGrants
 	counterExpectedPairs
 	counterMissedPairs
+	counterAdmittedPairs
+	counterMissedAdmittedPairs
+	counterUnrecoveredPairs
 	counterExpectedFrames
 	counterLostFrames
 	counterPlayedFrames
@@ -31,6 +34,7 @@ const (
 	latencyEmergencyToGrant
 	latencyJoinToAudio
 	latencyFrameDelay
+	latencyCatchUp
 	latencyCount
 )
 
@@ -72,6 +76,10 @@ func (t *tally) computeFigures(duration time.Duration) Figures {
 		MissedBurstRate:         computeRatio(t.counts[counterMissedPairs], float64(t.counts[counterExpectedPairs])),
 		ExpectedPairs:           t.counts[counterExpectedPairs],
 		MissedPairs:             t.counts[counterMissedPairs],
+		AdmittedMissedBurstRate: computeRatio(t.counts[counterMissedAdmittedPairs], float64(t.counts[counterAdmittedPairs])),
+		LostFrameRate:           computeRatio(t.counts[counterLostFrames], float64(t.counts[counterExpectedFrames])),
+		UnrecoveredPairs:        t.counts[counterUnrecoveredPairs],
+		CatchUp:                 t.samples[latencyCatchUp].computeDistribution(),
 		PressToEar:              t.samples[latencyPressToEar].computeDistribution(),
 		PressToGrant:            t.samples[latencyPressToGrant].computeDistribution(),
 		ReleaseToGrant:          t.samples[latencyReleaseToGrant].computeDistribution(),

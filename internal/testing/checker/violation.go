@@ -2,13 +2,14 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 
 	"ringtalk/internal/testing/history"
 )
 
 // Violation is one breach of a promise.
 type Violation struct {
-	// Promise is "P1" to "P5".
+	// Promise is "P1" to "P8", or "other" for a rule of docs/guarantees.md beyond those.
 	Promise string       `json:"promise"`
 	Rule    string       `json:"rule"`
 	Time    history.Time `json:"t"`
@@ -31,15 +32,28 @@ var (
 	ruleMultipleOutcomes      = rule{"P2", "multiple_outcomes"}
 	ruleRefusalReason         = rule{"P2", "refusal_reason"}
 	ruleQueueOrder            = rule{"P2", "queue_order"}
+	ruleUnansweredPress       = rule{"P2", "unanswered_press"}
+	ruleIdleFloor             = rule{"P2", "idle_floor"}
 	ruleFrameOrder            = rule{"P3", "frame_order"}
 	ruleLateFrame             = rule{"P3", "late_frame"}
 	ruleAlteredFrame          = rule{"P3", "altered_frame"}
 	ruleAudioLoss             = rule{"P3", "audio_loss"}
+	ruleLossWithoutFailure    = rule{"P3", "loss_without_failure"}
 	ruleCallEnded             = rule{"P3", "call_ended"}
 	rulePlannedGap            = rule{"P4", "planned_gap"}
 	ruleLateAnswer            = rule{"P5", "late_answer"}
 	ruleAcceptedWithoutQuorum = rule{"P5", "accepted_without_quorum"}
 	ruleNoResumption          = rule{"P5", "no_resumption"}
+	ruleLostAlarm             = rule{"P6", "lost_alarm"}
+	ruleLateAlarm             = rule{"P6", "late_alarm"}
+	ruleUnraisedAlarm         = rule{"P6", "unraised_alarm"}
+	ruleUnrecoveredBurst      = rule{"P7", "unrecovered_burst"}
+	rulePartialRecovery       = rule{"P7", "partial_recovery"}
+	ruleOverloadRefusal       = rule{"P8", "overload_refusal"}
+	ruleOverloadCost          = rule{"P8", "overload_cost"}
+	ruleRemovedListener       = rule{"other", "removed_listener"}
+	ruleRemovedTalker         = rule{"other", "removed_talker"}
+	ruleMaxBurst              = rule{"other", "max_burst"}
 )
 
 func (a *analysis) addViolation(violated rule, time history.Time, format string, arguments ...any) {
@@ -48,5 +62,9 @@ func (a *analysis) addViolation(violated rule, time history.Time, format string,
 	if a.report.ViolationsByRule[violated.name] <= maxSamplesPerRule {
 		a.report.ViolationSamples = append(a.report.ViolationSamples,
 			Violation{violated.promise, violated.name, time, fmt.Sprintf(format, arguments...)})
+	}
+	isProtectedFromOverload := slices.Contains([]rule{ruleCallEnded, ruleLostRequest, ruleRefusalReason, ruleLostAlarm}, violated)
+	if isProtectedFromOverload && a.overload.overlaps(interval{time, time}) {
+		a.addViolation(ruleOverloadCost, time, "during overload, "+format, arguments...)
 	}
 }

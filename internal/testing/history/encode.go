@@ -71,7 +71,6 @@ func (r *Record) addFaultFields(line *jsonObject) {
 	line.addMarshaled("targets", append([]string{}, r.Targets...))
 	line.addOptionalTime("end_t", r.EndTime)
 	line.addFlag("churn", r.Churn)
-	line.addFlag("quorum_loss", r.QuorumLoss)
 	if len(r.NoQuorumGroups) > 0 {
 		line.addMarshaled("no_quorum_groups", r.NoQuorumGroups)
 	}

@@ -32,7 +32,7 @@ var sampleRecords = recordList{
 	{Type: TypeGranted, Time: 3, Request: "r", Token: 1 << 63, CaptureTime: 2},
 	{Type: TypeFloorEnd, Time: 4, Request: "r", Reason: "released", FrameCount: 9},
 	{Type: TypePlay, Time: 5, EndTime: 6, Handset: "b", Group: "g", Token: 7, LastSequence: 8, MaxDelay: 9, RelayedFrames: 2, Corrupt: true},
-	{Type: TypeFault, Time: 6, EndTime: 7, Action: "kill", Targets: []string{"s"}, Churn: true, QuorumLoss: true, NoQuorumGroups: []string{"g"}},
+	{Type: TypeFault, Time: 6, EndTime: 7, Action: "kill", Targets: []string{"s"}, Churn: true, NoQuorumGroups: []string{"g"}},
 	{Type: TypeRecovered, Time: 7, Handset: "b", Group: "g", Token: 7, FrameCount: 9},
 	{Type: TypeAlarmRaised, Time: 8, Handset: "a", Sequence: 2},
 	{Type: TypeAlarmSeen, Time: 9, Handset: "a", Sequence: 2, Dispatcher: "d"},

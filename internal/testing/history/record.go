@@ -116,8 +116,6 @@ type Record struct {
 	Targets []string `json:"targets"`
 	// Churn marks a routine relay departure, which does not open a fault window in the report.
 	Churn bool `json:"churn"`
-	// QuorumLoss means that the fault, with those that overlap it, may leave ranges without a majority.
-	QuorumLoss bool `json:"quorum_loss"`
 	// NoQuorumGroups names groups that certainly have no majority from Time to EndTime.
 	NoQuorumGroups []string `json:"no_quorum_groups"`
 }

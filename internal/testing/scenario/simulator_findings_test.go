@@ -242,6 +242,7 @@ func TestChildOfDroppingRelayRequestsBurstThatStartsExpired(t *testing.T) {
 	f := startCluster(t, 6)
 	f.InjectHandsetFault(workload.ActionRelayDrop, f.createRelayGroup(210))
 	press := f.members[0].PressButton(f.group, sim.PressConfig{})
+	f.BeginFault("delay_links", nil)
 	for _, listener := range f.members[1:] {
 		listener.Downlink.Profile.Delay += 500 * time.Millisecond
 	}
@@ -251,7 +252,7 @@ func TestChildOfDroppingRelayRequestsBurstThatStartsExpired(t *testing.T) {
 		listener.SetLink(wideAreaLink)
 	}
 	f.RunFor(4 * time.Second)
-	f.requirePromises()
+	require.LessOrEqual(t, f.requirePromises().MaxGap.Failure, 1000.0)
 }
 
 func TestChildOfDroppingRelayHearsOfBurstThatReachesServerLate(t *testing.T) {
@@ -260,6 +261,7 @@ func TestChildOfDroppingRelayHearsOfBurstThatReachesServerLate(t *testing.T) {
 	talker := f.members[0]
 	press := talker.PressButton(f.group, sim.PressConfig{})
 	f.RunFor(20 * time.Millisecond) // The request has left, and no frame has.
+	f.BeginFault("block_links", nil)
 	talker.Uplink.Blocked = true
 	f.requireWithin(time.Second, press.IsGranted)
 	f.RunFor(850 * time.Millisecond)
@@ -272,7 +274,7 @@ func TestChildOfDroppingRelayHearsOfBurstThatReachesServerLate(t *testing.T) {
 		listener.Downlink.Blocked = false
 	}
 	f.RunFor(4 * time.Second)
-	f.requirePromises()
+	require.LessOrEqual(t, f.requirePromises().MaxGap.Failure, 1000.0)
 }
 
 func TestTalkerLeavesStoppingReplicaJustAfterAnotherRouteChange(t *testing.T) {

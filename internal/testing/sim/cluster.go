@@ -89,12 +89,14 @@ type Cluster struct {
 	// machine, so it must inject faults through AfterFunc.
 	OnRangeChange func(*Server, wire.RangeID)
 
-	config    Config
-	entropy   io.Reader
-	authority *identity.Authority
-	checker   *checker.Checker
-	sink      synchronizedSink
-	faults    []*Fault
+	config       Config
+	entropy      io.Reader
+	authority    *identity.Authority
+	checker      *checker.Checker
+	sink         synchronizedSink
+	faults       []*Fault
+	restrictions []*Restriction
+	quorum       quorumTracker
 	// linkScheduleStart is zero before StartLinkSchedules.
 	linkScheduleStart time.Duration
 }
@@ -121,6 +123,7 @@ func NewCluster(config Config) (*Cluster, error) {
 
 	cluster := &Cluster{Network: simnet.New(config.Seed), config: config, checker: checker.New()}
 	cluster.SiteDelay, cluster.entropy, cluster.sink.sinks = config.SiteDelay, cluster.NewEntropy(), history.MultiSink{cluster.checker}
+	cluster.quorum = quorumTracker{cluster: cluster, losses: map[quorumLossKey][]history.Record{}}
 	if config.History != nil {
 		cluster.sink.sinks = append(cluster.sink.sinks, config.History)
 	}

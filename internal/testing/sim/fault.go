@@ -37,8 +37,7 @@ const recoveryDuration = 3 * time.Second
 
 // Fault is an injected failure or planned change. It lasts until End.
 type Fault struct {
-	// Record goes into the history. The simulator sets its QuorumLoss; a scenario that certainly
-	// removes a majority may set NoQuorumGroups.
+	// Record goes into the history.
 	Record history.Record
 
 	cluster *Cluster
@@ -47,7 +46,8 @@ type Fault struct {
 	reverts     []func()
 }
 
-func (c *Cluster) beginFault(action workload.Action, targets []string) *Fault {
+// BeginFault only records a fault. A scenario calls it for a failure that it causes by itself.
+func (c *Cluster) BeginFault(action workload.Action, targets []string) *Fault {
 	c.Logger().Info("fault begins", "action", action, "targets", targets)
 	fault := &Fault{cluster: c, Record: history.Record{
 		Type: history.TypeFault, Time: c.getHistoryTime(), Action: string(action), Targets: targets,
@@ -69,6 +69,9 @@ func (f *Fault) End() {
 	for _, revert := range f.reverts {
 		revert()
 	}
+	if len(f.unavailable) > 0 {
+		f.cluster.quorum.startTracking()
+	}
 }
 
 // EndAfter schedules End.
@@ -79,20 +82,24 @@ func (f *Fault) isRecoveredAt(instant history.Time) bool {
 	return f.IsEnded() && f.Record.EndTime+history.ConvertDuration(recoveryDuration) <= instant
 }
 
-// recordFaults adds the faults to the history. Faults that make different servers unavailable at
-// the same time may cost a majority.
+func (f *Fault) affects(server *Server) bool { return slices.Contains(f.unavailable, server) }
+
+// listUnrecoveredFaults returns the server failures that last, or ended less than recoveryDuration ago.
+func (c *Cluster) listUnrecoveredFaults() []*Fault {
+	return selectElements(c.faults, func(fault *Fault) bool {
+		return len(fault.unavailable) > 0 && !fault.isRecoveredAt(c.getHistoryTime())
+	})
+}
+
+// recordFaults adds the faults, the lost majorities and the restrictions to the history.
 func (c *Cluster) recordFaults() {
-	serverFaults := selectElements(c.faults, func(fault *Fault) bool { return len(fault.unavailable) > 0 })
-	for index, later := range serverFaults {
-		for _, earlier := range serverFaults[:index] {
-			if !earlier.isRecoveredAt(later.Record.Time) && !slices.Equal(earlier.unavailable, later.unavailable) {
-				earlier.Record.QuorumLoss, later.Record.QuorumLoss = true, true
-			}
-		}
-	}
 	for _, fault := range c.faults {
 		c.sink.Add(&fault.Record)
 	}
+	for _, restriction := range c.restrictions {
+		c.sink.Add(&restriction.record)
+	}
+	c.quorum.recordLosses()
 }
 
 // mayRemoveMajority reports whether some range may have no majority without servers.

@@ -9,7 +9,7 @@ import (
 
 // InjectHandsetFault applies action to targets. workload.ActionDrain is a planned departure.
 func (c *Cluster) InjectHandsetFault(action workload.Action, targets ...*Handset) *Fault {
-	fault := c.beginFault(action, listNames(targets))
+	fault := c.BeginFault(action, listNames(targets))
 	for _, target := range targets {
 		target.faultCount++
 		fault.reverts = append(fault.reverts, target.applyAction(action), func() { target.faultCount-- })

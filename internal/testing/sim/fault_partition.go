@@ -17,6 +17,7 @@ const (
 func (c *Cluster) InjectPartition(servers []*Server, handsets []*Handset) *Fault {
 	fault := c.InjectServerFault(workload.ActionIsolate, servers...)
 	fault.Record.Action = string(actionPartition)
+	c.quorum.startTracking()
 	c.Logger().Info("fault includes handsets", "targets", listNames(handsets))
 	for _, user := range c.Handsets {
 		isInside := slices.Contains(handsets, user)
@@ -44,8 +45,9 @@ func (c *Cluster) InjectPartition(servers []*Server, handsets []*Handset) *Fault
 
 // CutAccess separates server from handsets, and from nobody else. The handsets count as connected.
 func (c *Cluster) CutAccess(server *Server, handsets []*Handset) *Fault {
-	fault := c.beginFault(actionCutAccess, []string{server.Name()})
+	fault := c.BeginFault(actionCutAccess, []string{server.Name()})
 	fault.unavailable = []*Server{server}
+	c.quorum.startTracking()
 	c.Logger().Info("fault includes handsets", "targets", listNames(handsets))
 	for _, user := range handsets {
 		fault.cutLink(user.Host, server.Host)

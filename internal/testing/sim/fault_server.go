@@ -14,12 +14,13 @@ import (
 
 // InjectServerFault applies action to targets. AddServer and DrainServer do the other planned changes.
 func (c *Cluster) InjectServerFault(action workload.Action, targets ...*Server) *Fault {
-	fault := c.beginFault(action, listNames(targets))
-	fault.unavailable, fault.Record.QuorumLoss = targets, c.mayRemoveMajority(targets)
+	fault := c.BeginFault(action, listNames(targets))
+	fault.unavailable = targets
 	for _, server := range targets {
 		server.faultCount++
 		fault.reverts = append(fault.reverts, server.applyAction(action, targets), func() { server.faultCount-- })
 	}
+	c.quorum.startTracking()
 	return fault
 }
 
@@ -30,6 +31,7 @@ func (s *Server) applyAction(action workload.Action, targets []*Server) (revert 
 		return s.replaceDisk(s.Disk)
 	case ActionPowerLoss:
 		s.Disk.ResetLineage()
+		s.hasRebooted = true
 		return s.replaceDisk(s.Disk)
 	case workload.ActionWipe:
 		revert = s.replaceDisk(storage.NewMemoryDisk())
@@ -64,7 +66,7 @@ func (s *Server) replaceDisk(disk *storage.MemoryDisk) (restart func()) {
 	s.stopNode()
 	s.Disk.Crash()
 	if disk != s.Disk {
-		s.Disk, s.sessionList = disk, nil
+		s.Disk, s.sessionList, s.hasRebooted = disk, nil, true
 	}
 	return s.startNode
 }
@@ -120,7 +122,7 @@ func (c *Cluster) impairLink(host *simnet.Host, action workload.Action) (revert 
 // fault ends when the server is ready and no handoff is in progress.
 func (c *Cluster) AddServer(site int) (*Server, *Fault) {
 	server := c.createServer(site)
-	fault := c.beginFault(workload.ActionAdd, []string{server.Name()})
+	fault := c.BeginFault(workload.ActionAdd, []string{server.Name()})
 	server.startNode()
 	c.AfterFunc(recoveryDuration, func() {
 		c.pollUntil(func() bool {
@@ -136,7 +138,7 @@ func (c *Cluster) AddServer(site int) (*Server, *Fault) {
 // DrainServer removes server as an operator would: it repeats the request after a refusal or a
 // restart, and stops the server once it has left the ring. The returned fault ends then.
 func (c *Cluster) DrainServer(server *Server) *Fault {
-	fault := c.beginFault(workload.ActionDrain, []string{server.Name()})
+	fault := c.BeginFault(workload.ActionDrain, []string{server.Name()})
 	server.isDraining = true
 	c.pollUntil(func() bool {
 		if !server.IsHealthy() {

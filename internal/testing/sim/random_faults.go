@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
@@ -57,9 +56,7 @@ func (s *scenario) sampleFaultDuration() time.Duration {
 
 // areServersRecovered reports whether every server failure has ended and its servers are ready.
 func (s *scenario) areServersRecovered() bool {
-	return s.Now() >= s.exclusiveUntil && s.AreServersReady() && !slices.ContainsFunc(s.faults, func(fault *Fault) bool {
-		return len(fault.unavailable) > 0 && !fault.isRecoveredAt(s.getHistoryTime())
-	})
+	return s.Now() >= s.exclusiveUntil && s.AreServersReady() && len(s.listUnrecoveredFaults()) == 0
 }
 
 func (s *scenario) permitsFailure(targets ...*Server) bool {

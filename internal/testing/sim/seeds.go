@@ -55,7 +55,7 @@ func runScenario(result *Result, output Output) error {
 	}
 	run.runFaultPhase()
 	progressErr := run.verifyProgress()
-	if result.Report, err = run.CheckHistory(checker.Options{}); err != nil {
+	if result.Report, err = run.CheckHistory(checker.Options{HasLosslessLinks: config.HandsetLink.LossPercent+config.ServerLink.LossPercent == 0}); err != nil {
 		return err
 	}
 	result.Fingerprint = run.Fingerprint()

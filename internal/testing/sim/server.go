@@ -29,8 +29,10 @@ type Server struct {
 	knownMembers []overlay.Member
 	sessionList  []byte
 	diskCopy     *storage.MemoryDisk
-	isDraining   bool
-	faultCount   int
+	// hasRebooted is set once the disk has lost its lineage.
+	hasRebooted bool
+	isDraining  bool
+	faultCount  int
 }
 
 func (c *Cluster) createServer(site int) *Server {

@@ -25,7 +25,7 @@ func (r *workloadRun) executeFault(index int) {
 		case planned.AffectsHandsets():
 			targets = r.applyToHandsets(planned, r.selectHandsets(planned, busiest, random))
 		default:
-			targets = r.applyToServers(planned, busiest, r.selectServers(planned, busiest, random))
+			targets = r.applyToServers(planned, r.selectServers(planned, busiest, random))
 		}
 		if len(targets) == 0 {
 			return planned.Target != workload.TargetTalker
@@ -96,18 +96,13 @@ func (c *Cluster) ListFanoutServers(group *Group) []*Server {
 	})
 }
 
-func (r *workloadRun) applyToServers(planned workload.Fault, busiest *Group, targets []*Server) (names []string) {
+func (r *workloadRun) applyToServers(planned workload.Fault, targets []*Server) (names []string) {
 	if planned.Action == workload.ActionDrain {
 		for _, target := range targets {
 			r.DrainServer(target)
 		}
 	} else if len(targets) > 0 {
-		fault := r.InjectServerFault(planned.Action, targets...)
-		// An isolated majority still reaches itself.
-		if planned.Target == workload.TargetMajority && planned.Action != workload.ActionIsolate && len(targets) > 1 {
-			fault.Record.NoQuorumGroups = []string{busiest.Name}
-		}
-		scheduleFaultEnd(fault, planned)
+		scheduleFaultEnd(r.InjectServerFault(planned.Action, targets...), planned)
 	}
 	return listNames(targets)
 }

@@ -42,7 +42,7 @@ func (c *Cluster) StartLinkSchedules() {
 // StallServers stops each of targets during its own result of newStalls, timed from now, until the
 // fault ends. The targets count as available, so they remain candidates for other faults.
 func (c *Cluster) StallServers(newStalls func(server string) *netem.Outages, targets ...*Server) *Fault {
-	fault, start := c.beginFault(workload.ActionStall, listNames(targets)), c.Now()
+	fault, start := c.BeginFault(workload.ActionStall, listNames(targets)), c.Now()
 	for _, target := range targets {
 		stalls := newStalls(target.Name())
 		var scheduleStall func(next netem.Interval)

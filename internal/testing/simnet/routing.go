@@ -22,6 +22,11 @@ type route struct{ source, destination *Host }
 // Block drops what source sends to destination, until as many Unblock calls or a Heal call.
 func (n *Network) Block(source, destination *Host) { n.blockCounts[route{source, destination}]++ }
 
+// IsBlocked reports whether Block drops what source sends to destination.
+func (n *Network) IsBlocked(source, destination *Host) bool {
+	return n.blockCounts[route{source, destination}] > 0
+}
+
 // Unblock reverses one Block call.
 func (n *Network) Unblock(source, destination *Host) {
 	key := route{source, destination}

@@ -1,0 +1,70 @@
+package checker
+
+import (
+	"slices"
+
+	"ringtalk/internal/testing/history"
+)
+
+// recovery is a recovered record.
+type recovery struct {
+	time       history.Time
+	token      uint64
+	frameCount int
+}
+
+// checkRecoveries checks that each burst that listener has obtained exists and is whole (P7).
+func (a *analysis) checkRecoveries(group *groupHistory, listener *member) {
+	for _, recovered := range listener.recoveries {
+		hold := group.holdsByToken[recovered.token]
+		switch {
+		case hold == nil:
+			a.addViolation(rulePartialRecovery, recovered.time, "handset %s recovered token %d of group %s, which was never granted",
+				listener.handset.name, recovered.token, group.name)
+		case recovered.frameCount > hold.frameCount, recovered.frameCount < hold.frameCount && !hold.hasTalkerDeparted():
+			a.addViolation(rulePartialRecovery, recovered.time, "handset %s recovered %d frames of token %d in group %s, which has %d",
+				listener.handset.name, recovered.frameCount, recovered.token, group.name, hold.frameCount)
+		}
+	}
+}
+
+// hasTalkerDeparted reports whether the talker lost its state or its connection for good, before
+// it had recoveryAllowance to hand over the end of the burst.
+func (r *request) hasTalkerDeparted() bool {
+	upload := findFreePeriod(r.handset.offline, r.endTime, recoveryAllowance)
+	return upload.end >= never || slices.ContainsFunc(r.handset.resets, interval{r.grantTime, upload.end}.overlaps)
+}
+
+// checkCatchUp measures when listener obtained a burst that it missed. If the listener fetches
+// missed bursts, it must obtain it (P7).
+func (a *analysis) checkCatchUp(hold *request, listener *member) {
+	recoveryTime := never
+	for _, recovered := range listener.recoveries {
+		if recovered.token == hold.token {
+			recoveryTime = min(recoveryTime, recovered.time)
+		}
+	}
+	if recoveryTime != never {
+		start := findFreePeriod(slices.Concat(hold.handset.offline, listener.handset.offline), hold.endTime, 0).start
+		if start > recoveryTime { // The servers had the burst, so the talker's link was not needed.
+			start = findFreePeriod(listener.handset.offline, hold.endTime, 0).start
+		}
+		hold.tallies.addSample(latencyCatchUp, recoveryTime-start, 1)
+		return
+	}
+	remainder := interval{hold.captureTime - joinAllowance, a.endTime}
+	wasRestarting := slices.ContainsFunc(listener.handset.offline, func(offline interval) bool {
+		return offline.overlaps(remainder) && slices.ContainsFunc(listener.handset.resets, offline.overlaps)
+	})
+	hasListenerDeparted := !slices.ContainsFunc(listener.memberships, remainder.isWithin) ||
+		wasRestarting || slices.ContainsFunc(listener.removals, remainder.overlaps) ||
+		listener.handset.isOfflineDuring(interval{a.endTime + 1, never})
+	if hasListenerDeparted || hold.hasTalkerDeparted() {
+		return
+	}
+	hold.tallies.addCount(counterUnrecoveredPairs, 1)
+	if listener.fetchesMissedBursts {
+		a.addViolation(ruleUnrecoveredBurst, hold.grantTime, "handset %s missed token %d of group %s and never obtained it",
+			listener.handset.name, hold.token, hold.group.name)
+	}
+}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/workload"
+)
+
+// linkActions leave a server able to vote, if it still has links to other voters.
+var linkActions = []workload.Action{
+	workload.ActionIsolate, ActionIsolateInbound, ActionIsolateOutbound, ActionCutLinks, workload.ActionStall,
+}
+
+// quorumLossKey distinguishes the periods in which a range may have no majority from those in
+// which it certainly has none.
+type quorumLossKey struct {
+	rangeID   wire.RangeID
+	isCertain bool
+}
+
+// quorumTracker derives from the faults, not from the replicas' behavior, when each range has no
+// majority. The checker waives limits only for those groups and periods.
+type quorumTracker struct {
+	cluster   *Cluster
+	losses    map[quorumLossKey][]history.Record
+	isPolling bool
+}
+
+// startTracking observes the ranges now, and then until the servers have recovered from all faults.
+func (t *quorumTracker) startTracking() {
+	t.observeRanges()
+	if t.isPolling {
+		return
+	}
+	t.isPolling = true
+	// A handoff or a recovery changes the result only slowly, and an observation of a large ring is costly.
+	c := t.cluster
+	c.AfterFunc(max(5*pollInterval, time.Duration(len(c.Servers)*c.config.RangeCount)*time.Microsecond), func() {
+		if t.isPolling = false; len(c.listUnrecoveredFaults()) > 0 {
+			t.startTracking()
+		} else {
+			t.observeRanges()
+		}
+	})
+}
+
+func (t *quorumTracker) observeRanges() {
+	c, faults := t.cluster, t.cluster.listUnrecoveredFaults()
+	serversByID := map[wire.ID]*Server{}
+	for _, server := range c.Servers {
+		serversByID[server.ID] = server
+	}
+	for rangeID := range wire.RangeID(c.config.RangeCount) {
+		descriptor := c.LocateRange(rangeID)
+		var voters []*Server
+		for _, id := range descriptor.ListVoters() {
+			voters = append(voters, serversByID[id])
+		}
+		voterFaults := selectElements(faults, func(fault *Fault) bool { return slices.ContainsFunc(voters, fault.affects) })
+		// Both halves of a joint configuration have a majority if only one of its voters is missing.
+		required := max(len(voters)-1, min(len(voters), 2))
+		mayLack := len(voterFaults) > 0 && c.countConnected(voters, func(voter *Server) bool {
+			return voter.canCertainlyVote(rangeID, voterFaults)
+		}) < required
+		isCertain := mayLack && len(descriptor.Replicas) == 3 && len(voters) == 3 && c.countConnected(voters, (*Server).IsRunning) < 2
+		t.updateLoss(quorumLossKey{rangeID, false}, mayLack)
+		t.updateLoss(quorumLossKey{rangeID, true}, isCertain)
+	}
+}
+
+// countConnected returns the most available voters that any of them reaches in both directions.
+func (c *Cluster) countConnected(voters []*Server, isAvailable func(*Server) bool) int {
+	available, maxCount := selectElements(voters, isAvailable), 0
+	for _, leader := range available {
+		maxCount = max(maxCount, len(selectElements(available, func(peer *Server) bool {
+			return !c.IsBlocked(leader.Host, peer.Host) && !c.IsBlocked(peer.Host, leader.Host)
+		})))
+	}
+	return maxCount
+}
+
+// canCertainlyVote reports whether none of faults, which are those of the range's voters, keeps the
+// server from voting. A replica that cannot rely on its disk votes only after all others have answered.
+func (s *Server) canCertainlyVote(rangeID wire.RangeID, faults []*Fault) bool {
+	if !s.IsRunning() {
+		return false
+	}
+	local := s.Node.Host.GetRange(rangeID)
+	if local == nil || (s.hasRebooted && !local.IsCurrent()) {
+		return false
+	}
+	return !slices.ContainsFunc(faults, func(fault *Fault) bool {
+		return fault.affects(s) && !fault.IsEnded() && !slices.Contains(linkActions, workload.Action(fault.Record.Action))
+	})
+}
+
+func (t *quorumTracker) updateLoss(key quorumLossKey, isLost bool) {
+	now, records := t.cluster.getHistoryTime(), t.losses[key]
+	isOpen := len(records) > 0 && records[len(records)-1].EndTime == 0
+	if isLost && !isOpen {
+		t.losses[key] = append(records, history.Record{Type: history.TypeQuorumLoss, Time: now, Certain: key.isCertain})
+	} else if isOpen && !isLost {
+		records[len(records)-1].EndTime = now
+	}
+}
+
+// recordLosses adds the periods without a majority to the history.
+func (t *quorumTracker) recordLosses() {
+	c, groupsByRange := t.cluster, map[wire.RangeID]map[string]bool{}
+	for _, user := range c.Handsets {
+		for _, joined := range user.memberships {
+			rangeID := wire.GroupID(joined.group).Range(c.config.RangeCount)
+			if groupsByRange[rangeID] == nil {
+				groupsByRange[rangeID] = map[string]bool{}
+			}
+			groupsByRange[rangeID][joined.group] = true
+		}
+	}
+	for _, rangeID := range slices.Sorted(maps.Keys(groupsByRange)) {
+		for _, record := range slices.Concat(t.losses[quorumLossKey{rangeID, false}], t.losses[quorumLossKey{rangeID, true}]) {
+			record.Groups = slices.Sorted(maps.Keys(groupsByRange[rangeID]))
+			c.sink.Add(&record)
+		}
+	}
+}
