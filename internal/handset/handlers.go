@@ -15,6 +15,7 @@ func (h *Handset) registerHandlers() {
 	h.endpoint.Handle(wire.KindFrames, transport.FromServers, h.handleFrames)
 	h.endpoint.Handle(wire.KindRelayBundle, transport.FromServers, h.handleRelayBundle)
 	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
+	transport.HandleProto(h.endpoint, wire.KindRelayIntroduction, transport.FromServers, h.handleRelayIntroduction)
 	transport.HandleProto(h.endpoint, wire.KindRelayProbe, transport.FromHandsets, h.handleRelayProbe)
 	transport.HandleProto(h.endpoint, wire.KindSubscribeReply, transport.FromServers, func(session *transport.Session, reply *wire.SubscribeReply) {
 		h.recordings.ObserveSubscribeReply(session.Peer().ID, reply)

@@ -15,7 +15,7 @@ import (
 const (
 	// An offered relay must answer within probeAttemptCount probes.
 	probeInterval     = 250 * time.Millisecond
-	probeAttemptCount = 5
+	probeAttemptCount = 8
 	// maxRelayedAge is the age beyond which a relayed frame counts as delayed.
 	maxRelayedAge = 300 * time.Millisecond
 	// relayRepairMargin covers the jitter of four links and of a repair.
@@ -40,16 +40,17 @@ type relayLink struct {
 	session, server *transport.Session
 	probeCount      int
 	// isReachable is set once the relay has answered; the next Subscribe then names it.
-	isReachable  bool
-	score        int
-	lastDelivery clock.Time
+	isReachable bool
+	score       int
+	// silentSince is when the server delivered the first frames since the relay last did, or zero.
+	silentSince  clock.Time
 	nextSequence uint32
 	rejected     wire.ID
 }
 
 func (l *relayLink) handleOffer(server *transport.Session, offer *wire.RelayOffer) {
 	address, err := netip.ParseAddrPort(offer.Address)
-	if err != nil || server != l.call.receiver.GetPrimarySession() {
+	if err != nil || offer.Version != wire.RelayVersion || server != l.call.receiver.GetPrimarySession() {
 		return
 	}
 	l.disconnect()
@@ -69,30 +70,28 @@ func (l *relayLink) disconnect() {
 
 // reject returns to direct delivery, and tells the server not to offer the relay for a while.
 func (l *relayLink) reject() {
-	if l.isReachable {
-		l.call.handset.stats.RelaysBypassed++
-	}
+	l.call.handset.stats.RelaysBypassed++
 	l.rejected = l.relay
 	l.call.receiver.RefreshParent(l.server.Peer().ID)
 	l.disconnect()
 }
 
-// sendProbe checks reachability, keeps the session open, and tells the relay a new address.
+// sendProbe checks reachability, keeps the session and the mappings of both NATs open, and tells
+// the relay a new address.
 func (l *relayLink) sendProbe() {
 	if l.session != nil {
 		l.session.SendProto(wire.KindRelayProbe, &wire.RelayProbe{Group: l.call.group.Bytes()})
 	}
 }
 
+// handleTimer repeats the probe of an offered relay. If none is answered, the listener has never
+// left its server, whose offer expires.
 func (l *relayLink) handleTimer() {
-	switch l.probeCount++; {
-	case l.isReachable:
-		l.timer.ResetAfter(l.call.handset.env.AddJitter(fanout.RefreshInterval))
-	case l.probeCount < probeAttemptCount:
-		l.timer.ResetAfter(probeInterval)
-	default:
-		l.reject()
+	if l.probeCount++; l.probeCount == probeAttemptCount {
+		l.disconnect()
+		return
 	}
+	l.timer.ResetAfter(probeInterval)
 	l.sendProbe()
 }
 
@@ -116,13 +115,16 @@ func (l *relayLink) attach() {
 		return
 	}
 	l.isReachable = true
+	l.timer.Stop()
 	l.call.receiver.SetRelayDelay(relayDelay)
 	l.call.receiver.RefreshParent(l.server.Peer().ID)
 }
 
 func (l *relayLink) completeSubscribe(server wire.ID, request *wire.Subscribe) {
+	request.RelayVersion = wire.RelayVersion
 	if l.isReachable && server == l.server.Peer().ID {
 		request.Relay = l.relay.Bytes()
+		l.sendProbe() // Every refresh has woken the radio already.
 	} else if !l.rejected.IsZero() {
 		request.RejectedRelay = l.rejected.Bytes()
 	}
@@ -166,7 +168,7 @@ func (l *relayLink) receiveMessage(message []byte) {
 func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion fanout.Insertion, origin fanout.Origin) {
 	now, delivered := l.call.getTime(), insertion.NewFromOrigin
 	if !l.isReachable || insertion.StartsBurst {
-		l.lastDelivery, l.nextSequence = now, 0
+		l.silentSince, l.nextSequence = 0, 0
 		return
 	}
 	if delivered.IsEmpty() || len(batch.Frames) == 0 {
@@ -182,9 +184,12 @@ func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion fanout.Insert
 		default:
 			l.score = max(l.score-1, 0)
 		}
-		l.lastDelivery, l.nextSequence = now, max(l.nextSequence, delivered.End)
+		l.silentSince, l.nextSequence = 0, max(l.nextSequence, delivered.End)
+	} else if l.silentSince == 0 {
+		l.silentSince = now
 	}
-	if l.score >= bypassScore || now.Sub(l.lastDelivery) > relaySilenceLimit {
+	isSilent := l.silentSince != 0 && now.Sub(l.silentSince) > relaySilenceLimit
+	if l.score >= bypassScore || isSilent {
 		l.reject()
 	}
 }

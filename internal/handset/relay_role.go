@@ -2,6 +2,7 @@ package handset
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -87,6 +88,14 @@ func (r *relayRole) getCapacity(c *call) int {
 		return 0
 	}
 	return min(r.config.UplinkBitsPerSecond/r.childBitRate, wire.MaxRelayChildren)
+}
+
+// handleRelayIntroduction is the relay's half of a simultaneous open. The child's is its handshake.
+func (h *Handset) handleRelayIntroduction(_ *transport.Session, introduction *wire.RelayIntroduction) {
+	address, err := netip.ParseAddrPort(introduction.Address)
+	if c := h.relay.call; err == nil && c != nil && c.group == wire.ParseID(introduction.Group) {
+		h.endpoint.OpenPath(address)
+	}
 }
 
 // acceptChild answers a child's reachability check.

@@ -1,6 +1,12 @@
 package wire
 
+// KindRelayIntroduction is a RelayIntroduction, from a server to a relay.
+const KindRelayIntroduction Kind = 184
+
 const (
+	// RelayVersion identifies the algorithm of a ChildTag and the way in which a child connects to
+	// its relay. Nodes that send no version have CBC-MAC tags and no NAT traversal.
+	RelayVersion = 2
 	// MaxRelayChildren is the most listeners that one relay serves.
 	MaxRelayChildren = 8
 	// MaxRelayBundleOverhead is the most that a RelayBundle adds to its batch, in bytes.

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -89,12 +90,14 @@ type Subscribe struct {
 	RelayCapacity uint32 `protobuf:"varint,5,opt,name=relay_capacity,json=relayCapacity,proto3" json:"relay_capacity,omitempty"`
 	// The relay through which the handset receives, if any.
 	Relay []byte `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
-	// The relay that the handset most recently found unreachable or faulty.
+	// The relay that the handset most recently found faulty.
 	RejectedRelay []byte `protobuf:"bytes,7,opt,name=rejected_relay,json=rejectedRelay,proto3" json:"rejected_relay,omitempty"`
 	// The handset asks to stay on this server instead of moving to the group's own servers.
 	UseHomeServer bool `protobuf:"varint,8,opt,name=use_home_server,json=useHomeServer,proto3" json:"use_home_server,omitempty"`
 	// The sender is a server that takes frames and membership verdicts from a fan-out server.
-	IsEntry       bool `protobuf:"varint,15,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
+	IsEntry bool `protobuf:"varint,15,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
+	// The handset's RelayVersion. A server uses it as a relay or as a child only if that is its own.
+	RelayVersion  uint32 `protobuf:"varint,35,opt,name=relay_version,json=relayVersion,proto3" json:"relay_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +193,13 @@ func (x *Subscribe) GetIsEntry() bool {
 		return x.IsEntry
 	}
 	return false
+}
+
+func (x *Subscribe) GetRelayVersion() uint32 {
+	if x != nil {
+		return x.RelayVersion
+	}
+	return 0
 }
 
 // Parent is a server that a subscriber should subscribe to.
@@ -819,10 +829,12 @@ func (x *GroupAnnouncement) GetMemberCount() uint32 {
 
 // RelayOffer invites a listener to receive a group through a relay.
 type RelayOffer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Relay         []byte                 `protobuf:"bytes,2,opt,name=relay,proto3" json:"relay,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Relay   []byte                 `protobuf:"bytes,2,opt,name=relay,proto3" json:"relay,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// The server's RelayVersion. A handset ignores the offer unless that is its own.
+	Version       uint32 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +890,66 @@ func (x *RelayOffer) GetAddress() string {
 	return ""
 }
 
+func (x *RelayOffer) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// RelayIntroduction tells a relay that a listener is about to dial it from an address.
+type RelayIntroduction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayIntroduction) Reset() {
+	*x = RelayIntroduction{}
+	mi := &file_subscription_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayIntroduction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayIntroduction) ProtoMessage() {}
+
+func (x *RelayIntroduction) ProtoReflect() protoreflect.Message {
+	mi := &file_subscription_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayIntroduction.ProtoReflect.Descriptor instead.
+func (*RelayIntroduction) Descriptor() ([]byte, []int) {
+	return file_subscription_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RelayIntroduction) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *RelayIntroduction) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // RelayProbe checks that a child and its relay reach each other.
 type RelayProbe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -889,7 +961,7 @@ type RelayProbe struct {
 
 func (x *RelayProbe) Reset() {
 	*x = RelayProbe{}
-	mi := &file_subscription_proto_msgTypes[10]
+	mi := &file_subscription_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +973,7 @@ func (x *RelayProbe) String() string {
 func (*RelayProbe) ProtoMessage() {}
 
 func (x *RelayProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_subscription_proto_msgTypes[10]
+	mi := &file_subscription_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +986,7 @@ func (x *RelayProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProbe.ProtoReflect.Descriptor instead.
 func (*RelayProbe) Descriptor() ([]byte, []int) {
-	return file_subscription_proto_rawDescGZIP(), []int{10}
+	return file_subscription_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayProbe) GetGroup() []byte {
@@ -935,7 +1007,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\x9f\x02\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xc4\x02\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -945,7 +1017,8 @@ const file_subscription_proto_rawDesc = "" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12%\n" +
 	"\x0erejected_relay\x18\a \x01(\fR\rrejectedRelay\x12&\n" +
 	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\x12\x19\n" +
-	"\bis_entry\x18\x0f \x01(\bR\aisEntry\"h\n" +
+	"\bis_entry\x18\x0f \x01(\bR\aisEntry\x12#\n" +
+	"\rrelay_version\x18# \x01(\rR\frelayVersion\"h\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
@@ -1001,12 +1074,16 @@ const file_subscription_proto_rawDesc = "" +
 	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\"L\n" +
 	"\x11GroupAnnouncement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12!\n" +
-	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"R\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\"l\n" +
 	"\n" +
 	"RelayOffer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05relay\x18\x02 \x01(\fR\x05relay\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"=\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x18\n" +
+	"\aversion\x18# \x01(\rR\aversion\"C\n" +
+	"\x11RelayIntroduction\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"=\n" +
 	"\n" +
 	"RelayProbe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x19\n" +
@@ -1030,7 +1107,7 @@ func file_subscription_proto_rawDescGZIP() []byte {
 }
 
 var file_subscription_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_subscription_proto_goTypes = []any{
 	(SubscribeMode)(0),        // 0: ringtalk.SubscribeMode
 	(*Subscribe)(nil),         // 1: ringtalk.Subscribe
@@ -1043,20 +1120,21 @@ var file_subscription_proto_goTypes = []any{
 	(*AuthorizeReply)(nil),    // 8: ringtalk.AuthorizeReply
 	(*GroupAnnouncement)(nil), // 9: ringtalk.GroupAnnouncement
 	(*RelayOffer)(nil),        // 10: ringtalk.RelayOffer
-	(*RelayProbe)(nil),        // 11: ringtalk.RelayProbe
-	(*FloorEpoch)(nil),        // 12: ringtalk.FloorEpoch
-	(Reason)(0),               // 13: ringtalk.Reason
-	(*DirectoryRevision)(nil), // 14: ringtalk.DirectoryRevision
+	(*RelayIntroduction)(nil), // 11: ringtalk.RelayIntroduction
+	(*RelayProbe)(nil),        // 12: ringtalk.RelayProbe
+	(*FloorEpoch)(nil),        // 13: ringtalk.FloorEpoch
+	(Reason)(0),               // 14: ringtalk.Reason
+	(*DirectoryRevision)(nil), // 15: ringtalk.DirectoryRevision
 }
 var file_subscription_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.Subscribe.mode:type_name -> ringtalk.SubscribeMode
-	12, // 1: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
+	13, // 1: ringtalk.Route.epoch:type_name -> ringtalk.FloorEpoch
 	2,  // 2: ringtalk.Route.parents:type_name -> ringtalk.Parent
 	0,  // 3: ringtalk.SubscribeReply.mode:type_name -> ringtalk.SubscribeMode
-	13, // 4: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
+	14, // 4: ringtalk.SubscribeReply.refusal:type_name -> ringtalk.Reason
 	3,  // 5: ringtalk.SubscribeReply.route:type_name -> ringtalk.Route
-	14, // 6: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
-	14, // 7: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	15, // 6: ringtalk.SubscribeReply.as_of:type_name -> ringtalk.DirectoryRevision
+	15, // 7: ringtalk.AuthorizeReply.as_of:type_name -> ringtalk.DirectoryRevision
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1078,7 +1156,7 @@ func file_subscription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subscription_proto_rawDesc), len(file_subscription_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"time"
 	"unsafe"
 
 	"ringtalk/internal/base/clock"
@@ -17,6 +18,8 @@ type burstState struct {
 	token     uint64
 	talker    wire.ID
 	startedAt clock.Time
+	// leastAge belongs to bypassesRelays.
+	leastAge time.Duration
 	// isAcceptedHere says that this server has taken frames of the burst from the talker.
 	isAcceptedHere bool
 	// isTakenOver says that the first frames to arrive here were from the middle of the burst.
@@ -67,6 +70,7 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 			defer t.repeatTakeover(span.First)
 		}
 	}
+	isDirect := t.bypassesRelays(span.First) || isFirst
 	var handsetCount uint64
 	t.service.codec.EncodeSpan(now, &t.buffer, span, fanout.EncodeOptions{Flags: flags & (wire.BatchIsRepair | wire.BatchIsCongested)}, func(message []byte) {
 		handsetCount = 0
@@ -78,9 +82,9 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 			switch {
 			case child.mode == fanout.ModeSource && !isFromTalker, child.mode == fanout.ModeAll && !isNew, child.mode == fanout.ModeNone:
 				continue
-			case !isFirst && (child.mode == fanout.ModeStandby || child.relay != nil):
+			case !isFirst && child.mode == fanout.ModeStandby, !isDirect && child.relay != nil:
 				continue
-			case !isFirst && len(child.children) > 0:
+			case !isDirect && len(child.children) > 0:
 				t.service.sendBundle(child, message)
 			case child.id == t.burst.talker:
 				continue

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"crypto/sha256"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -15,12 +16,19 @@ const (
 	// offerDelay collects the joins of a moment before relays are assigned.
 	offerDelay = 250 * time.Millisecond
 	// offerDuration is how long an offer reserves room at a relay. Each offer that a listener has
-	// not taken, or has given up, doubles its wait for the next, up to 2^maxOfferDoublings times.
-	offerDuration     = 1500 * time.Millisecond
-	maxOfferDoublings = 6
+	// not taken doubles its wait for the next.
+	offerDuration = 2 * time.Second
+	// A NAT or a firewall can prevent every connection. A listener that has taken none of
+	// maxListenerOffers offers gets no more, nor is a relay offered again that no listener has
+	// reached in maxRelayOffers. Both start again at a new address.
+	maxListenerOffers = 4
+	maxRelayOffers    = 2 * wire.MaxRelayChildren
 	// relaySuspension is how long a relay gets no new child after one has rejected it. It doubles
-	// in the same way, so a relay that all of its children reject expires before the next offer.
-	relaySuspension = time.Second
+	// with each rejection, up to maxSuspensionDoublings times.
+	relaySuspension        = time.Second
+	maxSuspensionDoublings = 6
+	// maxRelayedLateness is how much older than the burst's promptest batch a relayed batch may be.
+	maxRelayedLateness = 2 * wire.FrameDuration
 )
 
 // relayState is a subscriber's part in the relay tree, which has one level.
@@ -35,9 +43,31 @@ type relayState struct {
 	rejectionCount int
 	suspendedUntil clock.Time
 
+	// canUseRelays means that the subscriber may be a relay or a child.
+	canUseRelays bool
 	offeredRelay *subscriber
 	offeredAt    clock.Time
-	offerCount   int
+	traversal    traversalHistory
+}
+
+// traversalHistory is what the offers have shown about one address of a subscriber.
+type traversalHistory struct {
+	address netip.AddrPort
+	// offerCount counts the offers to a listener since it last took one, or all offers of a relay.
+	offerCount int
+	// isReached means that a child has connected to the relay.
+	isReached bool
+}
+
+// isOfferable reports whether the subscriber is a relay that may get further children.
+func (c *subscriber) isOfferable(now clock.Time) bool {
+	return now >= c.suspendedUntil && (c.traversal.isReached || c.traversal.offerCount < maxRelayOffers)
+}
+
+// isOfferDue reports whether a directly served listener should get an offer.
+func (c *subscriber) isOfferDue(now clock.Time) bool {
+	count := c.traversal.offerCount
+	return count == 0 || count < maxListenerOffers && now.Sub(c.offeredAt) >= offerDuration<<(count-1)
 }
 
 func (c *subscriber) leaveRelay() {
@@ -56,13 +86,16 @@ func (c *subscriber) setRelayCapacity(capacity int) {
 	for len(c.children) > capacity {
 		child := c.children[len(c.children)-1]
 		child.leaveRelay()
-		child.offerCount = 0
 		child.requestRefresh()
 	}
 }
 
 func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
-	isEligible := t.layout.usesRelays && !child.isServer && request.Mode == fanout.ModeAll
+	if address := child.session.RemoteAddress(); address != child.traversal.address {
+		child.traversal = traversalHistory{address: address}
+	}
+	child.canUseRelays = !child.isServer && request.RelayVersion == wire.RelayVersion
+	isEligible := t.layout.usesRelays && child.canUseRelays && request.Mode == fanout.ModeAll
 	capacity := 0
 	if isEligible {
 		capacity = int(min(request.RelayCapacity, wire.MaxRelayChildren))
@@ -72,7 +105,7 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 	// Only the relay of this server's latest offer can be taken or rejected.
 	offered := child.offeredRelay
 	if offered != nil && wire.ParseID(request.RejectedRelay) == offered.id {
-		offered.suspendedUntil, child.offeredRelay = t.getTime().Add(relaySuspension<<min(offered.rejectionCount, maxOfferDoublings)), nil
+		offered.suspendedUntil, child.offeredRelay = t.getTime().Add(relaySuspension<<min(offered.rejectionCount, maxSuspensionDoublings)), nil
 		offered.rejectionCount++
 	}
 	switch {
@@ -80,7 +113,7 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 		child.leaveRelay()
 	case child.relay == nil && child.mode == fanout.ModeAll && len(offered.children) < offered.relayCapacity:
 		child.relay, offered.children = offered, append(offered.children, child)
-		child.tagKey, child.offerCount = child.session.GetTagKey(), 0
+		child.tagKey, child.traversal.offerCount, offered.traversal.isReached = child.session.GetTagKey(), 0, true
 	}
 }
 
@@ -94,20 +127,20 @@ func (t *stream) offerRelays() {
 	loads := map[*subscriber]int{}
 	for _, child := range t.subscribers {
 		switch {
-		case child.isServer || child.mode != fanout.ModeAll || child.relay != nil:
+		case !child.canUseRelays || child.mode != fanout.ModeAll || child.relay != nil:
 		case child.relayCapacity > 0:
 			loads[child] += len(child.children)
-			if now >= child.suspendedUntil {
-				relays = append(relays, child)
-			}
-		case child.offerCount > 0 && now.Sub(child.offeredAt) < offerDuration:
+			relays = append(relays, child)
+		case child.traversal.offerCount > 0 && now.Sub(child.offeredAt) < offerDuration:
 			loads[child.offeredRelay]++
-		case child.offerCount == 0 || now.Sub(child.offeredAt) >= offerDuration<<min(child.offerCount-1, maxOfferDoublings):
+		case child.isOfferDue(now):
 			listeners = append(listeners, child)
 		}
 	}
 	for _, listener := range listeners {
-		relays = slices.DeleteFunc(relays, func(relay *subscriber) bool { return loads[relay] >= relay.relayCapacity })
+		relays = slices.DeleteFunc(relays, func(relay *subscriber) bool {
+			return loads[relay] >= relay.relayCapacity || !relay.isOfferable(now)
+		})
 		if len(relays) == 0 {
 			return
 		}
@@ -116,12 +149,42 @@ func (t *stream) offerRelays() {
 		}
 		relay := slices.MinFunc(relays, func(a, b *subscriber) int { return loads[a] - loads[b] })
 		loads[relay]++
-		listener.offeredRelay, listener.offeredAt = relay, now
-		listener.offerCount++
-		listener.session.SendProto(wire.KindRelayOffer, &wire.RelayOffer{
-			Group: t.group.Bytes(), Relay: relay.id.Bytes(), Address: relay.session.RemoteAddress().String(),
-		})
+		t.sendOffer(listener, relay)
 	}
+}
+
+// sendOffer starts a simultaneous open: each side learns the address at which this server sees the
+// other, and its first datagram to that address opens its own NAT.
+func (t *stream) sendOffer(listener, relay *subscriber) {
+	listener.offeredRelay, listener.offeredAt = relay, t.getTime()
+	listener.traversal.offerCount++
+	relay.traversal.offerCount++
+	relay.session.SendProto(wire.KindRelayIntroduction, &wire.RelayIntroduction{
+		Group: t.group.Bytes(), Address: listener.session.RemoteAddress().String(),
+	})
+	listener.session.SendProto(wire.KindRelayOffer, &wire.RelayOffer{
+		Group: t.group.Bytes(), Relay: relay.id.Bytes(), Address: relay.session.RemoteAddress().String(),
+		Version: wire.RelayVersion,
+	})
+}
+
+// bypassesRelays reports whether the batch that starts with frame first goes directly to the children
+// of relays, and records its age. A late batch, as after an outage of the talker's link, has no
+// time left for a relay's two further links.
+func (t *stream) bypassesRelays(first uint32) bool {
+	if !t.layout.usesRelays {
+		return false
+	}
+	now := t.getTime()
+	frame := t.buffer.FindPlayable(now, first)
+	if frame == nil {
+		return true
+	}
+	age := now.Sub(frame.Capture)
+	if t.burst.leastAge == 0 || age < t.burst.leastAge {
+		t.burst.leastAge = age
+	}
+	return age > t.burst.leastAge+maxRelayedLateness
 }
 
 // sendBundle sends a relay an encoded batch, with a tag for each of its children.

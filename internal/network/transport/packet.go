@@ -20,6 +20,8 @@ const (
 	packetUnknownSession
 	packetCookie
 	packetRefusal
+	// packetOpening has no effect on its receiver. See Endpoint.OpenPath.
+	packetOpening
 )
 
 // Field sizes and offsets, in bytes. All integers are big-endian.
@@ -66,6 +68,7 @@ var minPacketSizes = [...]int{
 	packetUnknownSession: prefixSize,
 	packetCookie:         prefixSize + cookieSize,
 	packetRefusal:        cookieOffset,
+	packetOpening:        prefixSize,
 }
 
 func appendPrefix(buffer []byte, packetType packetType, index uint32) []byte {

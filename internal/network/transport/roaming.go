@@ -77,3 +77,9 @@ func (s *Session) handlePathResponse(response []byte) {
 		s.address, s.candidate = path.address, nil
 	}
 }
+
+// OpenPath sends address a datagram without content, so that a NAT in front of this endpoint admits
+// a handshake from there.
+func (e *Endpoint) OpenPath(address netip.AddrPort) {
+	e.sendDatagram(address, appendPrefix(nil, packetOpening, 0))
+}

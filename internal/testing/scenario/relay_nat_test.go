@@ -1,0 +1,132 @@
+package scenario
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/simnet"
+	"ringtalk/internal/testing/workload"
+)
+
+const natTimeout = 30 * time.Second
+
+func startNATCluster(t *testing.T, profile netem.NATProfile) *fixture {
+	profile.Timeout = natTimeout
+	return startConfiguredCluster(t, sim.Config{
+		ServerCount: 3, HandsetAccess: netem.AccessProfile{NAT: profile}, Acceleration: sim.Acceleration{StubsCryptography: true},
+	})
+}
+
+// createIncidentWithRelays is createRelayGroup for a group in which no relay may work.
+func (f *fixture) createIncidentWithRelays() {
+	f.AddHandsets(90, handset.RelayConfig{})
+	f.AddHandsets(15, handset.RelayConfig{UplinkBitsPerSecond: 500_000})
+	f.createGroup(true, f.Handsets)
+}
+
+// measureRelayShare talks for 3 s, requires every frame of the run, and returns the relay share.
+func (f *fixture) measureRelayShare() float64 {
+	f.startTalking(f.members[0])
+	f.RunFor(3 * time.Second)
+	return f.requireEveryFrame().RelayShare
+}
+
+// countPeerDatagramsDuring returns how many datagrams handsets send to other handsets.
+func (f *fixture) countPeerDatagramsDuring(duration time.Duration) (count int) {
+	f.Filter = func(packet simnet.Packet) bool {
+		if !f.isServer(packet.Source) && !f.isServer(packet.Destination) {
+			count++
+		}
+		return true
+	}
+	f.RunFor(duration)
+	f.Filter = nil
+	return count
+}
+
+func (f *fixture) isServer(host *simnet.Host) bool {
+	for _, server := range f.Servers {
+		if server.Host == host {
+			return true
+		}
+	}
+	return false
+}
+
+func TestRelaysTraverseFilteringNATsAndKeepThemOpen(t *testing.T) {
+	f := startNATCluster(t, netem.NATProfile{FilteringFraction: 1})
+	f.createIncidentWithRelays()
+	const silence = 4 * natTimeout
+	keepaliveCount := f.countPeerDatagramsDuring(silence)
+	require.Less(t, keepaliveCount, 90*2*int(silence/(10*time.Second)), "a child costs at most one exchange per 10 s")
+	require.Greater(t, f.measureRelayShare(), 0.7)
+}
+
+func TestListenersFindTheReachableRelays(t *testing.T) {
+	f := startNATCluster(t, netem.NATProfile{FilteringFraction: 0.7, SymmetricFraction: 0.2})
+	f.createIncidentWithRelays()
+	f.RunFor(15 * time.Second)
+	require.Greater(t, f.measureRelayShare(), 0.5)
+}
+
+func TestOffersEndBehindSymmetricNATs(t *testing.T) {
+	f := startNATCluster(t, netem.NATProfile{SymmetricFraction: 1})
+	f.createIncidentWithRelays()
+	require.Positive(t, f.countPeerDatagramsDuring(30*time.Second))
+	require.Zero(t, f.countPeerDatagramsDuring(3*time.Minute))
+	require.Zero(t, f.measureRelayShare())
+}
+
+func TestOffersResumeAtANewAddress(t *testing.T) {
+	f := startNATCluster(t, netem.NATProfile{SymmetricFraction: 1})
+	f.createIncidentWithRelays()
+	f.RunFor(30 * time.Second)
+	for _, member := range f.members {
+		member.Access.NAT = netem.NewNAT(netem.FilteringNAT, natTimeout)
+	}
+	f.InjectHandsetFault(workload.ActionRoam, f.members...).End()
+	f.RunFor(10 * time.Second)
+	require.Greater(t, f.measureRelayShare(), 0.7)
+}
+
+// Field 35 is the version in both Subscribe and RelayOffer. Zero is the same as an absent field.
+func TestNodesWithoutRelayVersionStayOnTheServer(t *testing.T) {
+	for name, isServerOld := range map[string]bool{"old_handsets": false, "old_servers": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startNATCluster(t, netem.NATProfile{})
+			f.Filter = func(packet simnet.Packet) bool {
+				index := bytes.Index(packet.Datagram, []byte{0x98, 0x02, wire.RelayVersion})
+				if index >= 0 && f.isServer(packet.Source) == isServerOld {
+					packet.Datagram[index+2] = 0
+				}
+				return true
+			}
+			f.createIncidentWithRelays()
+			require.Zero(t, f.measureRelayShare())
+		})
+	}
+}
+
+func TestLateFramesOfTheTalkerBypassRelays(t *testing.T) {
+	f := startNATCluster(t, netem.NATProfile{})
+	f.createIncidentWithRelays()
+	talker := f.members[0]
+	f.startTalking(talker)
+	f.RunFor(time.Second)
+	talker.Uplink.Profile.Delay += 240 * time.Millisecond
+	f.RunFor(300 * time.Millisecond)
+	talker.Uplink.Profile = wideAreaLink
+	f.RunFor(time.Second)
+	report := f.requirePromises()
+	require.Zero(t, report.LostFrames)
+	for _, member := range f.members {
+		require.Zero(t, member.Core.Stats().RelaysBypassed, "the relays are not at fault")
+	}
+}
