@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,9 +24,10 @@ var ErrCloseTimeout = errors.New("storage: timeout while closing the store")
 
 // PebbleDisk is a Disk in one Pebble store. One goroutine performs the writes.
 type PebbleDisk struct {
-	database *pebble.DB
-	lineage  *lineageTracker
-	post     func(func())
+	database   *pebble.DB
+	fileSystem *guardedFS
+	lineage    *lineageTracker
+	post       func(func())
 	// requests has capacity for the one outstanding Write.
 	requests chan writeRequest
 	closed   chan error
@@ -40,14 +40,16 @@ func OpenPebble(directory string, post func(func()), logger *slog.Logger) (*Pebb
 }
 
 func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger *slog.Logger) (*PebbleDisk, error) {
-	retrying := &retryingFS{FS: fileSystem, logger: logger}
+	guarded := &guardedFS{FS: fileSystem, logger: logger}
 	options := &pebble.Options{
-		FS:                 retrying,
+		FS:                 guarded,
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		CacheSize:          blockCacheBytes,
 		MemTableSize:       memTableBytes,
 		MaxOpenFiles:       maxOpenFiles,
-		Logger:             pebbleLogger{logger, &retrying.isOpen},
+		Logger:             pebbleLogger{guarded},
+		// The operation that finds corruption also returns it as an error.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = guarded.haltOnError(info.Details) }},
 		// With small memtables, the default of 2 blocks writes whenever one flush is slow.
 		MemTableStopWritesThreshold: 8,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 1 },
@@ -59,14 +61,19 @@ func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", directory, err)
 	}
-	retrying.isOpen.Store(true)
-	disk := &PebbleDisk{database: database, lineage: newLineageTracker(), post: post, requests: make(chan writeRequest, 1), closed: make(chan error, 1)}
+	guarded.isServing.Store(true)
+	disk := &PebbleDisk{
+		database: database, fileSystem: guarded, lineage: newLineageTracker(), post: post,
+		requests: make(chan writeRequest, 1), closed: make(chan error, 1),
+	}
 	go disk.serveWrites()
 	return disk, nil
 }
 
 // Load implements Disk.
 func (d *PebbleDisk) Load(visit func(key, value []byte) error) error {
+	d.fileSystem.isServing.Store(false)
+	defer d.fileSystem.isServing.Store(true)
 	iterator, err := d.database.NewIter(&pebble.IterOptions{UpperBound: []byte(lineageKey)})
 	if err != nil {
 		return err
@@ -121,26 +128,17 @@ func (d *PebbleDisk) serveWrites() {
 }
 
 // pebbleLogger sends Pebble's messages to a structured logger.
-type pebbleLogger struct {
-	logger *slog.Logger
-	isOpen *atomic.Bool
-}
+type pebbleLogger struct{ fileSystem *guardedFS }
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+	l.fileSystem.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
 }
 
 func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
+	l.fileSystem.logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf reports corruption or a failed fsync, after which Pebble must not continue. Once the store
-// is open it blocks forever instead of exiting: the server reports a stalled disk and keeps
-// forwarding frames.
+// Fatalf reports a state in which Pebble must not continue.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	if !l.isOpen.Load() {
-		panic(fmt.Sprintf(format, arguments...))
-	}
-	l.logger.Error("the store has failed; repair the disk and restart the server", "detail", fmt.Sprintf(format, arguments...))
-	select {}
+	panic(l.fileSystem.haltOnError(fmt.Errorf(format, arguments...)))
 }

@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// failureLog is a log output that signals the report of a failed store.
+type failureLog chan struct{}
+
+func (l failureLog) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "the store has failed") {
+		select {
+		case l <- struct{}{}:
+		default:
+		}
+	}
+	return len(line), nil
+}
+
+// writeUntilFailure writes enough to rotate the log and compact several times. It returns the keys of
+// the completed writes, and whether the store has reported a failure.
+func writeUntilFailure(t *testing.T, fileSystem vfs.FS, isArmed *atomic.Bool) (keys []string, hasFailed bool) {
+	failures := make(failureLog, 1)
+	disk, err := openPebbleOn(fileSystem, "store", func(callback func()) { callback() }, slog.New(slog.NewTextHandler(failures, nil)))
+	require.NoError(t, err)
+	isArmed.Store(true)
+	value, done := make([]byte, memTableBytes/4), make(chan error, 1)
+	_, _ = rand.Read(value) // It never fails.
+	for index := range 60 {
+		batch := newPutBatch(fmt.Sprintf("key-%02d", index), true)
+		batch.Put([]byte("large"), value)
+		disk.Write(batch, func(err error) { done <- err })
+		select {
+		case err := <-done:
+			require.NoError(t, err)
+			keys = append(keys, fmt.Sprintf("key-%02d", index))
+		case <-failures:
+			return keys, true
+		case <-time.After(time.Minute):
+			t.Fatalf("write %d neither completed nor failed", index)
+		}
+	}
+	return keys, len(failures) > 0
+}
+
+func TestIOErrorStallsTheStoreAndLosesNoCompletedWrite(t *testing.T) {
+	for name, operation := range map[string]struct {
+		kind     errorfs.OpKind
+		pathPart string
+	}{
+		"create log":     {errorfs.OpCreate, ".log"},
+		"write log":      {errorfs.OpFileWrite, ".log"},
+		"sync log":       {errorfs.OpFileSyncData, ".log"},
+		"sync directory": {errorfs.OpFileSync, "store"},
+		"write manifest": {errorfs.OpFileWrite, "MANIFEST"},
+		"create table":   {errorfs.OpCreate, ".sst"},
+		"read table":     {errorfs.OpFileReadAt, ".sst"},
+	} {
+		for _, injected := range []error{syscall.EIO, syscall.EFBIG} {
+			t.Run(fmt.Sprint(name, ": ", injected), func(t *testing.T) {
+				t.Parallel()
+				var isArmed atomic.Bool
+				memory := vfs.NewCrashableMem()
+				keys, hasFailed := writeUntilFailure(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == operation.kind && strings.Contains(op.Path, operation.pathPart) && isArmed.CompareAndSwap(true, false) {
+						return injected
+					}
+					return nil
+				})), &isArmed)
+				require.False(t, isArmed.Load(), "no error was injected")
+				isRetried := injected == syscall.EFBIG && (operation.kind == errorfs.OpCreate || operation.kind == errorfs.OpFileWrite)
+				require.Equal(t, !isRetried, hasFailed)
+				require.Subset(t, listKeys(t, openTestDisk(t, memory.CrashClone(vfs.CrashCloneCfg{}), "store")), keys)
+			})
+		}
+	}
+}
+
+func TestCorruptTableFailsTheLoad(t *testing.T) {
+	directory := t.TempDir()
+	disk, err := OpenPebble(directory, nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, disk.Commit(newPutBatch("a", true)))
+	require.NoError(t, disk.database.Flush())
+	require.NoError(t, disk.Close())
+	tables, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
+	content, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	content[0] ^= 0xff
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	require.ErrorContains(t, openTestDisk(t, vfs.Default, directory).Load(func(_, _ []byte) error { return nil }), "checksum")
+}
