@@ -65,3 +65,22 @@ None lost an entry; each left a range or a replica stuck.
 
 Pebble treats a failed write to its log as fatal. Exiting would also end the server's frame forwarding, so a
 file system wrapper retries `ENOSPC`. A full disk is then a stalled disk, and one mechanism handles both.
+
+Retrying `ENOSPC` was not enough. Pebble panics on any other error while it rotates its log, and does so between an unlock
+and a deferred unlock, so `recover` ends in a fatal error. The wrapper now returns no error at all once the store serves: it retries
+exhaustion (`EFBIG` and `EMFILE` too) and blocks forever on the rest. During the load it returns errors, because a corrupt table used to hang the start.
+
+## A reboot while the third of three servers is down
+
+C is down, B reboots, and A is intact. A and B cannot tell that from an execution in which B and C committed while A was cut off, and B
+then returned on an old disk. Either A and a rebooted B may continue without C, or B and C without A, but not both.
+
+| Option | Result |
+|---|---|
+| Keep three voters | The range stops at a reboot for as long as C is down |
+| Keep C as a voter, and commit that it is absent | The same quorums as its removal, with one more state |
+| Let B and C continue only after a long silence of A, and let A vouch for a shorter absence of B | Safe on paper, but fails when both reboot or B is slow, and rests on clocks. Not built |
+| Remove C after the hold-down period | Chosen. The cost: if A is down when C returns, the range waits for A |
+
+`recovery.pml` now has the removal and the addition. Without the joint configuration, or if B skips C before the removal is committed, it
+loses a committed entry. All three cases in one search exceeded 2 GB, so they are separate runs.

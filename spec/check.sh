@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Checks each model exhaustively with spin, then checks that each WITHOUT_* variant of it
-# violates an assertion. Requires spin and a C compiler.
+# Checks each model exhaustively with spin, also with each of its WITH_* macros. Then checks that each
+# WITHOUT_* variant of it violates an assertion. Requires spin and a C compiler.
 # Usage: spec/check.sh [MODEL.pml...]
 set -euo pipefail
 
@@ -16,7 +16,7 @@ run_verifier() {
   (
     cd "$work_directory"
     spin "-D$2" -a model.pml &&
-      cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=2000 -o pan pan.c &&
+      cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=2500 -o pan pan.c &&
       ./pan -n -E -w24 -m1000000
   )
 }
@@ -28,11 +28,13 @@ exit_with_failure() {
 
 for model in "$@"; do
   name=$(basename "$model")
-  output=$(run_verifier "$model" COMPLETE) || exit_with_failure "$name: the verifier did not run" "$output"
-  if [[ $output != *"errors: 0"* || $output == *"Search not completed"* || $output == *"too small"* ]]; then
-    exit_with_failure "$name: expected a complete search without errors" "$output"
-  fi
-  echo "ok   $name: no violation in $(awk '/states, stored/ {print $1}' <<<"$output") states"
+  for macro in COMPLETE $(grep -oE 'WITH_[A-Z][A-Z_]+' "$model" | sort -u); do
+    output=$(run_verifier "$model" "$macro") || exit_with_failure "$name $macro: the verifier did not run" "$output"
+    if [[ $output != *"errors: 0"* || $output == *"Search not completed"* || $output == *"too small"* ]]; then
+      exit_with_failure "$name $macro: expected a complete search without errors" "$output"
+    fi
+    echo "ok   $name $macro: no violation in $(awk '/states, stored/ {print $1}' <<<"$output") states"
+  done
 
   for macro in $(grep -oE 'WITHOUT_[A-Z_]+' "$model" | sort -u); do
     output=$(run_verifier "$model" "$macro") || exit_with_failure "$name $macro: the verifier did not run" "$output"

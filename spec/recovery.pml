@@ -2,9 +2,10 @@
  * Recovery of one range with three voters. Any replica may crash or reboot. Replica 0 may also
  * restart on an old copy of its disk, and later return to the original.
  *
- * Raft is reduced to elections and to replication of one entry at a time; an entry is its term.
- * Any step may be delayed without bound. Membership changes, and the empty disk that needs one,
- * are left to the simulator.
+ * Raft is reduced to elections and to replication of one entry at a time; an entry is its term and
+ * whether it changes the voters. Any step may be delayed without bound. With a WITH_* macro the leader
+ * removes voter 2, as it does when that server has failed and no other can replace it, or adds it
+ * again. Other membership changes, and the empty disk that needs one, are left to the simulator.
  *
  * Checked (P1, P2): a term has one leader, and no committed entry is lost or replaced. These make
  * the log the register that lease.pml assumes.
@@ -14,8 +15,34 @@
 #ifndef MAX_TERM
 #define MAX_TERM 2
 #endif
-#define MAX_LENGTH 2
-#define MAX_RESTARTS 2
+#define MAX_LENGTH 3
+
+/* Each change of the voters starts the next phase. In phases 1 and 3 the configuration is joint. */
+#define THREE_VOTERS 0
+#define TWO_VOTERS 2
+#ifdef WITHOUT_JOINT_CONFIGURATION
+#define PHASE_STEP 2
+#else
+#define PHASE_STEP 1
+#endif
+#define CHANGE_FLAG 8
+
+/* Executions with changes need a longer log, and so have only one restart, of replica 0. */
+#if defined(WITH_VOTER_REMOVAL) || defined(WITHOUT_JOINT_CONFIGURATION) || defined(WITHOUT_COMMITTED_REMOVAL)
+#define FIRST_PHASE THREE_VOTERS
+#define LAST_PHASE TWO_VOTERS
+#elif defined(WITH_VOTER_ADDITION)
+#define FIRST_PHASE TWO_VOTERS
+#define LAST_PHASE (TWO_VOTERS + 2)
+#else
+#define FIRST_PHASE THREE_VOTERS
+#define LAST_PHASE THREE_VOTERS
+#endif
+#define HAS_CHANGES (FIRST_PHASE != LAST_PHASE)
+#define LENGTH_LIMIT (HAS_CHANGES -> MAX_LENGTH : 2)
+#ifndef MAX_RESTARTS
+#define MAX_RESTARTS (HAS_CHANGES -> 1 : 2)
+#endif
 
 mtype = { FOLLOWER, CANDIDATE, LEADER, RECOVERING };
 
@@ -24,6 +51,7 @@ typedef Disk {
   bool has_voted;
   byte length;
   byte entries[MAX_LENGTH];
+  byte phase;                /* of the newest configuration that is known to be committed */
   byte lineage;              /* changes when the disk is copied or its host reboots */
   bool is_continuous = true  /* the replica has been complete on this lineage */
 };
@@ -32,6 +60,7 @@ typedef Replica {
   mtype role = FOLLOWER;
   byte vote_floor;           /* the newest log position that the replica may have lost */
   byte reported_term;
+  byte reported_phase;
   byte witnesses             /* bit set of the peers that have answered */
 };
 
@@ -47,8 +76,13 @@ byte committed_entries[MAX_LENGTH];
 byte commit_terms[MAX_LENGTH];
 bool has_leader[MAX_TERM + 1];
 
+#define get_term(node, index) (disks[node].entries[index] % CHANGE_FLAG)
 #define get_position(node) \
-  (disks[node].length == 0 -> 0 : disks[node].entries[disks[node].length - 1] * (MAX_LENGTH + 1) + disks[node].length)
+  (disks[node].length == 0 -> 0 : get_term(node, disks[node].length - 1) * (MAX_LENGTH + 1) + disks[node].length)
+#define count_changes(node, index, length) (index < (length) -> disks[node].entries[index] / CHANGE_FLAG : 0)
+#define get_log_phase(node, length) \
+  (FIRST_PHASE + PHASE_STEP * (count_changes(node, 0, length) + count_changes(node, 1, length) + count_changes(node, 2, length)))
+#define get_minimum(a, b) ((a) < (b) -> (a) : (b))
 #define get_maximum(a, b) ((a) > (b) -> (a) : (b))
 
 #ifdef WITHOUT_VOTE_FLOOR
@@ -57,11 +91,22 @@ bool has_leader[MAX_TERM + 1];
 #define may_vote(voter, candidate) (get_position(candidate) >= replicas[voter].vote_floor)
 #endif
 
-#ifdef WITHOUT_SECOND_WITNESS
+/* nodes is a bit set. A majority of a joint configuration is one of two voters. */
+#define is_quorum(nodes, phase) ((phase) % 4 == THREE_VOTERS -> ((nodes) & ((nodes) - 1)) != 0 : ((nodes) & 3) == 3)
+#define is_quorum_with_peer is_quorum((1 << self) | (1 << peer), disks[self].phase)
+
+#define witnesses_and_self (replicas[self].witnesses | (1 << self))
+#define newest_phase get_maximum(disks[self].phase, replicas[self].reported_phase)
+#define may_skip_vote_floor \
+  (disks[self].is_continuous && newest_phase - disks[self].phase <= 1 && \
+   is_quorum(witnesses_and_self, disks[self].phase) && is_quorum(witnesses_and_self, newest_phase))
+
+#if defined(WITHOUT_SECOND_WITNESS)
 #define has_enough_witnesses (replicas[self].witnesses != 0)
+#elif defined(WITHOUT_COMMITTED_REMOVAL)
+#define has_enough_witnesses (may_skip_vote_floor || witnesses_and_self == 7 || witnesses_and_self == 3 && LAST_PHASE == TWO_VOTERS)
 #else
-#define has_enough_witnesses \
-  (disks[self].is_continuous -> replicas[self].witnesses != 0 : replicas[self].witnesses == 7 - (1 << self))
+#define has_enough_witnesses (may_skip_vote_floor || witnesses_and_self == 7 || witnesses_and_self == 3 && newest_phase == TWO_VOTERS)
 #endif
 
 #ifdef WITHOUT_LINEAGE_RECORD
@@ -101,7 +146,8 @@ inline restart_replica() {
   truncate_log(self, 0);
 #endif
   replicas[self].role = RECOVERING;
-  replicas[self].vote_floor = 0; replicas[self].reported_term = 0; replicas[self].witnesses = 0
+  replicas[self].vote_floor = 0; replicas[self].reported_term = 0; replicas[self].reported_phase = 0;
+  replicas[self].witnesses = 0
 }
 
 inline receive_vote() {
@@ -115,7 +161,7 @@ inline receive_vote() {
   index = 0
 }
 
-/* The peer stores the first entry that it lacks. With the leader that is a majority. */
+/* The peer stores the first entry that it lacks. With the leader that may be a majority. */
 inline replicate_entry() {
   adopt_term(peer, disks[self].term);
   do
@@ -128,7 +174,9 @@ inline replicate_entry() {
   :: else
   fi;
   clear_vote_floor_if_reached(peer);
-  index = (disks[self].entries[index] == disks[self].term -> index + 1 : 0);
+  disks[peer].phase = get_maximum(disks[peer].phase, get_minimum(disks[self].phase, get_log_phase(self, index + 1)));
+  index = (get_term(self, index) == disks[self].term && is_quorum_with_peer -> index + 1 : 0);
+  disks[self].phase = get_maximum(disks[self].phase, get_log_phase(self, index));
   do
   :: index > 0 ->
      index--;
@@ -147,23 +195,26 @@ inline receive_report() {
      recorded_lineage[peer] = (self == 0 && !disks[0].is_continuous -> disks[0].lineage : recorded_lineage[peer]);
      replicas[self].witnesses = replicas[self].witnesses | (1 << peer);
      replicas[self].reported_term = get_maximum(replicas[self].reported_term, disks[peer].term);
+     replicas[self].reported_phase = get_maximum(replicas[self].reported_phase, disks[peer].phase);
      replicas[self].vote_floor = get_maximum(replicas[self].vote_floor, get_position(peer))
   fi
 }
 
 inline finish_recovery() {
   if
-  :: disks[self].is_continuous -> replicas[self].vote_floor = 0
+  :: may_skip_vote_floor -> replicas[self].vote_floor = 0
   :: else ->
+     disks[self].is_continuous = false;
 #ifndef WITHOUT_TERM_ADOPTION
      adopt_term(self, replicas[self].reported_term);
 #endif
      disks[self].has_voted = true; clear_vote_floor_if_reached(self)
   fi;
-  replicas[self].role = FOLLOWER; replicas[self].reported_term = 0; replicas[self].witnesses = 0
+  replicas[self].role = FOLLOWER; replicas[self].reported_term = 0; replicas[self].reported_phase = 0;
+  replicas[self].witnesses = 0
 }
 
-#define may_restart (restart_count < MAX_RESTARTS)
+#define may_restart (restart_count < MAX_RESTARTS && (self == 0 || !HAS_CHANGES))
 
 proctype run_replica(byte self) {
   do
@@ -172,8 +223,13 @@ proctype run_replica(byte self) {
        disks[self].term++; disks[self].has_voted = true; replicas[self].role = CANDIDATE
      }
   :: d_step {
-       replicas[self].role == LEADER && disks[self].length < MAX_LENGTH ->
+       replicas[self].role == LEADER && disks[self].length < LENGTH_LIMIT ->
        disks[self].entries[disks[self].length] = disks[self].term; disks[self].length++
+     }
+  :: d_step { /* Change the voters, once the previous change is committed. */
+       replicas[self].role == LEADER && disks[self].length < LENGTH_LIMIT &&
+       disks[self].phase == get_log_phase(self, disks[self].length) && disks[self].phase < LAST_PHASE ->
+       disks[self].entries[disks[self].length] = disks[self].term + CHANGE_FLAG; disks[self].length++
      }
   :: d_step { may_restart -> restart_replica() }
   :: d_step { /* Reboot. */
@@ -188,7 +244,7 @@ proctype run_link(byte self; byte peer) {
   byte index;
   do
   :: d_step {
-       replicas[self].role == CANDIDATE && replicas[peer].role != RECOVERING &&
+       replicas[self].role == CANDIDATE && replicas[peer].role != RECOVERING && is_quorum_with_peer &&
        disks[peer].term + disks[peer].has_voted <= disks[self].term &&
        get_position(self) >= get_position(peer) && may_vote(peer, self) -> receive_vote()
      }
@@ -207,14 +263,16 @@ proctype replace_disk(byte self) {
        !has_spare_disk && may_restart ->
        has_spare_disk = true; spare_disk.lineage = MAX_RESTARTS + 1; spare_disk.is_continuous = false;
        spare_disk.term = disks[self].term; spare_disk.has_voted = disks[self].has_voted;
-       spare_disk.length = disks[self].length;
-       spare_disk.entries[0] = disks[self].entries[0]; spare_disk.entries[1] = disks[self].entries[1]
+       spare_disk.length = disks[self].length; spare_disk.phase = disks[self].phase;
+       spare_disk.entries[0] = disks[self].entries[0]; spare_disk.entries[1] = disks[self].entries[1];
+       spare_disk.entries[2] = disks[self].entries[2]
      }
   :: d_step { /* Restart on the other disk. */
        has_spare_disk && may_restart ->
        swap_values(spare_disk.term, disks[self].term); swap_values(spare_disk.has_voted, disks[self].has_voted);
        swap_values(spare_disk.length, disks[self].length); swap_values(spare_disk.lineage, disks[self].lineage);
        swap_values(spare_disk.entries[0], disks[self].entries[0]); swap_values(spare_disk.entries[1], disks[self].entries[1]);
+       swap_values(spare_disk.entries[2], disks[self].entries[2]); swap_values(spare_disk.phase, disks[self].phase);
        swap_values(spare_disk.is_continuous, disks[self].is_continuous);
        restart_replica()
      }
@@ -223,6 +281,7 @@ proctype replace_disk(byte self) {
 
 init {
   atomic {
+    disks[0].phase = FIRST_PHASE; disks[1].phase = FIRST_PHASE; disks[2].phase = FIRST_PHASE;
     run run_replica(0); run run_replica(1); run run_replica(2); run replace_disk(0);
     run run_link(0, 1); run run_link(0, 2); run run_link(1, 0); run run_link(1, 2); run run_link(2, 0); run run_link(2, 1)
   }

@@ -150,7 +150,7 @@ func (r *Range) planConfiguration() (next configuration, isChanged bool) {
 }
 
 // selectVoters adds the learners that are ready to the voters, and drops the voters that they
-// replace. A range shrinks only when a server leaves an overlay that has no other to take over.
+// replace. A range shrinks only when a server leaves or fails and the overlay has no other to take over.
 func (r *Range) selectVoters(placement []wire.ID) []member {
 	voters := slices.DeleteFunc(slices.Clone(r.configuration.members), func(m member) bool {
 		return m.isLearner() && !r.isPromotable(m)
@@ -171,6 +171,8 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
 	if r.isShortageConfirmed(placement) && isPlacementCovered && len(placement) > 0 {
 		dropVoters(len(placement), func(m member) bool { return r.isLost(m) || r.isLeaving(m) })
+		// A voter that reboots waits for every other, which must therefore not include a failed one.
+		dropVoters(overlay.ReplicaCount-1, func(m member) bool { return !r.canAcknowledge(m) })
 	}
 	return voters
 }
@@ -185,10 +187,11 @@ func (r *Range) isShortageConfirmed(placement []wire.ID) bool {
 }
 
 // isPromotable reports whether a learner may become a voter. The range is one failure away from
-// losing its majority while it has a lost voter, so then the learner skips the warm-up.
+// losing its majority while it has a lost voter or too few, so then the learner skips the warm-up.
 func (r *Range) isPromotable(learner member) bool {
 	period := warmUpPeriod
-	if slices.ContainsFunc(r.configuration.members, func(m member) bool { return m.server == learner.server && r.isLost(m) }) {
+	isReplaced := func(m member) bool { return m.server == learner.server && r.isLost(m) }
+	if slices.ContainsFunc(r.configuration.members, isReplaced) || len(r.configuration.listVoters()) < overlay.ReplicaCount {
 		period = 0
 	}
 	return r.hasBeenCaughtUp(learner, period) && r.host.canLead(learner.server)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 )
 
 // ErrUnsafeRemoval means that a range would have no majority without this server.
@@ -60,7 +61,7 @@ func (h *Host) IsReady() bool {
 		return false
 	}
 	for rangeID, r := range h.ranges {
-		if r == nil && h.isPublishedVoter(wire.RangeID(rangeID)) {
+		if r == nil && h.isPublishedVoter(wire.RangeID(rangeID)) || h.isMissingVoter(wire.RangeID(rangeID)) {
 			return false
 		}
 		if r != nil && (!r.IsCurrent() || !r.mayVoteForSelf() || r.isReplacingLostVoter()) {
@@ -73,6 +74,16 @@ func (h *Host) IsReady() bool {
 // isPublishedVoter ignores a descriptor that predates this process's deletion of its replica.
 func (h *Host) isPublishedVoter(rangeID wire.RangeID) bool {
 	return h.removedReplicaIDs[rangeID] == 0 && slices.Contains(h.overlay.LocateRange(rangeID).ListVoters(), h.selfID)
+}
+
+// isMissingVoter reports whether a range has too few voters until this server's addition is complete.
+func (h *Host) isMissingVoter(rangeID wire.RangeID) bool {
+	voterCount, isVoter := len(h.overlay.LocateRange(rangeID).ListVoters()), false
+	if r := h.ranges[rangeID]; r != nil {
+		_, outgoing := r.configuration.listVoterIDs()
+		voterCount, isVoter = len(outgoing), slices.Contains(outgoing, r.replicaID)
+	}
+	return voterCount < overlay.ReplicaCount && !isVoter && slices.Contains(h.overlay.PlaceRange(rangeID), h.selfID)
 }
 
 func (r *Range) isReplacingLostVoter() bool {
