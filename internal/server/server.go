@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -95,8 +94,7 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 	if err != nil || s.config.RuntimeDirectory == "" {
 		return disk, err
 	}
-	markerName := fmt.Sprintf("%s-%s.marker", s.keys.credentials.OverlayID, s.keys.credentials.Name)
-	if err := disk.AttachMarker(filepath.Join(s.config.RuntimeDirectory, markerName)); err != nil {
+	if err := disk.AttachMarker(s.getMarkerPath()); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
 	return disk, nil
@@ -128,6 +126,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, lifetime := errgroup.WithContext(lifetime)
+	group.Go(s.watchConflict(lifetime))
 	group.Go(func() error { return s.loop.Run(lifetime) })
 	group.Go(func() error { return s.serveHTTP(lifetime, listener, handler) })
 	group.Go(func() error { s.maintainKeys(lifetime); return nil })

@@ -375,12 +375,13 @@ func (x *OverlayDigest) GetIsJoin() bool {
 type OverlayPing struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The latest sequence received from the peer. A new value proves a round trip.
+	// The highest sequence received from the peer. A new value proves a round trip.
 	EchoedSequence uint64 `protobuf:"fixed64,2,opt,name=echoed_sequence,json=echoedSequence,proto3" json:"echoed_sequence,omitempty"`
 	// The version of the receiver's member record that the sender holds.
 	ReceiverVersion  uint64 `protobuf:"varint,3,opt,name=receiver_version,json=receiverVersion,proto3" json:"receiver_version,omitempty"`
 	IsDiskStalled    bool   `protobuf:"varint,4,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	IsReplyRequested bool   `protobuf:"varint,5,opt,name=is_reply_requested,json=isReplyRequested,proto3" json:"is_reply_requested,omitempty"`
+	BootId           uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -450,6 +451,76 @@ func (x *OverlayPing) GetIsReplyRequested() bool {
 	return false
 }
 
+func (x *OverlayPing) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+// OverlayConflict tells a process that it may not use its server's name.
+type OverlayConflict struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The address at which another process answers.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The other process started after the receiver had been accepted.
+	IsOutdated    bool `protobuf:"varint,3,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverlayConflict) Reset() {
+	*x = OverlayConflict{}
+	mi := &file_overlay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverlayConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverlayConflict) ProtoMessage() {}
+
+func (x *OverlayConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_overlay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverlayConflict.ProtoReflect.Descriptor instead.
+func (*OverlayConflict) Descriptor() ([]byte, []int) {
+	return file_overlay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OverlayConflict) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *OverlayConflict) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *OverlayConflict) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
+}
+
 var File_overlay_proto protoreflect.FileDescriptor
 
 const file_overlay_proto_rawDesc = "" +
@@ -486,13 +557,19 @@ const file_overlay_proto_rawDesc = "" +
 	"\troot_hash\x18\x02 \x01(\x06R\brootHash\x12#\n" +
 	"\rbucket_hashes\x18\x03 \x03(\aR\fbucketHashes\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12\x17\n" +
-	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xd3\x01\n" +
+	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xec\x01\n" +
 	"\vOverlayPing\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12'\n" +
 	"\x0fechoed_sequence\x18\x02 \x01(\x06R\x0eechoedSequence\x12)\n" +
 	"\x10receiver_version\x18\x03 \x01(\x04R\x0freceiverVersion\x12&\n" +
 	"\x0fis_disk_stalled\x18\x04 \x01(\bR\risDiskStalled\x12,\n" +
-	"\x12is_reply_requested\x18\x05 \x01(\bR\x10isReplyRequestedB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"\x12is_reply_requested\x18\x05 \x01(\bR\x10isReplyRequested\x12\x17\n" +
+	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\"e\n" +
+	"\x0fOverlayConflict\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
+	"\vis_outdated\x18\x03 \x01(\bR\n" +
+	"isOutdatedB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_overlay_proto_rawDescOnce sync.Once
@@ -506,13 +583,14 @@ func file_overlay_proto_rawDescGZIP() []byte {
 	return file_overlay_proto_rawDescData
 }
 
-var file_overlay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_overlay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_overlay_proto_goTypes = []any{
-	(*OverlayMember)(nil), // 0: ringtalk.OverlayMember
-	(*OverlayRange)(nil),  // 1: ringtalk.OverlayRange
-	(*OverlayUpdate)(nil), // 2: ringtalk.OverlayUpdate
-	(*OverlayDigest)(nil), // 3: ringtalk.OverlayDigest
-	(*OverlayPing)(nil),   // 4: ringtalk.OverlayPing
+	(*OverlayMember)(nil),   // 0: ringtalk.OverlayMember
+	(*OverlayRange)(nil),    // 1: ringtalk.OverlayRange
+	(*OverlayUpdate)(nil),   // 2: ringtalk.OverlayUpdate
+	(*OverlayDigest)(nil),   // 3: ringtalk.OverlayDigest
+	(*OverlayPing)(nil),     // 4: ringtalk.OverlayPing
+	(*OverlayConflict)(nil), // 5: ringtalk.OverlayConflict
 }
 var file_overlay_proto_depIdxs = []int32{
 	0, // 0: ringtalk.OverlayUpdate.members:type_name -> ringtalk.OverlayMember
@@ -535,7 +613,7 @@ func file_overlay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_overlay_proto_rawDesc), len(file_overlay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

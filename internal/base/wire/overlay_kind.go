@@ -5,4 +5,5 @@ const (
 	KindOverlayPing Kind = firstOverlayKind + iota
 	KindOverlayUpdate
 	KindOverlayDigest
+	KindOverlayConflict
 )

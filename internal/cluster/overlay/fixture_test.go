@@ -74,11 +74,15 @@ func (r *testRing) joinServer(server *testServer) *testServer {
 }
 
 func (r *testRing) bootServer(server *testServer) {
+	server.config.Address = server.host.Address()
+	r.startOverlay(server)
+}
+
+func (r *testRing) startOverlay(server *testServer) {
 	env := server.host.Boot()
 	credentials, err := r.authority.Issue(env.Entropy, r.network.WallClock(), identity.Request{Name: server.config.Name, Kind: identity.KindServer})
 	require.NoError(r.t, err)
 	endpoint := transport.NewEndpoint(env, transport.Config{Credentials: credentials, AcceptInbound: true})
-	server.config.Address = server.host.Address()
 	server.Overlay, err = New(env, endpoint, server.config)
 	require.NoError(r.t, err)
 	server.host.Attach(endpoint)

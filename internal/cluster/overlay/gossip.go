@@ -172,6 +172,8 @@ func (o *Overlay) handleUpdate(session *transport.Session, update *wire.OverlayU
 	for _, record := range update.Members {
 		if member, isValid := decodeMember(record); !isValid {
 			o.endpoint.CountDrop(transport.DropMalformed)
+		} else if member.ID == session.Peer().ID && !o.admitAnnouncement(session, member) {
+			return
 		} else if entry := o.mergeMember(member, record.IsReportedFailed); entry != nil && !update.IsJoinReply {
 			o.queueMember(entry)
 		}

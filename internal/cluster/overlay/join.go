@@ -18,6 +18,8 @@ type joinState struct {
 	isJoined          bool
 	hasInitialMembers bool
 	bootstrapSessions []*transport.Session
+	// joinSession carried the latest join request.
+	joinSession       *transport.Session
 	nextJoinAt        clock.Time
 	nextJoinWarningAt clock.Time
 	nextMismatchLogAt clock.Time
@@ -25,7 +27,7 @@ type joinState struct {
 
 // IsJoined reports whether this server has received the tables of another since it started, or is
 // the only server that it knows of.
-func (o *Overlay) IsJoined() bool { return o.isJoined }
+func (o *Overlay) IsJoined() bool { return o.isJoined && o.conflict == nil }
 
 // ListMembersToStore returns the table for Config.Members of the next start. A new server stores no
 // other until it has joined: two that knew only each other would form a ring of their own.
@@ -77,7 +79,7 @@ func (o *Overlay) requestJoin(session *transport.Session) {
 	if o.isJoined || o.env.Scheduler.Now() < o.nextJoinAt {
 		return
 	}
-	o.nextJoinAt = o.env.Scheduler.Now().Add(joinRetryInterval)
+	o.joinSession, o.nextJoinAt = session, o.env.Scheduler.Now().Add(joinRetryInterval)
 	request := o.newBucketDigest()
 	request.IsJoin = true
 	o.sendMember(session, o.self)

@@ -41,6 +41,7 @@ type link struct {
 	lastUsedAt clock.Time
 	watchCount int
 	liveness
+	processes
 }
 
 type linkTable struct {
@@ -181,6 +182,9 @@ func (o *Overlay) handleEstablished(session *transport.Session) {
 	}
 	o.sendMember(session, o.self)
 	o.sendPing(link, session, true)
+	if session == o.joinSession {
+		o.nextJoinAt = 0 // The peer has closed the session, and with it discarded the request.
+	}
 	o.requestJoin(session)
 	link.trimHeldMessages(o.env.Scheduler.Now())
 	for _, message := range link.held {
@@ -212,6 +216,9 @@ func (o *Overlay) updateLink(previous Member, entry *memberEntry) {
 	switch {
 	case entry.Address != previous.Address && (link.outbound != nil || link.watchCount > 0):
 		link.closeOutbound()
+		if entry.BootID != previous.BootID && previous.BootID != 0 {
+			o.closeSessionsOf(entry.ID)
+		}
 		o.dialIfRequired(link)
 	case entry.BootID != previous.BootID && previous.BootID != 0 && link.outbound != nil:
 		// The peer has lost the session's keys. The ping makes the transport repeat the handshake.

@@ -186,7 +186,7 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 	o.stats.PingsSent++
 	link.sentSequence = o.pingSequence
 	ping := &wire.OverlayPing{
-		Sequence: o.pingSequence, EchoedSequence: link.receivedSequence,
+		Sequence: o.pingSequence, EchoedSequence: link.receivedSequence, BootId: o.self.BootID,
 		IsDiskStalled: o.isDiskStalled, IsReplyRequested: isReplyRequested,
 	}
 	if entry := o.members[link.id]; entry != nil {
@@ -200,10 +200,16 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 		return
 	}
 	link, now := o.getOrCreateLink(session.Peer().ID), o.env.Scheduler.Now()
+	if !o.admitPing(link, session, ping) {
+		return
+	}
 	if session != link.outbound {
 		link.inbound = session
 	}
-	link.receivedSequence, link.pingReceivedAt = ping.Sequence, now
+	if !isLaterSequence(link.receivedSequence, ping.Sequence) {
+		link.receivedSequence = ping.Sequence
+	}
+	link.pingReceivedAt = now
 	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence
 	if link.isDown && isRoundTrip && !ping.IsReplyRequested && ping.EchoedSequence <= link.verdictSequence {
 		o.lateAnswerCount = min(o.lateAnswerCount+1, maxProbeStretch)

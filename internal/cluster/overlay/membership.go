@@ -148,10 +148,9 @@ func (o *Overlay) requireVersionAbove(version uint64) {
 	}
 }
 
-// refuteIfRequired runs once per tick, which bounds the traffic of two processes with one name.
-// A server with a stalled disk lets a failure report stand.
+// refuteIfRequired runs once per tick. A server with a stalled disk lets a failure report stand.
 func (o *Overlay) refuteIfRequired() {
-	if o.isRefutationRequired && !o.isDiskStalled {
+	if o.isRefutationRequired && !o.isDiskStalled && o.conflict == nil {
 		o.env.Logger.Info("superseding a conflicting record of this server", "version", o.conflictingVersion)
 		o.announceSelf(o.self.Member)
 	}

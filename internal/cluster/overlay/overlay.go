@@ -73,6 +73,7 @@ type Overlay struct {
 	linkTable
 	gossipState
 	joinState
+	conflictState
 	descriptors []RangeDescriptor
 	placements  map[wire.RangeID][]wire.ID
 	digest      digest
@@ -102,6 +103,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) (
 	transport.HandleProto(endpoint, wire.KindOverlayPing, transport.FromServers, o.handlePing)
 	transport.HandleProto(endpoint, wire.KindOverlayUpdate, transport.FromServers, o.handleUpdate)
 	transport.HandleProto(endpoint, wire.KindOverlayDigest, transport.FromServers, o.handleDigest)
+	transport.HandleProto(endpoint, wire.KindOverlayConflict, transport.FromServers, o.handleConflict)
 	o.ticker = env.Scheduler.AfterFunc(0, o.handleTick)
 	return o, nil
 }
