@@ -2,6 +2,7 @@ package storage
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -81,7 +82,7 @@ func TestIOErrorStallsTheStoreAndLosesNoCompletedWrite(t *testing.T) {
 					return nil
 				})), &isArmed)
 				require.False(t, isArmed.Load(), "no error was injected")
-				isRetried := injected == syscall.EFBIG && (operation.kind == errorfs.OpCreate || operation.kind == errorfs.OpFileWrite)
+				isRetried := errors.Is(injected, syscall.EFBIG) && (operation.kind == errorfs.OpCreate || operation.kind == errorfs.OpFileWrite)
 				require.Equal(t, !isRetried, hasFailed)
 				require.Subset(t, listKeys(t, openTestDisk(t, memory.CrashClone(vfs.CrashCloneCfg{}), "store")), keys)
 			})
