@@ -85,7 +85,9 @@ func (a *analysis) checkAlarm(sender *handsetHistory, raised alarmEvent, dispatc
 // computeAlarmDeadline returns the end of the first maxAlarmDelay from raiseTime in which sender and
 // dispatcher are connected and no failure can separate them. It is at least never if there is none.
 func (a *analysis) computeAlarmDeadline(raiseTime history.Time, sender, dispatcher *handsetHistory) history.Time {
-	var obstacles []interval
+	// A shorter stall fits into the time that maxAlarmDelay allows for reaching a server.
+	pending, minStall := interval{raiseTime, never}, maxAlarmDelay/4
+	obstacles := slices.Concat(a.listStalls(sender, pending, minStall), a.listStalls(dispatcher, pending, minStall))
 	for _, offline := range slices.Concat(sender.offline, dispatcher.offline) {
 		obstacles = append(obstacles, offline.extend(0, recoveryAllowance))
 	}

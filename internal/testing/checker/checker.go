@@ -4,6 +4,7 @@ package checker
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ type Checker struct {
 	requests     map[string]*request
 	faults       []*fault
 	restrictions []history.Record
+	linkRecords  []history.Record
 	// overload spans the requests that were refused as overloaded.
 	overload interval
 	endTime  history.Time
@@ -60,7 +62,7 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 // Check judges the records added so far, and may be called once. It returns an error if they are
 // not a complete history, such as an outcome without its request.
 func (c *Checker) Check(options Options) (*Report, error) {
-	if err := c.linkRequests(); err != nil {
+	if err := errors.Join(c.linkRequests(), c.buildLinks()); err != nil {
 		return nil, err
 	}
 	for _, handset := range c.handsets {
@@ -115,6 +117,7 @@ func (a *analysis) checkGroup(group *groupHistory) {
 		a.checkQueueProgress(request)
 		a.checkAnswer(request)
 		a.measureRequest(request)
+		a.countLinkExcuses(request)
 	}
 	for index, hold := range group.holds {
 		a.checkHoldEnd(hold)

@@ -70,8 +70,8 @@ func (a *analysis) listAbsences(hold *request, listener *member) []excuse {
 
 // listExcuses returns the capture times at which nothing could have delivered a frame of hold,
 // although the talker and the listener are connected.
-func (a *analysis) listExcuses(hold *request, _ *member) []excuse {
-	var excuses []excuse
+func (a *analysis) listExcuses(hold *request, listener *member) []excuse {
+	excuses := a.listLinkExcuses(hold, listener)
 	for _, loss := range hold.group.quorumLosses {
 		excuses = append(excuses, excuse{loss.getWindow().extend(history.MaxFrameDelay, 0), excuseQuorumLoss})
 	}
@@ -81,7 +81,7 @@ func (a *analysis) listExcuses(hold *request, _ *member) []excuse {
 // listDisconnections returns the periods in which the requester may have been out of contact with
 // a majority of the group's replicas. They may overlap.
 func (a *analysis) listDisconnections(request *request) []interval {
-	var periods []interval
+	periods := a.listRequestStalls(request)
 	for _, offline := range request.handset.offline {
 		periods = append(periods, offline.extend(0, joinAllowance))
 	}

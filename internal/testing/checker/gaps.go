@@ -16,6 +16,8 @@ type gap struct {
 	firstSequence, lostCount int
 	// playedSequence is the last frame that was played before the gap, or -1.
 	playedSequence int
+	// playedTime is when it was played.
+	playedTime history.Time
 	// duration is the time between the frames around the gap, and at least the lost audio.
 	duration history.Time
 }
@@ -65,6 +67,7 @@ func (a *analysis) findGaps(hold *request, runs []playRun) []gap {
 	nextSequence, previousEnd := 0, never
 	addGap := func(endSequence int, pause history.Time) {
 		found := gap{hold: hold, firstSequence: nextSequence, playedSequence: nextSequence - 1, lostCount: max(endSequence-nextSequence, 0)}
+		found.playedTime = previousEnd
 		if found.duration = max(pause, found.getLostAudio()); found.duration > 0 {
 			gaps = append(gaps, found)
 		}

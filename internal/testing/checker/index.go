@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/oracle"
 )
 
 // handsetHistory is when one handset was offline, and its alarms.
@@ -18,6 +19,8 @@ type handsetHistory struct {
 	resets       []interval
 	isDispatcher bool
 	alarms       alarmHistory
+	// link is nil unless the run has outages or traces.
+	link *oracle.Link
 }
 
 func (h *handsetHistory) buildIntervals() { h.offline = pairTransitions(h.transitions) }
@@ -99,6 +102,8 @@ func (c *Checker) Add(record *history.Record) {
 		c.addQuorumLoss(record, record.NoQuorumGroups, true)
 	case history.TypeQuorumLoss:
 		c.addQuorumLoss(record, record.Groups, record.Certain)
+	case history.TypeLinkModel, history.TypeLink:
+		c.linkRecords = append(c.linkRecords, *record)
 	case history.TypeRestriction:
 		c.restrictions = append(c.restrictions, *record)
 	case history.TypeGroupLimits:

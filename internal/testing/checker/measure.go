@@ -54,9 +54,13 @@ func (a *analysis) isMissedPress(request *request) bool {
 }
 
 func (a *analysis) measureMissedPress(request *request) {
+	isForced := len(a.listRequestStalls(request)) > 0
 	for _, listener := range request.group.sortedMembers {
 		if listener.handset != request.handset && listener.isExpectedToHear(interval{request.pressTime, request.pressTime}) {
 			request.tallies.addCount(counterExpectedPairs, 1)
+			if isForced {
+				request.tallies.addCount(counterBoundMissedPairs, 1)
+			}
 			a.addMiss(request, listener, "press_"+cmp.Or(string(request.refusalReason), "unanswered"), nil)
 		}
 	}
@@ -123,6 +127,7 @@ func (a *analysis) measurePair(hold *request, listener *member, runs []playRun, 
 	hold.tallies.addCount(counterExpectedPairs, 1)
 	hold.tallies.addCount(counterExpectedFrames, hold.frameCount)
 	hold.tallies.addCount(counterLostFrames, lostCount)
+	a.measureBound(hold, listener)
 	if hold.wonIdleFloor && len(runs) > 0 && runs[0].firstSequence == 0 {
 		hold.tallies.addSample(latencyPressToEar, runs[0].start-hold.pressTime, 1)
 	}

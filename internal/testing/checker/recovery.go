@@ -45,11 +45,14 @@ func (a *analysis) checkCatchUp(hold *request, listener *member) {
 		}
 	}
 	if recoveryTime != never {
-		start := findFreePeriod(slices.Concat(hold.handset.offline, listener.handset.offline), hold.endTime, 0).start
-		if start > recoveryTime { // The servers had the burst, so the talker's link was not needed.
-			start = findFreePeriod(listener.handset.offline, hold.endTime, 0).start
+		listOutages := func(target *handsetHistory) []interval {
+			return append(a.listStalls(target, interval{hold.endTime, hold.endTime}, history.MaxFrameDelay), target.offline...)
 		}
-		hold.tallies.addSample(latencyCatchUp, recoveryTime-start, 1)
+		start := findFreePeriod(slices.Concat(listOutages(hold.handset), listOutages(listener.handset)), hold.endTime, 0).start
+		if start > recoveryTime { // The servers had the burst, so the talker's link was not needed.
+			start = findFreePeriod(listOutages(listener.handset), hold.endTime, 0).start
+		}
+		hold.tallies.addSample(latencyCatchUp, max(recoveryTime-start, 0), 1)
 		return
 	}
 	remainder := interval{hold.captureTime - joinAllowance, a.endTime}

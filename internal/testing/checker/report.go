@@ -16,6 +16,7 @@ type Report struct {
 	ViolationSamples []Violation    `json:"violation_samples,omitempty"`
 	// ExcusedFrames counts the lost listener-frames that are no violation, by their excuse.
 	ExcusedFrames map[string]int `json:"excused_frames"`
+	ExcusedByLink LinkExcuses    `json:"excused_by_link"`
 
 	// LostAlarmCount counts the alarms that some dispatcher never saw. Alarm has a sample per dispatcher.
 	AlarmCount     int          `json:"alarm_count"`
@@ -52,6 +53,9 @@ type Figures struct {
 	MissedPairs     int64   `json:"missed_pairs"`
 	// AdmittedMissedBurstRate covers only granted bursts whose talker was not killed.
 	AdmittedMissedBurstRate float64 `json:"admitted_missed_burst_rate"`
+	// MissedBurstBound and LostFrameBound are MissedBurstRate and LostFrameRate for package oracle.
+	MissedBurstBound float64 `json:"missed_burst_bound"`
+	LostFrameBound   float64 `json:"lost_frame_bound"`
 	// UnrecoveredPairs counts the missed pairs that the listener never obtained, unless it or the talker departed.
 	UnrecoveredPairs int64        `json:"unrecovered_pairs"`
 	CatchUp          Distribution `json:"catch_up_ms"`

@@ -36,6 +36,10 @@ func (r *Report) FormatSummary() string {
 	addMissRate("  standing groups", &r.Standing)
 	addMissRate("  incident groups", &r.Incident)
 	addMissRate("  fault windows", &r.FaultWindows)
+	if r.LostFrameBound > 0 {
+		addLine("  link bounds", "%.4f%% of bursts, %.4f%% of frames (lost: %.4f%%); excused %+v",
+			100*r.MissedBurstBound, 100*r.LostFrameBound, 100*r.LostFrameRate, r.ExcusedByLink)
+	}
 	addLine("  causes", "%s", FormatCounts(r.MissesByCause))
 	for _, miss := range r.MissSamples[:min(len(r.MissSamples), maxSummaryMisses)] {
 		fmt.Fprintf(&summary, "  %v\n", miss)

@@ -18,6 +18,8 @@ const (
 	counterUnrecoveredPairs
 	counterExpectedFrames
 	counterLostFrames
+	counterBoundMissedPairs
+	counterBoundLostFrames
 	counterPlayedFrames
 	counterRelayedFrames
 	counterGrantsUnderLoad
@@ -78,6 +80,8 @@ func (t *tally) computeFigures(duration time.Duration) Figures {
 		MissedPairs:             t.counts[counterMissedPairs],
 		AdmittedMissedBurstRate: computeRatio(t.counts[counterMissedAdmittedPairs], float64(t.counts[counterAdmittedPairs])),
 		LostFrameRate:           computeRatio(t.counts[counterLostFrames], float64(t.counts[counterExpectedFrames])),
+		MissedBurstBound:        computeRatio(t.counts[counterBoundMissedPairs], float64(t.counts[counterExpectedPairs])),
+		LostFrameBound:          computeRatio(t.counts[counterBoundLostFrames], float64(t.counts[counterExpectedFrames])),
 		UnrecoveredPairs:        t.counts[counterUnrecoveredPairs],
 		CatchUp:                 t.samples[latencyCatchUp].computeDistribution(),
 		PressToEar:              t.samples[latencyPressToEar].computeDistribution(),

@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/testing/checker"
+	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -73,4 +77,32 @@ func TestAcceleratedWorkloadIsDeterministic(t *testing.T) {
 func TestParallelSitesRequireSiteDelay(t *testing.T) {
 	_, err := NewCluster(Config{Acceleration: Acceleration{IsParallel: true}})
 	assert.ErrorContains(t, err, "delay between sites")
+}
+
+func TestOracleBoundsTheLossOnLinksWithOutages(t *testing.T) {
+	definition := parseWorkload(t, 0, "")
+	definition.Network.HandsetOutage, definition.Network.HandsetLossPercent = 400, 3
+	historyPath := filepath.Join(t.TempDir(), "history.jsonl")
+	writer, err := history.Create(historyPath)
+	require.NoError(t, err)
+	report, err := RunWorkload(definition, WorkloadOptions{Output: Output{History: writer}})
+	require.NoError(t, errors.Join(err, writer.Close()))
+	assert.Less(t, report.LostFrameBound, report.LostFrameRate)
+	assert.Greater(t, report.LostFrameBound, report.LostFrameRate/4)
+	assert.LessOrEqual(t, report.MissedBurstBound, report.MissedBurstRate)
+	// The excused frames include those of the bound only if the oracle has the schedules of the run.
+	assert.GreaterOrEqual(t, float64(report.ExcusedFrames["link"]), report.LostFrameBound*float64(report.ExpectedFrames))
+
+	fromFile, err := checker.CheckFiles([]string{historyPath}, checker.Options{})
+	require.NoError(t, err)
+	assert.Equal(t, report.LostFrameBound, fromFile.LostFrameBound)
+	assert.Equal(t, report.ExcusedFrames, fromFile.ExcusedFrames)
+}
+
+func TestStalledServersDelayGrantsAndRemainTargets(t *testing.T) {
+	faults := `{"at_s": 0, "action": "stall", "target": "all", "stall_ms": 60, "stall_fraction": 0.35},
+		{"at_s": 19, "action": "kill", "target": "follower"}`
+	report, err := RunWorkload(parseWorkload(t, 0, faults), WorkloadOptions{IsSilent: true})
+	require.NoError(t, err)
+	assert.Greater(t, report.PressToGrant.Max, 250.0)
 }
