@@ -41,6 +41,9 @@ type Config struct {
 	// method of the handset. Either may be nil.
 	OnEvent func(Event)
 	OnFrame func(Frame)
+	// AlarmStore keeps unacknowledged alarms, which the next run repeats. Nil selects a file in
+	// $STATE_DIRECTORY, or else in the directory ringtalk of os.UserConfigDir.
+	AlarmStore AlarmStore
 	// Renewal, if not nil, makes a Handset renew its certificate after half of its lifetime.
 	Renewal *RenewalConfig
 	// Logger receives diagnostics. Nil discards them.

@@ -26,7 +26,9 @@ type Event struct {
 	MaxBurst time.Duration
 	// FrameCount is the number of frames that the hold captured.
 	FrameCount int
-	Err        error
+	// Alarm is set in EventAlarmChanged.
+	Alarm *Alarm
+	Err   error
 }
 
 // EventType says what an Event reports.
@@ -83,6 +85,7 @@ func convertEvent(event handset.Event) Event {
 		Lease:      event.Lease,
 		MaxBurst:   event.MaxBurst,
 		FrameCount: event.FrameCount,
+		Alarm:      convertAlarm(event.Alarm),
 		Err:        event.Err,
 	}
 }

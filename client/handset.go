@@ -95,7 +95,12 @@ func (h *Handset) Leave(group string) { h.runOnLoop(func() { h.scanner.leaveGrou
 
 // Press requests the floor of a joined group. A handset has at most one open press per group.
 // Unless Press is called from a callback, events of the request can precede its return.
+//
+// PriorityEmergency also raises an alarm like RaiseAlarm, even if the floor cannot be requested.
 func (h *Handset) Press(group string, priority Priority) (request RequestID, err error) {
+	if priority == PriorityEmergency {
+		defer h.inline.alarmSaver.flush()
+	}
 	err = h.callInline(func() (err error) {
 		request, err = h.inline.Press(group, priority)
 		if err == nil {
@@ -150,6 +155,7 @@ func (h *Handset) closeWithCause(cause error) {
 		case <-departed:
 		case <-h.loop.stopped:
 		}
+		h.inline.alarmSaver.flush()
 		h.closeCause = errors.Join(cause, h.loop.Close(h.inline))
 	})
 }

@@ -13,9 +13,10 @@ import (
 // a copy. They must not block. All of its methods belong to that goroutine. Those that it shares
 // with Handset must be called from Invoke or from the handset's callbacks and timers.
 type InlineHandset struct {
-	core      *handset.Handset
-	port      *eventloop.Port
-	scheduler *clock.Scheduler
+	core       *handset.Handset
+	port       *eventloop.Port
+	scheduler  *clock.Scheduler
+	alarmSaver *alarmSaver
 }
 
 // Invoke brings the handset's clock up to date, runs operation and sends the resulting datagrams.

@@ -92,13 +92,15 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 	if err != nil {
 		return nil, err
 	}
+	saver, savedAlarms := newAlarmSaver(config, port.Post)
+	coreConfig.SavedAlarms, coreConfig.SaveAlarms = savedAlarms, saver.scheduleSave
 	core, err := handset.New(port.Environment(), coreConfig)
 	if err != nil {
 		port.Close()
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	port.Attach(core)
-	return &InlineHandset{core: core, port: port, scheduler: port.Environment().Scheduler}, nil
+	return &InlineHandset{core: core, port: port, scheduler: port.Environment().Scheduler, alarmSaver: saver}, nil
 }
 
 // Close stops the loop and aborts its handsets. It returns the socket error that stopped the loop

@@ -6,7 +6,7 @@ import (
 )
 
 // MaxScannedGroups is the maximum length of Selection.Scanned.
-const MaxScannedGroups = 32
+const MaxScannedGroups = 200
 
 // Selection says which group the user talks on and which others are scanned. The handset joins
 // and leaves groups to match it. The zero value selects nothing and follows incidents.

@@ -20,11 +20,18 @@ func init() {
 			Use: "revoke-holder GROUP", Short: "Take the floor from the current talker", Args: cobra.ExactArgs(1),
 		}, revokeHolder),
 		newAdminCommand(cobra.Command{
-			Use: "acknowledge GROUP", Short: "Acknowledge a group's emergencies", Args: cobra.ExactArgs(1),
-		}, func(s *adminSession, args []string) error {
-			return s.confirmChange(s.client.AcknowledgeEmergency(s.ctx, args[0]), "group", args[0], "acknowledged")
-		}),
+			Use: "acknowledge GROUP", Short: "Acknowledge the emergencies that `group show` has listed to you", Args: cobra.ExactArgs(1),
+		}, acknowledgeGroup),
 	)
+}
+
+func acknowledgeGroup(s *adminSession, args []string) error {
+	result, err := s.client.AcknowledgeEmergency(s.ctx, args[0])
+	if err == nil && result.RemainingCount > 0 {
+		err = fmt.Errorf("%d alarms of group %q stay open because you have not seen them; run `ringtalk group show` first",
+			result.RemainingCount, args[0])
+	}
+	return s.confirmChange(err, "group", args[0], "acknowledged")
 }
 
 func showGroup(s *adminSession, args []string) error {
@@ -39,6 +46,7 @@ func showGroup(s *adminSession, args []string) error {
 		} else {
 			fmt.Fprintln(w, "Controller:\tnone: no majority answers, so new floor requests are refused")
 		}
+		fmt.Fprintf(w, "Emergencies:\t%s\n", cmp.Or(strings.Join(status.Emergencies, ", "), "none"))
 		fmt.Fprintln(w, "\nSERVER\tSITE\tROLE\tREACHABLE\tLISTENERS\tSTANDBYS\tRELAYS\tFRAMES SENT")
 		for _, node := range status.Tree {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%d\t%d\t%d\t%d\n",
@@ -60,7 +68,7 @@ func printFloor(w io.Writer, status operations.GroupStatus) {
 		queue = append(queue, formatRequest(request))
 	}
 	fmt.Fprintf(w, "Controller:\t%s\nEpoch:\t%d\nToken:\t%d\nHolder:\t%s\n", status.Controller, status.Epoch, status.Token, holder)
-	fmt.Fprintf(w, "Queue:\t%s\nEmergencies:\t%s\n", cmp.Or(strings.Join(queue, ", "), "empty"), cmp.Or(strings.Join(status.Emergencies, ", "), "none"))
+	fmt.Fprintf(w, "Queue:\t%s\n", cmp.Or(strings.Join(queue, ", "), "empty"))
 	fmt.Fprintf(w, "Members:\t%d, of which %d connected\n", status.MemberCount, len(status.Connected))
 }
 
@@ -73,7 +81,10 @@ func revokeHolder(s *adminSession, args []string) error {
 		return fmt.Errorf("group %q has no majority; a hold in it ends when its lease expires", args[0])
 	case status.Holder == nil:
 		return fmt.Errorf("no handset holds the floor of group %q", args[0])
-	default:
-		return s.confirmChange(s.client.RevokeHolder(s.ctx, args[0], status.Token), "holder", status.Holder.Handset, "lost the floor")
 	}
+	result, err := s.client.RevokeHolder(s.ctx, args[0], status.Token)
+	if err == nil && result.Holder == "" {
+		err = fmt.Errorf("the hold of %q in group %q had already ended", status.Holder.Handset, args[0])
+	}
+	return s.confirmChange(err, "holder", result.Holder, "lost the floor")
 }

@@ -15,7 +15,7 @@ const (
 	// maxOutcomeCount bounds the outcomes kept per group. A retransmission that outlasts its
 	// outcome is queued again, and its handset cancels it on the first answer.
 	maxOutcomeCount = 128
-	// maxEmergencyCount bounds the unacknowledged emergencies listed per group.
+	// maxEmergencyCount bounds the emergencies without an alarm that are listed per group.
 	maxEmergencyCount = 256
 	// generationTokenShift leaves 2^20 tokens per group between consecutive generations, which
 	// are at least Unix seconds, and keeps tokens exact in JSON.
@@ -95,9 +95,24 @@ func endRequest(state *wire.FloorState, request *wire.FloorEntry, reason wire.Re
 	state.Outcomes = append(state.Outcomes, &wire.FloorOutcome{Entry: request, Reason: reason})
 }
 
-// IsQueueFull reports whether a request of the given priority finds no room. Emergencies have
-// twice the limit, so that ordinary requests cannot lock them out.
-func IsQueueFull(queueLength int, priority uint32, queueLimit int) bool {
+// LacksAlarm reports whether request, which may be nil, is an emergency whose alarm has not been raised.
+func LacksAlarm(request *wire.FloorEntry) bool {
+	return request.GetPriority() >= EmergencyPriority && !request.HasAlarm
+}
+
+// CountQueuedEmergencies returns the number of emergency requests in the queue of state, which may be nil.
+func CountQueuedEmergencies(state *wire.FloorState) (count int) {
+	for _, queued := range state.GetQueue() {
+		if queued.Priority >= EmergencyPriority {
+			count++
+		}
+	}
+	return count
+}
+
+// isQueueFull reports whether a request of the given priority finds no room. Stored commands depend
+// on the doubled limit of an emergency.
+func isQueueFull(queueLength int, priority uint32, queueLimit int) bool {
 	if priority >= EmergencyPriority {
 		queueLimit *= 2
 	}
@@ -110,10 +125,10 @@ func enqueueRequest(state *wire.FloorState, request *wire.FloorEntry, queueLimit
 	}
 	removeInstance(state, request)
 	isEmergency := request.Priority >= EmergencyPriority
-	if isEmergency && len(state.Emergencies) < maxEmergencyCount && !slices.Contains(state.Emergencies, request.Handset) {
+	if LacksAlarm(request) && len(state.Emergencies) < maxEmergencyCount && !slices.Contains(state.Emergencies, request.Handset) {
 		state.Emergencies = append(state.Emergencies, request.Handset)
 	}
-	if IsQueueFull(len(state.Queue), request.Priority, queueLimit) {
+	if isQueueFull(len(state.Queue), request.Priority, queueLimit) {
 		endRequest(state, request, wire.Reason_REASON_QUEUE_FULL)
 		return
 	}

@@ -52,6 +52,9 @@ type Config struct {
 	// value. Handsets that pass a press to each other with Resume share it.
 	Instance uint64
 	Relay    RelayConfig
+	// SavedAlarms and SaveAlarms are Saved and Save of alarmclient.SenderConfig.
+	SavedAlarms []byte
+	SaveAlarms  func(state []byte)
 	// OnEvent and OnFrame may be nil, and may call the methods of the Handset.
 	OnEvent func(Event)
 	OnFrame func(Frame)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/alarm"
 )
 
 // Priority orders floor requests; a higher value wins.
@@ -82,6 +83,7 @@ type Event struct {
 	// MaxBurst is the group's maximum duration of a hold, in EventGranted.
 	MaxBurst   time.Duration
 	FrameCount int
+	Alarm      *alarm.Info
 	Err        error
 	// Recording and PlayedFrameCount are set in EventBurstMissed.
 	Recording        *wire.BurstInfo

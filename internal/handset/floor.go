@@ -9,6 +9,7 @@ import (
 
 // Press requests the floor of a joined group. Events with the returned ID report the outcome.
 func (h *Handset) Press(group string, priority Priority) (RequestID, error) {
+	h.raiseAlarmForPress(group, priority)
 	if _, err := h.startPress(group, h.lastRequest+1, priority); err != nil {
 		return 0, err
 	}

@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/handset/recordingclient"
 	"ringtalk/internal/handset/registration"
 	"ringtalk/internal/handset/sessionpool"
@@ -33,8 +34,11 @@ type Handset struct {
 	endpoint     *transport.Endpoint
 	pool         *sessionpool.Pool
 	registration *registration.Registration
-	profile      registration.Profile
-	recordings   *recordingclient.Client
+	alarms       *alarmclient.Sender
+	// console is nil until WatchAlarms.
+	console    *alarmclient.Console
+	profile    registration.Profile
+	recordings *recordingclient.Client
 
 	// calls includes those that were left and are finishing.
 	calls       []*call
@@ -71,6 +75,7 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	h.startRecordingClient()
 	h.startConnectionMonitor()
 	h.registerHandlers()
+	h.startAlarms()
 	h.SetRelay(config.Relay)
 	return h, nil
 }
@@ -109,6 +114,7 @@ func (h *Handset) NotifyNetworkChange() {
 		return
 	}
 	h.registration.Refresh()
+	h.alarms.Refresh()
 	for _, moved := range h.calls {
 		moved.receiver.Refresh()
 		moved.relayLink.sendProbe()
@@ -126,11 +132,13 @@ func (h *Handset) Close(done func()) {
 		}
 	}
 	h.env.Scheduler.AfterFunc(closePollInterval, func() {
-		if len(h.calls) > 0 || h.recordings.IsBusy() && h.env.Scheduler.Since(h.closedAt) < closeTimeout {
+		isSending := h.recordings.IsBusy() || h.isSendingAlarms()
+		if len(h.calls) > 0 || isSending && h.env.Scheduler.Since(h.closedAt) < closeTimeout {
 			h.Close(done)
 			return
 		}
 		h.recordings.Close()
+		h.closeAlarms()
 		h.deliverEvents()
 		h.endpoint.CloseSessions(func(identity.Identity) bool { return true })
 		done()

@@ -40,6 +40,7 @@ type server struct {
 	port         *eventloop.Port
 	node         *node.Node
 	archive      audit.Config
+	alarmDisk    *storage.PebbleDisk
 	setIsolation func(admin.Isolation)
 	adminHandler atomic.Pointer[admin.Handler]
 }
@@ -66,6 +67,10 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 		return err
 	}
 	defer closeArchive()
+	if s.alarmDisk, err = s.openAlarmDisk(); err != nil {
+		return err
+	}
+	defer s.alarmDisk.Close()
 	overlayConfig, err := s.loadOverlayConfig(ctx)
 	if err != nil {
 		return err
@@ -105,7 +110,10 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	if s.port, err = s.loop.Listen(eventloop.PortConfig{Address: address, DeferDatagrams: true, Logger: s.logger}); err != nil {
 		return fmt.Errorf("listen on UDP %s: %w", address, err)
 	}
-	if s.node, err = node.New(s.port.Environment(), node.Config{Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig, Audit: s.archive}); err != nil {
+	if s.node, err = node.New(s.port.Environment(), node.Config{
+		Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig, Audit: s.archive,
+		AlarmDisk: s.alarmDisk,
+	}); err != nil {
 		return err
 	}
 	if s.config.FaultInjection != nil {

@@ -237,8 +237,10 @@ type FloorEntry struct {
 	Priority uint32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	// How long after its capture a frame of this hold may be played.
 	FrameLifetimeMs uint32 `protobuf:"varint,5,opt,name=frame_lifetime_ms,json=frameLifetimeMs,proto3" json:"frame_lifetime_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The alarm of this emergency press has been raised. Otherwise a server raises it.
+	HasAlarm      bool `protobuf:"varint,20,opt,name=has_alarm,json=hasAlarm,proto3" json:"has_alarm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FloorEntry) Reset() {
@@ -304,6 +306,13 @@ func (x *FloorEntry) GetFrameLifetimeMs() uint32 {
 		return x.FrameLifetimeMs
 	}
 	return 0
+}
+
+func (x *FloorEntry) GetHasAlarm() bool {
+	if x != nil {
+		return x.HasAlarm
+	}
+	return false
 }
 
 // FloorEpoch orders the controllers of a range: by generation, then by Raft term.
@@ -766,7 +775,8 @@ type FloorState struct {
 	Queue      []*FloorEntry `protobuf:"bytes,6,rep,name=queue,proto3" json:"queue,omitempty"`
 	// Oldest first.
 	Outcomes []*FloorOutcome `protobuf:"bytes,7,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// Handsets whose emergency press no dispatcher has acknowledged.
+	// Handsets with an unacknowledged emergency press that lacks has_alarm. The controller converts
+	// them to alarms.
 	Emergencies   []string `protobuf:"bytes,8,rep,name=emergencies,proto3" json:"emergencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -926,9 +936,11 @@ type FloorDescription struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	// Absent while the floor is idle.
-	Holder        *FloorEntry   `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	Queue         []*FloorEntry `protobuf:"bytes,4,rep,name=queue,proto3" json:"queue,omitempty"`
-	Emergencies   []string      `protobuf:"bytes,5,rep,name=emergencies,proto3" json:"emergencies,omitempty"`
+	Holder      *FloorEntry   `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Queue       []*FloorEntry `protobuf:"bytes,4,rep,name=queue,proto3" json:"queue,omitempty"`
+	Emergencies []string      `protobuf:"bytes,5,rep,name=emergencies,proto3" json:"emergencies,omitempty"`
+	// emergencies repeats the controller's alarms, which a server with its own copy ignores.
+	HasAlarms     bool `protobuf:"varint,20,opt,name=has_alarms,json=hasAlarms,proto3" json:"has_alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,18 +1010,26 @@ func (x *FloorDescription) GetEmergencies() []string {
 	return nil
 }
 
+func (x *FloorDescription) GetHasAlarms() bool {
+	if x != nil {
+		return x.HasAlarms
+	}
+	return false
+}
+
 var File_floor_proto protoreflect.FileDescriptor
 
 const file_floor_proto_rawDesc = "" +
 	"\n" +
-	"\vfloor.proto\x12\bringtalk\"\xa4\x01\n" +
+	"\vfloor.proto\x12\bringtalk\"\xc1\x01\n" +
 	"\n" +
 	"FloorEntry\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x06R\binstance\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\rR\bpriority\x12*\n" +
-	"\x11frame_lifetime_ms\x18\x05 \x01(\rR\x0fframeLifetimeMs\"@\n" +
+	"\x11frame_lifetime_ms\x18\x05 \x01(\rR\x0fframeLifetimeMs\x12\x1b\n" +
+	"\thas_alarm\x18\x14 \x01(\bR\bhasAlarm\"@\n" +
 	"\n" +
 	"FloorEpoch\x12\x1e\n" +
 	"\n" +
@@ -1081,13 +1101,15 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12,\n" +
-	"\x06floors\x18\x03 \x03(\v2\x14.ringtalk.FloorStateR\x06floors\"\xba\x01\n" +
+	"\x06floors\x18\x03 \x03(\v2\x14.ringtalk.FloorStateR\x06floors\"\xd9\x01\n" +
 	"\x10FloorDescription\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
 	"\x06holder\x18\x03 \x01(\v2\x14.ringtalk.FloorEntryR\x06holder\x12*\n" +
 	"\x05queue\x18\x04 \x03(\v2\x14.ringtalk.FloorEntryR\x05queue\x12 \n" +
-	"\vemergencies\x18\x05 \x03(\tR\vemergencies*\x9d\x02\n" +
+	"\vemergencies\x18\x05 \x03(\tR\vemergencies\x12\x1d\n" +
+	"\n" +
+	"has_alarms\x18\x14 \x01(\bR\thasAlarms*\x9d\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_RELEASED\x10\x01\x12\x14\n" +

@@ -23,6 +23,8 @@ type MemoryDisk struct {
 	drawLatency func() time.Duration
 	timer       *clock.Timer
 	pending     *writeRequest
+	scheduler   *clock.Scheduler
+	volumes     []volume
 }
 
 type writeRequest struct {
@@ -38,19 +40,21 @@ func NewMemoryDisk() *MemoryDisk {
 // Attach binds the disk to the scheduler of a starting machine. Each Write takes drawLatency().
 func (d *MemoryDisk) Attach(scheduler *clock.Scheduler, drawLatency func() time.Duration) {
 	d.drawLatency, d.pending = drawLatency, nil
-	d.timer = scheduler.NewTimer(d.completeWrite)
+	d.scheduler, d.timer = scheduler, scheduler.NewTimer(d.completeWrite)
 }
 
 // Crash drops the write in progress and every unsynced write. A power loss is Crash and ResetLineage.
 func (d *MemoryDisk) Crash() {
 	d.pending = nil
 	clear(d.unsynced)
+	d.visitVolumes((*MemoryDisk).Crash)
 }
 
 // Clone returns a detached copy of the durable contents, on which a server can later restart.
 func (d *MemoryDisk) Clone() *MemoryDisk {
 	clone := &MemoryDisk{durable: maps.Clone(d.durable), unsynced: map[string]operation{}, lastLineage: d.lastLineage}
 	clone.ResetLineage()
+	clone.volumes = d.cloneVolumes()
 	return clone
 }
 
@@ -67,13 +71,17 @@ func (d *MemoryDisk) Lineage() uint64 { return d.lineage }
 // SetStalled suspends or resumes the completion of writes. Resuming arms a timer of the machine.
 func (d *MemoryDisk) SetStalled(isStalled bool) {
 	d.isStalled = isStalled
+	d.visitVolumes(func(other *MemoryDisk) { other.SetStalled(isStalled) })
 	if !isStalled && d.pending != nil {
 		d.timer.ResetAfter(0)
 	}
 }
 
 // SetFull makes writes fail with ENOSPC, or succeed again.
-func (d *MemoryDisk) SetFull(isFull bool) { d.isFull = isFull }
+func (d *MemoryDisk) SetFull(isFull bool) {
+	d.isFull = isFull
+	d.visitVolumes(func(other *MemoryDisk) { other.SetFull(isFull) })
+}
 
 // ByteCount returns the total size of the durable keys and values.
 func (d *MemoryDisk) ByteCount() int {

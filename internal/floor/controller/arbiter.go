@@ -14,6 +14,7 @@ const (
 	grantLeadTime = 40 * time.Millisecond
 	// proposalRetryDelay applies when Raft drops a proposal, as during a leadership transfer.
 	proposalRetryDelay = 30 * time.Millisecond
+	importPollInterval = 100 * time.Millisecond
 	// maxBurstGrace lets a handset end its burst at the maximum duration by itself.
 	maxBurstGrace = floor.LeaseDuration
 )
@@ -49,9 +50,9 @@ type leaderState struct {
 	isGrantDue    bool
 	lastRequestAt clock.Time
 	// nextProposalAt is clock.Never while a proposal of the arbiter's own is in progress.
-	nextProposalAt    clock.Time
-	pendingQueueCount int
-	notice            notice
+	nextProposalAt                           clock.Time
+	pendingQueueCount, pendingEmergencyCount int
+	notice                                   notice
 }
 
 func newArbiter(floors *rangeFloors, group wire.ID) *arbiter {
@@ -164,6 +165,9 @@ func (a *arbiter) evaluate() {
 // selectCommand returns the grant, expiry or revocation that is due, or nil.
 func (a *arbiter) selectCommand() *wire.FloorCommand {
 	state := a.getState()
+	if a.importEmergencies(state) {
+		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES}
+	}
 	if state.GetHeld() && !a.isGrantDue {
 		return a.selectHolderCommand(state)
 	}
@@ -184,6 +188,16 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: state.Queue[0], Reason: reason}
 	}
 	return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_GRANT, Token: state.Token}
+}
+
+// importEmergencies raises the alarms of the emergencies that a controller without alarms listed in
+// state. It reports whether they are stored, so that the list can be cleared.
+func (a *arbiter) importEmergencies(state *wire.FloorState) bool {
+	if len(state.GetEmergencies()) == 0 {
+		return false
+	}
+	a.timer.ResetIfEarlier(a.getTime().Add(importPollInterval))
+	return a.floors.service.alarms.ImportEmergencies(a.group, state.Emergencies)
 }
 
 func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand {

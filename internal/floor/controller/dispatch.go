@@ -17,14 +17,33 @@ func (s *Service) FetchFloor(group wire.ID, done func(*wire.FloorDescription, er
 	})
 }
 
-// RevokeHolder ends the hold with the given token, if it is still in progress.
-func (s *Service) RevokeHolder(group wire.ID, token uint64, done func(error)) {
-	s.storeCommand(group, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REVOKE, Token: token, Reason: wire.Reason_REASON_REVOKED}, done)
+// RevokeHolder ends the hold with the given token, if it is still in progress. holder is empty
+// unless it was.
+func (s *Service) RevokeHolder(group wire.ID, token uint64, done func(holder string, err error)) {
+	s.FetchFloor(group, func(description *wire.FloorDescription, err error) {
+		if err != nil || description.Holder == nil || description.Token != token {
+			done("", err)
+			return
+		}
+		revoke := &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REVOKE, Token: token, Reason: wire.Reason_REASON_REVOKED}
+		s.storeCommand(group, revoke, func(err error) {
+			if err != nil {
+				done("", err)
+			} else {
+				done(description.Holder.Handset, nil)
+			}
+		})
+	})
 }
 
-// AcknowledgeEmergency clears the group's list of emergency presses.
-func (s *Service) AcknowledgeEmergency(group wire.ID, done func(error)) {
-	s.storeCommand(group, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES}, done)
+// ClearEmergencies clears the list of emergencies that a controller without alarms keeps for the group.
+// After a failure the list stays visible, so none is reported.
+func (s *Service) ClearEmergencies(group wire.ID) {
+	s.FetchFloor(group, func(description *wire.FloorDescription, _ error) {
+		if !description.HasAlarms && len(description.Emergencies) > 0 {
+			s.storeCommand(group, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES}, func(error) {})
+		}
+	})
 }
 
 func (s *Service) storeCommand(group wire.ID, command *wire.FloorCommand, done func(error)) {

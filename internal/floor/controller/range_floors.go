@@ -51,6 +51,10 @@ func (f *rangeFloors) Apply(encoded []byte) []byte {
 	f.table.Apply(command)
 	if group := wire.ParseID(command.Group); f.table.GetFloor(group) != nil {
 		f.getArbiter(group).observeState(command)
+		// A controller without alarms may have queued an emergency. A replayed command is history.
+		if command.QueueLimit != 0 && f.replica.IsCurrent() {
+			f.service.raiseMissingAlarm(group, command.Entry)
+		}
 	}
 	return nil
 }
@@ -58,8 +62,10 @@ func (f *rangeFloors) Apply(encoded []byte) []byte {
 // Query implements replica.StateMachine. The request is a group ID; the result is a FloorDescription.
 func (f *rangeFloors) Query(request []byte) []byte {
 	state := f.table.GetFloor(wire.ParseID(request))
-	description := &wire.FloorDescription{
-		Epoch: f.replica.Term(), Token: state.GetToken(), Queue: state.GetQueue(), Emergencies: state.GetEmergencies(),
+	description := &wire.FloorDescription{Epoch: f.replica.Term(), Token: state.GetToken(), Queue: state.GetQueue()}
+	if group := f.service.directory.GetGroup(wire.ParseID(request)); group != nil {
+		// During an upgrade, the consoles of the remaining servers see alarms only here.
+		description.Emergencies, description.HasAlarms = f.service.alarms.ListGroupHandsets(group.Name), true
 	}
 	if state.GetHeld() {
 		description.Holder = state.Grantee

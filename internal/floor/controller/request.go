@@ -6,12 +6,17 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
 )
 
-// maxContactCount bounds the requests in progress per group. Handsets retransmit the excess.
-const maxContactCount = 4096
+const (
+	// maxContactCount bounds the requests in progress per group. Handsets retransmit the excess.
+	maxContactCount = 4096
+	// maxQueuedEmergencies is the queue limit of emergency requests, in every group.
+	maxQueuedEmergencies = 256
+)
 
 // contact is the leader's means to reach one handset instance with an open request.
 type contact struct {
@@ -170,7 +175,13 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	state := a.getState()
 	request.Entry.Priority = min(max(request.Entry.Priority, 1), allowed.maxPriority)
 	// Counting the proposals in progress keeps a flood of presses out of the log.
-	if floor.IsQueueFull(len(state.GetQueue())+a.pendingQueueCount, request.Entry.Priority, allowed.queueLimit) {
+	isFull, emergencyCount := len(state.GetQueue())+a.pendingQueueCount >= allowed.queueLimit, 0
+	if request.Entry.Priority >= floor.EmergencyPriority {
+		// Only other emergencies can fill the queue for an emergency, whose alarm handleRequest has raised.
+		isFull, emergencyCount = floor.CountQueuedEmergencies(state)+a.pendingEmergencyCount >= maxQueuedEmergencies, 1
+		allowed.queueLimit, request.Entry.HasAlarm = directory.MaxQueueLimit+maxQueuedEmergencies, true
+	}
+	if isFull {
 		delete(a.contacts, getRequester(request.Entry))
 		a.floors.refuseRequest(a.group, request, wire.Reason_REASON_QUEUE_FULL)
 		return
@@ -184,9 +195,11 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	}
 	sender.isProposing = true
 	a.pendingQueueCount++
+	a.pendingEmergencyCount += emergencyCount
 	a.floors.propose(command, func(isCommitted bool) {
 		sender.isProposing = false
 		a.pendingQueueCount--
+		a.pendingEmergencyCount -= emergencyCount
 		a.timer.ResetAfter(0)
 		if !isCommitted {
 			return

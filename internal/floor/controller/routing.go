@@ -5,6 +5,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
 )
 
@@ -71,10 +72,18 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.FloorR
 		request.Entry.ProtoReflect().SetUnknown(nil)
 		request.ProtoReflect().SetUnknown(nil)
 	}
+	s.raiseMissingAlarm(group, request.Entry)
 	if floors := s.ranges[s.getRangeID(group)]; floors != nil && floors.isLeader() {
 		floors.handleRequest(group, transmission{request, session})
 	} else {
 		s.forwardRequest(group, transmission{request, session})
+	}
+}
+
+// raiseMissingAlarm raises the alarm of an emergency request whose handset raises none.
+func (s *Service) raiseMissingAlarm(group wire.ID, request *wire.FloorEntry) {
+	if floor.LacksAlarm(request) {
+		s.alarms.RaiseForRequest(group, request)
 	}
 }
 

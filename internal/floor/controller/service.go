@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/network/transport"
 )
 
@@ -29,14 +30,21 @@ type Service struct {
 	ring      *overlay.Overlay
 	host      *replica.Host
 	directory *directory.Service
+	alarms    *distributor.Service
 	ranges    map[wire.RangeID]*rangeFloors
 	proxied   proxyTable
 	stats     Stats
 }
 
 // New registers the floor state machine with host, which must not have started.
-func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host, groups *directory.Service) *Service {
-	s := &Service{env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, ranges: map[wire.RangeID]*rangeFloors{}}
+func New(
+	env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host,
+	groups *directory.Service, alarms *distributor.Service,
+) *Service {
+	s := &Service{
+		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, alarms: alarms,
+		ranges: map[wire.RangeID]*rangeFloors{},
+	}
 	host.Register(wire.ModuleFloor, func(local *replica.Range) replica.StateMachine {
 		floors := &rangeFloors{service: s, replica: local, arbiters: map[wire.ID]*arbiter{}}
 		s.ranges[local.ID()] = floors

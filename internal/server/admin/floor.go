@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
 )
@@ -15,35 +17,49 @@ type revokeRequest struct {
 	Token uint64 `json:"token"`
 }
 
+// RevokeResult is the answer to a request to revoke a hold.
+type RevokeResult struct {
+	// Holder is the handset that lost the floor. It is empty if the hold had already ended.
+	Holder string `json:"holder"`
+}
+
 func (h *Handler) addFloorRoutes() {
 	const groupPath, role = groupsPath + "/{name}", identity.RoleDispatcher
 	h.route("GET "+groupPath+"/status", role, func(r *request) (any, error) {
 		return await(r, func(done func(operations.GroupStatus, error)) {
-			h.config.Operations.FetchGroupStatus(r.PathValue("name"), done)
+			h.config.Operations.FetchGroupStatus(r.PathValue("name"), func(status operations.GroupStatus, err error) {
+				if err == nil {
+					h.addGroupAlarms(r, &status)
+				}
+				done(status, err)
+			})
 		})
 	})
 	h.route("GET "+groupPath+"/tree", role, func(r *request) (any, error) {
 		return awaitValue(r, func(done func(operations.GroupStatus)) { h.config.Operations.FetchGroupTree(r.PathValue("name"), done) })
 	})
-	h.route("POST "+groupPath+"/revoke-holder", role, withBody(func(r *request, body revokeRequest) (any, error) {
-		if body.Token == 0 {
-			return nil, httpapi.NewError(http.StatusBadRequest, "token is 0, expected the token of the hold to revoke")
-		}
-		return h.changeFloor(r, func(groupID wire.ID, done func(error)) {
-			h.config.Operations.Controller.RevokeHolder(groupID, body.Token, done)
-		})
-	}))
-	h.route("POST "+groupPath+"/acknowledge-emergency", role, func(r *request) (any, error) {
-		return h.changeFloor(r, h.config.Operations.Controller.AcknowledgeEmergency)
-	})
+	h.route("POST "+groupPath+"/revoke-holder", role, withBody(h.revokeHolder))
 }
 
-// changeFloor runs change if the group of the request's path exists.
-func (h *Handler) changeFloor(r *request, change func(groupID wire.ID, done func(error))) (any, error) {
+func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
+	if body.Token == 0 {
+		return nil, httpapi.NewError(http.StatusBadRequest, "token is 0, expected the token of the hold to revoke")
+	}
 	if _, err := h.getGroup(r); err != nil {
 		return nil, err
 	}
-	return noContent{}, awaitError(r, func(done func(error)) { change(wire.GroupID(r.PathValue("name")), done) })
+	group := r.PathValue("name")
+	return await(r, func(done func(RevokeResult, error)) {
+		h.config.Operations.Controller.RevokeHolder(wire.GroupID(group), body.Token, func(holder string, err error) {
+			if holder != "" {
+				h.config.Directory.RecordAudit(directory.AuditEntry{
+					Actor: r.caller.Name, Action: "floor.revoke", Target: group,
+					Detail: fmt.Sprintf("holder %q, token %d", holder, body.Token),
+				})
+			}
+			done(RevokeResult{Holder: holder}, err)
+		})
+	})
 }
 
 // ShowGroup returns a group with its controller, floor and tree.
@@ -57,11 +73,6 @@ func (c *Client) ShowGroupTree(ctx context.Context, name string) (operations.Gro
 }
 
 // RevokeHolder ends the hold with token. It has no effect if that hold has ended.
-func (c *Client) RevokeHolder(ctx context.Context, group string, token uint64) error {
-	return c.Call(ctx, http.MethodPost, joinPath(groupsPath, group)+"/revoke-holder", revokeRequest{Token: token}, nil)
-}
-
-// AcknowledgeEmergency clears the group's unacknowledged emergencies.
-func (c *Client) AcknowledgeEmergency(ctx context.Context, group string) error {
-	return c.Call(ctx, http.MethodPost, joinPath(groupsPath, group)+"/acknowledge-emergency", nil, nil)
+func (c *Client) RevokeHolder(ctx context.Context, group string, token uint64) (RevokeResult, error) {
+	return callForResult[RevokeResult](ctx, c, http.MethodPost, joinPath(groupsPath, group)+"/revoke-holder", revokeRequest{Token: token})
 }

@@ -77,6 +77,7 @@ func NewHandler(config Config) *Handler {
 		h.addServerRoutes()
 		h.addRangeRoutes()
 		h.addFloorRoutes()
+		h.addAlarmRoutes()
 	}
 	return h
 }

@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
 	"ringtalk/internal/network/transport"
@@ -22,8 +23,10 @@ import (
 type Config struct {
 	Credentials *identity.Credentials
 	Disk        storage.Disk
-	Overlay     overlay.Config
-	Audit       audit.Config
+	// AlarmDisk is separate from Disk, so that alarms never wait for the ranges' writes.
+	AlarmDisk storage.Disk
+	Overlay   overlay.Config
+	Audit     audit.Config
 }
 
 // Node is a server without I/O. The embedded Service gives access to each layer, and to the
@@ -50,7 +53,10 @@ func New(env machine.Environment, config Config) (*Node, error) {
 	}
 	layers.Host = replica.NewHost(env, layers.Endpoint, layers.Overlay, replica.Config{Disk: config.Disk})
 	layers.Directory = directory.New(env, layers.Endpoint, layers.Overlay, layers.Host)
-	layers.Controller = controller.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory)
+	if layers.Alarms, err = distributor.New(env, layers.Endpoint, layers.Overlay, layers.Directory, config.AlarmDisk); err != nil {
+		return nil, err
+	}
+	layers.Controller = controller.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory, layers.Alarms)
 	layers.Forwarder = forwarder.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory, layers.Controller)
 	node := &Node{Machine: layers.Endpoint, Service: operations.New(env, layers)}
 	if err := node.OpenArchive(config.Audit); err != nil {

@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
 	"ringtalk/internal/network/transport"
@@ -22,6 +23,7 @@ type Components struct {
 	Overlay    *overlay.Overlay
 	Host       *replica.Host
 	Directory  *directory.Service
+	Alarms     *distributor.Service
 	Controller *controller.Service
 	Forwarder  *forwarder.Service
 }

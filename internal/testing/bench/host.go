@@ -118,6 +118,9 @@ func (h *host) startGenerator(config generator.Config) (err error) {
 	config.IssueCredentials = func(name string) (*client.Credentials, error) {
 		return h.cluster.IssueHandset(name, identity.RoleCrew)
 	}
+	config.IssueDispatcher = func(name string) (*client.Credentials, error) {
+		return h.cluster.IssueHandset(name, identity.RoleDispatcher)
+	}
 	h.logf("connecting %d handsets on %d event loops", len(config.Handsets), config.LoopCount)
 	h.generator, err = generator.New(config)
 	return err

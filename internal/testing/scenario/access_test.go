@@ -96,7 +96,7 @@ func TestHolderThatIgnoresRevocationIsNotPlayed(t *testing.T) {
 	holder := f.startTalking(f.members[0])
 	raw := f.replaceWithRawClient(f.members[0])
 	f.Servers[0].Call(func() {
-		f.Servers[0].Node.Controller.RevokeHolder(wire.GroupID(f.group.Name), holder.Token, func(err error) { require.NoError(t, err) })
+		f.Servers[0].Node.Controller.RevokeHolder(wire.GroupID(f.group.Name), holder.Token, func(_ string, err error) { require.NoError(t, err) })
 	})
 	f.RunFor(1600 * time.Millisecond)
 	playedCount := f.members[1].PlayedFrames

@@ -89,14 +89,16 @@ type Cluster struct {
 	// machine, so it must inject faults through AfterFunc.
 	OnRangeChange func(*Server, wire.RangeID)
 
-	config       Config
-	entropy      io.Reader
-	authority    *identity.Authority
-	checker      *checker.Checker
-	sink         synchronizedSink
-	faults       []*Fault
-	restrictions []*Restriction
-	quorum       quorumTracker
+	config    Config
+	entropy   io.Reader
+	authority *identity.Authority
+	checker   *checker.Checker
+	sink      synchronizedSink
+	faults    []*Fault
+	// recordsAlarms is set by AddSiteDispatchers.
+	recordsAlarms bool
+	restrictions  []*Restriction
+	quorum        quorumTracker
 	// linkScheduleStart is zero before StartLinkSchedules.
 	linkScheduleStart time.Duration
 }

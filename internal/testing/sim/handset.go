@@ -30,6 +30,8 @@ type Handset struct {
 	OnFrame func(handset.Frame)
 	// PlayedFrames and RelayedFrames count over all groups.
 	PlayedFrames, RelayedFrames int
+	// SavedAlarms is what the handset keeps across restarts.
+	SavedAlarms []byte
 
 	cluster     *Cluster
 	relay       handset.RelayConfig
@@ -37,6 +39,7 @@ type Handset struct {
 	memberships []*membership
 	bootstrap   []netip.AddrPort
 	faultCount  int
+	alarmCount  uint64
 	isClosing   bool
 }
 
@@ -101,6 +104,7 @@ func (h *Handset) startCore() {
 		Credentials: h.Credentials, Servers: h.bootstrap, RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
 		FramesPerDatagram: config.FramesPerDatagram, UseHomeServer: config.UseHomeServer,
 		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
+		SavedAlarms: h.SavedAlarms, SaveAlarms: func(state []byte) { h.SavedAlarms = state },
 	}))
 	h.isClosing = false
 	h.Attach(h.Core)

@@ -51,6 +51,7 @@ func (h *Handset) PressButton(group *Group, config PressConfig) *Press {
 	priority := cmp.Or(config.Priority, handset.PriorityNormal)
 	h.cluster.Logger().Debug("press", "host", h.Name(), "group", group.Name, "priority", priority)
 	h.recorder.RecordPress(h.getHistoryTime(), group.Name, priority)
+	h.recordAlarm(priority)
 	h.Call(func() { requireValue(h.Core.Press(group.Name, priority)) })
 	if config.CancelAfter > 0 {
 		h.CallAfter(config.CancelAfter, func() {

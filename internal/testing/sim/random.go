@@ -59,6 +59,7 @@ func sampleConfig(seed uint64, random *rand.Rand, output Output) Config {
 // createGroups creates small standing groups. One scenario in 8 also opens an incident with relays
 // during the faults, and a quarter of those incidents are hot groups.
 func (s *scenario) createGroups() error {
+	s.AddSiteDispatchers()
 	crew := s.AddHandsets(3+s.random.IntN(3), handset.RelayConfig{})
 	for index := range 1 + s.random.IntN(2) {
 		group, err := s.CreateGroup(fmt.Sprintf("group-%d-%d", index, s.random.IntN(100)), false, sampleElements(s.random, crew, 4))

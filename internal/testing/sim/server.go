@@ -78,7 +78,10 @@ func (s *Server) startNode() {
 	}
 	// Every start loses the audit archive, which the other servers' copies must make up for.
 	archive := audit.Config{Table: storage.NewMemoryDisk()}
-	s.Node = requireValue(node.New(environment, node.Config{Credentials: s.credentials, Disk: s.Disk, Overlay: config, Audit: archive}))
+	s.Node = requireValue(node.New(environment, node.Config{
+		Credentials: s.credentials, Disk: s.Disk, Overlay: config, Audit: archive,
+		AlarmDisk: s.Disk.GetVolume("alarms"),
+	}))
 	s.Node.Host.OnRangeChange(func(rangeID wire.RangeID) {
 		if cluster.OnRangeChange != nil {
 			cluster.OnRangeChange(s, rangeID)

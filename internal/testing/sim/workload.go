@@ -89,6 +89,7 @@ func (r *workloadRun) connectHandsets() error {
 	for index := range initialCount {
 		r.AfterFunc(rampDuration*time.Duration(index)/time.Duration(initialCount), func() { r.startHandset(index) })
 	}
+	r.AddSiteDispatchers()
 	r.RunFor(rampDuration)
 	if err := r.waitForSubscriptions(r.Handsets); err != nil {
 		return err

@@ -44,6 +44,7 @@ type Config struct {
 	// FindSite returns the site of a server or of another host's handset, or -1.
 	FindSite         func(netip.AddrPort) int
 	IssueCredentials func(handsetName string) (*client.Credentials, error)
+	IssueDispatcher  func(handsetName string) (*client.Credentials, error)
 	// Origin is the local clock reading at history time zero.
 	Origin clock.Time
 	// History must be safe for concurrent use.
@@ -99,6 +100,7 @@ func New(config Config) (*Generator, error) {
 // Connect starts the initial handsets evenly over rampDuration, and waits until all have joined
 // their groups or ctx ends. The schedule applies to a handset whether or not it has joined.
 func (g *Generator) Connect(ctx context.Context, rampDuration time.Duration) {
+	g.startDispatchers()
 	g.callShards(func(s *shard) { s.startSchedule(client.Now(), s.planStarts(rampDuration)) })
 	g.waitUntil(ctx, func(s *shard) bool { return len(s.schedule) == 0 && s.counters.UnjoinedMemberships == 0 })
 }

@@ -37,6 +37,8 @@ type simulatedHandset struct {
 	index       int
 	plan        *workload.Handset
 	credentials *client.Credentials
+	alarmStore  client.MemoryAlarmStore
+	alarmCount  uint64
 }
 
 func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
@@ -82,6 +84,7 @@ func (h *simulatedHandset) buildConfig() client.Config {
 		Site:              workload.FormatSiteName(h.plan.Site),
 		FramesPerDatagram: settings.FramesPerDatagram,
 		UseHomeServer:     settings.UseHomeServer,
+		AlarmStore:        &h.alarmStore,
 		OnEvent:           h.handleEvent,
 		OnFrame:           h.handleFrame,
 	}

@@ -41,6 +41,9 @@ func (m *membership) press(planned workload.Press) {
 		}
 		talker.shard.openPresses[m] = struct{}{}
 		talker.recorder.RecordPress(talker.readTime(), m.groupName, handset.Priority(priority))
+		if planned.IsEmergency {
+			talker.recordAlarm()
+		}
 		if _, err := talker.instance.Press(m.groupName, priority); err != nil {
 			talker.shard.recordFailure(fmt.Errorf("%s cannot press in %s: %w", talker.plan.Name, m.groupName, err))
 			m.closePress()

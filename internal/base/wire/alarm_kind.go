@@ -1,0 +1,15 @@
+package wire
+
+// firstAlarmKind starts the upper half of the floor layer's block.
+const firstAlarmKind Kind = 144
+
+// Alarm messages.
+const (
+	KindAlarmReport      = firstAlarmKind + iota // AlarmRecord, from the handset that raised it
+	KindAlarmStatus                              // AlarmStatus
+	KindAlarmUpdate                              // AlarmUpdate
+	KindAlarmReceipt                             // AlarmReceipt
+	KindAlarmWatch                               // AlarmWatch
+	KindAlarmWatchStatus                         // AlarmWatchStatus
+	KindAlarmAction                              // AlarmAction
+)

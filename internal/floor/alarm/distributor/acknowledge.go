@@ -1,0 +1,79 @@
+package distributor
+
+import (
+	"fmt"
+	"slices"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/floor/alarm"
+)
+
+// AcknowledgeAlarm acknowledges the presses of an alarm up to sequence, for an authorized dispatcher.
+// It is idempotent. The result is still open if the alarm has a later press.
+func (s *Service) AcknowledgeAlarm(dispatcher identity.Identity, key alarm.Key, sequence uint64) (alarm.Info, error) {
+	known := s.table.entries[key]
+	if sequence == 0 || sequence > known.getRecord().GetPress().GetSequence() {
+		message := fmt.Sprintf("handset %q has no alarm %q with sequence %d", key.Handset, key.ID, sequence)
+		return alarm.Info{}, &directory.Error{Code: directory.CodeNotFound, Message: message}
+	}
+	if alarm.FindAcknowledgement(known.record, sequence) == nil {
+		acknowledgement := &wire.AlarmAcknowledgement{
+			Dispatcher: dispatcher.Name, Sequence: sequence, TimeMs: s.getWallMillis(),
+			IssuedAtMs: dispatcher.IssuedAt.UnixMilli(),
+		}
+		s.stats.Acknowledgements++
+		s.amendRecord(known, &wire.AlarmRecord{Acknowledgements: []*wire.AlarmAcknowledgement{acknowledgement}})
+	}
+	return alarm.Describe(known.record), nil
+}
+
+// amendRecord merges the fields of amendment into the record of target.
+func (s *Service) amendRecord(target *entry, amendment *wire.AlarmRecord) {
+	amendment.Handset, amendment.Id = target.record.Handset, target.record.Id
+	s.mergeRecord(amendment, wire.ID{})
+}
+
+// ListGroupHandsets returns the sorted names of the handsets with an open alarm in the group.
+func (s *Service) ListGroupHandsets(group string) (handsets []string) {
+	for _, open := range s.listOpenInGroup(group) {
+		handsets = append(handsets, open.record.Handset)
+	}
+	return slices.Compact(handsets)
+}
+
+// ViewGroup is ListGroupHandsets, and records for AcknowledgeGroup that dispatcher gets the result.
+func (s *Service) ViewGroup(dispatcher, group string) []string {
+	for _, open := range s.listOpenInGroup(group) {
+		view := &wire.AlarmView{Dispatcher: dispatcher, Sequence: open.record.Press.Sequence}
+		s.amendRecord(open, &wire.AlarmRecord{Views: []*wire.AlarmView{view}})
+	}
+	return s.ListGroupHandsets(group)
+}
+
+// AcknowledgeGroup acknowledges the group's presses that ViewGroup has returned to dispatcher. It
+// returns the number of alarms that remain open.
+func (s *Service) AcknowledgeGroup(dispatcher identity.Identity, group string) (remainingCount int) {
+	for _, open := range s.listOpenInGroup(group) {
+		for _, view := range open.record.Views {
+			if view.Dispatcher == dispatcher.Name {
+				_, _ = s.AcknowledgeAlarm(dispatcher, alarm.GetKey(open.record), view.Sequence) // The press exists.
+			}
+		}
+	}
+	return len(s.listOpenInGroup(group))
+}
+
+// listOpenInGroup returns the open alarms of the named group, ordered by key.
+func (s *Service) listOpenInGroup(group string) (entries []*entry) {
+	for _, open := range s.table.open {
+		if open.record.Press.Group == group {
+			entries = append(entries, open)
+		}
+	}
+	slices.SortFunc(entries, compareEntries)
+	return entries
+}
+
+func compareEntries(a, b *entry) int { return alarm.GetKey(a.record).Compare(alarm.GetKey(b.record)) }

@@ -1,0 +1,145 @@
+package distributor
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/network/transport"
+)
+
+// watchLifetime exceeds the stalls of a cellular link, after which a console needs no new backlog.
+const watchLifetime = 15 * time.Second
+
+// consoleTable holds the dispatchers that watch the alarms through this server.
+type consoleTable struct {
+	service *Service
+	// list is in order of arrival.
+	list        []*console
+	expiryTimer *clock.Timer
+}
+
+type console struct {
+	session     *transport.Session
+	feed        *feed
+	refreshedAt clock.Time
+}
+
+func newConsoleTable(service *Service) *consoleTable {
+	t := &consoleTable{service: service}
+	t.expiryTimer = service.env.Scheduler.NewTimer(t.removeEnded)
+	transport.HandleProto(service.endpoint, wire.KindAlarmWatch, transport.FromHandsets, t.handleWatch)
+	transport.HandleProto(service.endpoint, wire.KindAlarmAction, transport.FromHandsets, t.handleAction)
+	return t
+}
+
+func (t *consoleTable) findConsole(session *transport.Session) *console {
+	if index := slices.IndexFunc(t.list, func(known *console) bool { return known.session == session }); index >= 0 {
+		return t.list[index]
+	}
+	return nil
+}
+
+func (t *consoleTable) isDispatcher(session *transport.Session) bool {
+	return t.service.directory.GetRole(session.Peer()) >= identity.RoleDispatcher
+}
+
+func (t *consoleTable) removeEnded() {
+	t.list = slices.DeleteFunc(t.list, func(known *console) bool {
+		isExpired := t.service.env.Scheduler.Since(known.refreshedAt) > watchLifetime
+		if !isExpired && !known.session.IsClosed() && t.isDispatcher(known.session) {
+			return false
+		}
+		known.feed.timer.Stop()
+		return true
+	})
+	if len(t.list) > 0 {
+		t.expiryTimer.ResetAfter(time.Second)
+	}
+}
+
+func (t *consoleTable) notifyChange() {
+	for _, known := range t.list {
+		known.feed.notifyChange()
+	}
+}
+
+func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.AlarmWatch) {
+	if !t.isDispatcher(session) {
+		session.SendProto(wire.KindAlarmWatchStatus, &wire.AlarmWatchStatus{IsRefused: true})
+		return
+	}
+	s, watcher := t.service, t.findConsole(session)
+	if watcher == nil {
+		watcher = &console{session: session}
+		watcher.feed = newFeed(s, watcher)
+		t.list = append(t.list, watcher)
+		t.expiryTimer.ResetAfter(0)
+		s.mesh.keepaliveTimer.ResetAfter(0)
+	}
+	watcher.refreshedAt = s.env.Scheduler.Now()
+	status := &wire.AlarmWatchStatus{IsCurrent: watcher.feed.isCurrent()}
+	if watch.NeedsAlternates {
+		status.Alternates = t.listAlternates()
+	}
+	session.SendProto(wire.KindAlarmWatchStatus, status)
+}
+
+// handleAction ignores a press that has not reached this server. The console repeats the action.
+func (t *consoleTable) handleAction(session *transport.Session, action *wire.AlarmAction) {
+	s, key := t.service, alarm.Key{Handset: action.Handset, ID: action.Id}
+	target := s.table.entries[key]
+	if !t.isDispatcher(session) || target == nil || action.Sequence > target.record.Press.Sequence {
+		return
+	}
+	if action.IsAcknowledgement {
+		_, _ = s.AcknowledgeAlarm(session.Peer(), key, action.Sequence) // Only sequence 0 is refused.
+	} else {
+		s.amendRecord(target, &wire.AlarmRecord{ShownSequence: action.Sequence})
+	}
+	// The feed omits an alarm that was acknowledged long before the console's subscription.
+	if s.isAcknowledgedBefore(target.record, backlogAge) {
+		session.SendProto(wire.KindAlarmUpdate, &wire.AlarmUpdate{Records: []*wire.AlarmRecord{target.record}})
+	}
+}
+
+// listAlternates returns the first hub of each site and then the second, this server's site last.
+func (t *consoleTable) listAlternates() (alternates []*wire.AlarmServer) {
+	const maxAlternateCount = 8
+	ring := t.service.ring
+	sites := slices.DeleteFunc(slices.Clone(ring.Sites()), func(site string) bool { return site == ring.Self().Site })
+	var secondHubs []*wire.AlarmServer
+	for _, site := range append(sites, ring.Self().Site) {
+		for rank, hub := range ring.ListSuccessors(hubPosition, site, hubsPerSite) {
+			alternate := &wire.AlarmServer{Id: hub.ID.Bytes(), Address: hub.Address.String()}
+			if rank == 0 {
+				alternates = append(alternates, alternate)
+			} else {
+				secondHubs = append(secondHubs, alternate)
+			}
+		}
+	}
+	alternates = append(alternates, secondHubs...)
+	return alternates[:min(len(alternates), maxAlternateCount)]
+}
+
+func (t *consoleTable) handleReceipt(session *transport.Session, receipt *wire.AlarmReceipt) {
+	if watcher := t.findConsole(session); watcher != nil {
+		watcher.feed.handleReceipt(receipt)
+	}
+}
+
+func (c *console) sendUpdate(update *wire.AlarmUpdate) {
+	c.session.SendProto(wire.KindAlarmUpdate, update)
+}
+
+func (c *console) getRoundTripTime() time.Duration { return c.session.RoundTripTime() }
+
+func (c *console) getBatchInterval() time.Duration { return immediateInterval }
+
+func (c *console) needsChange(*entry) bool { return true }
+
+func (c *console) handleTimeout(int) {}

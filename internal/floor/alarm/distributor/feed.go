@@ -1,0 +1,204 @@
+package distributor
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// maxRecordBytes keeps an update within one datagram. A record has recordOverheadBytes of framing.
+	maxRecordBytes      = transport.MaxUnfragmentedSize - 32
+	recordOverheadBytes = 3
+	// maxFlightCount bounds the unconfirmed updates. The backlog may use half, so that it delays no change.
+	maxFlightCount = 32
+	// backlogAge is how long after its acknowledgement an alarm is still sent to a new peer.
+	backlogAge = time.Hour
+	// immediateInterval is the least time between two transmissions of changes.
+	immediateInterval = 10 * time.Millisecond
+	// retryMargin is added to 1.5 round trips. The timeout doubles from the third attempt.
+	retryMargin      = 30 * time.Millisecond
+	maxRetryInterval = time.Second
+)
+
+// recipient is the other end of a feed.
+type recipient interface {
+	sendUpdate(update *wire.AlarmUpdate)
+	getRoundTripTime() time.Duration
+	// getBatchInterval returns the least time between two transmissions of changes.
+	getBatchInterval() time.Duration
+	// needsChange reports whether the latest change of changed may be unknown to the recipient.
+	needsChange(changed *entry) bool
+	// handleTimeout reports that the recipient has left retryCount transmissions unanswered.
+	handleTimeout(retryCount int)
+}
+
+// flight is an unconfirmed update, with the changes whose index is in (after, last].
+type flight struct {
+	updateID    uint64
+	after, last uint64
+	isBacklog   bool
+	sentAt      clock.Time
+}
+
+// feed delivers the table to one server or console reliably: each change, and as a backlog the
+// records that existed when the feed started. A retransmission carries the current records, so a
+// feed needs constant memory however long its recipient is unreachable.
+type feed struct {
+	service   *Service
+	recipient recipient
+	timer     *clock.Timer
+	// runID is that of the recipient, or zero before it has answered.
+	runID uint64
+	// The changes after sentIndex, and the backlog from backlogIndex to backlogEnd, are still to be sent.
+	sentIndex, backlogIndex, backlogEnd uint64
+	nextBatchAt                         clock.Time
+	flights                             []flight
+	retryCount                          int
+}
+
+func newFeed(service *Service, target recipient) *feed {
+	f := &feed{service: service, recipient: target}
+	f.timer = service.env.Scheduler.NewTimer(f.transmit)
+	f.restart()
+	return f
+}
+
+// restart makes the whole table the backlog. The answer to the keepalive starts its transmission.
+func (f *feed) restart() {
+	lastIndex := f.service.table.lastIndex
+	f.sentIndex, f.backlogIndex, f.backlogEnd, f.flights, f.retryCount = lastIndex, 0, lastIndex, nil, 0
+	f.timer.ResetAfter(0)
+}
+
+// observeRun restarts the feed if the recipient has restarted.
+func (f *feed) observeRun(runID uint64) {
+	if f.runID != 0 && f.runID != runID {
+		f.restart()
+	}
+	f.runID = runID
+}
+
+// isCurrent reports whether the recipient has confirmed the backlog.
+func (f *feed) isCurrent() bool {
+	isBacklogFlight := func(candidate flight) bool { return candidate.isBacklog }
+	return f.runID != 0 && f.backlogIndex == f.backlogEnd && !slices.ContainsFunc(f.flights, isBacklogFlight)
+}
+
+func (f *feed) notifyChange() { f.timer.ResetIfEarlier(f.nextBatchAt) }
+
+// sendKeepalive sends an empty update, which is repeated like any other.
+func (f *feed) sendKeepalive() {
+	if len(f.flights) == 0 {
+		f.startFlight(flight{}, nil)
+		f.timer.ResetAfter(0)
+	}
+}
+
+func (f *feed) handleReceipt(receipt *wire.AlarmReceipt) {
+	f.observeRun(receipt.RunId)
+	f.flights = slices.DeleteFunc(f.flights, func(sent flight) bool { return sent.updateID == receipt.UpdateId })
+	f.retryCount = 0
+	f.timer.ResetAfter(0)
+}
+
+func (f *feed) transmit() {
+	now, lastIndex := f.service.env.Scheduler.Now(), f.service.table.lastIndex
+	f.repeatOverdueFlights(now)
+	if now >= f.nextBatchAt {
+		flightCount := len(f.flights)
+		for f.sentIndex < lastIndex && len(f.flights) < maxFlightCount {
+			f.sentIndex = f.sendChanges(flight{after: f.sentIndex, last: lastIndex})
+		}
+		if len(f.flights) > flightCount {
+			f.nextBatchAt = now.Add(f.recipient.getBatchInterval())
+		}
+	}
+	if f.runID == 0 && len(f.flights) == 0 {
+		f.startFlight(flight{}, nil)
+	}
+	for f.runID != 0 && f.backlogIndex < f.backlogEnd && len(f.flights) < maxFlightCount/2 {
+		f.backlogIndex = f.sendChanges(flight{after: f.backlogIndex, last: f.backlogEnd, isBacklog: true})
+	}
+	if f.sentIndex < lastIndex && len(f.flights) < maxFlightCount {
+		f.notifyChange()
+	}
+	if len(f.flights) > 0 {
+		f.timer.ResetIfEarlier(f.flights[0].sentAt.Add(f.getRetryTimeout()))
+	}
+}
+
+func (f *feed) getRetryTimeout() time.Duration {
+	const maxDoublingCount = 5
+	timeout := f.recipient.getRoundTripTime()*3/2 + retryMargin
+	return min(timeout<<min(max(f.retryCount-1, 0), maxDoublingCount), maxRetryInterval)
+}
+
+// repeatOverdueFlights keeps f.flights ordered by sentAt. A recipient that has stopped answering gets
+// only one update per timeout.
+func (f *feed) repeatOverdueFlights(now clock.Time) {
+	const maxFullRetryCount = 3
+	timeout, overdueCount := f.getRetryTimeout(), 0
+	for overdueCount < len(f.flights) && now.Sub(f.flights[overdueCount].sentAt) >= timeout {
+		overdue := &f.flights[overdueCount]
+		overdue.sentAt = now
+		if overdueCount == 0 || f.retryCount < maxFullRetryCount {
+			records, _ := f.collectRecords(*overdue, func(int) bool { return true })
+			f.sendUpdate(overdue.updateID, records)
+		}
+		overdueCount++
+	}
+	if overdueCount > 0 {
+		f.flights = append(f.flights[overdueCount:], f.flights[:overdueCount]...)
+		f.retryCount++
+		f.recipient.handleTimeout(f.retryCount)
+	}
+}
+
+// sendChanges sends as much of span as fits into one datagram, and returns the last index covered.
+func (f *feed) sendChanges(span flight) uint64 {
+	records, last := f.collectRecords(span, func(byteCount int) bool { return byteCount <= maxRecordBytes })
+	if span.last = last; len(records) > 0 {
+		f.startFlight(span, records)
+	}
+	return last
+}
+
+// collectRecords returns the first records of span that fit, at least one, and the last index covered.
+func (f *feed) collectRecords(span flight, fits func(byteCount int) bool) (records []*wire.AlarmRecord, last uint64) {
+	byteCount := 0
+	for _, next := range f.service.table.listChanges(span.after, span.last) {
+		if next.isSuperseded() || !f.isNeeded(next.entry, span.isBacklog) {
+			continue
+		}
+		if byteCount += proto.Size(next.entry.record) + recordOverheadBytes; len(records) > 0 && !fits(byteCount) {
+			return records, next.index - 1
+		}
+		records = append(records, next.entry.record)
+	}
+	return records, span.last
+}
+
+func (f *feed) isNeeded(candidate *entry, isBacklog bool) bool {
+	if isBacklog {
+		return !f.service.isAcknowledgedBefore(candidate.record, backlogAge)
+	}
+	return f.recipient.needsChange(candidate)
+}
+
+func (f *feed) startFlight(span flight, records []*wire.AlarmRecord) {
+	f.service.lastUpdateID++
+	span.updateID, span.sentAt = f.service.lastUpdateID, f.service.env.Scheduler.Now()
+	f.flights = append(f.flights, span)
+	f.sendUpdate(span.updateID, records)
+}
+
+func (f *feed) sendUpdate(updateID uint64, records []*wire.AlarmRecord) {
+	f.service.stats.UpdatesSent++
+	f.recipient.sendUpdate(&wire.AlarmUpdate{RunId: f.service.runID, UpdateId: updateID, Records: records})
+}

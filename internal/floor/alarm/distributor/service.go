@@ -1,0 +1,137 @@
+// Package distributor is a server's part of the alarms: it accepts and stores them, copies them to
+// every other server, and pushes them to consoles. It uses no range, so it needs no majority. The
+// package is deterministic and not safe for concurrent use.
+package distributor
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/network/transport"
+)
+
+// Stats holds a server's gauges, and its counters since the start.
+type Stats struct {
+	OpenCount int
+	// UnshownCount counts the open alarms that no console has shown.
+	UnshownCount int
+	// OldestOpenAtMs is the Unix time at which the oldest open alarm arrived, or zero.
+	OldestOpenAtMs int64
+	ConsoleCount   int
+	IsHub          bool
+	// PressesAccepted and Acknowledgements count those that reached this server first.
+	PressesAccepted  uint64
+	Acknowledgements uint64
+	// ReportsDeferred counts the reports beyond a handset's limits, which the handset repeats.
+	ReportsDeferred uint64
+	UpdatesSent     uint64
+	DiskErrors      uint64
+}
+
+// Service holds one server's copy of all alarms.
+type Service struct {
+	env       machine.Environment
+	endpoint  *transport.Endpoint
+	ring      *overlay.Overlay
+	directory *directory.Service
+	// runID tells peers that this server has restarted, and may have lost records.
+	runID        uint64
+	lastUpdateID uint64
+	stats        Stats
+
+	table    table
+	store    *store
+	mesh     *mesh
+	consoles *consoleTable
+}
+
+// New loads the alarms from disk, which belongs to the Service alone, and registers the handlers.
+func New(
+	env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, groups *directory.Service, disk storage.Disk,
+) (*Service, error) {
+	s := &Service{
+		env: env, endpoint: endpoint, ring: ring, directory: groups, runID: env.Random.Uint64() | 1, table: newTable(),
+	}
+	s.store, s.mesh, s.consoles = newStore(s, disk), newMesh(s), newConsoleTable(s)
+	s.table.expiryTimer = env.Scheduler.NewTimer(s.removeExpired)
+	if err := s.store.loadRecords(); err != nil {
+		return nil, err
+	}
+	transport.HandleProto(endpoint, wire.KindAlarmReport, transport.FromHandsets, s.handleReport)
+	transport.HandleProto(endpoint, wire.KindAlarmReceipt, transport.FromAnyone, s.handleReceipt)
+	return s, nil
+}
+
+// Stats returns the gauges and counters.
+func (s *Service) Stats() Stats {
+	stats := s.stats
+	stats.OpenCount, stats.ConsoleCount, stats.IsHub = len(s.table.open), len(s.consoles.list), s.mesh.isHub
+	for _, open := range s.table.open {
+		press := open.record.Press
+		if open.record.ShownSequence < press.Sequence {
+			stats.UnshownCount++
+		}
+		if stats.OldestOpenAtMs == 0 || press.ReceivedAtMs < stats.OldestOpenAtMs {
+			stats.OldestOpenAtMs = press.ReceivedAtMs
+		}
+	}
+	return stats
+}
+
+// ListAlarms returns the open alarms, and optionally the retained acknowledged ones, oldest first.
+func (s *Service) ListAlarms(includesAcknowledged bool) []alarm.Info {
+	entries := s.table.open
+	if includesAcknowledged {
+		entries = s.table.entries
+	}
+	alarms := make([]alarm.Info, 0, len(entries))
+	for _, listed := range entries {
+		alarms = append(alarms, alarm.Describe(listed.record))
+	}
+	slices.SortFunc(alarms, alarm.CompareByAge)
+	return alarms
+}
+
+// mergeRecord adds update to the table, and passes any change to the disk, the peers and the
+// alarm's handset. source is the server that sent update, or zero. It returns the entry, which is
+// nil if update is too old to be retained.
+func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
+	known := s.table.entries[alarm.GetKey(update)]
+	if known == nil && s.isExpired(update) {
+		return nil
+	}
+	merged, isChanged := alarm.Merge(known.getRecord(), update)
+	if !isChanged {
+		return known
+	}
+	if source.IsZero() {
+		s.auditChange(known.getRecord(), merged)
+	}
+	changed := s.putRecord(merged)
+	changed.source = wire.ID{}
+	if proto.Equal(merged, update) {
+		changed.source = source
+	}
+	s.store.scheduleWrite(alarm.GetKey(merged), source.IsZero())
+	s.mesh.notifyChange()
+	s.consoles.notifyChange()
+	changed.sendStatus()
+	return changed
+}
+
+func (s *Service) handleReceipt(session *transport.Session, receipt *wire.AlarmReceipt) {
+	if session.Peer().IsServer() {
+		s.mesh.handleReceipt(session.Peer().ID, receipt)
+	} else {
+		s.consoles.handleReceipt(session, receipt)
+	}
+}
+
+func (s *Service) getWallMillis() int64 { return s.env.WallClock().UnixMilli() }

@@ -1,0 +1,146 @@
+package distributor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// An acknowledged alarm is kept, so that an older copy cannot open it again, for retention or until
+	// there are maxAcknowledgedCount newer ones. An open alarm is never removed.
+	retention            = 7 * 24 * time.Hour
+	maxAcknowledgedCount = 16384
+	expiryInterval       = time.Minute
+)
+
+// entry is one alarm on this server.
+type entry struct {
+	record *wire.AlarmRecord
+	// changeIndex is the position of the record's latest change in table.changes.
+	changeIndex uint64
+	// source is a server that is known to have this version of the record, or zero.
+	source wire.ID
+	// stored is the version on disk, or nil.
+	stored *wire.AlarmRecord
+	// reporter is the session on which the alarm's handset last reported it, or nil.
+	reporter *transport.Session
+	// acceptedAt is when a report last changed the record.
+	acceptedAt clock.Time
+}
+
+// getRecord returns nil for a nil entry.
+func (e *entry) getRecord() *wire.AlarmRecord {
+	if e == nil {
+		return nil
+	}
+	return e.record
+}
+
+// change is superseded once its entry has another changeIndex.
+type change struct {
+	index uint64
+	entry *entry
+}
+
+func (c change) isSuperseded() bool { return c.entry.changeIndex != c.index }
+
+// table holds the records, and numbers their changes so that each peer needs only a position.
+type table struct {
+	entries, open map[alarm.Key]*entry
+	// openCounts has the number of open alarms of each handset that has any.
+	openCounts map[string]int
+	// changes is ordered by index.
+	changes   []change
+	lastIndex uint64
+	// removedUpToMs is the latest acknowledgement time of a record that was removed for lack of room.
+	removedUpToMs int64
+	expiryTimer   *clock.Timer
+}
+
+func newTable() table {
+	return table{entries: map[alarm.Key]*entry{}, open: map[alarm.Key]*entry{}, openCounts: map[string]int{}}
+}
+
+// listChanges returns the changes with an index in (after, last], superseded ones included.
+func (t *table) listChanges(after, last uint64) []change {
+	findPosition := func(index uint64) int {
+		position, _ := slices.BinarySearchFunc(t.changes, index, func(candidate change, index uint64) int {
+			return cmp.Compare(candidate.index, index)
+		})
+		return position
+	}
+	return t.changes[findPosition(after+1):findPosition(last+1)]
+}
+
+// putRecord replaces or adds a record.
+func (s *Service) putRecord(record *wire.AlarmRecord) *entry {
+	t, key := &s.table, alarm.GetKey(record)
+	target := t.entries[key]
+	if target == nil {
+		target = &entry{}
+		t.entries[key] = target
+	}
+	if isOpen := alarm.IsOpen(record); isOpen != alarm.IsOpen(target.record) {
+		t.setOpen(key, target, isOpen)
+	}
+	t.lastIndex++
+	target.record, target.changeIndex = record, t.lastIndex
+	t.changes = append(t.changes, change{t.lastIndex, target})
+	if len(t.changes) > 2*len(t.entries) {
+		t.changes = slices.DeleteFunc(t.changes, change.isSuperseded)
+	}
+	t.expiryTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(expiryInterval))
+	return target
+}
+
+func (t *table) setOpen(key alarm.Key, target *entry, isOpen bool) {
+	if isOpen {
+		t.open[key] = target
+		t.openCounts[key.Handset]++
+		return
+	}
+	delete(t.open, key)
+	if t.openCounts[key.Handset]--; t.openCounts[key.Handset] == 0 {
+		delete(t.openCounts, key.Handset)
+	}
+}
+
+// isAcknowledgedBefore reports whether record was closed more than age ago.
+func (s *Service) isAcknowledgedBefore(record *wire.AlarmRecord, age time.Duration) bool {
+	return !alarm.IsOpen(record) && alarm.GetAcknowledgementTime(record) < s.getWallMillis()-age.Milliseconds()
+}
+
+func (s *Service) isExpired(record *wire.AlarmRecord) bool {
+	isDisplaced := !alarm.IsOpen(record) && alarm.GetAcknowledgementTime(record) <= s.table.removedUpToMs
+	return isDisplaced || s.isAcknowledgedBefore(record, retention)
+}
+
+func (s *Service) removeExpired() {
+	t := &s.table
+	if excessCount := len(t.entries) - len(t.open) - maxAcknowledgedCount; excessCount > 0 {
+		var times []int64
+		for _, candidate := range t.entries {
+			times = append(times, alarm.GetAcknowledgementTime(candidate.record))
+		}
+		slices.Sort(times)
+		// The open alarms come first, with time 0.
+		t.removedUpToMs = times[len(t.open)+excessCount-1]
+	}
+	for key, candidate := range t.entries {
+		if s.isExpired(candidate.record) {
+			candidate.changeIndex = 0
+			delete(t.entries, key)
+			s.store.scheduleWrite(key, false)
+		}
+	}
+	t.changes = slices.DeleteFunc(t.changes, change.isSuperseded)
+	if len(t.entries) > len(t.open) {
+		t.expiryTimer.ResetAfter(expiryInterval)
+	}
+}

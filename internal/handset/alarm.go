@@ -1,0 +1,62 @@
+package handset
+
+import (
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/handset/alarmclient"
+)
+
+// The events of alarms.
+const (
+	EventAlarmChanged  EventType = "alarm_changed"  // Alarm, one of this handset's own, has changed.
+	EventAlarmsChanged EventType = "alarms_changed" // The console's TakeChanges has news.
+)
+
+func (h *Handset) startAlarms() {
+	var err error
+	h.alarms, err = alarmclient.NewSender(h.env, h.endpoint, h.pool, alarmclient.SenderConfig{
+		Handset: h.name, Saved: h.config.SavedAlarms, Save: h.config.SaveAlarms,
+		OnChange: func(changed alarm.Info) { h.emitEvent(Event{Type: EventAlarmChanged, Alarm: &changed}) },
+	})
+	if err != nil {
+		h.env.Logger.Error("ignoring the saved alarms", "error", err)
+	}
+}
+
+// Alarms returns the sender of this handset's own alarms, or ErrClosed.
+func (h *Handset) Alarms() (*alarmclient.Sender, error) {
+	if h.isClosed {
+		return nil, ErrClosed
+	}
+	return h.alarms, nil
+}
+
+// WatchAlarms returns the console that receives every handset's alarms, or ErrClosed. The first call
+// starts it.
+func (h *Handset) WatchAlarms() (*alarmclient.Console, error) {
+	if h.isClosed {
+		return nil, ErrClosed
+	}
+	if h.console == nil {
+		h.console = alarmclient.NewConsole(h.env, h.endpoint, h.pool, func() { h.emitEvent(Event{Type: EventAlarmsChanged}) })
+	}
+	return h.console, nil
+}
+
+// raiseAlarmForPress raises the alarm of an emergency press, even if the floor cannot be requested.
+func (h *Handset) raiseAlarmForPress(group string, priority Priority) {
+	if priority == PriorityEmergency && !h.isClosed {
+		h.alarms.RaiseAlarm(group)
+	}
+}
+
+// isSendingAlarms reports whether Close should wait for a server's confirmation.
+func (h *Handset) isSendingAlarms() bool {
+	return h.alarms.IsSending() || h.console != nil && h.console.IsSending()
+}
+
+func (h *Handset) closeAlarms() {
+	h.alarms.Close()
+	if h.console != nil {
+		h.console.Close()
+	}
+}

@@ -1,0 +1,149 @@
+package alarmclient
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/alarm"
+)
+
+const (
+	// An unconfirmed report is repeated after a round trip and retryMargin. After fastAttemptCount
+	// attempts the interval doubles, up to maxRetryInterval.
+	retryMargin      = 60 * time.Millisecond
+	fastAttemptCount = 4
+	maxRetryInterval = time.Second
+	// A stored alarm is repeated until a console has shown it, to other servers, which may be on the
+	// console's side of a partition.
+	minStoredInterval = 500 * time.Millisecond
+	maxStoredInterval = 5 * time.Second
+	// shownInterval bounds the delay of an acknowledgement whose push is lost.
+	shownInterval = 2 * time.Second
+	// An acknowledged alarm is followed for followDuration, because the acknowledgement may become void.
+	acknowledgedInterval = 15 * time.Second
+	followDuration       = time.Hour
+)
+
+// origin says how an alarm came to a Sender.
+type origin uint8
+
+const (
+	originPress origin = iota
+	originSaved
+	// originResumed is an alarm that a gateway's user keeps and repeats.
+	originResumed
+)
+
+// ownAlarm is one alarm of this handset.
+type ownAlarm struct {
+	sender *Sender
+	origin origin
+	// record combines the handset's reports with the servers' answers.
+	record *wire.AlarmRecord
+	// confirmed combines the answers that were stored, shown or acknowledged. It is nil before the first.
+	confirmed *wire.AlarmRecord
+	// info is what the handset's user was last told, at changedAt.
+	info      alarm.Info
+	changedAt clock.Time
+	timer     *clock.Timer
+	// attemptCount counts the reports since the last progress.
+	attemptCount int
+}
+
+// addAlarm returns an alarm to which the caller applies a report at once.
+func (s *Sender) addAlarm(source origin) *ownAlarm {
+	isAcknowledged := func(own *ownAlarm) bool { return !alarm.IsOpen(own.record) }
+	if index := slices.IndexFunc(s.alarms, isAcknowledged); index >= 0 && len(s.alarms) >= alarm.MaxOpenPerHandset {
+		s.alarms[index].remove()
+	}
+	added := &ownAlarm{sender: s, origin: source}
+	added.timer = s.env.Scheduler.NewTimer(added.sendReport)
+	s.alarms = append(s.alarms, added)
+	return added
+}
+
+func (a *ownAlarm) remove() {
+	a.timer.Stop()
+	a.sender.alarms = slices.DeleteFunc(a.sender.alarms, func(own *ownAlarm) bool { return own == a })
+}
+
+// applyReport merges a change by the user, and sends it.
+func (a *ownAlarm) applyReport(report *wire.AlarmRecord) {
+	merged, isChanged := alarm.Merge(a.record, alarm.ExtractReport(a.sender.config.Handset, report))
+	if isChanged {
+		a.record, a.attemptCount, a.changedAt = merged, 0, a.sender.env.Scheduler.Now()
+		a.timer.ResetAfter(0)
+		a.sender.publishChange(a)
+	}
+}
+
+func (a *ownAlarm) describe() alarm.Info {
+	info := alarm.Describe(a.record)
+	if a.confirmed.GetPress().GetSequence() < info.Sequence {
+		info.State = alarm.StateNotSent
+	}
+	info.IsWithdrawalStored = a.confirmed.GetWithdrawnSequence() >= info.Sequence
+	return info
+}
+
+// isUnconfirmed reports whether no server has confirmed the latest press or withdrawal.
+func (a *ownAlarm) isUnconfirmed() bool {
+	return a.info.State == alarm.StateNotSent || a.info.IsWithdrawn && !a.info.IsWithdrawalStored
+}
+
+func (a *ownAlarm) sendReport() {
+	s := a.sender
+	if a.info.State == alarm.StateAcknowledged && !a.isUnconfirmed() && s.env.Scheduler.Since(a.changedAt) > followDuration {
+		a.remove()
+		return
+	}
+	var roundTripTime time.Duration
+	if session := s.pool.PickEntry(a.attemptCount); session != nil {
+		session.SendProto(wire.KindAlarmReport, alarm.ExtractReport("", a.record))
+		roundTripTime = session.RoundTripTime()
+	}
+	a.attemptCount++
+	a.scheduleReport(roundTripTime)
+}
+
+func (a *ownAlarm) scheduleReport(roundTripTime time.Duration) {
+	env := a.sender.env
+	switch {
+	case a.isUnconfirmed():
+		timeout := roundTripTime + retryMargin
+		a.timer.ResetAfter(max(timeout, env.ComputeBackoff(retryMargin, maxRetryInterval, a.attemptCount-fastAttemptCount)))
+	case a.info.State == alarm.StateStored:
+		a.timer.ResetAfter(env.ComputeBackoff(minStoredInterval, maxStoredInterval, a.attemptCount-1))
+	case a.info.State == alarm.StateShown:
+		a.timer.ResetAfter(env.AddJitter(shownInterval))
+	default:
+		a.timer.ResetAfter(env.AddJitter(acknowledgedInterval))
+	}
+}
+
+func (a *ownAlarm) handleStatus(status *wire.AlarmStatus) {
+	a.record, _ = alarm.Merge(a.record, status.Record)
+	// A server with a failed disk still passes the alarm to the consoles.
+	isDisplayed := alarm.Describe(status.Record).State != alarm.StateStored
+	if status.IsStored {
+		a.confirmed, _ = alarm.Merge(a.confirmed, status.Record)
+	} else if isDisplayed {
+		a.confirmed, _ = alarm.Merge(a.confirmed, &wire.AlarmRecord{Press: status.Record.Press})
+	}
+	wasUnconfirmed, previousState := a.isUnconfirmed(), a.info.State
+	if a.sender.publishChange(a) {
+		a.changedAt = a.sender.env.Scheduler.Now()
+	}
+	if a.isUnconfirmed() {
+		return
+	}
+	if a.info.State != alarm.StateStored {
+		// This server reaches a console, so the next report needs no other.
+		a.attemptCount = 0
+	}
+	if wasUnconfirmed || a.info.State != previousState {
+		a.scheduleReport(0)
+	}
+}

@@ -1,0 +1,255 @@
+// Package alarmclient is a handset's part of the alarms: Sender raises and repeats them, and Console
+// receives and acknowledges those of all handsets. The package is deterministic and single-threaded.
+package alarmclient
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/handset/sessionpool"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	savedFormatVersion = 1
+	// minLocationInterval bounds how often a moving handset changes its alarm on every server.
+	minLocationInterval = 5 * time.Second
+)
+
+// SenderConfig connects a Sender to its handset.
+type SenderConfig struct {
+	Handset string
+	// Saved is the latest argument of Save in the previous run, or empty.
+	Saved []byte
+	// Save receives the state to keep across restarts, whenever it changes. It must not block, and may be nil.
+	Save func(state []byte)
+	// OnChange receives each change of an alarm.
+	OnChange func(alarm.Info)
+}
+
+// Sender repeats a handset's alarms until they are acknowledged.
+type Sender struct {
+	env    machine.Environment
+	pool   *sessionpool.Pool
+	config SenderConfig
+	// alarms is in order of creation.
+	alarms       []*ownAlarm
+	lastSequence uint64
+	location     *wire.AlarmLocation
+}
+
+// NewSender returns a Sender that starts to repeat the saved alarms. An unreadable state is reported
+// as an error beside a working Sender, because it must not prevent a new alarm.
+func NewSender(
+	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, config SenderConfig,
+) (*Sender, error) {
+	s := &Sender{env: env, pool: pool, config: config}
+	transport.HandleProto(endpoint, wire.KindAlarmStatus, transport.FromServers, s.handleStatus)
+	endpoint.OnEstablished(func(session *transport.Session) {
+		for _, own := range s.alarms {
+			if session.Peer().IsServer() && own.isUnconfirmed() {
+				own.attemptCount = 0
+				own.timer.ResetAfter(0)
+			}
+		}
+	})
+	return s, s.restoreAlarms()
+}
+
+func (s *Sender) restoreAlarms() error {
+	var saved wire.SavedAlarms
+	if err := proto.Unmarshal(s.config.Saved, &saved); err != nil {
+		return fmt.Errorf("parse the saved alarms: %w", err)
+	}
+	if saved.FormatVersion > savedFormatVersion {
+		return fmt.Errorf("the saved alarms have format version %d, expected %d", saved.FormatVersion, savedFormatVersion)
+	}
+	s.lastSequence = saved.LastSequence
+	for _, record := range saved.Records {
+		if err := alarm.Validate(record); err != nil {
+			return fmt.Errorf("parse the saved alarms: %w", err)
+		}
+		s.addAlarm(originSaved).applyReport(record)
+	}
+	return nil
+}
+
+func (s *Sender) saveAlarms() {
+	if s.config.Save == nil {
+		return
+	}
+	saved := &wire.SavedAlarms{FormatVersion: savedFormatVersion, LastSequence: s.lastSequence}
+	for _, own := range s.alarms {
+		if own.origin != originResumed && (alarm.IsOpen(own.record) || own.isUnconfirmed()) {
+			saved.Records = append(saved.Records, alarm.ExtractReport(s.config.Handset, own.record))
+		}
+	}
+	encoded, _ := proto.Marshal(saved) // ExtractReport leaves only valid UTF-8.
+	s.config.Save(encoded)
+}
+
+// RaiseAlarm records an emergency press in group, which may be empty. It cannot fail.
+func (s *Sender) RaiseAlarm(group string) alarm.Info {
+	s.lastSequence++
+	report := &wire.AlarmRecord{Location: s.location, Press: &wire.AlarmPress{
+		Sequence: s.lastSequence, Count: 1, Group: group, RaisedAtMs: s.env.WallClock().UnixMilli(),
+	}}
+	target := s.findAlarmToRepeat(group)
+	if target == nil {
+		target, report.Id = s.addAlarm(originPress), alarm.GenerateID(s.env.Random)
+	} else {
+		report.Id, report.Press.Count = target.record.Id, target.record.Press.Count+1
+	}
+	target.applyReport(report)
+	s.saveAlarms()
+	return target.info
+}
+
+// findAlarmToRepeat returns the alarm that a press in group belongs to, or nil for a new one. A saved
+// alarm takes no further press: it may be an old copy, whose next sequence is already acknowledged.
+func (s *Sender) findAlarmToRepeat(group string) *ownAlarm {
+	if len(s.alarms) == 0 {
+		return nil
+	}
+	latest := s.alarms[len(s.alarms)-1]
+	// Half of the servers' limit leaves room for the alarms of later runs.
+	isAtLimit := s.countOpenAlarms() >= alarm.MaxOpenPerHandset/2
+	if latest.origin == originPress && alarm.IsOpen(latest.record) && (latest.info.Group == group || isAtLimit) {
+		return latest
+	}
+	return nil
+}
+
+func (s *Sender) countOpenAlarms() (count int) {
+	for _, own := range s.alarms {
+		if alarm.IsOpen(own.record) {
+			count++
+		}
+	}
+	return count
+}
+
+// ResumeAlarm repeats an alarm that a gateway's user keeps. It is idempotent.
+func (s *Sender) ResumeAlarm(resumed alarm.Info) error {
+	report := &wire.AlarmRecord{Id: resumed.ID, Location: alarm.EncodeLocation(resumed.Location), Press: &wire.AlarmPress{
+		Sequence: resumed.Sequence, Count: uint32(max(resumed.PressCount, 1)), Group: resumed.Group,
+		RaisedAtMs: resumed.RaisedAt.UnixMilli(),
+	}}
+	if resumed.IsWithdrawn {
+		report.WithdrawnSequence = resumed.Sequence
+	}
+	if err := alarm.Validate(report); err != nil {
+		return err
+	}
+	target := s.findAlarm(report.Id)
+	if target == nil {
+		if s.countOpenAlarms() >= alarm.MaxOpenPerHandset {
+			return fmt.Errorf("the handset has %d unacknowledged alarms, which is the limit", alarm.MaxOpenPerHandset)
+		}
+		target = s.addAlarm(originResumed)
+	}
+	target.applyReport(report)
+	return nil
+}
+
+// WithdrawAlarms marks the latest alarm and every open one as withdrawn.
+func (s *Sender) WithdrawAlarms() {
+	for index, own := range s.alarms {
+		if alarm.IsOpen(own.record) || index == len(s.alarms)-1 {
+			own.applyReport(&wire.AlarmRecord{Id: own.record.Id, Press: own.record.Press, WithdrawnSequence: own.info.Sequence})
+		}
+	}
+	if len(s.alarms) > 0 {
+		s.saveAlarms()
+	}
+}
+
+// SetLocation sets the location of later presses, or none for nil, and updates the open alarms.
+func (s *Sender) SetLocation(location *alarm.Location) error {
+	encoded := alarm.EncodeLocation(location)
+	if encoded != nil {
+		if location.MeasuredAt.IsZero() {
+			encoded.MeasuredAtMs = s.env.WallClock().UnixMilli()
+		}
+		if err := alarm.ValidateLocation(encoded); err != nil {
+			return err
+		}
+	}
+	s.location = encoded
+	for _, own := range s.alarms {
+		previous := own.record.Location
+		isDue := previous == nil || encoded.GetMeasuredAtMs()-previous.MeasuredAtMs >= minLocationInterval.Milliseconds()
+		if encoded != nil && isDue && alarm.IsOpen(own.record) && !own.info.IsWithdrawn {
+			own.applyReport(&wire.AlarmRecord{Id: own.record.Id, Press: own.record.Press, Location: encoded})
+			s.saveAlarms()
+		}
+	}
+	return nil
+}
+
+// ListAlarms returns the open and the recently acknowledged alarms, oldest first.
+func (s *Sender) ListAlarms() (alarms []alarm.Info) {
+	for _, own := range s.alarms {
+		alarms = append(alarms, own.info)
+	}
+	return alarms
+}
+
+// HasAlarm reports whether ListAlarms would return any.
+func (s *Sender) HasAlarm() bool { return len(s.alarms) > 0 }
+
+// IsSending reports whether a press or a withdrawal awaits a server's confirmation.
+func (s *Sender) IsSending() bool { return slices.ContainsFunc(s.alarms, (*ownAlarm).isUnconfirmed) }
+
+// Refresh repeats every alarm now, for example after a change of network.
+func (s *Sender) Refresh() {
+	for _, own := range s.alarms {
+		own.attemptCount = 0
+		own.timer.ResetAfter(0)
+	}
+}
+
+// Close stops the repetition.
+func (s *Sender) Close() {
+	for _, own := range s.alarms {
+		own.timer.Stop()
+	}
+	s.alarms = nil
+}
+
+func (s *Sender) findAlarm(id string) *ownAlarm {
+	if index := slices.IndexFunc(s.alarms, func(own *ownAlarm) bool { return own.record.Id == id }); index >= 0 {
+		return s.alarms[index]
+	}
+	return nil
+}
+
+func (s *Sender) handleStatus(_ *transport.Session, status *wire.AlarmStatus) {
+	own := s.findAlarm(status.Record.GetId())
+	if own == nil || status.Record.Press == nil {
+		return
+	}
+	previous := own.info
+	own.handleStatus(status)
+	isClosureChanged := (previous.State == alarm.StateAcknowledged) != (own.info.State == alarm.StateAcknowledged)
+	if own.origin != originResumed && (isClosureChanged || previous.IsWithdrawalStored != own.info.IsWithdrawalStored) {
+		s.saveAlarms()
+	}
+}
+
+// publishChange reports own to the handset if its description has changed.
+func (s *Sender) publishChange(own *ownAlarm) (isChanged bool) {
+	info := own.describe()
+	if info.Equal(own.info) {
+		return false
+	}
+	own.info = info
+	s.config.OnChange(info)
+	return true
+}

@@ -1,0 +1,89 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/server/operations"
+)
+
+const (
+	alarmsPath           = "/v1/alarms"
+	acknowledgeAlarmPath = alarmsPath + "/acknowledge"
+)
+
+// AlarmReference names the presses of one alarm that a dispatcher has seen.
+type AlarmReference struct {
+	Handset  string `json:"handset"`
+	ID       string `json:"id"`
+	Sequence uint64 `json:"sequence"`
+}
+
+// GroupAcknowledgement is the result of acknowledging a group's emergencies.
+type GroupAcknowledgement struct {
+	// RemainingCount counts the group's alarms that stay open because the caller has not seen them.
+	RemainingCount int `json:"remaining_count"`
+}
+
+func (h *Handler) addAlarmRoutes() {
+	const role = identity.RoleDispatcher
+	h.route("GET "+alarmsPath, role, func(r *request) (any, error) {
+		includesAcknowledged, err := parseParameter(r, "all", strconv.ParseBool)
+		if err != nil {
+			return nil, err
+		}
+		return awaitValue(r, func(done func([]alarm.Info)) { done(h.config.Operations.Alarms.ListAlarms(includesAcknowledged)) })
+	})
+	h.route("POST "+acknowledgeAlarmPath, role, withBody(func(r *request, seen AlarmReference) (any, error) {
+		return await(r, func(done func(alarm.Info, error)) {
+			done(h.config.Operations.Alarms.AcknowledgeAlarm(r.caller, alarm.Key{Handset: seen.Handset, ID: seen.ID}, seen.Sequence))
+		})
+	}))
+	h.route("POST "+groupsPath+"/{name}/acknowledge-emergency", role, h.acknowledgeGroup)
+}
+
+// addGroupAlarms completes status.Emergencies, and records that the caller has seen them.
+func (h *Handler) addGroupAlarms(r *request, status *operations.GroupStatus) {
+	for _, handset := range h.config.Operations.Alarms.ViewGroup(r.caller.Name, r.PathValue("name")) {
+		if !slices.Contains(status.Emergencies, handset) {
+			status.Emergencies = append(status.Emergencies, handset)
+		}
+	}
+}
+
+// acknowledgeGroup needs neither the group nor a majority if the group has an alarm.
+func (h *Handler) acknowledgeGroup(r *request) (any, error) {
+	name, layers, hadAlarm := r.PathValue("name"), h.config.Operations, false
+	result, err := awaitValue(r, func(done func(GroupAcknowledgement)) {
+		hadAlarm = len(layers.Alarms.ListGroupHandsets(name)) > 0
+		remainingCount := layers.Alarms.AcknowledgeGroup(r.caller, name)
+		if remainingCount == 0 {
+			layers.Controller.ClearEmergencies(wire.GroupID(name))
+		}
+		done(GroupAcknowledgement{RemainingCount: remainingCount})
+	})
+	if err == nil && !hadAlarm {
+		_, err = h.getGroup(r)
+	}
+	return result, err
+}
+
+// ListAlarms returns the unacknowledged alarms, and optionally the acknowledged ones, oldest first.
+func (c *Client) ListAlarms(ctx context.Context, includesAcknowledged bool) ([]alarm.Info, error) {
+	return callForResult[[]alarm.Info](ctx, c, http.MethodGet, alarmsPath+"?all="+strconv.FormatBool(includesAcknowledged), nil)
+}
+
+// AcknowledgeAlarm acknowledges the presses that seen names. The result is still open after a later press.
+func (c *Client) AcknowledgeAlarm(ctx context.Context, seen AlarmReference) (alarm.Info, error) {
+	return callForResult[alarm.Info](ctx, c, http.MethodPost, acknowledgeAlarmPath, seen)
+}
+
+// AcknowledgeEmergency acknowledges the group's alarms that ShowGroup has returned to this caller.
+func (c *Client) AcknowledgeEmergency(ctx context.Context, group string) (GroupAcknowledgement, error) {
+	return callForResult[GroupAcknowledgement](ctx, c, http.MethodPost, joinPath(groupsPath, group)+"/acknowledge-emergency", nil)
+}

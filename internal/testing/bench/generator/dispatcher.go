@@ -1,0 +1,63 @@
+package generator
+
+import (
+	"fmt"
+
+	"ringtalk/client"
+	"ringtalk/internal/handset/testhook"
+	"ringtalk/internal/testing/dispatcher"
+	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/workload"
+)
+
+// startDispatchers starts this host's share of the sites' consoles. No fault targets them. Their links
+// have the handsets' delay and packet loss, but none of the radio's impairments.
+func (g *Generator) startDispatchers() {
+	for site := g.config.HostIndex; site < g.config.Plan.Workload.Sites; site += max(g.config.HostCount, 1) {
+		s := g.shards[site%len(g.shards)]
+		s.call(func() {
+			if err := s.startDispatcher(site); err != nil {
+				s.recordFailure(fmt.Errorf("start %s: %w", dispatcher.FormatName(site), err))
+			}
+		})
+	}
+}
+
+func (s *shard) startDispatcher(site int) error {
+	config, name := &s.generator.config, dispatcher.FormatName(site)
+	credentials, err := config.IssueDispatcher(name)
+	if err != nil {
+		return err
+	}
+	index := len(config.Plan.Handsets) + site
+	h := &simulatedHandset{
+		shard: s, index: index, plan: &workload.Handset{Name: name, Site: site}, credentials: credentials,
+		link: newHandsetLink(config.Plan.Workload, index, name),
+	}
+	h.link.access = nil
+	user := &dispatcher.Dispatcher{Recorder: history.NewRecorder(name, config.History), AfterReaction: func(acknowledge func()) {
+		h.instance.NewTimer(acknowledge).ResetAfter(dispatcher.GetReactionTime(site))
+	}}
+	clientConfig := h.buildConfig()
+	clientConfig.OnEvent = func(event client.Event) {
+		if event.Type == client.EventAlarmsChanged {
+			user.HandleChanges(h.readTime())
+		}
+	}
+	added, parts, err := testhook.AddHandset(s.loop, clientConfig, h.buildPortConfig(0))
+	if err != nil {
+		return err
+	}
+	h.instance = added.(*client.InlineHandset)
+	h.instance.Invoke(func() {
+		user.Recorder.RecordDispatcher(h.readTime())
+		user.Console, err = parts.Core.WatchAlarms()
+	})
+	return err
+}
+
+// recordAlarm records the alarm that an emergency press is about to raise.
+func (h *simulatedHandset) recordAlarm() {
+	h.alarmCount++
+	h.recorder.RecordAlarmRaised(h.readTime(), h.alarmCount)
+}

@@ -1,0 +1,155 @@
+package scenario
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// startRingWithHubs returns five servers per site, of which three are no hubs, and nine handsets.
+func startRingWithHubs(t *testing.T) *fixture {
+	f := startCluster(t, 15)
+	f.createGroup(false, f.AddHandsets(9, handset.RelayConfig{}))
+	return f
+}
+
+// listHubs returns the servers that are the alarm hubs of their sites.
+func (f *fixture) listHubs() (hubs []*sim.Server) {
+	return slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return !server.Node.Alarms.Stats().IsHub })
+}
+
+// raiseAtServer raises an alarm that only server receives, and whose handset does not repeat it.
+func raiseAtServer(server *sim.Server) {
+	server.Call(func() {
+		server.Node.Alarms.RaiseForRequest(wire.GroupID("north"), &wire.FloorEntry{Handset: "at-" + server.Name(), Request: 1})
+	})
+}
+
+func (f *fixture) requireOpenOnServers(timeout time.Duration, servers []*sim.Server, expected int) {
+	f.t.Helper()
+	differs := func(server *sim.Server) bool { return server.Node.Alarms.Stats().OpenCount != expected }
+	f.WaitUntil(func() bool { return !slices.ContainsFunc(servers, differs) }, timeout)
+	for _, server := range servers {
+		require.Equal(f.t, expected, server.Node.Alarms.Stats().OpenCount, server.Name())
+	}
+}
+
+func TestStoredAlarmSurvivesRestartOfEveryServerAndLossOfItsSite(t *testing.T) {
+	f := startRingWithHubs(t)
+	sender := f.members[0]
+	sender.RaiseAlarm("north")
+	f.requireOwnState(time.Second, sender, alarm.StateStored)
+	f.InjectHandsetFault(workload.ActionKill, sender)
+	f.InjectServerFault(workload.ActionKill, f.Servers...).End()
+	f.requireOpenOnServers(5*time.Second, f.Servers, 1)
+	f.RunFor(time.Second)
+
+	site := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return server.Site() != sender.Site() })
+	crash := f.InjectServerFault(workload.ActionKill, f.Servers...)
+	for _, server := range site {
+		server.Disk = storage.NewMemoryDisk()
+	}
+	crash.End()
+	f.requireOpenOnServers(5*time.Second, f.Servers, 1)
+	f.requireOpenCount(0, f.addConsole("console", 0), 1)
+}
+
+func TestServerWithFullDiskPassesAlarmOnWithoutClaimingToStoreIt(t *testing.T) {
+	f := startSmallGroup(t)
+	fault := f.InjectServerFault(sim.ActionFillDisk, f.Servers...)
+	f.members[0].RaiseAlarm("north")
+	f.RunFor(3 * time.Second)
+	f.requireOwnState(0, f.members[0], alarm.StateNotSent)
+	f.requireOpenCount(0, f.addConsole("console", 0), 1)
+	f.requireOwnState(0, f.members[0], alarm.StateShown)
+	fault.End()
+	f.RunFor(2 * time.Second)
+	f.InjectHandsetFault(workload.ActionKill, f.members[0])
+	f.InjectServerFault(workload.ActionKill, f.Servers...).End()
+	f.requireOpenOnServers(0, f.Servers, 1)
+}
+
+func TestAlarmReachesConsoleWithinOneSecondAfterCrashOfHubs(t *testing.T) {
+	for name, stride := range map[string]int{"every second hub": 2, "every hub": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := startRingWithHubs(t)
+			console, hubs := f.addConsole("console", 0), f.listHubs()
+			require.Len(t, hubs, 6)
+			origin := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool {
+				return server.Site() != console.Site() && !slices.Contains(hubs, server)
+			})]
+			slices.SortStableFunc(hubs, func(a, b *sim.Server) int { return strings.Compare(a.Site(), b.Site()) })
+			for index := 0; index < len(hubs); index += stride {
+				f.InjectServerFault(workload.ActionKill, hubs[index])
+			}
+			if stride == 1 {
+				f.RunFor(5 * time.Second) // The console has lost its own servers too.
+			}
+			raiseAtServer(origin)
+			f.requireOpenCount(time.Second, console, 1)
+		})
+	}
+}
+
+func TestEachSideOfPartitionHandlesAlarmsAndBothMerge(t *testing.T) {
+	f := startRingWithHubs(t)
+	hubs := f.listHubs()
+	// The smaller side spans all sites and has no hub.
+	minority := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return slices.Contains(hubs, server) })[:5]
+	majority := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return slices.Contains(minority, server) })
+	partition := f.InjectServerFault(workload.ActionIsolate, minority...)
+	raiseAtServer(majority[0])
+	for _, server := range minority {
+		raiseAtServer(server)
+	}
+	f.requireOpenOnServers(time.Second, majority, 1)
+	f.requireOpenOnServers(5*time.Second, minority, len(minority))
+	f.RunFor(2 * time.Minute)
+	partition.End()
+	f.requireOpenOnServers(10*time.Second, f.Servers, len(minority)+1)
+}
+
+func TestOldDiskDoesNotReopenAcknowledgedAlarm(t *testing.T) {
+	f := startCluster(t, 3)
+	raiseAtServer(f.Servers[0])
+	console := f.addConsole("console", 0)
+	f.Servers[0].SaveDiskCopy()
+	f.acknowledgeAlarm(console, listAlarms(console)[0])
+	f.requireOpenOnServers(time.Second, f.Servers, 0)
+	f.InjectServerFault(workload.ActionRollback, f.Servers[0]).End()
+	f.requireOpenOnServers(3*time.Second, f.Servers, 0)
+	f.requireOpenCount(0, console, 0)
+}
+
+func TestAlarmTrafficOfServerThatIsNoHubIsBounded(t *testing.T) {
+	f := startRingWithHubs(t)
+	f.AddSiteDispatchers()
+	f.RunFor(5 * time.Second)
+	countUpdates := func(duration time.Duration) (counts []uint64) {
+		for _, server := range f.Servers {
+			counts = append(counts, -server.Node.Alarms.Stats().UpdatesSent)
+		}
+		f.RunFor(duration)
+		for index, server := range f.Servers {
+			counts[index] += server.Node.Alarms.Stats().UpdatesSent
+		}
+		return counts
+	}
+	require.LessOrEqual(t, slices.Min(countUpdates(time.Minute)), uint64(10))
+	for index := range 100 {
+		f.AfterFunc(time.Duration(index)*100*time.Millisecond, func() { f.members[0].RaiseAlarm("north") })
+	}
+	require.LessOrEqual(t, slices.Min(countUpdates(10*time.Second)), uint64(2))
+	f.requireOpenOnServers(5*time.Second, f.Servers, 0)
+	f.requirePromises()
+}

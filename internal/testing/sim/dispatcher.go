@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/alarmclient"
+	"ringtalk/internal/testing/dispatcher"
+	"ringtalk/internal/testing/history"
+)
+
+// Dispatcher is a console that watches the alarms, and its user. It is not among Cluster.Handsets. Its
+// link has the handsets' delay and packet loss, but none of the radio's impairments.
+type Dispatcher struct {
+	*Handset
+	*dispatcher.Dispatcher
+}
+
+// AddDispatcher starts a console in site. Its user acknowledges each alarm after reactionTime, or
+// never if that is zero.
+func (c *Cluster) AddDispatcher(name string, site int, reactionTime time.Duration) *Dispatcher {
+	request := identity.Request{Name: name, Kind: identity.KindHandset, Role: identity.RoleDispatcher}
+	added := &Dispatcher{Handset: &Handset{
+		Host:        c.createHost(name, site, c.config.HandsetLink),
+		Credentials: requireValue(c.authority.Issue(c.entropy, c.WallClock(), request)),
+		cluster:     c,
+		recorder:    history.NewRecorder(name, &c.sink),
+	}}
+	added.Dispatcher = &dispatcher.Dispatcher{Recorder: added.recorder}
+	if reactionTime > 0 {
+		added.AfterReaction = func(acknowledge func()) { added.CallAfter(reactionTime, acknowledge) }
+	}
+	added.OnEvent = func(event handset.Event) {
+		if event.Type == handset.EventAlarmsChanged {
+			added.HandleChanges(added.getHistoryTime())
+		}
+	}
+	added.startCore()
+	added.Call(func() { added.Console = requireValue(added.Core.WatchAlarms()) })
+	return added
+}
+
+// AddSiteDispatchers starts one dispatcher per site, which the checker expects to see every later alarm.
+func (c *Cluster) AddSiteDispatchers() (dispatchers []*Dispatcher) {
+	c.recordsAlarms = true
+	for site := range c.config.SiteCount {
+		added := c.AddDispatcher(dispatcher.FormatName(site), site, dispatcher.GetReactionTime(site))
+		added.recorder.RecordDispatcher(added.getHistoryTime())
+		dispatchers = append(dispatchers, added)
+	}
+	return dispatchers
+}
+
+// RaiseAlarm raises an alarm without a floor request. The handset must run.
+func (h *Handset) RaiseAlarm(group string) {
+	h.recordAlarm(handset.PriorityEmergency)
+	h.CallAlarms(func(sender *alarmclient.Sender) { sender.RaiseAlarm(group) })
+}
+
+// CallAlarms runs operation inside the handset's machine.
+func (h *Handset) CallAlarms(operation func(*alarmclient.Sender)) {
+	h.Call(func() { operation(requireValue(h.Core.Alarms())) })
+}
+
+// recordAlarm records the alarm that a press of the given priority raises, if any.
+func (h *Handset) recordAlarm(priority handset.Priority) {
+	if priority == handset.PriorityEmergency && h.cluster.recordsAlarms {
+		h.alarmCount++
+		h.recorder.RecordAlarmRaised(h.getHistoryTime(), h.alarmCount)
+	}
+}
