@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	var isCancel bool
+	var isCancel, isForced bool
 	drainCommand := newAdminCommand(cobra.Command{
 		Use:   "drain SERVER...",
 		Short: "Remove running servers from the overlay, and wait until their shutdown is safe",
@@ -28,11 +28,16 @@ func init() {
 		return changeServers(s, names, "is drained; shutdown is safe", func(name string) error { return drainServer(s, name) })
 	})
 	drainCommand.Flags().BoolVar(&isCancel, "cancel", false, "return draining or drained servers to service")
-	rootCommand.AddCommand(drainCommand, newAdminCommand(cobra.Command{
-		Use: "remove-server SERVER...", Short: "Remove servers that are permanently down, and replace their replicas now", Args: cobra.MinimumNArgs(1),
+	removeCommand := newAdminCommand(cobra.Command{
+		Use: "remove-server SERVER...", Short: "Remove lost or drained servers, revoke their keys and replace their replicas now", Args: cobra.MinimumNArgs(1),
 	}, func(s *adminSession, names []string) error {
-		return changeServers(s, names, "is removed", func(name string) error { return s.client.RemoveServer(s.ctx, name) })
-	}))
+		return changeServers(s, names, "is removed, and its keys are revoked", func(name string) error {
+			_, err := s.client.RemoveServer(s.ctx, name, isForced)
+			return err
+		})
+	})
+	removeCommand.Flags().BoolVar(&isForced, "force", false, "also remove a server that still answers, such as a stolen one, or one that never joined")
+	rootCommand.AddCommand(drainCommand, removeCommand)
 }
 
 func drainServer(s *adminSession, name string) error {

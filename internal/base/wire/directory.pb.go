@@ -143,8 +143,9 @@ type MemberRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	ReceiveOnly   bool                   `protobuf:"varint,2,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
-	MaxPriority   uint32                 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"` // 0 selects the default.
-	VersionAge    uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`   // In a stored group: its version minus the version that added the member.
+	MaxPriority   uint32                 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`   // 0 selects the default.
+	IsSelfAdded   bool                   `protobuf:"varint,4,opt,name=is_self_added,json=isSelfAdded,proto3" json:"is_self_added,omitempty"` // The member added itself, as a dispatcher does to monitor a group.
+	VersionAge    uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`     // In a stored group: its version minus the version that added the member.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +199,13 @@ func (x *MemberRecord) GetMaxPriority() uint32 {
 		return x.MaxPriority
 	}
 	return 0
+}
+
+func (x *MemberRecord) GetIsSelfAdded() bool {
+	if x != nil {
+		return x.IsSelfAdded
+	}
+	return false
 }
 
 func (x *MemberRecord) GetVersionAge() uint64 {
@@ -415,9 +423,14 @@ type HandsetRecord struct {
 	IsRevoked       bool                   `protobuf:"varint,11,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	LastIssuedAtS   int64                  `protobuf:"varint,12,opt,name=last_issued_at_s,json=lastIssuedAtS,proto3" json:"last_issued_at_s,omitempty"` // No certificate of this handset has a later issue date.
 	MinIssuedAtS    int64                  `protobuf:"varint,13,opt,name=min_issued_at_s,json=minIssuedAtS,proto3" json:"min_issued_at_s,omitempty"`    // Certificates with an earlier issue date are revoked.
-	EnrolledAtS     int64                  `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"`         // The issue date of the current device's earliest known certificate.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version of the last change of the code, the role, the expiry or the valid certificates.
+	AccessVersion uint64 `protobuf:"varint,14,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
+	ExpiresAtMs   int64  `protobuf:"varint,15,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // When access ends, or 0.
+	RevokedAtMs   int64  `protobuf:"varint,16,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"` // When earlier certificates last lost their validity or their privileges.
+	DisplayName   string `protobuf:"bytes,17,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
+	EnrolledAtS   int64  `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"` // The issue date of the current device's earliest known certificate.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HandsetRecord) Reset() {
@@ -541,6 +554,34 @@ func (x *HandsetRecord) GetMinIssuedAtS() int64 {
 	return 0
 }
 
+func (x *HandsetRecord) GetAccessVersion() uint64 {
+	if x != nil {
+		return x.AccessVersion
+	}
+	return 0
+}
+
+func (x *HandsetRecord) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *HandsetRecord) GetRevokedAtMs() int64 {
+	if x != nil {
+		return x.RevokedAtMs
+	}
+	return 0
+}
+
+func (x *HandsetRecord) GetDisplayName() string {
+	if x != nil {
+		return x.DisplayName
+	}
+	return ""
+}
+
 func (x *HandsetRecord) GetEnrolledAtS() int64 {
 	if x != nil {
 		return x.EnrolledAtS
@@ -551,11 +592,13 @@ func (x *HandsetRecord) GetEnrolledAtS() int64 {
 // Overrides what a handset's certificates say. The highest version wins.
 type Revocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handset       string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
+	Handset       string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"` // For a server, its name after a prefix that no handset's name can have.
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	MinIssuedAtS  int64                  `protobuf:"varint,3,opt,name=min_issued_at_s,json=minIssuedAtS,proto3" json:"min_issued_at_s,omitempty"` // Certificates with an earlier issue date are revoked.
 	Role          string                 `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`                                          // If not empty, replaces the role in the remaining certificates.
-	ListVersion   uint64                 `protobuf:"varint,5,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`        // The version of the revocation list that introduced this entry.
+	ListVersion   uint64                 `protobuf:"varint,5,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`        // The version of the revocation list that introduced this entry, or 0.
+	ExpiresAtMs   int64                  `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`      // As in HandsetRecord.
+	RevokedAtMs   int64                  `protobuf:"varint,7,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"`      // As in HandsetRecord.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +664,20 @@ func (x *Revocation) GetRole() string {
 func (x *Revocation) GetListVersion() uint64 {
 	if x != nil {
 		return x.ListVersion
+	}
+	return 0
+}
+
+func (x *Revocation) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *Revocation) GetRevokedAtMs() int64 {
+	if x != nil {
+		return x.RevokedAtMs
 	}
 	return 0
 }
@@ -694,6 +751,8 @@ type HandsetChange struct {
 	Tags            []string               `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty"`
 	CodeHash        []byte                 `protobuf:"bytes,6,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"` // If not empty, replaces the enrollment code.
 	CodeExpiresAtMs int64                  `protobuf:"varint,7,opt,name=code_expires_at_ms,json=codeExpiresAtMs,proto3" json:"code_expires_at_ms,omitempty"`
+	DisplayName     *string                `protobuf:"bytes,8,opt,name=display_name,json=displayName,proto3,oneof" json:"display_name,omitempty"`
+	ExpiresAtMs     *int64                 `protobuf:"varint,9,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"` // 0 removes the expiry.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -773,6 +832,20 @@ func (x *HandsetChange) GetCodeHash() []byte {
 func (x *HandsetChange) GetCodeExpiresAtMs() int64 {
 	if x != nil {
 		return x.CodeExpiresAtMs
+	}
+	return 0
+}
+
+func (x *HandsetChange) GetDisplayName() string {
+	if x != nil && x.DisplayName != nil {
+		return *x.DisplayName
+	}
+	return ""
+}
+
+func (x *HandsetChange) GetExpiresAtMs() int64 {
+	if x != nil && x.ExpiresAtMs != nil {
+		return *x.ExpiresAtMs
 	}
 	return 0
 }
@@ -882,12 +955,13 @@ func (x *CodeRedemption) GetKeyHash() []byte {
 }
 
 type CertificateRenewal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handset       string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
-	IssuedAtS     int64                  `protobuf:"varint,2,opt,name=issued_at_s,json=issuedAtS,proto3" json:"issued_at_s,omitempty"` // Of the certificate to be replaced.
-	Role          string                 `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`                               // Of the certificate to be replaced.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Handset        string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
+	IssuedAtS      int64                  `protobuf:"varint,2,opt,name=issued_at_s,json=issuedAtS,proto3" json:"issued_at_s,omitempty"` // Of the certificate to be replaced.
+	Role           string                 `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`                               // Of the certificate to be replaced.
+	RevokesEarlier bool                   `protobuf:"varint,4,opt,name=revokes_earlier,json=revokesEarlier,proto3" json:"revokes_earlier,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CertificateRenewal) Reset() {
@@ -939,6 +1013,13 @@ func (x *CertificateRenewal) GetRole() string {
 		return x.Role
 	}
 	return ""
+}
+
+func (x *CertificateRenewal) GetRevokesEarlier() bool {
+	if x != nil {
+		return x.RevokesEarlier
+	}
+	return false
 }
 
 type DirectoryChange struct {
@@ -1149,9 +1230,11 @@ type DirectoryCommand struct {
 	Changes       []*DirectoryChange     `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	Receipts      []*OutboxReceipt       `protobuf:"bytes,6,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// Servers that know only minor version 0 apply the command too, and ignore the fields that they lack.
-	MinorVersion  uint32 `protobuf:"varint,7,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinorVersion uint32 `protobuf:"varint,7,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
+	// Applied before the changes, to the records that lost them in a restore or a forced recovery.
+	KnownRevocations []*Revocation `protobuf:"bytes,8,rep,name=known_revocations,json=knownRevocations,proto3" json:"known_revocations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DirectoryCommand) Reset() {
@@ -1233,11 +1316,19 @@ func (x *DirectoryCommand) GetMinorVersion() uint32 {
 	return 0
 }
 
+func (x *DirectoryCommand) GetKnownRevocations() []*Revocation {
+	if x != nil {
+		return x.KnownRevocations
+	}
+	return nil
+}
+
 type ChangeFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // In DirectoryCommand.changes.
 	Code          string                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
 	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1380,13 @@ func (x *ChangeFailure) GetCode() string {
 func (x *ChangeFailure) GetMessage() string {
 	if x != nil {
 		return x.Message
+	}
+	return ""
+}
+
+func (x *ChangeFailure) GetReason() string {
+	if x != nil {
+		return x.Reason
 	}
 	return ""
 }
@@ -1513,6 +1611,7 @@ type DirectoryQuery struct {
 	//	*DirectoryQuery_Groups_
 	//	*DirectoryQuery_Handsets_
 	//	*DirectoryQuery_CodeHash
+	//	*DirectoryQuery_Revocation
 	//	*DirectoryQuery_RecordingAccess
 	//	*DirectoryQuery_Search
 	Query         isDirectoryQuery_Query `protobuf_oneof:"query"`
@@ -1584,6 +1683,15 @@ func (x *DirectoryQuery) GetCodeHash() []byte {
 	return nil
 }
 
+func (x *DirectoryQuery) GetRevocation() string {
+	if x != nil {
+		if x, ok := x.Query.(*DirectoryQuery_Revocation); ok {
+			return x.Revocation
+		}
+	}
+	return ""
+}
+
 func (x *DirectoryQuery) GetRecordingAccess() *RecordingAccessQuery {
 	if x != nil {
 		if x, ok := x.Query.(*DirectoryQuery_RecordingAccess); ok {
@@ -1618,6 +1726,10 @@ type DirectoryQuery_CodeHash struct {
 	CodeHash []byte `protobuf:"bytes,4,opt,name=code_hash,json=codeHash,proto3,oneof"` // Selects the handset with this enrollment code.
 }
 
+type DirectoryQuery_Revocation struct {
+	Revocation string `protobuf:"bytes,5,opt,name=revocation,proto3,oneof"` // Selects this entry of the revocation list.
+}
+
 type DirectoryQuery_RecordingAccess struct {
 	RecordingAccess *RecordingAccessQuery `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3,oneof"`
 }
@@ -1632,6 +1744,8 @@ func (*DirectoryQuery_Handsets_) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_CodeHash) isDirectoryQuery_Query() {}
 
+func (*DirectoryQuery_Revocation) isDirectoryQuery_Query() {}
+
 func (*DirectoryQuery_RecordingAccess) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_Search) isDirectoryQuery_Query() {}
@@ -1640,6 +1754,8 @@ type DirectoryAnswer struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Groups          []*GroupRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	Handsets        []*HandsetRecord       `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
+	Generation      uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // Of the range.
+	Revocations     []*Revocation          `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	RecordingAccess *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search          *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1686,6 +1802,20 @@ func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
 func (x *DirectoryAnswer) GetHandsets() []*HandsetRecord {
 	if x != nil {
 		return x.Handsets
+	}
+	return nil
+}
+
+func (x *DirectoryAnswer) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *DirectoryAnswer) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -1819,6 +1949,7 @@ type DirectorySnapshot struct {
 	Outbox             []*DirectoryChange     `protobuf:"bytes,7,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	Audit              []*AuditRecord         `protobuf:"bytes,8,rep,name=audit,proto3" json:"audit,omitempty"` // Only the latest, which may not be archived yet.
 	Results            []*DirectoryResult     `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
+	MinorVersion       uint32                 `protobuf:"varint,10,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
 	ClosedIncidents    []*GroupRecord         `protobuf:"bytes,25,rep,name=closed_incidents,json=closedIncidents,proto3" json:"closed_incidents,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1915,6 +2046,13 @@ func (x *DirectorySnapshot) GetResults() []*DirectoryResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *DirectorySnapshot) GetMinorVersion() uint32 {
+	if x != nil {
+		return x.MinorVersion
+	}
+	return 0
 }
 
 func (x *DirectorySnapshot) GetClosedIncidents() []*GroupRecord {
@@ -2423,6 +2561,7 @@ type DirectoryQuery_Groups struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // Empty selects all.
 	WithMembers   bool                   `protobuf:"varint,2,opt,name=with_members,json=withMembers,proto3" json:"with_members,omitempty"`
+	Members       []string               `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"` // If not empty, selects the groups of these handsets, with only them as members.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2469,6 +2608,13 @@ func (x *DirectoryQuery_Groups) GetWithMembers() bool {
 		return x.WithMembers
 	}
 	return false
+}
+
+func (x *DirectoryQuery_Groups) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 type DirectoryQuery_Handsets struct {
@@ -2527,11 +2673,12 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\x89\x01\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\xad\x01\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
-	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x12\x1f\n" +
+	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x12\"\n" +
+	"\ris_self_added\x18\x04 \x01(\bR\visSelfAdded\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
 	"versionAge\"\xed\x02\n" +
 	"\vGroupRecord\x12\x12\n" +
@@ -2557,7 +2704,7 @@ const file_directory_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\freceive_only\x18\x03 \x01(\bR\vreceiveOnly\x121\n" +
 	"\x15incident_opened_at_ms\x18\x04 \x01(\x03R\x12incidentOpenedAtMs\x12\"\n" +
-	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\"\xf5\x03\n" +
+	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\"\x87\x05\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2575,15 +2722,21 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"is_revoked\x18\v \x01(\bR\tisRevoked\x12'\n" +
 	"\x10last_issued_at_s\x18\f \x01(\x03R\rlastIssuedAtS\x12%\n" +
-	"\x0fmin_issued_at_s\x18\r \x01(\x03R\fminIssuedAtS\x12\"\n" +
-	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\"\x9e\x01\n" +
+	"\x0fmin_issued_at_s\x18\r \x01(\x03R\fminIssuedAtS\x12%\n" +
+	"\x0eaccess_version\x18\x0e \x01(\x04R\raccessVersion\x12\"\n" +
+	"\rexpires_at_ms\x18\x0f \x01(\x03R\vexpiresAtMs\x12\"\n" +
+	"\rrevoked_at_ms\x18\x10 \x01(\x03R\vrevokedAtMs\x12!\n" +
+	"\fdisplay_name\x18\x11 \x01(\tR\vdisplayName\x12\"\n" +
+	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\"\xe6\x01\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x0fmin_issued_at_s\x18\x03 \x01(\x03R\fminIssuedAtS\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12!\n" +
-	"\flist_version\x18\x05 \x01(\x04R\vlistVersion\"\x86\x02\n" +
+	"\flist_version\x18\x05 \x01(\x04R\vlistVersion\x12\"\n" +
+	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\"\n" +
+	"\rrevoked_at_ms\x18\a \x01(\x03R\vrevokedAtMs\"\x86\x02\n" +
 	"\vGroupChange\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.ringtalk.GroupChange.ModeR\x04mode\x12+\n" +
 	"\x05group\x18\x02 \x01(\v2\x15.ringtalk.GroupRecordR\x05group\x12'\n" +
@@ -2595,7 +2748,7 @@ const file_directory_proto_rawDesc = "" +
 	"\vMODE_UPDATE\x10\x03\x12\x0e\n" +
 	"\n" +
 	"MODE_MERGE\x10\x04\x12\x0f\n" +
-	"\vMODE_DELETE\x10\x05\"\xde\x02\n" +
+	"\vMODE_DELETE\x10\x05\"\xd2\x03\n" +
 	"\rHandsetChange\x120\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1c.ringtalk.HandsetChange.ModeR\x04mode\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2603,7 +2756,9 @@ const file_directory_proto_rawDesc = "" +
 	"\rreplaces_tags\x18\x04 \x01(\bR\freplacesTags\x12\x12\n" +
 	"\x04tags\x18\x05 \x03(\tR\x04tags\x12\x1b\n" +
 	"\tcode_hash\x18\x06 \x01(\fR\bcodeHash\x12+\n" +
-	"\x12code_expires_at_ms\x18\a \x01(\x03R\x0fcodeExpiresAtMs\"p\n" +
+	"\x12code_expires_at_ms\x18\a \x01(\x03R\x0fcodeExpiresAtMs\x12&\n" +
+	"\fdisplay_name\x18\b \x01(\tH\x00R\vdisplayName\x88\x01\x01\x12'\n" +
+	"\rexpires_at_ms\x18\t \x01(\x03H\x01R\vexpiresAtMs\x88\x01\x01\"p\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMODE_CREATE\x10\x01\x12\x0f\n" +
@@ -2611,7 +2766,9 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"MODE_MERGE\x10\x03\x12\x0f\n" +
 	"\vMODE_REVOKE\x10\x04\x12\x0f\n" +
-	"\vMODE_DELETE\x10\x05\"b\n" +
+	"\vMODE_DELETE\x10\x05B\x0f\n" +
+	"\r_display_nameB\x10\n" +
+	"\x0e_expires_at_ms\"b\n" +
 	"\x10AssignmentChange\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x124\n" +
 	"\n" +
@@ -2619,11 +2776,12 @@ const file_directory_proto_rawDesc = "" +
 	"assignment\"H\n" +
 	"\x0eCodeRedemption\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12\x19\n" +
-	"\bkey_hash\x18\x02 \x01(\fR\akeyHash\"b\n" +
+	"\bkey_hash\x18\x02 \x01(\fR\akeyHash\"\x8b\x01\n" +
 	"\x12CertificateRenewal\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x1e\n" +
 	"\vissued_at_s\x18\x02 \x01(\x03R\tissuedAtS\x12\x12\n" +
-	"\x04role\x18\x03 \x01(\tR\x04role\"\xeb\x02\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\x12'\n" +
+	"\x0frevokes_earlier\x18\x04 \x01(\bR\x0erevokesEarlier\"\xeb\x02\n" +
 	"\x0fDirectoryChange\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x15.ringtalk.GroupChangeH\x00R\x05group\x123\n" +
 	"\ahandset\x18\x02 \x01(\v2\x17.ringtalk.HandsetChangeH\x00R\ahandset\x12<\n" +
@@ -2640,7 +2798,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9a\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdd\x02\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -2648,11 +2806,13 @@ const file_directory_proto_rawDesc = "" +
 	"\x05actor\x18\x04 \x01(\tR\x05actor\x123\n" +
 	"\achanges\x18\x05 \x03(\v2\x19.ringtalk.DirectoryChangeR\achanges\x123\n" +
 	"\breceipts\x18\x06 \x03(\v2\x17.ringtalk.OutboxReceiptR\breceipts\x12#\n" +
-	"\rminor_version\x18\a \x01(\rR\fminorVersion\"S\n" +
+	"\rminor_version\x18\a \x01(\rR\fminorVersion\x12A\n" +
+	"\x11known_revocations\x18\b \x03(\v2\x14.ringtalk.RevocationR\x10knownRevocations\"k\n" +
 	"\rChangeFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"c\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"c\n" +
 	"\x13CertificateApproval\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1e\n" +
@@ -2668,23 +2828,31 @@ const file_directory_proto_rawDesc = "" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xb1\x03\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xed\x03\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x12\x1d\n" +
-	"\tcode_hash\x18\x04 \x01(\fH\x00R\bcodeHash\x12K\n" +
+	"\tcode_hash\x18\x04 \x01(\fH\x00R\bcodeHash\x12 \n" +
+	"\n" +
+	"revocation\x18\x05 \x01(\tH\x00R\n" +
+	"revocation\x12K\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x12/\n" +
-	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1aA\n" +
+	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a[\n" +
 	"\x06Groups\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
-	"\fwith_members\x18\x02 \x01(\bR\vwithMembers\x1a4\n" +
+	"\fwith_members\x18\x02 \x01(\bR\vwithMembers\x12\x18\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\x1a4\n" +
 	"\bHandsets\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tagsB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\xf7\x01\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\xcf\x02\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
-	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12J\n" +
+	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x126\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
 	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06searchJ\x04\b\x03\x10\x04\"H\n" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
@@ -2693,7 +2861,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x15RecordingAccessAnswer\x12'\n" +
 	"\x0fmember_versions\x18\x01 \x03(\x04R\x0ememberVersions\x12\x1f\n" +
 	"\vretention_s\x18\x02 \x01(\x03R\n" +
-	"retentionS\"\xf8\x03\n" +
+	"retentionS\"\x9d\x04\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -2703,7 +2871,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x13revocations_version\x18\x06 \x01(\x04R\x12revocationsVersion\x121\n" +
 	"\x06outbox\x18\a \x03(\v2\x19.ringtalk.DirectoryChangeR\x06outbox\x12+\n" +
 	"\x05audit\x18\b \x03(\v2\x15.ringtalk.AuditRecordR\x05audit\x123\n" +
-	"\aresults\x18\t \x03(\v2\x19.ringtalk.DirectoryResultR\aresults\x12@\n" +
+	"\aresults\x18\t \x03(\v2\x19.ringtalk.DirectoryResultR\aresults\x12#\n" +
+	"\rminor_version\x18\n" +
+	" \x01(\rR\fminorVersion\x12@\n" +
 	"\x10closed_incidents\x18\x19 \x03(\v2\x15.ringtalk.GroupRecordR\x0fclosedIncidents\"M\n" +
 	"\x11DirectoryRevision\x12\x1e\n" +
 	"\n" +
@@ -2811,37 +2981,39 @@ var file_directory_proto_depIdxs = []int32{
 	11, // 11: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
 	12, // 12: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
 	13, // 13: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	15, // 14: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	16, // 15: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	6,  // 16: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	33, // 17: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	34, // 18: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	21, // 19: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	35, // 20: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	3,  // 21: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	5,  // 22: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	22, // 23: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	36, // 24: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	3,  // 25: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	5,  // 26: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	6,  // 27: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	12, // 28: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	18, // 29: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	17, // 30: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	3,  // 31: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	24, // 32: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	24, // 33: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	4,  // 34: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	26, // 35: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	27, // 36: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	24, // 37: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	24, // 38: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 39: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	6,  // 14: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	15, // 15: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	16, // 16: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	6,  // 17: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	33, // 18: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	34, // 19: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	21, // 20: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	35, // 21: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	3,  // 22: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	5,  // 23: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	6,  // 24: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	22, // 25: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	36, // 26: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	3,  // 27: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	5,  // 28: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	6,  // 29: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	12, // 30: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	18, // 31: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	17, // 32: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	3,  // 33: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	24, // 34: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	24, // 35: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	4,  // 36: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	26, // 37: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	27, // 38: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	24, // 39: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	24, // 40: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 41: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -2851,6 +3023,7 @@ func file_directory_proto_init() {
 	}
 	file_search_proto_init()
 	file_directory_proto_msgTypes[1].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[6].OneofWrappers = []any{}
 	file_directory_proto_msgTypes[10].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
@@ -2863,6 +3036,7 @@ func file_directory_proto_init() {
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
+		(*DirectoryQuery_Revocation)(nil),
 		(*DirectoryQuery_RecordingAccess)(nil),
 		(*DirectoryQuery_Search)(nil),
 	}

@@ -33,6 +33,9 @@ type MemberSpec struct {
 	ReceiveOnly bool   `json:"receive_only,omitempty"`
 	// MaxPriority is the highest priority that the member may request, 1 to 3. Zero means 3.
 	MaxPriority int `json:"max_priority,omitempty"`
+	// IsSelfAdded reports that the member added itself, as a dispatcher does to monitor a group. A
+	// roster import keeps such a membership. The field is ignored in a change.
+	IsSelfAdded bool `json:"is_self_added,omitempty"`
 }
 
 // GroupChange creates, modifies or deletes one group, atomically and in one log entry.
@@ -51,6 +54,8 @@ type GroupChange struct {
 	// Members are added, or have their permissions replaced. They need no handset record.
 	Members        []MemberSpec `json:"members,omitempty"`
 	RemovedMembers []string     `json:"removed_members,omitempty"`
+	// IsImport means that the members come from a roster, so that none counts as self-added.
+	IsImport bool `json:"is_import,omitempty"`
 }
 
 // HandsetChange creates, modifies, revokes or deletes one handset.
@@ -61,6 +66,10 @@ type HandsetChange struct {
 	Role string `json:"role,omitempty"`
 	// Tags replaces the handset's tags unless it is nil.
 	Tags []string `json:"tags,omitzero"`
+	// DisplayName replaces the name that people see, unless it is nil.
+	DisplayName *string `json:"display_name,omitempty"`
+	// ExpiresAt replaces the time at which the handset's access ends, unless it is nil. The zero time means never.
+	ExpiresAt *time.Time `json:"expires_at,omitempty"`
 	// IssueCode issues an enrollment code, which invalidates any earlier one.
 	IssueCode bool `json:"issue_code,omitempty"`
 }
@@ -127,13 +136,27 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 	}}}
 }
 
+func (c GroupChange) encodeForActor(actor string) *wire.DirectoryChange {
+	encoded := c.encode()
+	for _, member := range encoded.GetGroup().Group.Members {
+		member.IsSelfAdded = member.Name == actor && !c.IsImport
+	}
+	return encoded
+}
+
 func (c HandsetChange) encode() *wire.DirectoryChange {
+	var expiresAtMillis *int64
+	if c.ExpiresAt != nil {
+		expiresAtMillis = new(max(c.ExpiresAt.UnixMilli(), 0))
+	}
 	return &wire.DirectoryChange{Change: &wire.DirectoryChange_Handset{Handset: &wire.HandsetChange{
 		Mode:         handsetModes[c.Mode],
 		Name:         c.Name,
 		Role:         c.Role,
 		ReplacesTags: c.Tags != nil,
 		Tags:         sortUnique(c.Tags),
+		DisplayName:  c.DisplayName,
+		ExpiresAtMs:  expiresAtMillis,
 	}}}
 }
 

@@ -6,7 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net/url"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"ringtalk/internal/base/wire"
 )
@@ -17,12 +21,13 @@ const (
 	codeRangeSize  = 2
 	codeSize       = codeRangeSize + 10
 	codeBlockWidth = 4
+	linkParameter  = "code="
 )
 
 var (
 	codeEncoding = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ").WithPadding(base32.NoPadding)
-	// codeNormalizer removes separators and replaces the letters that are mistaken for digits.
-	codeNormalizer = strings.NewReplacer("-", "", " ", "", "\t", "", "O", "0", "I", "1", "L", "1")
+	// codeNormalizer replaces the letters that are mistaken for digits.
+	codeNormalizer = strings.NewReplacer("O", "0", "I", "1", "L", "1")
 )
 
 type enrollmentCode [codeSize]byte
@@ -35,10 +40,28 @@ func generateCode(entropy io.Reader, rangeID wire.RangeID) (code enrollmentCode,
 	return code, nil
 }
 
+// FormatSignInLink returns the address at which a browser signs in with code.
+func FormatSignInLink(baseURL, code string) string {
+	return strings.TrimRight(baseURL, "/") + "/#" + linkParameter + code
+}
+
+// normalizeCode extracts the code from a sign-in link, and removes spaces, dashes and other punctuation.
+func normalizeCode(text string) string {
+	if unescaped, err := url.PathUnescape(text); err == nil {
+		text = unescaped
+	}
+	if _, value, isLink := strings.Cut(text, linkParameter); isLink {
+		text, _, _ = strings.Cut(value, "&")
+	}
+	isSeparator := func(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Digit) }
+	return codeNormalizer.Replace(strings.Join(strings.FieldsFunc(strings.ToUpper(norm.NFKC.String(text)), isSeparator), ""))
+}
+
 func parseCode(text string, rangeCount int) (enrollmentCode, error) {
-	decoded, err := codeEncoding.DecodeString(codeNormalizer.Replace(strings.ToUpper(text)))
+	decoded, err := codeEncoding.DecodeString(normalizeCode(text))
 	if err != nil || len(decoded) != codeSize || int(enrollmentCode(decoded).getRange()) >= rangeCount {
-		return enrollmentCode{}, newError(CodeInvalid, "enrollment code is malformed, expected the form XXXX-XXXX-XXXX-XXXX-XXXX")
+		const message = "enrollment code is malformed, expected the form XXXX-XXXX-XXXX-XXXX-XXXX or a sign-in link"
+		return enrollmentCode{}, &Error{Code: CodeInvalid, Message: message, Reason: ReasonCodeMalformed}
 	}
 	return enrollmentCode(decoded), nil
 }

@@ -1,14 +1,19 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 )
 
 // CodeLifetime is how long an enrollment code can be used.
 const CodeLifetime = 30 * 24 * time.Hour
+
+// maxRedemptionEntries is how many of a handset's own audit entries are searched for its enrollment.
+const maxRedemptionEntries = 1000
 
 // Approval is the directory's permission to issue a certificate with exactly these fields.
 type Approval struct {
@@ -40,19 +45,51 @@ func (s *Service) RedeemCode(text string, publicKey []byte, done func(Approval, 
 			done(Approval{}, refusal)
 			return
 		}
-		s.requestApproval(record.Name, &wire.DirectoryChange{Change: &wire.DirectoryChange_Redemption{Redemption: redemption}}, done)
+		s.checkLostRedemption(record, answer.Generation, func(err error) {
+			if err != nil {
+				done(Approval{}, err)
+				return
+			}
+			s.requestApproval(record.Name, &wire.DirectoryChange{Change: &wire.DirectoryChange_Redemption{Redemption: redemption}}, done)
+		})
 	})
 }
 
-// ApproveRenewal permits a new certificate for an authenticated handset, unless it is revoked.
-func (s *Service) ApproveRenewal(handset identity.Identity, done func(Approval, error)) {
-	renewal := &wire.CertificateRenewal{Handset: handset.Name, IssuedAtS: handset.IssuedAt.Unix(), Role: s.GetRole(handset).String()}
+// SetAuditReader sets the function with which RedeemCode reads the archived audit log.
+func (s *Service) SetAuditReader(read func(audit.Filter, func(audit.Page, error))) {
+	s.readAudit = read
+}
+
+// checkLostRedemption refuses a code whose use is in the audit log, although the record lost it in
+// a restore or a forced recovery. generation is the Unix time of the last one.
+func (s *Service) checkLostRedemption(record *wire.HandsetRecord, generation uint64, done func(error)) {
+	// Both values are no earlier than the issue of the code, whose expiry is truncated to seconds.
+	issuedAt := time.UnixMilli(min(int64(record.AccessVersion/1000)+1, record.CodeExpiresAtMs-(CodeLifetime-time.Second).Milliseconds()))
+	if len(record.RedeemerKeyHash) > 0 || issuedAt.Unix() > int64(generation)+1 {
+		done(nil)
+		return
+	}
+	filter := audit.Filter{Actor: record.Name, Target: record.Name, Since: issuedAt, Limit: maxRedemptionEntries}
+	s.readAudit(filter, func(page audit.Page, err error) {
+		if slices.ContainsFunc(page.Entries, func(entry audit.Entry) bool { return entry.Action == enrollAction }) {
+			err = newUsedCodeError(record.Name)
+		}
+		done(err)
+	})
+}
+
+// ApproveRenewal permits a new certificate for an authenticated handset, unless it is revoked. With
+// revokesEarlier, every certificate with an earlier date than the approval's becomes invalid.
+func (s *Service) ApproveRenewal(handset identity.Identity, revokesEarlier bool, done func(Approval, error)) {
+	renewal := &wire.CertificateRenewal{
+		Handset: handset.Name, IssuedAtS: handset.IssuedAt.Unix(), Role: s.GetRole(handset).String(), RevokesEarlier: revokesEarlier,
+	}
 	s.requestApproval(handset.Name, &wire.DirectoryChange{Change: &wire.DirectoryChange_Renewal{Renewal: renewal}}, done)
 }
 
 func (s *Service) requestApproval(handset string, change *wire.DirectoryChange, done func(Approval, error)) {
 	b := s.newBatch(handset, 1)
-	b.add(0, s.findRange(wire.HandsetID(handset)), change)
+	b.addForHandset(0, handset, change)
 	b.submit(func(outcomes []Outcome) {
 		if err := outcomes[0].Err; err != nil {
 			done(Approval{}, err)

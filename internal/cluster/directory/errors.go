@@ -16,17 +16,36 @@ const (
 	CodeForbidden ErrorCode = "forbidden"
 )
 
+// Reason tells a program why a handset was refused. The values are stored and appear in the HTTP API.
+type Reason string
+
+// The reasons.
+const (
+	ReasonCodeMalformed Reason = "code_malformed"
+	ReasonCodeUnknown   Reason = "code_unknown"
+	ReasonCodeUsed      Reason = "code_used"
+	ReasonCodeExpired   Reason = "code_expired"
+	ReasonAccessExpired Reason = "access_expired"
+	ReasonRevoked       Reason = "revoked"
+)
+
 // Error is a definite refusal: nothing was changed. After any other error from a change, such as
 // replica.ErrNoQuorum, the outcome is unknown.
 type Error struct {
 	Code    ErrorCode
 	Message string
+	// Reason may be empty.
+	Reason Reason
 }
 
 func (e *Error) Error() string { return e.Message }
 
 func newError(code ErrorCode, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newAccessError(reason Reason, format string, arguments ...any) *Error {
+	return &Error{Code: CodeForbidden, Message: fmt.Sprintf(format, arguments...), Reason: reason}
 }
 
 func newStandingGroupError(name string) *Error {
@@ -37,4 +56,9 @@ func newStandingGroupError(name string) *Error {
 func IsRefusal(err error) bool {
 	_, isRefusal := errors.AsType[*Error](err)
 	return isRefusal
+}
+
+func hasErrorCode(err error, code ErrorCode) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && refusal.Code == code
 }

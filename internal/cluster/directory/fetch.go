@@ -2,6 +2,8 @@ package directory
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,8 +22,29 @@ func (s *Service) FetchGroup(name string, done func(GroupInfo, error)) {
 func (s *Service) FetchHandset(name string, done func(HandsetInfo, error)) {
 	query := newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: []string{name}})
 	s.fetchAnswer(s.findRange(wire.HandsetID(name)), query, func(answer *wire.DirectoryAnswer, err error) {
-		done(takeFirst(convertAll(answer.Handsets, describeHandset), err, "handset", name))
+		done(takeFirst(convertAll(answer.Handsets, s.describeHandset), err, "handset", name))
 	})
+}
+
+// FetchDisplayNames maps each of the handsets that has a display name to it. It omits those whose
+// range does not answer.
+func (s *Service) FetchDisplayNames(handsets []string, done func(map[string]string)) {
+	namesByRange, displayNames := map[wire.RangeID][]string{}, map[string]string{}
+	for _, name := range handsets {
+		rangeID := s.findRange(wire.HandsetID(name))
+		namesByRange[rangeID] = append(namesByRange[rangeID], name)
+	}
+	visitConcurrently(slices.Sorted(maps.Keys(namesByRange)), func(rangeID wire.RangeID, finishRange func()) {
+		query := newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: namesByRange[rangeID]})
+		s.fetchAnswer(rangeID, query, func(answer *wire.DirectoryAnswer, _ error) {
+			for _, record := range answer.Handsets {
+				if record.DisplayName != "" {
+					displayNames[record.Name] = record.DisplayName
+				}
+			}
+			finishRange()
+		})
+	}, func() { done(displayNames) })
 }
 
 // ListGroups reads all groups, in no particular order. If a range is unavailable, done
@@ -42,7 +65,7 @@ func (s *Service) ListHandsets(tags []string, done func([]HandsetInfo, error)) {
 	handsets := []HandsetInfo{}
 	s.fetchAllRanges(newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}),
 		func(answer *wire.DirectoryAnswer) {
-			handsets = append(handsets, convertAll(answer.Handsets, describeHandset)...)
+			handsets = append(handsets, convertAll(answer.Handsets, s.describeHandset)...)
 		},
 		func(err error) { done(handsets, err) })
 }

@@ -15,6 +15,7 @@ type Member struct {
 	ReceiveOnly bool
 	// MaxPriority is the highest priority that the member may request, 1 to 3.
 	MaxPriority uint8
+	isSelfAdded bool
 }
 
 // Group is a replica's current definition of a group. It changes in place, and callers must not
@@ -49,6 +50,7 @@ func decodeMember(record *wire.MemberRecord) Member {
 		Name:        record.Name,
 		ReceiveOnly: record.ReceiveOnly,
 		MaxPriority: cmp.Or(uint8(record.MaxPriority), DefaultMaxPriority),
+		isSelfAdded: record.IsSelfAdded,
 	}
 }
 
@@ -94,7 +96,7 @@ func (g *Group) encode(withMembers bool) *wire.GroupRecord {
 	for id, member := range g.members {
 		record.Members = append(record.Members, &wire.MemberRecord{
 			Name: member.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
-			VersionAge: g.Version - g.memberVersions[id],
+			IsSelfAdded: member.isSelfAdded, VersionAge: g.Version - g.memberVersions[id],
 		})
 	}
 	slices.SortFunc(record.Members, func(a, b *wire.MemberRecord) int { return strings.Compare(a.Name, b.Name) })

@@ -33,16 +33,20 @@ const (
 	StatePending   HandsetState = "pending" // Defined, but never enrolled.
 	StateEnrolled  HandsetState = "enrolled"
 	StateRevoked   HandsetState = "revoked"
+	StateExpired   HandsetState = "expired" // Its ExpiresAt has passed.
 )
 
 // HandsetInfo describes a handset.
 type HandsetInfo struct {
-	Name  string       `json:"name"`
-	Role  string       `json:"role,omitempty"`
-	State HandsetState `json:"state"`
-	Tags  []string     `json:"tags"`
+	Name        string       `json:"name"`
+	DisplayName string       `json:"display_name,omitempty"`
+	Role        string       `json:"role,omitempty"`
+	State       HandsetState `json:"state"`
+	Tags        []string     `json:"tags"`
 	// Groups is updated asynchronously after a group changes. It includes incident groups.
 	Groups []string `json:"groups"`
+	// ExpiresAt is when the handset's access ends, or zero.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// CodeExpiresAt is set while the handset has an unused enrollment code.
 	CodeExpiresAt time.Time `json:"code_expires_at,omitzero"`
 }
@@ -67,20 +71,33 @@ func describeMember(record *wire.MemberRecord) MemberSpec {
 		Name:        record.Name,
 		ReceiveOnly: record.ReceiveOnly,
 		MaxPriority: cmp.Or(int(record.MaxPriority), DefaultMaxPriority),
+		IsSelfAdded: record.IsSelfAdded,
 	}
 }
 
-func describeHandset(record *wire.HandsetRecord) HandsetInfo {
+func (s *Service) describeHandset(record *wire.HandsetRecord) HandsetInfo {
+	return describeHandset(record, s.env.WallClock().UnixMilli())
+}
+
+func describeHandset(record *wire.HandsetRecord, nowMillis int64) HandsetInfo {
 	info := HandsetInfo{
-		Name:   record.Name,
-		Role:   record.Role,
-		State:  StateUndefined,
-		Tags:   append([]string{}, record.Tags...),
-		Groups: convertAll(listMemberships(record), (*wire.Assignment).GetGroup),
+		Name:        record.Name,
+		DisplayName: record.DisplayName,
+		State:       StateUndefined,
+		Tags:        append([]string{}, record.Tags...),
+		Groups:      convertAll(listMemberships(record), (*wire.Assignment).GetGroup),
+	}
+	if record.IsDefined {
+		info.Role = record.Role
+	}
+	if record.ExpiresAtMs != 0 {
+		info.ExpiresAt = time.UnixMilli(record.ExpiresAtMs).UTC()
 	}
 	switch {
 	case record.IsRevoked:
 		info.State = StateRevoked
+	case checkExpiry(record.Name, record.ExpiresAtMs, nowMillis) != nil:
+		info.State = StateExpired
 	case record.IsEnrolled:
 		info.State = StateEnrolled
 	case record.IsDefined:

@@ -1,11 +1,10 @@
 package directory
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -31,33 +30,20 @@ const (
 	maxRevocationGossipInterval = 30 * time.Second
 	// storedListGracePeriod is how long a restarted server may need to replace an outdated stored list.
 	storedListGracePeriod = 5 * time.Second
+	// maxExpiryCheckInterval bounds how late an expiry is noticed after a step of the wall clock.
+	maxExpiryCheckInterval = 30 * time.Second
+	// A server stores at most maxRepairBatchSize lost entries in a range per revocationRepairInterval.
+	revocationRepairInterval = time.Second
+	maxRepairBatchSize       = 2000
 )
-
-// Authorize returns an error if peer's certificate is revoked. It wraps identity.ErrRevoked, which
-// ends the handset's calls, unless the list was just restored and may lack a new enrollment.
-func (s *Service) Authorize(peer identity.Identity) error {
-	if revocation := s.revocations.entries[peer.ID]; revocation == nil || peer.IssuedAt.Unix() >= revocation.MinIssuedAtS {
-		return nil
-	}
-	cause := identity.ErrRevoked
-	if s.env.Scheduler.Now() < s.revocations.provisionalUntil {
-		cause = errRevokedInStoredList
-	}
-	return fmt.Errorf("%w: handset %q, issued at %s", cause, peer.Name, peer.IssuedAt.Format(time.RFC3339))
-}
-
-var errRevokedInStoredList = errors.New("certificate revoked before the server's restart")
-
-// OnRevocationChange sets the observer that runs when this server adopts a newer revocation list.
-func (s *Service) OnRevocationChange(observer func()) { s.revocations.notifyChange = observer }
 
 // ExportRevocations encodes this server's revocation list for RestoreRevocations.
 func (s *Service) ExportRevocations() []byte {
-	encoded, _ := proto.Marshal(s.revocations.encodeDifference(nil)) // Its strings were valid when decoded.
+	encoded, _ := proto.Marshal(encodeDifference(s.revocations.entries, s.revocations.revision, nil)) // Its strings were valid when decoded.
 	return encoded
 }
 
-// RestoreRevocations adopts the list of the previous run. Any newer list replaces it.
+// RestoreRevocations adopts the list of the previous run. Newer entries replace its own.
 func (s *Service) RestoreRevocations(encoded []byte) error {
 	var list wire.RevocationList
 	if err := proto.Unmarshal(encoded, &list); err != nil {
@@ -68,16 +54,9 @@ func (s *Service) RestoreRevocations(encoded []byte) error {
 	return nil
 }
 
-// GetRole returns the role in peer's certificate, unless it has been changed since.
-func (s *Service) GetRole(peer identity.Identity) identity.Role {
-	if role, err := identity.ParseRole(s.revocations.entries[peer.ID].GetRole()); err == nil {
-		return role
-	}
-	return peer.Role
-}
-
 // revocationCache is this server's copy of the revocation list. Two servers that exchange their
-// revisions both end up with the later list.
+// revisions both end up with the later list. An entry is only ever replaced by a later one. If the list
+// lacks it, as after a restore, it is kept as unlisted, with a ListVersion of zero, and stored again.
 type revocationCache struct {
 	service  *Service
 	revision *wire.DirectoryRevision
@@ -87,7 +66,11 @@ type revocationCache struct {
 	pushTimer      *clock.Timer
 	gossipTimer    *clock.Timer
 	gossipInterval time.Duration
-	notifyChange   func()
+	observers      []func()
+	repairTimer    *clock.Timer
+	expiryTimer    *clock.Timer
+	// serverVersion is the highest version among the entries of servers.
+	serverVersion uint64
 	// provisionalUntil is the end of the grace period of a restored list.
 	provisionalUntil clock.Time
 }
@@ -98,9 +81,10 @@ func newRevocationCache(service *Service) *revocationCache {
 		entries:        map[wire.ID]*wire.Revocation{},
 		confirmed:      map[wire.ID]*wire.DirectoryRevision{},
 		gossipInterval: minRevocationGossipInterval,
-		notifyChange:   func() {},
 	}
 	c.pushTimer = service.env.Scheduler.NewTimer(c.pushList)
+	c.repairTimer = service.env.Scheduler.NewTimer(c.repairRanges)
+	c.expiryTimer = service.env.Scheduler.NewTimer(c.closeRefusedSessions)
 	c.gossipTimer = service.env.Scheduler.AfterFunc(0, c.gossipRevision)
 	transport.HandleProto(service.endpoint, wire.KindRevocationStatus, transport.FromServers, c.handleStatus)
 	transport.HandleProto(service.endpoint, wire.KindRevocationList, transport.FromServers, c.handleList)
@@ -123,8 +107,7 @@ func (c *revocationCache) pushList() {
 		return
 	}
 	if revision := local.newRevision(local.revocationsVersion); revision.IsAfter(c.revision) {
-		c.entries = maps.Clone(local.revocations)
-		c.enforceRevision(revision)
+		c.adoptList(encodeDifference(local.revocations, revision, c.revision))
 	}
 	for _, server := range c.service.listOtherServers() {
 		if c.revision.IsAfter(c.confirmed[server.ID]) {
@@ -150,24 +133,24 @@ func (c *revocationCache) requestStatus(server wire.ID) {
 func (c *revocationCache) handleStatus(session *transport.Session, status *wire.RevocationStatus) {
 	c.confirmed[session.Peer().ID] = status.Revision
 	if c.revision.IsAfter(status.Revision) {
-		session.SendProto(wire.KindRevocationList, c.encodeDifference(status.Revision))
+		session.SendProto(wire.KindRevocationList, encodeDifference(c.entries, c.revision, status.Revision))
 	} else if status.ExpectsResponse {
 		session.SendProto(wire.KindRevocationStatus, &wire.RevocationStatus{Revision: c.revision})
 	}
 }
 
-// encodeDifference returns what a server with the base revision lacks.
-func (c *revocationCache) encodeDifference(base *wire.DirectoryRevision) *wire.RevocationList {
-	list := &wire.RevocationList{Revision: c.revision}
-	if base.GetGeneration() == c.revision.GetGeneration() {
+// encodeDifference returns the entries of a list at revision that a server with the base revision lacks.
+func encodeDifference(entries map[wire.ID]*wire.Revocation, revision, base *wire.DirectoryRevision) *wire.RevocationList {
+	list := &wire.RevocationList{Revision: revision}
+	if base.GetGeneration() == revision.GetGeneration() {
 		list.BaseVersion = base.GetVersion()
 	}
-	for _, revocation := range c.entries {
-		if revocation.ListVersion > list.BaseVersion {
+	for _, revocation := range entries {
+		if revocation.ListVersion > list.BaseVersion || revocation.ListVersion == 0 {
 			list.Revocations = append(list.Revocations, revocation)
 		}
 	}
-	slices.SortFunc(list.Revocations, func(a, b *wire.Revocation) int { return cmp.Compare(a.ListVersion, b.ListVersion) })
+	slices.SortFunc(list.Revocations, compareRevocations)
 	return list
 }
 
@@ -179,20 +162,92 @@ func (c *revocationCache) handleList(session *transport.Session, list *wire.Revo
 func (c *revocationCache) adoptList(list *wire.RevocationList) {
 	isComplete := list.BaseVersion == 0
 	hasBase := list.Revision.GetGeneration() == c.revision.GetGeneration() && list.BaseVersion <= c.revision.GetVersion()
-	if list.Revision.IsAfter(c.revision) && (isComplete || hasBase) {
-		if isComplete {
-			clear(c.entries)
+	isAdvancing := list.Revision.IsAfter(c.revision) && (isComplete || hasBase)
+	if isAdvancing && isComplete {
+		for id, revocation := range c.entries {
+			c.entries[id] = copyAsUnlisted(revocation)
 		}
-		for _, revocation := range list.Revocations {
-			c.entries[wire.HandsetID(revocation.Handset)] = revocation
+	}
+	isChanged := isAdvancing
+	for _, revocation := range list.Revocations {
+		id := wire.HandsetID(revocation.Handset)
+		if knownVersion := c.entries[id].GetVersion(); isAdvancing && revocation.Version >= knownVersion {
+			c.entries[id] = revocation
+		} else if revocation.Version > knownVersion {
+			c.entries[id], isChanged = copyAsUnlisted(revocation), true
 		}
-		c.enforceRevision(list.Revision)
+		if strings.HasPrefix(revocation.Handset, serverEntryPrefix) {
+			c.serverVersion = max(c.serverVersion, revocation.Version)
+		}
+	}
+	if isAdvancing {
+		c.revision, c.provisionalUntil = list.Revision, 0
+	}
+	if isChanged {
+		for _, observer := range c.observers {
+			observer()
+		}
+		c.closeRefusedSessions()
+		c.scheduleRepair()
 	}
 }
 
-// enforceRevision records the revision of c.entries and closes the sessions that they revoke.
-func (c *revocationCache) enforceRevision(revision *wire.DirectoryRevision) {
-	c.revision, c.provisionalUntil = revision, 0
-	c.notifyChange()
-	c.service.endpoint.CloseSessions(func(peer identity.Identity) bool { return c.service.Authorize(peer) != nil })
+func copyAsUnlisted(revocation *wire.Revocation) *wire.Revocation {
+	unlisted := proto.CloneOf(revocation)
+	unlisted.ListVersion = 0
+	return unlisted
 }
+
+// closeRefusedSessions enforces the list, and runs again at its next expiry.
+func (c *revocationCache) closeRefusedSessions() {
+	c.service.endpoint.CloseSessions(func(peer identity.Identity) bool { return c.service.Authorize(peer) != nil })
+	now := c.service.env.WallClock()
+	nextMillis := int64(math.MaxInt64)
+	for _, revocation := range c.entries {
+		if revocation.ExpiresAtMs > now.UnixMilli() {
+			nextMillis = min(nextMillis, revocation.ExpiresAtMs)
+		}
+	}
+	if nextMillis != math.MaxInt64 {
+		c.expiryTimer.ResetAfter(min(time.UnixMilli(nextMillis).Sub(now), maxExpiryCheckInterval))
+	}
+}
+
+func (c *revocationCache) scheduleRepair() {
+	if !c.repairTimer.IsArmed() {
+		c.repairTimer.ResetAfter(c.service.env.AddJitter(revocationRepairInterval))
+	}
+}
+
+// repairRanges stores again what the ranges have lost: unlisted entries in the list, and any entry in
+// its handset's record, if this server leads that range. It repeats until nothing is missing.
+func (c *revocationCache) repairRanges() {
+	s := c.service
+	var unlisted []*wire.Revocation
+	missingByRange := map[wire.RangeID][]*wire.Revocation{}
+	for id, revocation := range c.entries {
+		if revocation.ListVersion == 0 {
+			unlisted = append(unlisted, revocation)
+		}
+		rangeID := s.findRange(id)
+		local := s.shards[rangeID]
+		isRecoveredLeader := local != nil && local.replica.IsLeader() && local.replica.Generation() > 0
+		if isRecoveredLeader && !strings.HasPrefix(revocation.Handset, serverEntryPrefix) && local.isMissingFromRecord(revocation) {
+			missingByRange[rangeID] = append(missingByRange[rangeID], revocation)
+		}
+	}
+	for _, rangeID := range slices.Sorted(maps.Keys(missingByRange)) {
+		command := &wire.DirectoryCommand{KnownRevocations: selectRepairBatch(missingByRange[rangeID])}
+		s.storeCommand(rangeID, command, func(*wire.DirectoryResult, error) { c.scheduleRepair() })
+	}
+	if len(unlisted) > 0 {
+		s.storeRevocations(selectRepairBatch(unlisted), func(error) { c.scheduleRepair() })
+	}
+}
+
+func selectRepairBatch(revocations []*wire.Revocation) []*wire.Revocation {
+	slices.SortFunc(revocations, compareRevocations)
+	return revocations[:min(len(revocations), maxRepairBatchSize)]
+}
+
+func compareRevocations(a, b *wire.Revocation) int { return strings.Compare(a.Handset, b.Handset) }

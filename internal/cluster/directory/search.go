@@ -132,7 +132,7 @@ func (s *state) search(query *wire.SearchQuery) *wire.SearchAnswer {
 				offer(tag, "", 1)
 			}
 		case SearchKind(query.Kind) == SearchHandsets && (record.IsDefined || len(listMemberships(record)) > 0):
-			offer(record.Name, "", 0)
+			offer(record.Name, record.DisplayName, 0)
 		}
 	}
 	return &wire.SearchAnswer{Matches: matches.listFirst(int(query.Limit))}

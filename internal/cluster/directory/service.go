@@ -12,6 +12,7 @@ package directory
 import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/network/transport"
@@ -27,6 +28,7 @@ type Service struct {
 	shards          map[wire.RangeID]*shard
 	groupObservers  []func(groupID wire.ID)
 	submitObservers []func(GroupChange)
+	readAudit       func(audit.Filter, func(audit.Page, error))
 	auditObservers  []func(*wire.AuditRecord)
 
 	outboxSender *outboxSender

@@ -24,6 +24,7 @@ func (s *Service) createShard(r *replica.Range) replica.StateMachine {
 }
 
 func (s *shard) Apply(command []byte) []byte {
+	s.isRecovered = s.replica.Generation() > 0
 	t := s.apply(command)
 	s.service.publishAudit(t.auditRecords)
 	s.service.notifyGroupObservers(t.changedGroups)
@@ -32,7 +33,11 @@ func (s *shard) Apply(command []byte) []byte {
 	return marshal(t.result)
 }
 
-func (s *shard) Query(request []byte) []byte { return marshal(s.answerQuery(request)) }
+func (s *shard) Query(request []byte) []byte {
+	answer := s.answerQuery(request)
+	answer.Generation = s.replica.Generation()
+	return marshal(answer)
+}
 
 func (s *shard) Snapshot() []byte { return s.encodeSnapshot() }
 
@@ -41,6 +46,7 @@ func (s *shard) Restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
+	restored.keepLaterAccess(s.state)
 	affectedGroups := s.groups
 	maps.Copy(affectedGroups, restored.groups)
 	s.state = restored
@@ -54,6 +60,9 @@ func (s *shard) Restore(snapshot []byte) error {
 func (s *shard) HandleStatusChange() {
 	if len(s.outbox) > 0 && s.replica.IsLeader() {
 		s.service.outboxSender.schedule()
+	}
+	if s.replica.IsLeader() && s.replica.Generation() > 0 {
+		s.service.revocations.scheduleRepair()
 	}
 	if s.replica.ID() == revocationRange {
 		s.service.revocations.schedulePush()

@@ -20,6 +20,8 @@ const (
 // state is the directory's replicated state in one range. It depends only on the applied commands.
 type state struct {
 	rangeCount int
+	// isRecovered means that a restore or a forced recovery may have removed changes from the history.
+	isRecovered bool
 	// version rises with each change, and is at least the command's time in microseconds, so
 	// that it also rises across a restore from a backup.
 	version  uint64
@@ -75,6 +77,9 @@ func (s *state) apply(encoded []byte) *transaction {
 		return t
 	}
 	t.timeMillis, t.actor, t.minorVersion = max(command.TimeMs, 1), command.Actor, command.MinorVersion
+	for _, revocation := range command.KnownRevocations {
+		t.reconcileHandset(revocation)
+	}
 	for index, change := range command.Changes {
 		s.version = max(s.version+1, uint64(t.timeMillis)*1000)
 		if err := t.applyChange(change); err != nil {
@@ -123,7 +128,7 @@ func (t *transaction) applyChange(change *wire.DirectoryChange) *Error {
 
 func (t *transaction) recordFailure(index int, err *Error) {
 	t.result.Failures = append(t.result.Failures,
-		&wire.ChangeFailure{Index: uint32(index), Code: string(err.Code), Message: err.Message})
+		&wire.ChangeFailure{Index: uint32(index), Code: string(err.Code), Message: err.Message, Reason: string(err.Reason)})
 }
 
 // appendBounded appends element and discards the oldest one if there are more than limit.

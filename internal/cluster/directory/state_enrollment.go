@@ -2,10 +2,12 @@ package directory
 
 import (
 	"bytes"
-	"time"
+	"cmp"
 
 	"ringtalk/internal/base/wire"
 )
+
+const enrollAction = "handset.enroll"
 
 // replaceCode sets the record's enrollment code. An empty codeHash removes it.
 func (s *state) replaceCode(record *wire.HandsetRecord, codeHash []byte, expiresAtMillis int64) {
@@ -23,16 +25,22 @@ func (s *state) indexCode(record *wire.HandsetRecord) {
 // checkRedemption reports whether the key may use the record's code. The key that has used a code
 // may use it again, so that a client can retry after a lost response.
 func checkRedemption(record *wire.HandsetRecord, keyHash []byte, nowMillis int64) *Error {
-	switch {
-	case record == nil:
-		return newError(CodeForbidden, "enrollment code is unknown or has been replaced")
+	if record == nil {
+		return newAccessError(ReasonCodeUnknown, "enrollment code is unknown or has been replaced")
+	}
+	switch err := checkExpiry(record.Name, record.ExpiresAtMs, nowMillis); {
+	case err != nil:
+		return err
 	case len(record.RedeemerKeyHash) > 0 && !bytes.Equal(record.RedeemerKeyHash, keyHash):
-		return newError(CodeForbidden, "enrollment code of handset %q has already been used", record.Name)
+		return newUsedCodeError(record.Name)
 	case nowMillis > record.CodeExpiresAtMs:
-		return newError(CodeForbidden, "enrollment code of handset %q expired at %s",
-			record.Name, time.UnixMilli(record.CodeExpiresAtMs).UTC().Format(time.RFC3339))
+		return newAccessError(ReasonCodeExpired, "enrollment code of handset %q expired at %s", record.Name, formatExpiry(record.CodeExpiresAtMs))
 	}
 	return nil
+}
+
+func newUsedCodeError(handset string) *Error {
+	return newAccessError(ReasonCodeUsed, "enrollment code of handset %q has already been used", handset)
 }
 
 func (t *transaction) redeemCode(redemption *wire.CodeRedemption) *Error {
@@ -48,20 +56,29 @@ func (t *transaction) redeemCode(redemption *wire.CodeRedemption) *Error {
 	return nil
 }
 
-// enrollHandset dates the new certificate after every earlier one, whatever the servers' wall
-// clocks say, and revokes the earlier ones.
 func (t *transaction) enrollHandset(record *wire.HandsetRecord) {
-	hasEarlierCertificates := record.LastIssuedAtS != 0
-	record.LastIssuedAtS = max(record.LastIssuedAtS+1, t.timeMillis/1000)
-	record.IsEnrolled, record.IsRevoked, record.EnrolledAtS = true, false, record.LastIssuedAtS
 	var details []string
-	if hasEarlierCertificates {
-		record.MinIssuedAtS = record.LastIssuedAtS
-		t.sendRevocation(record)
-		details = append(details, "earlier certificates revoked")
+	// A recovered range may have lost the record of an earlier certificate.
+	if record.LastIssuedAtS != 0 || t.isRecovered && t.minorVersion > 0 {
+		details = append(details, t.revokeEarlierCertificates(record))
+	} else {
+		record.LastIssuedAtS = t.timeMillis / 1000
 	}
+	record.IsEnrolled, record.EnrolledAtS, record.AccessVersion = true, record.LastIssuedAtS, t.version
 	t.touchProfile(record)
-	t.recordAudit("handset.enroll", record.Name, details...)
+	t.recordAudit(enrollAction, record.Name, details...)
+}
+
+// revokeEarlierCertificates dates the next certificate after every earlier one, whatever the servers'
+// wall clocks say, and makes it the only valid one. It returns an audit detail.
+func (t *transaction) revokeEarlierCertificates(record *wire.HandsetRecord) string {
+	if !record.IsRevoked {
+		record.RevokedAtMs = t.timeMillis
+	}
+	record.LastIssuedAtS = max(record.LastIssuedAtS+1, t.timeMillis/1000)
+	record.IsRevoked, record.MinIssuedAtS = false, record.LastIssuedAtS
+	t.sendRevocation(record)
+	return "earlier certificates revoked"
 }
 
 // renewCertificate is ordered with revocation by the range's log, so that a server that has not
@@ -69,15 +86,23 @@ func (t *transaction) enrollHandset(record *wire.HandsetRecord) {
 func (t *transaction) renewCertificate(renewal *wire.CertificateRenewal) *Error {
 	record := t.ensureHandset(renewal.Handset)
 	if record.IsRevoked || renewal.IssuedAtS < record.MinIssuedAtS {
-		return newError(CodeForbidden, "certificate of handset %q is revoked", record.Name)
+		return newAccessError(ReasonRevoked, "certificate of handset %q is revoked", record.Name)
 	}
-	record.LastIssuedAtS = max(record.LastIssuedAtS, t.timeMillis/1000)
+	if err := checkExpiry(record.Name, record.ExpiresAtMs, t.timeMillis); err != nil {
+		return err
+	}
+	record.LastIssuedAtS = max(record.LastIssuedAtS, renewal.IssuedAtS, t.timeMillis/1000)
+	if renewal.RevokesEarlier {
+		t.recordAudit("handset.renew", record.Name, t.revokeEarlierCertificates(record))
+	} else {
+		t.recordAudit("handset.renew", record.Name)
+	}
 	if record.EnrolledAtS == 0 {
 		record.EnrolledAtS = renewal.IssuedAtS
 	}
 	t.result.Approval = &wire.CertificateApproval{Handset: record.Name, Role: renewal.Role, IssuedAtS: record.LastIssuedAtS}
 	if record.IsEnrolled {
-		t.result.Approval.Role = record.Role
+		t.result.Approval.Role = cmp.Or(record.Role, renewal.Role)
 	}
 	return nil
 }

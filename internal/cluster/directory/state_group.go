@@ -105,7 +105,13 @@ func planMemberEdit(group *Group, change *wire.GroupChange) (edit memberEdit) {
 	}
 	edit.stored = make([]identifiedMember, 0, len(records))
 	for _, record := range records {
-		edit.stored = appendOnce(edit.stored, decodeMember(record))
+		member := decodeMember(record)
+		// A member that someone else added does not become self-added by repeating that.
+		if member.isSelfAdded {
+			previous, isMember := group.members[wire.HandsetID(member.Name)]
+			member.isSelfAdded = !isMember || previous.isSelfAdded
+		}
+		edit.stored = appendOnce(edit.stored, member)
 	}
 	if change.Mode == wire.GroupChange_MODE_REPLACE || change.Mode == wire.GroupChange_MODE_DELETE {
 		for _, id := range wire.SortedIDs(group.members) {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -39,7 +40,7 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 		t.revokeHandset(record)
 		t.recordAudit("handset.revoke", record.Name)
 	case wire.HandsetChange_MODE_DELETE:
-		record.IsDefined, record.Role, record.Tags = false, "", nil
+		record.IsDefined, record.Role, record.Tags, record.DisplayName, record.ExpiresAtMs = false, "", nil, "", 0
 		t.revokeHandset(record)
 		t.recordAudit("handset.delete", record.Name)
 	default:
@@ -49,14 +50,10 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 }
 
 func (t *transaction) defineHandset(record *wire.HandsetRecord, change *wire.HandsetChange) {
-	var details []string
-	if role := cmp.Or(change.Role, record.Role, identity.RoleCrew.String()); role != record.Role {
-		record.Role = role
-		details = append(details, "role "+role)
-		if record.IsDefined {
-			t.sendRevocation(record)
-			t.touchProfile(record)
-		}
+	details := t.changePrivileges(record, change)
+	if change.DisplayName != nil && *change.DisplayName != record.DisplayName {
+		record.DisplayName = *change.DisplayName
+		details = append(details, fmt.Sprintf("display name %q", record.DisplayName))
 	}
 	if change.ReplacesTags && !slices.Equal(record.Tags, change.Tags) {
 		record.Tags = change.Tags
@@ -64,6 +61,7 @@ func (t *transaction) defineHandset(record *wire.HandsetRecord, change *wire.Han
 	}
 	if len(change.CodeHash) > 0 {
 		t.replaceCode(record, change.CodeHash, change.CodeExpiresAtMs)
+		record.AccessVersion = t.version
 		details = append(details, "enrollment code issued")
 	}
 	if !record.IsDefined {
@@ -74,7 +72,49 @@ func (t *transaction) defineHandset(record *wire.HandsetRecord, change *wire.Han
 	}
 }
 
+// changePrivileges applies the role and the expiry of change, and returns audit details.
+func (t *transaction) changePrivileges(record *wire.HandsetRecord, change *wire.HandsetChange) (details []string) {
+	if !record.IsDefined {
+		record.Role = ""
+	}
+	isPublished := false
+	if role := cmp.Or(change.Role, record.Role, identity.RoleCrew.String()); role != record.Role {
+		record.Role, isPublished = role, record.IsDefined
+		if record.IsDefined && !record.IsRevoked && role == identity.RoleCrew.String() {
+			record.RevokedAtMs = t.timeMillis
+		}
+		details = append(details, "role "+role)
+	}
+	if change.ExpiresAtMs != nil && *change.ExpiresAtMs != record.ExpiresAtMs {
+		record.ExpiresAtMs, isPublished = *change.ExpiresAtMs, true
+		details = append(details, "expires "+formatExpiry(record.ExpiresAtMs))
+	}
+	if isPublished {
+		t.sendRevocation(record)
+		t.touchProfile(record)
+	}
+	return details
+}
+
+func formatExpiry(expiresAtMillis int64) string {
+	if expiresAtMillis == 0 {
+		return "never"
+	}
+	return time.UnixMilli(expiresAtMillis).UTC().Format(time.RFC3339)
+}
+
+// checkExpiry refuses a handset whose access has ended. An expiresAtMillis of zero means never.
+func checkExpiry(handset string, expiresAtMillis, nowMillis int64) *Error {
+	if expiresAtMillis == 0 || nowMillis < expiresAtMillis {
+		return nil
+	}
+	return newAccessError(ReasonAccessExpired, "the access of handset %q expired at %s", handset, formatExpiry(expiresAtMillis))
+}
+
 func (t *transaction) revokeHandset(record *wire.HandsetRecord) {
+	if !record.IsRevoked {
+		record.RevokedAtMs = t.timeMillis
+	}
 	record.IsRevoked = true
 	// The CA may have issued certificates directly until now, without the record's knowledge.
 	record.LastIssuedAtS = max(record.LastIssuedAtS, t.timeMillis/1000)
@@ -84,12 +124,21 @@ func (t *transaction) revokeHandset(record *wire.HandsetRecord) {
 
 // sendRevocation publishes which of the handset's certificates are valid, and with which role.
 func (t *transaction) sendRevocation(record *wire.HandsetRecord) {
-	revocation := &wire.Revocation{Handset: record.Name, Version: t.version, MinIssuedAtS: record.MinIssuedAtS, Role: record.Role}
+	record.AccessVersion = t.version
+	revocation := newRevocation(record)
+	t.outbox.add(revocationRange, outboxEntry{revocation: revocation})
+	t.result.Revocations = append(t.result.Revocations, revocation)
+}
+
+func newRevocation(record *wire.HandsetRecord) *wire.Revocation {
+	revocation := &wire.Revocation{
+		Handset: record.Name, Version: record.AccessVersion, MinIssuedAtS: record.MinIssuedAtS, Role: record.Role,
+		ExpiresAtMs: record.ExpiresAtMs, RevokedAtMs: record.RevokedAtMs,
+	}
 	if record.IsRevoked {
 		revocation.MinIssuedAtS = math.MaxInt64
 	}
-	t.outbox.add(revocationRange, outboxEntry{revocation: revocation})
-	t.result.Revocations = append(t.result.Revocations, revocation)
+	return revocation
 }
 
 func wrapRevocation(revocation *wire.Revocation) *wire.DirectoryChange {

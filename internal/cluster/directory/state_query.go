@@ -23,6 +23,8 @@ func (s *state) answerQuery(encoded []byte) *wire.DirectoryAnswer {
 		answer.RecordingAccess = s.answerRecordingAccess(query.RecordingAccess)
 	case *wire.DirectoryQuery_Search:
 		answer.Search = s.search(query.Search)
+	case *wire.DirectoryQuery_Revocation:
+		answer.Revocations = selectByName(s.revocations, []string{query.Revocation}, wire.HandsetID)
 	case *wire.DirectoryQuery_CodeHash:
 		if record := s.handsetsByCode[string(query.CodeHash)]; record != nil {
 			answer.Handsets = append(answer.Handsets, record)
@@ -41,8 +43,28 @@ func selectByName[T any](table map[wire.ID]*T, names []string, computeID func(st
 }
 
 func (s *state) selectGroups(query *wire.DirectoryQuery_Groups) []*wire.GroupRecord {
+	if len(query.Members) > 0 {
+		return s.selectMemberships(query.Members)
+	}
 	return convertAll(selectByName(s.groups, query.Names, wire.GroupID),
 		func(group *Group) *wire.GroupRecord { return group.encode(query.WithMembers) })
+}
+
+// selectMemberships returns the groups that have one of the handsets, with no other members.
+func (s *state) selectMemberships(handsets []string) (records []*wire.GroupRecord) {
+	handsetIDs := convertAll(handsets, wire.HandsetID)
+	for _, group := range listByID(s.groups) {
+		record := &wire.GroupRecord{Name: group.Name}
+		for _, id := range handsetIDs {
+			if member, isMember := group.members[id]; isMember {
+				record.Members = append(record.Members, &wire.MemberRecord{Name: member.Name})
+			}
+		}
+		if len(record.Members) > 0 {
+			records = append(records, record)
+		}
+	}
+	return records
 }
 
 func (s *state) selectHandsets(query *wire.DirectoryQuery_Handsets) []*wire.HandsetRecord {

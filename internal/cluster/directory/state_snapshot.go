@@ -13,6 +13,7 @@ import (
 func (s *state) encodeSnapshot() []byte {
 	snapshot := &wire.DirectorySnapshot{
 		FormatVersion:      formatVersion,
+		MinorVersion:       minorVersion,
 		Version:            s.version,
 		Groups:             s.selectGroups(&wire.DirectoryQuery_Groups{WithMembers: true}),
 		Handsets:           listByID(s.handsets),
@@ -49,6 +50,9 @@ func decodeSnapshot(encoded []byte, rangeCount int) (*state, error) {
 	for _, record := range snapshot.Handsets {
 		s.handsets[wire.HandsetID(record.Name)] = record
 		s.indexCode(record)
+		if snapshot.MinorVersion == 0 && (record.IsDefined || record.LastIssuedAtS != 0) {
+			record.AccessVersion = snapshot.Version
+		}
 	}
 	for _, revocation := range snapshot.Revocations {
 		s.revocations[wire.HandsetID(revocation.Handset)] = revocation

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/width"
 
 	"ringtalk/internal/base/wire"
 )
@@ -36,7 +38,7 @@ func (f *stateFixture) applyChanges(changes ...*wire.DirectoryChange) *wire.Dire
 func (f *stateFixture) getGroup() *Group { return f.groups[wire.GroupID("north")] }
 
 func (f *stateFixture) getHandset() HandsetInfo {
-	return describeHandset(f.handsets[wire.HandsetID("alice")])
+	return describeHandset(f.handsets[wire.HandsetID("alice")], f.timeMillis)
 }
 
 func (f *stateFixture) listOutbox() []*wire.DirectoryChange { return f.outbox[0].appendEntries(nil, 0) }
@@ -71,7 +73,7 @@ func TestGroupModes(t *testing.T) {
 	requireFailure(t, f.applyChanges(GroupChange{Mode: ModeDelete, Name: "north", IsIncident: true}.encode()), "standing group")
 
 	f.applyChanges(GroupChange{Name: "north", Members: []MemberSpec{{Name: "carol", ReceiveOnly: true}}, RemovedMembers: []string{"bob"}}.encode())
-	assert.Equal(t, []MemberSpec{{"alice", false, 3}, {"carol", true, 3}}, describeGroup(f.getGroup().encode(true)).Members)
+	assert.Equal(t, []MemberSpec{{Name: "alice", MaxPriority: 3}, {Name: "carol", ReceiveOnly: true, MaxPriority: 3}}, describeGroup(f.getGroup().encode(true)).Members)
 	assert.Equal(t, 5, f.getGroup().QueueLimit)
 
 	f.applyChanges(GroupChange{Mode: ModeReplace, Name: "north", Members: NewMembers("dave")}.encode())
@@ -231,6 +233,16 @@ func TestCodeToleratesTypingVariants(t *testing.T) {
 	parsed, err := parseCode(typed+"\n", 64)
 	require.NoError(t, err)
 	assert.Equal(t, code, parsed)
+	link := FormatSignInLink("https://n1.example.org:7400/", code.String())
+	for _, pasted := range []string{
+		strings.ReplaceAll(code.String(), "-", "\u2013"), strings.ReplaceAll(code.String(), "-", "\u00a0\u2011\u200b"),
+		"\u201c" + code.String() + "\u201d.", width.Widen.String(code.String()),
+		link, "<" + link + ">", link + "&utm_source=mail", "https://scanner.example/?url=" + url.QueryEscape(link) + "&id=7",
+	} {
+		parsed, err := parseCode(pasted, 64)
+		require.NoError(t, err, pasted)
+		assert.Equal(t, code, parsed)
+	}
 	_, err = parseCode(code.String(), 33)
 	assert.ErrorContains(t, err, "malformed")
 }

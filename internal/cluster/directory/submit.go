@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,7 +20,7 @@ func (s *Service) ChangeGroups(actor string, changes []GroupChange, done func([]
 	b := s.newBatch(actor, len(changes))
 	for index, change := range changes {
 		if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
-			b.add(index, s.findRange(wire.GroupID(change.Name)), change.encode())
+			b.add(index, s.findRange(wire.GroupID(change.Name)), change.encodeForActor(actor))
 			for _, observer := range s.submitObservers {
 				observer(change)
 			}
@@ -28,19 +29,76 @@ func (s *Service) ChangeGroups(actor string, changes []GroupChange, done func([]
 	b.submit(done)
 }
 
-// ChangeHandsets is like ChangeGroups for handsets. Deleting a handset does not change its groups.
+// ChangeHandsets is like ChangeGroups for handsets. A handset is deleted only after it has been removed
+// from every group. If a range does not answer, it is revoked instead, and its Outcome says so.
 func (s *Service) ChangeHandsets(actor string, changes []HandsetChange, done func([]Outcome)) {
+	var deletedNames []string
+	for _, change := range changes {
+		if change.Mode == ModeDelete && change.Validate() == nil {
+			deletedNames = append(deletedNames, change.Name)
+		}
+	}
+	s.removeFromAllGroups(actor, deletedNames, func(wasMember map[string]bool, removalErr error) {
+		s.submitHandsetChanges(actor, changes, removalErr == nil, func(outcomes []Outcome) {
+			for index, change := range changes {
+				switch outcome := &outcomes[index]; {
+				case change.Mode != ModeDelete:
+				case removalErr != nil && outcome.Err == nil:
+					outcome.Err = fmt.Errorf("handset %q is revoked, but may still be in groups; repeat the deletion: %s", change.Name, removalErr.Error())
+				case wasMember[change.Name] && hasErrorCode(outcome.Err, CodeNotFound):
+					outcome.Err = nil // The name had only memberships, and no record.
+				}
+			}
+			done(outcomes)
+		})
+	})
+}
+
+func (s *Service) submitHandsetChanges(actor string, changes []HandsetChange, permitsDeletion bool, done func([]Outcome)) {
 	b := s.newBatch(actor, len(changes))
 	for index, change := range changes {
-		outcome, rangeID, encoded := &b.outcomes[index], s.findRange(wire.HandsetID(change.Name)), change.encode()
+		if change.Mode == ModeDelete && !permitsDeletion {
+			change.Mode = ModeRevoke
+		}
+		outcome, encoded := &b.outcomes[index], change.encode()
 		if outcome.Err = change.Validate(); outcome.Err == nil && change.IssueCode {
-			*outcome = s.attachCode(rangeID, encoded.GetHandset())
+			*outcome = s.attachCode(s.findRange(wire.HandsetID(change.Name)), encoded.GetHandset())
 		}
 		if outcome.Err == nil {
-			b.add(index, rangeID, encoded)
+			b.addForHandset(index, change.Name, encoded)
 		}
 	}
 	b.submit(done)
+}
+
+// removeFromAllGroups searches the groups themselves, because the copy of the memberships in a
+// handset's record lags behind them.
+func (s *Service) removeFromAllGroups(actor string, handsets []string, done func(wasMember map[string]bool, err error)) {
+	wasMember := map[string]bool{}
+	if handsets = sortUnique(handsets); len(handsets) == 0 {
+		done(wasMember, nil)
+		return
+	}
+	var removals []GroupChange
+	s.fetchAllRanges(newGroupQuery(&wire.DirectoryQuery_Groups{WithMembers: true, Members: handsets}), func(answer *wire.DirectoryAnswer) {
+		for _, group := range answer.Groups {
+			removal := GroupChange{Mode: ModeUpdate, Name: group.Name}
+			for _, member := range group.Members {
+				// A leader of the first release returns every member.
+				if _, isDeleted := slices.BinarySearch(handsets, member.Name); isDeleted {
+					removal.RemovedMembers, wasMember[member.Name] = append(removal.RemovedMembers, member.Name), true
+				}
+			}
+			if len(removal.RemovedMembers) > 0 {
+				removals = append(removals, removal)
+			}
+		}
+	}, func(searchErr error) {
+		s.ChangeGroups(actor, removals, func(outcomes []Outcome) {
+			outcomes = slices.DeleteFunc(outcomes, func(outcome Outcome) bool { return hasErrorCode(outcome.Err, CodeNotFound) })
+			done(wasMember, cmp.Or(searchErr, FindError(outcomes)))
+		})
+	})
 }
 
 // batch sends changes to their ranges and collects the outcomes.
@@ -53,8 +111,9 @@ type batch struct {
 
 // batchPart is the changes for one range and their elements of batch.outcomes.
 type batchPart struct {
-	changes  []*wire.DirectoryChange
-	outcomes []*Outcome
+	changes          []*wire.DirectoryChange
+	outcomes         []*Outcome
+	knownRevocations []*wire.Revocation
 }
 
 func (s *Service) newBatch(actor string, changeCount int) *batch {
@@ -70,13 +129,25 @@ func (b *batch) add(index int, rangeID wire.RangeID, change *wire.DirectoryChang
 	part.changes, part.outcomes = append(part.changes, change), append(part.outcomes, &b.outcomes[index])
 }
 
+// addForHandset also sends the handset's entry of the revocation list, in case its record has lost it.
+func (b *batch) addForHandset(index int, handset string, change *wire.DirectoryChange) {
+	id := wire.HandsetID(handset)
+	rangeID := b.service.findRange(id)
+	b.add(index, rangeID, change)
+	if revocation := b.service.revocations.entries[id]; revocation != nil {
+		b.parts[rangeID].knownRevocations = append(b.parts[rangeID].knownRevocations, revocation)
+	}
+}
+
 func (b *batch) submit(done func([]Outcome)) {
 	visitConcurrently(slices.Sorted(maps.Keys(b.parts)), b.submitPart, func() { done(b.outcomes) })
 }
 
 func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 	part := b.parts[rangeID]
-	command := &wire.DirectoryCommand{OperationId: b.service.env.Random.Uint64() | 1, Actor: b.actor, Changes: part.changes}
+	command := &wire.DirectoryCommand{
+		OperationId: b.service.env.Random.Uint64() | 1, Actor: b.actor, Changes: part.changes, KnownRevocations: part.knownRevocations,
+	}
 	b.service.storeCommand(rangeID, command, func(result *wire.DirectoryResult, err error) {
 		for _, outcome := range part.outcomes {
 			outcome.approval = result.Approval
@@ -86,7 +157,7 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 		}
 		for _, failure := range result.Failures {
 			if int(failure.Index) < len(part.outcomes) {
-				*part.outcomes[failure.Index] = Outcome{Err: &Error{Code: ErrorCode(failure.Code), Message: failure.Message}}
+				*part.outcomes[failure.Index] = Outcome{Err: &Error{Code: ErrorCode(failure.Code), Message: failure.Message, Reason: Reason(failure.Reason)}}
 			}
 		}
 		b.confirmRevocations(part, result.Revocations, done)
@@ -100,11 +171,10 @@ func (b *batch) confirmRevocations(part *batchPart, revocations []*wire.Revocati
 		done()
 		return
 	}
-	command := &wire.DirectoryCommand{Changes: convertAll(revocations, wrapRevocation)}
-	b.service.storeCommand(revocationRange, command, func(_ *wire.DirectoryResult, err error) {
+	b.service.storeRevocations(revocations, func(err error) {
 		names := sortUnique(convertAll(revocations, (*wire.Revocation).GetHandset))
 		for index, change := range part.changes {
-			name := change.GetHandset().GetName()
+			name := cmp.Or(change.GetHandset().GetName(), change.GetRenewal().GetHandset())
 			if _, isAffected := slices.BinarySearch(names, name); isAffected && err != nil {
 				part.outcomes[index].Err = fmt.Errorf(
 					"the change of handset %q is stored, but takes effect only when the revocation list is writable: %w", name, err)
@@ -112,6 +182,11 @@ func (b *batch) confirmRevocations(part *batchPart, revocations []*wire.Revocati
 		}
 		done()
 	})
+}
+
+func (s *Service) storeRevocations(revocations []*wire.Revocation, done func(error)) {
+	command := &wire.DirectoryCommand{Changes: convertAll(revocations, wrapRevocation)}
+	s.storeCommand(revocationRange, command, func(_ *wire.DirectoryResult, err error) { done(err) })
 }
 
 func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -64,14 +65,19 @@ func (c HandsetChange) Validate() error {
 	if _, isKnown := handsetModes[c.Mode]; !isKnown {
 		return newError(CodeInvalid, "mode %q does not apply to a handset", c.Mode)
 	}
-	if (c.Mode == ModeRevoke || c.Mode == ModeDelete) && (c.IssueCode || c.Role != "" || c.Tags != nil) {
-		return newError(CodeInvalid, "mode %q excludes role, tags and issue_code", c.Mode)
+	setsFields := c.IssueCode || c.Role != "" || c.Tags != nil || c.DisplayName != nil || c.ExpiresAt != nil
+	if (c.Mode == ModeRevoke || c.Mode == ModeDelete) && setsFields {
+		return newError(CodeInvalid, "mode %q excludes role, tags, display_name, expires_at and issue_code", c.Mode)
+	}
+	if c.ExpiresAt != nil && !c.ExpiresAt.IsZero() && c.ExpiresAt.UnixMilli() <= 0 {
+		return newError(CodeInvalid, "expires_at is %s, expected a time after 1970", c.ExpiresAt.Format(time.RFC3339))
 	}
 	if _, err := identity.ParseRole(c.Role); err != nil && c.Role != "" {
 		return newError(CodeInvalid, "%v", err)
 	}
 	return cmp.Or(
 		ValidateName("handset", c.Name),
+		validateDisplayName(c.DisplayName),
 		validateNames("tag", c.Tags),
 		checkBounds("the number of tags", len(c.Tags), 1, MaxTagCount),
 	)
@@ -85,6 +91,23 @@ func (s IncidentSpec) Validate() error {
 		validateNames("tag", s.Tags),
 		validateNames("handset", s.Handsets),
 	)
+}
+
+// validateDisplayName accepts any single line that a spreadsheet does not take for a formula.
+func validateDisplayName(name *string) error {
+	isForbidden := func(r rune) bool {
+		return unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control) || r == utf8.RuneError
+	}
+	switch {
+	case name == nil:
+	case len(*name) > identity.MaxNameLength:
+		return newError(CodeInvalid, "display name %.20q... has %d bytes, the limit is %d", *name, len(*name), identity.MaxNameLength)
+	case strings.ContainsFunc(*name, isForbidden):
+		return newError(CodeInvalid, "display name %+q contains a line break or a control character", *name)
+	case strings.IndexAny(*name, "=+-@") == 0 || strings.TrimSpace(*name) != *name:
+		return newError(CodeInvalid, "display name %q must not start with =, +, - or @, nor start or end with a space", *name)
+	}
+	return nil
 }
 
 func validateNames(kind string, names []string) error {

@@ -11,6 +11,8 @@ type Error struct {
 	// Status is the HTTP status code. After a status below 500, nothing was changed.
 	Status  int    `json:"status"`
 	Message string `json:"error"`
+	// Reason names the cause of a refused enrollment or certificate. docs/administration.md lists the values.
+	Reason string `json:"reason,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -82,9 +82,12 @@ func VerifyToken(text string, verifier *identity.Credentials, now time.Time) (To
 	return Token{Subject: certificate.Identity, requestDigest: claims.RequestDigest}, nil
 }
 
+// IsBoundToRequest reports whether the token covers only one method, path and body.
+func (t Token) IsBoundToRequest() bool { return len(t.requestDigest) > 0 }
+
 // CoversRequest reports whether the token may be used for the request. path includes the query.
 func (t Token) CoversRequest(method, path string, body []byte) bool {
-	return len(t.requestDigest) == 0 || bytes.Equal(t.requestDigest, digestRequest(method, path, body))
+	return !t.IsBoundToRequest() || bytes.Equal(t.requestDigest, digestRequest(method, path, body))
 }
 
 func digestRequest(method, path string, body []byte) []byte {

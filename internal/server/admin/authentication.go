@@ -19,7 +19,7 @@ func (h *Handler) authenticate(r *request) (httpapi.Token, error) {
 	if err != nil {
 		return token, r.refuseToken(err.Error())
 	}
-	r.caller = token.Subject
+	r.caller, r.isSignedByKey = token.Subject, token.IsBoundToRequest() && !token.Subject.IsDelegated
 	return token, nil
 }
 
@@ -30,7 +30,7 @@ func (h *Handler) authorize(r *request, token httpapi.Token, requiredRole identi
 	}
 	role, err := await(r, func(done func(identity.Role, error)) {
 		if err := h.config.Directory.Authorize(token.Subject); err != nil {
-			done(0, httpapi.NewError(http.StatusForbidden, "%v", err))
+			done(0, err)
 			return
 		}
 		done(h.config.Directory.GetRole(token.Subject), nil)

@@ -1,19 +1,29 @@
 package admin
 
 import (
+	"context"
 	"crypto/rand"
 	"net/http"
+	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
 )
 
+const ownRevocationPath = "/v1/own-revocation"
+
+type revocationResponse struct {
+	// ValidFrom is the earliest issue date of a certificate that is not revoked.
+	ValidFrom time.Time `json:"valid_from"`
+}
+
 func (h *Handler) addEnrollmentRoutes() {
 	h.addEndpoint("POST "+httpapi.EnrollmentPath, func(r *request) (any, error) {
 		return h.handsetLimit.admit(r, withBody(h.enrollHandset))
 	})
-	h.route("POST "+httpapi.RenewalPath, identity.RoleCrew, withBody(h.renewCertificate))
+	h.route("POST "+httpapi.RenewalPath, identity.RoleCrew, requireOwnKey(withBody(h.renewCertificate)))
+	h.route("POST "+ownRevocationPath, identity.RoleOperator, requireOwnKey(h.revokeOwnCertificates))
 }
 
 func (h *Handler) enrollHandset(r *request, body httpapi.CertificateRequest) (any, error) {
@@ -22,13 +32,38 @@ func (h *Handler) enrollHandset(r *request, body httpapi.CertificateRequest) (an
 	})
 }
 
-func (h *Handler) renewCertificate(r *request, body httpapi.CertificateRequest) (any, error) {
-	if r.caller.IsServer() {
-		return nil, httpapi.NewError(http.StatusForbidden, "%q is a server; only handset certificates are renewed here", r.caller.Name)
+// requireOwnKey keeps a leaked token or a gateway's delegation from becoming a certificate.
+func requireOwnKey(serve serveFunc) serveFunc {
+	return func(r *request) (any, error) {
+		if r.caller.IsServer() {
+			return nil, httpapi.NewError(http.StatusForbidden, "%q is a server; only handset certificates are renewed here", r.caller.Name)
+		}
+		if !r.isSignedByKey {
+			return nil, r.refuseToken("a renewal needs a token that the handset's own key signed for this request; use `ringtalk renew`")
+		}
+		return serve(r)
 	}
+}
+
+func (h *Handler) renewCertificate(r *request, body httpapi.CertificateRequest) (any, error) {
 	return h.issueCertificate(r, body.PublicKey, func(done func(directory.Approval, error)) {
-		h.config.Directory.ApproveRenewal(r.caller, done)
+		h.config.Directory.ApproveRenewal(r.caller, false, done)
 	})
+}
+
+func (h *Handler) revokeOwnCertificates(r *request) (any, error) {
+	if err := h.requireUpgradedServers(r, "the revocation of an operator's earlier certificates"); err != nil {
+		return nil, err
+	}
+	approval, err := await(r, func(done func(directory.Approval, error)) { h.config.Directory.ApproveRenewal(r.caller, true, done) })
+	return revocationResponse{approval.IssuedAt.UTC()}, err
+}
+
+// RevokeOwnCertificates invalidates every certificate of the calling operator, and returns the earliest
+// valid issue date of a new one, which only the holder of the CA key can issue.
+func (c *Client) RevokeOwnCertificates(ctx context.Context) (validFrom time.Time, err error) {
+	response, err := callForResult[revocationResponse](ctx, c, http.MethodPost, ownRevocationPath, nil)
+	return response.ValidFrom, err
 }
 
 // issueCertificate checks everything that can fail before it asks for approval, which may use up

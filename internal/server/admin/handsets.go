@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -14,8 +13,10 @@ import (
 )
 
 const (
-	handsetsPath       = "/v1/handsets"
-	handsetChangesPath = "/v1/handset-changes"
+	handsetsPath        = "/v1/handsets"
+	handsetChangesPath  = "/v1/handset-changes"
+	displayNamesPath    = "/v1/display-names"
+	maxDisplayNameCount = 200
 )
 
 // Handset is a handset's record and whether it is registered with a server.
@@ -29,7 +30,10 @@ func (h *Handler) addHandsetRoutes() {
 	h.route("GET "+handsetsPath, identity.RoleDispatcher, h.listHandsets)
 	h.route("GET "+handsetPath, identity.RoleDispatcher, h.getHandset)
 	h.route("POST "+handsetPath, identity.RoleOperator, withBody(h.changeHandset))
-	h.route("DELETE "+handsetPath, identity.RoleOperator, h.deleteHandset)
+	h.route("DELETE "+handsetPath, identity.RoleOperator, func(r *request) (any, error) {
+		return h.changeHandset(r, directory.HandsetChange{Mode: directory.ModeDelete})
+	})
+	h.route("GET "+displayNamesPath, identity.RoleCrew, h.listDisplayNames)
 	h.route("POST "+handsetChangesPath, identity.RoleOperator, withBody(func(r *request, changes []directory.HandsetChange) (any, error) {
 		return h.changeHandsets(r, changes)
 	}))
@@ -76,39 +80,33 @@ func (h *Handler) changeHandset(r *request, change directory.HandsetChange) (any
 
 // changeHandsets refuses a change with which the calling operator would lock itself out.
 func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) ([]ChangeResult, error) {
+	usesNewFields := false
 	for _, change := range changes {
 		isDemotion := change.Role != "" && change.Role != identity.RoleOperator.String()
-		if change.Name == r.caller.Name && (isDemotion || change.Mode == directory.ModeRevoke || change.Mode == directory.ModeDelete) {
-			return nil, httpapi.NewError(http.StatusConflict, "operator %q cannot revoke, delete or demote itself; another operator can", change.Name)
+		endsAccess := change.Mode == directory.ModeRevoke || change.Mode == directory.ModeDelete || change.ExpiresAt != nil && !change.ExpiresAt.IsZero()
+		if change.Name == r.caller.Name && (isDemotion || endsAccess) {
+			return nil, httpapi.NewError(http.StatusConflict, "operator %q cannot revoke, delete or demote itself, or set its own expiry; another operator can", change.Name)
+		}
+		usesNewFields = usesNewFields || change.DisplayName != nil || change.ExpiresAt != nil
+	}
+	if usesNewFields {
+		if err := h.requireUpgradedServers(r, "a display name or an expiry date"); err != nil {
+			return nil, err
 		}
 	}
 	return applyChanges(r, h.config.Directory.ChangeHandsets, changes)
 }
 
-// deleteHandset revokes and deletes the handset, and then removes it from its groups.
-func (h *Handler) deleteHandset(r *request) (any, error) {
-	record, err := h.fetchHandset(r)
-	if err != nil {
-		return nil, err
+func (h *Handler) requireUpgradedServers(r *request, feature string) error {
+	return awaitError(r, func(done func(error)) { h.config.Operations.RequireUpgradedServers(feature, done) })
+}
+
+func (h *Handler) listDisplayNames(r *request) (any, error) {
+	names := r.URL.Query()["name"]
+	if len(names) > maxDisplayNameCount {
+		return nil, httpapi.NewError(http.StatusBadRequest, "request has %d names, the limit is %d", len(names), maxDisplayNameCount)
 	}
-	if _, err := h.changeHandset(r, directory.HandsetChange{Mode: directory.ModeDelete}); err != nil {
-		return nil, err
-	}
-	for groups := range slices.Chunk(record.Groups, MaxBatchSize) {
-		var removals []directory.GroupChange
-		for _, group := range groups {
-			removals = append(removals, directory.GroupChange{Mode: directory.ModeUpdate, Name: group, RemovedMembers: []string{record.Name}})
-		}
-		results, err := applyChanges(r, h.config.Directory.ChangeGroups, removals)
-		// The record may still name a group that has just been deleted.
-		results = slices.DeleteFunc(results, func(result ChangeResult) bool {
-			return result.Failure != nil && result.Failure.Status == http.StatusNotFound
-		})
-		if err = cmp.Or(err, FindFailure(results)); err != nil {
-			return nil, err
-		}
-	}
-	return noContent{}, nil
+	return awaitValue(r, func(done func(map[string]string)) { h.config.Directory.FetchDisplayNames(names, done) })
 }
 
 // ListHandsets returns the handsets that have one of the tags, or all, sorted by name.

@@ -23,6 +23,8 @@ type request struct {
 	body    []byte
 	// caller is the authenticated identity, with its current role.
 	caller identity.Identity
+	// isSignedByKey means that the caller's own private key signed exactly this request.
+	isSignedByKey bool
 }
 
 // noContent is the response of a request that returns nothing.
@@ -121,9 +123,11 @@ func awaitValue[T any](r *request, start func(done func(T))) (T, error) {
 
 // convertError chooses the status of an error. One that is not a refusal is temporary.
 func convertError(err error) *httpapi.Error {
-	status := httpapi.GetStatus(err)
+	converted := &httpapi.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
 	if refusal, isRefusal := errors.AsType[*directory.Error](err); isRefusal {
-		status = statusByCode[refusal.Code]
+		converted.Status, converted.Reason = cmp.Or(statusByCode[refusal.Code], converted.Status), string(refusal.Reason)
+	} else if response, isResponse := errors.AsType[*httpapi.Error](err); isResponse {
+		converted.Status, converted.Reason = response.Status, response.Reason
 	}
-	return &httpapi.Error{Status: cmp.Or(status, http.StatusServiceUnavailable), Message: err.Error()}
+	return converted
 }

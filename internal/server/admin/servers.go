@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
+	"ringtalk/internal/server/serverconfig"
 )
 
 const (
@@ -38,12 +40,27 @@ func (h *Handler) addServerRoutes() {
 	h.route("GET "+serverPath, identity.RoleDispatcher, func(r *request) (any, error) {
 		return await(r, func(done func(operations.ServerStatus, error)) { service.FetchServerStatus(r.PathValue("name"), done) })
 	})
-	h.route("DELETE "+serverPath, identity.RoleOperator, func(r *request) (any, error) {
-		return noContent{}, awaitError(r, func(done func(error)) { service.RemoveServer(r.PathValue("name"), done) })
-	})
+	h.route("DELETE "+serverPath, identity.RoleOperator, h.removeServer)
 	h.route("PUT "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
 	h.route("DELETE "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
 	h.route("PUT "+isolationPath, identity.RoleOperator, withBody(h.setIsolation))
+}
+
+func (h *Handler) removeServer(r *request) (any, error) {
+	isForced, err := parseParameter(r, "force", strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	if err := serverconfig.ValidateLabel("name", r.PathValue("name")); err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
+	}
+	validFrom, err := await(r, func(done func(time.Time, error)) {
+		h.config.Operations.RemoveServer(r.PathValue("name"), isForced, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return revocationResponse{validFrom.UTC()}, h.recordAudit(r, "server.remove", r.PathValue("name"), "certificates revoked")
 }
 
 func (h *Handler) setDraining(r *request) (any, error) {
@@ -107,9 +124,15 @@ func (c *Client) CancelDrain(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, joinPath(serversPath, name)+"/drain", nil, nil)
 }
 
-// RemoveServer removes an unreachable server from the ring.
-func (c *Client) RemoveServer(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, joinPath(serversPath, name), nil, nil)
+// RemoveServer removes a server from the ring, revokes its certificates, and returns the earliest
+// valid issue date of a new one. Unless isForced, the server must be down or drained.
+func (c *Client) RemoveServer(ctx context.Context, name string, isForced bool) (validFrom time.Time, err error) {
+	path := joinPath(serversPath, name) + "?force=" + strconv.FormatBool(isForced)
+	response, err := callForResult[revocationResponse](ctx, c, http.MethodDelete, path, nil)
+	if err == nil && response.ValidFrom.IsZero() {
+		err = fmt.Errorf("server %s is removed, but not revoked, because the server that answered needs an upgrade", name)
+	}
+	return response.ValidFrom, err
 }
 
 // SetIsolation applies an Isolation to the server that receives the request.

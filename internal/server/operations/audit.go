@@ -61,6 +61,7 @@ func (s *Service) OpenArchive(config audit.Config) (err error) {
 		return err
 	}
 	s.Directory.OnAudit(s.Archive.Append)
+	s.Directory.SetAuditReader(s.FetchAuditPage)
 	auditTransferMethod.registerAsync(s, s.Archive.AcceptTransfer)
 	auditPageMethod.registerAsync(s, func(query auditQuery, done func(audit.Page, error)) {
 		if len(query.Archivists) > 0 && s.isArchiveCopied(query.Archivists) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
-	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 )
 
@@ -177,20 +176,4 @@ func (s *Service) finishProbe(err error) {
 		done(s.describeSelf(), err)
 	}
 	s.drainWaiters = nil
-}
-
-// RemoveServer removes a server that will not return from the ring. It refuses if the server answers.
-func (s *Service) RemoveServer(name string, done func(error)) {
-	member, err := s.findServer(name)
-	if err != nil {
-		done(err)
-		return
-	}
-	reportMethod.call(s, member.ID, false, func(_ report, err error) {
-		if err == nil {
-			done(newRefusal(directory.CodeConflict, "server %s is running; drain it instead", name))
-		} else {
-			done(s.Overlay.RemoveMember(member.ID))
-		}
-	})
 }

@@ -31,8 +31,9 @@ type Components struct {
 // Service executes operator requests. A refusal is a *directory.Error.
 type Service struct {
 	Components
-	env          machine.Environment
-	datagramRate int
+	env            machine.Environment
+	datagramRate   int
+	areAllUpgraded bool
 	callTable
 	handover
 	auditReplication
@@ -48,6 +49,7 @@ func New(env machine.Environment, components Components) *Service {
 	s.startRateSampling()
 	reportMethod.register(s, s.buildReport)
 	treeNodeMethod.register(s, s.describeTreeNode)
+	releaseMethod.register(s, func(struct{}) (struct{}, error) { return struct{}{}, nil })
 	drainMethod.registerAsync(s, s.setLocalDraining)
 	return s
 }

@@ -1,0 +1,99 @@
+package directory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+)
+
+// serverEntryPrefix precedes a server's name in the revocation list. No handset's name has a semicolon.
+const serverEntryPrefix = ";server "
+
+var errRevokedInStoredList = errors.New("certificate revoked before the server's restart")
+
+func (s *Service) findRevocation(peer identity.Identity) *wire.Revocation {
+	if peer.IsServer() {
+		return s.revocations.entries[wire.HandsetID(serverEntryPrefix+peer.Name)]
+	}
+	return s.revocations.entries[peer.ID]
+}
+
+// Authorize returns an error if peer's certificate is revoked or its access has expired. It wraps an
+// *Error with the reason. It also wraps identity.ErrRevoked, which ends the handset's calls, unless the
+// list was just restored and may lack a new enrollment.
+func (s *Service) Authorize(peer identity.Identity) error {
+	revocation := s.findRevocation(peer)
+	if revocation == nil {
+		return nil
+	}
+	refusal := checkExpiry(peer.Name, revocation.ExpiresAtMs, s.env.WallClock().UnixMilli())
+	if peer.IssuedAt.Unix() < revocation.MinIssuedAtS {
+		refusal = newAccessError(ReasonRevoked, "%s %q, issued at %s", peer.Kind, peer.Name, peer.IssuedAt.Format(time.RFC3339))
+	}
+	switch {
+	case refusal == nil:
+		return nil
+	case s.env.Scheduler.Now() < s.revocations.provisionalUntil:
+		return fmt.Errorf("%w: %w", errRevokedInStoredList, refusal)
+	default:
+		return fmt.Errorf("%w: %w", identity.ErrRevoked, refusal)
+	}
+}
+
+// GetRole returns the role in peer's certificate, unless it has been changed since.
+func (s *Service) GetRole(peer identity.Identity) identity.Role {
+	if role, err := identity.ParseRole(s.findRevocation(peer).GetRole()); err == nil {
+		return role
+	}
+	return peer.Role
+}
+
+// GetRevocationTime returns when peer's certificate was revoked, expired or lost its role. It is
+// meaningful only if Authorize refuses peer or GetRole has lowered its role.
+func (s *Service) GetRevocationTime(peer identity.Identity) time.Time {
+	revocation := s.findRevocation(peer)
+	isExpired := checkExpiry(peer.Name, revocation.GetExpiresAtMs(), s.env.WallClock().UnixMilli()) != nil
+	if isExpired && peer.IssuedAt.Unix() >= revocation.GetMinIssuedAtS() {
+		return time.UnixMilli(revocation.ExpiresAtMs)
+	}
+	return time.UnixMilli(cmp.Or(revocation.GetRevokedAtMs(), int64(revocation.GetVersion()/1000)))
+}
+
+// OnRevocationChange adds an observer that runs when this server's revocation list changes.
+func (s *Service) OnRevocationChange(observer func()) {
+	s.revocations.observers = append(s.revocations.observers, observer)
+}
+
+// RevokeServer invalidates the certificates of a server that were issued until now, and passes the
+// earliest valid issue date to done. It needs no majority: the reachable servers enforce and keep the
+// revocation until the list can store it.
+func (s *Service) RevokeServer(name string, done func(validFrom time.Time)) {
+	now, previous := s.env.WallClock(), s.findRevocation(identity.Identity{Kind: identity.KindServer, Name: name})
+	revocation := &wire.Revocation{
+		Handset: serverEntryPrefix + name, Version: max(previous.GetVersion()+1, uint64(now.UnixMicro())),
+		MinIssuedAtS: max(previous.GetMinIssuedAtS(), now.Unix()) + 1, RevokedAtMs: now.UnixMilli(),
+	}
+	list := &wire.RevocationList{Revocations: []*wire.Revocation{revocation}}
+	s.revocations.adoptList(list)
+	for _, server := range s.listOtherServers() {
+		s.overlay.SendProto(server.ID, wire.KindRevocationList, list)
+	}
+	s.storeRevocations(list.Revocations, func(error) { done(time.Unix(revocation.MinIssuedAtS, 0)) })
+}
+
+// GetServerRevocationVersion returns a number that rises whenever a server is revoked, or zero.
+func (s *Service) GetServerRevocationVersion() uint64 { return s.revocations.serverVersion }
+
+// ConfirmServer is Authorize for a server, with the committed list, because the local copy may be old.
+// It needs a majority of the list's range.
+func (s *Service) ConfirmServer(peer identity.Identity, done func(error)) {
+	query := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Revocation{Revocation: serverEntryPrefix + peer.Name}}
+	s.fetchAnswer(revocationRange, query, func(answer *wire.DirectoryAnswer, err error) {
+		s.revocations.adoptList(&wire.RevocationList{Revocations: answer.Revocations})
+		done(cmp.Or(err, s.Authorize(peer)))
+	})
+}

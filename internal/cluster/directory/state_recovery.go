@@ -1,0 +1,75 @@
+package directory
+
+import (
+	"cmp"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+// keepLaterAccess makes a restored state no more permissive than the state that it replaces: the later
+// codes, roles, expiries and revocations of previous survive. A snapshot from the range's leader
+// already has them, so this changes only an imported one, equally on every replica.
+func (s *state) keepLaterAccess(previous *state) {
+	for _, later := range listByID(previous.handsets) {
+		id := wire.HandsetID(later.Name)
+		restored := cmp.Or(s.handsets[id], &wire.HandsetRecord{Name: later.Name})
+		merged := proto.CloneOf(restored)
+		merged.LastIssuedAtS = max(restored.LastIssuedAtS, later.LastIssuedAtS)
+		if later.AccessVersion > restored.AccessVersion {
+			copyAccess(merged, later)
+		}
+		if proto.Equal(merged, restored) {
+			continue
+		}
+		delete(s.handsetsByCode, string(restored.CodeHash))
+		s.handsets[id], s.version = merged, max(s.version, previous.version)+1
+		s.indexCode(merged)
+		merged.AccessVersion, merged.ProfileVersion = s.version, s.version
+		// The previous outbox is gone, and may have held the handset's revocation.
+		isRoleChanged := restored.Role != "" && merged.Role != restored.Role
+		if isRoleChanged || merged.IsRevoked || merged.MinIssuedAtS+merged.ExpiresAtMs+restored.ExpiresAtMs != 0 {
+			s.outbox.add(revocationRange, outboxEntry{revocation: newRevocation(merged)})
+		}
+	}
+}
+
+func copyAccess(record, later *wire.HandsetRecord) {
+	// After a forced recovery, later may be a new record that never knew of the revocation.
+	record.IsRevoked = later.IsRevoked || record.IsRevoked && later.MinIssuedAtS <= record.MinIssuedAtS
+	record.IsEnrolled = record.IsEnrolled || later.IsEnrolled
+	record.MinIssuedAtS, record.EnrolledAtS = max(record.MinIssuedAtS, later.MinIssuedAtS), max(record.EnrolledAtS, later.EnrolledAtS)
+	record.RevokedAtMs, record.ExpiresAtMs = max(record.RevokedAtMs, later.RevokedAtMs), later.ExpiresAtMs
+	record.Role = cmp.Or(later.Role, record.Role)
+	if record.IsDefined {
+		record.CodeHash, record.CodeExpiresAtMs, record.RedeemerKeyHash = later.CodeHash, later.CodeExpiresAtMs, later.RedeemerKeyHash
+	}
+}
+
+// isMissingFromRecord reports whether a handset's entry of the revocation list is later than its record.
+func (s *state) isMissingFromRecord(revocation *wire.Revocation) bool {
+	return revocation.Version > s.handsets[wire.HandsetID(revocation.Handset)].GetAccessVersion()
+}
+
+// reconcileHandset applies an entry of the revocation list to a record that has lost it. Otherwise
+// the next change of the record would publish its earlier state, and so undo the revocation.
+func (t *transaction) reconcileHandset(revocation *wire.Revocation) {
+	if !t.isMissingFromRecord(revocation) {
+		return
+	}
+	record := t.ensureHandset(revocation.Handset)
+	switch minimum := revocation.MinIssuedAtS; {
+	case minimum == math.MaxInt64:
+		record.IsRevoked, record.LastIssuedAtS = true, max(record.LastIssuedAtS, int64(revocation.Version/1e6))
+		t.replaceCode(record, nil, 0)
+	case minimum > record.MinIssuedAtS:
+		record.IsRevoked, record.IsEnrolled, record.EnrolledAtS = false, true, minimum
+		record.MinIssuedAtS, record.LastIssuedAtS = minimum, max(record.LastIssuedAtS, minimum)
+		t.replaceCode(record, nil, 0)
+	}
+	record.Role, record.ExpiresAtMs, record.RevokedAtMs = cmp.Or(revocation.Role, record.Role), revocation.ExpiresAtMs, revocation.RevokedAtMs
+	record.AccessVersion, t.version = revocation.Version, max(t.version, revocation.Version)+1
+	t.touchProfile(record)
+}
