@@ -14,24 +14,29 @@ const (
 	maxPendingFrames = 512
 )
 
-// pendingCallback is an event or, if event is nil, a frame.
+// pendingCallback is an event, a frame of a replay or, if both are nil, a live frame.
 type pendingCallback struct {
-	queuedAt Time
-	event    *Event
-	frame    Frame
+	queuedAt    Time
+	event       *Event
+	replayFrame *ReplayFrame
+	frame       Frame
 }
 
 // callbackQueue carries events and frames from the loop to the goroutine that runs the callbacks.
 type callbackQueue struct {
-	pending chan *pendingCallback
-	onEvent func(Event)
-	onFrame func(Frame)
+	pending       chan *pendingCallback
+	onEvent       func(Event)
+	onFrame       func(Frame)
+	onReplayFrame func(ReplayFrame)
 	// deliveredAt is when the latest callback started.
 	deliveredAt Time
 }
 
 func newCallbackQueue(config Config) *callbackQueue {
-	return &callbackQueue{pending: make(chan *pendingCallback, maxPendingCallbacks), onEvent: config.OnEvent, onFrame: config.OnFrame}
+	return &callbackQueue{
+		pending: make(chan *pendingCallback, maxPendingCallbacks),
+		onEvent: config.OnEvent, onFrame: config.OnFrame, onReplayFrame: config.OnReplayFrame,
+	}
 }
 
 // pushEvent returns false if the queue is full.
@@ -44,28 +49,46 @@ func (q *callbackQueue) pushEvent(now Time, event Event) bool {
 	}
 }
 
-// pushFrame never blocks, because the loop is the only producer.
-func (q *callbackQueue) pushFrame(now Time, frame Frame) {
-	if len(q.pending) < maxPendingFrames {
-		frame.Payload = bytes.Clone(frame.Payload)
-		q.pending <- &pendingCallback{queuedAt: now, frame: frame}
+// pushFrame returns false if the queue has no room for frames.
+func (q *callbackQueue) pushFrame(now Time, frame Frame) bool {
+	frame.Payload = bytes.Clone(frame.Payload)
+	return q.pushAudio(&pendingCallback{queuedAt: now, frame: frame})
+}
+
+// pushReplayFrame is like pushFrame.
+func (q *callbackQueue) pushReplayFrame(frame ReplayFrame) bool {
+	return q.pushAudio(&pendingCallback{replayFrame: &frame})
+}
+
+// pushAudio never blocks, because the loop is the only producer.
+func (q *callbackQueue) pushAudio(callback *pendingCallback) bool {
+	hasRoom := len(q.pending) < maxPendingFrames
+	if hasRoom {
+		q.pending <- callback
 	}
+	return hasRoom
 }
 
 // deliver runs one callback. Time spent in the queue counts against leases and frame lifetimes.
 // A frame that has become late is dropped, as is an expired one, whose token may have been superseded.
-func (q *callbackQueue) deliver(now Time, callback *pendingCallback) {
+func (q *callbackQueue) deliver(now Time, callback *pendingCallback) (isDropped bool) {
 	q.deliveredAt = now
 	queueDelay := q.deliveredAt.Sub(callback.queuedAt)
 	if event := callback.event; event != nil {
 		event.Lease = max(0, event.Lease-queueDelay)
 		q.onEvent(*event)
-		return
+		return false
+	}
+	if callback.replayFrame != nil {
+		q.onReplayFrame(*callback.replayFrame)
+		return false
 	}
 	frame := callback.frame
 	frame.Delay += queueDelay
 	frame.Lifetime -= queueDelay
-	if frame.Lifetime > 0 && frame.Delay < fanout.PlayoutDeadline {
+	isTimely := frame.Lifetime > 0 && frame.Delay < fanout.PlayoutDeadline
+	if isTimely {
 		q.onFrame(frame)
 	}
+	return !isTimely
 }

@@ -41,6 +41,8 @@ type Config struct {
 	// method of the handset. Either may be nil.
 	OnEvent func(Event)
 	OnFrame func(Frame)
+	// OnReplayFrame is like OnFrame for the frames of Handset.Replay, which are never live audio.
+	OnReplayFrame func(ReplayFrame)
 	// AlarmStore keeps unacknowledged alarms, which the next run repeats. Nil selects a file in
 	// $STATE_DIRECTORY, or else in the directory ringtalk of os.UserConfigDir.
 	AlarmStore AlarmStore
@@ -83,6 +85,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.OnFrame == nil {
 		c.OnFrame = func(Frame) {}
+	}
+	if c.OnReplayFrame == nil {
+		c.OnReplayFrame = func(ReplayFrame) {}
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

@@ -29,6 +29,9 @@ type Event struct {
 	// Alarm is set in EventAlarmChanged.
 	Alarm *Alarm
 	Err   error
+	// Recording and PlayedFrameCount are set in EventBurstMissed.
+	Recording        *RecordingInfo
+	PlayedFrameCount int
 }
 
 // EventType says what an Event reports.
@@ -87,5 +90,8 @@ func convertEvent(event handset.Event) Event {
 		FrameCount: event.FrameCount,
 		Alarm:      convertAlarm(event.Alarm),
 		Err:        event.Err,
+
+		Recording:        convertRecordingInfo(event.Recording),
+		PlayedFrameCount: event.PlayedFrameCount,
 	}
 }

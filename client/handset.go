@@ -12,8 +12,9 @@ type Handset struct {
 	loop      *loopShare
 	inline    *InlineHandset
 	callbacks *callbackQueue
-	// scanner and hasOverflowed belong to the loop's goroutine.
+	// scanner, replayer and hasOverflowed belong to the loop's goroutine.
 	scanner       *scanner
+	replayer      replayer
 	hasOverflowed bool
 
 	closeOnce  sync.Once
@@ -71,7 +72,9 @@ func (h *Handset) Run(ctx context.Context) error {
 	for {
 		select {
 		case callback := <-h.callbacks.pending:
-			h.callbacks.deliver(Now(), callback)
+			if isDropped := h.callbacks.deliver(Now(), callback); isDropped {
+				h.ReportUnheard(callback.frame.Group, callback.frame.Token, ReasonFramesLost)
+			}
 		case <-h.loop.stopped:
 			if len(h.callbacks.pending) == 0 {
 				h.Close()
@@ -167,7 +170,12 @@ func (h *Handset) queueEvent(event Event) {
 	}
 }
 
-func (h *Handset) queueFrame(frame Frame) { h.callbacks.pushFrame(h.inline.Now(), frame) }
+func (h *Handset) queueFrame(frame Frame) {
+	h.replayer.lastLiveFrame = h.inline.Now()
+	if !h.callbacks.pushFrame(h.inline.Now(), frame) {
+		h.inline.ReportUnheard(frame.Group, frame.Token, ReasonFramesLost)
+	}
+}
 
 // runOnLoop runs operation unless the handset is closed.
 func (h *Handset) runOnLoop(operation func()) {

@@ -17,6 +17,7 @@ type subscriber interface {
 	Join(group string) error
 	Leave(group string)
 	Profile() Profile
+	ReportUnheard(group string, token uint64, reason Reason)
 }
 
 // scannedGroup is a joined group.
@@ -123,6 +124,8 @@ func (s *scanner) handleEvent(event Event) {
 func (s *scanner) handleFrame(frame Frame) {
 	if s.isAudible(frame.Group) {
 		s.onFrame(frame)
+	} else {
+		s.subscriber.ReportUnheard(frame.Group, frame.Token, ReasonOtherGroup)
 	}
 }
 

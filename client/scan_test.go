@@ -125,3 +125,5 @@ func TestOversizedScanListIsRejected(t *testing.T) {
 	require.ErrorIs(t, f.setSelection(Selection{Scanned: make([]string, MaxScannedGroups+1)}), ErrInvalidConfig)
 	require.Equal(t, []string{"north"}, f.listJoinedGroups())
 }
+
+func (f *scanFixture) ReportUnheard(string, uint64, Reason) {}

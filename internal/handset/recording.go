@@ -43,3 +43,8 @@ func listGroupNames(profile registration.Profile) (names []string) {
 	}
 	return names
 }
+
+// HasOpenPress reports whether the handset requests or holds the floor of any group.
+func (h *Handset) HasOpenPress() bool {
+	return slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.getOpenPress() != nil })
+}

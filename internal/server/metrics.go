@@ -49,7 +49,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	var samples []sample
 	// After the loop has stopped, the node's metrics are absent.
 	_ = c.server.port.Call(func() {
-		for _, read := range []func(*node.Node) []sample{sampleTransport, sampleOverlay, sampleReplicas, sampleCalls, sampleAlarms} {
+		for _, read := range []func(*node.Node) []sample{sampleTransport, sampleOverlay, sampleReplicas, sampleCalls, sampleRecordings, sampleAlarms} {
 			samples = append(samples, read(c.server.node)...)
 		}
 	})

@@ -18,6 +18,8 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/datadirectory"
@@ -42,6 +44,7 @@ type server struct {
 	archive      audit.Config
 	alarmDisk    *storage.PebbleDisk
 	setIsolation func(admin.Isolation)
+	recordings   *archive.DiskVolume
 	adminHandler atomic.Pointer[admin.Handler]
 }
 
@@ -71,6 +74,10 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 		return err
 	}
 	defer s.alarmDisk.Close()
+	if s.recordings, err = s.openRecordings(); err != nil {
+		return err
+	}
+	defer s.recordings.Close()
 	overlayConfig, err := s.loadOverlayConfig(ctx)
 	if err != nil {
 		return err
@@ -112,7 +119,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	}
 	if s.node, err = node.New(s.port.Environment(), node.Config{
 		Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig, Audit: s.archive,
-		AlarmDisk: s.alarmDisk,
+		AlarmDisk: s.alarmDisk, Recording: recording.Config{Volume: s.recordings, Retention: s.config.RecordingRetention},
 	}); err != nil {
 		return err
 	}

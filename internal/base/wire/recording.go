@@ -81,6 +81,13 @@ func (b *BurstInfo) Supersedes(other *BurstInfo) bool {
 		return b.PresentFrameCount > other.PresentFrameCount
 	case b.IsFinal != other.IsFinal:
 		return b.IsFinal
+	case b.HasEnded != other.HasEnded:
+		return b.HasEnded
 	}
-	return b.HasEnded && !other.HasEnded
+	return b.StartedAtMs != 0 && other.StartedAtMs == 0
+}
+
+// PadFrames appends the missing frames that follow the last present one of a burst.
+func PadFrames(frames [][]byte, info *BurstInfo) [][]byte {
+	return append(frames, make([][]byte, max(int(info.FrameCount)-len(frames), 0))...)
 }

@@ -583,7 +583,7 @@ type ListRequest struct {
 	Group      []byte                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	AfterToken uint64                 `protobuf:"varint,3,opt,name=after_token,json=afterToken,proto3" json:"after_token,omitempty"`
 	LastToken  uint64                 `protobuf:"varint,4,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
-	// If not zero, bursts that started longer ago are omitted.
+	// If not zero, bursts that ended longer ago are omitted.
 	MaxAgeMs      uint32 `protobuf:"varint,5,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

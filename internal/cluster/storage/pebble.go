@@ -41,19 +41,33 @@ func OpenPebble(directory string, post func(func()), logger *slog.Logger) (*Pebb
 
 func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger *slog.Logger) (*PebbleDisk, error) {
 	guarded := &guardedFS{FS: fileSystem, logger: logger}
-	options := &pebble.Options{
-		FS:                 guarded,
-		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		CacheSize:          blockCacheBytes,
-		MemTableSize:       memTableBytes,
-		MaxOpenFiles:       maxOpenFiles,
-		Logger:             pebbleLogger{guarded},
-		// The operation that finds corruption also returns it as an error.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = guarded.haltOnError(info.Details) }},
-		// With small memtables, the default of 2 blocks writes whenever one flush is slow.
-		MemTableStopWritesThreshold: 8,
-		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 1 },
+	database, err := guarded.openDatabase(directory, &pebble.Options{
+		CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
+	})
+	if err != nil {
+		return nil, err
 	}
+	disk := &PebbleDisk{
+		database: database, fileSystem: guarded, lineage: newLineageTracker(), post: post,
+		requests: make(chan writeRequest, 1), closed: make(chan error, 1),
+	}
+	go disk.serveWrites()
+	return disk, nil
+}
+
+// OpenDatabase opens a Pebble store with the sizes of options, whose other fields it sets. As in a
+// PebbleDisk, an I/O error blocks the store instead of ending the process.
+func OpenDatabase(fileSystem vfs.FS, directory string, options *pebble.Options, logger *slog.Logger) (*pebble.DB, error) {
+	return (&guardedFS{FS: fileSystem, logger: logger}).openDatabase(directory, options)
+}
+
+func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+	options.FS, options.FormatMajorVersion, options.Logger = f, pebble.FormatWALSyncChunks, pebbleLogger{f}
+	// The operation that finds corruption also returns it as an error.
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = f.haltOnError(info.Details) }}
+	// With small memtables, the default of 2 blocks writes whenever one flush is slow.
+	options.MemTableStopWritesThreshold = 8
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 	// The default scheduler wakes the process ten times per second, only to notice a change of the
 	// concurrency limit. The limit is constant here, so the end of a compaction can start the next.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
@@ -61,13 +75,8 @@ func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", directory, err)
 	}
-	guarded.isServing.Store(true)
-	disk := &PebbleDisk{
-		database: database, fileSystem: guarded, lineage: newLineageTracker(), post: post,
-		requests: make(chan writeRequest, 1), closed: make(chan error, 1),
-	}
-	go disk.serveWrites()
-	return disk, nil
+	f.isServing.Store(true)
+	return database, nil
 }
 
 // Load implements Disk.

@@ -48,8 +48,10 @@ func (f *rangeFloors) Apply(encoded []byte) []byte {
 		f.service.env.Logger.Error("floor command does not parse", "range", f.replica.ID(), "error", err)
 		return nil
 	}
+	previousToken := f.table.GetFloor(wire.ParseID(command.Group)).GetToken()
 	f.table.Apply(command)
 	if group := wire.ParseID(command.Group); f.table.GetFloor(group) != nil {
+		f.notifyObserver(group, previousToken)
 		f.getArbiter(group).observeState(command)
 		// A controller without alarms may have queued an emergency. A replayed command is history.
 		if command.QueueLimit != 0 && f.replica.IsCurrent() {

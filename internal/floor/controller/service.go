@@ -34,6 +34,8 @@ type Service struct {
 	ranges    map[wire.RangeID]*rangeFloors
 	proxied   proxyTable
 	stats     Stats
+
+	floorObserver FloorObserver
 }
 
 // New registers the floor state machine with host, which must not have started.

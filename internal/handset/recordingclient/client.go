@@ -157,6 +157,17 @@ func (c *Client) hasLiveAudio() bool {
 // IsBusy reports whether a burst of this handset has not been confirmed as stored by a server that records.
 func (c *Client) IsBusy() bool { return c.hasSeenSupport && len(c.uploads) > 0 }
 
+// IsCatchingUp reports whether a transfer is pending, or a burst may soon be reported as missed.
+func (c *Client) IsCatchingUp() bool {
+	isImminent := func(open *span) bool { return open.pollCount <= promptPollCount }
+	for _, group := range c.groups {
+		if slices.ContainsFunc(group.spans, isImminent) {
+			return true
+		}
+	}
+	return len(c.uploads) > 0 || len(c.downloads) > 0
+}
+
 // Close sends the remaining receipts once, reports every unconfirmed burst as not stored, and stops
 // all timers. Call it before the sessions are closed.
 func (c *Client) Close() {

@@ -30,6 +30,7 @@ type download struct {
 	// requested has the chunks of the round that have not arrived.
 	requested      []uint32
 	requestedCount int
+	isRepeated     bool
 }
 
 func convertRefusal(refusal wire.RecordingRefusal) error {
@@ -180,7 +181,13 @@ func (d *download) finish() {
 		d.exchange.retryElsewhere()
 		return
 	}
+	// The server that reported the burst as complete may have been a moment ahead of this one.
+	if !d.info.IsComplete() && !d.isRepeated {
+		d.isRepeated, d.hasChunk[0] = true, false
+		d.exchange.startRound(pollInterval)
+		return
+	}
 	d.remove()
 	d.info.Group = d.group.name
-	d.done(d.info, frames, nil)
+	d.done(d.info, wire.PadFrames(frames, d.info), nil)
 }

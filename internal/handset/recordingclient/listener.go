@@ -23,6 +23,7 @@ const (
 	incompleteTimeout = 3 * time.Second
 	// A burst can start and end unseen during a join that takes longer than slowJoinDuration.
 	slowJoinDuration = 700 * time.Millisecond
+	staleTokenAge    = 20 * time.Second
 	// maxSpanCount bounds the unresolved spans of a group. The oldest two are then merged.
 	maxSpanCount = 256
 )
@@ -36,7 +37,9 @@ type listener struct {
 	hasLatestToken bool
 	// firstToken is the latest token that precedes the join.
 	firstToken uint64
-	spans      []*span
+	// isResumed says that ReportMissedAfter has asked for bursts from before the join.
+	isResumed bool
+	spans     []*span
 }
 
 // span has the tokens with afterToken < token <= lastToken whose outcome is open. Only a span of
@@ -44,7 +47,7 @@ type listener struct {
 type span struct {
 	group                 *groupState
 	afterToken, lastToken uint64
-	// notBefore, if not zero, excludes the bursts that started earlier.
+	// notBefore, if not zero, excludes the bursts that ended earlier.
 	notBefore clock.Time
 	exchange  *exchange
 	pollCount int
@@ -77,13 +80,14 @@ func (c *Client) Leave(group wire.ID) {
 	if latest := state.findSpan(state.latestToken); latest != nil && !latest.hasEnd && latest.reason == "" {
 		latest.reason = ReasonOtherGroup
 	}
-	state.joinedAt, state.hasLatestToken = 0, false
+	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 }
 
 // ReportMissedAfter makes every burst after token that this handset does not play count as missed.
 func (c *Client) ReportMissedAfter(group string, token uint64) {
 	state := c.getOrCreateGroup(group)
+	state.isResumed = true
 	if !state.hasLatestToken {
 		state.latestToken, state.hasLatestToken, state.firstToken = token, true, token
 	} else if token < state.firstToken {
@@ -157,8 +161,16 @@ func (c *Client) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
 }
 
 func (g *groupState) observeEndedToken(token uint64) {
-	if g.joinedAt != 0 {
-		g.advanceTo(token, token)
+	if g.joinedAt == 0 {
+		return
+	}
+	previousCount := len(g.spans)
+	g.advanceTo(token, token)
+	// The first reply may have come from a fan-out server whose token was some seconds old.
+	if !g.isResumed && g.client.env.Scheduler.Since(g.joinedAt) < staleTokenAge {
+		for _, added := range g.spans[min(previousCount, len(g.spans)):] {
+			added.notBefore = g.joinedAt
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package recordingclient
 
 import (
+	"math"
 	"slices"
 
 	"ringtalk/internal/base/wire"
@@ -40,8 +41,8 @@ func (s *span) transmit(session *transport.Session) {
 		s.remove()
 	case c.hasSeenSupport:
 		request := &wire.ListRequest{Id: s.exchange.id, Group: s.group.id.Bytes(), AfterToken: s.afterToken, LastToken: s.lastToken}
-		if s.notBefore != 0 {
-			request.MaxAgeMs = uint32(c.env.Scheduler.Since(s.notBefore).Milliseconds())
+		if s.notBefore != 0 && s.lastArrival == 0 {
+			request.MaxAgeMs = uint32(min(c.env.Scheduler.Since(s.notBefore).Milliseconds()+1, math.MaxUint32))
 		}
 		session.SendProto(wire.KindListRequest, request)
 	}

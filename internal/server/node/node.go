@@ -15,6 +15,7 @@ import (
 	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
+	"ringtalk/internal/media/recording"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/server/operations"
 )
@@ -27,6 +28,7 @@ type Config struct {
 	AlarmDisk storage.Disk
 	Overlay   overlay.Config
 	Audit     audit.Config
+	Recording recording.Config
 }
 
 // Node is a server without I/O. The embedded Service gives access to each layer, and to the
@@ -58,6 +60,10 @@ func New(env machine.Environment, config Config) (*Node, error) {
 	}
 	layers.Controller = controller.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory, layers.Alarms)
 	layers.Forwarder = forwarder.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory, layers.Controller)
+	layers.Recordings = recording.New(env, recording.Layers{
+		Endpoint: layers.Endpoint, Overlay: layers.Overlay, Host: layers.Host,
+		Directory: layers.Directory, Controller: layers.Controller, Forwarder: layers.Forwarder,
+	}, config.Recording)
 	node := &Node{Machine: layers.Endpoint, Service: operations.New(env, layers)}
 	if err := node.OpenArchive(config.Audit); err != nil {
 		return nil, err

@@ -105,7 +105,8 @@ func (s *Service) pollHandover() {
 		return
 	}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
-	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && (!s.isLeaving() || s.Host.IsDrained() && s.isArchiveHandedOver())
+	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.isArchiveHandedOver() && s.Recordings.IsDrained()
+	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && isDrained
 	switch {
 	case !isEmpty:
 		s.emptySince = 0

@@ -14,6 +14,7 @@ import (
 	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
+	"ringtalk/internal/media/recording"
 	"ringtalk/internal/network/transport"
 )
 
@@ -26,6 +27,7 @@ type Components struct {
 	Alarms     *distributor.Service
 	Controller *controller.Service
 	Forwarder  *forwarder.Service
+	Recordings *recording.Service
 }
 
 // Service executes operator requests. A refusal is a *directory.Error.

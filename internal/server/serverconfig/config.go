@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"ringtalk/internal/cluster/directory"
 )
 
 // Config is the content of the file. docs/operations.md describes each key.
@@ -32,6 +34,8 @@ type Config struct {
 	// never be backed up or restored. Empty means $RUNTIME_DIRECTORY, which systemd sets; without
 	// either, a restarted replica must consult both of its peers.
 	RuntimeDirectory string `yaml:"runtime_directory,omitempty"`
+	// RecordingDirectory holds the recordings. Empty means the directory recordings in DataDirectory.
+	RecordingDirectory string `yaml:"recording_directory,omitempty"`
 
 	HTTP    HTTP `yaml:"http"`
 	Options `yaml:",inline"`
@@ -58,6 +62,11 @@ type Options struct {
 	CertificateLifetime time.Duration `yaml:"certificate_lifetime,omitempty"`
 	// AuditRetention is how long this server keeps an audit entry. Zero means one year.
 	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
+	// RecordingRetention applies to the groups without their own. The default is 24 hours.
+	RecordingRetention directory.Retention `yaml:"recording_retention,omitempty"`
+	// RecordingMinFreeMB is the space in MiB that recordings leave free. Zero means a tenth of the file
+	// system, from 32 to 2048.
+	RecordingMinFreeMB uint32 `yaml:"recording_min_free_mb,omitempty"`
 	// LogLevel is debug, info (the default), warn or error.
 	LogLevel string `yaml:"log_level,omitempty"`
 	// LogFormat is json (the default) or text.
@@ -89,6 +98,7 @@ func Load(path string) (Config, error) {
 	config.RuntimeDirectory = cmp.Or(config.RuntimeDirectory, os.Getenv("RUNTIME_DIRECTORY"))
 	for _, field := range []*string{
 		&config.CredentialsFile, &config.AuthorityFile, &config.DataDirectory, &config.RuntimeDirectory,
+		&config.RecordingDirectory,
 		&config.HTTP.CertificateFile, &config.HTTP.KeyFile,
 	} {
 		if *field != "" && !filepath.IsAbs(*field) {

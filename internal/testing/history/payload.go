@@ -56,3 +56,14 @@ func VerifyPayload(payload []byte, key FrameKey, now Time) (captureTime Time, is
 	}
 	return now - Time(int32(uint32(now)-captureBits)), true
 }
+
+// VerifyBurst reports whether every frame of a recording is intact. first identifies frames[0].
+func VerifyBurst(frames [][]byte, first FrameKey, now Time) bool {
+	for _, payload := range frames {
+		if _, isIntact := VerifyPayload(payload, first, now); !isIntact {
+			return false
+		}
+		first.Sequence++
+	}
+	return true
+}

@@ -11,6 +11,9 @@ const (
 	MaxFrameDelay Time = 400_000
 	// maxFrameInterval is the longest time between two frames of one play record.
 	maxFrameInterval Time = 60_000
+	// DiscoveryDuration is how long a handset may take to learn of a burst of which it received nothing.
+	// A run with catch-up lasts at least that long after its last burst.
+	DiscoveryDuration = 7 * time.Second
 )
 
 // openRun is a play record that the next frame of its group may extend.

@@ -78,6 +78,8 @@ type Config struct {
 	// FramesPerDatagram and UseHomeServer are those of handset.Config.
 	FramesPerDatagram int
 	UseHomeServer     bool
+	// CatchUp makes the handsets download each burst that they missed.
+	CatchUp bool
 }
 
 // Cluster is a simulated deployment. It is not safe for concurrent use.

@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
@@ -35,9 +36,10 @@ func (s *Server) applyAction(action workload.Action, targets []*Server) (revert 
 		return s.replaceDisk(s.Disk)
 	case workload.ActionWipe:
 		revert = s.replaceDisk(storage.NewMemoryDisk())
-		s.knownMembers = nil
+		s.knownMembers, s.Recordings = nil, archive.NewMemoryVolume()
 		return revert
 	case workload.ActionRollback:
+		s.Recordings = s.recordingsCopy.Clone()
 		return s.replaceDisk(s.diskCopy.Clone())
 	case ActionRestart:
 		return s.stopGracefully()
@@ -46,10 +48,12 @@ func (s *Server) applyAction(action workload.Action, targets []*Server) (revert 
 		return s.Resume
 	case ActionStallDisk:
 		s.Disk.SetStalled(true)
-		return func() { s.Call(func() { s.Disk.SetStalled(false) }) }
+		s.Recordings.SetStalled(true)
+		return func() { s.Call(func() { s.Disk.SetStalled(false); s.Recordings.SetStalled(false) }) }
 	case ActionFillDisk:
 		s.Disk.SetFull(true)
-		return func() { s.Disk.SetFull(false) }
+		s.Recordings.SetFull(true)
+		return func() { s.Disk.SetFull(false); s.Recordings.SetFull(false) }
 	case workload.ActionIsolate, ActionIsolateInbound, ActionIsolateOutbound, ActionCutLinks:
 		peers := selectElements(s.cluster.Servers, func(peer *Server) bool {
 			return peer != s && slices.Contains(targets, peer) == (action == ActionCutLinks)

@@ -60,6 +60,7 @@ func (c *Cluster) AddHandset(config HandsetConfig) *Handset {
 		Credentials: c.issueCredentials(config.Name, identity.KindHandset),
 		recorder:    history.NewRecorder(config.Name, &c.sink),
 	}
+	added.recorder.CatchUp = c.config.CatchUp
 	c.Handsets = append(c.Handsets, added)
 	c.attachAccess(added)
 	added.startCore()
@@ -153,6 +154,7 @@ func (h *Handset) handleEvent(event handset.Event) {
 		h.cluster.Logger().Debug(string(event.Type), "host", h.Name(), "group", event.Group, "token", event.Token, "reason", event.Reason)
 	}
 	h.recorder.RecordEvent(h.getHistoryTime(), event)
+	h.catchUp(event)
 	if joined := h.findMembership(event.Group); joined != nil {
 		switch event.Type {
 		case handset.EventJoined, handset.EventInterrupted, handset.EventJoinRefused:

@@ -10,6 +10,8 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/simnet"
 )
@@ -21,14 +23,17 @@ type Server struct {
 	// Node is the machine of the latest start.
 	Node *node.Node
 	Disk *storage.MemoryDisk
+	// Recordings has the faults of Disk.
+	Recordings *archive.MemoryVolume
 	// IsRemoved is set when a drain has completed and the server has stopped.
 	IsRemoved bool
 
-	cluster      *Cluster
-	credentials  *identity.Credentials
-	knownMembers []overlay.Member
-	sessionList  []byte
-	diskCopy     *storage.MemoryDisk
+	cluster        *Cluster
+	credentials    *identity.Credentials
+	knownMembers   []overlay.Member
+	sessionList    []byte
+	diskCopy       *storage.MemoryDisk
+	recordingsCopy *archive.MemoryVolume
 	// hasRebooted is set once the disk has lost its lineage.
 	hasRebooted bool
 	isDraining  bool
@@ -44,6 +49,9 @@ func (c *Cluster) createServer(site int) *Server {
 		cluster:     c,
 		credentials: c.issueCredentials(name, identity.KindServer),
 		diskCopy:    storage.NewMemoryDisk(),
+
+		Recordings:     archive.NewMemoryVolume(),
+		recordingsCopy: archive.NewMemoryVolume(),
 	}
 	server.SetCapacity(c.config.ServerPacketsPerSecond)
 	c.Servers = append(c.Servers, server)
@@ -59,16 +67,18 @@ func (s *Server) IsReady() bool {
 func (s *Server) IsHealthy() bool { return s.IsRunning() && s.faultCount == 0 }
 
 // SaveDiskCopy replaces the copy that ActionRollback restores, which is at first the initial disk.
-func (s *Server) SaveDiskCopy() { s.diskCopy = s.Disk.Clone() }
+func (s *Server) SaveDiskCopy() { s.diskCopy, s.recordingsCopy = s.Disk.Clone(), s.Recordings.Clone() }
 
 // isPermanent reports whether the server has not been asked to leave.
 func (s *Server) isPermanent() bool { return !s.isDraining }
 
 func (s *Server) startNode() {
 	cluster, environment := s.cluster, s.Boot()
-	s.Disk.Attach(environment.Scheduler, func() time.Duration {
+	drawLatency := func() time.Duration {
 		return sampleDuration(s.Random(), cluster.config.DiskLatency/2, cluster.config.DiskLatency*3/2)
-	})
+	}
+	s.Disk.Attach(environment.Scheduler, drawLatency)
+	s.Recordings.Attach(environment.Scheduler, drawLatency)
 	config := overlay.Config{
 		Name: s.Name(), Site: s.Site(), Address: s.Address(),
 		RangeCount: cluster.config.RangeCount, Members: s.knownMembers, HoldDown: cluster.config.HoldDown,
@@ -80,7 +90,7 @@ func (s *Server) startNode() {
 	archive := audit.Config{Table: storage.NewMemoryDisk()}
 	s.Node = requireValue(node.New(environment, node.Config{
 		Credentials: s.credentials, Disk: s.Disk, Overlay: config, Audit: archive,
-		AlarmDisk: s.Disk.GetVolume("alarms"),
+		AlarmDisk: s.Disk.GetVolume("alarms"), Recording: recording.Config{Volume: s.Recordings},
 	}))
 	s.Node.Host.OnRangeChange(func(rangeID wire.RangeID) {
 		if cluster.OnRangeChange != nil {

@@ -51,6 +51,7 @@ func RunWorkload(definition *workload.Workload, options WorkloadOptions) (*Workl
 		HandsetLink: definition.Network.BuildHandsetProfile(), SiteDelay: definition.Network.SiteDelay.Duration(),
 		HandsetAccess: definition.Network.BuildAccessProfile(), ServerPacketsPerSecond: definition.ServerPacketsPerSecond,
 		FrameBytes: definition.Talk.FrameBytes, FramesPerDatagram: definition.FramesPerDatagram, UseHomeServer: definition.UseHomeServer,
+		CatchUp: definition.CatchUp,
 	})
 	if err != nil {
 		return nil, err
@@ -180,6 +181,7 @@ func (r *workloadRun) measureLoad() (*WorkloadReport, error) {
 	options := checker.Options{Duration: definition.Duration.Duration(), LoadEnd: r.getHistoryTime()}
 	pressing := selectElements(r.Handsets, (*Handset).hasOpenPress)
 	r.WaitUntil(func() bool { return !slices.ContainsFunc(pressing, (*Handset).hasOpenPress) }, definition.FinishDuration.Duration())
+	r.WaitForCatchUp(definition.FinishDuration.Duration())
 	if r.untargetedFaultCount > 0 {
 		return nil, fmt.Errorf("invalid run: %d faults found no target", r.untargetedFaultCount)
 	}

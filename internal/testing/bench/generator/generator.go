@@ -121,6 +121,7 @@ func (g *Generator) Run(ctx context.Context, loadStart clock.Time) Report {
 	g.clock.SleepUntil(ctx, g.config.Plan.Workload.Duration.Duration())
 	faultGroup.Wait()
 	g.finishPresses(ctx)
+	g.finishCatchUp(ctx)
 	return g.collectReport()
 }
 

@@ -53,6 +53,7 @@ func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
 		recorder: history.NewRecorder(plan.Name, config.History),
 		link:     newHandsetLink(config.Plan.Workload, index, plan.Name),
 	}
+	h.recorder.CatchUp = config.Plan.Workload.CatchUp
 	for _, planned := range plan.Memberships {
 		h.memberships = append(h.memberships, newMembership(h, planned))
 	}

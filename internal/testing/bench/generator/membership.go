@@ -83,6 +83,8 @@ func (m *membership) handleEvent(event client.Event) {
 		m.setState(joinConfirmed)
 	case client.EventInterrupted, client.EventJoinRefused:
 		m.setState(joinPending)
+	case client.EventBurstMissed:
+		m.catchUp(event)
 	case client.EventGranted:
 		m.startTalking(event.Token)
 	case client.EventRefused, client.EventFloorEnded:

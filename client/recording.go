@@ -1,0 +1,205 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/recordingclient"
+)
+
+// The events about recordings. Each sets Group and Token. A hold with at least one frame yields either
+// EventBurstStored or EventBurstNotStored, after its EventFloorEnded.
+const (
+	// EventBurstStored says that the handset's burst of FrameCount frames is durable in two sites.
+	EventBurstStored = EventType(handset.EventBurstStored)
+	// EventBurstNotStored says that the handset has given up storing its burst, for Reason.
+	EventBurstNotStored = EventType(handset.EventBurstNotStored)
+	// EventBurstMissed says that only PlayedFrameCount frames of Recording were played, for Reason. If
+	// Recording is not complete, the event is repeated when it is.
+	EventBurstMissed = EventType(handset.EventBurstMissed)
+	// EventReplayEnded says that Handset.Replay has delivered the last frame.
+	EventReplayEnded EventType = "replay_ended"
+)
+
+// The reasons of EventBurstNotStored. With ReasonOffline, the handset was closed or ran out of
+// memory before the confirmation.
+const (
+	ReasonRecordingOff  = Reason(recordingclient.ReasonRecordingOff)  // The group's retention is off.
+	ReasonDiskFull      = Reason(recordingclient.ReasonDiskFull)      // No two sites have room.
+	ReasonIncomplete    = Reason(recordingclient.ReasonIncomplete)    // Frames sent through another gateway are missing.
+	ReasonTooLarge      = Reason(recordingclient.ReasonTooLarge)      // The burst exceeds 32 MiB.
+	ReasonUploadRefused = Reason(recordingclient.ReasonUploadRefused) // No server knows the hold, or the frames exceed it.
+	ReasonUnsupported   = Reason(recordingclient.ReasonUnsupported)   // The servers run a release without recording.
+)
+
+// The reasons of EventBurstMissed. With ReasonOffline, nothing of the burst arrived.
+const (
+	ReasonOtherGroup = Reason(recordingclient.ReasonOtherGroup) // Another group was playing, or the group was not joined.
+	ReasonFramesLost = Reason(recordingclient.ReasonFramesLost) // Frames were lost or late.
+)
+
+// The errors of ListRecordings and FetchRecording.
+var (
+	// ErrNotEntitled means that the handset is not a member of the group, was not one during the burst,
+	// or enrolled after it.
+	ErrNotEntitled = recordingclient.ErrNotEntitled
+	// ErrNoRecording means that the burst has no frames, has expired, or was not recorded.
+	ErrNoRecording = recordingclient.ErrNoRecording
+	// ErrTooManyRequests means that 1,024 requests are pending.
+	ErrTooManyRequests = recordingclient.ErrTooManyRequests
+)
+
+// RecordingInfo describes the recording of one burst.
+type RecordingInfo struct {
+	Group    string
+	Token    uint64
+	Talker   string
+	Priority Priority
+	// StartedAt and ExpiresAt are on the servers' clocks. ExpiresAt is zero unless IsAvailable.
+	StartedAt, ExpiresAt time.Time
+	// FrameCount includes the missing frames. Unless IsComplete, the talker may have captured more.
+	FrameCount, MissingFrameCount int
+	// IsComplete is false while the talker has not uploaded all of its frames.
+	IsComplete bool
+	// IsAvailable is false if the group's recording is off.
+	IsAvailable bool
+}
+
+// Recording is a burst with its frames. It is never live audio, and must be presented as a recording.
+type Recording struct {
+	RecordingInfo
+	// Frames has FrameCount elements. A missing frame is nil.
+	Frames [][]byte
+}
+
+// RecordingPage is a part of a group's history.
+type RecordingPage struct {
+	// Recordings has those that the handset is entitled to, newest first.
+	Recordings []RecordingInfo
+	// NextToken selects the next page, or is zero on the last.
+	NextToken uint64
+	// IsPartial says that a server which may have further recordings did not answer.
+	IsPartial bool
+}
+
+func convertRecordingInfo(info *wire.BurstInfo) *RecordingInfo {
+	if info == nil {
+		return nil
+	}
+	converted := &RecordingInfo{
+		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: Priority(info.Priority),
+		StartedAt: time.UnixMilli(info.StartedAtMs), FrameCount: int(info.FrameCount),
+		MissingFrameCount: int(info.FrameCount - info.PresentFrameCount), IsComplete: info.IsComplete(), IsAvailable: info.IsRecorded(),
+	}
+	if info.IsRecorded() {
+		converted.ExpiresAt = time.UnixMilli(info.ExpiresAtMs)
+	}
+	return converted
+}
+
+// ListRecordings is like Handset.ListRecordings. It passes the result to done, unless cancel is called first.
+func (h *InlineHandset) ListRecordings(group string, beforeToken uint64, done func(RecordingPage, error)) (cancel func()) {
+	return h.core.Recordings().List(group, beforeToken, func(reply *wire.ListReply, err error) {
+		page := RecordingPage{IsPartial: reply.GetIsPartial()}
+		if reply.GetNextToken() != 0 {
+			page.NextToken = reply.NextToken + 1
+		}
+		for _, info := range reply.GetBursts() {
+			if info.PresentFrameCount > 0 && (info.HasEnded || info.IsFinal) {
+				page.Recordings = append(page.Recordings, *convertRecordingInfo(info))
+			}
+		}
+		done(page, err)
+	})
+}
+
+// FetchRecording is like Handset.FetchRecording. It passes the result to done, unless cancel is called first.
+func (h *InlineHandset) FetchRecording(group string, token uint64, done func(Recording, error)) (cancel func()) {
+	return h.core.Recordings().Download(group, token, func(info *wire.BurstInfo, frames [][]byte, err error) {
+		if err != nil {
+			done(Recording{}, err)
+			return
+		}
+		done(Recording{*convertRecordingInfo(info), frames}, nil)
+	})
+}
+
+// ReportUnheard is like Handset.ReportUnheard.
+func (h *InlineHandset) ReportUnheard(group string, token uint64, reason Reason) {
+	h.core.Recordings().ReportUnheard(group, token, recordingclient.Reason(reason))
+}
+
+// IsCatchingUp reports whether a transfer of a recording is pending, or EventBurstMissed may follow soon.
+func (h *InlineHandset) IsCatchingUp() bool { return h.core.Recordings().IsCatchingUp() }
+
+// ListRecordings returns the newest recordings of group whose token is below beforeToken. Zero selects
+// the newest of all. The group need not be joined. It retries until a server answers or ctx ends. It
+// blocks, so a callback should start a goroutine for it.
+func (h *Handset) ListRecordings(ctx context.Context, group string, beforeToken uint64) (RecordingPage, error) {
+	return awaitResult(ctx, h, func(done func(RecordingPage, error)) func() { return h.inline.ListRecordings(group, beforeToken, done) })
+}
+
+// FetchRecording downloads a burst, in a way that leaves the link to live audio. It blocks like
+// ListRecordings.
+func (h *Handset) FetchRecording(ctx context.Context, group string, token uint64) (Recording, error) {
+	return awaitResult(ctx, h, func(done func(Recording, error)) func() { return h.inline.FetchRecording(group, token, done) })
+}
+
+// ReportReplayed tells dispatchers that the user has heard a recording to its end. Replay calls it.
+func (h *Handset) ReportReplayed(group string, token uint64) {
+	h.runOnLoop(func() { h.inline.core.Recordings().ReportReplayed(group, token) })
+}
+
+// ReportUnheard says that the user did not hear one of the frames that OnFrame delivered, for
+// ReasonOtherGroup or ReasonFramesLost. EventBurstMissed follows. Priority scan calls it.
+func (h *Handset) ReportUnheard(group string, token uint64, reason Reason) {
+	h.runOnLoop(func() { h.inline.ReportUnheard(group, token, reason) })
+}
+
+// ReportMissedAfter makes each burst of group after token that this handset does not play yield
+// EventBurstMissed. An application passes the last token that it heard before a restart. Otherwise
+// only the bursts since the join count.
+func (h *Handset) ReportMissedAfter(group string, token uint64) {
+	h.runOnLoop(func() { h.inline.core.Recordings().ReportMissedAfter(group, token) })
+}
+
+// UploadFrames stores the last frames of a resumed hold that ended while its user was disconnected
+// from the gateway. frames[0] has firstSequence. EventBurstStored or EventBurstNotStored follows.
+func (h *Handset) UploadFrames(group string, token uint64, firstSequence uint32, frames [][]byte) error {
+	return h.callInline(func() error {
+		for _, payload := range frames {
+			if len(payload) > wire.MaxFramePayloadSize {
+				return ErrFrameTooLarge
+			}
+		}
+		h.inline.core.Recordings().Upload(group, token, firstSequence%wire.SequenceLimit, frames)
+		return nil
+	})
+}
+
+// awaitResult runs start on the loop and waits for its result. It cancels the operation if ctx ends first.
+func awaitResult[T any](ctx context.Context, h *Handset, start func(done func(T, error)) (cancel func())) (value T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	var cancel func()
+	if err := h.callInline(func() error {
+		cancel = start(func(value T, err error) { results <- result{value, err} })
+		return nil
+	}); err != nil {
+		return value, err
+	}
+	select {
+	case finished := <-results:
+		return finished.value, finished.err
+	case <-h.loop.stopped:
+		return value, ErrClosed
+	case <-ctx.Done():
+		h.runOnLoop(cancel)
+		return value, ctx.Err()
+	}
+}

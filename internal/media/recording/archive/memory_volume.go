@@ -1,0 +1,167 @@
+package archive
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"ringtalk/internal/base/clock"
+)
+
+const btreeDegree = 16
+
+// MemoryVolume is a deterministic Volume that outlives the machines attached to it. It models latency,
+// a stall, a full disk, a restored copy, damaged audio, and a crash between the two steps of a write.
+// It is not safe for concurrent use.
+type MemoryVolume struct {
+	index *btreemap.BTreeMap[[]byte, []byte]
+	// segments has the data of each append by its offset.
+	segments    map[string][]extent
+	scheduler   *clock.Scheduler
+	drawLatency func() time.Duration
+	isStalled   bool
+	isFull      bool
+	// unsynced is the commit of the write in progress. Its segment data is already durable.
+	unsynced   []Change
+	finishSync func()
+	syncTimer  *clock.Timer
+}
+
+type extent struct {
+	offset int64
+	data   []byte
+}
+
+// NewMemoryVolume returns an empty volume. Attach must precede its use.
+func NewMemoryVolume() *MemoryVolume {
+	return &MemoryVolume{index: btreemap.New[[]byte, []byte](btreeDegree, bytes.Compare), segments: map[string][]extent{}}
+}
+
+// Attach binds the volume to the scheduler of a starting machine, which drops the write in progress.
+// Each read and each of the two steps of a write takes drawLatency().
+func (v *MemoryVolume) Attach(scheduler *clock.Scheduler, drawLatency func() time.Duration) {
+	v.scheduler, v.drawLatency, v.unsynced, v.finishSync = scheduler, drawLatency, nil, nil
+	v.syncTimer = scheduler.NewTimer(v.completeWrite)
+}
+
+// Clone returns a detached copy of the durable contents.
+func (v *MemoryVolume) Clone() *MemoryVolume {
+	clone := &MemoryVolume{index: v.index.Clone(), segments: map[string][]extent{}}
+	for name, extents := range v.segments {
+		clone.segments[name] = slices.Clone(extents)
+	}
+	return clone
+}
+
+// SetStalled suspends or resumes the completion of writes. Resuming arms a timer of the machine.
+func (v *MemoryVolume) SetStalled(isStalled bool) {
+	if v.isStalled = isStalled; !isStalled && v.finishSync != nil {
+		v.syncTimer.ResetAfter(0)
+	}
+}
+
+// SetFull sets the result of HasRoom.
+func (v *MemoryVolume) SetFull(isFull bool) { v.isFull = isFull }
+
+// DamageSegments replaces all audio by zeros.
+func (v *MemoryVolume) DamageSegments() {
+	for _, extents := range v.segments {
+		for index := range extents {
+			extents[index].data = make([]byte, len(extents[index].data))
+		}
+	}
+}
+
+// IsEmpty reports whether the volume has neither keys nor segments.
+func (v *MemoryVolume) IsEmpty() bool { return v.index.Len() == 0 && len(v.segments) == 0 }
+
+// RunWrite implements Volume.
+func (v *MemoryVolume) RunWrite(work, done func()) {
+	v.scheduler.AfterFunc(v.drawLatency(), func() {
+		work()
+		v.finishSync = done
+		v.syncTimer.ResetAfter(v.drawLatency())
+	})
+}
+
+func (v *MemoryVolume) completeWrite() {
+	if v.isStalled {
+		return
+	}
+	for _, change := range v.unsynced {
+		if change.Value == nil {
+			v.index.Delete(change.Key)
+		} else {
+			v.index.ReplaceOrInsert(change.Key, change.Value)
+		}
+	}
+	done := v.finishSync
+	v.unsynced, v.finishSync = nil, nil
+	done()
+}
+
+// RunRead implements Volume.
+func (v *MemoryVolume) RunRead(work, done func()) bool {
+	v.scheduler.AfterFunc(v.drawLatency(), func() {
+		work()
+		done()
+	})
+	return true
+}
+
+// Get implements Volume.
+func (v *MemoryVolume) Get(key []byte) ([]byte, error) {
+	_, value, _ := v.index.Get(key)
+	return value, nil
+}
+
+// Scan implements Volume.
+func (v *MemoryVolume) Scan(lower, upper []byte, order Order, visit func(key, value []byte) bool) error {
+	if order == Descending {
+		v.index.DescendFunc(btreemap.LT(upper), btreemap.GE(lower), visit)
+	} else {
+		v.index.AscendFunc(btreemap.GE(lower), btreemap.LT(upper), visit)
+	}
+	return nil
+}
+
+// Commit implements Volume. The changes take effect just before the write's done runs.
+func (v *MemoryVolume) Commit(changes []Change) error {
+	v.unsynced = append(v.unsynced, changes...)
+	return nil
+}
+
+// AppendSegment implements Volume.
+func (v *MemoryVolume) AppendSegment(name string, data []byte) (offset int64, _ error) {
+	if v.isFull {
+		return 0, syscall.ENOSPC
+	}
+	if extents := v.segments[name]; len(extents) > 0 {
+		offset = extents[len(extents)-1].offset + int64(len(extents[len(extents)-1].data))
+	}
+	v.segments[name] = append(v.segments[name], extent{offset, data})
+	return offset, nil
+}
+
+// ReadSegment implements Volume.
+func (v *MemoryVolume) ReadSegment(name string, offset int64, size int) ([]byte, error) {
+	extents := v.segments[name]
+	index, _ := slices.BinarySearchFunc(extents, offset+1, func(e extent, end int64) int { return int(e.offset - end) })
+	if index == 0 {
+		return nil, ErrDamaged
+	}
+	return extents[index-1].data[offset-extents[index-1].offset:][:size], nil
+}
+
+// RemoveSegmentsBefore implements Volume.
+func (v *MemoryVolume) RemoveSegmentsBefore(name string) error {
+	maps.DeleteFunc(v.segments, func(candidate string, _ []extent) bool { return candidate < name })
+	return nil
+}
+
+// HasRoom implements Volume.
+func (v *MemoryVolume) HasRoom(int) bool { return !v.isFull }

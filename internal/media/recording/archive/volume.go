@@ -1,0 +1,43 @@
+// Package archive is one server's durable store of recordings: audio in append-only segments, and an
+// ordered index of bursts and receipts. An Archive blocks, so it runs in the workers of its Volume.
+// DiskVolume is the production implementation; MemoryVolume serves the simulator.
+package archive
+
+// Volume is the storage under an Archive. RunWrite and RunRead belong to the machine's goroutine. The
+// other methods may block, and are called from the work that those two run.
+type Volume interface {
+	// RunWrite runs work on the only writer, and then done on the machine's goroutine. The caller
+	// starts no other write until done has run.
+	RunWrite(work, done func())
+	// RunRead is like RunWrite for work that changes nothing, and does not wait for the writer. It
+	// reports false, and runs nothing, if too many reads are pending.
+	RunRead(work, done func()) bool
+
+	// Get returns a copy of the value of key, or nil if key is absent.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the pairs with lower <= key < upper until visit returns false. The slices are valid
+	// only during the call of visit.
+	Scan(lower, upper []byte, order Order, visit func(key, value []byte) bool) error
+	// Commit applies changes in order, atomically and durably.
+	Commit(changes []Change) error
+
+	// AppendSegment durably appends data to a segment, which it creates if necessary.
+	AppendSegment(name string, data []byte) (offset int64, err error)
+	ReadSegment(name string, offset int64, size int) ([]byte, error)
+	// RemoveSegmentsBefore removes the segments whose names sort before name.
+	RemoveSegmentsBefore(name string) error
+	// HasRoom reports whether byteCount more bytes leave the space that the ranges need.
+	HasRoom(byteCount int) bool
+}
+
+// Order is the direction of a scan.
+type Order bool
+
+// The directions of a scan.
+const (
+	Ascending  Order = false
+	Descending Order = true
+)
+
+// Change sets Key to Value, or deletes it if Value is nil.
+type Change struct{ Key, Value []byte }

@@ -1,0 +1,153 @@
+package recording
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// Downloads take at most maxChunksPerSecond datagrams of a server, about 5% of a core, and delay a
+	// live frame by at most maxChunkBurst of them.
+	maxChunksPerSecond = 5000
+	maxChunkBurst      = 256
+	// maxListSize keeps a ListReply within one datagram, in bytes.
+	maxListSize = transport.MaxUnfragmentedSize - 64
+)
+
+func (s *Service) handleListRequest(session *transport.Session, request *wire.ListRequest) {
+	id, peer, reply := wire.ParseID(request.Group), session.Peer(), &wire.ListReply{Id: request.Id}
+	send := func(refusal wire.RecordingRefusal) {
+		reply.Refusal = refusal
+		session.SendProto(wire.KindListReply, reply)
+	}
+	s.checkMembership(id, peer.ID, func(memberVersion uint64, refusal wire.RecordingRefusal) {
+		if refusal != accepted {
+			send(refusal)
+			return
+		}
+		s.lookUp(lookupKey{id, request.AfterToken, request.LastToken}, func(l *lookup) {
+			s.selectEntitled(peer, memberVersion, s.selectRecent(l.bursts, request.MaxAgeMs), func(bursts []*wire.BurstInfo, err error) {
+				if err != nil {
+					send(unavailable)
+					return
+				}
+				// The filters remove the oldest bursts, so a shortened page is the last.
+				if len(bursts) == lookupLimit {
+					reply.NextToken = bursts[lookupLimit-1].Token - 1
+				}
+				reply.IsPartial = l.isPartial && len(bursts) == len(l.bursts)
+				fillListReply(reply, bursts)
+				send(accepted)
+			})
+		})
+	})
+}
+
+func (s *Service) selectRecent(bursts []*wire.BurstInfo, maxAgeMillis uint32) []*wire.BurstInfo {
+	return slices.DeleteFunc(slices.Clone(bursts), func(info *wire.BurstInfo) bool {
+		return maxAgeMillis != 0 && s.getWallMillis()-getEndMillis(info, info.FrameCount) > int64(maxAgeMillis)
+	})
+}
+
+func fillListReply(reply *wire.ListReply, bursts []*wire.BurstInfo) {
+	size := 0
+	for _, info := range bursts {
+		listed := describeForHandset(info)
+		if size += proto.Size(listed) + maxEncodedPrefix + 1; size > maxListSize {
+			reply.NextToken = info.Token
+			return
+		}
+		reply.Bursts = append(reply.Bursts, listed)
+	}
+}
+
+// describeForHandset omits what a handset knows or does not need.
+func describeForHandset(info *wire.BurstInfo) *wire.BurstInfo {
+	reduced := proto.CloneOf(info)
+	reduced.Group, reduced.GroupVersion, reduced.FrameLimit = "", 0, 0
+	return reduced
+}
+
+// load passes the burst to done with every frame that exists, unless its hold is in progress.
+func (s *Service) load(id wire.ID, token uint64, done func(*burst, wire.RecordingRefusal)) {
+	if token == 0 {
+		done(nil, notFound)
+		return
+	}
+	if s.burstCount >= maxBurstCount || s.stats.MemoryBytes > maxMemoryBytes {
+		done(nil, unavailable)
+		return
+	}
+	b := s.useBurst(id, token)
+	b.gather(func(refusal wire.RecordingRefusal) {
+		switch {
+		case refusal != accepted:
+		case !b.info.IsRecorded() || s.hasExpired(b.info):
+			refusal = notFound
+		case !b.info.HasEnded && !b.info.IsFinal:
+			refusal = unavailable
+		case b.info.PresentFrameCount == 0 && b.hasSilentSource:
+			refusal = unavailable
+		case b.info.PresentFrameCount == 0:
+			refusal = notFound
+		}
+		done(b, refusal)
+	})
+}
+
+func (s *Service) handleDownloadRequest(session *transport.Session, request *wire.DownloadRequest) {
+	id, peer := wire.ParseID(request.Group), session.Peer()
+	isRefused := func(refusal wire.RecordingRefusal) bool {
+		if refusal != accepted {
+			session.SendProto(wire.KindDownloadReply, &wire.DownloadReply{Id: request.Id, Refusal: refusal})
+		}
+		return refusal != accepted
+	}
+	s.checkMembership(id, peer.ID, func(memberVersion uint64, refusal wire.RecordingRefusal) {
+		if isRefused(refusal) {
+			return
+		}
+		s.load(id, request.Token, func(b *burst, refusal wire.RecordingRefusal) {
+			if isRefused(refusal) {
+				return
+			}
+			s.selectEntitled(peer, memberVersion, []*wire.BurstInfo{b.info}, func(entitled []*wire.BurstInfo, err error) {
+				switch {
+				case err != nil:
+					isRefused(unavailable)
+				case len(entitled) == 0:
+					isRefused(notEntitled)
+				default:
+					isRefused(s.sendChunks(session, request, b))
+				}
+			})
+		})
+	})
+}
+
+func (s *Service) sendChunks(session *transport.Session, request *wire.DownloadRequest, b *burst) wire.RecordingRefusal {
+	audio := b.encodeAudio()
+	indexes := slices.DeleteFunc(request.ChunkIndexes, func(index uint32) bool { return int(index)*wire.AudioChunkSize >= len(audio) })
+	indexes = indexes[:min(len(indexes), wire.MaxChunksPerRequest)]
+	if !s.chunkBudget.AllowN(time.Unix(0, int64(s.getTime())), len(indexes)) {
+		s.stats.DownloadsDelayed++
+		return unavailable
+	}
+	reply := &wire.DownloadReply{Id: request.Id, AudioSize: uint32(len(audio)), AudioChecksum: b.checksum}
+	if len(indexes) == 0 || indexes[0] == 0 {
+		reply.Info = describeForHandset(b.info)
+		session.SendProto(wire.KindDownloadReply, reply)
+	}
+	for _, index := range indexes {
+		start := int(index) * wire.AudioChunkSize
+		reply.Info, reply.ChunkIndex, reply.Chunk = nil, index, audio[start:min(start+wire.AudioChunkSize, len(audio))]
+		session.SendProto(wire.KindDownloadReply, reply)
+	}
+	s.stats.ChunksSent += uint64(len(indexes))
+	return accepted
+}

@@ -1,0 +1,139 @@
+package recording
+
+import (
+	"errors"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/recording/archive"
+)
+
+// gatherState is the progress of collecting a burst from the servers that have parts of it.
+type gatherState struct {
+	gatherWaiters []func(wire.RecordingRefusal)
+	// mergedCounts has how many frames each server had when it was last read.
+	mergedCounts         map[wire.ID]uint32
+	wasCompleteElsewhere bool
+	// hasSilentSource says that a server which may have frames did not answer the last lookup.
+	hasSilentSource bool
+}
+
+// gather adds the description and the frames that any server has, and then runs done. With the
+// refusal unavailable, more may exist than was found.
+func (b *burst) gather(done func(wire.RecordingRefusal)) {
+	switch {
+	case b.info.IsComplete():
+		done(accepted)
+	case len(b.gatherWaiters) >= maxWaiterCount:
+		done(unavailable)
+	case len(b.gatherWaiters) > 0:
+		b.gatherWaiters = append(b.gatherWaiters, done)
+	default:
+		b.gatherWaiters = append(b.gatherWaiters, done)
+		b.service.lookUp(lookupKey{b.group.id, b.token - 1, b.token}, b.mergeLookup)
+	}
+}
+
+func (b *burst) mergeLookup(l *lookup) {
+	sources := l.sources[b.token]
+	b.hasSilentSource = l.isPartial
+	for _, found := range sources {
+		b.mergeInfo(found.info)
+		b.wasCompleteElsewhere = b.wasCompleteElsewhere || found.info.IsComplete()
+	}
+	switch {
+	case len(sources) == 0 && l.isPartial:
+		b.finishGathering(unavailable)
+	case len(sources) == 0:
+		b.finishGathering(notFound)
+	default:
+		b.readSources(sources, accepted)
+	}
+}
+
+// readSources reads one server after the other until the burst is complete.
+func (b *burst) readSources(sources []source, refusal wire.RecordingRefusal) {
+	if b.info.IsComplete() {
+		b.finishGathering(accepted)
+		return
+	}
+	if len(sources) == 0 {
+		b.finishGathering(refusal)
+		return
+	}
+	s, next := b.service, sources[0]
+	isOwnMemory := next.server == s.layers.Overlay.SelfID() && next.info.PresentFrameCount <= b.info.PresentFrameCount
+	if isOwnMemory || next.info.PresentFrameCount <= b.mergedCounts[next.server] {
+		b.readSources(sources[1:], refusal)
+		return
+	}
+	read := &wire.ArchiveCall_Read{Group: b.group.id.Bytes(), Token: b.token}
+	s.call(next.server, &wire.ArchiveCall{Method: &wire.ArchiveCall_Read_{Read: read}}, func(result *wire.ArchiveResult) {
+		if result.Refusal != accepted || len(result.Bursts) != 1 || b.mergeAudio(result.Bursts[0], result.Audio) != nil {
+			refusal = unavailable
+		} else {
+			if b.mergedCounts == nil {
+				b.mergedCounts = map[wire.ID]uint32{}
+			}
+			b.mergedCounts[next.server] = result.Bursts[0].PresentFrameCount
+		}
+		b.readSources(sources[1:], refusal)
+	})
+}
+
+func (b *burst) finishGathering(refusal wire.RecordingRefusal) {
+	waiters := b.gatherWaiters
+	b.gatherWaiters, b.lastUsed = nil, b.service.getTime()
+	for _, done := range waiters {
+		done(refusal)
+	}
+}
+
+// serveRead answers with the frames in memory or on the disk, whichever has more.
+func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply func(*wire.ArchiveResult)) {
+	id := wire.ParseID(read.Group)
+	finish := func(result *wire.ArchiveResult) {
+		var stored *wire.BurstInfo
+		if len(result.Bursts) > 0 {
+			stored = result.Bursts[0]
+		}
+		if b := s.findBurst(id, read.Token); b != nil && b.info != nil && b.info.Supersedes(stored) && b.info.PresentFrameCount > 0 {
+			result = &wire.ArchiveResult{Bursts: []*wire.BurstInfo{b.info}, Audio: b.encodeAudio()}
+		}
+		reply(result)
+	}
+	if s.isInMemory(id, read.Token-1, read.Token) {
+		finish(&wire.ArchiveResult{})
+	} else {
+		s.readStoredBurst(id, read.Token, finish)
+	}
+}
+
+// readStoredBurst reads the disk. It replaces damaged audio from the other copy.
+func (s *Service) readStoredBurst(id wire.ID, token uint64, done func(*wire.ArchiveResult)) {
+	var damaged *wire.BurstInfo
+	s.readArchive(func(result *wire.ArchiveResult, now int64) error {
+		info, audio, err := s.archive.Read(id, token, now)
+		if errors.Is(err, archive.ErrDamaged) {
+			damaged = info
+		} else if err == nil && info != nil {
+			result.Bursts, result.Audio = []*wire.BurstInfo{info}, audio
+		}
+		return err
+	}, func(result *wire.ArchiveResult) {
+		if damaged != nil {
+			s.writeBurst(archive.BurstWrite{Info: damaged, IsDamaged: true}, func(error) { s.restoreDamaged(id, token) })
+		}
+		done(result)
+	})
+}
+
+func (s *Service) restoreDamaged(id wire.ID, token uint64) {
+	// The delay outlasts any lookup that still names the damaged copy.
+	s.env.Scheduler.AfterFunc(queryTimeout, func() {
+		b := s.useBurst(id, token)
+		b.gather(func(wire.RecordingRefusal) {
+			b.stored = nil
+			b.store()
+		})
+	})
+}

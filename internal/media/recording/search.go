@@ -1,0 +1,194 @@
+package recording
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/media/recording/archive"
+)
+
+// Limits on the recordings of one page.
+const (
+	DefaultSearchLimit = 100
+	MaxSearchLimit     = 1000
+)
+
+var errBusy = errors.New("too many searches are in progress; retry later")
+
+// Query selects recordings. A zero field selects all.
+type Query struct {
+	Group, Talker string
+	// From and To bound the start of a burst, inclusively.
+	From, To time.Time
+	// Limit of zero means DefaultSearchLimit.
+	Limit int
+	// Cursor is Page.NextCursor of the previous page.
+	Cursor string
+}
+
+// Entry describes a recording.
+type Entry struct {
+	Group     string    `json:"group"`
+	Token     uint64    `json:"token"`
+	Talker    string    `json:"talker"`
+	Priority  int       `json:"priority"`
+	StartedAt time.Time `json:"started_at"`
+	ExpiresAt time.Time `json:"expires_at"`
+	// FrameCount includes the missing frames. Unless IsComplete, the talker may have captured more.
+	FrameCount        int  `json:"frame_count"`
+	MissingFrameCount int  `json:"missing_frame_count"`
+	IsComplete        bool `json:"is_complete"`
+}
+
+// Page is one page of a search, newest first.
+type Page struct {
+	Recordings []Entry `json:"recordings"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor"`
+	// UnreachableServers did not answer. A recording is absent only if both of its servers are listed.
+	UnreachableServers []string `json:"unreachable_servers"`
+}
+
+// Recording is an Entry with its frames. A missing frame is nil.
+type Recording struct {
+	Entry
+	Frames [][]byte `json:"frames"`
+}
+
+func describeEntry(info *wire.BurstInfo) Entry {
+	return Entry{
+		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: int(info.Priority),
+		StartedAt: time.UnixMilli(info.StartedAtMs).UTC(), ExpiresAt: time.UnixMilli(info.ExpiresAtMs).UTC(),
+		FrameCount: int(info.FrameCount), MissingFrameCount: int(info.FrameCount - info.PresentFrameCount), IsComplete: info.IsComplete(),
+	}
+}
+
+func newRefusal(code directory.ErrorCode, format string, arguments ...any) error {
+	return &directory.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (q Query) encode() (*wire.ArchiveCall_Search, error) {
+	search := &wire.ArchiveCall_Search{
+		Group: q.Group, Talker: q.Talker, FromMs: q.From.UnixMilli(), Limit: uint32(cmp.Or(q.Limit, DefaultSearchLimit)),
+		Before: archive.EncodePosition(math.MaxInt64, wire.ID{}, 0),
+	}
+	if !q.To.IsZero() {
+		search.Before = archive.EncodePosition(q.To.UnixMilli()+1, wire.ID{}, 0)
+	}
+	cursor, err := hex.DecodeString(q.Cursor)
+	switch {
+	case q.Limit < 0 || q.Limit > MaxSearchLimit:
+		return nil, newRefusal(directory.CodeInvalid, "limit is %d, expected 1 to %d", q.Limit, MaxSearchLimit)
+	case !q.To.IsZero() && q.To.Before(q.From):
+		return nil, newRefusal(directory.CodeInvalid, "to (%s) is before from (%s)", q.To.Format(time.RFC3339), q.From.Format(time.RFC3339))
+	case err != nil || q.Cursor != "" && len(cursor) != archive.PositionSize:
+		return nil, newRefusal(directory.CodeInvalid, "cursor is not the next_cursor of a page")
+	case q.Cursor != "" && bytes.Compare(cursor, search.Before) < 0:
+		search.Before = cursor
+	}
+	return search, cmp.Or(validateOptionalName("group", q.Group), validateOptionalName("talker", q.Talker))
+}
+
+func validateOptionalName(kind, name string) error {
+	if name == "" {
+		return nil
+	}
+	return directory.ValidateName(kind, name)
+}
+
+// broadcast calls every server, and passes the names of those that did not answer to done.
+func (s *Service) broadcast(request *wire.ArchiveCall, collect func(*wire.ArchiveResult), done func(unreachable []string, err error)) {
+	if s.broadcastCount >= 2*maxBroadcastCount { // Handsets cannot take the second half.
+		done(nil, errBusy)
+		return
+	}
+	s.broadcastCount++
+	unreachable := []string{}
+	s.callAll(s.listServers(), request, func(server wire.ID, result *wire.ArchiveResult) bool {
+		if member, _ := s.layers.Overlay.GetMember(server); result.Refusal != accepted {
+			unreachable = append(unreachable, member.Name)
+		}
+		collect(result)
+		return false
+	}, func() {
+		s.broadcastCount--
+		slices.Sort(unreachable)
+		done(unreachable, nil)
+	})
+}
+
+// Search asks every server for one page of recordings.
+func (s *Service) Search(query Query, done func(Page, error)) {
+	search, err := query.encode()
+	if err != nil {
+		done(Page{}, err)
+		return
+	}
+	type positioned struct {
+		position []byte
+		info     *wire.BurstInfo
+	}
+	var found []positioned
+	limit := int(search.Limit)
+	search.Limit++ // The extra burst shows whether another page follows.
+	keepNewest := func() {
+		slices.SortFunc(found, func(a, b positioned) int {
+			return cmp.Or(bytes.Compare(b.position, a.position), compareProgress(b.info, a.info))
+		})
+		found = slices.CompactFunc(found, func(a, b positioned) bool { return a.info.Token == b.info.Token && a.info.Group == b.info.Group })
+		found = found[:min(len(found), limit+1)]
+	}
+	s.broadcast(&wire.ArchiveCall{Method: &wire.ArchiveCall_Search_{Search: search}}, func(result *wire.ArchiveResult) {
+		for _, info := range result.Bursts {
+			found = append(found, positioned{archive.GetPosition(info), info})
+		}
+		if len(found) > 4*limit {
+			keepNewest()
+		}
+	}, func(unreachable []string, err error) {
+		keepNewest()
+		page := Page{Recordings: []Entry{}, UnreachableServers: unreachable}
+		if len(found) > limit {
+			page.NextCursor = hex.EncodeToString(found[limit-1].position)
+		}
+		for _, match := range found[:min(len(found), limit)] {
+			page.Recordings = append(page.Recordings, describeEntry(match.info))
+		}
+		done(page, err)
+	})
+}
+
+func (s *Service) serveSearch(search *wire.ArchiveCall_Search, reply func(*wire.ArchiveResult)) {
+	search.Limit = min(search.Limit, MaxSearchLimit+1)
+	s.readArchive(func(result *wire.ArchiveResult, now int64) (err error) {
+		result.Bursts, err = s.archive.Search(search, now)
+		return err
+	}, reply)
+}
+
+func newNotFoundError(group string, token uint64) error {
+	return newRefusal(directory.CodeNotFound, "group %q has no recording with token %d; it may have expired", group, token)
+}
+
+// Fetch collects one recording, without a check of entitlement.
+func (s *Service) Fetch(group string, token uint64, done func(Recording, error)) {
+	s.load(wire.GroupID(group), token, func(b *burst, refusal wire.RecordingRefusal) {
+		switch refusal {
+		case accepted:
+			frames, err := wire.ParseAudio(b.encodeAudio())
+			done(Recording{describeEntry(b.info), wire.PadFrames(frames, b.info)}, err)
+		case notFound:
+			done(Recording{}, newNotFoundError(group, token))
+		default:
+			done(Recording{}, fmt.Errorf("burst %d of group %q is in progress, or its servers do not answer", token, group))
+		}
+	})
+}

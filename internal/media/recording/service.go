@@ -1,0 +1,236 @@
+// Package recording is a server's part of recording. It keeps the frames that the local replica
+// accepts, completes each burst from its talker, stores it in two sites and keeps it there, and
+// serves it to entitled handsets and to dispatchers. Any server answers any request, and asks the
+// others for what it lacks. The package is deterministic and not safe for concurrent use.
+package recording
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor/controller"
+	"ringtalk/internal/media/forwarder"
+	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/network/transport"
+)
+
+// DefaultRetention applies unless the overlay or the group has its own.
+const DefaultRetention = 24 * time.Hour
+
+const (
+	sweepInterval = 4 * time.Second
+	// A burst stays in memory for cacheDuration after its last use, so that catching up reads no disk.
+	// Above maxCacheBytes the least recently used ones go sooner.
+	cacheDuration = 30 * time.Second
+	maxCacheBytes = 64 << 20
+	// Above maxMemoryBytes, which only bursts in use can reach, further frames are refused.
+	maxMemoryBytes = 512 << 20
+	// maxBurstCount bounds the bursts in memory that requests can create.
+	maxBurstCount = 65536
+)
+
+// Short names of the refusals.
+const (
+	accepted    = wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED
+	unavailable = wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE
+	notEntitled = wire.RecordingRefusal_RECORDING_REFUSAL_NOT_ENTITLED
+	notFound    = wire.RecordingRefusal_RECORDING_REFUSAL_NOT_FOUND
+	notRecorded = wire.RecordingRefusal_RECORDING_REFUSAL_RECORDING_OFF
+	diskFull    = wire.RecordingRefusal_RECORDING_REFUSAL_DISK_FULL
+	tooLarge    = wire.RecordingRefusal_RECORDING_REFUSAL_TOO_LARGE
+	exceedsHold = wire.RecordingRefusal_RECORDING_REFUSAL_EXCEEDS_HOLD
+)
+
+// Config describes one server's recording.
+type Config struct {
+	Volume archive.Volume
+	// Retention applies to the groups without their own. directory.RetentionDefault means DefaultRetention.
+	Retention directory.Retention
+}
+
+// Layers are the parts of the server that recording observes and uses.
+type Layers struct {
+	Endpoint   *transport.Endpoint
+	Overlay    *overlay.Overlay
+	Host       *replica.Host
+	Directory  *directory.Service
+	Controller *controller.Service
+	Forwarder  *forwarder.Service
+}
+
+// Stats holds gauges, and counters since the start of the server.
+type Stats struct {
+	IsDiskFull  bool
+	MemoryBytes int
+	// PendingRepairCount is the number of passes over the archive that have not succeeded yet.
+	PendingRepairCount int
+	// BurstsStored and StoreFailures count the attempts that this server made for a talker.
+	BurstsStored  uint64
+	StoreFailures uint64
+	// CopiesRestored counts the copies that this server sent because another was lost or is leaving.
+	CopiesRestored   uint64
+	ChunksSent       uint64
+	DownloadsDelayed uint64
+	DiskErrors       uint64
+}
+
+// Service is the recording of one server.
+type Service struct {
+	layers    Layers
+	env       machine.Environment
+	volume    archive.Volume
+	archive   *archive.Archive
+	retention time.Duration
+
+	groups     map[wire.ID]*group
+	burstCount int
+	sweepTimer *clock.Timer
+	stats      Stats
+
+	callTable
+	lookupTable
+	accessTable
+	keeperTable
+	writer      writer
+	repair      repair
+	chunkBudget *rate.Limiter
+	// receiptCounts has each handset's receipts since the last sweep.
+	receiptCounts map[wire.ID]int
+}
+
+// group is what the server remembers of one group.
+type group struct {
+	id     wire.ID
+	bursts map[uint64]*burst
+	// grants has the latest grants that the local replica applied, oldest first.
+	grants []*wire.BurstInfo
+	// hold is the burst whose hold the local replica shows, or nil.
+	hold *burst
+	// endedToken is what the parents of a server without a replica have reported, or nil.
+	endedToken *uint64
+	lastUsed   clock.Time
+	groupAccess
+}
+
+// New registers the service with layers, whose Host must not have started.
+func New(env machine.Environment, layers Layers, config Config) *Service {
+	s := &Service{
+		layers: layers, env: env, volume: config.Volume, archive: archive.New(config.Volume),
+		retention: config.Retention.Resolve(DefaultRetention), groups: map[wire.ID]*group{},
+		chunkBudget: rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), receiptCounts: map[wire.ID]int{},
+	}
+	s.sweepTimer = env.Scheduler.NewTimer(s.sweep)
+	s.lookups, s.enrollments, s.fullUntil = map[lookupKey]*lookup{}, map[uint64]int64{}, map[wire.ID]clock.Time{}
+	s.initializeCalls()
+	s.initializeWriter()
+	s.initializeRepair()
+	layers.Controller.OnFloorChange(s.handleFloorChange)
+	layers.Forwarder.SetObserver(s)
+	transport.HandleProto(layers.Endpoint, wire.KindUploadFrames, transport.FromHandsets, s.handleUploadFrames)
+	transport.HandleProto(layers.Endpoint, wire.KindUploadRequest, transport.FromHandsets, s.handleUploadRequest)
+	transport.HandleProto(layers.Endpoint, wire.KindListRequest, transport.FromHandsets, s.handleListRequest)
+	transport.HandleProto(layers.Endpoint, wire.KindDownloadRequest, transport.FromHandsets, s.handleDownloadRequest)
+	transport.HandleProto(layers.Endpoint, wire.KindReceiptsRequest, transport.FromHandsets, s.handleReceiptsRequest)
+	transport.HandleProto(layers.Endpoint, wire.KindBurstNotice, transport.FromServers, s.handleNotice)
+	return s
+}
+
+// Stats returns the gauges and counters.
+func (s *Service) Stats() Stats {
+	s.stats.PendingRepairCount = s.repair.countPasses()
+	return s.stats
+}
+
+func (s *Service) getTime() clock.Time { return s.env.Scheduler.Now() }
+
+func (s *Service) getWallMillis() int64 { return s.env.WallClock().UnixMilli() }
+
+func (s *Service) getRangeID(id wire.ID) wire.RangeID { return id.Range(s.layers.Overlay.RangeCount()) }
+
+func (s *Service) listReplicas(id wire.ID) []wire.ID {
+	return s.layers.Overlay.LocateRange(s.getRangeID(id)).ListServers()
+}
+
+// useGroup returns the state of a group, which it creates if necessary and keeps from the next sweep.
+func (s *Service) useGroup(id wire.ID) *group {
+	g := s.groups[id]
+	if g == nil {
+		g = &group{id: id, bursts: map[uint64]*burst{}}
+		s.groups[id] = g
+	}
+	g.lastUsed = s.getTime()
+	if !s.sweepTimer.IsArmed() {
+		s.sweepTimer.ResetAfter(sweepInterval)
+	}
+	return g
+}
+
+func (s *Service) findBurst(id wire.ID, token uint64) *burst {
+	if g := s.groups[id]; g != nil {
+		return g.bursts[token]
+	}
+	return nil
+}
+
+// useBurst is like useGroup for a burst. A new one has no description yet.
+func (s *Service) useBurst(id wire.ID, token uint64) *burst {
+	g := s.useGroup(id)
+	b := g.bursts[token]
+	if b == nil {
+		b = &burst{service: s, group: g, token: token}
+		g.bursts[token] = b
+		s.burstCount++
+	}
+	b.lastUsed = g.lastUsed
+	return b
+}
+
+// sweep drops the soft state that is no longer in use.
+func (s *Service) sweep() {
+	s.sweepTimer.ResetAfter(sweepInterval)
+	var idle []*burst
+	var overdue []*burst
+	for id, g := range s.groups {
+		for _, b := range g.bursts {
+			if b.isHoldOverdue() {
+				overdue = append(overdue, b)
+			} else if !b.isInUse() {
+				idle = append(idle, b)
+			}
+		}
+		g.dropOutdatedVerdicts(s.getTime())
+		isReplicated := len(g.grants) > 0 && s.layers.Host.GetRange(s.getRangeID(id)) != nil
+		if len(g.bursts) == 0 && !isReplicated && !g.isFetchingAccess && s.env.Scheduler.Since(g.lastUsed) > cacheDuration {
+			delete(s.groups, id)
+		}
+	}
+	for _, b := range sortByLastUse(overdue) {
+		b.endHold()
+	}
+	for _, b := range sortByLastUse(idle) {
+		isOverLimit := s.stats.MemoryBytes > maxCacheBytes || s.burstCount > maxBurstCount/2
+		if isOverLimit || s.env.Scheduler.Since(b.lastUsed) > cacheDuration {
+			b.evict()
+		}
+	}
+	maps.DeleteFunc(s.lookups, func(_ lookupKey, finished *lookup) bool { return finished.isOutdated(s.getTime()) })
+	clear(s.enrollments)
+	clear(s.receiptCounts)
+}
+
+func sortByLastUse(bursts []*burst) []*burst {
+	slices.SortFunc(bursts, func(a, b *burst) int {
+		return cmp.Or(cmp.Compare(a.lastUsed, b.lastUsed), a.group.id.Compare(b.group.id), cmp.Compare(a.token, b.token))
+	})
+	return bursts
+}
