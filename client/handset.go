@@ -51,7 +51,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		if h.inline, err = share.loop.AddHandset(config, Link{}); err != nil {
 			return err
 		}
-		h.scanner.subscriber = h.inline
+		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
 		h.inline.Invoke(func() { err = h.scanner.setSelection(config.Selection) })
 		return err
 	})

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"reflect"
 	"slices"
+
+	"ringtalk/internal/base/identity"
 )
 
 // The events that only a Handset reports, and an InlineHandset does not.
@@ -40,11 +43,13 @@ type scanner struct {
 	priorityOrder []string
 	// hasProfile is false until the first profile, before which no incident counts as closed.
 	hasProfile bool
-	groups     map[string]*scannedGroup
+	// certificateRole applies if the profile has no role.
+	certificateRole string
+	groups          map[string]*scannedGroup
 }
 
 func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
-	return &scanner{onEvent: onEvent, onFrame: onFrame, groups: map[string]*scannedGroup{}}
+	return &scanner{onEvent: onEvent, onFrame: onFrame, certificateRole: identity.RoleCrew.String(), groups: map[string]*scannedGroup{}}
 }
 
 func (s *scanner) setSelection(selection Selection) error {
@@ -53,7 +58,8 @@ func (s *scanner) setSelection(selection Selection) error {
 	}
 	selection = selection.clone()
 	if s.hasProfile {
-		selection.followIncidents(s.subscriber.Profile().Incidents)
+		profile := s.subscriber.Profile()
+		selection.followIncidents(profile.Incidents, cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
 	}
 	if reflect.DeepEqual(selection, s.selection) {
 		return nil

@@ -87,7 +87,7 @@ func TestClosingIncidentsInAnyOrderRestoresSelection(t *testing.T) {
 		f := newScanFixture(t, Selection{Selected: "north"})
 		f.setIncidents("fire", "flood")
 		require.Equal(t, "flood", f.selection.Selected)
-		require.Equal(t, []string{"fire", "flood"}, f.listJoinedGroups())
+		require.Equal(t, []string{"fire", "flood", "north"}, f.listJoinedGroups())
 		f.setIncidents(remaining)
 		require.Equal(t, remaining, f.selection.Selected)
 		f.setIncidents()
@@ -100,7 +100,7 @@ func TestManualSelectionSurvivesRestartAndIncidentClosure(t *testing.T) {
 	f := newScanFixture(t, Selection{Selected: "south", Incidents: []Incident{{Group: "fire", Previous: "north"}}})
 	f.setIncidents("fire")
 	require.Equal(t, "south", f.selection.Selected)
-	require.Equal(t, []string{"fire", "south"}, f.listJoinedGroups())
+	require.Equal(t, []string{"fire", "north", "south"}, f.listJoinedGroups())
 	f.setIncidents()
 	require.Equal(t, []string{"south"}, f.listJoinedGroups())
 }
@@ -111,10 +111,29 @@ func TestIgnoresIncidents(t *testing.T) {
 	require.Equal(t, []string{"north"}, f.listJoinedGroups())
 }
 
-func TestIncidentDoesNotEndAnOpenPress(t *testing.T) {
+func TestWorkingGroupStaysScannedDuringIncident(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "north"})
+	f.startBurst("north", PriorityNormal)
+	f.setIncidents("fire")
+	require.Equal(t, []string{"north"}, f.listAudibleBursts())
+	f.startBurst("fire", PriorityNormal)
+	require.Equal(t, []string{"fire"}, f.listAudibleBursts())
+	f.startBurst("north", PriorityEmergency)
+	require.Equal(t, []string{"north"}, f.listAudibleBursts())
+}
+
+func TestIncidentDoesNotChangeSelectedGroupOfDispatcher(t *testing.T) {
+	f := newScanFixture(t, Selection{Selected: "north"})
+	f.profile.Role = "dispatcher"
+	f.setIncidents("fire")
+	require.Equal(t, "north", f.selection.Selected)
+	require.Equal(t, []string{"fire", "north"}, f.listJoinedGroups())
+}
+
+func TestChangeOfSelectionDoesNotEndAnOpenPress(t *testing.T) {
 	f := newScanFixture(t, Selection{Selected: "north"})
 	f.setPressOpen("north", true)
-	f.setIncidents("fire")
+	require.NoError(t, f.setSelection(Selection{Selected: "fire"}))
 	require.Equal(t, []string{"fire", "north"}, f.listJoinedGroups())
 	f.setPressOpen("north", false)
 	require.Equal(t, []string{"fire"}, f.listJoinedGroups())

@@ -12,7 +12,7 @@ const MaxScannedGroups = 200
 // and leaves groups to match it. The zero value selects nothing and follows incidents.
 //
 // Priority scan delivers the frames of one group at a time. An emergency burst wins; otherwise the
-// order is Selected, then Incidents from the newest, then Scanned.
+// order is Selected, then Incidents from the newest, then the groups that they replaced, then Scanned.
 type Selection struct {
 	// Selected is the group that the talk button should use, or empty.
 	Selected string `json:"selected,omitempty"`
@@ -20,7 +20,8 @@ type Selection struct {
 	Scanned []string `json:"scanned,omitempty"`
 	// MixesAudio disables priority scan: the frames of all groups are delivered, as for a console.
 	MixesAudio bool `json:"mixesAudio,omitempty"`
-	// IgnoresIncidents stops the handset from joining and selecting the incidents of its profile.
+	// IgnoresIncidents stops the handset from joining and selecting the incidents of its profile. A
+	// dispatcher's or operator's handset joins them, but never selects one by itself.
 	IgnoresIncidents bool `json:"ignoresIncidents,omitempty"`
 	// Incidents lists the open incidents, oldest first. The handset maintains it. An application
 	// that stores a Selection keeps this field, so that a restart does not select them again.
@@ -30,7 +31,8 @@ type Selection struct {
 // Incident is an open incident that the handset has been assigned to.
 type Incident struct {
 	Group string `json:"group"`
-	// Previous is selected again if Group is the selected group when the incident closes.
+	// Previous is the group that the incident replaced as the selected one. It stays scanned, and is
+	// selected again if Group is the selected group when the incident closes.
 	Previous string `json:"previous,omitempty"`
 }
 
@@ -77,12 +79,17 @@ func (s Selection) listGroups() []string {
 		for _, incident := range slices.Backward(s.Incidents) {
 			groups = append(groups, incident.Group)
 		}
+		for _, incident := range slices.Backward(s.Incidents) {
+			if incident.Previous != "" {
+				groups = append(groups, incident.Previous)
+			}
+		}
 	}
 	return append(groups, s.Scanned...)
 }
 
 // followIncidents makes s.Incidents match openIncidents, which is ordered oldest first.
-func (s *Selection) followIncidents(openIncidents []Membership) {
+func (s *Selection) followIncidents(openIncidents []Membership, isDispatcher bool) {
 	for index := len(s.Incidents) - 1; index >= 0; index-- {
 		group := s.Incidents[index].Group
 		if !slices.ContainsFunc(openIncidents, func(open Membership) bool { return open.Name == group }) {
@@ -94,13 +101,10 @@ func (s *Selection) followIncidents(openIncidents []Membership) {
 			continue
 		}
 		incident := Incident{Group: open.Name}
-		if s.Selected != open.Name {
-			incident.Previous = s.Selected
+		if !s.IgnoresIncidents && !isDispatcher && s.Selected != open.Name {
+			incident.Previous, s.Selected = s.Selected, open.Name
 		}
 		s.Incidents = append(s.Incidents, incident)
-		if !s.IgnoresIncidents {
-			s.Selected = open.Name
-		}
 	}
 }
 

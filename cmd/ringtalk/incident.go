@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -9,12 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/server/admin"
 )
 
 func init() {
 	command := newParentCommand("incident", "Open, show and close incidents")
 	command.AddCommand(
-		newIncidentOpenCommand(),
+		newIncidentChangeCommand("open", "Open an incident", (*admin.Client).OpenIncident),
+		newIncidentChangeCommand("add", "Add handsets to an open incident", (*admin.Client).ExtendIncident),
 		newAdminCommand(cobra.Command{Use: "show INCIDENT", Short: "Show an incident and the members not reached", Args: cobra.ExactArgs(1)}, showIncident),
 		newAdminCommand(cobra.Command{Use: "close INCIDENT", Short: "Close an incident", Args: cobra.ExactArgs(1)}, closeIncident),
 		newAdminCommand(cobra.Command{Use: "list", Short: "List the open incidents", Args: cobra.NoArgs}, listIncidents),
@@ -22,22 +25,28 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func newIncidentOpenCommand() *cobra.Command {
+func newIncidentChangeCommand(
+	verb, description string,
+	apply func(*admin.Client, context.Context, directory.IncidentSpec, time.Duration) (directory.IncidentInfo, error),
+) *cobra.Command {
 	var spec directory.IncidentSpec
 	var wait time.Duration
-	template := cobra.Command{Use: "open INCIDENT", Short: "Open an incident, or add handsets to an open one", Args: cobra.ExactArgs(1)}
+	template := cobra.Command{Use: verb + " INCIDENT", Short: description, Args: cobra.ExactArgs(1)}
 	command := newAdminCommand(template, func(s *adminSession, args []string) error {
 		spec.Name = args[0]
-		incident, err := s.client.OpenIncident(s.ctx, spec, wait)
+		incident, err := apply(s.client, s.ctx, spec, wait)
 		if err != nil {
 			return err
 		}
-		return printIncident(s, incident)
+		if err := printIncident(s, incident); err != nil || incident.Warning == "" {
+			return err
+		}
+		return fmt.Errorf("incident %q is open, but %s", incident.Name, incident.Warning)
 	})
 	command.Flags().StringSliceVar(&spec.Groups, "group", nil, "select the members of these groups")
 	command.Flags().StringSliceVar(&spec.Tags, "tag", nil, "select the handsets with one of these tags")
 	command.Flags().StringSliceVar(&spec.Handsets, "handset", nil, "select these handsets")
-	command.Flags().DurationVar(&wait, "wait", 3*time.Second, "longest wait for acknowledgements before listing the handsets not reached")
+	command.Flags().DurationVar(&wait, "wait", 3*time.Second, "longest wait for the members to join, before listing the handsets not reached")
 	command.MarkFlagsOneRequired("group", "tag", "handset")
 	return command
 }
@@ -52,6 +61,9 @@ func showIncident(s *adminSession, args []string) error {
 
 func printIncident(s *adminSession, incident directory.IncidentInfo) error {
 	return s.printResult(incident, func(w io.Writer) {
+		if incident.WasOpen {
+			fmt.Fprintln(w, "the incident was already open; the handsets were added to it")
+		}
 		fmt.Fprintf(w, "incident %q, opened by %s at %s: %d of %d members reached\n",
 			incident.Name, incident.OpenedBy, incident.OpenedAt.Format(time.RFC3339), incident.ReachedCount, incident.MemberCount)
 		for _, name := range incident.NotReached {

@@ -2342,11 +2342,12 @@ func (x *RegistrationResponse) GetProfile() *HandsetProfile {
 }
 
 type PresenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"` // If not empty, selects the handsets that have acknowledged this membership.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	RequestId        uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Group            string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`                                                 // If not empty, selects the handsets that have acknowledged this membership.
+	SelectsListeners bool                   `protobuf:"varint,20,opt,name=selects_listeners,json=selectsListeners,proto3" json:"selects_listeners,omitempty"` // Selects the handsets that are subscribed to the group instead.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PresenceRequest) Reset() {
@@ -2391,6 +2392,13 @@ func (x *PresenceRequest) GetGroup() string {
 		return x.Group
 	}
 	return ""
+}
+
+func (x *PresenceRequest) GetSelectsListeners() bool {
+	if x != nil {
+		return x.SelectsListeners
+	}
+	return false
 }
 
 type PresenceResponse struct {
@@ -2895,11 +2903,12 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"registrars\x18\x02 \x03(\v2\x1a.ringtalk.RegistrarAddressR\n" +
 	"registrars\x122\n" +
-	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\"F\n" +
+	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\"s\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\tR\x05group\"R\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
+	"\x11selects_listeners\x18\x14 \x01(\bR\x10selectsListeners\"R\n" +
 	"\x10PresenceResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +

@@ -102,14 +102,18 @@ func (s *Service) fetchAnswer(rangeID wire.RangeID, query *wire.DirectoryQuery, 
 	})
 }
 
-// fetchAllRanges passes the answer of each available range to collect, and the first error to done.
-func (s *Service) fetchAllRanges(query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(error)) {
+func (s *Service) listRanges() []wire.RangeID {
 	rangeIDs := make([]wire.RangeID, s.overlay.RangeCount())
 	for index := range rangeIDs {
 		rangeIDs[index] = wire.RangeID(index)
 	}
+	return rangeIDs
+}
+
+// fetchAllRanges passes the answer of each available range to collect, and the first error to done.
+func (s *Service) fetchAllRanges(query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(error)) {
 	var firstErr error
-	visitConcurrently(rangeIDs, func(rangeID wire.RangeID, finishRange func()) {
+	visitConcurrently(s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
 		s.fetchAnswer(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
 			firstErr = cmp.Or(firstErr, err)
 			collect(answer)

@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// incidentNameCount is how many names an incident can take: its own, then NAME~2, NAME~3 and so on.
+// A group is stored in the range of its name, so another name avoids a range without a majority.
+const incidentNameCount = 16
+
 // IncidentSpec names an incident and selects its members: the union of the three lists.
 type IncidentSpec struct {
 	Name string `json:"name"`
@@ -15,110 +19,168 @@ type IncidentSpec struct {
 	// Tags selects the handsets that have one of these tags and are not revoked.
 	Tags     []string `json:"tags,omitempty"`
 	Handsets []string `json:"handsets,omitempty"`
+	// MustBeNew refuses the name even if it is the caller who has an incident open under it.
+	MustBeNew bool `json:"must_be_new,omitempty"`
+}
+
+// IncidentChange is the outcome of opening an incident or adding to it.
+type IncidentChange struct {
+	// Name differs from the requested one if the range of that had no majority.
+	Name string `json:"name"`
+	// WasOpen means that the handsets were added to an open incident.
+	WasOpen bool `json:"was_open,omitempty"`
+	// Warning says what ranges without a majority kept from the selection.
+	Warning string `json:"warning,omitempty"`
 }
 
 // IncidentInfo describes an incident and which of its members have been reached.
 type IncidentInfo struct {
-	Name        string    `json:"name"`
+	IncidentChange
 	OpenedAt    time.Time `json:"opened_at"`
 	OpenedBy    string    `json:"opened_by"`
 	MemberCount int       `json:"member_count"`
-	// ReachedCount counts the members that are connected and have acknowledged the incident.
+	// ReachedCount counts the members that are subscribed to the incident's audio.
 	ReachedCount int `json:"reached_count"`
 	// NotReached lists the other members, sorted. They are told when they connect.
 	NotReached []string `json:"not_reached"`
 }
 
-// OpenIncident creates the incident group with the selected handsets, in one log entry. If the
-// incident is already open, it adds them.
-//
-// If some ranges cannot be searched for tags, the incident still opens with the handsets that were
-// found, and the error says so.
-func (s *Service) OpenIncident(actor string, spec IncidentSpec, done func(error)) {
+// incidentLocation is what the ranges say about the names of an incident.
+type incidentLocation struct {
+	// open is the incident, or nil.
+	open *GroupInfo
+	// freeName is the first name that is known to be unused, or empty.
+	freeName string
+	// err is the reason why the requested name itself is not the answer, or nil.
+	err error
+}
+
+// OpenIncident creates the incident group with the selected handsets, in one log entry. If actor has
+// already opened it, it adds them. The name of another actor's incident is a conflict.
+func (s *Service) OpenIncident(actor string, spec IncidentSpec, done func(IncidentChange, error)) {
+	s.changeIncident(actor, spec, done, func(location incidentLocation) error {
+		switch open := location.open; {
+		case open != nil && (spec.MustBeNew || open.CreatedBy != actor):
+			return newError(CodeConflict, "incident %q is already open, by %s since %s; choose another name, or add to it",
+				open.Name, open.CreatedBy, open.CreatedAt.Format(time.RFC3339))
+		case open == nil && (location.freeName == "" || IsRefusal(location.err)):
+			return location.err
+		}
+		return nil
+	})
+}
+
+// ExtendIncident adds the selected handsets to an open incident.
+func (s *Service) ExtendIncident(actor string, spec IncidentSpec, done func(IncidentChange, error)) {
+	s.changeIncident(actor, spec, done, func(location incidentLocation) error { return location.requireOpen(spec.Name) })
+}
+
+func (l incidentLocation) requireOpen(name string) error {
+	if l.open != nil {
+		return nil
+	}
+	return cmp.Or[error](l.err, newError(CodeNotFound, "incident %q is not open", name))
+}
+
+func (s *Service) changeIncident(
+	actor string, spec IncidentSpec, done func(IncidentChange, error), checkLocation func(incidentLocation) error,
+) {
 	if err := spec.Validate(); err != nil {
-		done(err)
+		done(IncidentChange{}, err)
 		return
 	}
-	s.selectGroupMembers(spec.Groups, func(groupMembers []string, err error) {
-		if err != nil {
-			done(err)
+	var location incidentLocation
+	selection := newIncidentSelection(s, spec)
+	locate := func(finish func()) {
+		s.locateIncident(spec.Name, func(found incidentLocation) {
+			location = found
+			finish()
+		})
+	}
+	runConcurrently([]func(func()){locate, selection.selectMembers}, func() {
+		if err := cmp.Or(checkLocation(location), selection.getError()); err != nil {
+			done(IncidentChange{}, err)
 			return
 		}
-		s.selectTaggedHandsets(spec.Tags, func(tagged []string, searchErr error) {
-			names := sortUnique(slices.Concat(spec.Handsets, groupMembers, tagged))
-			if IsRefusal(searchErr) || len(names) == 0 {
-				done(cmp.Or[error](searchErr, newError(CodeInvalid, "incident %q selects no handset", spec.Name)))
-				return
-			}
-			if searchErr != nil {
-				searchErr = fmt.Errorf("incident %q is open with %d handsets, but the search for tags was incomplete; "+
-					"open it again to add the rest: %w", spec.Name, len(names), searchErr)
-			}
-			change := GroupChange{Name: spec.Name, IsIncident: true, Members: NewMembers(names...)}
-			s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) { done(cmp.Or(FindError(outcomes), searchErr)) })
+		change := GroupChange{Mode: ModeCreate, Name: location.freeName, IsIncident: true}
+		if location.open != nil {
+			change.Mode, change.Name = ModeUpdate, location.open.Name
+			selection.keepPermissions(location.open.Members)
+		}
+		change.Members = selection.listMembers()
+		s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) {
+			done(IncidentChange{Name: change.Name, WasOpen: location.open != nil, Warning: selection.getWarning()}, FindError(outcomes))
 		})
 	})
 }
 
-// CloseIncident deletes an incident group. It refuses to delete a standing group.
-func (s *Service) CloseIncident(actor, name string, done func(error)) {
-	change := GroupChange{Mode: ModeDelete, Name: name, IsIncident: true}
-	s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) { done(FindError(outcomes)) })
+// locateIncident reads the requested name and, unless that is taken, its substitutes.
+func (s *Service) locateIncident(name string, done func(incidentLocation)) {
+	s.fetchGroupsByName([]string{name}, func(groups map[string]GroupInfo, errs map[string]error) {
+		location := incidentLocation{err: errs[name]}
+		switch group, exists := groups[name]; {
+		case exists && group.IsIncident:
+			done(incidentLocation{open: &group})
+		case exists:
+			done(incidentLocation{err: newStandingGroupError(name)})
+		default:
+			if location.err == nil {
+				location.freeName = name
+			}
+			s.locateSubstitute(name, location, done)
+		}
+	})
 }
 
-// FetchIncident reads an incident and asks the servers which members they have reached.
-func (s *Service) FetchIncident(name string, done func(IncidentInfo, error)) {
-	s.FetchGroup(name, func(group GroupInfo, err error) {
-		if err == nil && !group.IsIncident {
-			err = newStandingGroupError(name)
+func (s *Service) locateSubstitute(name string, location incidentLocation, done func(incidentLocation)) {
+	var names []string
+	for number := 2; number <= incidentNameCount; number++ {
+		if substitute := fmt.Sprintf("%s~%d", name, number); ValidateName("incident", substitute) == nil {
+			names = append(names, substitute)
 		}
-		if err != nil {
+	}
+	s.fetchGroupsByName(names, func(groups map[string]GroupInfo, errs map[string]error) {
+		for _, substitute := range names {
+			if group, exists := groups[substitute]; group.IsIncident && location.open == nil {
+				location.open = &group
+			} else if !exists && errs[substitute] == nil {
+				location.freeName = cmp.Or(location.freeName, substitute)
+			}
+		}
+		done(location)
+	})
+}
+
+// CloseIncident deletes an incident group. It refuses to delete a standing group. Only the actor who
+// opened an incident under a substitute name can close it by the requested one.
+func (s *Service) CloseIncident(actor, name string, done func(error)) {
+	s.locateIncident(name, func(location incidentLocation) {
+		if err := location.requireOpen(name); err != nil {
+			done(err)
+		} else if open := location.open; open.Name != name && open.CreatedBy != actor {
+			done(newError(CodeNotFound, "incident %q is not open, but %q is", name, open.Name))
+		} else {
+			change := GroupChange{Mode: ModeDelete, Name: open.Name, IsIncident: true}
+			s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) { done(FindError(outcomes)) })
+		}
+	})
+}
+
+// FetchIncident reads an incident and asks the servers which members are listening to it.
+func (s *Service) FetchIncident(name string, done func(IncidentInfo, error)) {
+	s.locateIncident(name, func(location incidentLocation) {
+		if err := location.requireOpen(name); err != nil {
 			done(IncidentInfo{}, err)
 			return
 		}
-		s.FetchPresence(name, func(presence Presence) {
+		group := location.open
+		s.FetchListeners(group.Name, func(listeners Presence) {
 			names := convertAll(group.Members, func(member MemberSpec) string { return member.Name })
-			notReached := slices.DeleteFunc(names, presence.Contains)
+			notReached := slices.DeleteFunc(names, listeners.Contains)
 			done(IncidentInfo{
-				Name: name, OpenedAt: group.CreatedAt, OpenedBy: group.CreatedBy,
+				IncidentChange: IncidentChange{Name: group.Name}, OpenedAt: group.CreatedAt, OpenedBy: group.CreatedBy,
 				MemberCount: group.MemberCount, ReachedCount: group.MemberCount - len(notReached), NotReached: notReached,
 			}, nil)
 		})
-	})
-}
-
-func (s *Service) selectGroupMembers(groups []string, done func(names []string, err error)) {
-	var names []string
-	var firstErr error
-	visitConcurrently(groups, func(name string, finishGroup func()) {
-		s.FetchGroup(name, func(group GroupInfo, err error) {
-			firstErr = cmp.Or(firstErr, err)
-			for _, member := range group.Members {
-				names = append(names, member.Name)
-			}
-			finishGroup()
-		})
-	}, func() { done(names, firstErr) })
-}
-
-// selectTaggedHandsets refuses a tag that no handset has, since that is probably misspelled.
-func (s *Service) selectTaggedHandsets(tags []string, done func(names []string, err error)) {
-	if len(tags) == 0 {
-		done(nil, nil)
-		return
-	}
-	s.ListHandsets(tags, func(handsets []HandsetInfo, err error) {
-		var names []string
-		unusedTags := slices.Clone(tags)
-		for _, handset := range handsets {
-			unusedTags = slices.DeleteFunc(unusedTags, func(tag string) bool { return slices.Contains(handset.Tags, tag) })
-			if handset.State != StateRevoked {
-				names = append(names, handset.Name)
-			}
-		}
-		if err == nil && len(unusedTags) > 0 {
-			err = newError(CodeNotFound, "no handset has the tag %q", unusedTags[0])
-		}
-		done(names, err)
 	})
 }

@@ -25,14 +25,36 @@ func (p Presence) Contains(handset string) bool { return p[wire.HandsetID(handse
 // those that have acknowledged their membership of it. The handsets of a server that does not
 // respond within a second are missing from the result.
 func (s *Service) FetchPresence(group string, done func(Presence)) {
-	c := s.presence
+	s.presence.startQuery(&wire.PresenceRequest{Group: group}, done)
+}
+
+// FetchListeners is like FetchPresence for the handsets that are subscribed to the group's audio.
+func (s *Service) FetchListeners(group string, done func(Presence)) {
+	s.presence.startQuery(&wire.PresenceRequest{Group: group, SelectsListeners: true}, done)
+}
+
+// SetListenerSource sets the function that returns this server's listeners of a group.
+func (s *Service) SetListenerSource(listListeners func(group wire.ID) []wire.ID) {
+	s.presence.listListeners = listListeners
+}
+
+func (c *presenceCollector) listLocalHandsets(request *wire.PresenceRequest) []wire.ID {
+	if request.SelectsListeners {
+		return c.listListeners(wire.GroupID(request.Group))
+	}
+	return c.service.registrar.listPresentHandsets(request.Group)
+}
+
+func (c *presenceCollector) startQuery(request *wire.PresenceRequest, done func(Presence)) {
+	s := c.service
+	request.RequestId = s.env.Random.Uint64()
 	query := &presenceQuery{
-		request:  &wire.PresenceRequest{RequestId: s.env.Random.Uint64(), Group: group},
+		request:  request,
 		awaited:  map[wire.ID]struct{}{},
 		presence: Presence{},
 		done:     done,
 	}
-	for _, id := range s.registrar.listPresentHandsets(group) {
+	for _, id := range c.listLocalHandsets(request) {
 		query.presence[id] = true
 	}
 	for _, server := range s.listOtherServers() {
@@ -45,8 +67,9 @@ func (s *Service) FetchPresence(group string, done func(Presence)) {
 
 // presenceCollector gathers the registrations, which are soft state, from all servers.
 type presenceCollector struct {
-	service *Service
-	queries map[uint64]*presenceQuery
+	service       *Service
+	queries       map[uint64]*presenceQuery
+	listListeners func(group wire.ID) []wire.ID
 }
 
 type presenceQuery struct {
@@ -85,7 +108,7 @@ func (c *presenceCollector) finish(query *presenceQuery) {
 
 func (c *presenceCollector) handleRequest(session *transport.Session, request *wire.PresenceRequest) {
 	response := &wire.PresenceResponse{RequestId: request.RequestId}
-	for _, id := range c.service.registrar.listPresentHandsets(request.Group) {
+	for _, id := range c.listLocalHandsets(request) {
 		response.HandsetIds = append(response.HandsetIds, id[:]...)
 	}
 	session.SendProto(wire.KindPresenceResponse, response)

@@ -75,13 +75,7 @@ func (r *registrar) canServe(rangeID wire.RangeID) bool {
 	if local == nil || !local.replica.IsCurrent() || ring.Self().State != overlay.StateActive || ring.IsDiskStalled(ring.SelfID()) {
 		return false
 	}
-	voters, aliveCount := local.replica.Descriptor().ListVoters(), 0
-	for _, server := range voters {
-		if ring.IsAlive(server) {
-			aliveCount++
-		}
-	}
-	return 2*aliveCount > len(voters)
+	return r.service.isMajorityAlive(local.replica.Descriptor().ListVoters())
 }
 
 func (r *registrar) ensureBinding(session *transport.Session) *binding {

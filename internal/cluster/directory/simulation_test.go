@@ -72,7 +72,8 @@ func (s *simulation) sumStats() (sum directory.Stats) {
 }
 
 func (s *simulation) openIncident(spec directory.IncidentSpec) error {
-	return callDirectory(s, func(d *directory.Service, done func(error)) { d.OpenIncident("dana", spec, done) })
+	_, err := s.changeIncident((*directory.Service).OpenIncident, "dana", spec)
+	return err
 }
 
 func (s *simulation) changeHandsets(changes ...directory.HandsetChange) error {
@@ -133,13 +134,14 @@ func TestIncidentReachesHandsetOnReconnection(t *testing.T) {
 		outage := s.InjectHandsetFault(sim.ActionDisconnect, s.Handsets[0])
 		require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "storm", Handsets: s.handsetNames}))
 		s.requireIncidentCount(1, 5*time.Second)
+		s.joinIncident("storm", s.Handsets)
 		s.RunFor(5 * time.Second)
 		assert.Equal(t, s.handsetNames[:1], s.fetchIncident("storm").NotReached)
 
 		s.RunFor(2 * time.Minute)
 		outage.End()
 		s.requireIncidentCount(1, 10*time.Second)
-		require.NoError(t, callDirectory(s, func(d *directory.Service, done func(error)) { d.CloseIncident("dana", "storm", done) }))
+		require.NoError(t, s.closeStorm("dana"))
 		s.requireIncidentCount(0, 5*time.Second)
 	})
 }
@@ -173,10 +175,12 @@ func TestSeveralLargeIncidents(t *testing.T) {
 	for len(names) < 20_000 {
 		names = append(names, fmt.Sprint("offline-", len(names)))
 	}
+	s.putGroup("everyone", directory.NewMembers(names...)...)
 	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "storm", Handsets: names}))
 	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "flood", Groups: []string{"storm"}}))
 	s.requireIncidentCount(2, 10*time.Second)
 	assert.Equal(t, "storm", s.Handsets[0].Core.Profile().Incidents[0].Name, "the oldest incident is first")
+	s.joinIncident("flood", s.Handsets)
 
 	s.RunFor(10 * time.Second)
 	incident := s.fetchIncident("flood")
@@ -197,7 +201,9 @@ func TestIncidentOpensWhenTagSearchIsIncomplete(t *testing.T) {
 	outage := s.InjectServerFault(sim.ActionDisconnect, others...)
 
 	spec := directory.IncidentSpec{Name: "storm", Tags: []string{"line"}}
-	require.ErrorContains(t, s.openIncident(spec), "the search for tags was incomplete")
+	change, err := s.changeIncident((*directory.Service).OpenIncident, "dana", spec)
+	require.NoError(t, err)
+	require.Contains(t, change.Warning, "the search for tags was incomplete")
 	assert.NotZero(t, s.fetchIncident("storm").MemberCount)
 	outage.End()
 	s.RunFor(5 * time.Second)

@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -41,12 +42,13 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 	handset, err := client.Connect(client.Config{
 		Credentials: credentials, Servers: cluster.ListAddressStrings(), Site: servers[c.index%len(servers)].Site,
 		OnEvent: c.handleEvent, OnFrame: func(client.Frame) { c.playedCount++ },
+		AlarmStore: &client.MemoryAlarmStore{},
 	})
 	if err != nil {
 		return err
 	}
 	defer handset.Close()
-	if err := handset.Join(c.group); err != nil {
+	if err := errors.Join(handset.Join(c.group), c.raiseSampleAlarm(handset)); err != nil {
 		return err
 	}
 	go c.talkRepeatedly(ctx, handset, frames)
@@ -56,6 +58,8 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 func (c *crew) handleEvent(event client.Event) {
 	var text string
 	switch event.Type {
+	case client.EventAlarmChanged:
+		text = describeAlarm(event.Alarm)
 	case client.EventQueued:
 		text = fmt.Sprint("is queued at position ", event.Position)
 	case client.EventGranted:

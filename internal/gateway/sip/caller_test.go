@@ -140,8 +140,8 @@ func (c *caller) answerBye() {
 	c.signalling.sendDatagram(c.t, c.gateway, []byte(buildResponse(request.(*sip.Request), sip.StatusOK).String()))
 }
 
-func (c *caller) sendFloorMessage(messageType mcptt.MessageType) {
-	datagram, err := mcptt.Message{Type: messageType}.Marshal()
+func (c *caller) sendFloorMessage(messageType mcptt.MessageType, fields ...mcptt.Field) {
+	datagram, err := mcptt.Message{Type: messageType, Fields: fields}.Marshal()
 	require.NoError(c.t, err)
 	c.control.sendDatagram(c.t, c.answer.FloorAddress, datagram)
 }

@@ -82,6 +82,7 @@ func (g *Gateway) Address() netip.AddrPort {
 
 // Run serves calls until ctx ends. It then ends every call with a BYE and closes the socket.
 func (g *Gateway) Run(ctx context.Context) (err error) {
+	g.activeCalls.Go(g.repeatSavedAlarms)
 	stopped := make(chan error, 1)
 	go func() { stopped <- g.server.ServeUDP(g.socket) }()
 	select {
@@ -93,6 +94,7 @@ func (g *Gateway) Run(ctx context.Context) (err error) {
 	g.endCalls(errShutdown)
 	g.mutex.Unlock()
 	g.activeCalls.Wait()
+	g.closeHandsets()
 	return errors.Join(err, g.socket.Close(), g.server.UserAgent.Close())
 }
 

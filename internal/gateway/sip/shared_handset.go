@@ -30,7 +30,7 @@ type handsetConnection struct {
 }
 
 // sharedHandset lets all calls of one account use one handset, which is connected only while there
-// is a call. It is safe for concurrent use.
+// is a call or an open alarm. It is safe for concurrent use.
 type sharedHandset struct {
 	credentialsFile string
 	config          *Config
@@ -53,6 +53,7 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 		<-previous.detached
 		s.mutex.Lock()
 	}
+	s.closeIfWithoutCalls() // One that only repeats an alarm may have outdated credentials.
 	if s.connection == nil {
 		if err := s.connectHandset(); err != nil {
 			return nil, err
@@ -71,11 +72,7 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	connection := listener.connection
 	connection.handset.Leave(listener.group)
 	delete(connection.listeners, listener.group)
-	if len(connection.listeners) == 0 {
-		// Closing under the mutex keeps two instances of one identity from being connected at once.
-		connection.handset.Close()
-		s.connection = nil
-	}
+	s.closeIfUnused()
 }
 
 // connectHandset reads the credentials file again, so that a renewed certificate needs no restart.
@@ -100,6 +97,7 @@ func (s *sharedHandset) connectHandset() (err error) {
 		for _, listener := range s.listListeners(connection, event.Group) {
 			listener.onEvent(event)
 		}
+		s.handleAlarmEvent(event)
 	}
 	config.OnFrame = func(frame client.Frame) {
 		for _, listener := range s.listListeners(connection, frame.Group) {

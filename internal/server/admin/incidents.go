@@ -13,21 +13,30 @@ import (
 
 const (
 	incidentsPath = "/v1/incidents"
-	// maxIncidentWait bounds how long opening an incident waits for acknowledgements.
+	// maxIncidentWait bounds how long opening an incident waits for its members.
 	maxIncidentWait      = 30 * time.Second
 	incidentPollInterval = 200 * time.Millisecond
 )
 
 func (h *Handler) addIncidentRoutes() {
 	const incidentPath, role = incidentsPath + "/{name}", identity.RoleDispatcher
-	h.route("POST "+incidentsPath, role, withBody(h.openIncident))
+	h.route("POST "+incidentsPath, role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
+		return h.changeIncident(r, spec, h.config.Directory.OpenIncident)
+	}))
+	h.route("POST "+incidentPath+"/members", role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
+		spec.Name = r.PathValue("name")
+		return h.changeIncident(r, spec, h.config.Directory.ExtendIncident)
+	}))
 	h.route("GET "+incidentPath, role, func(r *request) (any, error) { return h.fetchIncident(r, r.PathValue("name")) })
 	h.route("DELETE "+incidentPath, role, func(r *request) (any, error) {
 		return noContent{}, awaitError(r, func(done func(error)) { h.config.Directory.CloseIncident(r.caller.Name, r.PathValue("name"), done) })
 	})
 }
 
-func (h *Handler) openIncident(r *request, spec directory.IncidentSpec) (any, error) {
+// changeIncident applies spec, and waits as the request says for the members to be reached.
+func (h *Handler) changeIncident(
+	r *request, spec directory.IncidentSpec, apply func(string, directory.IncidentSpec, func(directory.IncidentChange, error)),
+) (any, error) {
 	wait, err := parseParameter(r, "wait", time.ParseDuration)
 	if err != nil {
 		return nil, err
@@ -35,11 +44,13 @@ func (h *Handler) openIncident(r *request, spec directory.IncidentSpec) (any, er
 	if wait < 0 || wait > maxIncidentWait {
 		return nil, httpapi.NewError(http.StatusBadRequest, "wait is %s, expected 0s to %s", wait, maxIncidentWait)
 	}
-	if err := awaitError(r, func(done func(error)) { h.config.Directory.OpenIncident(r.caller.Name, spec, done) }); err != nil {
+	change, err := await(r, func(done func(directory.IncidentChange, error)) { apply(r.caller.Name, spec, done) })
+	if err != nil {
 		return nil, err
 	}
 	for deadline := time.Now().Add(wait); ; time.Sleep(incidentPollInterval) {
-		incident, err := h.fetchIncident(r, spec.Name)
+		incident, err := h.fetchIncident(r, change.Name)
+		incident.IncidentChange = change
 		if err != nil || len(incident.NotReached) == 0 || !time.Now().Before(deadline) {
 			return incident, err
 		}
@@ -50,9 +61,16 @@ func (h *Handler) fetchIncident(r *request, name string) (directory.IncidentInfo
 	return await(r, func(done func(directory.IncidentInfo, error)) { h.config.Directory.FetchIncident(name, done) })
 }
 
-// OpenIncident opens or extends an incident. It returns when all members are reached, or after wait.
+// OpenIncident opens an incident, or extends one that the caller opened. It returns when all members
+// are reached, or after wait.
 func (c *Client) OpenIncident(ctx context.Context, spec directory.IncidentSpec, wait time.Duration) (directory.IncidentInfo, error) {
 	path := incidentsPath + "?" + url.Values{"wait": {wait.String()}}.Encode()
+	return callForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
+}
+
+// ExtendIncident is like OpenIncident for any open incident.
+func (c *Client) ExtendIncident(ctx context.Context, spec directory.IncidentSpec, wait time.Duration) (directory.IncidentInfo, error) {
+	path := joinPath(incidentsPath, spec.Name) + "/members?" + url.Values{"wait": {wait.String()}}.Encode()
 	return callForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
 }
 

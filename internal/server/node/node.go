@@ -64,6 +64,7 @@ func New(env machine.Environment, config Config) (*Node, error) {
 		Endpoint: layers.Endpoint, Overlay: layers.Overlay, Host: layers.Host,
 		Directory: layers.Directory, Controller: layers.Controller, Forwarder: layers.Forwarder,
 	}, config.Recording)
+	layers.Directory.SetListenerSource(layers.Forwarder.ListListeners)
 	node := &Node{Machine: layers.Endpoint, Service: operations.New(env, layers)}
 	if err := node.OpenArchive(config.Audit); err != nil {
 		return nil, err

@@ -24,6 +24,11 @@ const (
 	defaultRangeCount = 16
 )
 
+// The handsets of tests keep their alarm files out of the user's configuration directory.
+func init() {
+	_ = os.Setenv("STATE_DIRECTORY", filepath.Join(os.TempDir(), fmt.Sprint("ringtalk-tests-", os.Getuid()))) // The name is valid.
+}
+
 // The output path is stable, so the go command skips the link step if nothing has changed.
 var buildOnce = sync.OnceValues(func() (string, error) {
 	cacheDirectory, err := os.UserCacheDir()

@@ -61,7 +61,7 @@ func TestStoredAlarmSurvivesRestartOfEveryServerAndLossOfItsSite(t *testing.T) {
 	}
 	crash.End()
 	f.requireOpenOnServers(5*time.Second, f.Servers, 1)
-	f.requireOpenCount(0, f.addConsole("console", 0), 1)
+	f.requireOpenCount(0, f.addConsole(0), 1)
 }
 
 func TestServerWithFullDiskPassesAlarmOnWithoutClaimingToStoreIt(t *testing.T) {
@@ -70,7 +70,7 @@ func TestServerWithFullDiskPassesAlarmOnWithoutClaimingToStoreIt(t *testing.T) {
 	f.members[0].RaiseAlarm("north")
 	f.RunFor(3 * time.Second)
 	f.requireOwnState(0, f.members[0], alarm.StateNotSent)
-	f.requireOpenCount(0, f.addConsole("console", 0), 1)
+	f.requireOpenCount(0, f.addConsole(0), 1)
 	f.requireOwnState(0, f.members[0], alarm.StateShown)
 	fault.End()
 	f.RunFor(2 * time.Second)
@@ -83,7 +83,7 @@ func TestAlarmReachesConsoleWithinOneSecondAfterCrashOfHubs(t *testing.T) {
 	for name, stride := range map[string]int{"every second hub": 2, "every hub": 1} {
 		t.Run(name, func(t *testing.T) {
 			f := startRingWithHubs(t)
-			console, hubs := f.addConsole("console", 0), f.listHubs()
+			console, hubs := f.addConsole(0), f.listHubs()
 			require.Len(t, hubs, 6)
 			origin := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool {
 				return server.Site() != console.Site() && !slices.Contains(hubs, server)
@@ -122,7 +122,7 @@ func TestEachSideOfPartitionHandlesAlarmsAndBothMerge(t *testing.T) {
 func TestOldDiskDoesNotReopenAcknowledgedAlarm(t *testing.T) {
 	f := startCluster(t, 3)
 	raiseAtServer(f.Servers[0])
-	console := f.addConsole("console", 0)
+	console := f.addConsole(0)
 	f.Servers[0].SaveDiskCopy()
 	f.acknowledgeAlarm(console, listAlarms(console)[0])
 	f.requireOpenOnServers(time.Second, f.Servers, 0)

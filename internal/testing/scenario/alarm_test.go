@@ -23,9 +23,9 @@ import (
 var emergencyPress = sim.PressConfig{Priority: handset.PriorityEmergency, Duration: 200 * time.Millisecond}
 
 // addConsole starts a console that is a member of no group, and whose user acknowledges nothing.
-func (f *fixture) addConsole(name string, site int) *sim.Dispatcher {
+func (f *fixture) addConsole(site int) *sim.Dispatcher {
 	f.t.Helper()
-	console := f.AddDispatcher(name, site, 0)
+	console := f.AddDispatcher("console", site, 0)
 	f.requireWithin(3*time.Second, func() bool { return console.Status == alarmclient.WatchCurrent })
 	f.RunFor(2 * time.Second)
 	return console
@@ -81,7 +81,7 @@ func TestSenderFollowsAlarmFromNotSentToAcknowledged(t *testing.T) {
 	sender.PressButton(f.group, emergencyPress)
 	f.requireOwnState(time.Second, sender, alarm.StateStored)
 
-	console := f.addConsole("console", 1)
+	console := f.addConsole(1)
 	f.requireOwnState(0, sender, alarm.StateShown)
 	displayed := listAlarms(console)[0]
 	require.Equal(t, []any{sender.Name(), "north", 48.1}, []any{displayed.Handset, displayed.Group, displayed.Location.Latitude})
@@ -100,7 +100,7 @@ func TestSenderFollowsAlarmFromNotSentToAcknowledged(t *testing.T) {
 
 func TestAlarmNeedsNoPermission(t *testing.T) {
 	f := startSmallGroup(t)
-	console := f.addConsole("console", 0)
+	console := f.addConsole(0)
 	f.changeGroup(directory.GroupChange{
 		Members:        []directory.MemberSpec{{Name: f.members[0].Name(), MaxPriority: 1}, {Name: f.members[1].Name(), ReceiveOnly: true}},
 		RemovedMembers: []string{f.members[2].Name()},
@@ -117,7 +117,7 @@ func TestAlarmNeedsNoPermission(t *testing.T) {
 
 func TestAlarmNeedsNoMajority(t *testing.T) {
 	f := startSmallGroup(t)
-	console := f.addConsole("console", 0)
+	console := f.addConsole(0)
 	f.InjectServerFault(workload.ActionKill, f.Servers[1:]...)
 	f.RunFor(10 * time.Second)
 	f.members[1].PressButton(f.group, emergencyPress)
@@ -128,7 +128,7 @@ func TestAlarmNeedsNoMajority(t *testing.T) {
 
 func TestOfflineAlarmSurvivesRestartOfHandset(t *testing.T) {
 	f := startSmallGroup(t)
-	console, sender := f.addConsole("console", 0), f.members[0]
+	console, sender := f.addConsole(0), f.members[0]
 	outage := f.InjectHandsetFault(sim.ActionDisconnect, sender)
 	sender.PressButton(f.group, emergencyPress)
 	f.RunFor(20 * time.Second)
@@ -141,7 +141,7 @@ func TestOfflineAlarmSurvivesRestartOfHandset(t *testing.T) {
 
 func TestAlarmOfHandsetThatLostItsCounterIsNotCoveredByEarlierAcknowledgement(t *testing.T) {
 	f := startSmallGroup(t)
-	console, sender := f.addConsole("console", 0), f.members[0]
+	console, sender := f.addConsole(0), f.members[0]
 	sender.RaiseAlarm("north")
 	f.requireOpenCount(time.Second, console, 1)
 	oldCopy := sender.SavedAlarms
@@ -160,7 +160,7 @@ func TestAlarmOfHandsetThatLostItsCounterIsNotCoveredByEarlierAcknowledgement(t 
 
 func TestAcknowledgementCoversOnlyWhatWasDisplayed(t *testing.T) {
 	f := startSmallGroup(t)
-	console := f.addConsole("console", 0)
+	console := f.addConsole(0)
 	f.members[0].RaiseAlarm("north")
 	f.requireOpenCount(time.Second, console, 1)
 	displayed := listAlarms(console)[0]
@@ -177,7 +177,7 @@ func TestAcknowledgementCoversOnlyWhatWasDisplayed(t *testing.T) {
 
 func TestGroupAcknowledgementCoversOnlyWhatCallerViewed(t *testing.T) {
 	f := startSmallGroup(t)
-	console, server := f.addConsole("console", 0), f.Servers[0]
+	console, server := f.addConsole(0), f.Servers[0]
 	f.members[0].RaiseAlarm("north")
 	f.RunFor(time.Second)
 	server.Call(func() { require.Equal(t, []string{"handset-0"}, server.Node.Alarms.ViewGroup("console", "north")) })
@@ -194,7 +194,7 @@ func TestGroupAcknowledgementCoversOnlyWhatCallerViewed(t *testing.T) {
 
 func TestCrewCannotWatchOrAcknowledgeAlarms(t *testing.T) {
 	f := startSmallGroup(t)
-	console, crew := f.addConsole("console", 0), f.members[1]
+	console, crew := f.addConsole(0), f.members[1]
 	f.members[0].RaiseAlarm("north")
 	var watcher *alarmclient.Console
 	crew.Call(func() { watcher, _ = crew.Core.WatchAlarms() })
@@ -220,7 +220,7 @@ func TestEmergencyRequestsAreQueuedBehindFullQueueAndAllListed(t *testing.T) {
 	const ordinaryCount, emergencyCount = 33, 50
 	f := startCluster(t, 3)
 	f.createGroup(false, f.AddHandsets(ordinaryCount+emergencyCount, handset.RelayConfig{}))
-	console := f.addConsole("console", 0)
+	console := f.addConsole(0)
 	for _, member := range f.members[:ordinaryCount] {
 		member.PressButton(f.group, sim.PressConfig{IsSilent: true})
 		f.RunFor(20 * time.Millisecond)
@@ -240,7 +240,7 @@ func TestEmergencyRequestsAreQueuedBehindFullQueueAndAllListed(t *testing.T) {
 
 func TestServerRaisesAlarmOfFloorRequestWithoutOne(t *testing.T) {
 	f := startSmallGroup(t)
-	console := f.addConsole("console", 0)
+	console := f.addConsole(0)
 	f.InjectServerFault(workload.ActionKill, f.ListReplicas(f.group)[:2]...)
 	f.RunFor(5 * time.Second)
 	sender := f.members[0]
@@ -252,7 +252,7 @@ func TestServerRaisesAlarmOfFloorRequestWithoutOne(t *testing.T) {
 
 func TestEmergenciesListedInFloorBecomeAlarms(t *testing.T) {
 	f := startSmallGroup(t)
-	console, groupID := f.addConsole("console", 0), wire.GroupID("north")
+	console, groupID := f.addConsole(0), wire.GroupID("north")
 	controller := f.FindController(f.group)
 	// Without a queue limit the request is listed and refused, and no replica raises an alarm for it.
 	command, err := proto.Marshal(&wire.FloorCommand{
@@ -275,7 +275,7 @@ func TestEmergenciesListedInFloorBecomeAlarms(t *testing.T) {
 func TestPressesBeyondLimitOfOpenAlarmsAreStillShown(t *testing.T) {
 	const pressCount = 3 * alarm.MaxOpenPerHandset
 	f := startSmallGroup(t)
-	console := f.addConsole("console", 0)
+	console := f.addConsole(0)
 	for index := range pressCount {
 		f.members[0].RaiseAlarm(fmt.Sprint("group-", index))
 		f.RunFor(10 * time.Millisecond)

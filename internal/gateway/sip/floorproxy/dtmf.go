@@ -7,14 +7,16 @@ import (
 	"ringtalk/internal/gateway/sip/media"
 )
 
-// HandleKey processes a DTMF key: * requests the floor, 9 requests it for an emergency, and #
-// releases it or cancels the request.
+// HandleKey processes a DTMF key: * requests the floor, 9 requests it for an emergency, # releases it
+// or cancels the request, and 0 withdraws the alarm of an emergency.
 func (p *Proxy) HandleKey(key byte) {
 	switch key {
 	case '*':
 		p.requestFloor(client.PriorityNormal)
 	case '9':
 		p.requestFloor(client.PriorityEmergency)
+	case '0':
+		p.withdrawAlarms()
 	case '#':
 		p.releaseFloor()
 	}

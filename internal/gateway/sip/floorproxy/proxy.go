@@ -28,6 +28,8 @@ const (
 type Handset interface {
 	Press(group string, priority client.Priority) (client.RequestID, error)
 	Release(group string)
+	RaiseAlarm(group string) (client.Alarm, error)
+	WithdrawAlarms() error
 	SendFrame(group string, payload []byte) error
 }
 
@@ -68,6 +70,7 @@ type Proxy struct {
 	now time.Duration
 	// burst is the EventBurstStarted of the burst being received, or the zero event.
 	burst client.Event
+	alarm alarmAnnouncer
 
 	state    pressState
 	request  client.RequestID
@@ -121,6 +124,7 @@ func (p *Proxy) HandleAudio(packet *rtp.Packet) {
 func (p *Proxy) Tick() {
 	p.now += media.FrameDuration
 	p.messages.tick()
+	p.announceAlarm()
 	if p.state != stateHolding && p.state != stateDraining {
 		return
 	}
@@ -141,6 +145,8 @@ func (p *Proxy) Tick() {
 // HandleEvent processes an event of the handset in the proxy's group.
 func (p *Proxy) HandleEvent(event client.Event) {
 	switch {
+	case event.Type == client.EventAlarmChanged:
+		p.handleAlarm(*event.Alarm)
 	case event.Type == client.EventBurstStarted:
 		p.burst = event
 		p.AnnounceFloor()
@@ -165,6 +171,7 @@ func (p *Proxy) HandleEvent(event client.Event) {
 // requestFloor answers a repeated request with the state of the open press. A request with a
 // higher priority replaces a press that is still waiting.
 func (p *Proxy) requestFloor(priority client.Priority) {
+	p.raiseAlarmUnlessPressed(priority)
 	switch {
 	case !p.session.CallerSends:
 		p.notifier.notifyRefused(client.ReasonReceiveOnly)

@@ -25,12 +25,13 @@ var (
 // fixture is a proxy with a record of everything that it does to its handset and its caller.
 type fixture struct {
 	*Proxy
-	presses      []client.Priority
-	releaseCount int
-	frameCount   int
-	sent         []mcptt.Message
-	tones        []media.Tone
-	sequence     uint16
+	presses                     []client.Priority
+	releaseCount                int
+	alarmCount, withdrawalCount int
+	frameCount                  int
+	sent                        []mcptt.Message
+	tones                       []media.Tone
+	sequence                    uint16
 }
 
 func newFixture(session media.Session) *fixture {

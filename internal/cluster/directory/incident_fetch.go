@@ -1,0 +1,116 @@
+package directory
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/replica"
+)
+
+// majorityCheckInterval is how often a read for an incident checks whether to give up.
+const majorityCheckInterval = time.Second
+
+// fetchUnlessMajorityIsDown is fetchAnswer, but does not wait for the whole timeout once most of the
+// range's voters are known to be down.
+func (s *Service) fetchUnlessMajorityIsDown(
+	rangeID wire.RangeID, query *wire.DirectoryQuery, done func(*wire.DirectoryAnswer, error),
+) {
+	var timer *clock.Timer
+	isDone := false
+	finish := func(answer *wire.DirectoryAnswer, err error) {
+		if !isDone {
+			isDone = true
+			timer.Stop()
+			done(answer, err)
+		}
+	}
+	timer = s.env.Scheduler.AfterFunc(majorityCheckInterval, func() {
+		if s.isMajorityAlive(s.overlay.LocateRange(rangeID).ListVoters()) {
+			timer.ResetAfter(majorityCheckInterval)
+		} else {
+			finish(&wire.DirectoryAnswer{}, fmt.Errorf("range %d: %w", rangeID, replica.ErrNoQuorum))
+		}
+	})
+	s.fetchAnswer(rangeID, query, finish)
+}
+
+func (s *Service) isMajorityAlive(voters []wire.ID) bool {
+	aliveCount := 0
+	for _, server := range voters {
+		if s.overlay.IsAlive(server) {
+			aliveCount++
+		}
+	}
+	return 2*aliveCount > len(voters)
+}
+
+// fetchByName sends one query to each range that has any of names. done receives the error of each name
+// that could not be read.
+func (s *Service) fetchByName(
+	names []string, computeID func(string) wire.ID, buildQuery func([]string) *wire.DirectoryQuery,
+	collect func(*wire.DirectoryAnswer), done func(errs map[string]error),
+) {
+	namesByRange, errs := map[wire.RangeID][]string{}, map[string]error{}
+	for _, name := range sortUnique(names) {
+		rangeID := s.findRange(computeID(name))
+		namesByRange[rangeID] = append(namesByRange[rangeID], name)
+	}
+	visitConcurrently(slices.Sorted(maps.Keys(namesByRange)), func(rangeID wire.RangeID, finishRange func()) {
+		s.fetchUnlessMajorityIsDown(rangeID, buildQuery(namesByRange[rangeID]), func(answer *wire.DirectoryAnswer, err error) {
+			collect(answer)
+			if err != nil {
+				for _, name := range namesByRange[rangeID] {
+					errs[name] = err
+				}
+			}
+			finishRange()
+		})
+	}, func() { done(errs) })
+}
+
+// fetchGroupsByName reads groups with their members. A name in neither result does not exist.
+func (s *Service) fetchGroupsByName(names []string, done func(groups map[string]GroupInfo, errs map[string]error)) {
+	groups := map[string]GroupInfo{}
+	s.fetchByName(names, wire.GroupID, func(names []string) *wire.DirectoryQuery {
+		return newGroupQuery(&wire.DirectoryQuery_Groups{Names: names, WithMembers: true})
+	}, func(answer *wire.DirectoryAnswer) {
+		for _, record := range answer.Groups {
+			groups[record.Name] = describeGroup(record)
+		}
+	}, func(errs map[string]error) { done(groups, errs) })
+}
+
+// fetchHandsetsByName is like fetchGroupsByName for the records of handsets.
+func (s *Service) fetchHandsetsByName(names []string, done func(records map[string]*wire.HandsetRecord, errs map[string]error)) {
+	records := map[string]*wire.HandsetRecord{}
+	s.fetchByName(names, wire.HandsetID, func(names []string) *wire.DirectoryQuery {
+		return newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: names})
+	}, func(answer *wire.DirectoryAnswer) {
+		for _, record := range answer.Handsets {
+			records[record.Name] = record
+		}
+	}, func(errs map[string]error) { done(records, errs) })
+}
+
+// searchHandsets visits the handsets that have one of the tags, or all if there are no tags.
+func (s *Service) searchHandsets(tags []string, visit func(*wire.HandsetRecord), done func(isComplete bool)) {
+	query, isComplete := newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}), true
+	visitConcurrently(s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
+		s.fetchUnlessMajorityIsDown(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
+			isComplete = isComplete && err == nil
+			for _, record := range answer.Handsets {
+				visit(record)
+			}
+			finishRange()
+		})
+	}, func() { done(isComplete) })
+}
+
+// runConcurrently starts the asynchronous steps, and calls done after the last has finished.
+func runConcurrently(steps []func(finish func()), done func()) {
+	visitConcurrently(steps, func(step func(func()), finish func()) { step(finish) }, done)
+}

@@ -1,0 +1,222 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+)
+
+// incidentSelection finds the members of an incident and their permissions. A member of selected groups
+// gets the most that any of those permits. A crew handset that is selected only by tag or name gets the
+// most that any of its standing groups permits, so that no selection lifts a restriction.
+type incidentSelection struct {
+	service *Service
+	spec    IncidentSpec
+	members map[string]MemberSpec
+	// individuals has the records of the handsets that are selected by tag or name.
+	individuals map[string]*wire.HandsetRecord
+	// refusal is the first definite error. warnings describe what could not be read.
+	refusal  error
+	warnings []string
+}
+
+func newIncidentSelection(service *Service, spec IncidentSpec) *incidentSelection {
+	return &incidentSelection{
+		service: service, spec: spec, members: map[string]MemberSpec{}, individuals: map[string]*wire.HandsetRecord{},
+	}
+}
+
+func (s *incidentSelection) selectMembers(done func()) {
+	runConcurrently([]func(func()){s.selectGroups, s.selectTags, s.selectNames}, func() { s.addIndividuals(done) })
+}
+
+func (s *incidentSelection) refuse(code ErrorCode, format string, arguments ...any) {
+	s.refusal = cmp.Or[error](s.refusal, newError(code, format, arguments...))
+}
+
+func (s *incidentSelection) addWarning(format string, arguments ...any) {
+	s.warnings = append(s.warnings, fmt.Sprintf(format, arguments...))
+}
+
+// grantPermissions adds a member, or raises its permissions to those given.
+func (s *incidentSelection) grantPermissions(granted MemberSpec) {
+	known, isKnown := s.members[granted.Name]
+	// The priority of a receive-only membership permits nothing.
+	isHigher := known.ReceiveOnly == granted.ReceiveOnly && granted.MaxPriority > known.MaxPriority
+	if !isKnown || isHigher || known.ReceiveOnly && !granted.ReceiveOnly {
+		s.members[granted.Name] = granted
+	}
+}
+
+// grantAssignment stands in for a group that cannot be read. A handset's record does not have its
+// maximum priority, so it gets the lowest.
+func (s *incidentSelection) grantAssignment(handset string, assignment *wire.Assignment) {
+	s.grantPermissions(MemberSpec{Name: handset, ReceiveOnly: assignment.ReceiveOnly, MaxPriority: 1})
+}
+
+func (s *incidentSelection) selectGroups(done func()) {
+	s.service.fetchGroupsByName(s.spec.Groups, func(groups map[string]GroupInfo, errs map[string]error) {
+		for _, name := range s.spec.Groups {
+			group, exists := groups[name]
+			if !exists && errs[name] == nil {
+				s.refuse(CodeNotFound, "group %q does not exist", name)
+			}
+			for _, member := range group.Members {
+				s.grantPermissions(member)
+			}
+		}
+		if len(errs) == 0 {
+			done()
+			return
+		}
+		s.addWarning("the members of %s were taken from their handsets' records, with normal priority only",
+			formatNames("group", slices.Sorted(maps.Keys(errs))))
+		s.service.searchHandsets(nil, func(record *wire.HandsetRecord) {
+			for _, assignment := range listMemberships(record) {
+				if errs[assignment.Group] != nil {
+					s.grantAssignment(record.Name, assignment)
+				}
+			}
+		}, func(bool) { done() })
+	})
+}
+
+// selectTags refuses a tag that no handset has, since that is probably misspelled.
+func (s *incidentSelection) selectTags(done func()) {
+	if len(s.spec.Tags) == 0 {
+		done()
+		return
+	}
+	unusedTags := slices.Clone(s.spec.Tags)
+	s.service.searchHandsets(s.spec.Tags, func(record *wire.HandsetRecord) {
+		unusedTags = slices.DeleteFunc(unusedTags, func(tag string) bool { return slices.Contains(record.Tags, tag) })
+		if !record.IsRevoked {
+			s.individuals[record.Name] = record
+		}
+	}, func(isComplete bool) {
+		if !isComplete {
+			s.addWarning("the search for tags was incomplete")
+		} else if len(unusedTags) > 0 {
+			s.refuse(CodeNotFound, "no handset has the tag %q", unusedTags[0])
+		}
+		done()
+	})
+}
+
+func (s *incidentSelection) selectNames(done func()) {
+	s.service.fetchHandsetsByName(s.spec.Handsets, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
+		var unknown []string
+		for _, name := range s.spec.Handsets {
+			switch record := records[name]; {
+			case record.GetIsRevoked():
+				s.refuse(CodeInvalid, "handset %q is revoked", name)
+			case record != nil:
+				s.individuals[name] = record
+			case errs[name] == nil:
+				unknown = append(unknown, name)
+			}
+		}
+		if len(errs) > 0 {
+			s.addWarning("%s could not be read", formatNames("handset", slices.Sorted(maps.Keys(errs))))
+		}
+		s.selectConnected(unknown, done)
+	})
+}
+
+// selectConnected accepts a name without a record if it is connected with a certificate that the CA
+// issued directly.
+func (s *incidentSelection) selectConnected(names []string, done func()) {
+	if len(names) == 0 {
+		done()
+		return
+	}
+	s.service.FetchPresence("", func(presence Presence) {
+		for _, name := range names {
+			s.individuals[name] = &wire.HandsetRecord{Name: name}
+		}
+		if missing := slices.DeleteFunc(names, presence.Contains); len(missing) > 0 {
+			s.refuse(CodeNotFound, "%s does not exist", formatNames("handset", missing))
+		}
+		done()
+	})
+}
+
+// addIndividuals adds the handsets that no selected group has.
+func (s *incidentSelection) addIndividuals(done func()) {
+	assignments, groupNames := map[string][]*wire.Assignment{}, []string{}
+	for name, record := range s.individuals {
+		standing := slices.DeleteFunc(listMemberships(record), func(a *wire.Assignment) bool { return a.IncidentOpenedAtMs != 0 })
+		// A dispatcher can change its own permissions anyway.
+		role, _ := identity.ParseRole(record.Role)
+		if _, isSelected := s.members[name]; isSelected {
+			continue
+		} else if len(standing) == 0 || role >= identity.RoleDispatcher {
+			s.grantPermissions(MemberSpec{Name: name, MaxPriority: DefaultMaxPriority})
+			continue
+		}
+		assignments[name] = standing
+		groupNames = append(groupNames, convertAll(standing, (*wire.Assignment).GetGroup)...)
+	}
+	s.service.fetchGroupsByName(groupNames, func(groups map[string]GroupInfo, errs map[string]error) {
+		for name, standing := range assignments {
+			for _, assignment := range standing {
+				members := groups[assignment.Group].Members
+				if index, isMember := slices.BinarySearchFunc(members, name, compareMemberName); isMember {
+					s.grantPermissions(members[index])
+				} else {
+					s.grantAssignment(name, assignment)
+				}
+			}
+		}
+		if len(errs) > 0 {
+			s.addWarning("%s could not be read, and gave normal priority only", formatNames("group", slices.Sorted(maps.Keys(errs))))
+		}
+		done()
+	})
+}
+
+func compareMemberName(member MemberSpec, name string) int { return strings.Compare(member.Name, name) }
+
+// keepPermissions keeps a selected handset from losing what it may already do in the incident.
+func (s *incidentSelection) keepPermissions(current []MemberSpec) {
+	for _, member := range current {
+		if _, isSelected := s.members[member.Name]; isSelected {
+			s.grantPermissions(member)
+		}
+	}
+}
+
+func (s *incidentSelection) listMembers() []MemberSpec {
+	return slices.SortedFunc(maps.Values(s.members), func(a, b MemberSpec) int { return compareMemberName(a, b.Name) })
+}
+
+func (s *incidentSelection) getError() error {
+	switch {
+	case s.refusal != nil || len(s.members) > 0:
+		return s.refusal
+	case len(s.warnings) > 0:
+		return fmt.Errorf("incident %q selects no handset: %s", s.spec.Name, s.getWarning())
+	default:
+		return newError(CodeInvalid, "incident %q selects no handset", s.spec.Name)
+	}
+}
+
+func (s *incidentSelection) getWarning() string {
+	if len(s.warnings) == 0 {
+		return ""
+	}
+	return "some ranges have no majority, so " + strings.Join(s.warnings, "; ") + ". Add the same selection again later"
+}
+
+// formatNames returns the first name, and the number of the others.
+func formatNames(kind string, names []string) string {
+	if len(names) == 1 {
+		return fmt.Sprintf("%s %q", kind, names[0])
+	}
+	return fmt.Sprintf("%s %q (and %d more)", kind, names[0], len(names)-1)
+}

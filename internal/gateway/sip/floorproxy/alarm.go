@@ -1,0 +1,83 @@
+package floorproxy
+
+import (
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/media"
+)
+
+const (
+	// alarmToneDelay lets the floor's tone finish, and spares the caller the states that pass at once.
+	alarmToneDelay = time.Second
+	// alarmToneInterval is how often the state of an alarm is repeated until a console shows it.
+	alarmToneInterval = 5 * time.Second
+)
+
+var (
+	alarmTones = map[client.AlarmState]media.Tone{
+		client.AlarmNotSent:      {400, 0, 400, 0, 400, 0, 400},
+		client.AlarmStored:       {700, 700, 700},
+		client.AlarmShown:        {700, 700, 0, 1000, 1000},
+		client.AlarmAcknowledged: {700, 700, 0, 1000, 1000, 0, 1400, 1400, 1400, 1400},
+	}
+	withdrawalTone = media.Tone{1400, 1400, 0, 700, 700}
+)
+
+// alarmAnnouncer plays the state of the account's latest alarm to the caller.
+type alarmAnnouncer struct {
+	latest client.Alarm
+	// tone is due at dueAt, or nil.
+	tone       media.Tone
+	dueAt      time.Duration
+	isRepeated bool
+}
+
+// raiseAlarmUnlessPressed raises the alarm of an emergency request that starts no press now. A phone's
+// key always raises one, while an MCPTT client retransmits the request of an open press.
+func (p *Proxy) raiseAlarmUnlessPressed(priority client.Priority) {
+	startsPress := p.state == stateIdle && p.session.CallerSends
+	isOpen := p.state != stateIdle && max(p.priority, p.nextPriority) == client.PriorityEmergency
+	isRetransmission := isOpen && p.session.FloorAddress.IsValid()
+	if priority == client.PriorityEmergency && !startsPress && !isRetransmission {
+		if _, err := p.Handset.RaiseAlarm(p.Group); err != nil {
+			p.PlayTone(alarmTones[client.AlarmNotSent])
+		}
+	}
+}
+
+func (p *Proxy) withdrawAlarms() {
+	if p.Handset.WithdrawAlarms() != nil {
+		p.PlayTone(alarmTones[client.AlarmNotSent])
+	}
+}
+
+func (p *Proxy) handleAlarm(changed client.Alarm) {
+	a, previous := &p.alarm, p.alarm.latest
+	if changed.Sequence < previous.Sequence {
+		return
+	}
+	a.latest = changed
+	switch {
+	case changed.IsWithdrawn && !changed.IsWithdrawalStored:
+		a.tone, a.isRepeated = alarmTones[client.AlarmNotSent], true
+	case changed.IsWithdrawalStored && !previous.IsWithdrawalStored:
+		a.tone, a.isRepeated = withdrawalTone, false
+	case changed.State != previous.State || changed.Sequence != previous.Sequence:
+		a.tone, a.isRepeated = alarmTones[changed.State], changed.State == client.AlarmNotSent || changed.State == client.AlarmStored
+	default:
+		return
+	}
+	a.dueAt = p.now + alarmToneDelay
+}
+
+func (p *Proxy) announceAlarm() {
+	a := &p.alarm
+	if a.tone == nil || p.now < a.dueAt {
+		return
+	}
+	p.PlayTone(a.tone)
+	if a.dueAt = p.now + alarmToneInterval; !a.isRepeated {
+		a.tone = nil
+	}
+}

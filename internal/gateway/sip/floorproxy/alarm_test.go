@@ -1,0 +1,60 @@
+package floorproxy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/gateway/sip/media"
+)
+
+func (f *fixture) RaiseAlarm(string) (client.Alarm, error) {
+	f.alarmCount++
+	return client.Alarm{}, nil
+}
+
+func (f *fixture) WithdrawAlarms() error {
+	f.withdrawalCount++
+	return nil
+}
+
+func TestEmergencyRaisesAlarmWhenItStartsNoPress(t *testing.T) {
+	holder := newFixture(consoleSession)
+	holder.acquireFloor()
+	holder.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
+	require.Equal(t, 1, holder.alarmCount)
+
+	onHold := newFixture(media.Session{Codec: media.Opus})
+	onHold.HandleKey('9')
+	require.Equal(t, 1, onHold.alarmCount)
+	onHold.HandleKey('0')
+	require.Equal(t, 1, onHold.withdrawalCount)
+}
+
+func TestRetransmittedEmergencyRequestIsOnePress(t *testing.T) {
+	f := newFixture(consoleSession)
+	for range 3 {
+		f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
+	}
+	require.Equal(t, []client.Priority{client.PriorityEmergency}, f.presses)
+	require.Zero(t, f.alarmCount)
+}
+
+func TestCallerHearsStateOfAlarm(t *testing.T) {
+	f := newFixture(media.Session{Codec: media.Opus})
+	for _, step := range []struct {
+		state     client.AlarmState
+		toneCount int
+	}{{client.AlarmNotSent, 2}, {client.AlarmStored, 2}, {client.AlarmShown, 1}, {client.AlarmAcknowledged, 1}} {
+		f.tones = nil
+		f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &client.Alarm{Sequence: 1, State: step.state}})
+		for range 10 * time.Second / media.FrameDuration {
+			f.Tick()
+		}
+		require.Len(t, f.tones, step.toneCount, step.state)
+		require.Equal(t, alarmTones[step.state], f.tones[0])
+	}
+}

@@ -1,0 +1,18 @@
+package forwarder
+
+import (
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/fanout"
+)
+
+// ListListeners returns the handsets that this server has admitted to the group, standbys included.
+func (s *Service) ListListeners(group wire.ID) (handsets []wire.ID) {
+	if listed := s.streams[group]; listed != nil {
+		for _, child := range listed.subscribers {
+			if !child.isServer && child.mode != fanout.ModeNone {
+				handsets = append(handsets, child.id)
+			}
+		}
+	}
+	return handsets
+}
