@@ -22,6 +22,8 @@ type Event struct {
 	Priority Priority
 	// Lease is how long from now the hold may last without a further EventLeaseRenewed.
 	Lease time.Duration
+	// RetryAfter is, with ReasonOverloaded, how long further presses of this priority are refused too.
+	RetryAfter time.Duration
 	// MaxBurst is the group's maximum duration of a hold, in EventGranted.
 	MaxBurst time.Duration
 	// FrameCount is the number of frames that the hold captured.
@@ -86,6 +88,7 @@ func convertEvent(event handset.Event) Event {
 		Talker:     event.Talker,
 		Priority:   Priority(event.Priority),
 		Lease:      event.Lease,
+		RetryAfter: event.RetryAfter,
 		MaxBurst:   event.MaxBurst,
 		FrameCount: event.FrameCount,
 		Alarm:      convertAlarm(event.Alarm),

@@ -31,6 +31,7 @@ type call struct {
 
 	// presses has the open press, if any, and those whose release is not yet confirmed.
 	presses []*press
+	retry   retryLimit
 	// sender transmits the latest burst of this handset.
 	sender *burstSender
 

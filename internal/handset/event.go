@@ -80,6 +80,8 @@ type Event struct {
 	Priority Priority
 	// Lease is how long from now the hold may last without a further EventLeaseRenewed.
 	Lease time.Duration
+	// RetryAfter is, with ReasonOverloaded, how long further presses of this priority are refused too.
+	RetryAfter time.Duration
 	// MaxBurst is the group's maximum duration of a hold, in EventGranted.
 	MaxBurst   time.Duration
 	FrameCount int

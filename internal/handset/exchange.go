@@ -23,11 +23,14 @@ const (
 	parentProbeDelay = 150 * time.Millisecond
 	// commitAllowance is added to a round trip for forwarding and replication.
 	commitAllowance = 50 * time.Millisecond
-	// An overdue press is sent every retryInterval. For other requests, the interval grows by
+	// An overdue emergency is sent every retryInterval. The interval of another press also grows to
+	// a backoffDivisor-th of the time for which it is overdue, and that of any other request by
 	// retryIntervalStep each time.
 	retryInterval     = 80 * time.Millisecond
 	retryIntervalStep = 20 * time.Millisecond
-	maxRetryInterval  = time.Second
+	backoffDivisor    = 8
+	// maxRetryInterval keeps an open request from expiring. A release backs off further.
+	maxRetryInterval = time.Second
 )
 
 // exchange is the retransmission state of a press's FloorRequest.
@@ -68,7 +71,9 @@ func (p *press) transmitIfDue() {
 		if sender := p.call.sender; request.Release && !p.isResumed && sender != nil && sender.batch.Token == p.token {
 			request.SilenceMs = uint32(min(now.Sub(sender.lastCapture), floor.LeaseDuration).Milliseconds())
 		}
-		p.call.receiver.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, transport.SendOptions{IsDeferrable: isRenewal})
+		request.IsRedundant = p.getParentIndex() > 0 && !request.Overdue
+		options := transport.SendOptions{IsDeferrable: isRenewal, IsProtected: request.Acknowledged || p.isEmergency()}
+		p.call.receiver.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, options)
 		state.nextSend = p.computeRetransmissionTime(now)
 		if overdueDuration := now.Sub(state.overdueAt); overdueDuration >= parentProbeDelay {
 			p.call.receiver.ProbeParents(overdueDuration)
@@ -98,10 +103,15 @@ func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 		return state.overdueAt
 	}
 	interval := min(retryInterval+retryIntervalStep*time.Duration(state.unansweredCount-1), maxRetryInterval)
-	switch p.phase {
-	case phaseRequesting:
+	backoff := now.Sub(state.overdueAt) / backoffDivisor
+	switch {
+	case p.phase == phaseRequesting && p.isEmergency():
 		interval = retryInterval
-	case phaseQueued:
+	case p.phase == phaseRequesting:
+		interval = max(retryInterval, backoff)
+	case p.phase == phaseReleasing:
+		interval = max(interval, backoff)
+	case p.phase == phaseQueued:
 		interval = max(interval, pollInterval/4)
 	}
 	return now.Add(p.call.handset.env.AddJitter(interval))

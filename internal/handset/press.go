@@ -101,6 +101,9 @@ func (p *press) emitEvent(event Event) {
 func (p *press) update() {
 	now := p.call.getTime()
 	switch {
+	case p.mustWaitForRetry():
+		p.endOverloaded()
+		return
 	case p.phase == phaseRequesting && now.Sub(p.phaseStart) >= noQuorumTimeout:
 		p.end(ReasonNoQuorum)
 	case p.phase == phaseRequesting:
@@ -163,6 +166,10 @@ func (p *press) handleRouteChange() {
 }
 
 func (p *press) handleStatus(status *wire.FloorStatus) {
+	if status.Reason == wire.Reason_REASON_OVERLOADED {
+		p.handleOverloaded(status)
+		return
+	}
 	if status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN && p.exchange.unansweredCount == 0 {
 		p.scheduleExchange(p.call.getTime())
 	}

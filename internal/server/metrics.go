@@ -22,7 +22,7 @@ type sample struct {
 	labels     prometheus.Labels
 }
 
-func newSample[Number int | int64 | uint64](name string, value Number, help string) sample {
+func newSample[Number int | int64 | uint64 | float64](name string, value Number, help string) sample {
 	return sample{name: "ringtalk_" + name, help: help, value: float64(value)}
 }
 
@@ -49,9 +49,12 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	var samples []sample
 	// After the loop has stopped, the node's metrics are absent.
 	_ = c.server.port.Call(func() {
-		for _, read := range []func(*node.Node) []sample{sampleTransport, sampleOverlay, sampleReplicas, sampleCalls, sampleRecordings, sampleAlarms} {
+		for _, read := range []func(*node.Node) []sample{
+			sampleTransport, sampleOverlay, sampleReplicas, sampleCalls, sampleRecordings, sampleAlarms, sampleAdmission,
+		} {
 			samples = append(samples, read(c.server.node)...)
 		}
+		samples = append(samples, sampleLoop(c.server.loop)...)
 	})
 	if certificate := c.server.keys.tlsCertificate.Load(); certificate != nil {
 		samples = append(samples, newSample("tls_certificate_expiry_timestamp_seconds", certificate.Leaf.NotAfter.Unix(), "Expiry of the HTTPS certificate."))

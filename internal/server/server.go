@@ -82,7 +82,7 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 	if err != nil {
 		return err
 	}
-	loopConfig := eventloop.Config{CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true}
+	loopConfig := eventloop.Config{CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true, UsesWorkers: true}
 	if s.loop, err = eventloop.New(loopConfig); err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 
 func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (err error) {
 	address := s.config.GetListenAddress(overlayConfig.Address)
-	if s.port, err = s.loop.Listen(eventloop.PortConfig{Address: address, DeferDatagrams: true, Logger: s.logger}); err != nil {
+	if s.port, err = s.loop.Listen(eventloop.PortConfig{Address: address, SplitsQueues: true, Logger: s.logger}); err != nil {
 		return fmt.Errorf("listen on UDP %s: %w", address, err)
 	}
 	if s.node, err = node.New(s.port.Environment(), node.Config{

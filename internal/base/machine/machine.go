@@ -18,14 +18,6 @@ import (
 // MaxDatagramSize is the largest UDP payload that a node sends or accepts, in bytes.
 const MaxDatagramSize = 1200
 
-const (
-	// DeferrableFlag in the first byte of a datagram lets the receiver's driver delay the datagram
-	// in order to handle several in one wake-up.
-	DeferrableFlag = 0x80
-	// MaxDeferral is the longest such delay. journal/cost-reduction.md has the trade-off.
-	MaxDeferral = 12 * time.Millisecond
-)
-
 // Machine is a server or a handset without I/O. All calls come from one goroutine.
 //
 // The driver calls Advance after each batch of HandleDatagram calls, before and after any other
@@ -57,8 +49,19 @@ type Environment struct {
 	// WallClock dates certificates and log records. No lease, expiry or timeout depends on it.
 	WallClock func() time.Time
 	Logger    *slog.Logger
+	// SampleLoad returns the host's load since the previous call. Only admission control calls it.
+	SampleLoad func() Load
 	// CryptographyStub is nil except in the largest simulations. No driver of real sockets sets it.
 	CryptographyStub CryptographyStub
+}
+
+// Load is what a driver knows of the processors on which its machine runs.
+type Load struct {
+	// Utilization is the share of the time, from 0 to 1, for which the scarcest of them was busy.
+	Utilization float64
+	// NominalDatagramRate is the number of datagrams per second, sent plus received, that a slow
+	// host of this size can handle. It stands in for the capacity that a low Utilization cannot show.
+	NominalDatagramRate float64
 }
 
 // CryptographyStub replaces key agreement and encryption, and disables the check of certificate

@@ -390,7 +390,9 @@ type FloorRequest struct {
 	// returns to the queue.
 	DeclinedToken uint64 `protobuf:"varint,10,opt,name=declined_token,json=declinedToken,proto3" json:"declined_token,omitempty"`
 	// In a release: the time since the last frame was captured, which shortens the wait for its expiry.
-	SilenceMs     uint32 `protobuf:"varint,11,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	SilenceMs uint32 `protobuf:"varint,11,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	// A copy that is not overdue, sent to another server than the first copy was.
+	IsRedundant   bool `protobuf:"varint,30,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *FloorRequest) GetSilenceMs() uint32 {
 	return 0
 }
 
+func (x *FloorRequest) GetIsRedundant() bool {
+	if x != nil {
+		return x.IsRedundant
+	}
+	return false
+}
+
 // FloorStatus is the controller's answer to a FloorRequest. With FLOOR_PHASE_UNKNOWN, a former
 // controller asks the handset to repeat its request to the new one.
 type FloorStatus struct {
@@ -514,8 +523,10 @@ type FloorStatus struct {
 	Reason   Reason                 `protobuf:"varint,6,opt,name=reason,proto3,enum=ringtalk.Reason" json:"reason,omitempty"`
 	Token    uint64                 `protobuf:"varint,7,opt,name=token,proto3" json:"token,omitempty"`
 	// The nonce from which the lease of a grant is counted.
-	Nonce         int64  `protobuf:"varint,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	MaxBurstMs    uint32 `protobuf:"varint,9,opt,name=max_burst_ms,json=maxBurstMs,proto3" json:"max_burst_ms,omitempty"`
+	Nonce      int64  `protobuf:"varint,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	MaxBurstMs uint32 `protobuf:"varint,9,opt,name=max_burst_ms,json=maxBurstMs,proto3" json:"max_burst_ms,omitempty"`
+	// With REASON_OVERLOADED: how long the handset must send no further press of this or a lower priority.
+	RetryAfterMs  uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +620,13 @@ func (x *FloorStatus) GetNonce() int64 {
 func (x *FloorStatus) GetMaxBurstMs() uint32 {
 	if x != nil {
 		return x.MaxBurstMs
+	}
+	return 0
+}
+
+func (x *FloorStatus) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
 	}
 	return 0
 }
@@ -1035,7 +1053,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd1\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf4\x02\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1049,7 +1067,8 @@ const file_floor_proto_rawDesc = "" +
 	"\x0edeclined_token\x18\n" +
 	" \x01(\x04R\rdeclinedToken\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\v \x01(\rR\tsilenceMs\"\xbb\x02\n" +
+	"silence_ms\x18\v \x01(\rR\tsilenceMs\x12!\n" +
+	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\"\xe1\x02\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +
@@ -1060,7 +1079,8 @@ const file_floor_proto_rawDesc = "" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12\x14\n" +
 	"\x05nonce\x18\b \x01(\x03R\x05nonce\x12 \n" +
 	"\fmax_burst_ms\x18\t \x01(\rR\n" +
-	"maxBurstMs\"\xee\x03\n" +
+	"maxBurstMs\x12$\n" +
+	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"\xee\x03\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +

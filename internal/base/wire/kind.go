@@ -18,6 +18,15 @@ const (
 	firstOperationKind Kind = 192
 )
 
+// The kinds of emergency alarms, a part of the floor's block.
+const (
+	firstProtectedKind Kind = 144
+	lastProtectedKind  Kind = 159
+)
+
+// IsProtected reports whether every message of this kind travels in a server's protected queue.
+func (k Kind) IsProtected() bool { return k >= firstProtectedKind && k <= lastProtectedKind }
+
 // Module identifies one of the state machines that share a range's log. The values are stored.
 type Module uint8
 

@@ -8,4 +8,5 @@ const (
 	KindPathResponse
 	KindFragment
 	KindFragmentAck
+	KindAcceptsProtected
 )

@@ -187,6 +187,9 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 	if reason != wire.Reason_REASON_UNSPECIFIED {
 		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: state.Queue[0], Reason: reason}
 	}
+	if !a.tryStartQueuedBurst(state.Queue[0]) {
+		return nil
+	}
 	return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_GRANT, Token: state.Token}
 }
 

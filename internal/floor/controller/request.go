@@ -173,6 +173,7 @@ func (a *arbiter) sendStatusUnlessGranted(request transmission) {
 
 func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed permission) {
 	state := a.getState()
+	requestedPriority := request.Entry.Priority
 	request.Entry.Priority = min(max(request.Entry.Priority, 1), allowed.maxPriority)
 	// Counting the proposals in progress keeps a flood of presses out of the log.
 	isFull, emergencyCount := len(state.GetQueue())+a.pendingQueueCount >= allowed.queueLimit, 0
@@ -192,6 +193,9 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	}
 	if !state.GetHeld() && a.getTime() >= a.getEarliestHold().Add(-grantLeadTime) {
 		command.Operation = wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT
+	}
+	if !a.tryAdmitPress(request, requestedPriority, command.Operation == wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT) {
+		return
 	}
 	sender.isProposing = true
 	a.pendingQueueCount++

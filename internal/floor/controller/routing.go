@@ -3,7 +3,6 @@ package controller
 import (
 	"time"
 
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
@@ -14,8 +13,6 @@ const (
 	maxHopCount = 2
 	// proxyRetention exceeds the interval at which a handset repeats an open request.
 	proxyRetention = 5 * time.Second
-	// maxProxiedCount bounds the requests remembered per proxyRetention.
-	maxProxiedCount = 65536
 )
 
 // requester identifies one run of a handset's program.
@@ -31,26 +28,6 @@ func getRequester(entry *wire.FloorEntry) requester {
 type proxyKey struct {
 	requester
 	group wire.ID
-}
-
-// proxyTable remembers the session of each forwarded request for at least proxyRetention.
-type proxyTable struct {
-	current, previous map[proxyKey]*transport.Session
-	rotatedAt         clock.Time
-}
-
-func (t *proxyTable) storeSession(now clock.Time, key proxyKey, session *transport.Session) {
-	if t.current == nil || now.Sub(t.rotatedAt) > proxyRetention || len(t.current) >= maxProxiedCount {
-		t.current, t.previous, t.rotatedAt = map[proxyKey]*transport.Session{}, t.current, now
-	}
-	t.current[key] = session
-}
-
-func (t *proxyTable) findSession(key proxyKey) *transport.Session {
-	if session := t.current[key]; session != nil {
-		return session
-	}
-	return t.previous[key]
 }
 
 // transmission is one received FloorRequest, with the path for its answer.
@@ -94,7 +71,7 @@ func (s *Service) forwardRequest(group wire.ID, request transmission) {
 	if local != nil && (request.Overdue || local.Leader().IsZero()) {
 		local.SuspectLeader()
 	}
-	if request.HopCount >= maxHopCount {
+	if request.HopCount >= maxHopCount || s.isSheddable(request, descriptor.Leader) {
 		return
 	}
 	targets := []wire.ID{descriptor.Leader}
@@ -105,7 +82,7 @@ func (s *Service) forwardRequest(group wire.ID, request transmission) {
 	}
 	if request.HopCount == 0 {
 		request.Proxy = s.ring.SelfID().Bytes()
-		s.proxied.storeSession(s.env.Scheduler.Now(), proxyKey{getRequester(request.Entry), group}, request.session)
+		s.proxied.store(s.env.Scheduler.Now(), proxyRetention, proxyKey{getRequester(request.Entry), group}, request.session)
 	}
 	request.HopCount++
 	s.stats.RequestsForwarded++
@@ -125,7 +102,7 @@ func (s *Service) sendStatus(request transmission, status *wire.FloorStatus) {
 }
 
 func (s *Service) handleProxiedStatus(_ *transport.Session, status *wire.FloorStatus) {
-	if session := s.proxied.findSession(proxyKey{getRequester(status.Entry), wire.ParseID(status.Group)}); session != nil {
+	if session, _ := s.proxied.find(proxyKey{getRequester(status.Entry), wire.ParseID(status.Group)}); session != nil {
 		session.SendProto(wire.KindFloorStatus, status)
 	}
 }

@@ -21,6 +21,8 @@ type Stats struct {
 	Grants        uint64
 	Renewals      uint64
 	LeaseExpiries uint64
+	// OverloadRefusals counts the presses that this server refused for load.
+	OverloadRefusals uint64
 }
 
 // Service is the floor control of one server. It is not safe for concurrent use.
@@ -32,10 +34,12 @@ type Service struct {
 	directory *directory.Service
 	alarms    *distributor.Service
 	ranges    map[wire.RangeID]*rangeFloors
-	proxied   proxyTable
-	stats     Stats
 
 	floorObserver FloorObserver
+	// proxied has the session of each forwarded request.
+	proxied recentMap[proxyKey, *transport.Session]
+	overloadState
+	stats Stats
 }
 
 // New registers the floor state machine with host, which must not have started.

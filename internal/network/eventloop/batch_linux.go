@@ -85,18 +85,24 @@ func (b *batch) receiveFrom(s *socket) {
 }
 
 // sendTo empties the batch. A datagram that the kernel refuses is lost, and does not affect the others.
-func (b *batch) sendTo(s *socket) {
+func (b *batch) sendTo(s *socket) (failedCount int) {
 	for index := 0; index < b.count; {
-		index += max(transfer(unix.SYS_SENDMMSG, s.descriptor, b.headers[index:b.count]), 1)
+		sentCount := transfer(unix.SYS_SENDMMSG, s.descriptor, b.headers[index:b.count])
+		if sentCount == 0 {
+			failedCount++
+		}
+		index += max(sentCount, 1)
 	}
 	b.count = 0
+	return failedCount
 }
 
-// appendDatagram adds a datagram that will be sent through s. The batch must not be full.
-func (b *batch) appendDatagram(s *socket, source netip.Addr, destination netip.AddrPort, datagram []byte) {
+// appendDatagram seals and adds a datagram that will be sent through s. The batch must not be full.
+func (b *batch) appendDatagram(s *socket, source netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
 	slot, header := &b.slots[b.count], &b.headers[b.count]
 	b.count++
-	slot.vector.SetLen(copy(slot.content[:], datagram))
+	size := copy(slot.content[:], datagram)
+	slot.vector.SetLen(min(len(encryption.Seal(slot.content[:size])), len(slot.content)))
 	header.Namelen = slot.encodeAddress(destination, s.address.Addr().Is4())
 	if s.isShared() {
 		slot.control.info.Spec_dst = source.As4()

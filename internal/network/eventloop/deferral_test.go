@@ -36,7 +36,7 @@ func TestDeferralIsActiveOnlyWhileDatagramsAreFrequent(t *testing.T) {
 func TestDeferringPortReceivesAllDatagramsAndOwnsItsAddress(t *testing.T) {
 	for _, address := range []netip.AddrPort{loopbackConfig.Address, {}} {
 		f := startLoop(t)
-		receiver, sender := f.addRecorder(PortConfig{Address: address, DeferDatagrams: true}), f.addRecorder(loopbackConfig)
+		receiver, sender := f.addRecorder(PortConfig{Address: address, SplitsQueues: true}), f.addRecorder(loopbackConfig)
 		destination := netip.AddrPortFrom(loopbackConfig.Address.Addr(), receiver.port.Address().Port())
 		for _, text := range []string{"\x84a", "\x84b", "\x84c", "\x04d", "", "\x85e"} {
 			f.sendText(sender, destination, text)
@@ -45,7 +45,7 @@ func TestDeferringPortReceivesAllDatagramsAndOwnsItsAddress(t *testing.T) {
 
 		other := startLoop(t)
 		listenAgain := func() (err error) {
-			other.runCall(func() { _, err = other.Listen(PortConfig{Address: receiver.port.Address(), DeferDatagrams: true}) })
+			other.runCall(func() { _, err = other.Listen(PortConfig{Address: receiver.port.Address(), SplitsQueues: true}) })
 			return err
 		}
 		require.Error(t, listenAgain())

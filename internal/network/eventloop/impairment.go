@@ -31,7 +31,9 @@ func (p *Port) OpenAlias(config PortConfig) (*Port, error) {
 // SetImpairment replaces PortConfig.Impairment.
 func (p *Port) SetImpairment(impairment Impairment) { p.config.Impairment = impairment }
 
-// forwardFunc is Port.transmit or Port.deliver.
+func isImmediate(delivery netem.Delivery) bool { return delivery.Count == 1 && delivery.Delays[0] <= 0 }
+
+// forwardFunc is Port.transmitSealed or Port.deliver.
 type forwardFunc func(port *Port, remote netip.AddrPort, datagram []byte)
 
 // delayQueue holds datagrams on the loop's scheduler, and reuses their memory.
@@ -49,7 +51,7 @@ type delayedDatagram struct {
 }
 
 func (q *delayQueue) schedule(delivery netem.Delivery, forward forwardFunc, port *Port, remote netip.AddrPort, datagram []byte) {
-	if delivery.Count == 1 && delivery.Delays[0] <= 0 {
+	if isImmediate(delivery) {
 		forward(port, remote, datagram)
 		return
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	// its wake-ups cheaper (journal/wake-up-cost.md). Set it only in a program whose main job is this
 	// loop: in a library it would take that processor from the application.
 	IsDedicated bool
+	// UsesWorkers lets a busy loop encrypt and send on the other cores. It has an effect only on Linux.
+	UsesWorkers bool
 }
 
 // DefaultCoalesceInterval suits servers; journal/wake-up-cost.md has the trade-off.
@@ -42,11 +44,15 @@ const DefaultCoalesceInterval = 4 * time.Millisecond
 
 // Loop runs any number of machines on one goroutine.
 type Loop struct {
+	config    Config
 	poller    *poller
 	scheduler *clock.Scheduler
 	pacer     pacer
 	deferral  deferral
 	delayed   delayQueue
+	meter     meter
+	// hasBacklog means that a queue had more datagrams than the latest iteration could read.
+	hasBacklog bool
 	// pendingPorts are the ports whose machines need Advance in this iteration.
 	pendingPorts []*Port
 	sharedSocket *socket
@@ -69,7 +75,9 @@ func New(config Config) (*Loop, error) {
 		return nil, err
 	}
 	return &Loop{
+		config:    config,
 		poller:    poller,
+		meter:     meter{busySince: Now()},
 		scheduler: clock.NewScheduler(Now()),
 		pacer:     pacer{interval: config.CoalesceInterval},
 		posted:    make(chan func(), maxPostedCalls),
@@ -100,20 +108,37 @@ func (l *Loop) Run(ctx context.Context) error {
 	}
 }
 
+// dispatchResult describes the input of one iteration.
+type dispatchResult struct {
+	// datagramCount leaves out those of deferrableCount.
+	datagramCount, deferrableCount int
+	hasBacklog                     bool
+}
+
 // receiveDatagrams waits for the next event, and passes the datagrams that have arrived to their ports.
 func (l *Loop) receiveDatagrams() error {
 	now, deadline := Now(), l.pacer.limitDeadline(l.scheduler.NextDeadline())
-	if delay := l.pacer.computeDelay(now); delay > 0 {
+	l.meter.recordBusyUntil(now)
+	if l.hasBacklog {
+		deadline = now
+	} else if delay := l.pacer.computeDelay(now); delay > 0 {
 		l.poller.sleep(delay)
 		now = Now()
 		deadline = now
 	}
-	datagramCount, deferrableCount, err := l.poller.poll(now, l.deferral.adjustDeadline(now, deadline), l.deferral.isActive())
-	l.deferral.recordPoll(Now(), deferrableCount)
-	if l.pacer.recordWakeUp(now, datagramCount) {
-		l.poller.setLoaded(l.pacer.isLoaded())
+	isDeferring := l.deferral.isActive()
+	if err := l.poller.waitForEvent(now, l.deferral.adjustDeadline(now, deadline), isDeferring); err != nil {
+		return err
 	}
-	return err
+	l.meter.busySince = Now()
+	result := l.poller.dispatchDatagrams(isDeferring)
+	l.hasBacklog = result.hasBacklog
+	l.deferral.recordPoll(l.meter.busySince, result.deferrableCount)
+	if l.pacer.recordWakeUp(now, result.datagramCount) {
+		l.poller.setLoaded(l.pacer.isLoaded())
+		l.scaleWorkers()
+	}
+	return nil
 }
 
 func (l *Loop) runPostedCalls() {

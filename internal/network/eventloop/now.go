@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -10,10 +11,12 @@ import (
 
 // Now reads a monotonic clock that, unlike the one of package time, continues while the computer is
 // suspended. All processes of one computer read the same clock. It is safe for concurrent use.
-func Now() clock.Time {
+func Now() clock.Time { return clock.Time(readClock(suspendAwareClockID)) }
+
+func readClock(clockID int32) time.Duration {
 	var reading unix.Timespec
-	if err := readClock(&reading); err != nil {
-		panic(fmt.Errorf("eventloop: read clock: %w", err))
+	if err := callClockGettime(clockID, &reading); err != nil {
+		panic(fmt.Errorf("eventloop: read clock %d: %w", clockID, err))
 	}
-	return clock.Time(reading.Nano())
+	return time.Duration(reading.Nano())
 }

@@ -2,7 +2,9 @@ package eventloop
 
 import "golang.org/x/sys/unix"
 
-// readClock reads mach_continuous_time.
-func readClock(reading *unix.Timespec) error {
-	return unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, reading)
+// suspendAwareClockID reads mach_continuous_time.
+const suspendAwareClockID = unix.CLOCK_MONOTONIC_RAW
+
+func callClockGettime(clockID int32, reading *unix.Timespec) error {
+	return unix.ClockGettime(clockID, reading)
 }

@@ -12,15 +12,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
 )
 
 // SupportsSharedSocket reports whether PortConfig.ShareSocket has an effect in this build.
 const SupportsSharedSocket = true
 
 const (
-	// maxBatchesPerPoll bounds the input from one socket between two runs of the timers.
-	maxBatchesPerPoll = 16
-	maxEventsPerPoll  = 1024
+	supportsWorkers  = true
+	maxEventsPerPoll = 1024
+	// unsplitReadLimit is machine.Queue.GetReadLimit for a socket with a single queue.
+	unsplitReadLimit = 1024
 )
 
 type socketHandle struct{ descriptor int }
@@ -29,15 +31,13 @@ type socketHandle struct{ descriptor int }
 // and only the others through epoll, which adds a callback to every datagram sent or received.
 type poller struct {
 	*waiter
-	primary *socket
-	// deferred receives the deferrable datagrams for the address of primary. It may be nil.
-	deferred *socket
-	sockets  map[int32]*socket
-	events   []unix.EpollEvent
-
-	input, output *batch
-	// outputSocket is the socket of all datagrams in output.
-	outputSocket *socket
+	*output
+	// primary is the first socket, with its further queues if it has any.
+	primary        queueSockets
+	ordinaryBuffer ordinaryBuffer
+	sockets        map[int32]*socket
+	events         []unix.EpollEvent
+	input          *batch
 }
 
 func newPoller(config Config) (*poller, error) {
@@ -50,7 +50,7 @@ func newPoller(config Config) (*poller, error) {
 		sockets: map[int32]*socket{},
 		events:  make([]unix.EpollEvent, maxEventsPerPoll),
 		input:   newBatch(),
-		output:  newBatch(),
+		output:  newOutput(),
 	}, nil
 }
 
@@ -59,7 +59,7 @@ func (p *poller) openSocket(s *socket) (err error) {
 		return err
 	}
 	p.sockets[int32(s.descriptor)] = s
-	if p.primary == nil {
+	if p.primary[machine.QueueOrdinary] == nil {
 		err = p.setPrimary(s)
 	} else {
 		err = setEpollMembership(int(p.watched[secondaryIndex].Fd), s.descriptor, true)
@@ -70,18 +70,28 @@ func (p *poller) openSocket(s *socket) (err error) {
 	return err
 }
 
-// setPrimary replaces the primary socket and its deferred socket; s may be nil.
+// setPrimary replaces the primary socket and its queues; s may be nil.
 func (p *poller) setPrimary(s *socket) error {
-	err := errors.Join(p.setWatched(primaryIndex, s), p.setWatched(deferredIndex, nil))
-	if p.deferred != nil {
-		p.deferred.closeDescriptor()
-	}
-	p.primary, p.deferred = s, nil
-	if s != nil && !s.isShared() && s.port.config.DeferDatagrams {
-		var openErr error
-		if p.deferred, openErr = s.openDeferredSocket(); openErr != nil {
-			s.port.config.Logger.Warn("cannot defer datagrams; CPU usage will be higher", "error", openErr)
+	previous := p.primary
+	p.primary = queueSockets{machine.QueueOrdinary: s}
+	if s != nil && !s.isShared() && s.port.config.SplitsQueues {
+		if err := p.primary.split(); err != nil {
+			s.port.config.Logger.Warn("cannot split the receive queue; CPU usage will be higher, "+
+				"and an overload can delay the traffic between servers", "error", err)
 		}
+	}
+	err := p.watchQueues(false)
+	previous.merge()
+	return err
+}
+
+// watchQueues makes a datagram in a queue of the primary socket end a wait, unless it is deferred.
+func (p *poller) watchQueues(isDeferring bool) (err error) {
+	for queue, s := range p.primary {
+		if isDeferring && machine.Queue(queue).IsDeferrable() {
+			s = nil
+		}
+		err = errors.Join(err, p.setWatched(firstQueueIndex+queue, s))
 	}
 	return err
 }
@@ -116,8 +126,9 @@ func (s *socket) openDescriptor(config net.ListenConfig) error {
 
 func (p *poller) closeSocket(s *socket) {
 	p.flush()
+	p.setWorkerCount(0) // No worker may use the descriptor afterwards. The loop starts them again.
 	// Closing the descriptor removes it from epoll even if these calls fail.
-	if s == p.primary {
+	if s == p.primary[machine.QueueOrdinary] {
 		_ = p.setPrimary(nil)
 	} else {
 		_ = setEpollMembership(int(p.watched[secondaryIndex].Fd), s.descriptor, false)
@@ -131,48 +142,34 @@ func (s *socket) closeDescriptor() {
 	s.descriptor = -1
 }
 
-func (p *poller) send(s *socket, source netip.Addr, destination netip.AddrPort, datagram []byte) {
-	if s != p.outputSocket || p.output.count == batchSize {
-		p.flush()
-		p.outputSocket = s
-	}
-	p.output.appendDatagram(s, source, destination, datagram)
+// waitForEvent returns after a datagram, a wake call or deadline. If isDeferring, a datagram in a
+// deferrable queue does not end the wait.
+func (p *poller) waitForEvent(now, deadline clock.Time, isDeferring bool) error {
+	return errors.Join(p.watchQueues(isDeferring), p.wait(now, deadline))
 }
 
-func (p *poller) flush() { p.output.sendTo(p.outputSocket) }
-
-// poll waits for a datagram, a wake call or deadline, and dispatches the datagrams that have arrived.
-// If isDeferring, a datagram on the deferred socket does not end the wait. Such datagrams count only
-// in deferrableCount.
-func (p *poller) poll(now, deadline clock.Time, isDeferring bool) (datagramCount, deferrableCount int, err error) {
-	watched := p.deferred
-	if isDeferring {
-		watched = nil
-	}
-	if err := errors.Join(p.setWatched(deferredIndex, watched), p.wait(now, deadline)); err != nil {
-		return 0, 0, err
-	}
-	// The deferred datagrams come first because they are usually the older ones.
-	if p.deferred != nil && (isDeferring || p.isReadable(deferredIndex)) {
-		deferrableCount = p.drainSocket(p.deferred)
-	}
-	if p.isReadable(primaryIndex) {
-		datagramCount += p.drainSocket(p.primary)
+// dispatchDatagrams passes the datagrams that have arrived to their ports.
+func (p *poller) dispatchDatagrams(isDeferring bool) (result dispatchResult) {
+	if p.primary[machine.QueueProtected] != nil {
+		result = p.dispatchQueues(isDeferring)
+	} else if p.isReadable(firstQueueIndex) {
+		result.datagramCount = p.drainSocket(p.primary[machine.QueueOrdinary], unsplitReadLimit)
+		result.hasBacklog = result.datagramCount >= unsplitReadLimit
 	}
 	if p.isReadable(secondaryIndex) {
 		eventCount, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.watched[secondaryIndex].Fd),
 			uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
 		for _, event := range p.events[:max(int(eventCount), 0)] {
 			if s := p.sockets[event.Fd]; s != nil {
-				datagramCount += p.drainSocket(s)
+				result.datagramCount += p.drainSocket(s, unsplitReadLimit)
 			}
 		}
 	}
-	return datagramCount, deferrableCount, nil
+	return result
 }
 
-func (p *poller) drainSocket(s *socket) (datagramCount int) {
-	for range maxBatchesPerPoll {
+func (p *poller) drainSocket(s *socket, readLimit int) (datagramCount int) {
+	for datagramCount < readLimit {
 		p.input.receiveFrom(s)
 		now := Now()
 		for index := range p.input.count {
@@ -190,6 +187,16 @@ func (p *poller) drainSocket(s *socket) (datagramCount int) {
 		}
 	}
 	return datagramCount
+}
+
+func (p *poller) readStats() Stats {
+	stats := Stats{FailedSendCount: p.failedCount.Load()}
+	for queue, s := range p.primary {
+		if s != nil {
+			stats.Queues[queue] = s.readQueueStats()
+		}
+	}
+	return stats
 }
 
 func (p *poller) close() {

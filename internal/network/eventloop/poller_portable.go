@@ -17,6 +17,8 @@ import (
 // SupportsSharedSocket reports whether PortConfig.ShareSocket has an effect in this build.
 const SupportsSharedSocket = false
 
+const supportsWorkers = false
+
 // maxReceivedDatagrams bounds the datagrams between the reader goroutines and the loop.
 const maxReceivedDatagrams = 1024
 
@@ -30,6 +32,9 @@ type poller struct {
 	woken    chan struct{}
 	closed   chan struct{}
 	readers  sync.WaitGroup
+	// first is the datagram that ended the wait, if its port is not nil.
+	first           receivedDatagram
+	failedSendCount uint64
 }
 
 type receivedDatagram struct {
@@ -81,9 +86,18 @@ func (p *poller) closeSocket(s *socket) {
 	s.connection.Close()
 }
 
-func (p *poller) send(s *socket, _ netip.Addr, destination netip.AddrPort, datagram []byte) {
-	_, _ = s.connection.WriteToUDPAddrPort(datagram, destination) // An error is packet loss.
+func (p *poller) send(s *socket, _ netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
+	if _, err := s.connection.WriteToUDPAddrPort(encryption.Seal(datagram), destination); err != nil {
+		p.failedSendCount++
+	}
 }
+
+func (p *poller) readStats() Stats { return Stats{FailedSendCount: p.failedSendCount} }
+
+// setWorkerCount has nothing to do, because this poller has no workers.
+func (p *poller) setWorkerCount(int) {}
+
+func (p *poller) getWorkerTime() time.Duration { return 0 }
 
 // flush has nothing to do, because send does not batch.
 func (p *poller) flush() {}
@@ -93,20 +107,27 @@ func (p *poller) setLoaded(bool) {}
 
 func (p *poller) sleep(duration time.Duration) { time.Sleep(duration) }
 
-// poll defers nothing, because this poller cannot separate the deferrable datagrams.
-func (p *poller) poll(now, deadline clock.Time, _ bool) (datagramCount, deferrableCount int, err error) {
+// waitForEvent defers nothing, because this poller has a single queue.
+func (p *poller) waitForEvent(now, deadline clock.Time, _ bool) error {
 	select {
-	case datagram := <-p.received:
-		datagram.dispatch()
-		datagramCount++
+	case p.first = <-p.received:
 	case <-p.woken:
 	case <-time.After(deadline.Sub(now)):
 	}
+	return nil
+}
+
+func (p *poller) dispatchDatagrams(bool) (result dispatchResult) {
+	if p.first.port != nil {
+		p.first.dispatch()
+		p.first = receivedDatagram{}
+		result.datagramCount++
+	}
 	for range len(p.received) {
 		(<-p.received).dispatch()
-		datagramCount++
+		result.datagramCount++
 	}
-	return datagramCount, 0, nil
+	return result
 }
 
 func (p *poller) wake() {

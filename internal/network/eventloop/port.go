@@ -16,6 +16,8 @@ import (
 // maxPausedDatagrams bounds the datagrams kept for a paused machine, as a socket buffer would.
 const maxPausedDatagrams = 256
 
+var noEncryption machine.Encryption
+
 // PortConfig configures a Port.
 type PortConfig struct {
 	// Address is the local address. Port 0 selects a free port; the zero value also means all interfaces.
@@ -24,10 +26,11 @@ type PortConfig struct {
 	// loopback address that is unique in this loop, and its port number is ignored. Where
 	// SupportsSharedSocket is false, the port gets its own socket on 127.0.0.1 instead.
 	ShareSocket bool
-	// DeferDatagrams lets the loop delay datagrams with machine.DeferrableFlag while they are
-	// frequent. It has an effect only on Linux, and only for the first socket of a loop.
-	DeferDatagrams bool
-	Impairment     Impairment
+	// SplitsQueues gives the port a kernel buffer per machine.Queue, and lets the loop delay the
+	// deferrable datagrams while they are frequent. It has an effect only on Linux, and only for the
+	// first socket of a loop.
+	SplitsQueues bool
+	Impairment   Impairment
 	// Logger is passed to the machine. Nil means slog.Default.
 	Logger *slog.Logger
 }
@@ -70,12 +73,13 @@ func (l *Loop) Listen(config PortConfig) (*Port, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
 	p.env = machine.Environment{
-		Scheduler: clock.NewScheduler(Now()),
-		Sender:    p,
-		Random:    rand.New(rand.NewChaCha8(seed)),
-		Entropy:   cryptorand.Reader,
-		WallClock: time.Now,
-		Logger:    config.Logger,
+		Scheduler:  clock.NewScheduler(Now()),
+		Sender:     p,
+		Random:     rand.New(rand.NewChaCha8(seed)),
+		Entropy:    cryptorand.Reader,
+		WallClock:  time.Now,
+		SampleLoad: l.sampleLoad,
+		Logger:     config.Logger,
 	}
 	p.timer = l.scheduler.NewTimer(p.markPending)
 	return p, nil
@@ -134,18 +138,32 @@ func (p *Port) Close() {
 
 // SendDatagram implements machine.Sender.
 func (p *Port) SendDatagram(destination netip.AddrPort, datagram []byte) {
-	if impair := p.config.Impairment.Outbound; impair != nil {
-		delivery, alias := impair(destination, len(datagram))
-		p.loop.delayed.schedule(delivery, (*Port).transmit, cmp.Or(alias, p), destination, datagram)
+	p.SendPlaintext(destination, datagram, &noEncryption)
+}
+
+// SendPlaintext implements machine.EncryptingSender.
+func (p *Port) SendPlaintext(destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
+	impair := p.config.Impairment.Outbound
+	if impair == nil {
+		p.transmit(destination, datagram, encryption)
+		return
+	}
+	delivery, alias := impair(destination, encryption.ComputeSealedSize(datagram))
+	if sender := cmp.Or(alias, p); isImmediate(delivery) {
+		sender.transmit(destination, datagram, encryption)
 	} else {
-		p.transmit(destination, datagram)
+		p.loop.delayed.schedule(delivery, (*Port).transmitSealed, sender, destination, encryption.Seal(datagram))
 	}
 }
 
-func (p *Port) transmit(destination netip.AddrPort, datagram []byte) {
+func (p *Port) transmit(destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
 	if p.socket != nil {
-		p.loop.poller.send(p.socket, p.address.Addr(), destination, datagram)
+		p.loop.poller.send(p.socket, p.address.Addr(), destination, datagram, encryption)
 	}
+}
+
+func (p *Port) transmitSealed(destination netip.AddrPort, datagram []byte) {
+	p.transmit(destination, datagram, &noEncryption)
 }
 
 // receive accepts a datagram that arrived no later than now.

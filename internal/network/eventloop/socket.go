@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+
+	"ringtalk/internal/base/machine"
 )
 
-// socketBufferSize is the requested size of each socket's kernel buffers. The kernel may grant less.
-const socketBufferSize = 4 << 20
+// socketBufferSize is the requested size of each socket's kernel buffers. Linux doubles it, and may grant less.
+const socketBufferSize = machine.ReceiveBufferBytes / 2
 
 // socket is a UDP socket with either one port or, if it is shared, one port per local IP address.
 type socket struct {

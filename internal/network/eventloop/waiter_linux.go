@@ -15,16 +15,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
 )
 
 // Indexes into waiter.watched.
 const (
 	wakeIndex = iota
 	timerIndex
-	primaryIndex
-	deferredIndex
 	secondaryIndex
-	watchedCount
+	firstQueueIndex
+	watchedCount = firstQueueIndex + machine.QueueCount
 )
 
 // maxUnparkedTime is how long the loop may run without parking before it wakes the runtime's monitor.
@@ -41,8 +41,8 @@ var reservedProcessors atomic.Int32
 //     raw system call, which the runtime can interrupt with a signal. One processor stays unreserved.
 //   - Any other loop parks its goroutine in the runtime's network poller.
 type waiter struct {
-	// watched holds an eventfd, a timerfd, the primary and the deferred socket or -1, and an epoll
-	// instance with the other sockets.
+	// watched holds an eventfd, a timerfd, an epoll instance with all sockets but the primary one,
+	// and each queue of that one or -1.
 	watched       [watchedCount]unix.PollFd
 	timerDeadline clock.Time
 	isDedicated   bool
@@ -73,11 +73,11 @@ func newWaiter(isDedicated bool) (*waiter, error) {
 		isDedicated: isDedicated, parkingDescriptor: parkingDescriptor,
 		parkingFile: os.NewFile(uintptr(parkingDescriptor), "epoll"),
 	}
-	for index, descriptor := range [...]int{
-		wakeIndex: wakeDescriptor, timerIndex: timerDescriptor, primaryIndex: -1, deferredIndex: -1, secondaryIndex: secondaryDescriptor,
-	} {
-		w.watched[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
+	for index := range w.watched {
+		w.watched[index] = unix.PollFd{Fd: -1, Events: unix.POLLIN}
 	}
+	w.watched[wakeIndex].Fd, w.watched[timerIndex].Fd = int32(wakeDescriptor), int32(timerDescriptor)
+	w.watched[secondaryIndex].Fd = int32(secondaryDescriptor)
 	w.checkReadiness = func(uintptr) bool {
 		w.checkCount++
 		return pollDescriptors(w.watched[:], &unix.Timespec{})

@@ -206,5 +206,5 @@ func (a *acceptor) rejectPeer(address netip.AddrPort, keys *sessionKeys, reason 
 		e.env.Logger.Warn("rejected a handshake", "address", address, "error", reason)
 	}
 	buffer := appendRecord(newDatagramBuffer(), wire.KindSessionReject, encodeRejection(reason))
-	e.sendDatagram(address, keys.seal(&e.nonceBuffer, packetData, buffer))
+	e.sendEncrypted(address, keys, packetData, buffer)
 }

@@ -31,8 +31,11 @@ type Config struct {
 
 // Endpoint holds all sessions of one node. It implements machine.Machine.
 type Endpoint struct {
-	env    machine.Environment
-	config Config
+	env      machine.Environment
+	config   Config
+	isServer bool
+	// encryptingSender is env.Sender, or nil if that cannot encrypt.
+	encryptingSender machine.EncryptingSender
 	// instanceID tells peers whether this endpoint, and so its clock, is the one they knew.
 	instanceID [instanceIDSize]byte
 	stats      Stats
@@ -59,7 +62,8 @@ type Endpoint struct {
 	unflushed   []*Session
 	freeBuffers [][]byte
 	// These buffers keep arguments of interface methods from escaping to the heap.
-	nonceBuffer [nonceSize]byte
+	nonceBuffer [machine.NonceSize]byte
+	encryption  machine.Encryption
 	tagBuffer   [32]byte
 	protoBuffer []byte
 }
@@ -75,11 +79,13 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 	e := &Endpoint{
 		env:             env,
 		config:          config,
+		isServer:        config.Credentials.IsServer(),
 		sessions:        map[*Session]uint64{},
 		keysByIndex:     map[uint32]*sessionKeys{},
 		dialersByIndex:  map[uint32]*dialer{},
 		dialersByRemote: map[uint32][]*dialer{},
 	}
+	e.encryptingSender, _ = env.Sender.(machine.EncryptingSender)
 	e.readEntropy(e.instanceID[:])
 	e.Handle(wire.KindSessionClose, FromAnyone, (*Session).handleClose)
 	e.Handle(wire.KindSessionReject, FromAnyone, (*Session).handleReject)
@@ -87,6 +93,7 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 	e.Handle(wire.KindPathResponse, FromAnyone, (*Session).handlePathResponse)
 	e.Handle(wire.KindFragment, FromAnyone, (*Session).handleFragment)
 	e.Handle(wire.KindFragmentAck, FromAnyone, (*Session).handleFragmentAck)
+	e.Handle(wire.KindAcceptsProtected, FromServers, (*Session).handleProtectionOffer)
 	return e
 }
 
@@ -193,8 +200,7 @@ func (e *Endpoint) readEntropy(secret []byte) {
 }
 
 func (e *Endpoint) sendDatagram(destination netip.AddrPort, datagram []byte) {
-	e.stats.DatagramsSent++
-	e.stats.BytesSent += uint64(len(datagram))
+	e.stats.countSent(len(datagram))
 	e.env.Sender.SendDatagram(destination, datagram)
 }
 

@@ -6,8 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"net/netip"
 
 	"github.com/flynn/noise"
+
+	"ringtalk/internal/base/machine"
 )
 
 const (
@@ -19,13 +22,15 @@ const (
 
 // sessionKeys is the result of one handshake.
 type sessionKeys struct {
-	sendCipher    cipher.AEAD
-	sendCounter   uint32
-	remoteIndex   uint32
-	localIndex    uint32
-	session       *Session
-	receiveCipher cipher.AEAD
-	replay        replayWindow
+	sendCipher  cipher.AEAD
+	sendCounter uint32
+	remoteIndex uint32
+	// acceptsProtected means that the peer understands all of machine.QueueFlags.
+	acceptsProtected bool
+	localIndex       uint32
+	session          *Session
+	receiveCipher    cipher.AEAD
+	replay           replayWindow
 }
 
 func (e *Endpoint) newSessionKeys(localIndex, remoteIndex uint32, send, receive *noise.CipherState) *sessionKeys {
@@ -52,20 +57,30 @@ func mustSucceed[T any](value T, err error) T {
 	return value
 }
 
-// seal fills in the first dataHeaderSize bytes of buffer and encrypts the rest in place.
-// The buffer must have capacity for the authentication tag.
-func (k *sessionKeys) seal(nonce *[nonceSize]byte, packetType packetType, buffer []byte) []byte {
-	header := binary.BigEndian.AppendUint32(appendPrefix(buffer[:0], packetType, k.remoteIndex), k.sendCounter)
-	k.sendCounter++
-	copy(nonce[nonceSize-counterSize:], header[prefixSize:])
-	plaintext := buffer[dataHeaderSize:]
-	return buffer[:dataHeaderSize+len(k.sendCipher.Seal(plaintext[:0], nonce[:], plaintext, header))]
+// sendEncrypted fills in the first dataHeaderSize bytes of buffer, and sends it under keys. The
+// buffer must have capacity for the authentication tag.
+func (e *Endpoint) sendEncrypted(destination netip.AddrPort, keys *sessionKeys, packetType packetType, buffer []byte) {
+	header := binary.BigEndian.AppendUint32(appendPrefix(buffer[:0], packetType, keys.remoteIndex), keys.sendCounter)
+	keys.sendCounter++
+	e.encryption.Cipher, e.encryption.HeaderSize = keys.sendCipher, dataHeaderSize
+	setNonce(&e.encryption.Nonce, header)
+	if e.encryptingSender == nil {
+		e.sendDatagram(destination, e.encryption.Seal(buffer))
+		return
+	}
+	e.stats.countSent(len(buffer) + authTagSize)
+	e.encryptingSender.SendPlaintext(destination, buffer, &e.encryption)
+}
+
+// setNonce copies the counter of a data packet's header to the end of nonce.
+func setNonce(nonce *[machine.NonceSize]byte, header []byte) {
+	copy(nonce[machine.NonceSize-counterSize:], header[prefixSize:])
 }
 
 // open decrypts datagram in place.
-func (k *sessionKeys) open(nonce *[nonceSize]byte, datagram []byte) (counter uint32, plaintext []byte, err error) {
+func (k *sessionKeys) open(nonce *[machine.NonceSize]byte, datagram []byte) (counter uint32, plaintext []byte, err error) {
 	header, ciphertext := datagram[:dataHeaderSize], datagram[dataHeaderSize:]
-	copy(nonce[nonceSize-counterSize:], header[prefixSize:])
+	setNonce(nonce, header)
 	plaintext, err = k.receiveCipher.Open(ciphertext[:0], nonce[:], ciphertext, header)
 	return binary.BigEndian.Uint32(header[prefixSize:]), plaintext, err
 }

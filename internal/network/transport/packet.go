@@ -31,7 +31,6 @@ const (
 	counterSize    = 4
 	timeSize       = 8
 	instanceIDSize = 8
-	nonceSize      = 12
 	authTagSize    = 16
 	cookieSize     = 16
 	publicKeySize  = 32
@@ -87,10 +86,11 @@ func parsePrefix(datagram []byte) (_ packetType, index uint32, ok bool) {
 	return parsed, binary.BigEndian.Uint32(datagram[1:]), true
 }
 
-// parsePacketType removes machine.DeferrableFlag from a data packet's type. The flag makes any
+// parsePacketType removes the queue flags from a data packet's type. A flag makes any
 // other type invalid.
 func parsePacketType(datagram []byte) packetType {
-	if masked := packetType(datagram[0] &^ machine.DeferrableFlag); masked == packetData || masked == packetDataWithClock {
+	masked := packetType(datagram[0] &^ machine.QueueFlags)
+	if masked == packetData || masked == packetDataWithClock {
 		return masked
 	}
 	return packetType(datagram[0])

@@ -15,6 +15,10 @@ type SendOptions struct {
 	// IsDeferrable lets the receiver delay the message by up to machine.MaxDeferral, unless it
 	// shares a datagram with a message that is not deferrable.
 	IsDeferrable bool
+	// IsProtected puts the datagram in a queue of the receiving server that an overload does not
+	// fill. All datagrams between servers, and the kinds of wire.Kind.IsProtected, are protected anyway.
+	IsProtected bool
+	isAudio     bool
 }
 
 // Send queues one message and does not retain payload. Messages to one session share a datagram
@@ -40,9 +44,12 @@ func (s *Session) SendWithOptions(kind wire.Kind, payload []byte, options SendOp
 		if len(s.buffer)+maxRecordHeaderSize+len(payload) > maxUnsealedSize {
 			s.Flush()
 		}
-		isDeferrable := options.IsDeferrable && (s.buffer == nil || s.isDeferrable)
+		options.IsProtected, options.isAudio = options.IsProtected || kind.IsProtected(), kind == wire.KindTalk
+		if s.buffer != nil {
+			options = s.options.mergeOptions(options)
+		}
 		s.beginDatagram()
-		s.buffer, s.isDeferrable = appendRecord(s.buffer, kind, payload), isDeferrable
+		s.buffer, s.options = appendRecord(s.buffer, kind, payload), options
 	}
 }
 
@@ -68,11 +75,11 @@ func (s *Session) SendProtoWithOptions(kind wire.Kind, message proto.Message, op
 
 // Flush ends the current datagram now, so that the next message travels in another one.
 func (s *Session) Flush() {
-	buffer, options := s.buffer, SendOptions{IsDeferrable: s.isDeferrable}
+	buffer, options := s.buffer, s.options
 	if buffer == nil {
 		return
 	}
-	s.buffer, s.isDeferrable = nil, false
+	s.buffer, s.options = nil, SendOptions{}
 	s.transmit(s.sendKeys, buffer, options)
 	s.endpoint.freeBuffers = append(s.endpoint.freeBuffers, buffer)
 }
@@ -85,13 +92,9 @@ func (s *Session) transmit(keys *sessionKeys, buffer []byte, options SendOptions
 	}
 	packetType := packetData
 	if s.peerClock.isRecordDue(e.now()) {
-		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(buffer, e.now())
+		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(e.appendProtectionOffer(buffer), e.now())
 	}
-	if options.IsDeferrable {
-		packetType |= machine.DeferrableFlag
-	}
-	datagram := keys.seal(&e.nonceBuffer, packetType, buffer)
-	e.sendDatagram(s.selectDestination(len(datagram)), datagram)
+	e.sendEncrypted(s.selectDestination(len(buffer)+authTagSize), keys, packetType|e.selectFlags(keys, options), buffer)
 	s.checkCounter(keys, keys.sendCounter)
 }
 
@@ -123,13 +126,8 @@ func (s *Session) beginDatagram() {
 func newDatagramBuffer() []byte { return make([]byte, dataHeaderSize, machine.MaxDatagramSize) }
 
 func (e *Endpoint) flushSessions() {
-	for index := range len(e.unflushed) + cipherPrefetchDistance {
-		if index < len(e.unflushed) {
-			e.unflushed[index].prefetchSendCipher()
-		}
-		if index >= cipherPrefetchDistance {
-			e.unflushed[index-cipherPrefetchDistance].Flush()
-		}
+	for _, session := range e.unflushed {
+		session.Flush()
 	}
 	clear(e.unflushed)
 	e.unflushed = e.unflushed[:0]

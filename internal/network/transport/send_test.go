@@ -9,7 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/testing/simnet"
 )
 
 type discardingSender struct{}
@@ -110,4 +113,34 @@ func TestDatagramIsDeferrableOnlyIfAllItsMessagesAre(t *testing.T) {
 		f.injectDatagram(f.handset, f.server, datagram)
 		require.Len(t, f.server.texts, len(flags))
 	}
+}
+
+func TestProtectionRequiresTheReceiversOffer(t *testing.T) {
+	const kindAlarm wire.Kind = 144
+	f := newFixture(t, 1)
+	getQueue := func(session *Session, kind wire.Kind, options SendOptions) machine.Queue {
+		return machine.SelectQueue(f.interceptDatagram(func() {
+			session.Send(kindText, nil)
+			session.SendWithOptions(kind, nil, options)
+		}))
+	}
+	session, protected := f.connectHandset(), SendOptions{IsProtected: true}
+	require.Equal(t, machine.QueueOrdinary, getQueue(session, kindText, SendOptions{}))
+	require.Equal(t, machine.QueueProtected, getQueue(session, kindText, protected))
+	require.Equal(t, machine.QueueProtected, getQueue(session, kindAlarm, SendOptions{}))
+	require.Equal(t, machine.QueueAudio, getQueue(session, wire.KindTalk, SendOptions{}))
+	require.Equal(t, machine.QueueOrdinary, getQueue(f.server.session, kindText, protected), "a handset makes no offer")
+
+	peer := f.addNode(simnet.HostConfig{Name: "peer"}, identity.KindServer)
+	dialed := peer.Dial(f.server.host.Address(), wire.ID{})
+	f.waitUntil(dialed.IsAccepted)
+	require.Equal(t, machine.QueueProtected, getQueue(dialed, kindText, SendOptions{}))
+
+	// The server returns as a release that makes no offer.
+	f.server.restart()
+	f.server.isServer = false
+	session.Send(kindText, nil)
+	f.RunFor(time.Second)
+	f.requireConnectivity()
+	require.Equal(t, machine.QueueOrdinary, getQueue(session, kindText, protected))
 }

@@ -23,9 +23,9 @@ type Session struct {
 	sendKeys *sessionKeys
 	// buffer is the datagram under construction, or nil.
 	buffer []byte
-	// isDeferrable means that buffer has messages and that all of them are deferrable.
-	isDeferrable bool
-	address      netip.AddrPort
+	// options combines those of the messages in buffer.
+	options SendOptions
+	address netip.AddrPort
 	// candidate is a new address of the peer that is not yet validated, or nil.
 	candidate *candidatePath
 	peerClock peerClock

@@ -50,6 +50,11 @@ type Stats struct {
 	Drops [DropReasonCount]uint64
 }
 
+func (s *Stats) countSent(datagramSize int) {
+	s.DatagramsSent++
+	s.BytesSent += uint64(datagramSize)
+}
+
 // Stats returns a copy of the counters.
 func (e *Endpoint) Stats() Stats {
 	stats := e.stats

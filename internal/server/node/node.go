@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
@@ -65,6 +66,8 @@ func New(env machine.Environment, config Config) (*Node, error) {
 		Directory: layers.Directory, Controller: layers.Controller, Forwarder: layers.Forwarder,
 	}, config.Recording)
 	layers.Directory.SetListenerSource(layers.Forwarder.ListListeners)
+	layers.Admission = admission.New(env, layers.Endpoint, layers.Overlay, layers.Forwarder)
+	layers.Controller.SetAdmission(layers.Admission)
 	node := &Node{Machine: layers.Endpoint, Service: operations.New(env, layers)}
 	if err := node.OpenArchive(config.Audit); err != nil {
 		return nil, err

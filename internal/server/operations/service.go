@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
@@ -28,6 +29,7 @@ type Components struct {
 	Controller *controller.Service
 	Forwarder  *forwarder.Service
 	Recordings *recording.Service
+	Admission  *admission.Service
 }
 
 // Service executes operator requests. A refusal is a *directory.Error.

@@ -121,12 +121,13 @@ func (h *Host) Boot() machine.Environment {
 	random := h.network.random
 	h.clockOrigin = clock.Time(time.Second) + clock.Time(random.Int64N(int64(1000*time.Hour)))
 	environment := machine.Environment{
-		Scheduler: clock.NewScheduler(h.Now()),
-		Sender:    socket{h, h.crashCount},
-		Random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
-		Entropy:   h.network.NewEntropy(),
-		WallClock: h.WallClock,
-		Logger:    h.network.logger.With("host", h.Name()),
+		Scheduler:  clock.NewScheduler(h.Now()),
+		Sender:     socket{h, h.crashCount},
+		Random:     rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+		Entropy:    h.network.NewEntropy(),
+		WallClock:  h.WallClock,
+		SampleLoad: h.sampleLoad,
+		Logger:     h.network.logger.With("host", h.Name()),
 	}
 	if h.network.StubsCryptography {
 		environment.CryptographyStub = cryptographyStub{}

@@ -1,17 +1,16 @@
 package simnet
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"ringtalk/internal/base/machine"
 )
 
 const (
-	// receiveBufferBytes is what Linux grants for the 4 MiB that package eventloop requests.
-	receiveBufferBytes = 8 << 20
 	// datagramOverheadBytes is about what Linux charges a socket per datagram, besides its content.
 	datagramOverheadBytes = 768
-	// receiveBatchSize is the number of datagrams that a host handles between two runs of its timers.
-	receiveBatchSize = 64
 )
 
 // processor models an event loop that takes time. An iteration runs at one instant, and the host
@@ -19,34 +18,33 @@ const (
 type processor struct {
 	datagramCost time.Duration
 	busyUntil    time.Duration
-	queue        receiveQueue
+	queues       [machine.QueueCount]receiveQueue
+	limiter      machine.BacklogLimiter
+	// workTime is the cost of the datagrams since sampledAt. A stall does not count.
+	workTime, sampledAt time.Duration
 	// calls are those that arrived while the host was busy.
 	calls []func()
 }
 
 // receiveQueue is the receive buffer of a socket.
 type receiveQueue struct {
-	datagrams []queuedDatagram
+	datagrams []event
 	byteCount int
-}
-
-type queuedDatagram struct {
-	event
-	arrivalTime time.Duration
+	// limitBytes of zero means machine.ReceiveBufferBytes.
+	limitBytes int
 }
 
 // push copies arrival to the queue, and reports false if the queue is full.
-func (q *receiveQueue) push(arrival *event, now time.Duration) bool {
-	if q.byteCount >= receiveBufferBytes {
+func (q *receiveQueue) push(arrival *event) bool {
+	if q.byteCount >= cmp.Or(q.limitBytes, machine.ReceiveBufferBytes) {
 		return false
 	}
 	q.byteCount += len(arrival.datagram) + datagramOverheadBytes
-	copied := event{source: arrival.source, datagram: slices.Clone(arrival.datagram)}
-	q.datagrams = append(q.datagrams, queuedDatagram{copied, now})
+	q.datagrams = append(q.datagrams, event{source: arrival.source, datagram: slices.Clone(arrival.datagram)})
 	return true
 }
 
-func (q *receiveQueue) pop() *queuedDatagram {
+func (q *receiveQueue) pop() *event {
 	first := &q.datagrams[0]
 	q.datagrams = q.datagrams[1:]
 	q.byteCount -= len(first.datagram) + datagramOverheadBytes
@@ -58,7 +56,8 @@ func (p *processor) reset() { *p = processor{datagramCost: p.datagramCost} }
 // SetCapacity limits the host to packetsPerSecond datagrams, sent plus received. Zero has no effect.
 func (h *Host) SetCapacity(packetsPerSecond int) {
 	if packetsPerSecond > 0 {
-		h.processor = &processor{datagramCost: time.Second / time.Duration(packetsPerSecond)}
+		h.Stall(0)
+		h.processor.datagramCost = time.Second / time.Duration(packetsPerSecond)
 	}
 }
 
@@ -79,11 +78,12 @@ func (h *Host) chargeDatagram() time.Duration {
 		return 0
 	}
 	h.Stall(h.processor.datagramCost)
+	h.processor.workTime += h.processor.datagramCost
 	return h.processor.busyUntil - h.shard.now
 }
 
 func (h *Host) enqueueDatagram(arrival *event) {
-	if h.machine != nil && !h.processor.queue.push(arrival, h.shard.now) {
+	if h.machine != nil && !h.processor.queues[machine.SelectQueue(arrival.datagram)].push(arrival) {
 		h.counters.PacketsDropped++
 	}
 }
@@ -95,10 +95,15 @@ func (h *Host) runIteration() {
 		h.scheduleWakeup(p.busyUntil)
 		return
 	}
-	for count := 0; count < receiveBatchSize && len(p.queue.datagrams) > 0; count++ {
-		h.chargeDatagram()
-		h.deliverDatagram(&p.queue.pop().event)
+	for _, name := range machine.QueueOrder {
+		queue := &p.queues[name]
+		for count := 0; count < name.GetReadLimit() && len(queue.datagrams) > 0; count++ {
+			h.chargeDatagram()
+			h.deliverDatagram(queue.pop())
+		}
 	}
+	ordinary := &p.queues[machine.QueueOrdinary]
+	ordinary.limitBytes = p.limiter.UpdateBufferSize(h.Now(), len(ordinary.datagrams) > 0)
 	for len(p.calls) > 0 && h.IsRunning() {
 		call := p.calls[0]
 		p.calls = p.calls[1:]
@@ -110,7 +115,19 @@ func (h *Host) runIteration() {
 	if h.IsRunning() {
 		h.runTimers()
 	}
-	if len(p.queue.datagrams) > 0 {
+	if slices.ContainsFunc(p.queues[:], func(queue receiveQueue) bool { return len(queue.datagrams) > 0 }) {
 		h.scheduleWakeup(max(p.busyUntil, h.shard.now))
 	}
+}
+
+// sampleLoad implements machine.Environment.SampleLoad. An iteration is charged at its start, so one
+// sample can exceed 1.
+func (h *Host) sampleLoad() machine.Load {
+	p := h.processor
+	if p == nil {
+		return machine.Load{}
+	}
+	load := machine.Load{Utilization: float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1))}
+	p.workTime, p.sampledAt = 0, h.shard.now
+	return load
 }

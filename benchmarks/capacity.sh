@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Runs workloads/capacity.json, changed by a jq filter, with each server pinned to CORE_COUNT cores and
+# the generator on the others. Prints the load of the run's last 10 s and what was missed.
+# Usage, in a directory with ./ringtalk of any release: benchmarks/capacity.sh CORE_COUNT [JQ_FILTER]
+set -euo pipefail
+
+core_count=${1:?usage: benchmarks/capacity.sh CORE_COUNT [JQ_FILTER]}
+directory=$(mktemp -d)
+trap 'rm -r "$directory"' EXIT
+jq "${2:-.}" "$(dirname "$0")/../workloads/capacity.json" >"$directory/workload.json"
+
+./ringtalk bench --workload "$directory/workload.json" --report "$directory/report.json" >"$directory/log" 2>&1 &
+bench_id=$!
+until grep -qs connecting "$directory/log"; do
+  kill -0 "$bench_id" || { cat "$directory/log" >&2; exit 2; }
+  sleep 0.2
+done
+first_core=0
+for server_id in $(pgrep -P "$bench_id"); do
+  taskset -apc "$first_core-$((first_core + core_count - 1))" "$server_id" >/dev/null
+  first_core=$((first_core + core_count))
+done
+taskset -apc "$first_core-$(($(nproc) - 1))" "$bench_id" >/dev/null
+wait "$bench_id" || true
+
+grep -E '^(violations|requests|packets|generator|press to grant|ringtalk)' "$directory/log"
+jq -r '"missed \(.missed_burst_rate), of admitted bursts \(.admitted_missed_burst_rate)"' "$directory/report.json"
+grep ' s: .* listener-frames/s' "$directory/log" | tail -10 |
+  sed -E 's|.* ([0-9]+) listener-frames/s.* servers ([0-9.]+) cores.*|\1 \2|' |
+  awk '{frames += $1; cores += $2} END {printf "%.2f server cores, %d listener-frames/s\n", cores / NR, frames / NR}'

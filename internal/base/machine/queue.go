@@ -1,0 +1,104 @@
+package machine
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+)
+
+// The flags in the first byte of a datagram, which select the receiver's Queue.
+const (
+	// DeferrableFlag lets the receiver's driver delay the datagram in order to handle several in
+	// one wake-up.
+	DeferrableFlag = 0x80
+	// ProtectedFlag keeps the datagram out of the queues that an overload can fill.
+	ProtectedFlag = 0x40
+	// AudioFlag marks a talker's frames, and is set only without the other flags. Frames that waited
+	// behind their own listeners' NACKs would keep an overload going.
+	AudioFlag = 0x20
+	// QueueFlags is all of them.
+	QueueFlags = DeferrableFlag | ProtectedFlag | AudioFlag
+	// QueueShift converts a first byte without AudioFlag to a Queue.
+	QueueShift = 6
+)
+
+// MaxDeferral is the longest delay of a deferrable datagram. journal/cost-reduction.md has the trade-off.
+const MaxDeferral = 12 * time.Millisecond
+
+// Queue is one of a server's receive queues. Each has its own kernel buffer.
+type Queue uint8
+
+// The receive queues.
+const (
+	QueueOrdinary            Queue = 0
+	QueueProtected           Queue = ProtectedFlag >> QueueShift
+	QueueDeferrable          Queue = DeferrableFlag >> QueueShift
+	QueueProtectedDeferrable       = QueueProtected | QueueDeferrable
+	QueueAudio               Queue = 4
+	QueueCount                     = 5
+)
+
+// QueueOrder is the order in which a driver reads the queues between two runs of the timers. In
+// each pair, the deferrable datagrams are usually the older ones.
+var QueueOrder = [QueueCount]Queue{QueueProtectedDeferrable, QueueProtected, QueueDeferrable, QueueAudio, QueueOrdinary}
+
+// SelectQueue returns the queue that receives datagram.
+func SelectQueue(datagram []byte) Queue {
+	switch {
+	case len(datagram) == 0:
+		return QueueOrdinary
+	case datagram[0]&AudioFlag != 0:
+		return QueueAudio
+	}
+	return Queue(datagram[0] >> QueueShift)
+}
+
+// IsDeferrable reports whether the queue's datagrams have DeferrableFlag.
+func (q Queue) IsDeferrable() bool { return q&QueueDeferrable != 0 }
+
+// GetReadLimit returns how many datagrams a driver takes from the queue between two runs of the
+// timers. It is the queue's share of a saturated server, and bounds the delay that it adds to the others.
+func (q Queue) GetReadLimit() int {
+	switch {
+	case q&QueueProtected != 0:
+		return 1024
+	case q == QueueOrdinary:
+		return 64
+	}
+	return 256
+}
+
+// String returns the queue's name as a metric label value.
+func (q Queue) String() string {
+	return [QueueCount]string{"ordinary", "protected", "deferrable", "protected_deferrable", "audio"}[q]
+}
+
+const (
+	// ReceiveBufferBytes is the size of a queue as Linux counts it, which charges about 800 bytes for
+	// a small datagram. It absorbs a stall of the host, or a burst of joins.
+	ReceiveBufferBytes = 8 << 20
+	// sheddingBufferBytes holds what about two iterations read from the ordinary queue.
+	sheddingBufferBytes = 100 << 10
+	// maxBacklogTime is how long the ordinary queue may stay nonempty while the driver reads it.
+	maxBacklogTime = 100 * time.Millisecond
+)
+
+// BacklogLimiter sizes the ordinary queue. A server that cannot keep up would answer each request
+// of a long queue after its sender has given up, and the retransmissions would keep the queue long.
+// With a short queue the kernel discards the excess for free, and the other requests are answered in time.
+type BacklogLimiter struct {
+	hasBacklog bool
+	since      clock.Time
+}
+
+// UpdateBufferSize notes whether a read left datagrams in the queue, and returns the size that it must have.
+func (b *BacklogLimiter) UpdateBufferSize(now clock.Time, hasBacklog bool) (byteCount int) {
+	if !b.hasBacklog {
+		b.since = now
+	}
+	b.hasBacklog = hasBacklog
+	if hasBacklog && now.Sub(b.since) > maxBacklogTime {
+		return sheddingBufferBytes
+	}
+	return ReceiveBufferBytes
+}

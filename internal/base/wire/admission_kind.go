@@ -1,0 +1,7 @@
+package wire
+
+// Admission control messages, a part of the floor's block.
+const (
+	KindLoadReport      = firstFloorKind + 12 + iota // LoadReport
+	KindLoadReservation                              // LoadReservation
+)

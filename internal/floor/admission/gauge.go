@@ -1,0 +1,62 @@
+package admission
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+)
+
+const (
+	// sampleInterval is a multiple of the period at which the handsets' refreshes arrive together.
+	sampleInterval = 250 * time.Millisecond
+	// sampleWeight is the weight of the newest sample in the moving averages.
+	sampleWeight = 0.5
+	// minNominalShare is the least share of the nominal rate that counts as capacity. A server that is
+	// busy at a lower rate is busy with something else than calls, and refusing presses would not help.
+	minNominalShare = 0.2
+	// headroomDuration is how long a server keeps room for a preferred burst that did not fit.
+	headroomDuration = 10 * time.Second
+)
+
+// gauge estimates this server's load. Rates are datagrams per second, sent plus received.
+type gauge struct {
+	utilization, measuredRate float64
+	capacity                  float64
+	// A reserved rate is in freshRate until the next sample, which is about when its burst starts. It
+	// then fades from fadingRate as fast as the moving average takes it up.
+	freshRate, fadingRate float64
+
+	headroomRate  float64
+	headroomUntil clock.Time
+}
+
+func (g *gauge) addSample(now clock.Time, sample machine.Load, datagramRate float64) {
+	g.utilization += sampleWeight * (sample.Utilization - g.utilization)
+	g.measuredRate += sampleWeight * (datagramRate - g.measuredRate)
+	g.fadingRate, g.freshRate = g.fadingRate*(1-sampleWeight)+g.freshRate, 0
+	// Wake-ups dominate the time of an idle server, so its utilization understates its capacity.
+	g.capacity = sample.NominalDatagramRate * max(1-g.utilization, minNominalShare)
+	if g.utilization > 0 {
+		g.capacity = max(g.capacity, g.measuredRate/g.utilization)
+	}
+	if now >= g.headroomUntil {
+		g.headroomRate = 0
+	}
+}
+
+func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
+	g.headroomRate, g.headroomUntil = max(g.headroomRate, datagramRate), now.Add(headroomDuration)
+}
+
+func (g *gauge) getRoom() room {
+	if g.capacity == 0 {
+		return room{}
+	}
+	return room{
+		load:     (g.measuredRate + g.freshRate + g.fadingRate) / g.capacity,
+		capacity: g.capacity,
+		startup:  g.freshRate / g.capacity,
+		headroom: g.headroomRate / g.capacity,
+	}
+}

@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"time"
+
+	"ringtalk/internal/base/wire"
+)
+
+// Shares of a server's capacity. journal/admission.md has the measurements behind them.
+const (
+	// Below busyLoad a server takes any burst, so that no group is too large to talk, and sends no reports.
+	busyLoad = 0.4
+	// From crowdedLoad on, the redundant copies of a press are not forwarded.
+	crowdedLoad = 0.65
+	// ordinaryLimit and preferredLimit bound the load with a new burst. The rest is for repairs and emergencies.
+	ordinaryLimit  = 0.85
+	preferredLimit = 0.95
+)
+
+// RetryAfter is how long a refused handset waits, on average, before it sends another press.
+const RetryAfter = time.Second
+
+// Class says how late a burst is refused.
+type Class uint8
+
+// The classes, from the first to be refused.
+const (
+	// ClassOrdinary is a press of normal priority in a standing group.
+	ClassOrdinary Class = iota
+	// ClassPreferred is a press of high priority or in an incident group, or a request that is already queued.
+	ClassPreferred
+	// ClassEmergency is never refused.
+	ClassEmergency
+)
+
+// Cost is what one burst adds to one server.
+type Cost struct {
+	Server wire.ID
+	// DatagramRate is in datagrams per second, sent plus received.
+	DatagramRate float64
+}
+
+// room is what is known of one server's load; see wire.LoadReport. The zero value is an idle server.
+type room struct{ load, capacity, startup, headroom float64 }
+
+// getPeakLoad counts the starting bursts twice: a request, its grant and the acknowledgements of the
+// first frames cost about as much as the frames do meanwhile.
+func (r room) getPeakLoad() float64 { return r.load + r.startup }
+
+func (r room) canFit(datagramRate float64, class Class) bool {
+	if class == ClassEmergency || r.getPeakLoad() < busyLoad {
+		return true
+	}
+	cost := datagramRate / r.capacity
+	if class == ClassPreferred {
+		return r.load+max(cost, r.startup) <= preferredLimit
+	}
+	return r.getPeakLoad()+cost <= min(ordinaryLimit, preferredLimit-r.headroom)
+}

@@ -1,0 +1,200 @@
+// Package admission decides whether the servers that would carry a burst have room for it.
+//
+// Each server measures its own load, and while it is busy reports that to the servers that may
+// control its groups. A controller adds what a burst will cost to those figures before it accepts
+// the press. All of it is soft state: a missing report admits. docs/overload.md describes the policy.
+package admission
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// reportLifetime outlasts two lost reports.
+	reportLifetime = 3*sampleInterval + 50*time.Millisecond
+	// reportStep is the rise in load that is reported without waiting for the next sample.
+	reportStep = 0.05
+	// queueClosureTime is how long after a refusal no ordinary press is queued for the same server.
+	queueClosureTime = 500 * time.Millisecond
+)
+
+// Topology says which servers carry which groups.
+type Topology interface {
+	// EstimateBurstCosts returns what a burst of talker would add to each server that carries it.
+	// The caller is a replica of the group.
+	EstimateBurstCosts(group, talker wire.ID) []Cost
+	// ListControllers returns, in a deterministic order, the other servers that may control a group
+	// which this server carries.
+	ListControllers() []wire.ID
+}
+
+// Stats describes this server's load.
+type Stats struct {
+	// Utilization is the measured share of time for which the server's scarcest processor is busy.
+	Utilization float64
+	// Load is the share of Capacity that calls use or have reserved.
+	Load float64
+	// Capacity is the estimated limit of datagrams per second, sent plus received; zero if unknown.
+	Capacity float64
+}
+
+// Service is the admission control of one server. It is not safe for concurrent use.
+type Service struct {
+	env      machine.Environment
+	endpoint *transport.Endpoint
+	ring     *overlay.Overlay
+	topology Topology
+
+	gauge        gauge
+	sampleTimer  *clock.Timer
+	sampledAt    clock.Time
+	sampledCount uint64
+	reportedLoad float64
+	reports      map[wire.ID]*report
+	// refusedAt is when this controller last found no room on each server.
+	refusedAt map[wire.ID]clock.Time
+}
+
+type report struct {
+	room
+	receivedAt clock.Time
+}
+
+// New returns a service that starts to measure at once.
+func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, topology Topology) *Service {
+	s := &Service{
+		env: env, endpoint: endpoint, ring: ring, topology: topology,
+		sampledAt: env.Scheduler.Now(), reports: map[wire.ID]*report{}, refusedAt: map[wire.ID]clock.Time{},
+	}
+	s.sampleTimer = env.Scheduler.AfterFunc(sampleInterval, s.takeSample)
+	transport.HandleProto(endpoint, wire.KindLoadReport, transport.FromServers, s.handleReport)
+	transport.HandleProto(endpoint, wire.KindLoadReservation, transport.FromServers, s.handleReservation)
+	return s
+}
+
+// Stats returns the current estimates.
+func (s *Service) Stats() Stats {
+	own := s.gauge.getRoom()
+	return Stats{Utilization: s.gauge.utilization, Load: own.load, Capacity: own.capacity}
+}
+
+// TryStartBurst reserves room for a burst that would start now, and reports whether there is any.
+// If a preferred burst finds none, ordinary presses are refused until it would.
+func (s *Service) TryStartBurst(group, talker wire.ID, class Class) bool {
+	costs := s.topology.EstimateBurstCosts(group, talker)
+	isAdmitted := true
+	for _, cost := range costs {
+		if !s.getRoom(cost.Server).canFit(cost.DatagramRate, class) {
+			isAdmitted = false
+			s.refusedAt[cost.Server] = s.env.Scheduler.Now()
+			if class == ClassPreferred {
+				s.reserve(cost, true)
+			}
+		}
+	}
+	if isAdmitted {
+		for _, cost := range costs {
+			s.reserve(cost, false)
+		}
+	}
+	return isAdmitted
+}
+
+// CanQueue reports whether a press may wait for the burst in progress, whose room it will take over.
+// Ordinary presses may not while others are refused, or their backlog would outlast the overload.
+func (s *Service) CanQueue(group, talker wire.ID, class Class) bool {
+	return !slices.ContainsFunc(s.topology.EstimateBurstCosts(group, talker), func(cost Cost) bool {
+		refusedAt, hasRefused := s.refusedAt[cost.Server]
+		isRefusing := hasRefused && s.env.Scheduler.Since(refusedAt) < queueClosureTime
+		return isRefusing && class == ClassOrdinary || !s.getRoom(cost.Server).canFit(0, class)
+	})
+}
+
+// IsCrowded reports whether any of servers is near its limit.
+func (s *Service) IsCrowded(servers ...wire.ID) bool {
+	return slices.ContainsFunc(servers, func(server wire.ID) bool { return s.getRoom(server).getPeakLoad() >= crowdedLoad })
+}
+
+func (s *Service) getRoom(server wire.ID) room {
+	if server == s.ring.SelfID() {
+		return s.gauge.getRoom()
+	}
+	if latest := s.reports[server]; latest != nil {
+		return latest.room
+	}
+	return room{}
+}
+
+func (s *Service) reserve(cost Cost, isWaiting bool) {
+	reservation := &wire.LoadReservation{DatagramRate: cost.DatagramRate, IsWaiting: isWaiting}
+	if cost.Server == s.ring.SelfID() {
+		s.handleReservation(nil, reservation)
+		return
+	}
+	// The server's next report will include the reservation.
+	if latest := s.reports[cost.Server]; latest != nil && !isWaiting {
+		latest.load += cost.DatagramRate / latest.capacity
+		latest.startup += cost.DatagramRate / latest.capacity
+	}
+	// The message shares a datagram with the log entry if the server is a replica.
+	s.ring.SendProto(cost.Server, wire.KindLoadReservation, reservation)
+}
+
+func areValidAmounts(values ...float64) bool {
+	return !slices.ContainsFunc(values, func(value float64) bool { return value < 0 || math.IsNaN(value) || math.IsInf(value, 0) })
+}
+
+func (s *Service) handleReservation(_ *transport.Session, reservation *wire.LoadReservation) {
+	switch {
+	case !areValidAmounts(reservation.DatagramRate):
+		s.endpoint.CountDrop(transport.DropMalformed)
+	case reservation.IsWaiting:
+		s.gauge.reserveHeadroom(s.env.Scheduler.Now(), reservation.DatagramRate)
+	default:
+		s.gauge.freshRate += reservation.DatagramRate
+		if s.gauge.getRoom().getPeakLoad() >= s.reportedLoad+reportStep {
+			s.sendReports()
+		}
+	}
+}
+
+func (s *Service) handleReport(session *transport.Session, message *wire.LoadReport) {
+	if !areValidAmounts(message.Load, message.Startup, message.Headroom, message.Capacity) || message.Capacity == 0 {
+		s.endpoint.CountDrop(transport.DropMalformed)
+		return
+	}
+	reported := room{load: message.Load, capacity: message.Capacity, startup: message.Startup, headroom: message.Headroom}
+	s.reports[session.Peer().ID] = &report{reported, s.env.Scheduler.Now()}
+}
+
+func (s *Service) takeSample() {
+	now, stats := s.env.Scheduler.Now(), s.endpoint.Stats()
+	s.sampleTimer.ResetAfter(sampleInterval)
+	count := stats.DatagramsSent + stats.DatagramsReceived
+	s.gauge.addSample(now, s.env.SampleLoad(), float64(count-s.sampledCount)/now.Sub(s.sampledAt).Seconds())
+	s.sampledAt, s.sampledCount = now, count
+	maps.DeleteFunc(s.reports, func(_ wire.ID, latest *report) bool { return now.Sub(latest.receivedAt) > reportLifetime })
+	s.sendReports()
+}
+
+// sendReports sends nothing unless the server is busy, or was at its previous report.
+func (s *Service) sendReports() {
+	own, wasBusy := s.gauge.getRoom(), s.reportedLoad >= busyLoad
+	s.reportedLoad = own.getPeakLoad()
+	if s.reportedLoad < busyLoad && !wasBusy {
+		return
+	}
+	message := &wire.LoadReport{Load: own.load, Capacity: own.capacity, Startup: own.startup, Headroom: own.headroom}
+	for _, server := range s.topology.ListControllers() {
+		s.ring.SendProto(server, wire.KindLoadReport, message)
+	}
+}

@@ -1,0 +1,50 @@
+package forwarder
+
+import (
+	"slices"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/admission"
+)
+
+// What a burst costs a server in datagrams per second, sent plus received, on a link with 1% loss.
+// The estimate matters only until the server has measured the burst.
+const (
+	datagramsPerListener = 18
+	// datagramsPerSource covers the incoming frames, their acknowledgements and the lease renewals.
+	datagramsPerSource = 40
+)
+
+// EstimateBurstCosts implements admission.Topology.
+func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.Cost) {
+	t := s.getOrCreateStream(group)
+	if fanoutServers := t.layout.fanoutServers; len(fanoutServers) > 0 {
+		rate := datagramsPerSource + datagramsPerListener*float64(t.definition.memberCount)/float64(len(fanoutServers))
+		for _, server := range fanoutServers {
+			costs = append(costs, admission.Cost{Server: server.ID, DatagramRate: rate})
+		}
+		return costs
+	}
+	// Every listener subscribes to every replica, but only the one nearest to the talker forwards.
+	source := s.ring.SelfID()
+	if index := slices.IndexFunc(t.subscribers, func(child *subscriber) bool { return child.id == talker }); index >= 0 {
+		if replicas := t.listReplicas(t.subscribers[index].site); len(replicas) > 0 {
+			source = replicas[0].ID
+		}
+	}
+	return []admission.Cost{{Server: source, DatagramRate: float64(datagramsPerSource + datagramsPerListener*len(t.subscribers))}}
+}
+
+// ListControllers implements admission.Topology.
+func (s *Service) ListControllers() []wire.ID {
+	servers := map[wire.ID]struct{}{}
+	for rangeID, streams := range s.rangeStreams {
+		if slices.ContainsFunc(streams, func(t *stream) bool { return len(t.subscribers) > 0 }) {
+			for _, replica := range s.ring.LocateRange(rangeID).Replicas {
+				servers[replica.Server] = struct{}{}
+			}
+		}
+	}
+	delete(servers, s.ring.SelfID())
+	return wire.SortedIDs(servers)
+}

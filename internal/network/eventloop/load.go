@@ -1,0 +1,124 @@
+package eventloop
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+)
+
+const (
+	// maxBusyStep is more than any uninterrupted step of a saturated loop takes. The excess of a
+	// longer one is a stall of the host, which is not load.
+	maxBusyStep = 100 * time.Millisecond
+
+	// Waking a worker costs CPU time, so a loop has none until it and its workers together are busy
+	// for startWorkersUtilization of one core, and none again below stopWorkersUtilization.
+	startWorkersUtilization = 0.4
+	stopWorkersUtilization  = 0.25
+	// maxWorkerCount is as many as one loop can keep busy with large groups.
+	maxWorkerCount = 7
+
+	// nominalDatagramRate is machine.Load.NominalDatagramRate for one core. Workers at least double it.
+	nominalDatagramRate = 50_000
+)
+
+// Stats describes a loop's first socket and its output.
+type Stats struct {
+	// Queues is indexed by machine.Queue. Without PortConfig.SplitsQueues only the ordinary one is
+	// set, and outside Linux none.
+	Queues [machine.QueueCount]QueueStats
+	// FailedSendCount is the number of datagrams that the kernel refused to send.
+	FailedSendCount uint64
+	// WorkerCount is the current number of goroutines that encrypt and send.
+	WorkerCount int
+}
+
+// QueueStats describes one receive buffer in the kernel.
+type QueueStats struct {
+	// DropCount is the number of datagrams that the kernel discarded, usually because the buffer was full.
+	DropCount     uint64
+	CapacityBytes int
+}
+
+// Stats returns the current counters.
+func (l *Loop) Stats() Stats {
+	stats := l.poller.readStats()
+	stats.WorkerCount = l.meter.workerCount
+	return stats
+}
+
+// usage holds the busy times from the start of a loop to measuredAt.
+type usage struct {
+	measuredAt           clock.Time
+	loopTime, workerTime time.Duration
+}
+
+// computeUtilization returns the cores that the loop and all workers have used since earlier.
+func (u usage) computeUtilization(earlier usage) (loop, workers float64) {
+	elapsed := float64(max(u.measuredAt.Sub(earlier.measuredAt), 1))
+	return float64(u.loopTime-earlier.loopTime) / elapsed, float64(u.workerTime-earlier.workerTime) / elapsed
+}
+
+// meter measures how busy a loop is.
+type meter struct {
+	loopTime time.Duration
+	// busySince is the end of the latest wait, or the time up to which loopTime is complete.
+	busySince   clock.Time
+	workerCount int
+	// scaled and sampled are the readings of the latest scaleWorkers and sampleLoad.
+	scaled, sampled    usage
+	sampledProcessTime time.Duration
+}
+
+func limitBusyTime(step time.Duration) time.Duration { return min(step, maxBusyStep) }
+
+func (m *meter) recordBusyUntil(now clock.Time) {
+	m.loopTime += limitBusyTime(now.Sub(m.busySince))
+	m.busySince = now
+}
+
+func (l *Loop) measureUsage() usage {
+	l.meter.recordBusyUntil(Now())
+	return usage{l.meter.busySince, l.meter.loopTime, l.poller.getWorkerTime()}
+}
+
+// countCores returns how many threads of this process can run at once.
+func countCores() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
+
+func (l *Loop) getMaxWorkerCount() int {
+	if !l.config.UsesWorkers || !supportsWorkers {
+		return 0
+	}
+	return min(countCores()-1, maxWorkerCount)
+}
+
+// scaleWorkers starts or stops the workers according to the load since its previous call.
+func (l *Loop) scaleWorkers() {
+	m, current := &l.meter, l.measureUsage()
+	loop, workers := current.computeUtilization(m.scaled)
+	m.scaled = current
+	switch total := loop + workers; {
+	case total >= startWorkersUtilization:
+		m.workerCount = l.getMaxWorkerCount()
+	case total < stopWorkersUtilization:
+		m.workerCount = 0
+	}
+	l.poller.setWorkerCount(m.workerCount)
+}
+
+// sampleLoad implements machine.Environment.SampleLoad. The process's CPU time counts too, because
+// on few cores the garbage collector and the store use up the time for which the loop waits.
+func (l *Loop) sampleLoad() machine.Load {
+	m, current, processTime := &l.meter, l.measureUsage(), readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
+	loop, workers := current.computeUtilization(m.sampled)
+	process := float64(processTime-m.sampledProcessTime) / float64(max(current.measuredAt.Sub(m.sampled.measuredAt), 1))
+	m.sampled, m.sampledProcessTime = current, processTime
+	return machine.Load{
+		Utilization:         min(max(loop, workers/float64(max(m.workerCount, 1)), process/float64(countCores())), 1),
+		NominalDatagramRate: float64(nominalDatagramRate * min(1+l.getMaxWorkerCount(), 2)),
+	}
+}
