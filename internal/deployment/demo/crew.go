@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"ringtalk/client"
@@ -26,6 +27,10 @@ type crew struct {
 	// playedCount counts the frames of the burst in progress.
 	playedCount int
 	talker      string
+	// lastToken is that of the latest burst that the crew heard or was told of.
+	lastToken    atomic.Uint64
+	missedTokens chan uint64
+	replayEnds   chan struct{}
 }
 
 func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
@@ -37,7 +42,7 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 	if err != nil {
 		return err
 	}
-	c.outcomes = make(chan bool, 1)
+	c.outcomes, c.missedTokens, c.replayEnds = make(chan bool, 1), make(chan uint64, maxMissedCount), make(chan struct{}, 1)
 	servers := cluster.Servers()
 	handset, err := client.Connect(client.Config{
 		Credentials: credentials, Servers: cluster.ListAddressStrings(), Site: servers[c.index%len(servers)].Site,
@@ -51,7 +56,12 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 	if err := errors.Join(handset.Join(c.group), c.raiseSampleAlarm(handset)); err != nil {
 		return err
 	}
-	go c.talkRepeatedly(ctx, handset, frames)
+	go c.replayMissedBursts(ctx, handset)
+	if c.index == absentCrewIndex {
+		go c.leaveRepeatedly(ctx, handset)
+	} else {
+		go c.talkRepeatedly(ctx, handset, frames)
+	}
 	return handset.Run(ctx)
 }
 
@@ -71,8 +81,22 @@ func (c *crew) handleEvent(event client.Event) {
 	case client.EventBurstEnded:
 		text = fmt.Sprintf("heard %d frames from %s", c.playedCount, c.talker)
 		c.playedCount = 0
+		c.lastToken.Store(max(c.lastToken.Load(), event.Token))
 	case client.EventBurstStarted:
-		c.talker = event.Talker
+		c.talker, c.playedCount = event.Talker, 0
+	case client.EventBurstStored:
+		text = fmt.Sprintf("has burst %d stored", event.Token)
+	case client.EventBurstNotStored:
+		text = fmt.Sprintf("could not store burst %d: %s", event.Token, event.Reason)
+	case client.EventBurstMissed:
+		text = fmt.Sprintf("missed burst %d from %s: %s", event.Token, event.Talker, event.Reason)
+		c.lastToken.Store(max(c.lastToken.Load(), event.Token))
+		if event.Recording.IsComplete && len(c.missedTokens) < maxMissedCount {
+			c.missedTokens <- event.Token
+		}
+	case client.EventReplayEnded:
+		text = fmt.Sprintf("replayed the recording of burst %d", event.Token)
+		c.replayEnds <- struct{}{}
 	}
 	if text != "" {
 		c.logger.Printf("%-12s %s %s", c.group, c.name, text)
@@ -80,12 +104,7 @@ func (c *crew) handleEvent(event client.Event) {
 }
 
 func (c *crew) talkRepeatedly(ctx context.Context, handset *client.Handset, frames [][]byte) {
-	for pause := time.Duration(c.index+1) * time.Second; ; pause = rand.N(maxPause) + time.Second {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		}
+	for pause := time.Duration(c.index+1) * time.Second; sleep(ctx, pause); pause = rand.N(maxPause) + time.Second {
 		if _, err := handset.Press(c.group, client.PriorityNormal); err != nil {
 			continue
 		}

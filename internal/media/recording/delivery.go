@@ -47,6 +47,7 @@ type evidence struct {
 	unreachable []string
 	// isNotMember is set if the handset is not a member, or became one after the grant.
 	isNotMember bool
+	isConnected bool
 }
 
 // FetchDelivery collects a handset's receipts for a burst from every server.
@@ -83,7 +84,10 @@ func (s *Service) collectEvidence(id wire.ID, e *evidence, done func(Delivery, e
 		}
 		s.checkMembership(id, handsetID, func(memberVersion uint64, refusal wire.RecordingRefusal) {
 			e.isNotMember = refusal == notEntitled || memberVersion > e.info.GroupVersion
-			done(e.judge(), nil)
+			s.layers.Directory.FetchPresence(e.info.Group, func(presence directory.Presence) {
+				e.isConnected = presence.Contains(e.handset)
+				done(e.judge(), nil)
+			})
 		})
 	})
 }
@@ -136,8 +140,10 @@ func (e *evidence) explainLiveOutcome(playedFrameCount int) (Outcome, string) {
 		return OutcomeOtherGroup, "was not listening to this group, as it reported at " + since
 	case e.isNotMember:
 		return OutcomeNotMember, "is not a member of the group or was added later, and has reported nothing about the burst"
+	case !e.isConnected:
+		return OutcomeUnknown, "may or may not have heard the burst: it has reported nothing, and is not connected now"
 	}
-	return OutcomeUnknown, "may or may not have heard the burst: it has not reported yet, which takes up to 10 s while it is connected"
+	return OutcomeUnknown, "may or may not have heard the burst: it has not reported yet, which takes up to 10 s while it has coverage"
 }
 
 // findLastingState returns the handset's state at the start of the burst, or nil if it is unknown or

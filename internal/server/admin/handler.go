@@ -77,6 +77,7 @@ func NewHandler(config Config) *Handler {
 		h.addServerRoutes()
 		h.addRangeRoutes()
 		h.addFloorRoutes()
+		h.addRecordingRoutes()
 		h.addAlarmRoutes()
 	}
 	return h
@@ -113,6 +114,10 @@ func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
 		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer}
 		response, err := serve(r)
 		status := http.StatusOK
+		if file, isFile := response.(attachment); isFile && err == nil {
+			h.logRequest(r, status, file.send(writer))
+			return
+		}
 		if err != nil {
 			failure := convertError(err)
 			status, response = failure.Status, failure

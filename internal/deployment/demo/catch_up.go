@@ -1,0 +1,61 @@
+package demo
+
+import (
+	"context"
+	"time"
+
+	"ringtalk/client"
+)
+
+const (
+	// The crew with absentCrewIndex stops receiving its group for absenceDuration in each absencePeriod.
+	absentCrewIndex = 2
+	absencePeriod   = 30 * time.Second
+	absenceDuration = 8 * time.Second
+	// maxMissedCount bounds the missed bursts that wait for their replay.
+	maxMissedCount = 16
+)
+
+// leaveRepeatedly leaves the group from time to time, and asks for what was said meanwhile.
+func (c *crew) leaveRepeatedly(ctx context.Context, handset *client.Handset) {
+	for pause := time.Second; sleep(ctx, pause); pause = absencePeriod - absenceDuration {
+		c.logger.Printf("%-12s %s leaves the group for %v", c.group, c.name, absenceDuration)
+		handset.Leave(c.group)
+		if !sleep(ctx, absenceDuration) {
+			return
+		}
+		handset.ReportMissedAfter(c.group, c.lastToken.Load())
+		if handset.Join(c.group) != nil {
+			return
+		}
+	}
+}
+
+// replayMissedBursts replays one missed burst after the other.
+func (c *crew) replayMissedBursts(ctx context.Context, handset *client.Handset) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case token := <-c.missedTokens:
+			recording, err := handset.FetchRecording(ctx, c.group, token)
+			if err != nil || handset.Replay(recording) != nil {
+				continue
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-c.replayEnds:
+		}
+	}
+}
+
+// sleep reports false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
