@@ -29,7 +29,7 @@ const (
 	groupName        = "incident"
 	// memberCount is enough for an incident group to use relays.
 	memberCount = 100
-	timeout     = 2 * time.Minute
+	timeout     = time.Minute
 )
 
 // publicScript makes the current namespace the public network, which has the server.

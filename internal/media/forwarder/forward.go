@@ -70,7 +70,7 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 			defer t.repeatTakeover(span.First)
 		}
 	}
-	isDirect := t.bypassesRelays(span.First) || isFirst
+	isDirect := t.bypassesRelays(span) || isFirst
 	var handsetCount uint64
 	t.service.codec.EncodeSpan(now, &t.buffer, span, fanout.EncodeOptions{Flags: flags & (wire.BatchIsRepair | wire.BatchIsCongested)}, func(message []byte) {
 		handsetCount = 0

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"net/netip"
 	"slices"
@@ -27,7 +28,7 @@ const (
 	// with each rejection, up to maxSuspensionDoublings times.
 	relaySuspension        = time.Second
 	maxSuspensionDoublings = 6
-	// maxRelayedLateness is how much older than the burst's promptest batch a relayed batch may be.
+	// maxRelayedLateness is the delay, beyond the burst's least, up to which frames go through relays.
 	maxRelayedLateness = 2 * wire.FrameDuration
 )
 
@@ -168,23 +169,21 @@ func (t *stream) sendOffer(listener, relay *subscriber) {
 	})
 }
 
-// bypassesRelays reports whether the batch that starts with frame first goes directly to the children
-// of relays, and records its age. A late batch, as after an outage of the talker's link, has no
-// time left for a relay's two further links.
-func (t *stream) bypassesRelays(first uint32) bool {
+// bypassesRelays reports whether the frames of span go directly to the children of relays, and
+// records their age. Late frames, as after an outage of the talker's link, have no time left for a
+// relay's two further links.
+func (t *stream) bypassesRelays(span fanout.Span) bool {
 	if !t.layout.usesRelays {
 		return false
 	}
 	now := t.getTime()
-	frame := t.buffer.FindPlayable(now, first)
-	if frame == nil {
-		return true
+	if newest := t.buffer.FindPlayable(now, span.End-1); newest != nil {
+		age := now.Sub(newest.Capture)
+		t.burst.leastAge = min(cmp.Or(t.burst.leastAge, age), age)
 	}
-	age := now.Sub(frame.Capture)
-	if t.burst.leastAge == 0 || age < t.burst.leastAge {
-		t.burst.leastAge = age
-	}
-	return age > t.burst.leastAge+maxRelayedLateness
+	batchingDelay := time.Duration(max(t.buffer.Burst().FramesPerDatagram, 1)-1) * wire.FrameDuration
+	oldest := t.buffer.FindPlayable(now, span.First)
+	return oldest == nil || now.Sub(oldest.Capture) > t.burst.leastAge+batchingDelay+maxRelayedLateness
 }
 
 // sendBundle sends a relay an encoded batch, with a tag for each of its children.

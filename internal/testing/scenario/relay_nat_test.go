@@ -114,6 +114,14 @@ func TestNodesWithoutRelayVersionStayOnTheServer(t *testing.T) {
 	}
 }
 
+func TestLongBatchesAreNotLate(t *testing.T) {
+	f := startNATCluster(t, netem.NATProfile{})
+	f.createIncidentWithRelays()
+	f.members[0].SetLink(netem.Profile{}) // A talker on a fast link sends the longest batches.
+	f.RunFor(time.Minute)
+	require.Greater(t, f.measureRelayShare(), 0.7)
+}
+
 func TestLateFramesOfTheTalkerBypassRelays(t *testing.T) {
 	f := startNATCluster(t, netem.NATProfile{})
 	f.createIncidentWithRelays()
