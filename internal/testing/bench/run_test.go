@@ -124,6 +124,15 @@ func TestCellularLinksAndStalls(t *testing.T) {
 	require.Equal(t, 30, counts["link"])
 }
 
+func TestRelaysTraverseModeledNATs(t *testing.T) {
+	t.Parallel()
+	report, _ := runWorkload(t, `"handsets": 100, "relay_fraction": 0.2, "talk": {"requests_per_s": 0, "burst_ms_median": 600},
+		"network": {"nat": {"filtering_fraction": 0.8, "symmetric_fraction": 0.2}},
+		"incidents": [{"at_s": 0, "members": 100, "requests_per_s": 2}]`)
+	requireSafeRun(t, report)
+	require.Positive(t, report.RelayShare)
+}
+
 func TestFaultWithoutTargetInvalidatesTheRun(t *testing.T) {
 	t.Parallel()
 	report, _ := runWorkload(t, `"duration_s": 1, "faults": [{"at_s": 0, "action": "kill", "target": "relay"}]`)
