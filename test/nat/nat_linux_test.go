@@ -65,15 +65,17 @@ ip -n $1 link set uplink up
 ip -n $1 route add default via 192.168.0.1
 `
 
-var unshareArguments = []string{"--user", "--map-root-user", "--net", "--mount"}
+func newIsolatedCommand(arguments ...string) *exec.Cmd {
+	return exec.Command("unshare", append([]string{"--user", "--map-root-user", "--net", "--mount"}, arguments...)...)
+}
 
 // runIsolated repeats the test in new namespaces, or skips it if they cannot have a NAT.
 func runIsolated(t *testing.T) {
-	probe := append(unshareArguments, "sh", "-ec", publicScript+routerScript, "sh", "probe", "2", "")
-	if output, err := exec.Command("unshare", probe...).CombinedOutput(); err != nil {
+	probe := newIsolatedCommand("sh", "-ec", publicScript+routerScript, "sh", "probe", "2", "")
+	if output, err := probe.CombinedOutput(); err != nil {
 		t.Skipf("the test requires user namespaces, veth, iproute2 and nftables: %v: %s", err, output)
 	}
-	command := exec.Command("unshare", append(unshareArguments, os.Args[0], "-test.run=^"+t.Name()+"$")...)
+	command := newIsolatedCommand(os.Args[0], "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), isolatedVariable+"=1", "RINGTALK_BINARY="+clustertest.BuildBinary(t))
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -89,13 +91,16 @@ func runScript(t *testing.T, script string, arguments ...string) {
 func callInNamespace(name string, operation func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	original, originalErr := os.Open("/proc/thread-self/ns/net")
-	defer original.Close()
-	target, targetErr := os.Open("/run/netns/" + name)
-	defer target.Close()
-	if err := errors.Join(originalErr, targetErr); err != nil {
+	original, err := os.Open("/proc/thread-self/ns/net")
+	if err != nil {
 		return err
 	}
+	defer original.Close()
+	target, err := os.Open("/run/netns/" + name)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
 	if err := unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); err != nil {
 		return err
 	}
