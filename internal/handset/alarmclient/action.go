@@ -21,6 +21,15 @@ const (
 // ErrUnknownAlarm means that the console has not received the alarm, or not that press of it.
 var ErrUnknownAlarm = errors.New("the console has not received the alarm")
 
+type actionKey struct {
+	alarm.Key
+	isAcknowledgement bool
+}
+
+func getActionKey(action *wire.AlarmAction) actionKey {
+	return actionKey{alarm.Key{Handset: action.Handset, ID: action.Id}, action.IsAcknowledgement}
+}
+
 type pendingAction struct {
 	*wire.AlarmAction
 	attemptCount int
@@ -29,7 +38,9 @@ type pendingAction struct {
 
 // actionQueue has the actions whose effect no server has reported yet, at most two per alarm.
 type actionQueue struct {
+	// pending is in order of creation, and byKey has the same actions.
 	pending []*pendingAction
+	byKey   map[actionKey]*pendingAction
 	timer   *clock.Timer
 }
 
@@ -51,21 +62,18 @@ func (c *Console) IsSending() bool {
 }
 
 func (c *Console) findRecord(action *wire.AlarmAction) *wire.AlarmRecord {
-	return c.records[alarm.Key{Handset: action.Handset, ID: action.Id}]
+	return c.records[getActionKey(action).Key]
 }
 
 func (c *Console) addAction(action *wire.AlarmAction) error {
 	if action.Sequence == 0 || action.Sequence > c.findRecord(action).GetPress().GetSequence() {
 		return fmt.Errorf("%w: handset %q, ID %q, sequence %d", ErrUnknownAlarm, action.Handset, action.Id, action.Sequence)
 	}
-	index := slices.IndexFunc(c.actions.pending, func(earlier *pendingAction) bool {
-		isSameAlarm := earlier.Id == action.Id && earlier.Handset == action.Handset
-		return isSameAlarm && earlier.IsAcknowledgement == action.IsAcknowledgement
-	})
-	if index < 0 {
-		c.actions.pending = append(c.actions.pending, &pendingAction{AlarmAction: action})
-	} else if action.Sequence > c.actions.pending[index].Sequence {
-		c.actions.pending[index] = &pendingAction{AlarmAction: action}
+	if earlier := c.actions.byKey[getActionKey(action)]; earlier == nil {
+		added := &pendingAction{AlarmAction: action}
+		c.actions.pending, c.actions.byKey[getActionKey(action)] = append(c.actions.pending, added), added
+	} else if action.Sequence > earlier.Sequence {
+		*earlier = pendingAction{AlarmAction: action}
 	}
 	if c.timer.IsArmed() {
 		c.actions.timer.ResetAfter(0)
@@ -82,7 +90,13 @@ func (c *Console) isApplied(action *pendingAction) bool {
 // sendActions sends each due action to one server, and to the next at each repetition.
 func (c *Console) sendActions() {
 	now, sentCount := c.env.Scheduler.Now(), 0
-	c.actions.pending = slices.DeleteFunc(c.actions.pending, c.isApplied)
+	c.actions.pending = slices.DeleteFunc(c.actions.pending, func(action *pendingAction) bool {
+		if !c.isApplied(action) {
+			return false
+		}
+		delete(c.actions.byKey, getActionKey(action.AlarmAction))
+		return true
+	})
 	for _, action := range c.actions.pending {
 		if action.dueAt <= now && sentCount < maxActionsPerRound && len(c.servers) > 0 {
 			session := c.pool.GetSession(c.servers[action.attemptCount%len(c.servers)].id)

@@ -55,7 +55,7 @@ type Console struct {
 	servers []*watchedServer
 	// alternates are the untried servers of the latest answer that had any.
 	alternates []*wire.AlarmServer
-	// searchCount counts the refreshes since a server last answered.
+	// searchCount counts the attempts to find a server, while none answers.
 	searchCount int
 	status      WatchStatus
 
@@ -73,12 +73,12 @@ func NewConsole(env machine.Environment, endpoint *transport.Endpoint, pool *ses
 		records: map[alarm.Key]*wire.AlarmRecord{}, changed: map[alarm.Key]struct{}{},
 	}
 	c.timer = env.Scheduler.AfterFunc(0, c.refreshSubscriptions)
-	c.actions.timer = env.Scheduler.NewTimer(c.sendActions)
+	c.actions = actionQueue{byKey: map[actionKey]*pendingAction{}, timer: env.Scheduler.NewTimer(c.sendActions)}
 	transport.HandleProto(endpoint, wire.KindAlarmUpdate, transport.FromServers, c.handleUpdate)
 	transport.HandleProto(endpoint, wire.KindAlarmWatchStatus, transport.FromServers, c.handleStatus)
 	endpoint.OnEstablished(func(session *transport.Session) {
-		if c.timer.IsArmed() && (len(c.servers) == 0 || c.findServer(session.Peer().ID) != nil) {
-			c.timer.ResetAfter(0)
+		if c.timer.IsArmed() && (c.searchCount > 0 || c.findServer(session.Peer().ID) != nil) {
+			c.sendWatch(session)
 		}
 	})
 	return c
@@ -147,13 +147,12 @@ func (c *Console) addServer(id wire.ID, address netip.AddrPort) {
 
 func (c *Console) refreshSubscriptions() {
 	c.replaceStaleServers()
-	// The alternates are used up in order, and requested again when none is left.
-	watch := &wire.AlarmWatch{NeedsAlternates: len(c.servers) < watchedServerCount}
 	for _, server := range c.servers {
-		c.pool.GetSession(server.id).SendProto(wire.KindAlarmWatch, watch)
+		c.sendWatch(c.pool.GetSession(server.id))
 	}
+	c.searchUnlessAnswered()
 	c.updateStatus()
-	if c.status == WatchConnecting {
+	if c.status == WatchConnecting || c.searchCount > 0 {
 		c.timer.ResetAfter(c.env.ComputeBackoff(connectInterval, refreshInterval, c.searchCount-1))
 	} else {
 		c.timer.ResetAfter(refreshInterval)
@@ -173,14 +172,23 @@ func (c *Console) replaceStaleServers() {
 			c.addServer(wire.ParseID(c.alternates[0].Id), address)
 		}
 	}
-	if slices.ContainsFunc(c.servers, func(server *watchedServer) bool { return server.status != nil }) {
-		c.searchCount = 0
+}
+
+// searchUnlessAnswered tries any other server while none has answered the previous refresh.
+func (c *Console) searchUnlessAnswered() {
+	if slices.ContainsFunc(c.servers, func(server *watchedServer) bool {
+		return server.status != nil && c.env.Scheduler.Since(server.answeredAt) < refreshInterval*3/2
+	}) {
 		return
 	}
-	if entry := c.pool.PickEntry(c.searchCount); entry != nil && len(c.servers) <= watchedServerCount {
-		c.addServer(entry.Peer().ID, entry.RemoteAddress())
+	if entry := c.pool.PickEntry(c.searchCount); entry != nil {
+		c.sendWatch(entry)
 	}
 	c.searchCount++
+}
+
+func (c *Console) sendWatch(session *transport.Session) {
+	session.SendProto(wire.KindAlarmWatch, &wire.AlarmWatch{NeedsAlternates: len(c.servers) < watchedServerCount})
 }
 
 func (c *Console) updateStatus() {
@@ -199,11 +207,14 @@ func (c *Console) updateStatus() {
 }
 
 func (c *Console) handleStatus(session *transport.Session, status *wire.AlarmWatchStatus) {
+	if c.searchCount > 0 && c.timer.IsArmed() {
+		c.addServer(session.Peer().ID, session.RemoteAddress())
+	}
 	server := c.findServer(session.Peer().ID)
 	if server == nil {
 		return
 	}
-	server.status, server.answeredAt = status, c.env.Scheduler.Now()
+	server.status, server.answeredAt, c.searchCount = status, c.env.Scheduler.Now(), 0
 	if len(c.alternates) == 0 {
 		c.alternates = status.Alternates
 	}

@@ -70,6 +70,10 @@ func (a *analysis) checkAlarm(sender *handsetHistory, raised alarmEvent, dispatc
 			continue
 		}
 		a.alarmDelays.addSample(seenTime-raised.time, 1)
+		overlapsTransit := func(fault *fault) bool { return fault.window.overlaps(interval{raised.time, seenTime}) }
+		if !slices.ContainsFunc(a.faults.scheduled, overlapsTransit) {
+			a.alarmDelaysOutsideFaults.addSample(seenTime-raised.time, 1)
+		}
 		if seenTime > deadline+a.clockError {
 			a.addViolation(ruleLateAlarm, deadline, "dispatcher %s saw alarm %d of handset %s %v after the press",
 				dispatcher.name, raised.sequence, sender.name, seenTime-raised.time)

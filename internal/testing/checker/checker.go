@@ -105,7 +105,7 @@ type analysis struct {
 	presses interval
 
 	total, standing, incident, faultWindows tally
-	alarmDelays                             histogram
+	alarmDelays, alarmDelaysOutsideFaults   histogram
 }
 
 func (a *analysis) checkGroup(group *groupHistory) {

@@ -22,6 +22,8 @@ type Report struct {
 	AlarmCount     int          `json:"alarm_count"`
 	LostAlarmCount int          `json:"lost_alarm_count"`
 	Alarm          Distribution `json:"alarm_ms"`
+	// AlarmOutsideFaults omits the alarms that were raised or under way in a fault window.
+	AlarmOutsideFaults Distribution `json:"alarm_outside_faults_ms"`
 
 	Figures
 	// RelayShare is the share of the incident groups' listener-frames that relays delivered.
@@ -113,6 +115,7 @@ func (a *analysis) finishReport(duration time.Duration) {
 	report := a.report
 	report.Figures = a.total.computeFigures(duration)
 	report.Alarm = a.alarmDelays.computeDistribution()
+	report.AlarmOutsideFaults = a.alarmDelaysOutsideFaults.computeDistribution()
 	report.Standing = a.standing.computeFigures(duration)
 	report.Incident = a.incident.computeFigures(duration)
 	periods, length := a.mergeFaultWindows()

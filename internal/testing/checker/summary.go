@@ -56,6 +56,7 @@ func (r *Report) FormatSummary() string {
 	}
 	addDistribution("alarm", r.Alarm)
 	if r.AlarmCount > 0 {
+		addDistribution("  outside faults", r.AlarmOutsideFaults)
 		addLine("  lost", "%d of %d", r.LostAlarmCount, r.AlarmCount)
 	}
 	addLine("longest gap", "planned %.0f  failure %.0f  no fault %.0f ms", r.MaxGap.Planned, r.MaxGap.Failure, r.MaxGap.NoFault)

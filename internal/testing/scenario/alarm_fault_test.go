@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset"
@@ -152,4 +153,55 @@ func TestAlarmTrafficOfServerThatIsNoHubIsBounded(t *testing.T) {
 	require.LessOrEqual(t, slices.Min(countUpdates(10*time.Second)), uint64(2))
 	f.requireOpenOnServers(5*time.Second, f.Servers, 0)
 	f.requirePromises()
+}
+
+func TestAcknowledgementAfterRevocationIsVoid(t *testing.T) {
+	for name, change := range map[string]directory.HandsetChange{
+		"revoked": {Name: "console", Mode: directory.ModeRevoke},
+		"demoted": {Name: "console", Role: "crew"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startSmallGroup(t)
+			changeConsole := func(change directory.HandsetChange) {
+				isDone := false
+				f.Servers[1].Call(func() {
+					f.Servers[1].Node.Directory.ChangeHandsets("test", []directory.HandsetChange{change}, func(outcomes []directory.Outcome) {
+						require.NoError(t, directory.FindError(outcomes))
+						isDone = true
+					})
+				})
+				f.requireWithin(5*time.Second, func() bool { return isDone })
+			}
+			changeConsole(directory.HandsetChange{Name: "console", Role: "dispatcher"})
+			console, isolated := f.addConsole(0), f.Servers[0]
+			for _, sender := range f.members[:2] {
+				sender.RaiseAlarm("north")
+				f.requireOwnState(time.Second, sender, alarm.StateShown)
+			}
+			f.acknowledgeAlarm(console, listAlarms(console)[0])
+			f.requireOpenOnServers(time.Second, f.Servers, 1)
+
+			partition := f.InjectPartition([]*sim.Server{isolated}, f.members[1:2])
+			for _, server := range f.Servers[1:] {
+				f.CutAccess(server, []*sim.Handset{console.Handset})
+			}
+			changeConsole(change)
+			f.RunFor(5 * time.Second)
+			f.acknowledgeAlarm(console, listAlarms(console)[1])
+			f.requireOwnState(15*time.Second, f.members[1], alarm.StateAcknowledged)
+
+			partition.End()
+			f.requireOpenOnServers(10*time.Second, f.Servers, 1)
+			f.requireOwnState(20*time.Second, f.members[1], alarm.StateShown)
+			f.requireOwnState(0, f.members[0], alarm.StateAcknowledged)
+		})
+	}
+}
+
+func TestAlarmCrossesPartitionThroughThirdSite(t *testing.T) {
+	f := startCluster(t, 3)
+	f.Block(f.Servers[0].Host, f.Servers[1].Host)
+	f.Block(f.Servers[1].Host, f.Servers[0].Host)
+	raiseAtServer(f.Servers[0])
+	f.requireOpenOnServers(700*time.Millisecond, f.Servers, 1)
 }

@@ -63,7 +63,7 @@ func (t *consoleTable) removeEnded() {
 
 func (t *consoleTable) notifyChange() {
 	for _, known := range t.list {
-		known.feed.notifyChange()
+		known.feed.scheduleChanges(0)
 	}
 }
 

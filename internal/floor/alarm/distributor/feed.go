@@ -57,9 +57,10 @@ type feed struct {
 	runID uint64
 	// The changes after sentIndex, and the backlog from backlogIndex to backlogEnd, are still to be sent.
 	sentIndex, backlogIndex, backlogEnd uint64
-	nextBatchAt                         clock.Time
-	flights                             []flight
-	retryCount                          int
+	// The unsent changes are sent at changesDueAt, but not before nextBatchAt.
+	changesDueAt, nextBatchAt clock.Time
+	flights                   []flight
+	retryCount                int
 }
 
 func newFeed(service *Service, target recipient) *feed {
@@ -90,7 +91,11 @@ func (f *feed) isCurrent() bool {
 	return f.runID != 0 && f.backlogIndex == f.backlogEnd && !slices.ContainsFunc(f.flights, isBacklogFlight)
 }
 
-func (f *feed) notifyChange() { f.timer.ResetIfEarlier(f.nextBatchAt) }
+// scheduleChanges sends the unsent changes after delay, unless they are due sooner.
+func (f *feed) scheduleChanges(delay time.Duration) {
+	f.changesDueAt = min(f.changesDueAt, f.service.env.Scheduler.Now().Add(delay))
+	f.timer.ResetIfEarlier(max(f.changesDueAt, f.nextBatchAt))
+}
 
 // sendKeepalive sends an empty update, which is repeated like any other.
 func (f *feed) sendKeepalive() {
@@ -110,7 +115,7 @@ func (f *feed) handleReceipt(receipt *wire.AlarmReceipt) {
 func (f *feed) transmit() {
 	now, lastIndex := f.service.env.Scheduler.Now(), f.service.table.lastIndex
 	f.repeatOverdueFlights(now)
-	if now >= f.nextBatchAt {
+	if now >= max(f.changesDueAt, f.nextBatchAt) {
 		flightCount := len(f.flights)
 		for f.sentIndex < lastIndex && len(f.flights) < maxFlightCount {
 			f.sentIndex = f.sendChanges(flight{after: f.sentIndex, last: lastIndex})
@@ -125,8 +130,10 @@ func (f *feed) transmit() {
 	for f.runID != 0 && f.backlogIndex < f.backlogEnd && len(f.flights) < maxFlightCount/2 {
 		f.backlogIndex = f.sendChanges(flight{after: f.backlogIndex, last: f.backlogEnd, isBacklog: true})
 	}
-	if f.sentIndex < lastIndex && len(f.flights) < maxFlightCount {
-		f.notifyChange()
+	if f.sentIndex == lastIndex {
+		f.changesDueAt = clock.Never
+	} else if len(f.flights) < maxFlightCount {
+		f.timer.ResetIfEarlier(max(f.changesDueAt, f.nextBatchAt))
 	}
 	if len(f.flights) > 0 {
 		f.timer.ResetIfEarlier(f.flights[0].sentAt.Add(f.getRetryTimeout()))

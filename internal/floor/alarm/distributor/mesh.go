@@ -177,9 +177,15 @@ func (m *mesh) sendKeepalives() {
 	m.keepaliveTimer.ResetAfter(m.service.env.AddJitter(interval))
 }
 
-func (m *mesh) notifyChange() {
+// notifyChange delays a change from one hub to another. The first has sent it to all that it reaches.
+func (m *mesh) notifyChange(changed *entry) {
+	source := m.peersByID[changed.source]
 	for _, known := range m.peers {
-		known.feed.notifyChange()
+		if known.isHub && source != nil && source.isHub {
+			known.feed.scheduleChanges(batchInterval)
+		} else {
+			known.feed.scheduleChanges(0)
+		}
 	}
 }
 

@@ -64,6 +64,7 @@ func New(
 	if err := s.store.loadRecords(); err != nil {
 		return nil, err
 	}
+	groups.OnRevocationChange(s.applyRevocations)
 	transport.HandleProto(endpoint, wire.KindAlarmReport, transport.FromHandsets, s.handleReport)
 	transport.HandleProto(endpoint, wire.KindAlarmReceipt, transport.FromAnyone, s.handleReceipt)
 	return s, nil
@@ -108,6 +109,10 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 		return nil
 	}
 	merged, isChanged := alarm.Merge(known.getRecord(), update)
+	if voided := s.listVoidAcknowledgements(merged); len(voided) > 0 {
+		merged, isChanged = alarm.Merge(merged, &wire.AlarmRecord{Acknowledgements: voided})
+		source = wire.ID{}
+	}
 	if !isChanged {
 		return known
 	}
@@ -120,7 +125,7 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 		changed.source = source
 	}
 	s.store.scheduleWrite(alarm.GetKey(merged), source.IsZero())
-	s.mesh.notifyChange()
+	s.mesh.notifyChange(changed)
 	s.consoles.notifyChange()
 	changed.sendStatus()
 	return changed

@@ -1,0 +1,46 @@
+package distributor
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+)
+
+// listVoidAcknowledgements returns, marked as void, the acknowledgements of record that were made after
+// their certificate was revoked or lost its role. A server that had not heard of that accepted them.
+func (s *Service) listVoidAcknowledgements(record *wire.AlarmRecord) (voided []*wire.AlarmAcknowledgement) {
+	for _, acknowledgement := range record.Acknowledgements {
+		dispatcher := identity.Identity{
+			ID: wire.HandsetID(acknowledgement.Dispatcher), Name: acknowledgement.Dispatcher, Kind: identity.KindHandset,
+			Role: identity.RoleDispatcher, IssuedAt: time.UnixMilli(acknowledgement.IssuedAtMs),
+		}
+		isRefused := errors.Is(s.directory.Authorize(dispatcher), identity.ErrRevoked) ||
+			s.directory.GetRole(dispatcher) < identity.RoleDispatcher
+		if isRefused && !acknowledgement.IsVoid && acknowledgement.TimeMs >= s.directory.GetRevocationTime(dispatcher).UnixMilli() {
+			marked := proto.CloneOf(acknowledgement)
+			marked.IsVoid = true
+			voided = append(voided, marked)
+		}
+	}
+	return voided
+}
+
+// applyRevocations opens the alarms whose acknowledgements the revocation list makes void.
+func (s *Service) applyRevocations() {
+	var affected []*entry
+	for _, candidate := range s.table.entries {
+		if len(s.listVoidAcknowledgements(candidate.record)) > 0 {
+			affected = append(affected, candidate)
+		}
+	}
+	slices.SortFunc(affected, compareEntries)
+	for _, target := range affected {
+		s.mergeRecord(target.record, wire.ID{})
+	}
+	s.consoles.removeEnded()
+}
