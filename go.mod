@@ -11,6 +11,7 @@ require (
 	github.com/flynn/noise v1.1.0
 	github.com/icholy/digest v1.2.0
 	github.com/klauspost/compress v1.20.1
+	github.com/piglig/go-qr v1.1.0
 	github.com/pion/opus v0.2.0
 	github.com/pion/rtcp v1.2.20
 	github.com/pion/rtp v1.10.6

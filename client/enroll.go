@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"crypto/ecdh"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/network/httpapi"
@@ -16,6 +20,9 @@ type EnrollmentConfig struct {
 	URLs []string
 	// HTTPClient may be nil.
 	HTTPClient *http.Client
+	// PendingKeyFile, if set, is where Enroll keeps its new private key. If the response is lost, a later
+	// Enroll with the same file can use the code again. Delete the file after saving the credentials.
+	PendingKeyFile string
 }
 
 // Enroll exchanges a single-use enrollment code for credentials, which the caller must save. The
@@ -43,7 +50,7 @@ func (c EnrollmentConfig) requestCredentials(ctx context.Context, path string, c
 	if err != nil {
 		return nil, err
 	}
-	privateKey, err := identity.GenerateKey(rand.Reader)
+	privateKey, err := c.obtainKey(current == nil)
 	if err != nil {
 		return nil, err
 	}
@@ -71,4 +78,20 @@ func (c EnrollmentConfig) newCaller(credentials *Credentials) (*httpapi.Caller, 
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	return caller, nil
+}
+
+func (c EnrollmentConfig) obtainKey(isEnrollment bool) (*ecdh.PrivateKey, error) {
+	if !isEnrollment || c.PendingKeyFile == "" {
+		return identity.GenerateKey(rand.Reader)
+	}
+	if stored, err := os.ReadFile(c.PendingKeyFile); err == nil {
+		return ecdh.X25519().NewPrivateKey(stored)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	privateKey, err := identity.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return privateKey, identity.WriteSecretFile(c.PendingKeyFile, privateKey.Bytes())
 }

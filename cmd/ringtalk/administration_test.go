@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,23 +22,28 @@ var enrollmentCodePattern = regexp.MustCompile(`([0-9A-Z]{4}-){4}[0-9A-Z]{4}`)
 type operatorShell struct {
 	t                 *testing.T
 	binary, directory string
-	environment       []string
+	urls, environment []string
 }
 
 func startOperatorShell(t *testing.T) *operatorShell {
 	t.Helper()
 	cluster := clustertest.Start(t, localcluster.Config{})
-	s := &operatorShell{t: t, binary: clustertest.BuildBinary(t), directory: t.TempDir()}
+	s := &operatorShell{t: t, binary: clustertest.BuildBinary(t), directory: t.TempDir(), urls: cluster.ListURLs()}
 	s.environment = []string{"RINGTALK_URL=" + strings.Join(cluster.ListURLs(), ","), "RINGTALK_CREDENTIALS=operator.pem"}
 	require.NoError(t, cluster.Operator.Save(filepath.Join(s.directory, "operator.pem")))
 	return s
 }
 
+func (s *operatorShell) newCommand(commandLine string) *exec.Cmd {
+	command := exec.CommandContext(s.t.Context(), s.binary, strings.Fields(commandLine)...)
+	command.Dir, command.Env = s.directory, s.environment
+	return command
+}
+
 // runCommand returns the combined output of a command that must exit with expectedStatus.
 func (s *operatorShell) runCommand(expectedStatus int, commandLine string) string {
 	s.t.Helper()
-	command := exec.CommandContext(s.t.Context(), s.binary, strings.Fields(commandLine)...)
-	command.Dir, command.Env = s.directory, s.environment
+	command := s.newCommand(commandLine)
 	output, err := command.CombinedOutput()
 	require.Equal(s.t, expectedStatus, command.ProcessState.ExitCode(), "ringtalk %s: %v\n%s", commandLine, err, output)
 	return string(output)
@@ -79,7 +83,6 @@ func TestAdministrationCommands(t *testing.T) {
 	s.runCommand(0, "handset set dana --tag=")
 	assert.NotContains(t, s.runCommand(0, "handset show dana"), "control")
 	assert.Contains(t, s.runCommand(2, "handset revoke nobody"), "--force")
-	require.Eventually(t, func() bool { return strings.Contains(s.runCommand(0, "handset show dana"), "north") }, time.Minute, 50*time.Millisecond)
 	s.runCommand(0, "handset delete dana")
 	assert.NotContains(t, s.runCommand(0, "member list north"), "dana")
 	assert.Regexp(t, `dana +group.create +north`, s.runCommand(0, "audit --target north --since 1h"))

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,17 +22,20 @@ func init() {
 
 func enrollHandset(s *adminSession, args []string) error {
 	code, path := args[0], args[1]
-	// The file is created first, so that a bad path does not use up the code.
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return fmt.Errorf("create credentials file: %w", err)
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("create credentials file %s: file exists", path)
 	}
-	defer file.Close()
-	credentials, err := client.Enroll(s.ctx, s.getEnrollmentConfig(), code)
-	if err != nil {
-		return errors.Join(err, os.Remove(path))
+	// The key is stored first, so that neither a bad path nor a lost response uses up the code.
+	config := s.getEnrollmentConfig()
+	config.PendingKeyFile = path + ".pending"
+	credentials, err := client.Enroll(s.ctx, config, code)
+	if err == nil {
+		err = saveHandsetCredentials(s, credentials, path)
 	}
-	return saveHandsetCredentials(s, credentials, path)
+	if err != nil {
+		return err
+	}
+	return os.Remove(config.PendingKeyFile)
 }
 
 func renewCredentials(s *adminSession, _ []string) error {

@@ -20,7 +20,7 @@ func init() {
 		newHandsetChangeCommand(directory.HandsetChange{Mode: directory.ModeCreate, IssueCode: true},
 			cobra.Command{Use: "add HANDSET", Short: "Add a handset and print its enrollment code", Args: cobra.ExactArgs(1)}),
 		newHandsetChangeCommand(directory.HandsetChange{Mode: directory.ModeUpdate},
-			cobra.Command{Use: "set HANDSET", Short: "Change a handset's role or tags", Args: cobra.ExactArgs(1)}),
+			cobra.Command{Use: "set HANDSET", Short: "Change a handset's role, tags, display name or expiry", Args: cobra.ExactArgs(1)}),
 		newAdminCommand(cobra.Command{Use: "code HANDSET", Short: "Issue a new enrollment code", Args: cobra.ExactArgs(1)}, issueHandsetCode),
 		newHandsetRevokeCommand(),
 		newAdminCommand(cobra.Command{Use: "delete HANDSET", Short: "Revoke a handset and remove it from all groups", Args: cobra.ExactArgs(1)}, deleteHandset),
@@ -37,8 +37,17 @@ func newHandsetChangeCommand(change directory.HandsetChange, template cobra.Comm
 	})
 	command.Flags().StringVar(&change.Role, "role", "", "crew (initially), dispatcher or operator")
 	command.Flags().StringSliceVar(&change.Tags, "tag", nil, "tags by which incidents select the handset; replaces all, and --tag= removes all")
+	command.Flags().Func("display-name", "the `name` that people see, such as a person's", func(text string) error {
+		change.DisplayName = &text
+		return nil
+	})
+	command.Flags().Func("expires", "last `day` of access, as YYYY-MM-DD in local time, or a time, or \"never\"", func(text string) error {
+		expiresAt, err := parseFutureExpiry(text)
+		change.ExpiresAt = &expiresAt
+		return err
+	})
 	if change.Mode == directory.ModeUpdate {
-		command.MarkFlagsOneRequired("role", "tag")
+		command.MarkFlagsOneRequired("role", "tag", "display-name", "expires")
 	}
 	return command
 }
@@ -97,9 +106,13 @@ func newHandsetListCommand() *cobra.Command {
 }
 
 func printHandsets(w io.Writer, handsets ...admin.Handset) {
-	fmt.Fprintln(w, "HANDSET\tROLE\tSTATE\tCONNECTED\tTAGS\tGROUPS")
+	fmt.Fprintln(w, "HANDSET\tROLE\tSTATE\tCONNECTED\tTAGS\tGROUPS\tDISPLAY NAME\tEXPIRES")
 	for _, handset := range handsets {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%s\t%s\n", handset.Name, handset.Role, handset.State, handset.IsConnected,
-			strings.Join(handset.Tags, ", "), strings.Join(handset.Groups, ", "))
+		var expiresAt string
+		if !handset.ExpiresAt.IsZero() {
+			expiresAt = handset.ExpiresAt.Local().Format(time.RFC3339)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%s\t%s\t%s\t%s\n", handset.Name, handset.Role, handset.State, handset.IsConnected,
+			strings.Join(handset.Tags, ", "), strings.Join(handset.Groups, ", "), handset.DisplayName, expiresAt)
 	}
 }

@@ -13,36 +13,49 @@ import (
 	"ringtalk/internal/deployment/roster"
 )
 
-// rosterImport holds the flags of `roster import`.
+// rosterImport holds the flags of the commands that import a file.
 type rosterImport struct {
 	codesPath, encoding     string
+	mapping                 roster.Mapping
 	isDryRun, reissuesCodes bool
+	// completeRows may change the rows before they are compared with the directory.
+	completeRows func([]roster.Row, roster.Snapshot) error
 }
 
 func init() {
-	flags := &rosterImport{}
-	importCommand := newAdminCommand(
-		cobra.Command{Use: "import FILE", Short: "Make handsets and memberships agree with a CSV file", Args: cobra.ExactArgs(1)}, flags.importFile)
-	importCommand.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "show what would change; with --json, every change")
-	importCommand.Flags().StringVar(&flags.codesPath, "codes", "", "`file` to which enrollment codes are appended (default FILE with the ending -codes.csv)")
-	importCommand.Flags().BoolVar(&flags.reissuesCodes, "reissue-codes", false, "issue a new code for each pending handset that has none in the codes file")
-	importCommand.Flags().StringVar(&flags.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
+	flags := &rosterImport{completeRows: func([]roster.Row, roster.Snapshot) error { return nil }}
+	template := cobra.Command{Use: "import FILE", Short: "Make handsets and memberships agree with a CSV file", Args: cobra.ExactArgs(1)}
+	importCommand := newAdminCommand(template, func(s *adminSession, args []string) error { return flags.importFile(s, args[0]) })
+	flags.addTo(importCommand)
 	command := newParentCommand("roster", "Import and export handsets and memberships as CSV")
-	command.AddCommand(importCommand,
+	command.AddCommand(importCommand, newCardsCommand(),
 		newAdminCommand(cobra.Command{Use: "export", Short: "Print the roster as CSV", Args: cobra.NoArgs}, exportRoster))
 	rootCommand.AddCommand(command)
 }
 
-func (f *rosterImport) importFile(s *adminSession, args []string) error {
-	path := args[0]
-	codes := roster.CodeFile{Path: cmp.Or(f.codesPath, strings.TrimSuffix(path, filepath.Ext(path))+"-codes.csv")}
+func (f *rosterImport) addTo(command *cobra.Command) {
+	f.mapping = roster.Mapping{}
+	flags := command.Flags()
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "show what would change; with --json, every change")
+	flags.StringVar(&f.codesPath, "codes", "", "`file` to which enrollment codes are appended (default FILE with the ending -codes.csv)")
+	flags.BoolVar(&f.reissuesCodes, "reissue-codes", false, "issue a new code for each pending handset that has none in the codes file")
+	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
+	flags.Func("column", "`COLUMN=HEADING` reads a column from another heading; repeat it to join headings, and omit HEADING to ignore the column", f.mapping.Add)
+}
+
+func (f *rosterImport) getCodeFile(path string) roster.CodeFile {
+	return roster.CodeFile{Path: cmp.Or(f.codesPath, strings.TrimSuffix(path, filepath.Ext(path))+"-codes.csv")}
+}
+
+func (f *rosterImport) importFile(s *adminSession, path string) error {
+	codes := f.getCodeFile(path)
 	plan, err := f.buildPlan(s, path, codes)
 	if err != nil {
 		return fmt.Errorf("import %s: nothing was applied:\n%w", path, err)
 	}
 	if f.isDryRun {
 		return s.printResult(plan, func(w io.Writer) {
-			printImportSummary(w, plan.Summary)
+			printImportSummary(w, plan)
 			fmt.Fprintln(w, "dry run: nothing was applied")
 		})
 	}
@@ -53,7 +66,7 @@ func (f *rosterImport) importFile(s *adminSession, args []string) error {
 		return fmt.Errorf("import %s is incomplete; run it again with --reissue-codes to finish: %w", path, err)
 	}
 	return s.printResult(plan, func(w io.Writer) {
-		printImportSummary(w, plan.Summary)
+		printImportSummary(w, plan)
 		if plan.Summary.CodesIssued > 0 {
 			fmt.Fprintln(w, "the enrollment codes are in", codes.Path)
 		}
@@ -65,29 +78,36 @@ func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.Code
 	if err != nil {
 		return roster.Plan{}, err
 	}
-	parsed, err := roster.Parse(content, f.encoding)
+	parsed, err := roster.Parse(content, f.encoding, f.mapping)
 	if err != nil {
 		return roster.Plan{}, err
 	}
 	for _, column := range parsed.IgnoredColumns {
 		fmt.Fprintf(s.command.ErrOrStderr(), "warning: column %q is unknown and is ignored\n", column)
 	}
-	hasCode, err := codes.ListHandsets()
+	storedCodes, err := codes.ReadCodes()
 	if err != nil {
 		return roster.Plan{}, err
 	}
 	current, err := roster.FetchSnapshot(s.ctx, s.client)
+	if err == nil {
+		err = f.completeRows(parsed.Rows, current)
+	}
 	if err != nil {
 		return roster.Plan{}, err
 	}
-	return roster.BuildPlan(parsed.Rows, current, func(handset string) bool { return f.reissuesCodes && !hasCode[handset] })
+	return roster.BuildPlan(parsed.Rows, current, func(handset string) bool { return f.reissuesCodes && storedCodes[handset].Text == "" })
 }
 
-func printImportSummary(w io.Writer, summary roster.Summary) {
+func printImportSummary(w io.Writer, plan roster.Plan) {
+	summary := plan.Summary
 	fmt.Fprintf(w, "handsets:\t%d listed, %d created, %d updated\n", summary.Rows, summary.HandsetsCreated, summary.HandsetsUpdated)
 	fmt.Fprintf(w, "enrollment codes:\t%d issued\n", summary.CodesIssued)
 	fmt.Fprintf(w, "groups:\t%d created\n", summary.GroupsCreated)
 	fmt.Fprintf(w, "memberships:\t%d added, %d modified, %d removed\n", summary.MembershipsAdded, summary.MembershipsModified, summary.MembershipsRemoved)
+	for _, removal := range plan.Removals {
+		fmt.Fprintf(w, "removed from\t%s\n", removal)
+	}
 }
 
 func exportRoster(s *adminSession, _ []string) error {

@@ -19,6 +19,8 @@ const (
 	MinMaxBurstMillis = 100
 	MaxMaxBurstMillis = 3_600_000
 	MaxTagCount       = 64
+	minExpiryYear     = 2000
+	maxExpiryYear     = 2999
 )
 
 // ValidateName checks the name of a group, handset or tag; kind says which, for the error. The
@@ -69,8 +71,8 @@ func (c HandsetChange) Validate() error {
 	if (c.Mode == ModeRevoke || c.Mode == ModeDelete) && setsFields {
 		return newError(CodeInvalid, "mode %q excludes role, tags, display_name, expires_at and issue_code", c.Mode)
 	}
-	if c.ExpiresAt != nil && !c.ExpiresAt.IsZero() && c.ExpiresAt.UnixMilli() <= 0 {
-		return newError(CodeInvalid, "expires_at is %s, expected a time after 1970", c.ExpiresAt.Format(time.RFC3339))
+	if c.ExpiresAt != nil && !c.ExpiresAt.IsZero() && (c.ExpiresAt.Year() < minExpiryYear || c.ExpiresAt.Year() > maxExpiryYear) {
+		return newError(CodeInvalid, "expires_at is %s, expected a year from %d to %d", c.ExpiresAt.Format(time.RFC3339), minExpiryYear, maxExpiryYear)
 	}
 	if _, err := identity.ParseRole(c.Role); err != nil && c.Role != "" {
 		return newError(CodeInvalid, "%v", err)

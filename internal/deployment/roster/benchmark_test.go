@@ -43,7 +43,7 @@ func measureImport(b *testing.B, cluster *localcluster.Cluster, content []byte) 
 	client, err := cluster.NewAdminClient()
 	require.NoError(b, err)
 	buildPlan := func() Plan {
-		parsed, err := Parse(content, "")
+		parsed, err := Parse(content, "", nil)
 		require.NoError(b, err)
 		current, err := FetchSnapshot(b.Context(), client)
 		require.NoError(b, err)

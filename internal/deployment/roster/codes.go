@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"ringtalk/internal/cluster/directory"
@@ -18,23 +19,28 @@ const codeFileHeader = byteOrderMark + "name,enrollment_code,expires_at\n"
 // CodeFile is a CSV file of enrollment codes that only its owner can read. Codes are only appended.
 type CodeFile struct{ Path string }
 
-// ListHandsets returns the handsets that have a code in the file, which need not exist. It refuses
+// Code is one line of a CodeFile.
+type Code struct{ Text, ExpiresAt string }
+
+// ReadCodes returns the latest code of each handset in the file, which need not exist. It refuses
 // a file in another format, to which codes must not be appended.
-func (f CodeFile) ListHandsets() (map[string]bool, error) {
+func (f CodeFile) ReadCodes() (map[string]Code, error) {
 	content, err := os.ReadFile(f.Path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read enrollment codes: %w", err)
 	}
 	body, hasHeader := bytes.CutPrefix(content, []byte(codeFileHeader))
-	records, err := csv.NewReader(bytes.NewReader(body)).ReadAll()
+	reader := csv.NewReader(bytes.NewReader(body))
+	reader.FieldsPerRecord = strings.Count(codeFileHeader, ",") + 1
+	records, err := reader.ReadAll()
 	if len(content) > 0 && (!hasHeader || err != nil || !bytes.HasSuffix(content, []byte("\n"))) {
 		return nil, fmt.Errorf("%s exists and is not an unmodified file of enrollment codes; pass another path with --codes", f.Path)
 	}
-	handsets := map[string]bool{}
+	codes := map[string]Code{}
 	for _, record := range records {
-		handsets[record[0]] = true
+		codes[record[0]] = Code{Text: record[1], ExpiresAt: record[2]}
 	}
-	return handsets, nil
+	return codes, nil
 }
 
 func (f CodeFile) appendCodes(changes []directory.HandsetChange, results []admin.ChangeResult) error {

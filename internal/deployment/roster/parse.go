@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"ringtalk/internal/cluster/directory"
 )
@@ -26,12 +27,12 @@ type Roster struct {
 
 // Parse reads and validates a whole file. encodingName is an HTML encoding label; empty means
 // UTF-8. The error names the line of each bad row.
-func Parse(content []byte, encodingName string) (Roster, error) {
+func Parse(content []byte, encodingName string, mapping Mapping) (Roster, error) {
 	text, err := decodeText(content, encodingName)
 	if err != nil {
 		return Roster{}, err
 	}
-	input, err := openTable(text)
+	input, err := openTable(text, mapping)
 	if err != nil {
 		return Roster{}, err
 	}
@@ -82,7 +83,39 @@ func (t table) parseRow(cells []string) (Row, error) {
 	if err := t.checkCells(cells); err != nil {
 		return row, err
 	}
+	if cell, hasColumn := t.getCell(cells, columnDisplayName); hasColumn {
+		row.DisplayName = new(strings.Join(strings.Fields(cell), " "))
+	}
+	if cell, hasColumn := t.getCell(cells, columnExpiresAt); hasColumn {
+		expiresAt, err := ParseExpiry(cell, time.Local)
+		if row.ExpiresAt = &expiresAt; err != nil {
+			return row, err
+		}
+	}
 	return row, row.validate()
+}
+
+// ParseExpiry converts a date, which means the end of that day in location, or a date with a time.
+// Empty text, "never" and the year 9999 give the zero time.
+func ParseExpiry(text string, location *time.Location) (time.Time, error) {
+	if text == "" || strings.EqualFold(text, "never") || strings.HasPrefix(text, "9999") && len(text) >= len(time.DateOnly) {
+		return time.Time{}, nil
+	}
+	if parsed, err := time.Parse(time.RFC3339, text); err == nil {
+		return parsed.UTC().Truncate(time.Millisecond), nil
+	}
+	for _, layout := range []string{"2006-1-2", "2006-1-2 15:04", "2006-1-2 15:04:05"} {
+		parsed, err := time.ParseInLocation(layout, strings.NewReplacer("/", "-", "T", " ").Replace(text), location)
+		if err != nil {
+			continue
+		}
+		// A spreadsheet writes a date as its midnight.
+		if hour, minute, second := parsed.Clock(); hour+minute+second == 0 {
+			parsed = parsed.AddDate(0, 0, 1)
+		}
+		return parsed.UTC().Truncate(time.Millisecond), nil
+	}
+	return time.Time{}, fmt.Errorf("expiry %q is not of the form YYYY-MM-DD, YYYY-MM-DD HH:MM or RFC 3339", text)
 }
 
 func splitList(cell string, hasColumn bool) []string {
@@ -114,7 +147,7 @@ func (r Row) validate() error {
 			return fmt.Errorf("group %q is in both %s and %s", group, columnGroups, columnReceiveOnly)
 		}
 	}
-	return directory.HandsetChange{Name: r.Name, Role: r.Role, Tags: r.Tags}.Validate()
+	return directory.HandsetChange{Name: r.Name, Role: r.Role, Tags: r.Tags, DisplayName: r.DisplayName, ExpiresAt: r.ExpiresAt}.Validate()
 }
 
 func joinRowErrors(failures []error) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ const sampleFile = "name,role,groups,tags\nJosé,dispatcher,north;south,line\n00
 
 func parseWithoutLines(t *testing.T, content, encoding string) []Row {
 	t.Helper()
-	parsed, err := Parse([]byte(content), encoding)
+	parsed, err := Parse([]byte(content), encoding, nil)
 	require.NoError(t, err)
 	for index := range parsed.Rows {
 		parsed.Rows[index].Line = 0
@@ -60,22 +61,63 @@ func TestParseNamesBadRows(t *testing.T) {
 		"name,groups,receive-only groups\nbob,north,north": `line 2: group "north" is in both`,
 		"name\n" + strings.Repeat("=A1\n", 25):             "and 5 more bad rows",
 	} {
-		parsed, err := Parse([]byte(content), "")
+		parsed, err := Parse([]byte(content), "", nil)
 		assert.ErrorContains(t, err, expectedText)
 		assert.Empty(t, parsed.Rows)
 	}
 }
 
 func TestParseReportsUnknownColumns(t *testing.T) {
-	parsed, err := Parse([]byte("name,Phone\nbob,555\n"), "")
+	parsed, err := Parse([]byte("name,Phone\nbob,555\n"), "", nil)
 	require.NoError(t, err)
 	assert.Equal(t, []string{"phone"}, parsed.IgnoredColumns)
+}
+
+func parseMapped(t *testing.T, content string, columns ...string) (Roster, error) {
+	mapping := Mapping{}
+	for _, column := range columns {
+		require.NoError(t, mapping.Add(column))
+	}
+	return Parse([]byte(content), "", mapping)
+}
+
+func TestParseMapsColumnsOfAnotherSystem(t *testing.T) {
+	const content = "Staff list\n\"Employee\nID\";Name;Surname;Role;Crew;Depot\n0042;Ann;de la Cruz;Lineworker;north;\n"
+	columns := []string{"name=Employee ID", "display_name=Name", "display_name=SURNAME", "role=", "groups=Crew", "groups=Depot"}
+	parsed, err := parseMapped(t, content, columns...)
+	require.NoError(t, err)
+	assert.Equal(t, []Row{{Line: 4, Name: "0042", DisplayName: new("Ann de la Cruz"), Groups: []string{"north"}}}, parsed.Rows)
+	assert.Equal(t, []string{"role"}, parsed.IgnoredColumns)
+
+	_, err = parseMapped(t, content, append(columns, "tags=Trade")...)
+	assert.ErrorContains(t, err, `the header has no column "trade", only employee_id, name`)
+	_, err = parseMapped(t, content, "name=Badge")
+	assert.ErrorContains(t, err, `no header row has the column "badge"`)
+	_, err = parseMapped(t, "name,display name\nbob,=1+1\n")
+	assert.ErrorContains(t, err, "line 2: display name")
+	assert.ErrorContains(t, Mapping{}.Add("phone=Mobile"), "expected COLUMN=HEADING")
+}
+
+func TestParseExpiry(t *testing.T) {
+	location := time.FixedZone("", -5*3600)
+	for text, expected := range map[string]string{
+		"2030-02-01": "2030-02-02T05:00:00Z", "2030/2/1 00:00:00": "2030-02-02T05:00:00Z",
+		"2030-02-01 17:30": "2030-02-01T22:30:00Z", "2030-02-01T00:00:00+01:00": "2030-01-31T23:00:00Z",
+	} {
+		parsed, err := ParseExpiry(text, location)
+		require.NoError(t, err)
+		assert.Equal(t, expected, parsed.Format(time.RFC3339))
+	}
+	for _, text := range []string{"01/02/2030", "1/2/30", "47515", "2030-02-30"} {
+		_, err := ParseExpiry(text, location)
+		assert.ErrorContains(t, err, "YYYY-MM-DD")
+	}
 }
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(sampleFile))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		parsed, err := Parse(content, "")
+		parsed, err := Parse(content, "", nil)
 		if err != nil {
 			return
 		}

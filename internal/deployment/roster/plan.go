@@ -1,10 +1,12 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 )
@@ -15,6 +17,8 @@ type Plan struct {
 	Summary  Summary                   `json:"summary"`
 	Handsets []directory.HandsetChange `json:"handsets"`
 	Groups   []directory.GroupChange   `json:"groups"`
+	// Removals names each membership, tag, role and expiry date that a handset loses, sorted.
+	Removals []string `json:"removals"`
 }
 
 // Summary counts the changes of a Plan.
@@ -32,12 +36,14 @@ type Summary struct {
 type planner struct {
 	current  Snapshot
 	summary  Summary
+	removals []string
 	handsets map[wire.ID]directory.HandsetChange
 	groups   map[wire.ID]*directory.GroupChange
 }
 
 // BuildPlan compares rows with the directory. Handsets without a row, and columns that the file
-// lacks, are not changed. A new handset gets an enrollment code; one that is still pending gets
+// lacks, are not changed, and nor are the groups that a dispatcher added for itself.
+// A new handset gets an enrollment code; one that is still pending gets
 // another if needsCode returns true.
 func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool) (Plan, error) {
 	p := &planner{current: current, handsets: map[wire.ID]directory.HandsetChange{}, groups: map[wire.ID]*directory.GroupChange{}}
@@ -56,6 +62,8 @@ func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool
 	}
 	p.summary.Rows = len(rows)
 	plan := Plan{Summary: p.summary, Handsets: []directory.HandsetChange{}, Groups: []directory.GroupChange{}}
+	plan.Removals = append([]string{}, p.removals...)
+	slices.Sort(plan.Removals)
 	for _, id := range wire.SortedIDs(p.handsets) {
 		plan.Handsets = append(plan.Handsets, p.handsets[id])
 	}
@@ -68,42 +76,78 @@ func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool
 func (p *planner) planHandset(row Row, needsCode func(string) bool) {
 	existing := p.current.handsets[row.Name]
 	isNew := !isDefined(existing)
-	isUpdated := row.Role != "" && row.Role != existing.Role || row.Tags != nil && !slices.Equal(row.Tags, existing.Tags)
-	issueCode := isNew || existing.State == directory.StatePending && needsCode(row.Name)
+	change := directory.HandsetChange{Name: row.Name, Role: row.Role, Tags: row.Tags}
+	if row.DisplayName != nil && *row.DisplayName != existing.DisplayName {
+		change.DisplayName = row.DisplayName
+	}
+	if row.ExpiresAt != nil && !row.ExpiresAt.Equal(existing.ExpiresAt) {
+		change.ExpiresAt = row.ExpiresAt
+	}
+	changesRole, changesTags := row.Role != "" && row.Role != existing.Role, row.Tags != nil && !slices.Equal(row.Tags, existing.Tags)
+	isUpdated := changesRole || changesTags || change.DisplayName != nil || change.ExpiresAt != nil
+	change.IssueCode = isNew || existing.State == directory.StatePending && needsCode(row.Name)
 	if isNew {
 		p.summary.HandsetsCreated++
 	} else if isUpdated {
 		p.summary.HandsetsUpdated++
+		p.nameHandsetRemovals(existing, change)
 	}
-	if issueCode {
+	if change.IssueCode {
 		p.summary.CodesIssued++
 	}
-	if isUpdated || issueCode {
-		p.handsets[wire.HandsetID(row.Name)] = directory.HandsetChange{Name: row.Name, Role: row.Role, Tags: row.Tags, IssueCode: issueCode}
+	if isUpdated || change.IssueCode {
+		p.handsets[wire.HandsetID(row.Name)] = change
 	}
 }
 
+func (p *planner) nameHandsetRemovals(existing directory.HandsetInfo, change directory.HandsetChange) {
+	if change.Role != "" && change.Role != existing.Role {
+		p.nameRemoval(change.Name, fmt.Sprintf("role %s, replaced by %s", existing.Role, change.Role))
+	}
+	if change.ExpiresAt != nil && change.ExpiresAt.IsZero() {
+		p.nameRemoval(change.Name, "expiry date")
+	}
+	for _, tag := range existing.Tags {
+		if change.Tags != nil && !slices.Contains(change.Tags, tag) {
+			p.nameRemoval(change.Name, "tag "+tag)
+		}
+	}
+}
+
+func (p *planner) nameRemoval(handset, removed string) {
+	p.removals = append(p.removals, handset+": "+removed)
+}
+
 func (p *planner) planMemberships(row Row) {
+	role := cmp.Or(row.Role, p.current.handsets[row.Name].Role, identity.RoleCrew.String())
 	unlisted := maps.Clone(p.current.memberships[row.Name])
 	for index, group := range slices.Concat(row.Groups, row.ReceiveOnlyGroups) {
 		existing, isMember := unlisted[group]
 		delete(unlisted, group)
-		expected := directory.MemberSpec{Name: row.Name, ReceiveOnly: index >= len(row.Groups), MaxPriority: existing.MaxPriority}
+		expected := existing
+		expected.Name, expected.ReceiveOnly = row.Name, index >= len(row.Groups)
 		_, isInRecord := slices.BinarySearch(p.current.handsets[row.Name].Groups, group)
 		switch {
 		case !isMember:
 			p.summary.MembershipsAdded++
 		case existing != expected:
 			p.summary.MembershipsModified++
+			if expected.ReceiveOnly {
+				p.nameRemoval(row.Name, "permission to talk in group "+group)
+			}
 		case isInRecord:
 			// Otherwise storing the member again repairs the copy in the handset's record.
 			continue
 		}
 		change := p.ensureGroupChange(group)
 		change.Members = append(change.Members, expected)
+		// Only an operator can be the importer, whose own memberships would count as self-added.
+		change.IsImport = change.IsImport || role == identity.RoleOperator.String()
 	}
 	for group, member := range unlisted {
-		if member.ReceiveOnly && row.ReceiveOnlyGroups != nil || !member.ReceiveOnly && row.Groups != nil {
+		hasColumn := member.ReceiveOnly && row.ReceiveOnlyGroups != nil || !member.ReceiveOnly && row.Groups != nil
+		if isMonitored := member.IsSelfAdded && role != identity.RoleCrew.String(); hasColumn && !isMonitored {
+			p.nameRemoval(row.Name, "group "+group)
 			p.summary.MembershipsRemoved++
 			change := p.ensureGroupChange(group)
 			change.RemovedMembers = append(change.RemovedMembers, row.Name)

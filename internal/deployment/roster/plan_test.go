@@ -25,7 +25,7 @@ func planImport(t *testing.T, content string, needsCode bool) (Plan, error) {
 		{Name: "weather", Members: []directory.MemberSpec{{Name: "alice", ReceiveOnly: true}}},
 		{Name: "storm", IsIncident: true, Members: directory.NewMembers("alice")},
 	})
-	parsed, err := Parse([]byte(content), "")
+	parsed, err := Parse([]byte(content), "", nil)
 	require.NoError(t, err)
 	return BuildPlan(parsed.Rows, current, func(string) bool { return needsCode })
 }
@@ -74,6 +74,6 @@ func TestPlanRefusesIncidentGroup(t *testing.T) {
 func TestCodeFileRefusesOtherContent(t *testing.T) {
 	codes := CodeFile{Path: filepath.Join(t.TempDir(), "roster.csv")}
 	require.NoError(t, os.WriteFile(codes.Path, []byte(sampleFile), 0o600))
-	_, err := codes.ListHandsets()
+	_, err := codes.ReadCodes()
 	assert.ErrorContains(t, err, "pass another path")
 }

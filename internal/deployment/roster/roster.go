@@ -4,7 +4,9 @@ package roster
 import (
 	"encoding/csv"
 	"io"
+	"slices"
 	"strings"
+	"time"
 
 	"ringtalk/internal/cluster/directory"
 )
@@ -17,14 +19,16 @@ const (
 	columnReceiveOnly = "receive_only_groups"
 	columnTags        = "tags"
 	columnState       = "state"
+	columnDisplayName = "display_name"
+	columnExpiresAt   = "expires_at"
 )
 
-var columns = []string{columnName, columnRole, columnGroups, columnReceiveOnly, columnTags, columnState}
+var columns = []string{columnName, columnRole, columnGroups, columnReceiveOnly, columnTags, columnState, columnDisplayName, columnExpiresAt}
 
 // byteOrderMark makes spreadsheets read a file as UTF-8.
 const byteOrderMark = "\ufeff"
 
-// Row is one handset. Its lists are sorted, and are nil if the file lacks their column.
+// Row is one handset. Its lists are sorted. A list or pointer is nil if the file lacks its column.
 type Row struct {
 	// Line is the row's first line in the file, counted from 1.
 	Line              int                    `json:"-"`
@@ -34,15 +38,32 @@ type Row struct {
 	ReceiveOnlyGroups []string               `json:"receive_only_groups"`
 	Tags              []string               `json:"tags"`
 	State             directory.HandsetState `json:"state"`
+	DisplayName       *string                `json:"display_name,omitempty"`
+	// ExpiresAt points to the zero time if the access does not end.
+	ExpiresAt *time.Time `json:"expires_at,omitempty"`
 }
 
-// Write writes rows in the format that Parse reads.
+// Write writes rows in the format that Parse reads. The last two columns are omitted if all their cells are empty.
 func Write(output io.Writer, rows []Row) error {
-	records := [][]string{columns}
+	records, columnCount := [][]string{columns}, slices.Index(columns, columnDisplayName)
 	for _, row := range rows {
+		var displayName, expiresAt string
+		if row.DisplayName != nil {
+			displayName = *row.DisplayName
+		}
+		if row.ExpiresAt != nil && !row.ExpiresAt.IsZero() {
+			expiresAt = row.ExpiresAt.Format(time.RFC3339Nano)
+		}
+		if displayName+expiresAt != "" {
+			columnCount = len(columns)
+		}
 		records = append(records, []string{
 			row.Name, row.Role, joinList(row.Groups), joinList(row.ReceiveOnlyGroups), joinList(row.Tags), string(row.State),
+			displayName, expiresAt,
 		})
+	}
+	for index := range records {
+		records[index] = records[index][:columnCount]
 	}
 	if _, err := io.WriteString(output, byteOrderMark); err != nil {
 		return err

@@ -54,21 +54,30 @@ func newSnapshot(handsets []admin.Handset, groups []directory.GroupInfo) Snapsho
 func (s Snapshot) ExportRows() []Row {
 	rows := []Row{}
 	for _, name := range slices.Sorted(maps.Keys(s.handsets)) {
-		handset := s.handsets[name]
-		if !isDefined(handset) {
-			continue
+		if isDefined(s.handsets[name]) {
+			rows = append(rows, s.exportRow(name))
 		}
-		row := Row{Name: name, Role: handset.Role, Groups: []string{}, ReceiveOnlyGroups: []string{}, Tags: handset.Tags, State: handset.State}
-		for _, group := range slices.Sorted(maps.Keys(s.memberships[name])) {
-			if s.memberships[name][group].ReceiveOnly {
-				row.ReceiveOnlyGroups = append(row.ReceiveOnlyGroups, group)
-			} else {
-				row.Groups = append(row.Groups, group)
-			}
-		}
-		rows = append(rows, row)
 	}
 	return rows
+}
+
+func (s Snapshot) exportRow(name string) Row {
+	handset := s.handsets[name]
+	row := Row{Name: name, Role: handset.Role, Groups: []string{}, ReceiveOnlyGroups: []string{}, Tags: handset.Tags, State: handset.State}
+	if handset.DisplayName != "" {
+		row.DisplayName = &handset.DisplayName
+	}
+	if !handset.ExpiresAt.IsZero() {
+		row.ExpiresAt = &handset.ExpiresAt
+	}
+	for _, group := range slices.Sorted(maps.Keys(s.memberships[name])) {
+		if s.memberships[name][group].ReceiveOnly {
+			row.ReceiveOnlyGroups = append(row.ReceiveOnlyGroups, group)
+		} else {
+			row.Groups = append(row.Groups, group)
+		}
+	}
+	return row
 }
 
 // isDefined reports whether the handset has a record of its own, which always has a role.

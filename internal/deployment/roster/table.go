@@ -18,16 +18,15 @@ import (
 // maxTitleRows is how many rows may precede the header.
 const maxTitleRows = 20
 
-var (
-	whitespaceNormalizer = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
-	headingNormalizer    = strings.NewReplacer(" ", "_", "-", "_")
-)
+var whitespaceNormalizer = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
 
 // table is a CSV reader positioned after the header.
 type table struct {
 	reader *csv.Reader
 	// header holds the normalized headings.
 	header []string
+	// cellIndexes has the indexes of the cells that supply each column that the file has.
+	cellIndexes map[string][]int
 }
 
 // decodeText converts content to UTF-8. A byte order mark overrides encodingName.
@@ -41,27 +40,33 @@ func decodeText(content []byte, encodingName string) (string, error) {
 }
 
 // openTable chooses the delimiter and the header row that give the most known columns.
-func openTable(text string) (table, error) {
+func openTable(text string, mapping Mapping) (table, error) {
 	var best table
 	for _, delimiter := range ",;\t|" {
 		for titleRowCount := range maxTitleRows + 1 {
-			if candidate := readHeader(text, delimiter, titleRowCount); candidate.isBetterThan(best) {
+			if candidate := readHeader(text, delimiter, titleRowCount, mapping); candidate.isBetterThan(best) {
 				best = candidate
 			}
 		}
 	}
 	if best.reader == nil {
-		return best, fmt.Errorf("no header row has the column %q; the columns are %s", columnName, strings.Join(columns, ", "))
+		return best, fmt.Errorf("no header row has the column %q; the columns are %s, and --column name=HEADING maps another heading",
+			cmp.Or(append(mapping.listHeadings(columnName), columnName)...), strings.Join(columns, ", "))
+	}
+	for _, heading := range mapping.listMappedHeadings() {
+		if !slices.Contains(best.header, heading) {
+			return best, fmt.Errorf("the header has no column %q, only %s", heading, strings.Join(best.header, ", "))
+		}
 	}
 	for index, heading := range best.header {
-		if slices.Contains(columns, heading) && slices.Index(best.header, heading) < index {
+		if firstIndex := slices.Index(best.header, heading); firstIndex < index && best.isImported(firstIndex) {
 			return best, fmt.Errorf("the header has the column %q twice", heading)
 		}
 	}
 	return best, nil
 }
 
-func readHeader(text string, delimiter rune, titleRowCount int) table {
+func readHeader(text string, delimiter rune, titleRowCount int, mapping Mapping) table {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
 	for range titleRowCount {
@@ -74,31 +79,39 @@ func readHeader(text string, delimiter rune, titleRowCount int) table {
 	if err != nil {
 		return table{}
 	}
-	return table{reader: reader, header: normalizeHeadings(cells)}
+	t := table{reader: reader, header: normalizeHeadings(cells), cellIndexes: map[string][]int{}}
+	for _, column := range columns {
+		for _, heading := range mapping.listHeadings(column) {
+			if index := slices.Index(t.header, heading); index >= 0 {
+				t.cellIndexes[column] = append(t.cellIndexes[column], index)
+			}
+		}
+	}
+	return t
 }
 
 func normalizeHeadings(cells []string) (headings []string) {
 	for _, cell := range cells {
-		headings = append(headings, headingNormalizer.Replace(strings.ToLower(strings.TrimSpace(cell))))
+		headings = append(headings, normalizeHeading(cell))
 	}
 	return headings
 }
 
 func (t table) isBetterThan(other table) bool {
-	return slices.Contains(t.header, columnName) && t.countKnownColumns() > other.countKnownColumns()
+	return t.cellIndexes[columnName] != nil && len(t.cellIndexes) > len(other.cellIndexes)
 }
 
-func (t table) countKnownColumns() (count int) {
-	for _, column := range columns {
-		if slices.Contains(t.header, column) {
-			count++
+func (t table) isImported(cellIndex int) bool {
+	return slices.ContainsFunc(columns, func(column string) bool { return slices.Contains(t.cellIndexes[column], cellIndex) })
+}
+
+func (t table) listUnknownColumns() (headings []string) {
+	for index, heading := range t.header {
+		if heading != "" && !t.isImported(index) {
+			headings = append(headings, heading)
 		}
 	}
-	return count
-}
-
-func (t table) listUnknownColumns() []string {
-	return slices.DeleteFunc(slices.Clone(t.header), func(heading string) bool { return heading == "" || slices.Contains(columns, heading) })
+	return headings
 }
 
 // isDataRow reports whether cells is neither blank nor a repetition of the header.
@@ -106,13 +119,14 @@ func (t table) isDataRow(cells []string) bool {
 	return strings.TrimSpace(strings.Join(cells, "")) != "" && !slices.Equal(normalizeHeadings(cells), t.header)
 }
 
-// getCell returns the row's trimmed cell of a column. Spreadsheets may omit trailing empty cells.
+// getCell returns the row's trimmed cells of a column, one per line. Spreadsheets may omit trailing empty cells.
 func (t table) getCell(cells []string, column string) (cell string, hasColumn bool) {
-	index := slices.Index(t.header, column)
-	if index >= 0 && index < len(cells) {
-		cell = strings.TrimSpace(cells[index])
+	for _, index := range t.cellIndexes[column] {
+		if index < len(cells) {
+			cell = strings.TrimSpace(cell + "\n" + cells[index])
+		}
 	}
-	return cell, index >= 0
+	return cell, t.cellIndexes[column] != nil
 }
 
 // checkCells detects a value outside the named columns, and text in another encoding.
@@ -122,7 +136,7 @@ func (t table) checkCells(cells []string) error {
 		if !hasHeading && index > 0 && strings.TrimSpace(cell) != "" {
 			return fmt.Errorf("cell %d, %q, has no column heading; a cell that contains %q must be quoted", index+1, cell, t.reader.Comma)
 		}
-		if hasHeading && slices.Contains(columns, t.header[index]) && strings.ContainsRune(cell, '\ufffd') {
+		if strings.ContainsRune(cell, '\ufffd') && t.isImported(index) {
 			return fmt.Errorf("cell %q is not valid in the file's encoding; save it as CSV UTF-8, or pass for example --encoding windows-1252", cell)
 		}
 	}

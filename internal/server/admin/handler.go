@@ -69,6 +69,7 @@ func NewHandler(config Config) *Handler {
 	}
 	h.addGroupRoutes()
 	h.addHandsetRoutes()
+	h.addMutualAidRoutes()
 	h.addIncidentRoutes()
 	h.addSearchRoutes()
 	h.addEnrollmentRoutes()

@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
+)
+
+const mutualAidPath = "/v1/mutual-aid"
+
+// MutualAidEnd names the handsets that had the tag, sorted.
+type MutualAidEnd struct {
+	Deleted []string `json:"deleted"`
+	// Kept lists those without an expiry date, which are no contractors.
+	Kept []string `json:"kept"`
+}
+
+func (h *Handler) addMutualAidRoutes() {
+	h.route("DELETE "+mutualAidPath+"/{tag}", identity.RoleOperator, h.endMutualAid)
+}
+
+// endMutualAid ends the access of the contractors that it finds, even if some ranges do not answer.
+func (h *Handler) endMutualAid(r *request) (any, error) {
+	tag := r.PathValue("tag")
+	handsets, err := await(r, func(done func([]directory.HandsetInfo, error)) { h.config.Directory.ListHandsets([]string{tag}, done) })
+	if err == nil && len(handsets) == 0 {
+		return nil, httpapi.NewError(http.StatusNotFound, "no handset has the tag %q", tag)
+	}
+	result := MutualAidEnd{Deleted: []string{}, Kept: []string{}}
+	var deletions []directory.HandsetChange
+	for _, handset := range handsets {
+		if handset.ExpiresAt.IsZero() {
+			result.Kept = append(result.Kept, handset.Name)
+			continue
+		}
+		result.Deleted = append(result.Deleted, handset.Name)
+		deletions = append(deletions, directory.HandsetChange{Mode: directory.ModeDelete, Name: handset.Name})
+	}
+	for batch := range slices.Chunk(deletions, MaxBatchSize) {
+		results, batchErr := h.changeHandsets(r, batch)
+		err = cmp.Or(err, batchErr, FindFailure(results))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("mutual aid %q has not ended for every handset; repeat the request: %w", tag, err)
+	}
+	slices.Sort(result.Deleted)
+	slices.Sort(result.Kept)
+	return result, h.recordAudit(r, "mutual_aid.end", tag, fmt.Sprint(len(result.Deleted), " handsets deleted"))
+}
+
+// EndMutualAid revokes and deletes every handset that has the tag and an expiry date.
+func (c *Client) EndMutualAid(ctx context.Context, tag string) (MutualAidEnd, error) {
+	return callForResult[MutualAidEnd](ctx, c, http.MethodDelete, joinPath(mutualAidPath, tag), nil)
+}
