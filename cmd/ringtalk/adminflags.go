@@ -67,6 +67,7 @@ func (f *connectionFlags) completeCommand(template cobra.Command, run func(s *ad
 		if session.client, err = admin.NewClient(session.config); err != nil {
 			return err
 		}
+		session.client.OnProgress = newProgressPrinter(command.ErrOrStderr())
 		return run(session, args)
 	}
 	return command

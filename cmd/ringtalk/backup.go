@@ -31,28 +31,30 @@ func init() {
 }
 
 func writeBackup(s *adminSession, args []string) error {
-	created, err := backup.Create(s.ctx, s.client)
+	var created backup.Manifest
+	err := identity.StreamSecretFile(args[0], func(output io.Writer) (err error) {
+		created, err = backup.Write(s.ctx, s.client, output)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	content, err := created.Encode()
-	if err != nil {
-		return err
-	}
-	if err := identity.WriteSecretFile(args[0], content); err != nil {
-		return err
-	}
-	return s.printResult(created.Manifest, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %d ranges to %s (%d bytes). It does not hold the CA key; keep a copy of authority.key too.\n", created.RangeCount, args[0], len(content))
+	return s.printResult(created, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %d ranges to %s. It does not hold the CA key; keep a copy of authority.key too.\n", created.RangeCount, args[0])
 	})
 }
 
 func restoreBackup(s *adminSession, path string, options backup.RestoreOptions) error {
-	content, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	decoded, err := backup.Decode(content)
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	decoded, err := backup.Open(file, size)
 	if err != nil {
 		return fmt.Errorf("%s is not a valid backup: %w", path, err)
 	}

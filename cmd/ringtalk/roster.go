@@ -59,10 +59,7 @@ func (f *rosterImport) importFile(s *adminSession, path string) error {
 			fmt.Fprintln(w, "dry run: nothing was applied")
 		})
 	}
-	err = plan.Apply(s.ctx, s.client, codes, func(appliedCount, totalCount int) {
-		fmt.Fprintf(s.command.ErrOrStderr(), "applied %d of %d changes\n", appliedCount, totalCount)
-	})
-	if err != nil {
+	if err := plan.Apply(s.ctx, s.client, codes); err != nil {
 		return fmt.Errorf("import %s is incomplete; run it again with --reissue-codes to finish: %w", path, err)
 	}
 	return s.printResult(plan, func(w io.Writer) {

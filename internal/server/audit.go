@@ -14,7 +14,7 @@ const archiveCloseTimeout = 3 * time.Second
 // openArchive opens the store of the audit archive and starts the goroutine that uses it. It is
 // separate from the replicas' store, which is loaded whole at startup.
 func (s *server) openArchive() (closeArchive func(), err error) {
-	disk, err := storage.OpenPebble(filepath.Join(s.config.DataDirectory, "audit"), nil, s.logger)
+	disk, err := storage.OpenPebbleTable(filepath.Join(s.config.DataDirectory, "audit"), s.logger)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"bytes"
 	"sync"
 	"testing"
 	"time"
@@ -123,7 +124,10 @@ func TestDrainIsRefusedImmediatelyAfterAPeerFails(t *testing.T) {
 
 func TestRangeWithoutSurvivorIsRecoveredAndRestored(t *testing.T) {
 	cluster := startClusterWithGroup(t, localcluster.Config{ServerCount: 6})
-	saved, err := backup.Create(newContext(t), cluster.Servers()[0].Admin)
+	var content bytes.Buffer
+	_, err := backup.Write(newContext(t), cluster.Servers()[0].Admin, &content)
+	require.NoError(t, err)
+	saved, err := backup.Open(bytes.NewReader(content.Bytes()), int64(content.Len()))
 	require.NoError(t, err)
 	talker := connectHandset(t, cluster, "talker")
 	tokenAfterBackup := talker.acquireToken()

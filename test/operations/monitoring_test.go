@@ -27,7 +27,7 @@ func readFile(t *testing.T, path string) string {
 	return string(content)
 }
 
-func fetchPage(t *testing.T, url string, expectedStatus int) string {
+func fetchPage(t testing.TB, url string, expectedStatus int) string {
 	response, err := http.Get(url)
 	require.NoError(t, err)
 	defer response.Body.Close()

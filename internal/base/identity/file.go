@@ -4,6 +4,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -51,6 +52,14 @@ func loadFile[T any](path, description string, parse func([]byte) (*T, error)) (
 
 // WriteSecretFile replaces the file at path atomically and durably, with mode 0600.
 func WriteSecretFile(path string, content []byte) error {
+	return StreamSecretFile(path, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// StreamSecretFile is WriteSecretFile for the content that write produces. If write fails, the file is unchanged.
+func StreamSecretFile(path string, write func(io.Writer) error) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -61,8 +70,7 @@ func WriteSecretFile(path string, content []byte) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(temporary.Name())
-	_, err = temporary.Write(content)
-	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
+	if err := errors.Join(write(temporary), temporary.Sync(), temporary.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	if err := os.Rename(temporary.Name(), path); err != nil {

@@ -2346,8 +2346,11 @@ type PresenceRequest struct {
 	RequestId        uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Group            string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`                                                 // If not empty, selects the handsets that have acknowledged this membership.
 	SelectsListeners bool                   `protobuf:"varint,20,opt,name=selects_listeners,json=selectsListeners,proto3" json:"selects_listeners,omitempty"` // Selects the handsets that are subscribed to the group instead.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless end_range is 0, selects the handsets of the ranges from first_range up to, and without, end_range.
+	FirstRange    uint32 `protobuf:"varint,45,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
+	EndRange      uint32 `protobuf:"varint,46,opt,name=end_range,json=endRange,proto3" json:"end_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PresenceRequest) Reset() {
@@ -2399,6 +2402,20 @@ func (x *PresenceRequest) GetSelectsListeners() bool {
 		return x.SelectsListeners
 	}
 	return false
+}
+
+func (x *PresenceRequest) GetFirstRange() uint32 {
+	if x != nil {
+		return x.FirstRange
+	}
+	return 0
+}
+
+func (x *PresenceRequest) GetEndRange() uint32 {
+	if x != nil {
+		return x.EndRange
+	}
+	return 0
 }
 
 type PresenceResponse struct {
@@ -2903,12 +2920,15 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"registrars\x18\x02 \x03(\v2\x1a.ringtalk.RegistrarAddressR\n" +
 	"registrars\x122\n" +
-	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\"s\n" +
+	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\"\xb1\x01\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
-	"\x11selects_listeners\x18\x14 \x01(\bR\x10selectsListeners\"R\n" +
+	"\x11selects_listeners\x18\x14 \x01(\bR\x10selectsListeners\x12\x1f\n" +
+	"\vfirst_range\x18- \x01(\rR\n" +
+	"firstRange\x12\x1b\n" +
+	"\tend_range\x18. \x01(\rR\bendRange\"R\n" +
 	"\x10PresenceResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +

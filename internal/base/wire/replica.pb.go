@@ -1170,7 +1170,9 @@ type RangeRequest struct {
 	Module    uint32                 `protobuf:"varint,4,opt,name=module,proto3" json:"module,omitempty"`
 	Payload   []byte                 `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	// is_retry means that an earlier attempt was not answered.
-	IsRetry       bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	IsRetry bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// is_background marks a fetch whose cost grows with the range.
+	IsBackground  bool `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1245,13 @@ func (x *RangeRequest) GetPayload() []byte {
 func (x *RangeRequest) GetIsRetry() bool {
 	if x != nil {
 		return x.IsRetry
+	}
+	return false
+}
+
+func (x *RangeRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
 	}
 	return false
 }
@@ -1404,7 +1413,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcd\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf2\x01\n" +
 	"\fRangeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x19\n" +
@@ -1412,7 +1421,8 @@ const file_replica_proto_rawDesc = "" +
 	"\toperation\x18\x03 \x01(\x0e2\x18.ringtalk.RangeOperationR\toperation\x12\x16\n" +
 	"\x06module\x18\x04 \x01(\rR\x06module\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12\x19\n" +
-	"\bis_retry\x18\x06 \x01(\bR\aisRetry\"\x90\x01\n" +
+	"\bis_retry\x18\x06 \x01(\bR\aisRetry\x12#\n" +
+	"\ris_background\x18\a \x01(\bR\fisBackground\"\x90\x01\n" +
 	"\rRangeResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +

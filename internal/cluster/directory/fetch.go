@@ -91,23 +91,29 @@ func takeFirst[T any](values []T, err error, kind, name string) (first T, _ erro
 
 // fetchAnswer evaluates query in a range. The answer is never nil.
 func (s *Service) fetchAnswer(rangeID wire.RangeID, query *wire.DirectoryQuery, done func(*wire.DirectoryAnswer, error)) {
-	answer := &wire.DirectoryAnswer{}
-	request, err := proto.Marshal(query)
-	if err != nil {
-		done(answer, newError(CodeInvalid, "encode query: %v", err))
-		return
-	}
-	s.host.Fetch(rangeID, wire.ModuleDirectory, request, func(encoded []byte, err error) {
+	s.fetchEncodedAnswer(rangeID, query, func(encoded []byte, err error) {
+		answer := &wire.DirectoryAnswer{}
 		done(answer, decodeResponse(rangeID, encoded, err, answer))
 	})
 }
 
-func (s *Service) listRanges() []wire.RangeID {
-	rangeIDs := make([]wire.RangeID, s.overlay.RangeCount())
-	for index := range rangeIDs {
-		rangeIDs[index] = wire.RangeID(index)
+func (s *Service) fetchEncodedAnswer(rangeID wire.RangeID, query *wire.DirectoryQuery, done func([]byte, error)) {
+	request, err := proto.Marshal(query)
+	switch {
+	case err != nil:
+		done(nil, newError(CodeInvalid, "encode query: %v", err))
+	case isScan(query):
+		s.host.FetchInBackground(rangeID, wire.ModuleDirectory, request, done)
+	default:
+		s.host.Fetch(rangeID, wire.ModuleDirectory, request, done)
 	}
-	return rangeIDs
+}
+
+// isScan reports whether the cost of query grows with the range or with a group.
+func isScan(query *wire.DirectoryQuery) bool {
+	groups, handsets := query.GetGroups(), query.GetHandsets()
+	return query.GetSearch() != nil || handsets != nil && len(handsets.Names) == 0 ||
+		groups != nil && (len(groups.Names) == 0 || groups.WithMembers)
 }
 
 // fetchAllRanges passes the answer of each available range to collect, and the first error to done.

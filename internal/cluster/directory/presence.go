@@ -6,6 +6,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
 )
 
@@ -33,6 +34,29 @@ func (s *Service) FetchListeners(group string, done func(Presence)) {
 	s.presence.startQuery(&wire.PresenceRequest{Group: group, SelectsListeners: true}, done)
 }
 
+// FetchPagePresence is FetchPresence for the handsets of one result of FetchHandsetPage.
+func (s *Service) FetchPagePresence(index int, done func(Presence)) {
+	span := s.getPageSpan(index)
+	s.presence.startQuery(&wire.PresenceRequest{FirstRange: uint32(span.first), EndRange: uint32(span.end)}, done)
+}
+
+// FetchHandsetPresence is FetchPresence for a set that includes the named handset if it is connected.
+func (s *Service) FetchHandsetPresence(name string, done func(Presence)) {
+	rangeID := uint32(s.findRange(wire.HandsetID(name)))
+	s.presence.startQuery(&wire.PresenceRequest{FirstRange: rangeID, EndRange: rangeID + 1}, done)
+}
+
+// listPresenceServers returns the other servers that can have a selected handset. A handset registers at a replica of its range.
+func (s *Service) listPresenceServers(request *wire.PresenceRequest) (servers []wire.ID) {
+	if request.EndRange == 0 {
+		return convertAll(s.listOtherServers(), func(server overlay.Member) wire.ID { return server.ID })
+	}
+	for rangeID := request.FirstRange; rangeID < request.EndRange; rangeID++ {
+		servers = append(servers, s.overlay.LocateRange(wire.RangeID(rangeID)).ListServers()...)
+	}
+	return slices.DeleteFunc(servers, func(server wire.ID) bool { return server == s.overlay.SelfID() || !s.overlay.IsAlive(server) })
+}
+
 // SetListenerSource sets the function that returns this server's listeners of a group.
 func (s *Service) SetListenerSource(listListeners func(group wire.ID) []wire.ID) {
 	s.presence.listListeners = listListeners
@@ -42,7 +66,7 @@ func (c *presenceCollector) listLocalHandsets(request *wire.PresenceRequest) []w
 	if request.SelectsListeners {
 		return c.listListeners(wire.GroupID(request.Group))
 	}
-	return c.service.registrar.listPresentHandsets(request.Group)
+	return c.service.registrar.listPresentHandsets(request)
 }
 
 func (c *presenceCollector) startQuery(request *wire.PresenceRequest, done func(Presence)) {
@@ -57,8 +81,8 @@ func (c *presenceCollector) startQuery(request *wire.PresenceRequest, done func(
 	for _, id := range c.listLocalHandsets(request) {
 		query.presence[id] = true
 	}
-	for _, server := range s.listOtherServers() {
-		query.awaited[server.ID] = struct{}{}
+	for _, server := range s.listPresenceServers(request) {
+		query.awaited[server] = struct{}{}
 	}
 	query.timer = s.env.Scheduler.NewTimer(func() { c.sendRequests(query) })
 	c.queries[query.request.RequestId] = query

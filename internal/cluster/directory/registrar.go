@@ -183,8 +183,12 @@ func (b *binding) hasAcknowledged(revision *wire.DirectoryRevision) bool {
 }
 
 // listPresentHandsets answers a PresenceRequest.
-func (r *registrar) listPresentHandsets(group string) []wire.ID {
+func (r *registrar) listPresentHandsets(request *wire.PresenceRequest) []wire.ID {
+	group := request.Group
 	return r.selectHandsets(func(handsetID wire.ID) bool {
+		if rangeID := uint32(r.service.findRange(handsetID)); request.EndRange != 0 && (rangeID < request.FirstRange || rangeID >= request.EndRange) {
+			return false
+		}
 		record, revision := r.findRecord(handsetID)
 		if assignment := findAssignment(record, group); group != "" && (assignment == nil || assignment.RemovedAtMs != 0) {
 			return false

@@ -59,12 +59,8 @@ func (s *Service) Search(query SearchQuery, done func(SearchResult, error)) {
 		done(SearchResult{}, err)
 		return
 	}
-	rangeIDs := make([]wire.RangeID, s.overlay.RangeCount())
-	for index := range rangeIDs {
-		rangeIDs[index] = wire.RangeID(index)
-	}
 	matches, result := matchSet{}, SearchResult{}
-	visitConcurrently(rangeIDs, func(rangeID wire.RangeID, finishRange func()) {
+	visitConcurrently(s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
 		s.searchRange(rangeID, request, func(answer *wire.SearchAnswer) {
 			if answer == nil {
 				result.UnansweredRangeCount++

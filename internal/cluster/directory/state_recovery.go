@@ -16,6 +16,9 @@ func (s *state) keepLaterAccess(previous *state) {
 	for _, later := range listByID(previous.handsets) {
 		id := wire.HandsetID(later.Name)
 		restored := cmp.Or(s.handsets[id], &wire.HandsetRecord{Name: later.Name})
+		if later.AccessVersion <= restored.AccessVersion && later.LastIssuedAtS <= restored.LastIssuedAtS {
+			continue
+		}
 		merged := proto.CloneOf(restored)
 		merged.LastIssuedAtS = max(restored.LastIssuedAtS, later.LastIssuedAtS)
 		if later.AccessVersion > restored.AccessVersion {

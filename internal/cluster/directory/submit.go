@@ -206,6 +206,10 @@ func decodeResponse(rangeID wire.RangeID, encoded []byte, err error, response pr
 	if err == nil {
 		err = proto.Unmarshal(encoded, response)
 	}
+	return wrapRangeError(rangeID, err)
+}
+
+func wrapRangeError(rangeID wire.RangeID, err error) error {
 	if err != nil {
 		return fmt.Errorf("range %d: %w", rangeID, err)
 	}

@@ -29,6 +29,9 @@ func (r *Range) applyEntries(entries []*raftpb.Entry) {
 }
 
 func (r *Range) applyCommand(module wire.Module, command []byte) ([]byte, error) {
+	if len(command) >= minBulkBytes {
+		r.host.background.chargeIteration()
+	}
 	if module == importModule {
 		return nil, r.applyImport(command)
 	}

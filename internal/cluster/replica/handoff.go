@@ -70,9 +70,6 @@ func (r *Range) advanceHandoff() {
 	case r.host.writer.isStalled:
 		r.transferIfPreferred(0)
 	case !l.isEstablished:
-	case r.Term() < r.Generation():
-		// Receivers may remember the epochs of the cluster from which the state was imported.
-		r.restartTerm(r.Generation())
 	case r.applied.index < l.changeIndex:
 		r.scheduleHandoffStep(handoffPollInterval)
 	case r.host.overlay.IsJoined():

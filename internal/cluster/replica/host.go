@@ -51,6 +51,7 @@ type Host struct {
 	firstReplicaIDs map[wire.RangeID]uint64
 	router          router
 	responses       responseCache
+	background      *backgroundQueue
 	sweepTimer      *clock.Timer
 	startedAt       clock.Time
 	nextHandoffAt   clock.Time
@@ -66,6 +67,7 @@ func NewHost(env machine.Environment, endpoint *transport.Endpoint, ring *overla
 		removedReplicaIDs: map[wire.RangeID]uint64{},
 		firstReplicaIDs:   map[wire.RangeID]uint64{},
 		router:            router{calls: map[uint64]*call{}, lastRequestID: env.Random.Uint64()},
+		background:        newBackgroundQueue(env.Scheduler),
 		responses:         responseCache{entries: map[requestKey]*wire.RangeResponse{}},
 	}
 	h.sweepTimer = env.Scheduler.NewTimer(h.sweepReplicas)

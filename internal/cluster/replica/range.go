@@ -23,10 +23,11 @@ type Range struct {
 	configuration configuration
 	stateMachines []StateMachine
 
-	hardState *wire.RangeHardState
-	log       raftLog
-	stored    storedExtent
-	lastSync  *writeGroup
+	hardState          *wire.RangeHardState
+	log                raftLog
+	stored             storedExtent
+	lastSync           *writeGroup
+	isCompactionQueued bool
 
 	// node is nil while the replica recovers and after it is closed.
 	node         *raft.RawNode

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
@@ -62,6 +63,8 @@ func (h *Host) handleRequest(session *transport.Session, request *wire.RangeRequ
 			response.Outcome, response.Result = wire.RangeOutcome_RANGE_OUTCOME_DONE, result
 			if isWrite {
 				h.responses.addResponse(key, response)
+			} else if len(result) > transport.MaxUnfragmentedSize {
+				h.ignoreRetries(key, time.Duration(len(result))*timeoutPerPayloadByte)
 			}
 		case errors.Is(err, ErrInvalidRequest):
 			response.Outcome = wire.RangeOutcome_RANGE_OUTCOME_INVALID
@@ -70,6 +73,12 @@ func (h *Host) handleRequest(session *transport.Session, request *wire.RangeRequ
 		}
 		session.SendProto(wire.KindRangeResponse, response)
 	})
+}
+
+// ignoreRetries keeps a read from being repeated while the transport still delivers its large response.
+func (h *Host) ignoreRetries(key requestKey, duration time.Duration) {
+	h.responses.entries[key] = nil
+	h.env.Scheduler.AfterFunc(duration, func() { delete(h.responses.entries, key) })
 }
 
 // executeRequest calls respond exactly once.
@@ -94,28 +103,60 @@ func (h *Host) executeRequest(request *wire.RangeRequest, respond func(result []
 }
 
 func (r *Range) executeLeaderRequest(request *wire.RangeRequest, respond func(result []byte, err error)) {
-	module, payload := request.Module, request.Payload
-	readLinearizably := func(readState func() []byte) {
-		r.ConfirmLeadership(func(err error) {
-			if err != nil {
-				respond(nil, err)
-			} else {
-				respond(readState(), nil)
-			}
-		})
-	}
 	switch request.Operation {
 	case wire.RangeOperation_RANGE_OPERATION_STORE:
-		r.Propose(wire.Module(module), payload, respond)
+		r.proposeRequest(wire.Module(request.Module), request.Payload, respond)
 	case wire.RangeOperation_RANGE_OPERATION_IMPORT:
-		r.Propose(importModule, payload, respond)
+		r.proposeRequest(importModule, request.Payload, respond)
 	case wire.RangeOperation_RANGE_OPERATION_FETCH:
-		readLinearizably(func() []byte { return r.findStateMachine(module).Query(payload) })
+		query := func() []byte { return r.findStateMachine(request.Module).Query(request.Payload) }
+		r.readLinearizably(query, request.IsBackground, respond)
 	case wire.RangeOperation_RANGE_OPERATION_EXPORT:
-		readLinearizably(r.encodeSnapshot)
+		r.readLinearizably(r.encodeSnapshot, true, respond)
 	case wire.RangeOperation_RANGE_OPERATION_PING:
-		readLinearizably(func() []byte { return nil })
+		r.readLinearizably(func() []byte { return nil }, false, respond)
 	default:
 		respond(nil, ErrInvalidRequest)
 	}
+}
+
+func (r *Range) readLinearizably(readState func() []byte, isBackground bool, respond func(result []byte, err error)) {
+	r.ConfirmLeadership(func(err error) {
+		switch {
+		case err != nil:
+			respond(nil, err)
+		case !isBackground:
+			respond(readState(), nil)
+		case r.host.background.isFull():
+			respond(nil, ErrOverloaded)
+		default:
+			r.host.background.add(backgroundJob{run: func() { respond(readState(), nil) }})
+		}
+	})
+}
+
+// proposeRequest proposes a command, in the background if it is large.
+func (r *Range) proposeRequest(module wire.Module, command []byte, respond func(result []byte, err error)) {
+	queue, scheduler := r.host.background, r.host.env.Scheduler
+	if len(command) < minBulkBytes || !r.IsLeader() {
+		r.Propose(module, command, respond)
+		return
+	}
+	if queue.isFull() {
+		respond(nil, ErrOverloaded)
+		return
+	}
+	finish := func(result []byte, err error) {
+		queue.release(len(command))
+		respond(result, err)
+	}
+	receivedAt := scheduler.Now()
+	queue.add(backgroundJob{byteCount: len(command), run: func() {
+		// A sender that has given up may since have made a later change.
+		if scheduler.Since(receivedAt) >= RequestTimeout {
+			finish(nil, ErrOverloaded)
+		} else {
+			r.Propose(module, command, finish)
+		}
+	}})
 }

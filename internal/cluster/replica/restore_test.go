@@ -71,7 +71,6 @@ func TestExportAndImportOntoANewOverlay(t *testing.T) {
 		require.EqualValues(t, 4, c.mustStore(importer, 0))
 		require.Greater(t, c.findLeader(0).Generation(), generation)
 		generation = c.findLeader(0).Generation()
-		require.GreaterOrEqual(t, c.findLeader(0).Term(), generation)
 	}
 }
 

@@ -62,6 +62,13 @@ func (h *Host) Fetch(rangeID wire.RangeID, module wire.Module, request []byte, d
 	h.startCall(&call{request: newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_FETCH, module, request), timeout: RequestTimeout, done: done})
 }
 
+// FetchInBackground is Fetch for a query that scans the range. The leader runs it below the calls.
+func (h *Host) FetchInBackground(rangeID wire.RangeID, module wire.Module, request []byte, done func(result []byte, err error)) {
+	fetch := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_FETCH, module, request)
+	fetch.IsBackground = true
+	h.startCall(&call{request: fetch, timeout: RequestTimeout, done: done})
+}
+
 func newRequest(rangeID wire.RangeID, operation wire.RangeOperation, module wire.Module, payload []byte) *wire.RangeRequest {
 	return &wire.RangeRequest{RangeId: uint32(rangeID), Operation: operation, Module: uint32(module), Payload: slices.Clone(payload)}
 }

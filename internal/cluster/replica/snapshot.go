@@ -111,8 +111,13 @@ func (r *Range) installSnapshot(encoded []byte) error {
 }
 
 func (r *Range) compactLog() {
-	if r.stored.entryBytes >= max(minCompactionBytes, r.stored.snapshotBytes) {
-		r.writeSnapshot(r.encodeSnapshot())
+	if !r.isCompactionQueued && r.stored.entryBytes >= max(minCompactionBytes, r.stored.snapshotBytes) {
+		r.isCompactionQueued = true
+		r.host.background.add(backgroundJob{run: func() {
+			if r.isCompactionQueued = false; r.host.ranges[r.id] == r {
+				r.writeSnapshot(r.encodeSnapshot())
+			}
+		}})
 	}
 	r.trimLog()
 }

@@ -77,7 +77,6 @@ func TestFullDiskDelaysAWriteUntilSpaceIsAvailable(t *testing.T) {
 	require.Equal(t, []string{"a"}, listKeys(t, disk))
 }
 
-// Pebble blocks writes at 12 overlapping tables in level 0, so these writes need several compactions.
 func TestCompactionsContinueWithoutAPeriodicScheduler(t *testing.T) {
 	disk := openTestDisk(t, vfs.NewMem(), "store")
 	for range 100 {
@@ -85,7 +84,10 @@ func TestCompactionsContinueWithoutAPeriodicScheduler(t *testing.T) {
 		batch.Put([]byte("a"), make([]byte, memTableBytes))
 		require.NoError(t, disk.Commit(batch))
 	}
-	require.Greater(t, disk.database.Metrics().Compact.Count, int64(1))
+	require.Eventually(t, func() bool {
+		metrics := disk.database.Metrics()
+		return metrics.Compact.Count > 1 && metrics.Levels[0].Sublevels < 4
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestLineageContinuesOnlyWithProof(t *testing.T) {

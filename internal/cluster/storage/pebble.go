@@ -7,14 +7,21 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
-	// The store is read only at startup, so the block cache is nearly useless.
+	// A Disk is read only at startup, so the block cache is nearly useless.
 	blockCacheBytes = 256 << 10
 	memTableBytes   = 1 << 20
-	maxOpenFiles    = 64
+	// maxUncompactedFlushes is high because they slow only reads, and a blocked write costs the server its leadership.
+	maxUncompactedFlushes = 256
+	// A Table is read before each write. Its cache and memtables take memory only as they fill.
+	tableCacheBytes    = 24 << 20
+	tableMemTableBytes = 4 << 20
+	bloomBitsPerKey    = 10
+	maxOpenFiles       = 64
 	// closeTimeout bounds how long Close waits for a stalled or full disk.
 	closeTimeout = 3 * time.Second
 )
@@ -39,16 +46,26 @@ func OpenPebble(directory string, post func(func()), logger *slog.Logger) (*Pebb
 	return openPebbleOn(vfs.Default, directory, post, logger)
 }
 
+// OpenPebbleTable is OpenPebble for a store that is used as a Table.
+func OpenPebbleTable(directory string, logger *slog.Logger) (*PebbleDisk, error) {
+	options := &pebble.Options{CacheSize: tableCacheBytes, MemTableSize: tableMemTableBytes, MaxOpenFiles: maxOpenFiles}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	return (&guardedFS{FS: vfs.Default, logger: logger}).openDisk(directory, options, nil)
+}
+
 func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger *slog.Logger) (*PebbleDisk, error) {
-	guarded := &guardedFS{FS: fileSystem, logger: logger}
-	database, err := guarded.openDatabase(directory, &pebble.Options{
-		CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
-	})
+	return (&guardedFS{FS: fileSystem, logger: logger}).openDisk(directory, &pebble.Options{
+		CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles, L0StopWritesThreshold: maxUncompactedFlushes,
+	}, post)
+}
+
+func (f *guardedFS) openDisk(directory string, options *pebble.Options, post func(func())) (*PebbleDisk, error) {
+	database, err := f.openDatabase(directory, options)
 	if err != nil {
 		return nil, err
 	}
 	disk := &PebbleDisk{
-		database: database, fileSystem: guarded, lineage: newLineageTracker(), post: post,
+		database: database, fileSystem: f, lineage: newLineageTracker(), post: post,
 		requests: make(chan writeRequest, 1), closed: make(chan error, 1),
 	}
 	go disk.serveWrites()
@@ -66,7 +83,7 @@ func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pe
 	// The operation that finds corruption also returns it as an error.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = f.haltOnError(info.Details) }}
 	// With small memtables, the default of 2 blocks writes whenever one flush is slow.
-	options.MemTableStopWritesThreshold = 8
+	options.MemTableStopWritesThreshold = 16
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 	// The default scheduler wakes the process ten times per second, only to notice a change of the
 	// concurrency limit. The limit is constant here, so the end of a compaction can start the next.

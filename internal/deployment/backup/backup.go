@@ -1,14 +1,16 @@
 // Package backup writes the replicated state of an overlay to one file, and restores it.
 //
 // The file is a ZIP archive with manifest.json, one snapshot per range and the audit log in pages.
-// Each snapshot is
-// linearizable; different ranges are read at slightly different times.
+// Each snapshot is linearizable; different ranges are read at slightly different times. Neither
+// direction holds more than a few of them in memory.
 package backup
 
 import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,10 +23,8 @@ import (
 const (
 	// formatVersion 1 has no audit pages: its snapshots hold the audit log.
 	formatVersion = 2
-	manifestName  = "manifest.json"
-	concurrency   = 16
-	// maxContentSize bounds the decompressed size of a file, in bytes.
-	maxContentSize = 4 << 30
+	// maxConcurrentRanges bounds the ranges in transit.
+	maxConcurrentRanges = 16
 	// maxAuditPageBytes bounds the details in an audit page, which is restored in one request.
 	maxAuditPageBytes = 2 << 20
 )
@@ -39,64 +39,68 @@ type Manifest struct {
 	AuditPageCount int `json:"audit_page_count"`
 }
 
-// Backup is the content of a file.
-type Backup struct {
-	Manifest
-	snapshots  [][]byte
-	auditPages [][]byte
-}
-
-// Create reads every range. It fails if one has no majority.
-func Create(ctx context.Context, client *admin.Client) (*Backup, error) {
+// Write reads every range and the audit log, and writes the file to output. It fails if a range has no majority.
+func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifest, error) {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
-		return nil, err
+		return Manifest{}, err
 	}
-	backup := &Backup{
-		Manifest:  Manifest{FormatVersion: formatVersion, OverlayID: status.OverlayID, RangeCount: status.RangeCount, CreatedAt: status.Time},
-		snapshots: make([][]byte, status.RangeCount),
-	}
-	err = forEachRange(ctx, backup.listRanges(), func(ctx context.Context, rangeID wire.RangeID) (err error) {
-		backup.snapshots[rangeID], err = client.ExportRange(ctx, rangeID)
-		return err
+	manifest := Manifest{FormatVersion: formatVersion, OverlayID: status.OverlayID, RangeCount: status.RangeCount, CreatedAt: status.Time}
+	file := newFileWriter(output)
+	err = forEachRange(ctx, client, "saved", manifest.listRanges(), func(ctx context.Context, rangeID wire.RangeID) error {
+		snapshot, err := client.ExportRange(ctx, rangeID)
+		if err != nil {
+			return err
+		}
+		return file.addEntry(formatSnapshotName(rangeID), snapshot)
 	})
 	if err != nil {
-		return nil, err
+		return manifest, err
 	}
-	return backup, client.VisitAudit(ctx, audit.Filter{}, backup.addAuditEntries)
+	err = client.VisitAudit(ctx, audit.Filter{}, func(entries []audit.Entry) error { return manifest.addAuditPages(file, entries) })
+	if err != nil {
+		return manifest, err
+	}
+	return manifest, file.finish(manifest)
 }
 
-func (b *Backup) addAuditEntries(entries []audit.Entry) error {
+func (m *Manifest) addAuditPages(file *fileWriter, entries []audit.Entry) error {
 	for len(entries) > 0 {
 		count := 0
 		for byteCount := 0; count < len(entries) && byteCount < maxAuditPageBytes; count++ {
 			byteCount += len(entries[count].Detail)
 		}
 		page, err := json.Marshal(entries[:count])
+		if err == nil {
+			err = file.addEntry(formatAuditPageName(m.AuditPageCount), page)
+		}
 		if err != nil {
 			return err
 		}
-		entries, b.auditPages, b.AuditPageCount = entries[count:], append(b.auditPages, page), b.AuditPageCount+1
+		entries, m.AuditPageCount = entries[count:], m.AuditPageCount+1
 	}
 	return nil
 }
 
-func (b *Backup) listRanges() []wire.RangeID {
-	ranges := make([]wire.RangeID, b.RangeCount)
+func (m Manifest) listRanges() []wire.RangeID {
+	ranges := make([]wire.RangeID, m.RangeCount)
 	for index := range ranges {
 		ranges[index] = wire.RangeID(index)
 	}
 	return ranges
 }
 
-func forEachRange(ctx context.Context, ranges []wire.RangeID, visit func(context.Context, wire.RangeID) error) error {
+// forEachRange visits ranges concurrently, and reports the progress with verb.
+func forEachRange(ctx context.Context, client *admin.Client, verb string, ranges []wire.RangeID, visit func(context.Context, wire.RangeID) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
+	group.SetLimit(maxConcurrentRanges)
+	var doneCount atomic.Int64
 	for _, rangeID := range ranges {
 		group.Go(func() error {
 			if err := visit(ctx, rangeID); err != nil {
 				return fmt.Errorf("range %d: %w", rangeID, err)
 			}
+			client.ReportProgress(verb, int(doneCount.Add(1)), len(ranges), "ranges")
 			return nil
 		})
 	}

@@ -2,84 +2,106 @@ package backup
 
 import (
 	"archive/zip"
-	"bytes"
+	"compress/flate"
 	"encoding/json"
 	"fmt"
 	"io"
+	"sync"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 )
 
-func formatSnapshotName(index int) string { return fmt.Sprint("ranges/", index) }
+const (
+	manifestName = "manifest.json"
+	// maxEntryBytes bounds the decompressed size of one entry. No server sends or accepts more.
+	maxEntryBytes = 64 << 20
+)
+
+func formatSnapshotName(rangeID wire.RangeID) string { return fmt.Sprint("ranges/", rangeID) }
 
 func formatAuditPageName(index int) string { return fmt.Sprint("audit/", index) }
 
-// Encode returns the content of the file.
-func (b *Backup) Encode() ([]byte, error) {
-	var content bytes.Buffer
-	archive := zip.NewWriter(&content)
-	manifest, err := archive.Create(manifestName)
-	if err == nil {
-		err = json.NewEncoder(manifest).Encode(b.Manifest)
-	}
-	writeEntries := func(formatName func(int) string, contents [][]byte) {
-		for index := 0; err == nil && index < len(contents); index++ {
-			var entry io.Writer
-			if entry, err = archive.Create(formatName(index)); err == nil {
-				_, err = entry.Write(contents[index])
-			}
-		}
-	}
-	writeEntries(formatSnapshotName, b.snapshots)
-	writeEntries(formatAuditPageName, b.auditPages)
-	if err == nil {
-		err = archive.Close()
-	}
-	return content.Bytes(), err
+// fileWriter is safe for concurrent use.
+type fileWriter struct {
+	mutex   sync.Mutex
+	archive *zip.Writer
 }
 
-// Decode parses a file and verifies all of its checksums.
-func Decode(content []byte) (*Backup, error) {
-	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+func newFileWriter(output io.Writer) *fileWriter {
+	archive := zip.NewWriter(output)
+	archive.RegisterCompressor(zip.Deflate, func(entry io.Writer) (io.WriteCloser, error) { return flate.NewWriter(entry, flate.BestSpeed) })
+	return &fileWriter{archive: archive}
+}
+
+func (w *fileWriter) addEntry(name string, content []byte) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	entry, err := w.archive.Create(name)
+	if err == nil {
+		_, err = entry.Write(content)
+	}
+	return err
+}
+
+func (w *fileWriter) finish(manifest Manifest) error {
+	content, err := json.Marshal(manifest)
+	if err == nil {
+		err = w.addEntry(manifestName, content)
+	}
+	if err != nil {
+		return err
+	}
+	return w.archive.Close()
+}
+
+// Backup is an open file.
+type Backup struct {
+	Manifest
+	archive *zip.Reader
+}
+
+// Open parses a file of size bytes and verifies all of its checksums. The Backup continues to read from input.
+func Open(input io.ReaderAt, size int64) (*Backup, error) {
+	archive, err := zip.NewReader(input, size)
 	if err != nil {
 		return nil, err
 	}
-	remainingSize := int64(maxContentSize)
-	readEntry := func(name string) ([]byte, error) {
-		entry, err := archive.Open(name)
-		if err != nil {
-			return nil, err
-		}
-		defer entry.Close()
-		data, err := io.ReadAll(io.LimitReader(entry, remainingSize))
-		if remainingSize -= int64(len(data)); remainingSize == 0 {
-			err = fmt.Errorf("the content exceeds %d bytes", int64(maxContentSize))
-		}
-		return data, err
-	}
-	backup := &Backup{}
-	manifest, err := readEntry(manifestName)
-	if err == nil {
-		err = json.Unmarshal(manifest, &backup.Manifest)
-	}
+	b := &Backup{archive: archive}
+	manifest, err := b.readEntry(manifestName)
 	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(manifest, &b.Manifest); err != nil {
 		return nil, fmt.Errorf("%s: %w", manifestName, err)
 	}
-	if backup.FormatVersion < 1 || backup.FormatVersion > formatVersion || backup.RangeCount < 1 || backup.RangeCount > overlay.MaxRangeCount {
-		return nil, fmt.Errorf("format_version %d with range_count %d is not supported", backup.FormatVersion, backup.RangeCount)
+	if b.FormatVersion < 1 || b.FormatVersion > formatVersion || b.RangeCount < 1 || b.RangeCount > overlay.MaxRangeCount {
+		return nil, fmt.Errorf("format_version %d with range_count %d is not supported", b.FormatVersion, b.RangeCount)
 	}
-	backup.snapshots = make([][]byte, backup.RangeCount)
-	for index := range backup.snapshots {
-		if backup.snapshots[index], err = readEntry(formatSnapshotName(index)); err != nil {
-			return nil, fmt.Errorf("range %d: %w", index, err)
-		}
+	for index := 0; err == nil && index < b.RangeCount; index++ {
+		_, err = b.readEntry(formatSnapshotName(wire.RangeID(index)))
 	}
-	for index := range backup.AuditPageCount {
-		page, err := readEntry(formatAuditPageName(index))
-		if err != nil {
-			return nil, fmt.Errorf("audit page %d: %w", index, err)
-		}
-		backup.auditPages = append(backup.auditPages, page)
+	for index := 0; err == nil && index < b.AuditPageCount; index++ {
+		_, err = b.readEntry(formatAuditPageName(index))
 	}
-	return backup, nil
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+func (b *Backup) readEntry(name string) ([]byte, error) {
+	entry, err := b.archive.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer entry.Close()
+	content, err := io.ReadAll(io.LimitReader(entry, maxEntryBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if len(content) > maxEntryBytes {
+		return nil, fmt.Errorf("%s exceeds %d bytes", name, maxEntryBytes)
+	}
+	return content, nil
 }

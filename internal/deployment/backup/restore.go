@@ -7,9 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/server/admin"
 )
+
+// maxRestoreBytesInFlight bounds the snapshots that a server may have to apply at once. A larger one is sent alone.
+const maxRestoreBytesInFlight = 1 << 20
 
 // RestoreOptions restricts and permits a restore.
 type RestoreOptions struct {
@@ -20,8 +25,7 @@ type RestoreOptions struct {
 }
 
 // Restore replaces the state of the ranges. It adds the backup's audit entries to those present.
-// Each range starts a new generation, whose tokens exceed
-// those granted after the backup was made.
+// Each range starts a new generation, whose tokens exceed those granted after the backup was made.
 func (b *Backup) Restore(ctx context.Context, client *admin.Client, options RestoreOptions) error {
 	if len(options.Ranges) == 0 {
 		options.Ranges = b.listRanges()
@@ -29,16 +33,34 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, options Rest
 	if err := b.checkTarget(ctx, client, options); err != nil {
 		return err
 	}
-	err := forEachRange(ctx, options.Ranges, func(ctx context.Context, rangeID wire.RangeID) error {
-		return client.ImportRange(ctx, rangeID, b.snapshots[rangeID])
-	})
-	for index := 0; err == nil && index < len(b.auditPages); index++ {
-		err = client.ImportAudit(ctx, b.auditPages[index])
+	err := b.restoreRanges(ctx, client, options.Ranges)
+	for index := 0; err == nil && index < b.AuditPageCount; index++ {
+		var page []byte
+		if page, err = b.readEntry(formatAuditPageName(index)); err == nil {
+			err = client.ImportAudit(ctx, page)
+			client.ReportProgress("restored", index+1, b.AuditPageCount, "pages of the audit log")
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the restore is incomplete; repeat it with --overwrite: %w", err)
 	}
 	return nil
+}
+
+func (b *Backup) restoreRanges(ctx context.Context, client *admin.Client, ranges []wire.RangeID) error {
+	inFlight := semaphore.NewWeighted(maxRestoreBytesInFlight)
+	return forEachRange(ctx, client, "restored", ranges, func(ctx context.Context, rangeID wire.RangeID) error {
+		snapshot, err := b.readEntry(formatSnapshotName(rangeID))
+		weight := int64(min(len(snapshot), maxRestoreBytesInFlight))
+		if err == nil {
+			err = inFlight.Acquire(ctx, weight)
+		}
+		if err != nil {
+			return err
+		}
+		defer inFlight.Release(weight)
+		return client.ImportRange(ctx, rangeID, snapshot)
+	})
 }
 
 func (b *Backup) checkTarget(ctx context.Context, client *admin.Client, options RestoreOptions) error {

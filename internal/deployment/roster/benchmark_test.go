@@ -53,7 +53,7 @@ func measureImport(b *testing.B, cluster *localcluster.Cluster, content []byte) 
 	}
 	start := time.Now()
 	b.StartTimer()
-	require.NoError(b, buildPlan().Apply(b.Context(), client, CodeFile{Path: filepath.Join(b.TempDir(), "codes.csv")}, func(int, int) {}))
+	require.NoError(b, buildPlan().Apply(b.Context(), client, CodeFile{Path: filepath.Join(b.TempDir(), "codes.csv")}))
 	b.StopTimer()
 	require.Eventually(b, func() bool { return len(buildPlan().Groups) == 0 }, 5*time.Minute, 100*time.Millisecond)
 	b.ReportMetric(time.Since(start).Seconds(), "s/converged")

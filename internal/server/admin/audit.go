@@ -69,7 +69,7 @@ func (h *Handler) fetchAudit(r *request, filter audit.Filter) ([]audit.Entry, er
 
 // VisitAudit passes the matching entries to visit in pages, newest first. A filter.Limit of zero selects all.
 func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func([]audit.Entry) error) error {
-	for remainingCount := filter.Limit; ; {
+	for remainingCount, readCount := filter.Limit, 0; ; {
 		pageSize := min(cmp.Or(remainingCount, MaxAuditLimit), MaxAuditLimit)
 		query := url.Values{
 			"actor": {filter.Actor}, "target": {filter.Target}, "since": {filter.Since.Format(time.RFC3339Nano)},
@@ -79,6 +79,8 @@ func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func
 		if err != nil || len(entries) == 0 {
 			return err
 		}
+		readCount += len(entries)
+		c.ReportProgress("read", readCount, filter.Limit, "audit entries")
 		// A server of the first release assigns no IDs and has no further pages.
 		filter.Before = entries[len(entries)-1].ID
 		if err := visit(entries); err != nil || len(entries) < pageSize || pageSize == remainingCount || filter.Before == "" {

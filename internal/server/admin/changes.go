@@ -38,19 +38,31 @@ func FindFailure(results []ChangeResult) error {
 // submitFunc is directory.Service.ChangeGroups or ChangeHandsets.
 type submitFunc[Change any] func(actor string, changes []Change, done func([]directory.Outcome))
 
+func checkBatchSize(changeCount int) error {
+	if changeCount > MaxBatchSize {
+		return httpapi.NewError(http.StatusBadRequest, "batch has %d changes, the limit is %d", changeCount, MaxBatchSize)
+	}
+	return nil
+}
+
 func applyChanges[Change any](r *request, submit submitFunc[Change], changes []Change) ([]ChangeResult, error) {
-	if len(changes) > MaxBatchSize {
-		return nil, httpapi.NewError(http.StatusBadRequest, "batch has %d changes, the limit is %d", len(changes), MaxBatchSize)
+	if err := checkBatchSize(len(changes)); err != nil {
+		return nil, err
 	}
 	outcomes, err := awaitValue(r, func(done func([]directory.Outcome)) { submit(r.caller.Name, changes, done) })
 	results := make([]ChangeResult, len(outcomes))
 	for index, outcome := range outcomes {
-		results[index] = ChangeResult{EnrollmentCode: outcome.EnrollmentCode, CodeExpiresAt: outcome.CodeExpiresAt}
-		if outcome.Err != nil {
-			results[index].Failure = convertError(outcome.Err)
-		}
+		results[index] = newChangeResult(outcome)
 	}
 	return results, err
+}
+
+func newChangeResult(outcome directory.Outcome) ChangeResult {
+	result := ChangeResult{EnrollmentCode: outcome.EnrollmentCode, CodeExpiresAt: outcome.CodeExpiresAt}
+	if outcome.Err != nil {
+		result.Failure = convertError(outcome.Err)
+	}
+	return result
 }
 
 // takeResult converts the results of a batch of one change.

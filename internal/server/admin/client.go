@@ -13,6 +13,21 @@ type ClientConfig = httpapi.CallerConfig
 // Client calls the API. A refused request yields an *httpapi.Error. It is safe for concurrent use.
 type Client struct {
 	*httpapi.Caller
+	// OnProgress, unless nil, receives the progress of long operations. Calls may be concurrent.
+	OnProgress func(Progress)
+}
+
+// Progress reads as "Verb DoneCount of TotalCount Unit". TotalCount is zero if it is unknown.
+type Progress struct {
+	Verb, Unit            string
+	DoneCount, TotalCount int
+}
+
+// ReportProgress calls OnProgress, if it is set.
+func (c *Client) ReportProgress(verb string, doneCount, totalCount int, unit string) {
+	if c.OnProgress != nil {
+		c.OnProgress(Progress{Verb: verb, Unit: unit, DoneCount: doneCount, TotalCount: totalCount})
+	}
 }
 
 // NewClient validates config. It opens no connection.
@@ -21,7 +36,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{caller}, nil
+	return &Client{Caller: caller}, nil
 }
 
 // callForResult is Call with a typed response.

@@ -45,7 +45,7 @@ func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
 	if body.Token == 0 {
 		return nil, httpapi.NewError(http.StatusBadRequest, "token is 0, expected the token of the hold to revoke")
 	}
-	if _, err := h.getGroup(r); err != nil {
+	if _, err := h.fetchGroup(r, r.PathValue("name"), false); err != nil {
 		return nil, err
 	}
 	group := r.PathValue("name")

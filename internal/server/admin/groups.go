@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
+	"net/url"
 	"strconv"
-	"strings"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
@@ -26,7 +25,7 @@ func (h *Handler) addGroupRoutes() {
 		return h.changeGroup(r, directory.GroupChange{Mode: directory.ModeDelete})
 	})
 	h.route("POST "+groupChangesPath, role, withBody(func(r *request, changes []directory.GroupChange) (any, error) {
-		return applyChanges(r, h.config.Directory.ChangeGroups, changes)
+		return h.changeGroups(r, changes)
 	}))
 }
 
@@ -35,28 +34,40 @@ func (h *Handler) listGroups(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	groups, err := await(r, func(done func([]directory.GroupInfo, error)) { h.config.Directory.ListGroups(withMembers, done) })
-	slices.SortFunc(groups, func(a, b directory.GroupInfo) int { return strings.Compare(a.Name, b.Name) })
-	return groups, err
+	return serveListing(r, func(index int) (page[directory.GroupInfo], error) {
+		encoded, err := await(r, func(done func(directory.Page, error)) { h.config.Directory.FetchGroupPage(index, withMembers, done) })
+		groups, decodeErr := encoded.DecodeGroups()
+		return page[directory.GroupInfo]{groups, encoded.Count}, cmp.Or(err, decodeErr)
+	}, getGroupName)
 }
 
+func getGroupName(group directory.GroupInfo) string { return group.Name }
+
 func (h *Handler) getGroup(r *request) (any, error) {
-	return await(r, func(done func(directory.GroupInfo, error)) { h.config.Directory.FetchGroup(r.PathValue("name"), done) })
+	return h.fetchGroup(r, r.PathValue("name"), true)
+}
+
+func (h *Handler) fetchGroup(r *request, name string, withMembers bool) (directory.GroupInfo, error) {
+	encoded, err := await(r, func(done func(directory.Page, error)) { h.config.Directory.FetchSingleGroup(name, withMembers, done) })
+	if err != nil {
+		return directory.GroupInfo{}, err
+	}
+	return encoded.DecodeGroup(name)
 }
 
 func (h *Handler) changeGroup(r *request, change directory.GroupChange) (any, error) {
 	change.Name = r.PathValue("name")
-	return takeResult(applyChanges(r, h.config.Directory.ChangeGroups, []directory.GroupChange{change}))
+	return takeResult(h.changeGroups(r, []directory.GroupChange{change}))
 }
 
 // ListGroups returns all groups, incident groups included, sorted by name and without members.
 func (c *Client) ListGroups(ctx context.Context) ([]directory.GroupInfo, error) {
-	return callForResult[[]directory.GroupInfo](ctx, c, http.MethodGet, groupsPath, nil)
+	return fetchListing(ctx, c, groupsPath, nil, getGroupName)
 }
 
 // ListGroupsWithMembers is ListGroups with the members.
 func (c *Client) ListGroupsWithMembers(ctx context.Context) ([]directory.GroupInfo, error) {
-	return callForResult[[]directory.GroupInfo](ctx, c, http.MethodGet, groupsPath+"?members=true", nil)
+	return fetchListing(ctx, c, groupsPath, url.Values{"members": {"true"}}, getGroupName)
 }
 
 // GetGroup returns a group with its members.
@@ -69,7 +80,16 @@ func (c *Client) ChangeGroup(ctx context.Context, change directory.GroupChange) 
 	if err := change.Validate(); err != nil {
 		return convertError(err)
 	}
-	return c.Call(ctx, http.MethodPost, joinPath(groupsPath, change.Name), change, nil)
+	path := joinPath(groupsPath, change.Name)
+	if change.Mode == directory.ModeCreate && countMembers(change) > maxBatchMembers {
+		// The members take several log entries. Only an update can be repeated after a failure between two.
+		creation := change
+		creation.Members, creation.RemovedMembers, change.Mode = nil, nil, directory.ModeUpdate
+		if err := c.Call(ctx, http.MethodPost, path, creation, nil); err != nil {
+			return err
+		}
+	}
+	return c.Call(ctx, http.MethodPost, path, change, nil)
 }
 
 // AddMembers adds handsets with default permissions to an existing group.
@@ -84,7 +104,7 @@ func (c *Client) DeleteGroup(ctx context.Context, name string) error {
 
 // PutGroups applies any number of changes in batches, and stops after a batch with a failure.
 func (c *Client) PutGroups(ctx context.Context, changes []directory.GroupChange) error {
-	for batch := range slices.Chunk(changes, MaxBatchSize) {
+	for _, batch := range BatchGroupChanges(changes) {
 		results, err := postChanges(ctx, c, groupChangesPath, batch, maxBatchRetries)
 		if err = cmp.Or(err, FindFailure(results)); err != nil {
 			return err

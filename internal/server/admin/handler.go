@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
@@ -49,6 +51,7 @@ type Handler struct {
 	config                   Config
 	mux                      *http.ServeMux
 	adminLimit, handsetLimit requestLimit
+	listings                 *semaphore.Weighted
 }
 
 type requestLimit struct {
@@ -63,6 +66,7 @@ type serveFunc func(*request) (any, error)
 func NewHandler(config Config) *Handler {
 	h := &Handler{
 		config:       config,
+		listings:     semaphore.NewWeighted(maxListings),
 		mux:          http.NewServeMux(),
 		adminLimit:   requestLimit{make(chan struct{}, maxAdminRequests), maxAdminBodySize},
 		handsetLimit: requestLimit{make(chan struct{}, maxHandsetRequests), maxHandsetBodySize},

@@ -1,11 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
-	"slices"
-	"strings"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
@@ -39,14 +38,23 @@ func (h *Handler) addHandsetRoutes() {
 	}))
 }
 
+func getHandsetName(handset Handset) string { return handset.Name }
+
 func (h *Handler) listHandsets(r *request) (any, error) {
-	tags := r.URL.Query()["tag"]
-	records, err := await(r, func(done func([]directory.HandsetInfo, error)) { h.config.Directory.ListHandsets(tags, done) })
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(records, func(a, b directory.HandsetInfo) int { return strings.Compare(a.Name, b.Name) })
-	return h.addPresence(r, records...)
+	service, tags := h.config.Directory, r.URL.Query()["tag"]
+	return serveListing(r, func(index int) (page[Handset], error) {
+		encoded, err := await(r, func(done func(directory.Page, error)) { service.FetchHandsetPage(index, tags, done) })
+		if err != nil {
+			return page[Handset]{}, err
+		}
+		records, err := encoded.DecodeHandsets()
+		presence, presenceErr := awaitValue(r, func(done func(directory.Presence)) { service.FetchPagePresence(index, done) })
+		handsets := make([]Handset, len(records))
+		for index, record := range records {
+			handsets[index] = Handset{HandsetInfo: record, IsConnected: presence.Contains(record.Name)}
+		}
+		return page[Handset]{handsets, encoded.Count}, cmp.Or(err, presenceErr)
+	}, getHandsetName)
 }
 
 func (h *Handler) getHandset(r *request) (any, error) {
@@ -54,23 +62,14 @@ func (h *Handler) getHandset(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	handsets, err := h.addPresence(r, record)
-	return handsets[0], err
+	presence, err := awaitValue(r, func(done func(directory.Presence)) { h.config.Directory.FetchHandsetPresence(record.Name, done) })
+	return Handset{HandsetInfo: record, IsConnected: presence.Contains(record.Name)}, err
 }
 
 func (h *Handler) fetchHandset(r *request) (directory.HandsetInfo, error) {
 	return await(r, func(done func(directory.HandsetInfo, error)) {
 		h.config.Directory.FetchHandset(r.PathValue("name"), done)
 	})
-}
-
-func (h *Handler) addPresence(r *request, records ...directory.HandsetInfo) ([]Handset, error) {
-	presence, err := awaitValue(r, func(done func(directory.Presence)) { h.config.Directory.FetchPresence("", done) })
-	handsets := make([]Handset, len(records))
-	for index, record := range records {
-		handsets[index] = Handset{HandsetInfo: record, IsConnected: presence.Contains(record.Name)}
-	}
-	return handsets, err
 }
 
 func (h *Handler) changeHandset(r *request, change directory.HandsetChange) (any, error) {
@@ -111,7 +110,7 @@ func (h *Handler) listDisplayNames(r *request) (any, error) {
 
 // ListHandsets returns the handsets that have one of the tags, or all, sorted by name.
 func (c *Client) ListHandsets(ctx context.Context, tags ...string) ([]Handset, error) {
-	return callForResult[[]Handset](ctx, c, http.MethodGet, handsetsPath+"?"+url.Values{"tag": tags}.Encode(), nil)
+	return fetchListing(ctx, c, handsetsPath, url.Values{"tag": tags}, getHandsetName)
 }
 
 // GetHandset returns one handset.

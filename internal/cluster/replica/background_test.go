@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/clock"
+)
+
+func TestBackgroundJobsTakeHalfOfTheLoop(t *testing.T) {
+	const jobCount, jobDuration = 20, 10 * time.Millisecond
+	scheduler := clock.NewScheduler(1)
+	queue, now, doneCount := newBackgroundQueue(scheduler), scheduler.Now(), 0
+	for range jobCount {
+		queue.add(backgroundJob{run: func() { now, doneCount = now.Add(jobDuration), doneCount+1 }})
+	}
+	for doneCount < jobCount {
+		now = max(now, scheduler.NextDeadline())
+		previousCount := doneCount
+		scheduler.Advance(now)
+		require.LessOrEqual(t, doneCount, previousCount+1)
+	}
+	require.InDelta(t, (2*jobCount-1)*jobDuration, now.Sub(1), float64(time.Millisecond))
+}
+
+func TestSmallCommandOvertakesBulkCommands(t *testing.T) {
+	const bulkCount = 20
+	c, leader, follower, _ := startRange(t)
+	doneCount := 0
+	leader.computer.Call(func() {
+		for range bulkCount {
+			leader.Store(0, testModule, make([]byte, maxBulkBytesInFlight/2), func(_ []byte, err error) {
+				require.NoError(t, err)
+				doneCount++
+			})
+		}
+	})
+	require.LessOrEqual(t, c.mustStore(follower, 0), uint64(5))
+	c.waitUntil(RequestTimeout, func() bool { return doneCount == bulkCount })
+	require.Zero(t, leader.background.bytesInFlight)
+}
+
+func TestSlowLargeResponseIsNotComputedAgain(t *testing.T) {
+	c, leader, follower, _ := startRange(t)
+	c.proposeCommands(1, 2<<20)
+	c.network.RunFor(3 * time.Second)
+	sentBefore := leader.computer.Counters().BytesSent
+	exported, err := c.runCall(follower, func(o *outcome) { follower.ExportRange(0, o.setResult) })
+	require.NoError(t, err)
+	c.network.RunFor(3 * time.Second)
+	require.Less(t, leader.computer.Counters().BytesSent-sentBefore, int64(len(exported))*3/2)
+}
+
+func TestImportKeepsLeaderAndTerm(t *testing.T) {
+	c, leader, _, _ := startRange(t)
+	exported, err := c.runCall(leader, func(o *outcome) { leader.ExportRange(0, o.setResult) })
+	require.NoError(t, err)
+	term := c.sumTerms()
+	_, err = c.runCall(leader, func(o *outcome) { leader.ImportRange(0, exported, o.setError) })
+	require.NoError(t, err)
+	c.network.RunFor(3 * time.Second)
+	require.Equal(t, term, c.sumTerms())
+}

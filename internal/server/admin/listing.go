@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// maxListings bounds the listings that a server holds in memory, and the pages that a client requests at once.
+const maxListings = 4
+
+// page is the response to a listing with the parameter "page".
+type page[Item any] struct {
+	Items     []Item `json:"items"`
+	PageCount int    `json:"page_count"`
+}
+
+func sortByName[Item any](items []Item, getName func(Item) string) []Item {
+	slices.SortFunc(items, func(a, b Item) int { return strings.Compare(getName(a), getName(b)) })
+	return items
+}
+
+// serveListing returns the requested page or, without that parameter, the items of all pages.
+func serveListing[Item any](r *request, fetchPage func(index int) (page[Item], error), getName func(Item) string) (any, error) {
+	index, err := parseParameter(r, "page", strconv.Atoi)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.handler.listings.Acquire(r.Context(), 1); err != nil {
+		return nil, fmt.Errorf("wait for %d other listings: %w", maxListings, err)
+	}
+	defer r.handler.listings.Release(1)
+	first, err := fetchPage(index)
+	for index := 1; err == nil && index < first.PageCount && !r.URL.Query().Has("page"); index++ {
+		var next page[Item]
+		next, err = fetchPage(index)
+		first.Items = append(first.Items, next.Items...)
+	}
+	if sortByName(first.Items, getName); r.URL.Query().Has("page") {
+		return first, err
+	}
+	return first.Items, err
+}
+
+// fetchListing reads all pages of a listing, and returns their items sorted by name.
+func fetchListing[Item any](ctx context.Context, c *Client, path string, query url.Values, getName func(Item) string) ([]Item, error) {
+	first, err := fetchPage[Item](ctx, c, path, query, 0)
+	if err != nil {
+		return nil, err
+	}
+	pages := make([][]Item, max(first.PageCount, 1))
+	pages[0] = first.Items
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxListings)
+	var fetchedCount atomic.Int64
+	for index := 1; index < len(pages); index++ {
+		group.Go(func() error {
+			next, err := fetchPage[Item](ctx, c, path, query, index)
+			pages[index] = next.Items
+			c.ReportProgress("read", 1+int(fetchedCount.Add(1)), len(pages), "pages of "+strings.TrimPrefix(path, "/v1/"))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	items := sortByName(append([]Item{}, slices.Concat(pages...)...), getName)
+	return slices.CompactFunc(items, func(a, b Item) bool { return getName(a) == getName(b) }), nil
+}
+
+// fetchPage also accepts the whole listing, with which a server of the first release answers for any page.
+func fetchPage[Item any](ctx context.Context, c *Client, path string, query url.Values, index int) (fetched page[Item], err error) {
+	response, err := callForResult[json.RawMessage](ctx, c, http.MethodGet, fmt.Sprint(path, "?page=", index, "&", query.Encode()), nil)
+	switch {
+	case err != nil:
+	case bytes.HasPrefix(response, []byte("[")):
+		err = json.Unmarshal(response, &fetched.Items)
+	default:
+		err = json.Unmarshal(response, &fetched)
+	}
+	return fetched, err
+}
