@@ -29,6 +29,12 @@ func (h *Handset) Abandon(group string) {
 	})
 }
 
+// SetCredentials replaces the credentials with newer ones of the same handset, such as its user's
+// next delegation. Sessions and holds continue.
+func (h *Handset) SetCredentials(credentials *Credentials) {
+	h.runOnLoop(func() { h.inline.SetCredentials(credentials) })
+}
+
 // SendFrameCapturedAt is SendFrame for audio that was captured age ago.
 func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Duration) error {
 	return h.callInline(func() error { return h.inline.SendFrameCapturedAt(group, payload, age) })

@@ -15,6 +15,8 @@ type Profile struct {
 	Groups []Membership
 	// Incidents lists the open incidents, oldest first.
 	Incidents []Membership
+	// Generation and then Version order the profiles of a handset.
+	Generation, Version uint64
 }
 
 // Membership is a group that the handset may join.
@@ -27,9 +29,11 @@ type Membership struct {
 
 func convertProfile(profile registration.Profile) Profile {
 	return Profile{
-		Role:      profile.Role,
-		Groups:    convertMemberships(profile.Groups),
-		Incidents: convertMemberships(profile.Incidents),
+		Role:       profile.Role,
+		Groups:     convertMemberships(profile.Groups),
+		Incidents:  convertMemberships(profile.Incidents),
+		Generation: profile.Generation,
+		Version:    profile.Version,
 	}
 }
 

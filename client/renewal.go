@@ -51,7 +51,7 @@ func (h *Handset) renewAutomatically(config Config) {
 		}
 		if err == nil {
 			current, retryInterval = renewed, 0
-			h.runOnLoop(func() { h.inline.SetCredentials(renewed) })
+			h.SetCredentials(renewed)
 			config.Logger.Info("certificate renewed", "expires_at", renewed.ExpiresAt)
 			continue
 		}

@@ -1,18 +1,25 @@
 import { execFile, spawn, type ChildProcess } from "node:child_process";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
 import os from "node:os";
 import path from "node:path";
 import { promisify } from "node:util";
-import { expect, vi } from "vitest";
+import { vi } from "vitest";
 
 const runProgram = promisify(execFile);
 /** One way, between the servers of different sites. */
 const SITE_DELAY = "15ms";
 const READY_TIMEOUT_MS = 60_000;
 
+export interface ClusterOptions {
+  usesTls?: boolean;
+  rangeCount?: number;
+}
+
 export interface GroupStatus {
+  token: number;
   controller: string;
   holder: { handset: string } | null;
   range: { voters: string[] };
@@ -21,21 +28,23 @@ export interface GroupStatus {
 /** Server processes on loopback, administered with the ringtalk command as an operator would. */
 export class Cluster {
   readonly directory = fs.mkdtempSync(path.join(os.tmpdir(), "ringtalk-browser-"));
-  private readonly binary = process.env.RINGTALK_BINARY ?? path.join(this.directory, "ringtalk");
+  private readonly binary = process.env.RINGTALK_BINARY ?? "";
+  /** The CA of the servers' HTTPS certificates, or undefined if they serve plain HTTP. */
+  tlsAuthorityPath: string | undefined;
   private readonly urls = new Map<string, string>();
   private readonly processes = new Map<string, ChildProcess>();
 
-  async start(serverCount: number): Promise<void> {
-    if (!process.env.RINGTALK_BINARY) await runProgram("go", ["build", "-o", this.binary, "../cmd/ringtalk"]);
+  async start(serverCount: number, { usesTls = false, rangeCount = 32 }: ClusterOptions): Promise<void> {
+    if (usesTls) this.tlsAuthorityPath = path.join(this.directory, "overlay", "tls-ca.pem");
     const specs = (await findFreePorts(serverCount)).map((port, index) => {
       const site = ["north", "south", "west"][index % 3] ?? "";
       const name = `${site}-${Math.floor(index / 3) + 1}`;
-      this.urls.set(name, `http://127.0.0.1:${port}`);
-      return `${name},${site},127.0.0.1:${port}`;
+      this.urls.set(name, `${usesTls ? "https" : "http"}://127.0.0.1:${port}`);
+      return `${name},${site},127.0.0.1:${port},${this.getUrl(name)}`;
     });
     await runProgram(
       this.binary,
-      ["init", "--ranges=32", "--hold-down=1h", `--fault-injection=${SITE_DELAY}`, ...specs],
+      ["init", `--ranges=${rangeCount}`, "--hold-down=1h", `--fault-injection=${SITE_DELAY}`, ...specs],
       {
         cwd: this.directory,
       },
@@ -55,9 +64,11 @@ export class Cluster {
       fs.closeSync(log);
     }
     for (const name of this.listServers()) {
-      const checkReadiness = async () =>
-        expect((await fetch(`${this.getUrl(name)}/readyz`)).status).toBe(200);
-      await vi.waitFor(checkReadiness, READY_TIMEOUT_MS);
+      const checkReadiness = () =>
+        runProgram("curl", ["--fail", "--silent", `${this.getUrl(name)}/readyz`], {
+          env: { ...process.env, CURL_CA_BUNDLE: this.tlsAuthorityPath },
+        });
+      await vi.waitFor(checkReadiness, { timeout: READY_TIMEOUT_MS, interval: 200 });
     }
   }
 
@@ -85,9 +96,12 @@ export class Cluster {
       RINGTALK_URL: this.listServers()
         .map((name) => this.getUrl(name))
         .join(),
+      RINGTALK_TLS_CA: this.tlsAuthorityPath,
       RINGTALK_CREDENTIALS: path.join(this.directory, "overlay", "operator.credentials"),
     };
-    return JSON.parse((await runProgram(this.binary, [...commandLine, "--json"], { env })).stdout) as Output;
+    return JSON.parse(
+      (await runProgram(this.binary, [...commandLine, "--json"], { env, maxBuffer: Infinity })).stdout,
+    ) as Output;
   }
 
   /** Returns the enrollment code of a new handset. */
@@ -98,6 +112,17 @@ export class Cluster {
 
   showGroup(group: string): Promise<GroupStatus> {
     return this.runCommand("group", "show", group);
+  }
+
+  /** Returns the servers that store the record of handset, by way of a new group in the same range. */
+  async listHandsetVoters(handset: string): Promise<string[]> {
+    // Names with the same first 12 bits are in the same range, for any power of two up to 4,096 ranges.
+    const hashName = (kind: string, name: string) =>
+      createHash("sha256").update(`${kind}\0${name}`).digest("hex").slice(0, 3);
+    let index = 0;
+    while (hashName("group", `Probe ${index}`) !== hashName("handset", handset)) index++;
+    await this.runCommand("group", "create", `Probe ${index}`);
+    return (await this.showGroup(`Probe ${index}`)).range.voters;
   }
 
   async close(): Promise<void> {

@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { checkLayout, Fixture, PHONE } from "./fixture";
 
 const DISTRICTS = [
@@ -37,7 +37,7 @@ test("a dispatcher monitors 20 groups, revokes a talker, acknowledges an emergen
   await distressed.holdButton("Emergency");
   await dispatcher.waitForText("[aria-label=Floor]", "Truck 12Revoke1Truck 7");
   await dispatcher.waitForText("[aria-label=Members]", "3 of 5 connected");
-  await dispatcher.waitForText(".banner", "Emergency in Harbor trees: Chipper 3");
+  await dispatcher.waitForText(".alarm-row", "Chipper 3");
   expect(await dispatcher.listAudibleGroups(100)).toEqual(["Downtown lines", "Harbor trees"]);
   await checkLayout(dispatcher.page, "console");
 
@@ -48,9 +48,9 @@ test("a dispatcher monitors 20 groups, revokes a talker, acknowledges an emergen
   await queued.releaseTalkKey();
 
   await dispatcher.page.reload();
-  await dispatcher.waitForText(".tile[data-state=emergency]", "Harbor treesFloor is free");
+  await dispatcher.waitForText(".tile", "Harbor treesFloor is freeAlarm");
   await dispatcher.clickButton("Acknowledge");
-  await expect.poll(() => dispatcher.page.locator(".banner, [data-state=emergency]").count()).toBe(0);
+  await expect.poll(() => dispatcher.page.locator(".alarm-row, .badge.emergency").count()).toBe(0);
 
   await dispatcher.pressTalkKey();
   await queued.waitForText(".display", "Dispatch 1is talking");
@@ -69,9 +69,15 @@ test("an incident moves the chosen crews without their action, and closing it mo
   await dispatcher.clickButton("New incident");
   await dispatcher.page.getByLabel("Incident name").pressSequentially("Pole fire");
   await dispatcher.clickButton("Substations");
-  await dispatcher.page.getByLabel("Handsets with these tags").fill("crane");
+  await dispatcher.selectTab("Tags");
+  await dispatcher.page.getByLabel("Search tags").fill("CRA");
+  await dispatcher.page.keyboard.press("Enter");
+  await dispatcher.clickButton("crane");
   await checkLayout(dispatcher.page, "console-new-incident");
   await dispatcher.clickButton("Open incident");
+  await dispatcher.waitForText(".tile", "Pole fireFloor is free");
+  await dispatcher.waitForText(".display", "SubstationsFloor is free");
+  await dispatcher.clickButton("Select Pole fire");
   for (const user of [dispatcher, member, tagged])
     await user.waitForText(".display", "Pole fireIncidentFloor is free");
   expect((await dispatcher.readProbe()).microphoneOpenCount).toBe(0);
@@ -82,7 +88,15 @@ test("an incident moves the chosen crews without their action, and closing it mo
   await checkLayout(dispatcher.page, "console-incident");
   await tagged.releaseTalkKey();
 
+  await cluster.addHandset("Inspector 1");
+  await dispatcher.clickButton("Add crews");
+  await dispatcher.selectTab("Handsets");
+  await dispatcher.clickButton("Inspector 1");
+  await dispatcher.clickButton("Add to incident");
+  await dispatcher.waitForText("[aria-label=Incident]", "3 of 5 reached");
+
   await dispatcher.clickButton("Close incident");
+  await member.waitForText(".notice", "Incident Pole fire has ended for you. Talk now goes to Substations.");
   await member.waitForText(".display", "SubstationsFloor is free");
   await tagged.waitForText(".display", "WarehouseFloor is free");
 
@@ -102,12 +116,32 @@ test("a group without a majority is shown, refuses presses, and recovers by itse
   await dispatcher.waitForText(".ring", "3 / 5");
   await dispatcher.waitForText(".ring-panel [role=alert]", "Metering");
   await dispatcher.waitForText(".tile", "No majority");
+  await dispatcher.waitForText("[aria-label=Members]", "Members unknown");
+  await dispatcher.clickButton("Add groups");
+  await dispatcher.waitForText("dialog", "Some servers did not answer, so groups may be missing");
+  await dispatcher.clickButton("Cancel");
   await dispatcher.pressTalkKey("No majority of this group's servers is reachable");
   await checkLayout(dispatcher.page, "console-no-majority");
   await dispatcher.releaseTalkKey();
   await cluster.startServers(...failedServers);
   await dispatcher.waitForText("[aria-label=Floor]", "No holder");
   await dispatcher.pressTalkKey();
+});
+
+test("a console whose own record has no majority still has its healthy groups and the network", async () => {
+  const groups = DISTRICTS.map((district) => `${district} meters`);
+  for (const group of groups) await cluster.runCommand("group", "create", group, "Dispatch 5");
+  const voters = await cluster.listHandsetVoters("Dispatch 5");
+  const failedServers = voters.slice(0, 2);
+  const server = cluster.listServers().find((name) => !failedServers.includes(name));
+  const dispatcher = await fixture.signIn("Dispatch 5", { role: "dispatcher", server });
+  await dispatcher.waitForText("[aria-label=Groups] h2", "Monitoring 10 groups");
+  await Promise.all(failedServers.map((name) => cluster.stopServer(name, "SIGKILL")));
+  onTestFinished(() => cluster.startServers(...failedServers));
+  await dispatcher.page.reload();
+  await dispatcher.waitForText(".tile", "Floor is free");
+  await dispatcher.waitForText(".ring", "3 / 5");
+  expect(await dispatcher.page.locator(".tile").count()).toBe(groups.length);
 });
 
 test("the ring shows the handoffs of a drain", async () => {

@@ -48,8 +48,8 @@ async function checkBurst({ talker, listener }: Awaited<ReturnType<typeof startC
   expect(sent.microphoneOpenCount).toBe(1);
   expect(new Set(heard.frames.map((frame) => frame.token)).size).toBe(1);
   expect(sequences).toEqual([...new Set(sequences)].sort((a, b) => a - b));
-  // The encoder adds one packet when it is flushed. Any more would be audio repeated under new sequence numbers.
-  expect(sequences.at(-1)).toBeLessThanOrEqual(sent.encodedFrameCount);
+  // Any more would be audio repeated under new sequence numbers.
+  expect(sequences.at(-1)).toBeLessThan(sent.encodedFrameCount);
   expect(Math.max(lostMs, silenceMs)).toBeLessThanOrEqual(maxLossMs);
   expect(similarity).toBeGreaterThan(MIN_SIMILARITY);
 }

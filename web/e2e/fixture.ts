@@ -1,9 +1,10 @@
-import { execFileSync } from "node:child_process";
 import path from "node:path";
-import { chromium, type Browser, type BrowserContextOptions, type Page } from "playwright-core";
+import type { Browser, BrowserContext, BrowserContextOptions, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect } from "vitest";
-import { Cluster } from "./cluster";
-import { installDownlinkStall, installProbe } from "./probe";
+import { launchChromium } from "./browsers";
+import { Cluster, type ClusterOptions } from "./cluster";
+import { installNetworkFaults } from "./network";
+import { installProbe } from "./probe";
 import { synthesizeSpeech } from "./speech";
 import { User } from "./user";
 
@@ -15,7 +16,7 @@ export const PHONE = {
 };
 export const DESKTOP = { viewport: { width: 1440, height: 860 } };
 
-/** A cluster and a Chromium whose microphone plays speech, shared by the tests of one file. */
+/** A cluster and a browser whose microphone plays speech, shared by the tests of one file. */
 export class Fixture {
   readonly cluster = new Cluster();
   /** The levels of the speech that enters every microphone. */
@@ -23,8 +24,13 @@ export class Fixture {
   private browser: Browser | undefined;
   private readonly pageErrors: Error[] = [];
 
-  constructor(serverCount: number) {
-    beforeAll(() => Promise.all([this.cluster.start(serverCount), this.launchBrowser()]));
+  constructor(serverCount: number, options: ClusterOptions = {}) {
+    beforeAll(async () => {
+      const speechPath = path.join(this.cluster.directory, "speech.wav");
+      this.speechLevels = synthesizeSpeech(speechPath);
+      await this.cluster.start(serverCount, options);
+      this.browser = await launchChromium(this.cluster, speechPath);
+    });
     afterEach(async () => {
       await Promise.all(this.browser?.contexts().map((context) => context.close()) ?? []);
       expect(this.pageErrors.splice(0)).toEqual([]);
@@ -37,16 +43,19 @@ export class Fixture {
 
   async openPage(url: string, device: BrowserContextOptions = PHONE): Promise<User> {
     if (!this.browser) throw new Error("the browser has not been launched");
-    const page = await this.browser.newPage({ ...device, permissions: ["microphone"] });
-    page.on("pageerror", (error) => this.pageErrors.push(error));
-    page.on("dialog", (dialog) => void dialog.accept());
-    await page.addInitScript(installProbe);
-    await page.addInitScript(installDownlinkStall);
-    await page.goto(url);
-    return new User(page);
+    const permissions = ["microphone", "geolocation", "notifications"];
+    const context = await this.browser.newContext({ ...device, permissions });
+    await context.addInitScript(installProbe);
+    await context.addInitScript(installNetworkFaults);
+    return this.loadPage(context, url);
   }
 
-  /** Adds a handset that is already a member of a group, and opens its sign-in link. */
+  /** Opens another tab in the browser profile of user. */
+  openTab(user: User, url: string): Promise<User> {
+    return this.loadPage(user.page.context(), url);
+  }
+
+  /** Adds a handset and opens its sign-in link. */
   async signIn(
     name: string,
     options: { server?: string; role?: "dispatcher"; tag?: string } = {},
@@ -58,28 +67,60 @@ export class Fixture {
     );
     const link = `${this.cluster.getUrl(options.server)}/#code=${encodeURIComponent(code)}`;
     const user = await this.openPage(link, options.role ? DESKTOP : PHONE);
-    await user.page.locator(".display:not([data-state=unavailable])").waitFor();
-    await user.findPrimaryServer();
-    // The first interaction lifts the browser's autoplay restriction.
-    await user.page.locator(".brand").click();
-    await user.page.locator(".toast.sound").waitFor({ state: "detached" });
+    await user.waitUntilReady();
     return user;
   }
 
-  private async launchBrowser(): Promise<void> {
-    const speechPath = path.join(this.cluster.directory, "speech.wav");
-    this.speechLevels = synthesizeSpeech(speechPath);
-    this.browser = await chromium.launch({
-      executablePath:
-        process.env.CHROMIUM_PATH ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-      args: [
-        "--use-fake-device-for-media-stream",
-        `--use-file-for-fake-audio-capture=${speechPath}`,
-        "--disable-gpu",
-        "--disable-quic",
-      ],
-    });
+  async signInPair(group: string, first: string, second: string): Promise<[User, User]> {
+    await this.cluster.runCommand("group", "create", group, first, second);
+    return Promise.all([this.signIn(first), this.signIn(second)]);
   }
+
+  private async loadPage(context: BrowserContext, url: string): Promise<User> {
+    const page = await context.newPage();
+    page.on("pageerror", (error) => this.pageErrors.push(error));
+    page.on("dialog", (dialog) => void dialog.accept());
+    await page.goto(url);
+    return new User(page);
+  }
+}
+
+/** Checks on screens of each shape that Talk and Emergency are wholly visible, and that a gloved finger can hit every button. */
+export async function checkControls(page: Page, name: string): Promise<void> {
+  const originalSize = page.viewportSize() ?? DESKTOP.viewport;
+  for (const [width, height] of [
+    [844, 340],
+    [568, 320],
+    [375, 553],
+    [1024, 768],
+  ] as const) {
+    await page.setViewportSize({ width, height });
+    await expect
+      .poll(() => page.evaluate(listUnusableControls), { message: `at ${width}x${height}` })
+      .toEqual([]);
+    await checkLayout(page, `${name}-${width}x${height}`);
+  }
+  await page.setViewportSize(originalSize);
+}
+
+/** Runs in the page. */
+function listUnusableControls(): string[] {
+  const isSmall = (button: Element) => {
+    const { width, height } = (
+      button.matches(".card-select") ? (button.parentElement ?? button) : button
+    ).getBoundingClientRect();
+    return Math.min(width, height) < 48;
+  };
+  const isHidden = (button: Element) => {
+    const { left, right, top, bottom } = button.getBoundingClientRect();
+    return [top + 2, bottom - 2].some((y) =>
+      [left + 24, right - 24].some((x) => !button.contains(document.elementFromPoint(x, y))),
+    );
+  };
+  return [
+    ...[...document.querySelectorAll("button")].filter(isSmall),
+    ...[...document.querySelectorAll(".talk-button, .emergency-button")].filter(isHidden),
+  ].map((button) => button.outerHTML.slice(0, 100));
 }
 
 /** Saves a screenshot if SCREENSHOT_DIRECTORY is set, and checks that the page fits the width of the viewport. */

@@ -7,44 +7,13 @@ import type { User } from "./user";
 const fixture = new Fixture(3);
 const { cluster } = fixture;
 
-async function signInPair(group: string, first: string, second: string) {
-  await cluster.runCommand("group", "create", group, first, second);
-  return Promise.all([fixture.signIn(first), fixture.signIn(second)]);
-}
-
 async function expectTones(user: User, ...tones: Tone[]) {
   const notes = tones.flatMap((tone) => TONES[tone].frequencies.filter(Boolean));
   await expect.poll(async () => (await user.readProbe()).notes).toEqual(notes);
 }
 
-test("an enrollment code signs in once, and the sign-in survives a reload", async () => {
-  const code = await cluster.addHandset("Truck 1");
-  const [user, other] = await Promise.all([
-    fixture.openPage(cluster.getUrl()),
-    fixture.openPage(cluster.getUrl()),
-  ]);
-  const submitCode = async (submitter: User, text: string) => {
-    await submitter.page.getByLabel("Enrollment code").fill(text);
-    await submitter.clickButton("Sign in");
-  };
-  await submitCode(user, "not a code");
-  await user.waitForText("[role=alert]", "enrollment code");
-  await checkLayout(user.page, "sign-in");
-  await submitCode(user, ` ${code} `);
-  await user.waitForText("main", "Truck 1 is not a member of any group");
-  await submitCode(other, code);
-  await other.waitForText("[role=alert]", "enrollment code");
-
-  await user.page.reload();
-  await cluster.runCommand("group", "create", "Équipe <b>/1", "Truck 1");
-  await user.waitForText(".display", "Équipe <b>/1Floor is free");
-  await user.clickButton("Sign out");
-  await user.page.reload();
-  await user.waitForText("h1", "Sign in to talk");
-});
-
 test("speech enters one page's microphone, leaves another's speaker, and can be replayed", async () => {
-  const [talker, listener] = await signInPair("Speech", "Truck 2", "Truck 3");
+  const [talker, listener] = await fixture.signInPair("Speech", "Truck 2", "Truck 3");
   await talker.holdButton("Hold to talk");
   await listener.waitForText(".display", "Truck 2is talking");
   await talker.keepTalking(200);
@@ -71,7 +40,7 @@ test("speech enters one page's microphone, leaves another's speaker, and can be 
 });
 
 test("a second press is queued and then granted, and an emergency pre-empts it", async () => {
-  const [first, second] = await signInPair("Queue", "Truck 4", "Truck 5");
+  const [first, second] = await fixture.signInPair("Queue", "Truck 4", "Truck 5");
   await first.pressTalkKey();
   await second.pressTalkKey("Queued, position 1");
   await checkLayout(second.page, "handset-queued");
@@ -85,18 +54,22 @@ test("a second press is queued and then granted, and an emergency pre-empts it",
   await checkLayout(second.page, "handset-preempted");
 });
 
-test("a receive-only member is refused, and a revoked handset is told why", async () => {
+test("a receive-only member is refused, and one that is removed is told where Talk now goes", async () => {
   await cluster.runCommand("group", "create", "Bulletins");
   await cluster.runCommand("member", "add", "Bulletins", "Truck 6", "--receive-only");
   const user = await fixture.signIn("Truck 6");
   await user.pressTalkKey("You can only listen in this group");
-  await cluster.runCommand("handset", "revoke", "Truck 6");
-  await user.waitForText(".banner", "revoked");
-  await expectTones(user, "refused", "disconnected");
+  await user.releaseTalkKey();
+  await cluster.runCommand("group", "create", "Yard", "Truck 6");
+  await user.waitForText("[aria-label=Groups]", "Yard");
+  await cluster.runCommand("member", "remove", "Bulletins", "Truck 6");
+  await expectTones(user, "refused", "groupChanged");
+  await user.page.reload();
+  await user.waitForText(".notice", "You are no longer in Bulletins. Talk now goes to Yard.");
 });
 
 test("losing focus releases the floor", async () => {
-  const [talker, listener] = await signInPair("Focus", "Truck 7", "Truck 8");
+  const [talker, listener] = await fixture.signInPair("Focus", "Truck 7", "Truck 8");
   await talker.pressTalkKey();
   await listener.waitForText(".display", "Truck 7is talking");
   // A headless page never loses the focus by itself.
@@ -106,7 +79,7 @@ test("losing focus releases the floor", async () => {
 });
 
 test("a grant that arrives after the release never opens the microphone", async () => {
-  const [talker, listener] = await signInPair("Late grant", "Truck 9", "Truck 10");
+  const [talker, listener] = await fixture.signInPair("Late grant", "Truck 9", "Truck 10");
   await talker.page.evaluate(() => window.setDownlinkStalled(true));
   await talker.page.keyboard.down("Space");
   await expect.poll(async () => (await cluster.showGroup("Late grant")).holder?.handset).toBe("Truck 9");
@@ -118,21 +91,21 @@ test("a grant that arrives after the release never opens the microphone", async 
 });
 
 test("a talker that hears nothing from the servers stops before the next holder starts", async () => {
-  const [talker, other] = await signInPair("Lease", "Truck 11", "Truck 13");
+  const [talker, other] = await fixture.signInPair("Lease", "Truck 11", "Truck 13");
   await talker.pressTalkKey();
   await talker.keepTalking(5);
   await talker.page.evaluate(() => window.setDownlinkStalled(true));
   await other.holdButton("Emergency");
   expect(await talker.isMicrophoneOpen()).toBe(false);
   await talker.waitForText(".display", "Connection lost while talking");
-  await talker.waitForText(".banner", "No server is reachable");
+  await talker.waitForText(".notice", "No server is reachable");
   await checkLayout(talker.page, "handset-offline");
   await talker.page.evaluate(() => window.setDownlinkStalled(false));
   expect(await talker.listAudibleGroups()).toEqual(["Lease"]);
 });
 
 test("frames that were delayed until another handset holds the floor are not played", async () => {
-  const [first, second] = await signInPair("Expiry", "Truck 14", "Truck 15");
+  const [first, second] = await fixture.signInPair("Expiry", "Truck 14", "Truck 15");
   await cluster.runCommand("member", "add", "Expiry", "Truck 16");
   const listener = await fixture.signIn("Truck 16");
   await listener.page.evaluate(() => window.setDownlinkStalled(true));
@@ -166,7 +139,8 @@ test("scan plays another group only while the selected group is silent", async (
   await checkLayout(listener.page, "handset");
   await checkLayout(selected.page, "handset-talking");
   await selected.releaseTalkKey();
-  await listener.waitForText(".display", "Chipper 3is talking in Tree crews");
+  await listener.waitForText(".display", "Tree crewsScanChipper 3is talking");
+  await listener.waitForText(".talk-button", "in North district");
   await listener.page.setViewportSize(DESKTOP.viewport);
   await checkLayout(listener.page, "handset-desktop");
 });

@@ -12,6 +12,8 @@ export interface Probe {
   firstOutputAt?: number;
   /** The frequencies of all notes of all tones. */
   notes: number[];
+  /** The titles of the system notifications. */
+  notifications: string[];
   /** How often the microphone's track was enabled. */
   microphoneOpenCount: number;
 }
@@ -20,8 +22,8 @@ declare global {
   interface Window {
     probe: Probe;
     resetProbe(): void;
-    /** Holds back all incoming WebSocket messages, as a stalled TCP connection does. */
-    setDownlinkStalled(isStalled: boolean): void;
+    /** Imposes the limits of a background tab. An automated browser keeps all of its tabs in the foreground. */
+    setBackground(isHidden: boolean): void;
     microphoneTrack?: MediaStreamTrack;
   }
 }
@@ -31,6 +33,8 @@ export function installProbe(): void {
   const WINDOW_SAMPLES = 480;
   const computeLevel = (samples: ArrayLike<number>) =>
     Math.hypot(...Array.from(samples)) / Math.sqrt(WINDOW_SAMPLES);
+  const originalSchedulers: Record<string, unknown> = {};
+  const heldCallbacks: (() => void)[] = [];
   window.resetProbe = () => {
     window.probe = {
       outputLevels: [],
@@ -38,10 +42,22 @@ export function installProbe(): void {
       frames: [],
       encodedFrameCount: 0,
       notes: [],
+      notifications: [],
       microphoneOpenCount: 0,
     };
   };
   window.resetProbe();
+
+  /** For Firefox, which has no MediaStreamTrackProcessor. The levels are samples, not a gapless series. */
+  function sampleOutput(node: AudioNode) {
+    const analyser = new AnalyserNode(node.context, { fftSize: 512 });
+    node.connect(analyser);
+    const samples = new Float32Array(WINDOW_SAMPLES);
+    setInterval(() => {
+      analyser.getFloatTimeDomainData(samples);
+      window.probe.outputLevels.push(computeLevel(samples));
+    }, 10);
+  }
 
   function recordOutput(node: AudioNode) {
     type TrackProcessor = new (options: object) => { readable: ReadableStream<AudioData> };
@@ -67,8 +83,15 @@ export function installProbe(): void {
   window.AudioWorkletNode = class extends AudioWorkletNode {
     constructor(context: BaseAudioContext, name: string, options?: AudioWorkletNodeOptions) {
       super(context, name, options);
-      if (name !== "playout") return;
-      recordOutput(this);
+      if (name === "capture") {
+        this.port.addEventListener("message", () => {
+          window.probe.firstCaptureAt ??= Date.now();
+          window.probe.encodedFrameCount++;
+        });
+        return;
+      }
+      if ("MediaStreamTrackProcessor" in window) recordOutput(this);
+      else sampleOutput(this);
       const postMessage = this.port.postMessage.bind(this.port);
       this.port.postMessage = (frame: { group: string; token: bigint; sequence: number }) => {
         window.probe.frames.push({
@@ -80,13 +103,6 @@ export function installProbe(): void {
       };
     }
   };
-  window.AudioEncoder = class extends AudioEncoder {
-    override encode(data: AudioData) {
-      window.probe.firstCaptureAt ??= Date.now();
-      window.probe.encodedFrameCount++;
-      super.encode(data);
-    }
-  };
   window.OscillatorNode = class extends OscillatorNode {
     override start(time?: number) {
       window.probe.notes.push(this.frequency.value);
@@ -94,12 +110,12 @@ export function installProbe(): void {
     }
   };
   window.AudioBufferSourceNode = class extends AudioBufferSourceNode {
-    override start() {
+    override start(when?: number, offset?: number) {
       const samples = this.buffer?.getChannelData(0) ?? new Float32Array();
       window.probe.replayLevels = Array.from({ length: samples.length / WINDOW_SAMPLES }, (_, index) =>
         computeLevel(samples.subarray(index * WINDOW_SAMPLES, (index + 1) * WINDOW_SAMPLES)),
       );
-      super.start();
+      super.start(when, offset);
     }
   };
   const enabled = Object.getOwnPropertyDescriptor(MediaStreamTrack.prototype, "enabled");
@@ -111,24 +127,25 @@ export function installProbe(): void {
       enabled?.set?.call(this, isEnabled);
     },
   });
-}
 
-/** Defines window.setDownlinkStalled. Like installProbe, it runs in the page. */
-export function installDownlinkStall(): void {
-  let heldDeliveries: (() => void)[] | undefined;
-  window.setDownlinkStalled = (isStalled) => {
-    const deliveries = heldDeliveries;
-    heldDeliveries = isStalled ? [] : undefined;
-    deliveries?.forEach((deliverMessage) => deliverMessage());
+  ServiceWorkerRegistration.prototype.showNotification = (title) => {
+    window.probe.notifications.push(title);
+    return Promise.resolve();
   };
-  window.WebSocket = class extends WebSocket {
-    constructor(url: string | URL) {
-      super(url);
-      this.addEventListener("message", (event: MessageEvent<unknown>) => {
-        if (!heldDeliveries) return;
-        event.stopImmediatePropagation();
-        heldDeliveries.push(() => this.dispatchEvent(new MessageEvent("message", { data: event.data })));
-      });
+  window.setBackground = (isHidden) => {
+    Object.defineProperty(document, "hidden", { value: isHidden, configurable: true });
+    document.hasFocus = () => !isHidden;
+    // A browser runs no animation frames in a background tab, and its timers only once a minute.
+    const schedulers = ["setTimeout", "setInterval", "requestAnimationFrame"] as const;
+    for (const name of schedulers) {
+      originalSchedulers[name] ??= Reflect.get(window, name);
+      Reflect.set(
+        window,
+        name,
+        isHidden ? (callback: () => void) => heldCallbacks.push(callback) : originalSchedulers[name],
+      );
     }
+    if (!isHidden) heldCallbacks.splice(0).forEach((callback) => callback());
+    document.dispatchEvent(new Event("visibilitychange"));
   };
 }

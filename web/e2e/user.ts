@@ -41,10 +41,35 @@ export class User {
     await this.page.keyboard.up("Space");
   }
 
-  async holdButton(name: string): Promise<void> {
+  async pressButton(name: string): Promise<void> {
     await this.page.getByRole("button", { name, exact: true }).hover();
     await this.page.mouse.down();
+  }
+
+  async holdButton(name: string): Promise<void> {
+    await this.pressButton(name);
     await this.waitForText(".display", "You are talking");
+  }
+
+  async raiseAlarm(): Promise<void> {
+    await this.pressButton("Emergency");
+    await this.waitForText(".notice", "Alarm");
+    await this.page.mouse.up();
+  }
+
+  async selectTab(name: string): Promise<void> {
+    await this.page.getByRole("tab", { name }).last().click();
+  }
+
+  /** Waits until the page has its groups and two gateways, and can play sound. */
+  async waitUntilReady(): Promise<void> {
+    await this.page
+      .locator(".display:not([data-state=unknown]), .display:has-text('not a member')")
+      .waitFor();
+    await this.findPrimaryServer();
+    // The first interaction lifts the browser's autoplay restriction.
+    await this.page.locator(".display").click();
+    await this.page.locator(".sound-button").waitFor({ state: "detached" });
   }
 
   /** Waits until the microphone has captured frameCount more frames. */

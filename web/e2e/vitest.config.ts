@@ -1,12 +1,18 @@
+import os from "node:os";
 import { defineConfig } from "vitest/config";
 
-export default defineConfig({
+/** Each file runs a cluster and a browser in real time. */
+const CORES_PER_FILE = 6;
+
+export default defineConfig(({ mode }) => ({
   test: {
     dir: "e2e",
-    fileParallelism: false,
+    include: [mode === "timing" ? "*.timing.ts" : "*.test.ts"],
+    globalSetup: "e2e/build_binary.ts",
+    maxWorkers: Math.min(3, Math.ceil(os.availableParallelism() / CORES_PER_FILE)),
     reporters: "verbose",
     testTimeout: 120_000,
     hookTimeout: 600_000,
     expect: { poll: { timeout: 20_000, interval: 100 } },
   },
-});
+}));

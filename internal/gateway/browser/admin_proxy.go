@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,92 +11,51 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/network/httpapi"
 )
 
-const (
-	// localAdminURL is never resolved: localTransport passes each request to the local handler.
-	localAdminURL = "http://localhost"
-	// maxConcurrentCalls lets a console poll all its groups and the ring at once.
-	maxConcurrentCalls = 2 * client.MaxScannedGroups
-	callTimeout        = 30 * time.Second
-)
-
-// localTransport is an http.RoundTripper that calls a handler in this process.
-type localTransport struct {
-	handler       http.Handler
-	remoteAddress string
-}
-
-func newLocalClient(handler http.Handler, remoteAddress string) *http.Client {
-	return &http.Client{Transport: localTransport{handler, remoteAddress}, Timeout: callTimeout}
-}
-
-func (t localTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	request.RemoteAddr, request.RequestURI = t.remoteAddress, request.URL.RequestURI()
-	if request.Body == nil {
-		request.Body = http.NoBody
-	}
-	defer request.Body.Close()
-	recorder := httptest.NewRecorder()
-	t.handler.ServeHTTP(recorder, request)
-	return recorder.Result(), nil
-}
+// tokenLifetime bounds the time between a page's "download" and the browser's request for it.
+const tokenLifetime = time.Minute
 
 // adminProxy makes a page's admin API calls with the page's own credentials, so it adds no
 // authority: the admin API checks the role and records the actor.
 type adminProxy struct {
-	httpClient  *http.Client
-	credentials atomic.Pointer[client.Credentials]
-	calls       errgroup.Group
+	handler       http.Handler
+	remoteAddress string
+	credentials   atomic.Pointer[client.Credentials]
 }
 
-func newAdminProxy(handler http.Handler, remoteAddress string, credentials *client.Credentials) *adminProxy {
-	proxy := &adminProxy{httpClient: newLocalClient(handler, remoteAddress)}
-	proxy.credentials.Store(credentials)
-	proxy.calls.SetLimit(maxConcurrentCalls)
-	return proxy
-}
-
-// startCall returns at once, and passes exactly one reply to sendReply.
-func (a *adminProxy) startCall(ctx context.Context, call callFields, sendReply func(gatewayMessage)) {
-	reply := gatewayMessage{"type": "reply", "id": call.ID}
-	hasStarted := a.calls.TryGo(func() error {
-		body, err := a.executeCall(ctx, call)
-		reply["body"] = body
-		if err != nil {
-			reply["error"] = err.Error()
-		}
-		sendReply(reply)
-		return nil
-	})
-	if !hasStarted {
-		reply["error"] = fmt.Sprintf("the page already has %d calls in progress", maxConcurrentCalls)
-		sendReply(reply)
+// newRequest returns a request for the local handler. An empty bearerToken stands for the page's delegation.
+func (a *adminProxy) newRequest(ctx context.Context, method, path, bearerToken string, body []byte) (*http.Request, error) {
+	if !strings.HasPrefix(path, "/v1/") {
+		return nil, fmt.Errorf("path %q does not start with /v1/", path)
 	}
-}
-
-func (a *adminProxy) executeCall(ctx context.Context, call callFields) (json.RawMessage, error) {
-	if !strings.HasPrefix(call.Path, "/v1/") {
-		return nil, fmt.Errorf("path %q does not start with /v1/", call.Path)
-	}
-	caller, err := httpapi.NewCaller(httpapi.CallerConfig{
-		URLs: []string{localAdminURL}, HTTPClient: a.httpClient,
-		Credentials: (*identity.Credentials)(a.credentials.Load()),
-	})
+	request, err := http.NewRequestWithContext(ctx, method, path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	var input any
-	if call.Body != nil {
-		input = call.Body
+	if bearerToken == "" {
+		bearerToken = httpapi.IssueToken((*identity.Credentials)(a.credentials.Load()), time.Now().Add(tokenLifetime))
 	}
-	var output json.RawMessage
-	err = caller.Call(ctx, call.Method, call.Path, input, &output)
-	return output, err
+	request.Header.Set("Authorization", "Bearer "+bearerToken)
+	request.RemoteAddr, request.RequestURI = a.remoteAddress, path
+	return request, nil
+}
+
+// callAPI returns the JSON response, or an *httpapi.Error.
+func (a *adminProxy) callAPI(ctx context.Context, method, path, bearerToken string, body []byte) (json.RawMessage, error) {
+	request, err := a.newRequest(ctx, method, path, bearerToken, body)
+	if err != nil {
+		return nil, err
+	}
+	response := httptest.NewRecorder()
+	a.handler.ServeHTTP(response, request)
+	if response.Code == http.StatusOK && json.Valid(response.Body.Bytes()) {
+		return response.Body.Bytes(), nil
+	}
+	failure := httpapi.NewError(response.Code, "%s %s: status %d without a JSON body", method, path, response.Code)
+	_ = json.Unmarshal(response.Body.Bytes(), failure) // The message above stands for any other body.
+	return nil, failure
 }

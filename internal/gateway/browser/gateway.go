@@ -1,7 +1,7 @@
 // Package browser serves the browser handset and dispatcher console, and runs one client.Handset
 // for each WebSocket that a page opens.
 //
-// A gateway stores nothing. The page holds its credentials and selection, listens through two
+// A gateway stores nothing. The page holds its key, selection and alarms, listens through two
 // gateways at once, and enforces the lease, the token fence and frame expiry on its own clock.
 package browser
 
@@ -28,7 +28,8 @@ const (
 	// drainTimeout is how long Drain waits for pages to move.
 	drainTimeout = 3 * time.Second
 
-	contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss:; frame-ancestors 'none'"
+	contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; " +
+		"connect-src 'self' ws: wss:; frame-ancestors 'none'"
 )
 
 // Server is a server that a page can attach to.
@@ -57,11 +58,13 @@ type Config struct {
 	Logger       *slog.Logger
 }
 
-// Gateway is the http.Handler for "/", "/assets/" and "/browser/". It is safe for concurrent use.
+// Gateway is the http.Handler for the page's files and "/browser/". It is safe for concurrent use.
 type Gateway struct {
 	config Config
 	routes *http.ServeMux
 	floors floorMonitor
+	// downloads has a prepared *http.Request of the admin API for each download ID, one per page at most.
+	downloads sync.Map
 	// getLoop returns the event loop of all pages' handsets, and starts it for the first page.
 	getLoop func() (*client.Loop, error)
 	// pageSlots has one unit acquired for each open WebSocket.
@@ -86,7 +89,8 @@ func New(config Config) *Gateway {
 	g.getLoop = sync.OnceValues(g.startLoop)
 	g.routes.HandleFunc("GET /{$}", serveBundle)
 	g.routes.HandleFunc("GET /assets/{name}", serveBundle)
-	g.routes.HandleFunc("POST /browser/enroll", g.serveEnrollment)
+	g.routes.HandleFunc("GET /service_worker.js", serveBundle)
+	g.routes.HandleFunc("GET "+downloadPath+"{id}", g.serveDownload)
 	g.routes.HandleFunc("GET /browser/socket", g.serveSocket)
 	return g
 }
@@ -139,7 +143,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	defer g.pageSlots.Release(1)
 	// Pages that any server of the overlay served connect here. Allowing every origin is safe
-	// because authority comes only from the credentials in the hello, never from a cookie.
+	// because authority comes only from the signature in the hello, never from a cookie.
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err != nil {
 		return

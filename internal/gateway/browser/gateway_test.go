@@ -2,6 +2,7 @@ package browser_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -38,11 +39,26 @@ func dialGateway(t *testing.T, url string) testPage {
 	return testPage{t, ctx, socket}
 }
 
+// signDelegation answers the gateway's request with the key of credentials.
+func (p testPage) signDelegation(credentials *client.Credentials) map[string]any {
+	var message struct{ Request []byte }
+	require.NoError(p.t, json.Unmarshal([]byte(p.readUntil(`"delegation_request"`)), &message))
+	return map[string]any{
+		"certificate": credentials.Certificate.Marshal(), "authorityKeys": credentials.AuthorityKeys,
+		"signature": (*identity.Credentials)(credentials).Sign(message.Request),
+	}
+}
+
+func (p testPage) sendHello(version int, proofKey string, proof any) {
+	require.NoError(p.t, wsjson.Write(p.ctx, p.socket, map[string]any{
+		"type": "hello", "version": version, "instance": "7", proofKey: proof, "selection": client.Selection{Selected: "north"},
+	}))
+}
+
 // attachPage sends the hello and pings, and waits until the group "north" is joined.
 func attachPage(t *testing.T, url string, credentials *client.Credentials) testPage {
 	page := dialGateway(t, url)
-	page.sendText(fmt.Sprintf(`{"type":"hello","version":1,"instance":"7","credentials":%q,"selection":{"selected":"north"}}`,
-		credentials.Marshal()))
+	page.sendHello(2, "delegation", page.signDelegation(credentials))
 	go func() {
 		for wsjson.Write(page.ctx, page.socket, map[string]string{"type": "ping"}) == nil {
 			time.Sleep(time.Second)
@@ -85,12 +101,30 @@ func TestGateway(t *testing.T) {
 
 	t.Run("HTTP routes", func(t *testing.T) { checkHTTPRoutes(t, urls[0]) })
 	t.Run("invalid hello is rejected", func(t *testing.T) {
-		for _, hello := range []string{`[`, `{"type":"ping"}`, `{"type":"hello","version":2}`, `{"type":"hello","version":1}`} {
+		for _, hello := range []string{`[`, `{"type":"ping"}`, `{"type":"hello","version":2}`, `{"type":"hello","version":3}`} {
 			page := dialGateway(t, urls[0])
 			page.sendText(hello)
 			page.readUntil(`"rejected"`)
 			page.waitForDisconnect()
 		}
+	})
+	t.Run("a delegation is valid only for the socket that requested it", func(t *testing.T) {
+		page := dialGateway(t, urls[0])
+		page.sendHello(2, "delegation", dialGateway(t, urls[0]).signDelegation(crew))
+		page.readUntil(`"rejected"`)
+	})
+	t.Run("a page of protocol version 1 still attaches", func(t *testing.T) {
+		page := dialGateway(t, urls[0])
+		page.sendHello(1, "credentials", string(crew.Marshal()))
+		page.readUntil(`"joined"`)
+	})
+	t.Run("a download works once and has only the page's authority", func(t *testing.T) {
+		page := attachPage(t, urls[0], crew)
+		page.sendText(`{"type":"download","path":"/v1/status"}`)
+		var reply struct{ Body string }
+		require.NoError(t, json.Unmarshal([]byte(page.readUntil(`"reply"`)), &reply))
+		checkResponse(t, urls[0]+reply.Body, http.StatusForbidden, "dispatcher")
+		checkResponse(t, urls[0]+reply.Body, http.StatusNotFound, "only once")
 	})
 	t.Run("invalid command disconnects", func(t *testing.T) {
 		for _, command := range []string{`{`, `{"type":"unknown"}`, `{"type":"selection","selection":{"scanned":[""]}}`} {
@@ -141,25 +175,20 @@ func TestGateway(t *testing.T) {
 }
 
 func checkHTTPRoutes(t *testing.T, url string) {
-	for _, route := range []struct {
-		method, path, body string
-		expectedStatus     int
-		expectedText       string
-	}{
-		{http.MethodGet, "/", "", http.StatusOK, "/assets/main.js"},
-		{http.MethodGet, "/assets/main.js", "", http.StatusOK, "/browser/socket"},
-		{http.MethodGet, "/assets/absent.js", "", http.StatusNotFound, ""},
-		{http.MethodPost, "/browser/enroll", "{", http.StatusBadRequest, "malformed"},
-		{http.MethodPost, "/browser/enroll", `{"code":"wrong"}`, http.StatusBadRequest, "code"},
-	} {
-		request, err := http.NewRequestWithContext(t.Context(), route.method, url+route.path, strings.NewReader(route.body))
-		require.NoError(t, err)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		content, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, route.expectedStatus, response.StatusCode, route.path)
-		require.Contains(t, string(content), route.expectedText)
-	}
+	checkResponse(t, url+"/", http.StatusOK, "/assets/main.js")
+	checkResponse(t, url+"/assets/main.js", http.StatusOK, "/browser/socket")
+	checkResponse(t, url+"/assets/absent.js", http.StatusNotFound, "")
+	checkResponse(t, url+"/service_worker.js", http.StatusOK, "/assets/main.js")
+}
+
+func checkResponse(t *testing.T, url string, expectedStatus int, expectedText string) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, expectedStatus, response.StatusCode, url)
+	require.Contains(t, string(content), expectedText)
 }

@@ -5,21 +5,25 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/identity"
 )
 
 const (
 	// readTimeout closes the WebSocket of a page that has stopped sending its ping every second.
 	readTimeout = 5 * time.Second
-	// maxMessageSize bounds one message from a page. The largest is an incident with named handsets.
-	maxMessageSize = 64 << 10
-	// maxQueuedMessages holds the unexpired frames of all scanned groups. A page that falls further
-	// behind is disconnected.
+	// maxMessageSize bounds one message from a page whose credentials no server has accepted yet.
+	// Afterwards the largest is the upload of a burst.
+	maxMessageSize              = 128 << 10
+	maxAuthenticatedMessageSize = 1 << 20
+	// maxQueuedMessages holds the unexpired frames of 50 bursts. A page that falls further behind is
+	// disconnected.
 	maxQueuedMessages = 1024
 )
 
@@ -37,6 +41,8 @@ type page struct {
 	remoteAddress string
 	outgoing      chan queuedMessage
 	disconnect    context.CancelCauseFunc
+	// delegationRequest is the latest one that was sent.
+	delegationRequest atomic.Pointer[identity.DelegationRequest]
 }
 
 func newPage(gateway *Gateway, socket *websocket.Conn, remoteAddress string) *page {
@@ -54,9 +60,11 @@ func (p *page) serve(ctx context.Context) error {
 	defer p.disconnect(nil)
 	session, err := p.receiveHello(ctx)
 	if err != nil {
-		return errors.Join(err, wsjson.Write(ctx, p.socket, gatewayMessage{"type": "rejected", "error": err.Error()}))
+		rejection := gatewayMessage{"type": "rejected", "error": err.Error(), "rejection": classifyRejection(err)}
+		return errors.Join(err, wsjson.Write(ctx, p.socket, rejection))
 	}
 	defer session.floors.close()
+	defer session.cancelDownload()
 	go func() { p.disconnect(p.writeMessages(ctx)) }()
 	go func() { p.disconnect(session.handset.Run(ctx)) }()
 	go func() { p.disconnect(session.reportGatewayState(ctx)) }()
@@ -69,6 +77,13 @@ func (p *page) serve(ctx context.Context) error {
 }
 
 func (p *page) receiveHello(ctx context.Context) (*session, error) {
+	request, err := p.newDelegationRequest()
+	if err == nil {
+		err = wsjson.Write(ctx, p.socket, request)
+	}
+	if err != nil {
+		return nil, err
+	}
 	_, content, err := p.readMessage(ctx)
 	if err != nil {
 		return nil, err
@@ -77,13 +92,13 @@ func (p *page) receiveHello(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hello.Type != "hello" || hello.Version != protocolVersion {
-		return nil, fmt.Errorf("expected a hello of protocol version %d, got %q of version %d; reload the page",
-			protocolVersion, hello.Type, hello.Version)
+	credentials, err := p.readCredentials(hello)
+	if err != nil {
+		return nil, err
 	}
 	// The page needs a clock sample before the first frame or lease.
 	p.sendPong(hello.SentAt)
-	return startSession(p, hello)
+	return startSession(p, credentials, hello)
 }
 
 func (p *page) receiveMessage(ctx context.Context, session *session) error {

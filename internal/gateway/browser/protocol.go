@@ -12,7 +12,7 @@ import (
 // The page's side of this protocol is web/src/core/protocol.ts. Control messages are JSON text and
 // frames are binary. Times are milliseconds on the gateway's clock, client.Now.
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	// frameHeaderSize covers token (8 bytes), sequence (4), time (8) and group name length (1).
 	frameHeaderSize = 21
 )
@@ -24,6 +24,15 @@ type pageMessage struct {
 	SentAt float64 `json:"sentAt"`
 	// Groups are those whose floor a "watch" requests.
 	Groups []string `json:"groups"`
+	// Delegation belongs to "hello" and "delegation".
+	Delegation delegationFields `json:"delegation"`
+	// Alarm belongs to "alarm", "alarm_shown" and "acknowledge_alarm".
+	Alarm client.Alarm `json:"alarm"`
+	// Token, with Group, names the burst of a message about recordings. Reason belongs to "unheard".
+	Token  uint64        `json:"token,string"`
+	Reason client.Reason `json:"reason"`
+	// Frames belong to "upload". The first has NextSequence.
+	Frames [][]byte `json:"frames"`
 	helloFields
 	selectionFields
 	pressFields
@@ -31,9 +40,12 @@ type pageMessage struct {
 }
 
 type helloFields struct {
-	Version     int    `json:"version"`
+	Version  int    `json:"version"`
+	Instance uint64 `json:"instance,string"`
+	// LastTokens has (group, token) pairs.
+	LastTokens [][2]string `json:"lastTokens"`
+	// Credentials replaces the delegation in version 1.
 	Credentials string `json:"credentials"`
-	Instance    uint64 `json:"instance,string"`
 }
 
 // selectionFields belong to "hello" and "selection".
@@ -56,6 +68,9 @@ type callFields struct {
 	Method string          `json:"method"`
 	Path   string          `json:"path"`
 	Body   json.RawMessage `json:"body"`
+	// BearerToken and Content belong to "renew". The page's own key signs the one, which covers the other.
+	BearerToken string `json:"bearerToken"`
+	Content     string `json:"content"`
 }
 
 func parsePageMessage(content []byte) (pageMessage, error) {
@@ -81,6 +96,10 @@ type eventFields struct {
 	Priority    client.Priority  `json:"priority,omitempty"`
 	LeaseExpiry int64            `json:"leaseExpiry,omitempty"`
 	Error       string           `json:"error,omitempty"`
+	Rejection   string           `json:"rejection,omitempty"`
+	FrameCount  int              `json:"frameCount,omitempty"`
+	Alarm       *client.Alarm    `json:"alarm,omitempty"`
+	Recording   *recordingFields `json:"recording,omitempty"`
 }
 
 // describeEvent converts event, whose Lease counts from occurredAt.
@@ -88,12 +107,19 @@ func describeEvent(event client.Event, occurredAt client.Time) eventFields {
 	fields := eventFields{
 		Type: event.Type, Group: event.Group, Token: event.Token, Request: event.Request,
 		Position: event.Position, Reason: event.Reason, Talker: event.Talker, Priority: event.Priority,
+		FrameCount: event.FrameCount, Alarm: event.Alarm,
 	}
 	if event.Lease > 0 {
 		fields.LeaseExpiry = convertToMillis(occurredAt.Add(event.Lease))
 	}
 	if event.Err != nil {
 		fields.Error = event.Err.Error()
+	}
+	if event.Type == client.EventDisconnected {
+		fields.Rejection = classifyRejection(event.Err)
+	}
+	if event.Recording != nil {
+		fields.Recording = new(describeRecording(*event.Recording))
 	}
 	return fields
 }

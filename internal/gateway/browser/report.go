@@ -18,7 +18,8 @@ const (
 	maxListedServers = 12
 )
 
-// reportGatewayState sends the server list periodically and announces a drain, until ctx ends.
+// reportGatewayState periodically sends the server list and a delegation request, and announces a
+// drain, until ctx ends.
 func (s *session) reportGatewayState(ctx context.Context) error {
 	select {
 	case <-s.authenticated:
@@ -27,11 +28,18 @@ func (s *session) reportGatewayState(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	draining := s.page.gateway.draining
+	delegationTicks := time.Tick(delegationInterval)
 	for ctx.Err() == nil {
 		servers := sampleServers(s.page.gateway.config.ListServers())
 		s.page.sendMessage(gatewayMessage{"type": "servers", "servers": servers})
 		select {
 		case <-time.After(serverListInterval):
+		case <-delegationTicks:
+			request, err := s.page.newDelegationRequest()
+			if err != nil {
+				return err
+			}
+			s.page.sendMessage(request)
 		case <-draining:
 			draining = nil
 			s.page.sendMessage(gatewayMessage{"type": "draining"})
@@ -51,7 +59,7 @@ func sampleServers(servers []Server) []Server {
 }
 
 func (s *session) reportEvent(event client.Event) {
-	if event.Reason == client.ReasonOffline {
+	if event.Reason == client.ReasonOffline && event.Request != 0 {
 		return // Only this gateway's handset is closing. The page continues its press through another.
 	}
 	switch event.Type {
@@ -63,6 +71,8 @@ func (s *session) reportEvent(event client.Event) {
 	switch event.Type {
 	case client.EventProfileChanged:
 		s.reportProfile()
+	case client.EventAlarmsChanged:
+		s.reportAlarms()
 	case client.EventSelectionChanged:
 		// Its only causes are a profile and the page's command, and both report the selection.
 	default:
@@ -96,15 +106,8 @@ func (s *session) reportProfileLocked() {
 	s.page.sendMessage(gatewayMessage{
 		"type": "profile", "role": profile.Role, "groups": groups, "receiveOnly": receiveOnly,
 		"selection": selection, "revision": s.selectionRevision,
+		"version": fmt.Sprintf("%016x%016x", profile.Generation, profile.Version),
 	})
-}
-
-// reportCredentials gives the page its renewed credentials. If they are lost, the previous ones
-// are still valid, and are renewed again.
-func (s *session) reportCredentials(credentials *client.Credentials) error {
-	s.admin.credentials.Store(credentials)
-	s.page.sendMessage(gatewayMessage{"type": "credentials", "credentials": string(credentials.Marshal())})
-	return nil
 }
 
 func (s *session) reportFrame(received client.Frame) {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ringtalk/client"
 )
 
@@ -16,7 +18,10 @@ type session struct {
 	page    *page
 	handset *client.Handset
 	admin   *adminProxy
-	floors  floorSubscription
+	calls   errgroup.Group
+	// downloadID is that of the latest prepared download.
+	downloadID string
+	floors     floorSubscription
 	// authenticated is closed when a server has first accepted the page's credentials.
 	authenticated     chan struct{}
 	markAuthenticated func()
@@ -27,11 +32,7 @@ type session struct {
 	hasProfile        bool
 }
 
-func startSession(page *page, hello pageMessage) (*session, error) {
-	credentials, err := client.ParseCredentials([]byte(hello.Credentials))
-	if err != nil {
-		return nil, err
-	}
+func startSession(page *page, credentials *client.Credentials, hello pageMessage) (*session, error) {
 	loop, err := page.gateway.getLoop()
 	if err != nil {
 		return nil, err
@@ -39,11 +40,16 @@ func startSession(page *page, hello pageMessage) (*session, error) {
 	config := page.gateway.config
 	s := &session{
 		page:          page,
-		admin:         newAdminProxy(config.AdminHandler, page.remoteAddress, credentials),
+		admin:         &adminProxy{handler: config.AdminHandler, remoteAddress: page.remoteAddress},
 		floors:        floorSubscription{page: page},
 		authenticated: make(chan struct{}),
 	}
-	s.markAuthenticated = sync.OnceFunc(func() { close(s.authenticated) })
+	s.admin.credentials.Store(credentials)
+	s.calls.SetLimit(maxConcurrentCalls)
+	s.markAuthenticated = sync.OnceFunc(func() {
+		page.socket.SetReadLimit(maxAuthenticatedMessageSize)
+		close(s.authenticated)
+	})
 	var addresses []string
 	for _, server := range sampleServers(config.ListServers()) {
 		addresses = append(addresses, server.Address.String())
@@ -55,12 +61,18 @@ func startSession(page *page, hello pageMessage) (*session, error) {
 		Instance:         hello.Instance,
 		ImmediatePlayout: true,
 		Selection:        hello.Selection,
-		Renewal:          &client.RenewalConfig{EnrollmentConfig: newEnrollmentConfig(s.admin.httpClient), Save: s.reportCredentials},
 		OnEvent:          s.reportEvent,
 		OnFrame:          s.reportFrame,
 		Logger:           config.Logger,
 	})
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	if err := s.reportMissedBursts(hello.LastTokens); err != nil {
+		s.handset.Close()
+		return nil, err
+	}
+	return s, nil
 }
 
 // handleMessage executes one command. An error disconnects the page.
@@ -78,8 +90,23 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		s.handset.Release(message.Group)
 	case "abandon":
 		s.handset.Abandon(message.Group)
-	case "call":
-		s.admin.startCall(ctx, message.callFields, s.page.sendMessage)
+	case "delegation":
+		return s.replaceCredentials(message.Delegation)
+	case "watch_alarms":
+		return s.handset.WatchAlarms()
+	case "alarm", "alarm_shown", "acknowledge_alarm":
+		s.handleAlarmMessage(message.Type, message.Alarm)
+	case "unheard":
+		s.handset.ReportUnheard(message.Group, message.Token, message.Reason)
+	case "upload":
+		return s.handset.UploadFrames(message.Group, message.Token, message.NextSequence, message.Frames)
+	case "replayed":
+		s.handset.ReportReplayed(message.Group, message.Token)
+	case "call", "renew", "list_recordings", "fetch_recording":
+		s.startCall(ctx, message.ID, func(ctx context.Context) (any, error) { return s.executeCall(ctx, message) })
+	case "download":
+		path, err := s.prepareDownload(ctx, message.Path)
+		s.page.sendReply(message.ID, path, err)
 	default:
 		return fmt.Errorf("unexpected message type %q", message.Type)
 	}

@@ -113,6 +113,9 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 	}
 	if observed.lastArrival == 0 && isInProgressAtJoin {
 		observed.reason = ReasonOtherGroup
+		if state.isResumed {
+			observed.reason = ReasonOffline
+		}
 	}
 	observed.lastArrival, observed.frameCount = now, max(observed.frameCount, batch.EndSequence())
 	observed.hasEnd = batch.Flags&wire.BatchEndsBurst != 0

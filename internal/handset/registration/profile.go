@@ -16,6 +16,8 @@ type Profile struct {
 	Groups []Membership
 	// Incidents lists the open incidents, oldest first.
 	Incidents []Membership
+	// Generation and then Version order the profiles of a handset.
+	Generation, Version uint64
 }
 
 // Membership is a group that the handset may join.
@@ -27,7 +29,7 @@ type Membership struct {
 }
 
 func decodeProfile(message *wire.HandsetProfile) Profile {
-	profile := Profile{Role: message.Role}
+	profile := Profile{Role: message.Role, Generation: message.Revision.GetGeneration(), Version: message.Revision.GetVersion()}
 	for _, assignment := range message.Assignments {
 		membership := Membership{Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly}
 		if assignment.IncidentOpenedAtMs == 0 {

@@ -1,4 +1,5 @@
-import { OPUS_CONFIG, SAMPLE_RATE } from "./format";
+import { createOpusEncoder } from "./codec";
+import { SAMPLE_RATE } from "./format";
 import { Microphone } from "./microphone";
 import { Speaker } from "./speaker";
 
@@ -14,13 +15,15 @@ export async function createAudioDevices(): Promise<AudioDevices> {
       `Browsers allow voice only over HTTPS or on localhost. This page is at ${location.origin}.`,
     );
   }
-  if (!("AudioEncoder" in window) || !(await AudioEncoder.isConfigSupported(OPUS_CONFIG)).supported) {
-    throw new Error("This browser has no WebCodecs Opus encoder. Use a current version of Chrome or Edge.");
+  if (!("WebAssembly" in window && "AudioWorkletNode" in window)) {
+    throw new Error(
+      "This browser lacks WebAssembly or Web Audio. Update it, or exempt this site from Lockdown Mode.",
+    );
   }
   const context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
   await context.audioWorklet.addModule("/assets/worklet.js");
   for (const gesture of ["pointerdown", "pointerup", "keydown"]) {
     addEventListener(gesture, () => void context.resume(), { capture: true });
   }
-  return { speaker: new Speaker(context), microphone: new Microphone(context) };
+  return { speaker: new Speaker(context), microphone: new Microphone(context, await createOpusEncoder()) };
 }

@@ -1,7 +1,6 @@
 export const SAMPLE_RATE = 48_000;
 /** The number of samples in one 20 ms frame. */
 export const FRAME_SAMPLES = 960;
-export const OPUS_CONFIG = { codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 1 };
 
 /** One frame from the microphone. wallTime is Date.now() at its last sample. */
 export interface CapturedSamples {

@@ -1,12 +1,8 @@
+import type { OpusEncoderHandle } from "libopus-wasm";
 import { readClock } from "../core/clock";
 import { FRAME_DURATION_MS } from "../core/protocol";
-import { FRAME_SAMPLES, OPUS_CONFIG, type CapturedSamples } from "./format";
+import { FRAME_SAMPLES, type CapturedSamples } from "./format";
 
-const ENCODER_CONFIG = {
-  ...OPUS_CONFIG,
-  bitrate: 24_000,
-  opus: { frameDuration: 20_000, application: "voip" },
-};
 const CONSTRAINTS = {
   channelCount: 1,
   echoCancellation: true,
@@ -24,11 +20,13 @@ export class Microphone {
   private acquisition: Promise<void> | undefined;
   private track: MediaStreamTrack | undefined;
   private source: MediaStreamAudioSourceNode | undefined;
-  private encoder: AudioEncoder | undefined;
   private onFailure: (() => void) | undefined;
   private idleTimer: number | undefined;
 
-  constructor(private readonly context: AudioContext) {
+  constructor(
+    private readonly context: AudioContext,
+    private readonly encoder: OpusEncoderHandle,
+  ) {
     this.analyser = new AnalyserNode(context, { fftSize: 512 });
     this.capture = new AudioWorkletNode(context, "capture", { numberOfOutputs: 0 });
     this.analyser.connect(this.capture);
@@ -43,49 +41,23 @@ export class Microphone {
 
   /** Passes each 20 ms Opus packet to onPacket, with the readClock() time of its first sample. */
   startCapture(onPacket: (packet: Uint8Array, capturedAt: number) => void): void {
-    const captureTimes: number[] = [];
-    const encoder = new AudioEncoder({
-      output: (chunk) => {
-        const packet = new Uint8Array(chunk.byteLength);
-        chunk.copyTo(packet);
-        // flush() can emit one packet more than the number of frames, for the encoder's look-ahead.
-        onPacket(packet, captureTimes.shift() ?? readClock() - FRAME_DURATION_MS);
-      },
-      error: () => this.handleFailure(),
-    });
-    encoder.configure(ENCODER_CONFIG);
-    let frameCount = 0;
     this.capture.port.onmessage = ({ data }: MessageEvent<CapturedSamples>) => {
-      captureTimes.push(readClock() - Math.max(0, Date.now() - data.wallTime) - FRAME_DURATION_MS);
-      const timestamp = frameCount++ * FRAME_DURATION_MS * 1000;
-      const audio = new AudioData({
-        ...OPUS_CONFIG,
-        format: "f32-planar",
-        numberOfFrames: FRAME_SAMPLES,
-        timestamp,
-        data: data.samples,
-      });
-      encoder.encode(audio);
-      audio.close();
+      const capturedAt = readClock() - Math.max(0, Date.now() - data.wallTime) - FRAME_DURATION_MS;
+      onPacket(this.encoder.encodeFloat(data.samples), capturedAt);
     };
-    this.encoder = encoder;
     this.setEnabled(true);
   }
 
-  /** Disables the track at once, and resolves when the encoder has delivered its last packet. */
-  async stopCapture(): Promise<void> {
+  stopCapture(): void {
     this.setEnabled(false);
     this.capture.port.onmessage = null;
+    // Silence displaces the encoder's look-ahead, which would otherwise start the next burst, in any group.
+    this.encoder.encodeFloat(new Float32Array(FRAME_SAMPLES));
     clearTimeout(this.idleTimer);
     this.idleTimer = window.setTimeout(
       () => void this.acquisition?.then(() => this.releaseDevice()),
       DEVICE_IDLE_TIMEOUT_MS,
     );
-    const encoder = this.encoder;
-    this.encoder = undefined;
-    // An encoding error rejects flush() and closes the codec; the error callback has reported it.
-    await encoder?.flush().catch(() => undefined);
-    if (encoder?.state === "configured") encoder.close();
   }
 
   private async openTrack(): Promise<void> {

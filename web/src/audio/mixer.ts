@@ -17,6 +17,8 @@ export interface DecodedFrame {
   samples: Float32Array;
 }
 
+export type DroppedFrame = Pick<DecodedFrame, "group" | "token">;
+
 interface Stream {
   token: bigint;
   nextSequence: number;
@@ -30,14 +32,14 @@ interface Stream {
 export class Mixer {
   private readonly streams = new Map<string, Stream>();
 
-  /** Schedules frame at or after the sample index currentIndex, or drops it if it cannot end in time. */
-  addFrame(frame: DecodedFrame, currentIndex: number): void {
+  /** Schedules frame at or after the sample index currentIndex, or returns false if it cannot end in time. */
+  addFrame(frame: DecodedFrame, currentIndex: number): boolean {
     let stream = this.streams.get(frame.group);
     if (!stream || frame.token > stream.token) {
       stream = { token: frame.token, nextSequence: frame.sequence, nextIndex: -Infinity, queue: [] };
       this.streams.set(frame.group, stream);
     }
-    if (frame.token < stream.token) return;
+    if (frame.token < stream.token) return false;
     const latestIndex = frame.expiryIndex - frame.samples.length;
     let startIndex = stream.nextIndex + (frame.sequence - stream.nextSequence) * FRAME_SAMPLES;
     if (startIndex < currentIndex || startIndex > latestIndex) {
@@ -48,9 +50,10 @@ export class Mixer {
       startIndex = Math.max(currentIndex, stream.nextIndex, preferredIndex);
     }
     stream.nextSequence = frame.sequence + 1;
-    if (startIndex > latestIndex) return;
+    if (startIndex > latestIndex) return false;
     stream.nextIndex = startIndex + frame.samples.length;
     stream.queue.push({ ...frame, startIndex });
+    return true;
   }
 
   /** Adds the samples from currentIndex onward to output. wallTime is Date.now(). */

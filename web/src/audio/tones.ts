@@ -10,6 +10,9 @@ export const TONES = {
   disconnected: { waveform: "triangle", noteSeconds: 0.22, frequencies: [440, 294, 0, 440, 294] },
   reconnected: { waveform: "triangle", noteSeconds: 0.12, frequencies: [294, 440] },
   incident: { waveform: "sine", noteSeconds: 0.11, frequencies: [784, 988, 784, 988] },
+  groupChanged: { waveform: "sine", noteSeconds: 0.16, frequencies: [988, 784, 0, 988, 784] },
+  notLive: { waveform: "sawtooth", noteSeconds: 0.07, frequencies: [330, 0, 330, 0, 330] },
+  acknowledged: { waveform: "sine", noteSeconds: 0.18, frequencies: [523, 659, 784] },
   emergency: { waveform: "square", noteSeconds: 0.06, frequencies: [1400, 950, 1400, 950] },
 } as const;
 

@@ -1,6 +1,6 @@
 // The processors that run on the audio thread.
 import { FRAME_SAMPLES, type CapturedSamples } from "./format";
-import { Mixer, type DecodedFrame } from "./mixer";
+import { Mixer, type DecodedFrame, type DroppedFrame } from "./mixer";
 
 // TypeScript's DOM library does not declare AudioWorkletGlobalScope.
 declare const currentFrame: number;
@@ -40,8 +40,10 @@ class PlayoutProcessor extends AudioWorkletProcessor {
 
   constructor() {
     super();
-    this.port.onmessage = (event: MessageEvent<DecodedFrame>) =>
-      this.mixer.addFrame(event.data, currentFrame);
+    this.port.onmessage = ({ data: frame }: MessageEvent<DecodedFrame>) => {
+      if (this.mixer.addFrame(frame, currentFrame)) return;
+      this.port.postMessage({ group: frame.group, token: frame.token } satisfies DroppedFrame);
+    };
   }
 
   process(_inputs: Float32Array[][], outputs: Float32Array[][]): boolean {

@@ -1,108 +1,155 @@
 import { Mic } from "lucide-preact";
-import { Priority } from "../core/protocol";
-import type { FloorRequest, GroupStatus } from "./admin_api";
+import { useState } from "preact/hooks";
+import { Priority, type FloorRequest } from "../core/protocol";
+import type { Session } from "../core/session";
+import { SearchList } from "../ui/SearchList";
+import { useReportOutcome } from "../ui/Toast";
+import type { ClusterStatus } from "./admin_api";
 import type { ConsoleContext } from "./context";
+import { IncidentDialog } from "./IncidentDialog";
 import { usePolling } from "./polling";
 
-const MAX_LISTED_NAMES = 60;
-const INCIDENT_POLL_INTERVAL_MS = 2000;
+const POLL_INTERVAL_MS = 2000;
 
-type DetailsProps = ConsoleContext & { group: string };
+type DetailsProps = ConsoleContext & { group: string; cluster: ClusterStatus | undefined };
 
 /** The holder, queue and members of the selected group. */
 export function GroupDetails(props: DetailsProps) {
-  const status = props.statuses.get(props.group);
   return (
     <>
-      {props.session.isIncident(props.group) && <IncidentSection {...props} />}
-      {status && <FloorSection {...props} status={status} />}
-      {status && <MemberSection status={status} />}
+      {props.session.membership.isIncident(props.group) && <IncidentSection {...props} />}
+      <FloorSection {...props} />
+      <MemberSection {...props} />
     </>
   );
 }
 
-function IncidentSection({ api, group, reportOutcome }: DetailsProps) {
-  const incident = usePolling(() => api.fetchIncident(group), INCIDENT_POLL_INTERVAL_MS);
+/** Each server reports the handsets that are registered with it, so during an outage some may be missing. */
+function formatPresence(count: number, total: number, cluster: ClusterStatus | undefined): string {
+  const isComplete =
+    count === total ||
+    (cluster?.servers.every((server) => server.is_reachable) && !cluster.without_majority?.length);
+  if (isComplete) return `${count} of ${total}`;
+  return count > 0 ? `At least ${count} of ${total}` : `Unknown how many of ${total} are`;
+}
+
+function IncidentSection({ session, api, group, cluster }: DetailsProps) {
+  const reportOutcome = useReportOutcome();
+  const incident = usePolling(() => api.fetchIncident(group), POLL_INTERVAL_MS);
+  const [isExtending, setExtending] = useState(false);
   const notReached = incident?.not_reached ?? [];
   const closeIncident = () => {
     if (!confirm(`Close ${group}? Its members return to their previous groups.`)) return;
-    reportOutcome(api.closeIncident(group), `Closed ${group}`);
+    reportOutcome(api.closeIncident(group).then(() => `Closed ${group}`));
   };
   return (
     <section class="section" aria-label="Incident">
-      <div class="section-heading">
-        <h2>{incident ? `${incident.reached_count} of ${incident.member_count} reached` : "Incident"}</h2>
-        <button class="button small" onClick={closeIncident}>
+      <h2>
+        {incident
+          ? `${formatPresence(incident.reached_count, incident.member_count, cluster)} reached`
+          : "Reach unknown"}
+      </h2>
+      <div class="button-row">
+        <button class="button" onClick={() => setExtending(true)}>
+          Add crews
+        </button>
+        <button class="button" onClick={closeIncident}>
           Close incident
         </button>
       </div>
-      {notReached.length > 0 && <p class="muted">These join when they connect:</p>}
-      {notReached.length > 0 && <NameList names={notReached} connected={new Set()} />}
+      {notReached.length > 0 && <p class="muted">Not confirmed as able to hear it:</p>}
+      {notReached.length > 0 && (
+        <HandsetList session={session} label="handsets not reached" names={notReached} />
+      )}
+      {isExtending && (
+        <IncidentDialog session={session} api={api} incident={group} onClose={() => setExtending(false)} />
+      )}
     </section>
   );
 }
 
-function FloorSection({ api, group, status, reportOutcome }: DetailsProps & { status: GroupStatus }) {
-  const { holder } = status;
+function FloorSection({ session, api, group }: DetailsProps) {
+  const reportOutcome = useReportOutcome();
+  const floor = session.getFloor(group);
+  const holder = floor?.holder;
+  const revokeHolder = async (token: string) => {
+    const result = await api.revokeHolder(group, token);
+    return result.holder ? `Revoked ${session.names.lookUp(result.holder)}` : "That hold had already ended.";
+  };
   return (
     <section class="section" aria-label="Floor">
       <h2>Floor and queue</h2>
-      {!status.has_majority && <p class="error">No majority of replicas: new requests are refused.</p>}
-      {status.has_majority && !holder && <p class="muted">No holder</p>}
+      {!floor && <p class="muted">Unknown</p>}
+      {floor?.isAvailable === false && (
+        <p class="error">No majority of replicas: new requests are refused.</p>
+      )}
+      {floor?.isAvailable && !holder && <p class="muted">No holder</p>}
       {holder && (
         <div class="row">
           <Mic />
-          <RequestLabel request={holder} />
-          <button
-            class="button small danger"
-            onClick={() => reportOutcome(api.revokeHolder(group, status.token), `Revoked ${holder.handset}`)}
-          >
+          <RequestLabel session={session} request={holder} />
+          <button class="button danger" onClick={() => reportOutcome(revokeHolder(floor.token))}>
             Revoke
           </button>
         </div>
       )}
-      {status.queue?.map((request, index) => (
-        <div key={index} class="row queued">
+      {floor?.queue?.map((request, index) => (
+        <div key={index} class="row">
           <span class="badge">{index + 1}</span>
-          <RequestLabel request={request} />
+          <RequestLabel session={session} request={request} />
         </div>
       ))}
     </section>
   );
 }
 
-function RequestLabel({ request }: { request: FloorRequest }) {
+function RequestLabel({ session, request }: { session: Session; request: FloorRequest }) {
   return (
     <>
-      <strong class="truncate">{request.handset}</strong>
+      <strong class="row-text">{session.names.lookUp(request.handset)}</strong>
       {request.priority === Priority.high && <span class="badge">High</span>}
       {request.priority === Priority.emergency && <span class="badge emergency">Emergency</span>}
     </>
   );
 }
 
-function MemberSection({ status }: { status: GroupStatus }) {
-  const connected = new Set(status.connected);
-  const names = new Set([...connected, ...(status.members?.map((member) => member.name) ?? [])]);
+function MemberSection({ session, api, group, cluster }: DetailsProps) {
+  const fetchMembers = async () => {
+    const status = await api.fetchGroup(group);
+    if (!status.has_majority) return undefined;
+    const connected = new Set(status.connected);
+    return {
+      connected,
+      names: [...new Set([...connected, ...(status.members?.map((member) => member.name) ?? [])])],
+    };
+  };
+  const members = usePolling(fetchMembers, POLL_INTERVAL_MS);
   return (
     <section class="section" aria-label="Members">
       <h2>
-        {connected.size} of {Math.max(names.size, status.member_count)} connected
+        {members
+          ? `${formatPresence(members.connected.size, members.names.length, cluster)} connected`
+          : "Members unknown"}
       </h2>
-      <NameList names={[...names]} connected={connected} />
+      {members && <HandsetList session={session} label="members" {...members} />}
     </section>
   );
 }
 
-function NameList({ names, connected }: { names: string[]; connected: Set<string> }) {
+function HandsetList(props: { session: Session; label: string; names: string[]; connected?: Set<string> }) {
+  const { names } = props.session;
   return (
-    <ul class="members">
-      {names.slice(0, MAX_LISTED_NAMES).map((name) => (
-        <li key={name} class={connected.has(name) ? "connected" : undefined}>
-          {name}
-        </li>
-      ))}
-      {names.length > MAX_LISTED_NAMES && <li>{names.length - MAX_LISTED_NAMES} more</li>}
-    </ul>
+    <SearchList
+      label={props.label}
+      class="chips"
+      source={props.names}
+      getText={(name) => names.lookUpBoth(name)}
+      emptyText="No members."
+      renderItem={(name) => (
+        <span key={name} class={props.connected?.has(name) ? "connected" : undefined} title={name}>
+          {names.lookUp(name)}
+        </span>
+      )}
+    />
   );
 }

@@ -1,4 +1,4 @@
-import { formatCount } from "../ui/text";
+import { formatCount } from "../view/text";
 import type { ClusterStatus, ServerStatus } from "./admin_api";
 
 const RING_RADIUS = 104;

@@ -1,14 +1,9 @@
-import { formatCount } from "../ui/text";
-import type { AdminApi, ClusterStatus, ServerStatus } from "./admin_api";
-import { usePolling } from "./polling";
+import { SearchList } from "../ui/SearchList";
+import { formatCount } from "../view/text";
+import type { ClusterStatus, ServerStatus } from "./admin_api";
 import { describeServerState, getSiteColor, RingDiagram } from "./RingDiagram";
 
-const POLL_INTERVAL_MS = 1500;
-const MAX_LISTED_SERVERS = 12;
-const MAX_LISTED_GROUPS = 30;
-
-export function RingPanel({ api }: { api: AdminApi }) {
-  const cluster = usePolling(api.fetchCluster, POLL_INTERVAL_MS);
+export function RingPanel({ cluster }: { cluster: ClusterStatus | undefined }) {
   return (
     <section class="section ring-panel" aria-label="Network">
       <div class="section-heading">
@@ -26,10 +21,10 @@ export function RingPanel({ api }: { api: AdminApi }) {
             ))}
           </ul>
           <RangeHealth cluster={cluster} />
-          <ServerTable cluster={cluster} />
+          <ServerList cluster={cluster} />
         </>
       ) : (
-        <p class="muted">Waiting for the servers…</p>
+        <p class="muted">Unknown: waiting for the servers…</p>
       )}
     </section>
   );
@@ -56,48 +51,52 @@ function RangeHealth({ cluster }: { cluster: ClusterStatus }) {
         </li>
       </ul>
       {groups.length > 0 && (
-        <p class="error" role="alert">
-          {formatCount(groups.length, "group")} without a majority:{" "}
-          {groups.slice(0, MAX_LISTED_GROUPS).join(", ")}
-          {groups.length > MAX_LISTED_GROUPS && "…"}
-        </p>
+        <div class="section" role="alert">
+          <p class="error">{formatCount(groups.length, "group")} without a majority:</p>
+          <SearchList
+            label="groups without a majority"
+            class="chips"
+            source={groups}
+            getText={String}
+            emptyText=""
+            renderItem={(group) => <span key={group}>{group}</span>}
+          />
+        </div>
       )}
     </>
   );
 }
 
-/** Lists by name the servers that are not active and, as far as there is room, the busiest. */
-function ServerTable({ cluster }: { cluster: ClusterStatus }) {
+/** Lists first the servers that are not active. */
+function ServerList({ cluster }: { cluster: ClusterStatus }) {
   const isActive = (server: ServerStatus) => describeServerState(server) === "active";
-  const servers = cluster.servers
-    .toSorted(
-      (a, b) => Number(isActive(a)) - Number(isActive(b)) || b.datagrams_per_second - a.datagrams_per_second,
-    )
-    .slice(0, MAX_LISTED_SERVERS)
-    .sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  const servers = cluster.servers.toSorted(
+    (a, b) =>
+      Number(isActive(a)) - Number(isActive(b)) || a.name.localeCompare(b.name, "en", { numeric: true }),
+  );
+  const renderItem = (server: ServerStatus) => (
+    <div key={server.name}>
+      <span>
+        <SiteMarker cluster={cluster} site={server.site} />
+        {server.name} {!isActive(server) && <span class="error">{describeServerState(server)}</span>}
+      </span>
+      {server.is_reachable && (
+        <small>
+          {formatCount(server.leader_count, "range")} ·{" "}
+          {formatCount(server.subscription_count, "subscription")} · {server.datagrams_per_second} packets/s
+        </small>
+      )}
+    </div>
+  );
+  const getText = (server: ServerStatus) => `${server.name} ${server.site} ${describeServerState(server)}`;
   return (
-    <table class="servers">
-      <thead>
-        <tr>
-          <th>Server</th>
-          <th>Ranges</th>
-          <th>Subscriptions</th>
-          <th>Packets/s</th>
-        </tr>
-      </thead>
-      <tbody>
-        {servers.map((server) => (
-          <tr key={server.name}>
-            <td>
-              <SiteMarker cluster={cluster} site={server.site} />
-              {server.name} {!isActive(server) && <span class="error">{describeServerState(server)}</span>}
-            </td>
-            <td>{server.leader_count}</td>
-            <td>{server.subscription_count}</td>
-            <td>{server.datagrams_per_second}</td>
-          </tr>
-        ))}
-      </tbody>
-    </table>
+    <SearchList
+      label="servers"
+      class="servers"
+      source={servers}
+      getText={getText}
+      emptyText=""
+      renderItem={renderItem}
+    />
   );
 }

@@ -1,20 +1,14 @@
 // The part of the admin API that the console uses. Go encodes an empty list as null.
-import type { Session } from "../core/session";
+import type { ConnectionPool } from "../core/connection_pool";
+import type { Priority } from "../core/protocol";
+import type { RecordedFrames } from "../core/recordings";
 
-export interface FloorRequest {
-  handset: string;
-  priority: number;
-}
+/** Keeps a message within the gateway's limit. */
+const MAX_BATCH_SIZE = 200;
 
 export interface GroupStatus {
   has_majority: boolean;
-  controller: string;
-  member_count: number;
   members?: { name: string }[];
-  token: string;
-  holder: FloorRequest | null;
-  queue: FloorRequest[] | null;
-  emergencies: string[] | null;
   connected: string[] | null;
 }
 
@@ -40,11 +34,27 @@ export interface ClusterStatus {
   groups_without_majority: string[] | null;
 }
 
+export type NameKind = "group" | "tag" | "handset";
+
+export interface NameMatch {
+  name: string;
+  display_name?: string;
+  handset_count: number;
+}
+
+/** The members of an incident are the union of the three lists. */
 export interface IncidentSpec {
   name: string;
   groups: string[];
   tags: string[];
   handsets: string[];
+}
+
+export interface IncidentResult {
+  /** Differs from the requested name if the range of that has no majority. */
+  name: string;
+  /** Says who could not be selected. */
+  warning?: string;
 }
 
 export interface IncidentStatus {
@@ -53,29 +63,90 @@ export interface IncidentStatus {
   not_reached: string[] | null;
 }
 
-/** Sends each call through the session's primary gateway. */
+/** An empty field selects all. Times are in RFC 3339. */
+export type RecordingFilter = Record<"group" | "talker" | "from" | "to", string>;
+
+export interface RecordingEntry {
+  group: string;
+  token: string;
+  talker: string;
+  priority: Priority;
+  started_at: string;
+  frame_count: number;
+  is_complete: boolean;
+}
+
+type BurstName = Pick<RecordingEntry, "group" | "token">;
+
 export class AdminApi {
-  constructor(private readonly session: Session) {}
+  constructor(private readonly pool: ConnectionPool) {}
 
-  fetchCluster = () => this.call<ClusterStatus>("GET", "/v1/status");
-  listGroups = () => this.call<{ name: string }[] | null>("GET", "/v1/groups");
-  fetchGroup = (group: string) => this.call<GroupStatus>("GET", `${formatGroupPath(group)}/status`);
-  addMember = (group: string, name: string) =>
-    this.call("POST", formatGroupPath(group), { mode: "update", members: [{ name }] });
-  /** token makes sure that a later holder is not revoked by mistake. */
+  fetchCluster = () => this.fetchPath<ClusterStatus>("/v1/status");
+  fetchGroup = (group: string) => this.fetchPath<GroupStatus>(`${formatGroupPath(group)}/status`);
+  searchNames = (kind: NameKind, text: string, after: string) =>
+    this.fetchPath<{ matches: NameMatch[]; has_more: boolean; unanswered_range_count: number }>(
+      `/v1/search${formatQuery({ kind, text, after })}`,
+    );
+  removeMember = (group: string, name: string) =>
+    this.sendChange("POST", formatGroupPath(group), { mode: "update", removed_members: [name] });
+  /** token makes sure that a later holder is not revoked by mistake. holder is empty if that hold was over. */
   revokeHolder = (group: string, token: string) =>
-    this.call("POST", `${formatGroupPath(group)}/revoke-holder`, { token: JSON.rawJSON(token) });
-  acknowledgeEmergency = (group: string) =>
-    this.call("POST", `${formatGroupPath(group)}/acknowledge-emergency`);
-  openIncident = (spec: IncidentSpec) => this.call("POST", "/v1/incidents", spec);
-  fetchIncident = (name: string) => this.call<IncidentStatus>("GET", formatIncidentPath(name));
-  closeIncident = (name: string) => this.call("DELETE", formatIncidentPath(name));
+    this.sendChange<{ holder: string }>("POST", `${formatGroupPath(group)}/revoke-holder`, { token });
 
-  private async call<Result>(method: string, path: string, body?: unknown): Promise<Result> {
-    const connection = this.session.pool.primary;
-    if (!connection?.isUsable) throw new Error("no server is reachable");
-    return (await connection.callAdmin(method, path, body)) as Result;
+  openIncident = (spec: IncidentSpec) =>
+    this.sendChange<IncidentResult>("POST", "/v1/incidents", { ...spec, must_be_new: true });
+  extendIncident = (spec: IncidentSpec) =>
+    this.sendChange<IncidentResult>("POST", `${formatIncidentPath(spec.name)}/members`, spec);
+  fetchIncident = (name: string) => this.fetchPath<IncidentStatus>(formatIncidentPath(name));
+  closeIncident = (name: string) => this.sendChange("DELETE", formatIncidentPath(name));
+
+  searchRecordings = (filter: RecordingFilter, cursor: string) =>
+    this.fetchPath<{
+      recordings: RecordingEntry[] | null;
+      next_cursor?: string;
+      unreachable_servers?: string[] | null;
+    }>(`/v1/recordings${formatQuery({ ...filter, cursor })}`);
+  fetchRecording = (burst: BurstName) => this.fetchPath<RecordedFrames>(formatRecordingPath(burst));
+  fetchDelivery = (burst: BurstName, handset: string) =>
+    this.fetchPath<{ outcome: string; explanation: string }>(
+      `${formatRecordingPath(burst)}/delivery/${encodeURIComponent(handset)}`,
+    );
+  downloadRecording = (burst: BurstName) => this.downloadFile(`${formatRecordingPath(burst)}/audio`);
+  exportRecordings = (filter: RecordingFilter) =>
+    this.downloadFile(`/v1/recordings/export${formatQuery(filter)}`);
+
+  /** Makes name a member of groups. The error names each group that failed; the others are added. */
+  async addMember(groups: string[], name: string): Promise<void> {
+    const failures: string[] = [];
+    for (let start = 0; start < groups.length; start += MAX_BATCH_SIZE) {
+      const changes = groups
+        .slice(start, start + MAX_BATCH_SIZE)
+        .map((group) => ({ mode: "update", name: group, members: [{ name }] }));
+      const results = await this.sendChange<{ failure?: unknown }[]>("POST", "/v1/group-changes", changes);
+      failures.push(...changes.filter((_, index) => results[index]?.failure).map((change) => change.name));
+    }
+    if (failures.length > 0)
+      throw new Error(`These groups are unavailable and were not added: ${failures.join(", ")}`);
   }
+
+  private fetchPath<Result>(path: string): Promise<Result> {
+    return this.pool.sendCall({ type: "call", method: "GET", path }, true);
+  }
+
+  private sendChange<Result>(method: string, path: string, body?: unknown): Promise<Result> {
+    return this.pool.sendCall({ type: "call", method, path, body });
+  }
+
+  /** A file may be larger than the page's memory, so the gateway streams it from a single-use URL. */
+  private async downloadFile(path: string): Promise<void> {
+    const connection = this.pool.selectConnection(true);
+    const href = connection.server.url + ((await connection.sendCall({ type: "download", path })) as string);
+    Object.assign(document.createElement("a"), { href, target: "_blank" }).click();
+  }
+}
+
+function formatQuery(parameters: Record<string, string>): string {
+  return `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== "")).toString()}`;
 }
 
 function formatGroupPath(group: string): string {
@@ -84,4 +155,8 @@ function formatGroupPath(group: string): string {
 
 function formatIncidentPath(name: string): string {
   return `/v1/incidents/${encodeURIComponent(name)}`;
+}
+
+function formatRecordingPath({ group, token }: BurstName): string {
+  return `${formatGroupPath(group)}/recordings/${token}`;
 }

@@ -1,51 +1,83 @@
-import type { Role, Selection, Server } from "./protocol";
+import type { MissedBurst, Role, Selection, Server } from "./protocol";
+import { readStoredValue, watchStoredValue, writeStoredValue } from "./storage";
 
-/** The suffix is the version of the stored format. */
-const STORAGE_KEY = "ringtalk.account.v1";
+/** localStorage has one account for each handset name, or null after signing out. v2 is the format's version. */
+const ACCOUNT_KEY_PREFIX = "ringtalk.account.v2.";
+/** The handset name of this tab in sessionStorage, and that of a new tab in localStorage. */
+const NAME_KEY = "ringtalk.name.v2";
+/** Version 1 kept a copy of the account in each of the two storages. */
+const VERSION_1_KEY = "ringtalk.account.v1";
 
 /** Everything that a page needs in order to attach to any gateway. Gateways store nothing. */
 export interface Account {
+  /** Distinguishes two enrollments of one name. */
+  id: string;
   name: string;
   role: Role;
-  credentials: string;
+  /** The PEM text of version 1, until identity.ts has moved its key out of localStorage. */
+  credentials?: string;
   servers: Server[];
   /** Undefined until the first profile has arrived. */
   selection?: Selection;
-  /** The groups of the latest profile. */
+  /** The groups of the latest profile, incidents first. */
   knownGroups?: string[];
+  receiveOnlyGroups?: string[];
+  /** Why the talk button moved to another group by itself, or who is missing from a new incident. */
+  groupNotice?: string;
+  /** For each monitored group, the token of the latest burst that has been accounted for. */
+  lastTokens?: [group: string, token: string][];
+  missedBursts?: MissedBurst[];
 }
 
-/** Exchanges a single-use enrollment code for an account, and stores it. */
-export async function enrollAccount(code: string): Promise<Account> {
-  const response = await fetch("/browser/enroll", {
-    method: "POST",
-    body: JSON.stringify({ code: code.trim() }),
-  });
-  if (!response.ok) throw new Error((await response.text()).trim());
-  const account = (await response.json()) as Account;
-  saveAccount(account);
-  return account;
+/** Stores a newly enrolled account, and makes it that of this tab and of new tabs. */
+export function addAccount(account: Account): void {
+  writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, account);
+  for (const storage of [sessionStorage, localStorage]) writeStoredValue(storage, NAME_KEY, account.name);
 }
 
 /** Prefers the tab's own account, so that tabs can be different handsets. A new tab gets the latest one. */
 export function loadAccount(): Account | undefined {
-  return readAccount(sessionStorage) ?? readAccount(localStorage);
+  for (const storage of [sessionStorage, localStorage]) migrateVersion1(storage);
+  const name = readStoredValue(sessionStorage, NAME_KEY) ?? readStoredValue(localStorage, NAME_KEY);
+  if (typeof name !== "string") return undefined;
+  writeStoredValue(sessionStorage, NAME_KEY, name);
+  return readAccount(name) ?? undefined;
 }
 
+/** Has no effect once any tab has signed account out, or replaced it. */
 export function saveAccount(account: Account): void {
-  for (const storage of [sessionStorage, localStorage]) storage.setItem(STORAGE_KEY, JSON.stringify(account));
+  if (isCurrent(account)) writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, account);
 }
 
 export function deleteAccount(account: Account): void {
-  for (const storage of [sessionStorage, localStorage]) {
-    if (readAccount(storage)?.name === account.name) storage.removeItem(STORAGE_KEY);
-  }
+  writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, null);
 }
 
-function readAccount(storage: Storage): Account | undefined {
-  try {
-    return JSON.parse(storage.getItem(STORAGE_KEY) ?? "") as Account;
-  } catch {
-    return undefined;
+/** Calls onReplaced when another tab signs account out or enrolls its name again, until signal aborts. */
+export function watchAccount(account: Account, onReplaced: () => void, signal: AbortSignal): void {
+  const checkAccount = () => {
+    if (!isCurrent(account)) onReplaced();
+  };
+  watchStoredValue(ACCOUNT_KEY_PREFIX + account.name, checkAccount, signal);
+}
+
+function isCurrent(account: Account): boolean {
+  return readAccount(account.name)?.id === account.id;
+}
+
+function readAccount(name: string): Account | null | undefined {
+  return readStoredValue(localStorage, ACCOUNT_KEY_PREFIX + name) as Account | null | undefined;
+}
+
+function migrateVersion1(storage: Storage): void {
+  const account = readStoredValue(storage, VERSION_1_KEY) as Omit<Account, "id"> | undefined;
+  if (!account) return;
+  if (readAccount(account.name) === undefined) {
+    writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, {
+      ...account,
+      id: crypto.randomUUID(),
+    });
   }
+  writeStoredValue(storage, NAME_KEY, account.name);
+  storage.removeItem(VERSION_1_KEY);
 }

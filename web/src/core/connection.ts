@@ -1,7 +1,14 @@
+import { getAlarmKey } from "./alarms";
 import { ClockOffset, readClock } from "./clock";
-import { decodeFrame, encodeFrame, parseMessage, PROTOCOL_VERSION } from "./protocol";
+import { decodeFrame, encodeFrame, formatMessage, parseMessage, PROTOCOL_VERSION } from "./protocol";
 import type {
+  Alarm,
+  Call,
+  Delegation,
+  Floor,
   Frame,
+  Hello,
+  Reply,
   GatewayMessage,
   HandsetEvent,
   PageMessage,
@@ -13,31 +20,55 @@ import type {
 /** A gateway is unresponsive when a ping is unanswered for this long plus two round trips. */
 const RESPONSE_TIMEOUT_MS = 200;
 const CLOSE_TIMEOUT_MS = 3000;
-const MAX_SEND_BUFFER_BYTES = 256 * 1024;
+/** TCP, TLS, the upgrade and the hello take four round trips, which is long on a satellite link. */
+const CONNECT_TIMEOUT_MS = 5000;
+const MAX_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
 
 export interface ConnectionListener {
-  getHello(): { credentials: string; instance: string; selection: Selection };
+  /** Resolves to undefined if the page refuses request. */
+  signDelegation(request: string): Promise<Delegation | undefined>;
+  getHello(): Hello;
+  /** Returns the messages that follow the hello, before any press. */
+  listGreetings(): PageMessage[];
   handleMessage(connection: Connection, message: GatewayMessage): void;
   /** expiry is on the local clock. */
   handleFrame(frame: Frame, expiry: number): void;
+}
+
+/** The failure of a call. status is that of the admin API, or undefined if the call did not reach it. */
+export class CallError extends Error {
+  constructor(
+    message: string,
+    readonly status?: number,
+  ) {
+    super(message);
+  }
 }
 
 /** One WebSocket to one gateway, which runs a handset on the page's behalf. */
 export class Connection {
   readonly offset = new ClockOffset();
   readonly joinedGroups = new Set<string>();
+  /** The gateway's latest report of each watched floor, by group, and of each alarm, by getAlarmKey. */
+  readonly floors = new Map<string, Floor>();
+  readonly alarms = new Map<string, Alarm>();
+  isAlarmWatchCurrent = false;
   /** Whether the gateway's handset has a session with a server. */
   isAttached = false;
   isResponsive = true;
+  /** Smoothed, in milliseconds. Zero until the first pong. */
+  roundTripTime = 0;
   isDraining = false;
   isClosed = false;
   private readonly socket: WebSocket;
-  private readonly pendingCalls = new Map<number, (reply: { body?: unknown; error?: string }) => void>();
+  private readonly pendingCalls = new Map<number, (reply: Reply) => void>();
   private unreadProfile: Profile | undefined;
+  private watchedGroups: string[] = [];
+  private isWatchingAlarms = false;
+  private hasSentHello = false;
   private lastCallId = 0;
   private selectionRevision = 0;
   private lastPingAt = readClock();
-  private roundTripTime = 0;
   /** The age of the oldest unanswered ping, or undefined if there is none. */
   private unansweredTime: number | undefined = 0;
 
@@ -47,8 +78,6 @@ export class Connection {
   ) {
     this.socket = new WebSocket(`${server.url.replace(/^http/, "ws")}/browser/socket`);
     this.socket.binaryType = "arraybuffer";
-    this.socket.onopen = () =>
-      this.send({ type: "hello", version: PROTOCOL_VERSION, sentAt: readClock(), ...listener.getHello() });
     this.socket.onmessage = (event: MessageEvent<string | ArrayBuffer>) => this.receiveData(event.data);
     this.socket.onclose = () => this.close();
   }
@@ -58,7 +87,7 @@ export class Connection {
   }
 
   send(message: PageMessage): void {
-    this.sendData(JSON.stringify(message));
+    this.sendData(formatMessage(message));
   }
 
   /** Returns the gateway's latest profile once. Each sendSelection is answered with a new one. */
@@ -69,23 +98,38 @@ export class Connection {
   }
 
   sendSelection(selection: Selection): void {
-    if (this.socket.readyState !== WebSocket.OPEN) return;
+    if (!this.hasSentHello) return;
     this.unreadProfile = undefined;
     this.send({ type: "selection", selection, revision: ++this.selectionRevision });
+  }
+
+  watchFloors(groups: string[]): void {
+    if (!this.isAttached || groups.join("\n") === this.watchedGroups.join("\n")) return;
+    this.watchedGroups = groups;
+    for (const group of this.floors.keys()) {
+      if (!groups.includes(group)) this.floors.delete(group);
+    }
+    this.send({ type: "watch", groups });
+  }
+
+  watchAlarms(): void {
+    if (!this.hasSentHello || this.isWatchingAlarms) return;
+    this.isWatchingAlarms = true;
+    this.send({ type: "watch_alarms" });
   }
 
   sendFrame(frame: Frame): void {
     this.sendData(encodeFrame(frame));
   }
 
-  /** Calls the admin API of the gateway's server with the page's credentials. */
-  callAdmin(method: string, path: string, body?: unknown): Promise<unknown> {
+  /** The gateway executes call with the page's credentials. A failure is a CallError. */
+  sendCall(call: Call): Promise<unknown> {
     const id = ++this.lastCallId;
     return new Promise((resolve, reject) => {
       this.pendingCalls.set(id, (reply) =>
-        reply.error ? reject(new Error(reply.error)) : resolve(reply.body),
+        reply.error ? reject(new CallError(reply.error, reply.status)) : resolve(reply.body),
       );
-      this.send({ type: "call", id, method, path, body });
+      this.send({ ...call, id });
     });
   }
 
@@ -94,7 +138,7 @@ export class Connection {
     if (this.unansweredTime !== undefined) {
       this.unansweredTime += elapsedTime;
       this.isResponsive = this.unansweredTime <= RESPONSE_TIMEOUT_MS + 2 * this.roundTripTime;
-      if (this.unansweredTime > CLOSE_TIMEOUT_MS) this.close();
+      if (this.unansweredTime > (this.roundTripTime ? CLOSE_TIMEOUT_MS : CONNECT_TIMEOUT_MS)) this.close();
     }
     const now = readClock();
     if (now - this.lastPingAt < pingInterval) return;
@@ -105,15 +149,17 @@ export class Connection {
 
   close(): void {
     this.isClosed = true;
-    this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+    this.socket.onmessage = this.socket.onclose = null;
     this.socket.close();
-    this.pendingCalls.forEach((settle) => settle({ error: `the connection to ${this.server.name} closed` }));
+    this.pendingCalls.forEach((settle) =>
+      settle({ error: "The connection closed before the server answered, so the outcome is unknown." }),
+    );
     this.pendingCalls.clear();
   }
 
   private sendData(data: string | Uint8Array): void {
     if (this.socket.bufferedAmount > MAX_SEND_BUFFER_BYTES) this.close();
-    if (this.socket.readyState === WebSocket.OPEN) this.socket.send(data);
+    if (this.hasSentHello && !this.isClosed) this.socket.send(data);
   }
 
   private receiveData(data: string | ArrayBuffer): void {
@@ -143,11 +189,42 @@ export class Connection {
       case "profile":
         if (message.revision === this.selectionRevision) this.unreadProfile = message;
         break;
+      case "delegation_request":
+        void this.answerDelegationRequest(message.request);
+        break;
+      case "floor":
+        if (this.watchedGroups.includes(message.floor.group))
+          this.floors.set(message.floor.group, message.floor);
+        break;
+      case "alarms":
+        this.isAlarmWatchCurrent = message.isCurrent;
+        for (const alarm of message.alarms) this.alarms.set(getAlarmKey(alarm), alarm);
+        break;
       case "draining":
         this.isDraining = true;
         break;
       case "event":
         this.applyEvent(message.event);
+    }
+  }
+
+  /** The gateway's first message is such a request, and the hello answers it. */
+  private async answerDelegationRequest(request: string): Promise<void> {
+    const delegation = await this.listener.signDelegation(request);
+    if (!delegation) {
+      this.close();
+    } else if (this.hasSentHello) {
+      this.send({ type: "delegation", delegation });
+    } else {
+      this.hasSentHello = true;
+      this.send({
+        type: "hello",
+        version: PROTOCOL_VERSION,
+        sentAt: readClock(),
+        delegation,
+        ...this.listener.getHello(),
+      });
+      for (const message of this.listener.listGreetings()) this.send(message);
     }
   }
 
@@ -159,7 +236,9 @@ export class Connection {
     this.isResponsive = true;
   }
 
-  private applyEvent({ type, group }: HandsetEvent): void {
+  private applyEvent({ type, group, alarm }: HandsetEvent): void {
+    // A new gateway reports "not_sent" until its own copy is confirmed, which says nothing about earlier copies.
+    if (alarm && alarm.state !== "not_sent") this.alarms.set(getAlarmKey(alarm), alarm);
     if (type === "connected" || type === "disconnected") this.isAttached = type === "connected";
     if (type === "joined") this.joinedGroups.add(group);
     if (["left", "interrupted", "join_refused"].includes(type)) this.joinedGroups.delete(group);

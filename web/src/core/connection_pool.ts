@@ -1,6 +1,6 @@
 import { readClock } from "./clock";
-import { Connection, type ConnectionListener } from "./connection";
-import type { Server } from "./protocol";
+import { CallError, Connection, type ConnectionListener } from "./connection";
+import type { Call, PageMessage, Server } from "./protocol";
 
 /** The page listens through this many gateways at once, so that the failure of one loses no frame. */
 const CONNECTION_COUNT = 2;
@@ -11,6 +11,8 @@ const MAX_TICK_INTERVAL_MS = 100;
 /** A gateway is replaced when it has been detached, or has lacked a group that another receives, for this long. */
 const DEGRADED_TIMEOUT_MS = 5000;
 const REDIAL_WINDOW_MS = 30_000;
+/** Servers that a gateway no longer lists are remembered, because they may return before the others. */
+const MAX_KNOWN_SERVERS = 32;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
 
@@ -27,7 +29,7 @@ export class ConnectionPool {
 
   constructor(
     private origin: Server,
-    public servers: Server[],
+    private servers: Server[],
     private readonly listener: ConnectionListener,
   ) {}
 
@@ -64,6 +66,39 @@ export class ConnectionPool {
     for (const connection of this.connections) {
       if (rankConnection(connection, group) > rankConnection(this.primary, group)) this.primary = connection;
     }
+  }
+
+  /** Adds a gateway's list to the servers that may be dialed, and returns them all. */
+  addServers(servers: Server[]): Server[] {
+    const unlisted = this.servers.filter((known) => !servers.some(({ name }) => name === known.name));
+    return (this.servers = [...servers, ...unlisted].slice(0, MAX_KNOWN_SERVERS));
+  }
+
+  /** Dials without waiting for the backoff that the previous network caused. */
+  handleNetworkChange(): void {
+    this.nextDialAt = 0;
+    this.backoff = MIN_BACKOFF_MS;
+  }
+
+  broadcast(message: PageMessage): void {
+    for (const connection of this.connections) connection.send(message);
+  }
+
+  /** Returns the connection for a call. A large reply delays what follows it, so a bulk call avoids the primary. */
+  findConnection(isBulk: boolean): Connection | undefined {
+    const usable = this.connections.filter((connection) => connection.isUsable);
+    return usable.find((candidate) => (candidate !== this.primary) === isBulk) ?? usable[0];
+  }
+
+  /** Is like findConnection, but throws a CallError if there is none. */
+  selectConnection(isBulk: boolean): Connection {
+    const connection = this.findConnection(isBulk);
+    if (!connection) throw new CallError("No server is reachable.");
+    return connection;
+  }
+
+  async sendCall<Result>(call: Call, isBulk = false): Promise<Result> {
+    return (await this.selectConnection(isBulk).sendCall(call)) as Result;
   }
 
   close(): void {

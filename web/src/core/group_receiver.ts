@@ -1,42 +1,52 @@
 import { readClock } from "./clock";
 import { Priority, type Frame, type HandsetEvent } from "./protocol";
 
-/** Replay keeps the first 60 s of a burst. */
-const MAX_RECORDED_PACKETS = 3000;
+/** A burst of which nothing has been played for this long is not shown as audible. */
+const AUDIBLE_TIMEOUT_MS = 700;
 
-export interface Burst {
-  token: bigint;
-  talker: string;
-  isEmergency: boolean;
-  isActive: boolean;
+export class Burst {
+  talker = "";
+  isEmergency = false;
+  isActive = false;
+  /** One more than the highest sequence that arrived, in time or not. */
+  frameCount = 0;
+  /** Whether frames arrived in time, but another group or a replay had precedence. */
+  wasMuted = false;
   /** Wall clock time, for display only. */
-  startedAt: Date;
-  packets: Uint8Array[];
+  readonly startedAt = new Date();
+  lastPlayedAt = readClock();
+
+  constructor(readonly token: bigint) {}
+
+  get isAudible(): boolean {
+    return this.isActive && readClock() - this.lastPlayedAt < AUDIBLE_TIMEOUT_MS;
+  }
 }
 
-/** Merges what the gateways deliver for one group: token fence, order, deduplication, expiry and recording. */
+/** Merges what the gateways deliver for one group: token fence, order, deduplication and expiry. */
 export class GroupReceiver {
-  /** The latest burst of which a frame was played. */
-  recording: Burst | undefined;
+  /** The burst with the highest token, or undefined if that is this page's own. */
+  burst: Burst | undefined;
   /** Why the servers refuse to let this handset join, if they do. */
   refusalReason: string | undefined;
   private highestToken = 0n;
-  /** The burst with highestToken, or undefined if that is this page's own. */
-  private burst: Burst | undefined;
   private nextSequence = 0;
+
+  /** onBurstEnd is called when an announced burst ends or is superseded. */
+  constructor(private readonly onBurstEnd: (burst: Burst) => void) {}
 
   get activeBurst(): Burst | undefined {
     return this.burst?.isActive ? this.burst : undefined;
   }
 
-  /** Returns whether frame may be played until expiry, a local time. */
-  acceptFrame(frame: Frame, expiry: number): boolean {
+  /** Returns the burst of frame if that may be played until expiry, a local time. */
+  acceptFrame(frame: Frame, expiry: number): Burst | undefined {
     const burst = this.resolveBurst(frame.token);
-    if (!burst || frame.sequence < this.nextSequence || readClock() >= expiry) return false;
+    if (!burst) return undefined;
+    burst.frameCount = Math.max(burst.frameCount, frame.sequence + 1);
+    if (frame.sequence < this.nextSequence || readClock() >= expiry) return undefined;
     this.nextSequence = frame.sequence + 1;
-    if (burst.packets.length < MAX_RECORDED_PACKETS) burst.packets.push(frame.payload);
-    this.recording = burst;
-    return true;
+    return burst;
   }
 
   /** Returns the burst if event is the first to announce it. */
@@ -51,30 +61,27 @@ export class GroupReceiver {
   }
 
   endBurst(token = this.highestToken): void {
-    if (this.burst?.token === token) this.burst.isActive = false;
+    const burst = this.activeBurst;
+    if (burst?.token !== token) return;
+    burst.isActive = false;
+    this.onBurstEnd(burst);
   }
 
   /** Rejects the bursts before this page's own, and its own frames, which the standby gateway may deliver. */
   fenceOwnToken(token: bigint): void {
-    if (token < this.highestToken) return;
-    this.highestToken = token;
-    this.burst = undefined;
+    if (token >= this.highestToken) this.raiseFence(token, undefined);
   }
 
   /** Raises the fence to token and returns its burst, or undefined if the fence rejects token. */
   private resolveBurst(token: bigint): Burst | undefined {
-    if (token > this.highestToken) {
-      this.highestToken = token;
-      this.nextSequence = 0;
-      this.burst = {
-        token,
-        talker: "",
-        isEmergency: false,
-        isActive: false,
-        startedAt: new Date(),
-        packets: [],
-      };
-    }
+    if (token > this.highestToken) this.raiseFence(token, new Burst(token));
     return token === this.highestToken ? this.burst : undefined;
+  }
+
+  private raiseFence(token: bigint, burst: Burst | undefined): void {
+    this.endBurst();
+    this.highestToken = token;
+    this.nextSequence = 0;
+    this.burst = burst;
   }
 }

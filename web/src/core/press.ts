@@ -6,10 +6,13 @@ import type { HandsetEvent, Priority } from "./protocol";
 const ANSWER_TIMEOUT_MS = 1900;
 /** Frames younger than this are sent again when the press moves; listeners discard the duplicates. */
 const RESEND_WINDOW_MS = 300;
-/** Covers more than one lease, which bounds the duration of a move. */
-const MAX_RETAINED_FRAMES = 250;
+/** A frame's age at the gateway counts as the whole round trip, so beyond this no listener can play it in time. */
+const MAX_LIVE_ROUND_TRIP_MS = 320;
 
-export type PressConnection = Pick<Connection, "send" | "sendFrame" | "offset">;
+export type PressConnection = Pick<
+  Connection,
+  "send" | "sendFrame" | "offset" | "isUsable" | "roundTripTime"
+>;
 
 /** "releasing": the hold is over for the user, but no gateway has confirmed the release yet. */
 export type PressPhase = "requesting" | "queued" | "holding" | "releasing" | "ended";
@@ -28,13 +31,17 @@ export class Press {
   reason: string | undefined;
   /** Zero until granted. */
   token = 0n;
+  /** All frames of the hold, by sequence. */
+  readonly frames: CapturedFrame[] = [];
+  /** Whether the gateway has reported that the frames are too late to be played. */
+  isReportedLate = false;
+  /** The group may limit the member to less than the requested priority. */
+  grantedPriority: Priority | undefined;
   private leaseExpiry = -Infinity;
   private phaseStartedAt = readClock();
   private target: PressConnection | undefined;
   /** The target and, until it answers, its predecessors: a planned move is make-before-break. */
   private readonly routes = new Map<PressConnection, { isGranted: boolean; nextSequence: number }>();
-  private readonly frames: CapturedFrame[] = [];
-  private nextSequence = 0;
 
   constructor(
     readonly group: string,
@@ -45,6 +52,13 @@ export class Press {
 
   get isOpen(): boolean {
     return this.phase !== "releasing" && this.phase !== "ended";
+  }
+
+  get hasTimelyRoute(): boolean {
+    return [...this.routes].some(
+      ([connection, route]) =>
+        route.isGranted && connection.isUsable && connection.roundTripTime < MAX_LIVE_ROUND_TRIP_MS,
+    );
   }
 
   usesConnection(connection: PressConnection): boolean {
@@ -64,8 +78,7 @@ export class Press {
   sendFrame(payload: Uint8Array, capturedAt: number): void {
     this.checkDeadlines();
     if (this.phase !== "holding") return;
-    this.frames.push({ sequence: this.nextSequence++, capturedAt, payload });
-    if (this.frames.length > MAX_RETAINED_FRAMES) this.frames.shift();
+    this.frames.push({ sequence: this.frames.length, capturedAt, payload });
     this.sendPendingFrames();
   }
 
@@ -104,6 +117,7 @@ export class Press {
     }
     if (event.type === "granted") {
       route.isGranted = true;
+      this.grantedPriority = event.priority;
       this.handleGrant(BigInt(event.token));
     } else if (event.type === "queued") {
       this.position = event.position ?? 0;
@@ -140,19 +154,18 @@ export class Press {
   private sendPendingFrames(): void {
     for (const [connection, route] of this.routes) {
       if (!route.isGranted) continue;
-      for (const { sequence, capturedAt, payload } of this.frames) {
-        if (sequence < route.nextSequence) continue;
+      for (const { sequence, capturedAt, payload } of this.frames.slice(route.nextSequence)) {
         const time = connection.offset.convertToGateway(capturedAt);
         connection.sendFrame({ group: this.group, token: this.token, sequence, time, payload });
       }
-      route.nextSequence = this.nextSequence;
+      route.nextSequence = this.frames.length;
     }
   }
 
   /** The release follows the last frame, which during a move waits for the target's grant. */
   private sendPendingRelease(): void {
     if (this.phase !== "releasing" || !this.target) return;
-    if (this.routes.get(this.target)?.nextSequence !== this.nextSequence) return;
+    if (this.routes.get(this.target)?.nextSequence !== this.frames.length) return;
     this.target.send({ type: "release", group: this.group });
   }
 
@@ -160,7 +173,7 @@ export class Press {
     const { group, request, priority } = this;
     const resendFrom = readClock() - RESEND_WINDOW_MS;
     const nextSequence =
-      this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.nextSequence;
+      this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.frames.length;
     this.routes.set(connection, { isGranted: false, nextSequence });
     connection.send({ type: "press", group, request, priority, nextSequence });
   }

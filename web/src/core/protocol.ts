@@ -1,7 +1,7 @@
 // Messages between a page and a gateway. The Go side is internal/gateway/browser/protocol.go.
 // Times are in milliseconds. Tokens are decimal strings in JSON because they exceed 2^53.
 
-export const PROTOCOL_VERSION = 1;
+export const PROTOCOL_VERSION = 2;
 export const FRAME_DURATION_MS = 20;
 
 export const Priority = { normal: 1, high: 2, emergency: 3 } as const;
@@ -25,6 +25,71 @@ export interface Server {
   url: string;
 }
 
+/** Why the servers refuse a page: its certificate, key, date or protocol version, or anything else. */
+export type Rejection = "revoked" | "expired" | "missing_key" | "clock" | "version" | "other";
+
+export interface FloorRequest {
+  handset: string;
+  priority: Priority;
+}
+
+export interface Floor {
+  group: string;
+  /** False if the group's controller does not answer. The other fields are then unknown. */
+  isAvailable: boolean;
+  token: string;
+  holder?: FloorRequest;
+  queue?: FloorRequest[];
+}
+
+export type AlarmState = "not_sent" | "stored" | "shown" | "acknowledged";
+
+export interface AlarmLocation {
+  latitude: number;
+  longitude: number;
+  accuracyMeters: number;
+  measuredAt: string;
+}
+
+/** client.Alarm. Times are in RFC 3339. */
+export interface Alarm {
+  handset: string;
+  id: string;
+  /** Increases with each press. An acknowledgement covers only the sequence that it names. */
+  sequence: number;
+  pressCount: number;
+  /** Empty if the handset had no group. */
+  group: string;
+  /** The latest press, on the sender's clock and on a server's. */
+  raisedAt: string;
+  receivedAt?: string;
+  location?: AlarmLocation;
+  state: AlarmState;
+  isWithdrawn?: boolean;
+  isWithdrawalStored?: boolean;
+  acknowledgedBy?: string;
+  acknowledgedAt?: string;
+}
+
+export interface RecordingInfo {
+  group: string;
+  token: string;
+  talker: string;
+  priority: Priority;
+  /** In RFC 3339. */
+  startedAt: string;
+  frameCount: number;
+  /** False while frames are missing from the recording. */
+  isComplete: boolean;
+  /** False if the group is not recorded. */
+  isAvailable: boolean;
+}
+
+export interface MissedBurst extends RecordingInfo {
+  reason: string;
+  playedFrameCount: number;
+}
+
 export interface HandsetEvent {
   type:
     | "connected"
@@ -39,7 +104,11 @@ export interface HandsetEvent {
     | "refused"
     | "floor_ended"
     | "burst_started"
-    | "burst_ended";
+    | "burst_ended"
+    | "burst_stored"
+    | "burst_not_stored"
+    | "burst_missed"
+    | "alarm_changed";
   group: string;
   token: string;
   request?: number;
@@ -49,7 +118,10 @@ export interface HandsetEvent {
   priority?: Priority;
   /** On the gateway's clock. */
   leaseExpiry?: number;
-  error?: string;
+  frameCount?: number;
+  rejection?: Rejection;
+  alarm?: Alarm;
+  recording?: RecordingInfo;
 }
 
 export interface Profile {
@@ -58,6 +130,8 @@ export interface Profile {
   /** Incidents first. */
   groups: string[];
   receiveOnly: string[];
+  /** Of two profiles, the newer one has the greater text. */
+  version: string;
   selection: Selection;
   /** The revision of the page's latest selection that the gateway has applied. */
   revision: number;
@@ -68,38 +142,68 @@ export type GatewayMessage =
   | { type: "servers"; servers: Server[] }
   | { type: "event"; event: HandsetEvent }
   | ({ type: "profile" } & Profile)
-  | { type: "credentials"; credentials: string }
-  | { type: "reply"; id: number; body?: unknown; error?: string }
+  | { type: "delegation_request"; request: string }
+  | { type: "floor"; floor: Floor }
+  | { type: "alarms"; alarms: Alarm[]; isCurrent: boolean }
+  | ({ type: "reply"; id: number } & Reply)
   | { type: "draining" }
-  | { type: "rejected"; error: string };
+  | { type: "rejected"; rejection?: Rejection };
+
+export interface Reply {
+  body?: unknown;
+  error?: string;
+  /** The HTTP status of an error of the admin API. */
+  status?: number;
+}
+
+/** A message that the gateway answers with one reply. */
+export type Call =
+  | { type: "call"; method: string; path: string; body?: unknown }
+  | { type: "renew"; bearerToken: string; content: string }
+  | { type: "download"; path: string }
+  | { type: "list_recordings" | "fetch_recording"; group: string; token: string };
+
+/** The page's permission for a gateway to act as its handset, for the time in the gateway's request. In base64. */
+export interface Delegation {
+  certificate: string;
+  authorityKeys: string[];
+  signature: string;
+}
+
+export interface Hello {
+  instance: string;
+  selection: Selection;
+  /** The gateway reports as missed each later burst of these groups that it does not deliver. */
+  lastTokens?: [group: string, token: string][];
+}
 
 export type PageMessage =
-  | {
-      type: "hello";
-      version: number;
-      sentAt: number;
-      credentials: string;
-      instance: string;
-      selection: Selection;
-    }
+  | ({ type: "hello"; version: number; sentAt: number; delegation: Delegation } & Hello)
+  | { type: "delegation"; delegation: Delegation }
   | { type: "ping"; sentAt: number }
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
   | { type: "release" | "abandon"; group: string }
-  | { type: "call"; id: number; method: string; path: string; body?: unknown };
+  | { type: "watch_alarms" }
+  | { type: "watch"; groups: string[] }
+  | { type: "alarm" | "alarm_shown" | "acknowledge_alarm"; alarm: Alarm }
+  | { type: "unheard"; group: string; token: string; reason: string }
+  | { type: "upload"; group: string; token: string; nextSequence: number; frames: string[] }
+  | { type: "replayed"; group: string; token: string }
+  | (Call & { id: number });
 
-// JSON source text access, which TypeScript's library does not declare yet.
-declare global {
-  interface JSON {
-    rawJSON(text: string): unknown;
-  }
+// The admin API has tokens as JSON numbers, which JavaScript would round. Inside a JSON string every quote is
+// escaped, so these patterns match only keys.
+const NUMERIC_TOKEN = /"token":(\d+)/g;
+const QUOTED_TOKEN = /"token":"(\d+)"/g;
+
+export function parseMessage(text: string): GatewayMessage {
+  return JSON.parse(text.replace(NUMERIC_TOKEN, '"token":"$1"')) as GatewayMessage;
 }
 
-/** Parses a control message. A token in a reply from the admin API is a number, and becomes a string. */
-export function parseMessage(text: string): GatewayMessage {
-  return JSON.parse(text, (key, value: unknown, context?: { source: string }) =>
-    key === "token" && typeof value === "number" ? context?.source : value,
-  ) as GatewayMessage;
+export function formatMessage(message: PageMessage): string {
+  const text = JSON.stringify(message);
+  return message.type === "call" ? text.replace(QUOTED_TOKEN, '"token":$1') : text;
 }
 
 /** One Opus packet. */

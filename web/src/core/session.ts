@@ -1,77 +1,81 @@
 import type { Microphone } from "../audio/microphone";
 import type { Speaker } from "../audio/speaker";
+import type { Tone } from "../audio/tones";
 import { saveAccount, type Account } from "./account";
+import { AlarmCenter } from "./alarm_center";
 import { readClock } from "./clock";
 import type { Connection, ConnectionListener } from "./connection";
 import { ConnectionPool } from "./connection_pool";
-import { GroupReceiver } from "./group_receiver";
+import { DisplayNames } from "./display_names";
+import { MissingKeyError, renewIdentityIfDue, signDelegation, type CertificateResponse } from "./identity";
+import { Membership, type MembershipListener } from "./membership";
 import type { Press } from "./press";
-import type { Frame, GatewayMessage, HandsetEvent, Priority, Profile, Selection } from "./protocol";
+import { Priority, type Floor, type Frame, type GatewayMessage, type Rejection } from "./protocol";
+import { Reception } from "./reception";
 import { Transmitter } from "./transmitter";
 
-/** Equals client.MaxScannedGroups. */
-export const MAX_SCANNED_GROUPS = 32;
 /** A shorter outage is a failover, which is not announced. */
 const OFFLINE_DELAY_MS = 1000;
-/** The volume of a console's unselected groups, relative to the selected one. */
-const UNSELECTED_GAIN = 0.4;
+/** How long a new page tries before it reports that it is offline, or that its groups are unconfirmed. */
+const STARTUP_TIMEOUT_MS = 4000;
+/** Parts of the state change with time alone, so the views are rendered at least this often. */
+const REFRESH_INTERVAL_MS = 250;
+const RENEWAL_CHECK_INTERVAL_MS = 30_000;
+/** Equals maxWatchedFloors of the gateway. */
+const MAX_WATCHED_FLOORS = 256;
 
-/** The state of a signed-in page. The views read it and are rendered again on each onChange call. */
-export class Session implements ConnectionListener {
+/** The state of a signed-in page. src/view derives what is shown from it, after each onChange call. */
+export class Session implements ConnectionListener, MembershipListener {
   readonly pool: ConnectionPool;
+  readonly membership: Membership;
   readonly transmitter: Transmitter;
+  readonly reception: Reception;
+  readonly alarms: AlarmCenter;
+  readonly names: DisplayNames;
   status: "connecting" | "online" | "offline" = "connecting";
-  /** Why the servers refuse this handset, if they do. */
-  rejection: string | undefined;
-  /** The groups and incidents of the handset's profile, or undefined until it has arrived. */
-  groups: string[] | undefined;
-  receiveOnlyGroups: string[] = [];
-  lastHeardGroup: string | undefined;
+  /** Why the servers refuse this page, if they do. */
+  rejection: Rejection | undefined;
   onChange: (() => void) | undefined;
   /** Identifies this page load to the floor controllers, through whichever gateway. */
   private readonly instance = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
-  private readonly receivers = new Map<string, GroupReceiver>();
   private readonly ticker = new Worker("/assets/ticker.js");
-  private lastOnlineAt = readClock();
-  private lastSummary = "";
+  private readonly lifetime = new AbortController();
+  private readonly startedAt = readClock();
+  private lastOnlineAt = this.startedAt;
+  private nextRefreshAt = 0;
+  private nextRenewalCheckAt = 0;
 
   constructor(
     readonly account: Account,
     readonly speaker: Speaker,
     readonly microphone: Microphone,
   ) {
-    const origin = { name: location.host, site: "", url: location.origin };
-    this.pool = new ConnectionPool(origin, account.servers, this);
+    const { signal } = this.lifetime;
+    this.pool = new ConnectionPool(
+      { name: location.host, site: "", url: location.origin },
+      account.servers,
+      this,
+    );
+    this.names = new DisplayNames(this.pool);
+    this.membership = new Membership(account, this);
+    this.reception = new Reception(account, this.membership, speaker, (message) =>
+      this.pool.broadcast(message),
+    );
+    this.alarms = new AlarmCenter(account.name, this.pool, this, signal);
     this.transmitter = new Transmitter(
       microphone,
-      (tone) => speaker.playTone(tone),
+      (tone) => this.playTone(tone),
       (press) => this.handlePressChange(press),
     );
-    speaker.onChange = () => this.onChange?.();
+    addEventListener("online", () => this.pool.handleNetworkChange(), { signal });
+    addEventListener("resize", () => this.notifyChange(), { signal });
+    addEventListener("pagehide", () => saveAccount(account), { signal });
     this.ticker.onmessage = () => this.handleTick();
     this.handleTick();
   }
 
-  get selection(): Selection {
-    return this.account.selection ?? {};
-  }
-
-  get isDispatcher(): boolean {
-    return this.account.role !== "crew";
-  }
-
-  isIncident(group: string): boolean {
-    return this.selection.incidents?.some((incident) => incident.group === group) ?? false;
-  }
-
-  isScanned(group: string): boolean {
-    return this.selection.scanned?.includes(group) ?? false;
-  }
-
-  /** Returns whether the selection makes the gateways join group. */
-  isMonitored(group: string): boolean {
-    const isFollowed = this.isIncident(group) && !this.selection.ignoresIncidents;
-    return group === this.selection.selected || this.isScanned(group) || isFollowed;
+  get isStarting(): boolean {
+    return readClock() - this.startedAt < STARTUP_TIMEOUT_MS;
   }
 
   isJoined(group: string): boolean {
@@ -80,156 +84,172 @@ export class Session implements ConnectionListener {
     );
   }
 
-  getReceiver(group: string): GroupReceiver {
-    const receiver = this.receivers.get(group) ?? new GroupReceiver();
-    this.receivers.set(group, receiver);
-    return receiver;
+  /** Returns undefined if the floor of group is unknown. */
+  getFloor(group: string): Floor | undefined {
+    return this.pool.primary?.isUsable ? this.pool.primary.floors.get(group) : undefined;
   }
 
-  changeSelection(change: Selection): void {
-    const selection = { ...this.selection, ...change };
-    this.storeSelection(selection);
-    for (const connection of this.pool.connections) connection.sendSelection(selection);
+  /** Requests the floor of the selected group while control, such as a key or a button, is down. */
+  pressTalk(control: string): void {
+    // A dispatcher queues ahead of crews.
+    this.pressControl(control, this.membership.isDispatcher ? Priority.high : Priority.normal);
   }
 
-  toggleScan(group: string): void {
-    const others = this.selection.scanned?.filter((name) => name !== group) ?? [];
-    const scanned = this.isScanned(group) ? others : [...others, group];
-    this.changeSelection({ scanned: scanned.slice(0, MAX_SCANNED_GROUPS) });
-  }
-
-  pressButton(priority: Priority): void {
-    if (!this.selection.selected) return;
-    this.speaker.stopReplay();
-    this.transmitter.pressButton(this.selection.selected, priority);
+  /** Raises an alarm, which needs no group, connection or floor, and then pre-empts like pressTalk. */
+  pressEmergency(control: string): void {
+    this.alarms.raiseAlarm(this.membership.selection.selected ?? "");
+    this.pressControl(control, Priority.emergency);
   }
 
   close(): void {
     this.transmitter.press?.end();
+    this.speaker.replay.stop();
     this.ticker.terminate();
     this.pool.close();
+    this.lifetime.abort();
+  }
+
+  notifyChange(): void {
+    this.nextRefreshAt = readClock() + REFRESH_INTERVAL_MS;
+    this.onChange?.();
+  }
+
+  playTone(tone: Tone): void {
+    this.speaker.playTone(tone);
+  }
+
+  handleSelectionChange(isLocal: boolean): void {
+    this.reception.catchUp.retainGroups((group) => this.membership.isMonitored(group));
+    saveAccount(this.account);
+    if (isLocal)
+      this.pool.connections.forEach((connection) => connection.sendSelection(this.membership.selection));
+    this.notifyChange();
   }
 
   getHello() {
-    return { credentials: this.account.credentials, instance: this.instance, selection: this.selection };
+    return {
+      instance: this.instance,
+      selection: this.membership.selection,
+      lastTokens: this.account.lastTokens,
+    };
+  }
+
+  signDelegation(request: string) {
+    return signDelegation(this.account, request).catch((error: unknown) => {
+      console.warn("Signing a delegation failed:", error);
+      if (error instanceof MissingKeyError) this.rejection = "missing_key";
+      if (error instanceof RangeError) this.rejection = "clock";
+      return undefined;
+    });
+  }
+
+  listGreetings() {
+    return this.alarms.own.listMessages();
   }
 
   handleFrame(frame: Frame, expiry: number): void {
-    const receiver = this.getReceiver(frame.group);
-    if (!receiver.acceptFrame(frame, expiry)) return;
-    if (frame.group !== this.lastHeardGroup && !this.selection.mixesAudio) this.onChange?.();
-    this.lastHeardGroup = frame.group;
-    const hasPriority = frame.group === this.selection.selected || receiver.activeBurst?.isEmergency;
-    // A handset is half-duplex: scanned groups must not reach the open microphone.
-    const scanGain = this.transmitter.press?.phase === "holding" ? 0 : 1;
-    const gain = this.selection.mixesAudio ? UNSELECTED_GAIN : scanGain;
-    this.speaker.playFrame(frame, expiry, hasPriority ? 1 : gain);
+    this.reception.handleFrame(frame, expiry, this.transmitter.press?.phase === "holding");
   }
 
   handleMessage(connection: Connection, message: GatewayMessage): void {
     switch (message.type) {
-      case "event":
-        this.transmitter.press?.handleEvent(connection, message.event);
-        this.handleEvent(message.event);
+      case "event": {
+        const { event } = message;
+        if (event.type === "connected" || event.rejection) this.rejection = event.rejection;
+        if (event.alarm) this.alarms.applyReports([event.alarm], false);
+        this.transmitter.handleEvent(connection, event);
+        if (event.group) this.reception.handleEvent(event);
+        break;
+      }
+      case "floor":
+        this.reception.handleFloor(message.floor);
+        break;
+      case "alarms":
+        this.alarms.applyReports(message.alarms, true);
         break;
       case "servers":
-        this.pool.servers = this.account.servers = message.servers;
-        saveAccount(this.account);
-        break;
-      case "credentials":
-        this.account.credentials = message.credentials;
+        this.account.servers = this.pool.addServers(message.servers);
         saveAccount(this.account);
         break;
       case "rejected":
-        this.rejection = message.error;
+        // Any other cause concerns only this connection, such as a hello that timed out.
+        if (message.rejection === "version") this.rejection = message.rejection;
     }
     this.updatePrimary();
-    this.onChange?.();
+    this.nextRefreshAt = 0;
   }
 
-  /** Adopts a gateway's selection, and corrects it to match the profile. A console monitors each new group. */
-  private applyProfile({ role, groups, receiveOnly, selection }: Profile): void {
-    this.groups = groups;
-    this.receiveOnlyGroups = receiveOnly;
-    if (role) this.account.role = role;
-    const newGroups = groups.filter((group) => !this.account.knownGroups?.includes(group));
-    const retainedGroups = selection.scanned?.filter((group) => groups.includes(group)) ?? [];
-    const scanned = [...new Set([...retainedGroups, ...(this.isDispatcher ? newGroups : [])])].slice(
-      0,
-      MAX_SCANNED_GROUPS,
-    );
-    const selected = groups.find((group) => group === selection.selected) ?? groups[0];
-    this.account.knownGroups = groups;
-    this.storeSelection(selection);
-    const isCorrect =
-      selected === selection.selected &&
-      scanned.join() === (selection.scanned ?? []).join() &&
-      this.isDispatcher === (selection.mixesAudio ?? false);
-    if (!isCorrect) this.changeSelection({ selected, scanned, mixesAudio: this.isDispatcher });
-  }
-
-  private storeSelection(selection: Selection): void {
-    if (selection.incidents?.some(({ group }) => !this.isIncident(group))) this.speaker.playTone("incident");
-    this.account.selection = selection;
-    saveAccount(this.account);
-    this.onChange?.();
-  }
-
-  private handleEvent(event: HandsetEvent): void {
-    if (event.type === "connected" || event.error) this.rejection = event.error;
-    if (!event.group) return;
-    const receiver = this.getReceiver(event.group);
-    if (event.type === "joined" || event.type === "join_refused") receiver.refusalReason = event.reason;
-    if (event.type === "burst_ended") receiver.endBurst(BigInt(event.token));
-    const burst = event.type === "burst_started" ? receiver.startBurst(event) : undefined;
-    if (burst?.isEmergency) this.speaker.playTone("emergency");
-    if (burst && (burst.isEmergency || event.group === this.selection.selected)) this.speaker.stopReplay();
+  private pressControl(control: string, priority: Priority): void {
+    const { selected } = this.membership.selection;
+    if (selected) this.transmitter.pressButton(control, selected, priority);
   }
 
   private handlePressChange(press: Press): void {
     if (press.phase === "requesting") this.updatePrimary();
-    if (press.phase === "holding") this.getReceiver(press.group).fenceOwnToken(press.token);
-    this.onChange?.();
+    if (press.phase === "holding") this.reception.getReceiver(press.group).fenceOwnToken(press.token);
+    this.notifyChange();
   }
 
   private updatePrimary(): void {
     const press = this.transmitter.press;
-    this.pool.choosePrimary((press?.isOpen ? press.group : this.selection.selected) ?? "");
+    this.pool.choosePrimary((press?.isOpen ? press.group : this.membership.selection.selected) ?? "");
     if (!this.pool.primary) return;
     press?.moveTo(this.pool.primary);
     // Only the primary's profile counts, because a standby that is cut off has an outdated one.
     const profile = this.pool.primary.takeProfile();
-    if (profile) this.applyProfile(profile);
+    if (profile) this.membership.applyProfile(profile);
   }
 
   private handleTick(): void {
-    const press = this.transmitter.press;
-    press?.checkDeadlines();
+    const { press, isButtonDown } = this.transmitter;
     this.pool.maintainConnections((connection) => press?.usesConnection(connection) ?? false);
     this.updatePrimary();
+    this.transmitter.checkDeadlines();
     this.updateStatus();
-    for (const [group, receiver] of this.receivers) {
-      if (!this.isJoined(group)) receiver.endBurst();
+    this.reception.endInterruptedBursts((group) => this.isJoined(group));
+    this.alarms.handleTick(isButtonDown, this.membership.isDispatcher);
+    this.transmitter.bursts.uploadNextBurst(isButtonDown ? undefined : this.pool.findConnection(true));
+    this.speaker.replay.advance(isButtonDown);
+    if (readClock() < this.nextRefreshAt) return;
+    this.updateWatches();
+    void this.names.fetchRequestedNames();
+    void this.renewCertificate();
+    this.notifyChange();
+  }
+
+  /** Not every server issues certificates, so each connection is tried. A failure is retried at the next check. */
+  private async renewCertificate(): Promise<void> {
+    if (!this.membership.isConfirmed || !this.pool.primary || readClock() < this.nextRenewalCheckAt) return;
+    this.nextRenewalCheckAt = readClock() + RENEWAL_CHECK_INTERVAL_MS;
+    await renewIdentityIfDue(this.account, (bearerToken, content) => {
+      const call = { type: "renew", bearerToken, content } as const;
+      return this.pool.sendCall<CertificateResponse>(call).catch(() => this.pool.sendCall(call, true));
+    }).catch((error: unknown) => console.warn("Renewing the certificate failed:", error));
+  }
+
+  /** A console also watches its muted tiles, as far as the limit permits. */
+  private updateWatches(): void {
+    const { groups, isDispatcher } = this.membership;
+    const monitoredGroups = groups.filter((group) => this.membership.isMonitored(group));
+    const watchedGroups = [...new Set([...monitoredGroups, ...(isDispatcher ? groups : [])])].slice(
+      0,
+      MAX_WATCHED_FLOORS,
+    );
+    for (const connection of this.pool.connections) {
+      connection.watchFloors(connection === this.pool.primary ? watchedGroups : []);
     }
   }
 
   private updateStatus(): void {
-    const usableCount = this.pool.connections.filter((connection) => connection.isUsable).length;
-    if (usableCount > 0) {
-      if (this.status === "offline") this.speaker.playTone("reconnected");
+    const hasTimedOut =
+      this.status === "online" ? readClock() - this.lastOnlineAt > OFFLINE_DELAY_MS : !this.isStarting;
+    if (this.pool.connections.some((connection) => connection.isUsable)) {
+      if (this.status === "offline") this.playTone("reconnected");
       this.status = "online";
       this.lastOnlineAt = readClock();
-    } else if (this.status === "online" && readClock() - this.lastOnlineAt > OFFLINE_DELAY_MS) {
-      this.speaker.playTone("disconnected");
+    } else if (hasTimedOut && this.status !== "offline") {
+      this.playTone("disconnected");
       this.status = "offline";
     }
-    const summary = [
-      this.status,
-      usableCount,
-      this.pool.primary?.server.name,
-      this.transmitter.recentFailure,
-    ].join();
-    if (summary !== this.lastSummary) this.onChange?.();
-    this.lastSummary = summary;
   }
 }

@@ -10,6 +10,8 @@ const TOKEN = 2n ** 62n + 1n;
 /** Records what a press sends to one gateway, whose clock equals the local one. */
 class RecordingGateway {
   readonly offset = new clock.ClockOffset();
+  isUsable = true;
+  roundTripTime = 0;
   readonly log: (string | number)[] = [];
 
   constructor() {
@@ -27,7 +29,7 @@ class RecordingGateway {
   }
 
   async emitEvent(type: HandsetEvent["type"], fields: Partial<HandsetEvent> = {}) {
-    press.handleEvent(this, { type, group: "north", request: 1, token: String(TOKEN), ...fields });
+    transmitter.handleEvent(this, { type, group: "north", request: 1, token: String(TOKEN), ...fields });
     await Promise.resolve();
   }
 
@@ -38,8 +40,8 @@ class RecordingGateway {
 
 const microphone = {
   acquireDevice: vi.fn<(onFailure: () => void) => Promise<void>>(() => Promise.resolve()),
-  startCapture: vi.fn(),
-  stopCapture: vi.fn(() => Promise.resolve()),
+  startCapture: vi.fn<(onPacket: (packet: Uint8Array, capturedAt: number) => void) => void>(),
+  stopCapture: vi.fn(),
 };
 let now: number;
 let tones: string[];
@@ -57,17 +59,17 @@ beforeEach(() => {
     (tone) => tones.push(tone),
     (changed) => (press = changed),
   );
-  transmitter.pressButton("north", Priority.normal);
+  transmitter.pressButton("talk", "north", Priority.normal);
   press.moveTo(first);
 });
 
 function captureFrames(...times: number[]) {
-  for (now of times) press.sendFrame(new Uint8Array(1), now);
+  for (now of times) microphone.startCapture.mock.lastCall?.[0](new Uint8Array(1), now);
 }
 
 test("a grant after the release never opens the microphone", async () => {
   await first.emitEvent("queued", { position: 2 });
-  await transmitter.releaseButton();
+  transmitter.releaseButton("talk");
   await first.grantFloor();
   expect(microphone.startCapture).not.toHaveBeenCalled();
   expect(tones).toEqual(["queued"]);
@@ -118,7 +120,7 @@ test("a release during a move follows the last frame", async () => {
   await first.grantFloor();
   captureFrames(20);
   press.moveTo(second);
-  await transmitter.releaseButton();
+  transmitter.releaseButton("talk");
   await second.grantFloor();
   expect(second.log).toEqual(["press 1 from 0", 0, "release"]);
 });
@@ -148,16 +150,16 @@ test("a hold returns to its previous gateway without a new request", async () =>
   expect(second.log).toEqual(["press 1 from 0", "abandon"]);
 });
 
-test("a press that was cancelled during an outage is not sent after reconnection", async () => {
-  await transmitter.releaseButton();
+test("a press that was cancelled during an outage is not sent after reconnection", () => {
+  transmitter.releaseButton("talk");
   now = 60_000;
   press.moveTo(second);
   expect(second.log).toEqual([]);
 });
 
 test("the grant of an earlier press is ignored", async () => {
-  await transmitter.releaseButton();
-  transmitter.pressButton("north", Priority.normal);
+  transmitter.releaseButton("talk");
+  transmitter.pressButton("talk", "north", Priority.normal);
   press.moveTo(first);
   await first.grantFloor({ request: 1 });
   expect(press.phase).toBe("requesting");
@@ -168,4 +170,64 @@ test("a microphone failure frees the floor", async () => {
   microphone.acquireDevice.mock.lastCall?.[0]();
   expect(press.reason).toBe("no_microphone");
   expect(first.log).toContain("release");
+});
+
+test("a press lasts until the last of its controls is released", async () => {
+  transmitter.pressButton("emergency", "north", Priority.emergency);
+  press.moveTo(first);
+  await first.grantFloor({ request: 2 });
+  transmitter.releaseButton("talk");
+  transmitter.releaseButton("another key");
+  expect(press.phase).toBe("holding");
+  transmitter.releaseButton("emergency");
+  expect(press.phase).toBe("releasing");
+});
+
+test("a microphone that delivers nothing frees the floor", async () => {
+  await first.grantFloor({ leaseExpiry: 10_000 });
+  now = 3100;
+  transmitter.checkDeadlines();
+  expect([press.reason, transmitter.bursts.latest]).toEqual(["microphone_timeout", undefined]);
+});
+
+test("a talker is told while its gateway is unreachable, but not during a short failover", async () => {
+  await first.grantFloor();
+  const checkLiveAt = (time: number) => {
+    captureFrames(time);
+    transmitter.checkDeadlines();
+    return transmitter.isLive;
+  };
+  first.isUsable = false;
+  expect([checkLiveAt(300), checkLiveAt(600)]).toEqual([true, false]);
+  first.isUsable = true;
+  expect(checkLiveAt(700)).toBe(true);
+  expect([tones, transmitter.bursts.latest?.wasDelayed]).toEqual([["granted", "notLive"], true]);
+});
+
+test("a burst counts as stored only with all of its frames", async () => {
+  await first.grantFloor();
+  captureFrames(20, 40, 60);
+  await first.emitEvent("burst_stored", { frameCount: 2 });
+  expect(transmitter.bursts.latest?.storage).toBe("incomplete");
+  await second.emitEvent("burst_stored", { frameCount: 3 });
+  await first.emitEvent("burst_not_stored", { reason: "offline" });
+  expect(transmitter.bursts.latest?.storage).toBe("stored");
+});
+
+test("a burst that is not confirmed is uploaded once through each new gateway", async () => {
+  await first.grantFloor();
+  captureFrames(20, 40);
+  const uploadAt = (time: number, gateway: RecordingGateway) => {
+    now = time;
+    transmitter.bursts.uploadNextBurst(gateway);
+    return gateway.log.filter((entry) => entry === "upload").length;
+  };
+  expect([
+    uploadAt(1000, first),
+    uploadAt(4000, first),
+    uploadAt(5000, first),
+    uploadAt(5000, second),
+  ]).toEqual([0, 1, 1, 0]);
+  first.isUsable = false;
+  expect(uploadAt(6000, second)).toBe(1);
 });

@@ -1,24 +1,39 @@
 import type { Microphone } from "../audio/microphone";
 import type { Tone } from "../audio/tones";
 import { readClock } from "./clock";
-import { Press } from "./press";
-import type { Priority } from "./protocol";
+import { OwnBursts } from "./own_bursts";
+import { Press, type PressConnection } from "./press";
+import type { HandsetEvent, Priority } from "./protocol";
 
 const FAILURE_DISPLAY_MS = 4000;
+/** A hold ends if the microphone delivers nothing for this long, so that a permission prompt does not block the group. */
+const MICROPHONE_TIMEOUT_MS = 3000;
+/** A shorter loss of the gateway is a failover, whose frames are sent again. */
+const MAX_UNREACHABLE_MS = 400;
 
-/** Connects the talk button to presses, the microphone and the floor tones. */
+/** Connects the talk controls to presses, the microphone and the floor tones. */
 export class Transmitter {
   /** The latest press, which may have ended. */
   press: Press | undefined;
+  readonly bursts = new OwnBursts();
+  /** False while the speech of the current hold does not reach the listeners in time. */
+  isLive = true;
   private lastRequest = 0;
-  private isButtonDown = false;
+  /** The buttons and keys that are down. The press lasts until the last one is released. */
+  private readonly heldControls = new Set<string>();
   private failedAt = -Infinity;
+  private lastCaptureAt = 0;
+  private lastReachableAt = 0;
 
   constructor(
     private readonly microphone: Pick<Microphone, "acquireDevice" | "startCapture" | "stopCapture">,
     private readonly playTone: (tone: Tone) => void,
     private readonly onChange: (press: Press) => void,
   ) {}
+
+  get isButtonDown(): boolean {
+    return this.heldControls.size > 0;
+  }
 
   /** Why the latest press failed, while the user should see it. */
   get recentFailure(): string | undefined {
@@ -27,10 +42,11 @@ export class Transmitter {
       : undefined;
   }
 
-  pressButton(group: string, priority: Priority): void {
-    if (this.isButtonDown && this.press && priority <= this.press.priority) return;
+  pressButton(control: string, group: string, priority: Priority): void {
+    const wasButtonDown = this.isButtonDown;
+    this.heldControls.add(control);
+    if (wasButtonDown && this.press && priority <= this.press.priority) return;
     this.press?.end();
-    this.isButtonDown = true;
     const deviceReady = this.microphone.acquireDevice(() => press.end("no_microphone"));
     const press: Press = new Press(group, ++this.lastRequest, priority, () => {
       if (press.phase === "holding") void deviceReady.then(() => this.startCapture(press));
@@ -40,25 +56,52 @@ export class Transmitter {
     this.onChange(press);
   }
 
-  async releaseButton(): Promise<void> {
-    if (!this.isButtonDown) return;
-    this.isButtonDown = false;
-    const press = this.press;
-    // The frames that are still in the encoder precede the release.
-    if (press?.phase === "holding") await this.microphone.stopCapture();
-    press?.release();
+  /** Releases control, or every control if it is undefined. */
+  releaseButton(control?: string): void {
+    if (control === undefined) this.heldControls.clear();
+    else this.heldControls.delete(control);
+    if (!this.isButtonDown) this.press?.release();
+  }
+
+  handleEvent(connection: PressConnection, event: HandsetEvent): void {
+    this.press?.handleEvent(connection, event);
+    this.bursts.handleEvent(event);
+  }
+
+  checkDeadlines(): void {
+    const { press } = this;
+    const burst = this.bursts.latest;
+    const now = readClock();
+    press?.checkDeadlines();
+    if (press?.phase !== "holding") return;
+    if (now - this.lastCaptureAt > MICROPHONE_TIMEOUT_MS) press.end("microphone_timeout");
+    if (press.hasTimelyRoute) this.lastReachableAt = now;
+    const isLive = !press.isReportedLate && now - this.lastReachableAt <= MAX_UNREACHABLE_MS;
+    if (this.isLive && !isLive) this.playTone("notLive");
+    if (!isLive && burst?.press === press) burst.wasDelayed = true;
+    this.isLive = isLive;
   }
 
   private startCapture(press: Press): void {
     press.checkDeadlines();
-    if (press.phase !== "holding" || !this.isButtonDown) return;
+    if (press.phase !== "holding") return;
     this.playTone("granted");
-    this.microphone.startCapture((payload, capturedAt) => press.sendFrame(payload, capturedAt));
+    this.microphone.startCapture((payload, capturedAt) => {
+      this.lastCaptureAt = capturedAt;
+      press.sendFrame(payload, capturedAt);
+      if (press.frames.length !== 1) return;
+      this.bursts.addBurst(press);
+      this.onChange(press);
+    });
   }
 
   private handlePhaseChange(press: Press): void {
     if (press.phase === "queued") this.playTone("queued");
-    if (!press.isOpen) void this.microphone.stopCapture();
+    if (press.phase === "holding") {
+      this.lastCaptureAt = this.lastReachableAt = readClock();
+      this.isLive = true;
+    }
+    if (!press.isOpen) this.microphone.stopCapture();
     if (press.reason) {
       this.failedAt = readClock();
       this.playTone(press.token === 0n ? "refused" : "revoked");

@@ -1,16 +1,18 @@
 import { useEffect, useMemo, useState } from "preact/hooks";
 import type { AudioDevices } from "../audio/devices";
 import { Console } from "../console/Console";
-import { deleteAccount, loadAccount, type Account } from "../core/account";
+import { deleteAccount, loadAccount, watchAccount, type Account } from "../core/account";
+import { deleteIdentity } from "../core/identity";
 import { Session } from "../core/session";
 import { Handset } from "./Handset";
-import { Banners, Header } from "./Header";
+import { Header } from "./Header";
 import { SignIn } from "./SignIn";
-import { useTalkKeys } from "./TalkControls";
+import { useTalkKeys } from "./talk_keys";
+import { ToastProvider } from "./Toast";
 
 /** Returns the enrollment code of a sign-in link, and removes it from the address bar and the history. */
-function takeLinkCode(): string {
-  const code = new URLSearchParams(location.hash.slice(1)).get("code") ?? "";
+function takeLinkCode(): string | undefined {
+  const code = new URLSearchParams(location.hash.slice(1)).get("code") ?? undefined;
   history.replaceState(null, "", location.pathname);
   return code;
 }
@@ -19,20 +21,26 @@ export function App({ devices }: { devices: AudioDevices }) {
   const [linkCode, setLinkCode] = useState(takeLinkCode);
   const [account, setAccount] = useState(loadAccount);
   useEffect(() => addEventListener("hashchange", () => setLinkCode(takeLinkCode())), []);
+  useEffect(() => {
+    const watch = new AbortController();
+    if (account) watchAccount(account, () => setAccount(loadAccount()), watch.signal);
+    return () => watch.abort();
+  }, [account]);
 
   const signIn = (signedInAccount: Account) => {
     setAccount(signedInAccount);
-    setLinkCode("");
+    setLinkCode(undefined);
   };
-  if (linkCode || !account)
-    return <SignIn key={linkCode} linkCode={linkCode} previous={account} onSignIn={signIn} />;
+  if (linkCode !== undefined || !account)
+    return <SignIn key={linkCode} linkCode={linkCode ?? ""} previous={account} onSignIn={signIn} />;
 
   const signOut = () => {
     if (!confirm(`Sign out ${account.name}? Signing in again requires a new enrollment code.`)) return;
     deleteAccount(account);
+    void deleteIdentity(account);
     setAccount(undefined);
   };
-  return <SignedIn account={account} devices={devices} onSignOut={signOut} />;
+  return <SignedIn key={account.id} account={account} devices={devices} onSignOut={signOut} />;
 }
 
 function SignedIn(props: { account: Account; devices: AudioDevices; onSignOut: () => void }) {
@@ -50,10 +58,11 @@ function SignedIn(props: { account: Account; devices: AudioDevices; onSignOut: (
   useTalkKeys(session);
   useWakeLock();
   return (
-    <div class="app">
+    <div class="app" onClick={() => session.notifyChange()}>
       <Header session={session} onSignOut={onSignOut} />
-      <Banners session={session} />
-      {session.isDispatcher ? <Console session={session} /> : <Handset session={session} />}
+      <ToastProvider>
+        {session.membership.isDispatcher ? <Console session={session} /> : <Handset session={session} />}
+      </ToastProvider>
     </div>
   );
 }

@@ -1,5 +1,8 @@
-import { LogOut, VolumeX, WifiOff } from "lucide-preact";
+import { LogOut, Settings, VolumeX } from "lucide-preact";
+import { useState } from "preact/hooks";
 import type { Session } from "../core/session";
+import { viewConnection } from "../view/page_view";
+import { SettingsDialog } from "./SettingsDialog";
 
 export function Brand() {
   return (
@@ -11,17 +14,16 @@ export function Brand() {
 }
 
 export function Header({ session, onSignOut }: { session: Session; onSignOut: () => void }) {
+  const [showsSettings, setShowsSettings] = useState(false);
   const { primary, connections } = session.pool;
   const standby = connections.find((connection) => connection !== primary && connection.isUsable);
-  const label = { connecting: "Connecting…", online: primary?.server.name, offline: "Offline" }[
-    session.status
-  ];
+  const { status, label } = viewConnection(session);
   return (
     <header class="header">
       <Brand />
       <span
         class="connection"
-        data-status={session.status}
+        data-status={status}
         data-primary={primary?.server.name}
         data-standby={standby?.server.name}
         title={standby ? `Also connected to ${standby.server.name}` : "No standby server"}
@@ -29,29 +31,35 @@ export function Header({ session, onSignOut }: { session: Session; onSignOut: ()
         {label}
         {standby && <span class="muted">+1</span>}
       </span>
-      <strong class="truncate">{session.account.name}</strong>
-      <button class="icon-button" aria-label="Sign out" title="Sign out" onClick={onSignOut}>
+      <strong class="truncate">{session.names.lookUp(session.account.name)}</strong>
+      <button class="icon-button" title="Settings" onClick={() => setShowsSettings(true)}>
+        <Settings />
+      </button>
+      <button class="icon-button" title="Sign out" onClick={onSignOut}>
         <LogOut />
       </button>
+      <SoundButton isBlocked={session.speaker.isBlocked} />
+      {showsSettings && <SettingsDialog onClose={() => setShowsSettings(false)} />}
     </header>
   );
 }
 
-export function Banners({ session }: { session: Session }) {
-  const offlineText = session.status === "offline" && "No server is reachable. Reconnecting…";
-  const outageText = session.status !== "online" && (session.rejection ?? offlineText);
+/** Any touch turns the sound on. The button stays until that touch has ended, so that nothing under it gets the click. */
+function SoundButton({ isBlocked }: { isBlocked: boolean }) {
+  const [isPressed, setPressed] = useState(false);
+  if (!isBlocked && !isPressed) return null;
+  const endPress = () => setPressed(false);
   return (
-    <>
-      {outageText && (
-        <div class="banner" role="alert">
-          <WifiOff /> {outageText}
-        </div>
-      )}
-      {session.speaker.isBlocked && (
-        <button class="toast sound">
-          <VolumeX /> Sound is off. Tap to turn it on.
-        </button>
-      )}
-    </>
+    <button
+      class="sound-button"
+      onPointerDown={(event) => {
+        event.currentTarget.setPointerCapture(event.pointerId);
+        setPressed(true);
+      }}
+      onPointerCancel={endPress}
+      onClick={endPress}
+    >
+      <VolumeX /> Sound is off. Tap to turn it on.
+    </button>
   );
 }

@@ -1,12 +1,13 @@
 import { useEffect, useState } from "preact/hooks";
-import { enrollAccount, type Account } from "../core/account";
+import type { Account } from "../core/account";
+import { enrollAccount } from "../core/enrollment";
+import { describeError } from "../view/text";
 import { Brand } from "./Header";
-import { describeError } from "./text";
 
 interface SignInProps {
   /** Submitted at once if not empty. */
   linkCode: string;
-  /** The stored account, offered if linkCode fails. */
+  /** The stored account, offered as the alternative. */
   previous: Account | undefined;
   onSignIn: (account: Account) => void;
 }
@@ -18,6 +19,7 @@ export function SignIn({ linkCode, previous, onSignIn }: SignInProps) {
   const submitCode = (event?: Event) => {
     event?.preventDefault();
     setPending(true);
+    setError("");
     enrollAccount(code).then(onSignIn, (failure: unknown) => {
       setError(describeError(failure));
       setPending(false);
@@ -54,7 +56,7 @@ export function SignIn({ linkCode, previous, onSignIn }: SignInProps) {
       <button class="button primary" disabled={isPending}>
         {isPending ? "Signing in…" : "Sign in"}
       </button>
-      {error && previous && (
+      {!isPending && previous && (
         <button type="button" class="button" onClick={() => onSignIn(previous)}>
           Continue as {previous.name}
         </button>

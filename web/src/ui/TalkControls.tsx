@@ -1,89 +1,153 @@
-import { Mic, MicOff, Siren } from "lucide-preact";
-import { useEffect } from "preact/hooks";
-import { Priority } from "../core/protocol";
+import { Mic, MicOff, RotateCcw, Siren, Square } from "lucide-preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { replayLatestRecording } from "../core/recordings";
 import type { Session } from "../core/session";
-import { describeFloor } from "./floor_view";
+import { loadTalkKey } from "../core/talk_key";
+import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
+import { useReportOutcome } from "./Toast";
 
-/** Makes the space bar the talk button, and releases the floor whenever the page could miss the key release. */
-export function useTalkKeys(session: Session): void {
-  useEffect(() => {
-    const listeners = new AbortController();
-    const options = { signal: listeners.signal };
-    const releaseButton = () => void session.transmitter.releaseButton();
-    const handleKey = (event: KeyboardEvent) => {
-      if (event.code !== "Space") return;
-      if (event.type === "keyup") releaseButton();
-      if (event.target instanceof Element && event.target.closest("input, select, dialog")) return;
-      event.preventDefault();
-      if (event.type === "keydown" && !event.repeat) session.pressButton(getTalkPriority(session));
-    };
-    addEventListener("keydown", handleKey, options);
-    addEventListener("keyup", handleKey, options);
-    addEventListener("blur", releaseButton, options);
-    document.addEventListener("visibilitychange", releaseButton, options);
-    addEventListener("pagehide", () => session.transmitter.press?.end(), options);
-    return () => listeners.abort();
-  }, [session]);
+/** A shorter touch of the Emergency button, or one that slides further, is taken for an accident. */
+const EMERGENCY_HOLD_MS = 600;
+const MAX_SLIDE_PIXELS = 40;
+const HINT_DURATION_MS = 2500;
+
+export function TalkControls({ session }: { session: Session }) {
+  const { isDispatcher } = session.membership;
+  return (
+    <div class="controls">
+      <TalkButton session={session} />
+      <ReplayButton
+        session={session}
+        group={(isDispatcher ? undefined : session.reception.lastHeardGroup) ?? getTalkGroup(session)}
+      />
+      <EmergencyButton session={session} />
+    </div>
+  );
 }
 
-/** A dispatcher queues ahead of crews. */
-function getTalkPriority(session: Session): Priority {
-  return session.isDispatcher ? Priority.high : Priority.normal;
-}
-
-/** Returns the handlers of a button that requests the floor while a pointer or the Enter key holds it. */
-function createHoldHandlers(session: Session, priority: Priority) {
-  const releaseButton = () => void session.transmitter.releaseButton();
+/** Returns the handlers of a button that a pointer or a key holds. Each of them is a control of its own. */
+function createHoldHandlers(
+  name: string,
+  keys: string[],
+  onPress: (control: string) => void,
+  onRelease: (control: string) => void,
+) {
+  const releasePointer = (event: PointerEvent) => onRelease(`${name} pointer ${event.pointerId}`);
+  const releaseKey = () => onRelease(`${name} key`);
   return {
     onPointerDown: (event: PointerEvent & { currentTarget: HTMLElement }) => {
       if (event.button !== 0) return;
       event.currentTarget.setPointerCapture(event.pointerId);
-      session.pressButton(priority);
+      onPress(`${name} pointer ${event.pointerId}`);
     },
-    onPointerUp: releaseButton,
-    onPointerCancel: releaseButton,
-    // A pointer must not move the focus, because the blur of the other button would release this press.
-    onMouseDown: (event: Event) => event.preventDefault(),
+    onPointerUp: releasePointer,
+    onPointerCancel: releasePointer,
     onContextMenu: (event: Event) => event.preventDefault(),
     onKeyDown: (event: KeyboardEvent) => {
-      if (event.key === "Enter" && !event.repeat) session.pressButton(priority);
+      if (keys.includes(event.key) && !event.repeat) onPress(`${name} key`);
     },
     onKeyUp: (event: KeyboardEvent) => {
-      if (event.key === "Enter") releaseButton();
+      if (keys.includes(event.key)) releaseKey();
     },
-    onBlur: releaseButton,
+    onBlur: releaseKey,
   };
 }
 
-export function TalkButton({ session, group }: { session: Session; group: string }) {
-  const press = session.transmitter.press?.isOpen ? session.transmitter.press : undefined;
-  const isReceiveOnly = session.receiveOnlyGroups.includes(group);
-  const idleLabel = isReceiveOnly ? "Listen only" : "Hold to talk";
-  const pressedLabel = press?.phase === "holding" ? "Talk now" : "Keep holding";
+function TalkButton({ session }: { session: Session }) {
+  const group = getTalkGroup(session);
+  const view = group === undefined ? undefined : viewGroup(session, group);
+  const { press } = session.transmitter;
+  const isReceiveOnly = group === undefined || (session.account.receiveOnlyGroups?.includes(group) ?? false);
   const icon = isReceiveOnly ? <MicOff /> : <Mic />;
+  const idleLabel = isReceiveOnly ? "Listen only" : "Hold to talk";
   return (
     <button
       class="talk-button"
       aria-label="Hold to talk"
-      aria-pressed={press !== undefined}
-      data-state={press ? describeFloor(session, group).state : "idle"}
-      {...createHoldHandlers(session, getTalkPriority(session))}
+      aria-pressed={view?.prompt !== undefined}
+      data-state={view?.prompt ? view.state : "idle"}
+      {...createHoldHandlers(
+        "talk",
+        ["Enter"],
+        (control) => session.pressTalk(control),
+        (control) => session.transmitter.releaseButton(control),
+      )}
     >
       {press?.phase === "queued" ? <span class="queue-position">{press.position}</span> : icon}
-      <strong>{press ? pressedLabel : idleLabel}</strong>
-      <kbd>Space</kbd>
+      <strong>{view?.prompt ?? idleLabel}</strong>
+      {group !== getDisplayedGroup(session) ? (
+        <span class="truncate">in {group}</span>
+      ) : (
+        <kbd>{loadTalkKey() ?? "Space"}</kbd>
+      )}
     </button>
   );
 }
 
-export function EmergencyButton({ session }: { session: Session }) {
+function EmergencyButton({ session }: { session: Session }) {
+  const [phase, setPhase] = useState<"idle" | "arming" | "hint">("idle");
+  const hold = useRef<{ control: string; timer: number }>(undefined);
+  const cancelHold = () => {
+    if (!hold.current) return;
+    clearTimeout(hold.current.timer);
+    hold.current = undefined;
+    setPhase("hint");
+  };
+  const startHold = (control: string) => {
+    if (hold.current) return;
+    const raiseAlarm = () => {
+      hold.current = undefined;
+      setPhase("idle");
+      session.pressEmergency(control);
+    };
+    hold.current = { control, timer: window.setTimeout(raiseAlarm, EMERGENCY_HOLD_MS) };
+    setPhase("arming");
+  };
+  const endHold = (control: string) => {
+    if (hold.current?.control === control) cancelHold();
+    session.transmitter.releaseButton(control);
+  };
+  useEffect(() => {
+    if (phase !== "hint") return;
+    const timer = setTimeout(() => setPhase("idle"), HINT_DURATION_MS);
+    return () => clearTimeout(timer);
+  }, [phase]);
+  const handlers = createHoldHandlers("emergency", ["Enter", " "], startHold, endHold);
+  const origin = useRef({ x: 0, y: 0 });
   return (
     <button
-      class="button danger hold"
-      title="Hold to take the floor from any talker and alert the dispatchers"
-      {...createHoldHandlers(session, Priority.emergency)}
+      class="button danger emergency-button"
+      aria-label="Emergency"
+      title="Hold to alert every dispatcher and take the floor"
+      data-phase={phase}
+      style={{ "--hold-duration": `${EMERGENCY_HOLD_MS}ms` }}
+      {...handlers}
+      onPointerDown={(event) => {
+        origin.current = { x: event.clientX, y: event.clientY };
+        handlers.onPointerDown(event);
+      }}
+      onPointerMove={({ clientX, clientY, pointerId }) => {
+        const hasSlid = Math.hypot(clientX - origin.current.x, clientY - origin.current.y) > MAX_SLIDE_PIXELS;
+        if (hasSlid && hold.current?.control.endsWith(`pointer ${pointerId}`)) cancelHold();
+      }}
     >
-      <Siren /> Emergency
+      <Siren /> {{ idle: "Emergency", arming: "Keep holding", hint: "Hold for alarm" }[phase]}
+    </button>
+  );
+}
+
+/** Replays the latest recording of group, or stops any replay. */
+function ReplayButton({ session, group }: { session: Session; group: string | undefined }) {
+  const reportOutcome = useReportOutcome();
+  const { replay } = session.speaker;
+  const toggleReplay = () => {
+    if (replay.current) replay.stop();
+    else if (group) reportOutcome(replayLatestRecording(session, group));
+  };
+  return (
+    <button class="button" disabled={!group && !replay.current} onClick={toggleReplay}>
+      {replay.current ? <Square /> : <RotateCcw />}
+      {replay.current ? "Stop" : "Replay"}
     </button>
   );
 }

@@ -1,3 +1,5 @@
+import { CallError } from "../core/connection";
+
 /** What the user reads for each enumerated reason. */
 const REASON_TEXTS: Record<string, string> = {
   preempted: "Pre-empted by an emergency",
@@ -9,8 +11,9 @@ const REASON_TEXTS: Record<string, string> = {
   receive_only: "You can only listen in this group",
   not_member: "You are not a member of this group",
   no_such_group: "This group does not exist",
-  overloaded: "The network is overloaded. Try again",
+  overloaded: "The network is busy. Try again in a moment",
   offline: "Not connected",
+  microphone_timeout: "The microphone did not open. Allow it, then press again",
   no_microphone: "Microphone unavailable. Check the browser's permission",
 };
 
@@ -19,6 +22,9 @@ export function describeReason(reason: string): string {
 }
 
 export function describeError(error: unknown): string {
+  if (error instanceof CallError && error.status === 503) {
+    return `Some servers are down, so this did not complete. Try again shortly. (${error.message})`;
+  }
   return error instanceof Error ? error.message : String(error);
 }
 
@@ -26,6 +32,13 @@ export function formatCount(count: number, noun: string): string {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 }
 
-export function formatTime(time: Date): string {
-  return time.toLocaleTimeString([], { hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
+const TIME_FORMAT = new Intl.DateTimeFormat([], { timeStyle: "medium", hourCycle: "h23" });
+const DATE_FORMAT = new Intl.DateTimeFormat([], { dateStyle: "medium" });
+
+/** Returns the local time of day, preceded by the date unless that is today. A string is in RFC 3339. */
+export function formatTime(time: Date | string): string {
+  const date = new Date(time);
+  if (!(date.getTime() > 0)) return "an unknown time";
+  const isToday = date.toDateString() === new Date().toDateString();
+  return `${isToday ? "" : `${DATE_FORMAT.format(date)} `}${TIME_FORMAT.format(date)}`;
 }

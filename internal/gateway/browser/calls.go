@@ -1,0 +1,75 @@
+package browser
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"time"
+
+	"ringtalk/internal/network/httpapi"
+)
+
+const (
+	maxConcurrentCalls = 64
+	callTimeout        = 30 * time.Second
+	downloadPath       = "/browser/download/"
+)
+
+// startCall returns at once, and sends the page exactly one reply with the result of execute.
+func (s *session) startCall(ctx context.Context, id int, execute func(context.Context) (any, error)) {
+	hasStarted := s.calls.TryGo(func() error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		body, err := execute(ctx)
+		s.page.sendReply(id, body, err)
+		return nil
+	})
+	if !hasStarted {
+		s.page.sendReply(id, nil, fmt.Errorf("the page already has %d calls in progress", maxConcurrentCalls))
+	}
+}
+
+func (s *session) executeCall(ctx context.Context, call pageMessage) (any, error) {
+	switch call.Type {
+	case "list_recordings":
+		return s.listRecordings(ctx, call.Group, call.Token)
+	case "fetch_recording":
+		return s.fetchRecording(ctx, call.Group, call.Token)
+	case "renew":
+		return s.admin.callAPI(ctx, http.MethodPost, httpapi.RenewalPath, call.BearerToken, []byte(call.Content))
+	}
+	return s.admin.callAPI(ctx, call.Method, call.Path, "", call.Body)
+}
+
+func (p *page) sendReply(id int, body any, err error) {
+	if err != nil {
+		p.sendMessage(gatewayMessage{"type": "reply", "id": id, "error": err.Error(), "status": httpapi.GetStatus(err)})
+		return
+	}
+	p.sendMessage(gatewayMessage{"type": "reply", "id": id, "body": body})
+}
+
+// prepareDownload returns a single-use URL path that streams the admin API's response for path,
+// since a browser's download cannot carry a bearer token. It cancels the page's previous one.
+func (s *session) prepareDownload(ctx context.Context, path string) (string, error) {
+	request, err := s.admin.newRequest(ctx, http.MethodGet, path, "", nil)
+	if err != nil {
+		return "", err
+	}
+	s.cancelDownload()
+	s.downloadID = rand.Text()
+	s.page.gateway.downloads.Store(s.downloadID, request)
+	return downloadPath + s.downloadID, nil
+}
+
+func (s *session) cancelDownload() { s.page.gateway.downloads.Delete(s.downloadID) }
+
+func (g *Gateway) serveDownload(w http.ResponseWriter, r *http.Request) {
+	request, isPrepared := g.downloads.LoadAndDelete(r.PathValue("id"))
+	if !isPrepared {
+		http.Error(w, "This download link works only once. Start the download again in the console.", http.StatusNotFound)
+		return
+	}
+	g.config.AdminHandler.ServeHTTP(w, request.(*http.Request).WithContext(r.Context()))
+}

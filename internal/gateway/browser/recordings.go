@@ -1,0 +1,55 @@
+package browser
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"ringtalk/client"
+)
+
+// recordingFields is a client.RecordingInfo.
+type recordingFields struct {
+	Group       string          `json:"group"`
+	Token       uint64          `json:"token,string"`
+	Talker      string          `json:"talker"`
+	Priority    client.Priority `json:"priority"`
+	StartedAt   time.Time       `json:"startedAt"`
+	FrameCount  int             `json:"frameCount"`
+	IsComplete  bool            `json:"isComplete"`
+	IsAvailable bool            `json:"isAvailable"`
+}
+
+func describeRecording(info client.RecordingInfo) recordingFields {
+	return recordingFields{
+		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: info.Priority, StartedAt: info.StartedAt,
+		FrameCount: info.FrameCount, IsComplete: info.IsComplete, IsAvailable: info.IsAvailable,
+	}
+}
+
+// reportMissedBursts makes the handset report the bursts after each (group, token) that the page last heard.
+func (s *session) reportMissedBursts(lastTokens [][2]string) error {
+	for _, entry := range lastTokens {
+		token, err := strconv.ParseUint(entry[1], 10, 64)
+		if err != nil {
+			return fmt.Errorf("last token of group %q: %w", entry[0], err)
+		}
+		s.handset.ReportMissedAfter(entry[0], token)
+	}
+	return nil
+}
+
+func (s *session) listRecordings(ctx context.Context, group string, beforeToken uint64) (any, error) {
+	page, err := s.handset.ListRecordings(ctx, group, beforeToken)
+	recordings := []recordingFields{}
+	for _, info := range page.Recordings {
+		recordings = append(recordings, describeRecording(info))
+	}
+	return map[string]any{"recordings": recordings, "nextToken": strconv.FormatUint(page.NextToken, 10), "isPartial": page.IsPartial}, err
+}
+
+func (s *session) fetchRecording(ctx context.Context, group string, token uint64) (any, error) {
+	recording, err := s.handset.FetchRecording(ctx, group, token)
+	return map[string]any{"frames": recording.Frames}, err
+}

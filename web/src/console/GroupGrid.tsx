@@ -1,0 +1,112 @@
+import { Plus, RotateCcw, Volume2, VolumeX, X, Zap } from "lucide-preact";
+import { useState } from "preact/hooks";
+import { replayLatestRecording } from "../core/recordings";
+import { Dialog } from "../ui/Dialog";
+import { GroupCard, useScanToggle } from "../ui/GroupCard";
+import { SearchList } from "../ui/SearchList";
+import { useReportOutcome } from "../ui/Toast";
+import { formatCount } from "../view/text";
+import type { ConsoleContext } from "./context";
+import { IncidentDialog } from "./IncidentDialog";
+import { ChosenNames, NamePicker, toggleName } from "./NamePicker";
+
+/** One tile for each group of the dispatcher. */
+export function GroupGrid(context: ConsoleContext) {
+  const { session } = context;
+  const { groups, isConfirmed } = session.membership;
+  const [dialog, setDialog] = useState<"incident" | "groups">();
+  const closeDialog = () => setDialog(undefined);
+  const joinedCount = groups.filter((group) => session.isJoined(group)).length;
+  const countText = `${joinedCount < groups.length ? `${joinedCount} of ` : ""}${formatCount(groups.length, "group")}`;
+  return (
+    <section class="section" aria-label="Groups">
+      <div class="section-heading">
+        <h2>{isConfirmed || groups.length > 0 ? `Monitoring ${countText}` : "Groups unknown"}</h2>
+        <button class="button" onClick={() => setDialog("groups")}>
+          <Plus /> Add groups
+        </button>
+        <button class="button primary" onClick={() => setDialog("incident")}>
+          <Zap /> New incident
+        </button>
+      </div>
+      <SearchList
+        label="tiles"
+        class="tiles"
+        source={groups}
+        getText={String}
+        emptyText=""
+        renderItem={(group) => <GroupTile key={group} {...context} group={group} />}
+      />
+      {dialog === "incident" && <IncidentDialog {...context} onClose={closeDialog} />}
+      {dialog === "groups" && <AddGroupsDialog {...context} onClose={closeDialog} />}
+    </section>
+  );
+}
+
+function GroupTile({ session, api, group }: ConsoleContext & { group: string }) {
+  const reportOutcome = useReportOutcome();
+  const toggleScan = useScanToggle(session, group);
+  const { membership } = session;
+  const isMonitored = membership.isMonitored(group);
+  const isIncident = membership.isIncident(group);
+  const queueLength = session.getFloor(group)?.queue?.length ?? 0;
+  const removeTile = () => {
+    if (!confirm(`Remove ${group} from this console? ${session.account.name} will no longer be a member.`))
+      return;
+    reportOutcome(api.removeMember(group, session.account.name));
+  };
+  return (
+    <GroupCard session={session} group={group} class="tile">
+      <div class="tile-badges">
+        {session.alarms.board.hasAlarmInGroup(group) && <span class="badge emergency">Alarm</span>}
+        {isIncident && <span class="badge incident">Incident</span>}
+        {queueLength > 0 && <span class="badge">{queueLength} queued</span>}
+      </div>
+      <div class="tile-footer">
+        <button
+          class="icon-button"
+          title={`Replay the last burst in ${group}`}
+          onClick={() => reportOutcome(replayLatestRecording(session, group))}
+        >
+          <RotateCcw />
+        </button>
+        <button
+          class="icon-button"
+          title={`${isMonitored ? "Mute" : "Listen to"} ${group}`}
+          disabled={group === membership.selection.selected || isIncident}
+          onClick={toggleScan}
+        >
+          {isMonitored ? <Volume2 /> : <VolumeX />}
+        </button>
+        <button class="icon-button" title={`Remove the tile of ${group}`} onClick={removeTile}>
+          <X />
+        </button>
+      </div>
+    </GroupCard>
+  );
+}
+
+function AddGroupsDialog({ session, api, onClose }: ConsoleContext & { onClose: () => void }) {
+  const [groups, setGroups] = useState<string[]>([]);
+  const toggleGroup = (group: string) => setGroups((current) => toggleName(current, group));
+  const action = {
+    label: "Add",
+    isEnabled: groups.length > 0,
+    run: () => api.addMember(groups, session.account.name),
+  };
+  return (
+    <Dialog title="Add groups" action={action} onClose={onClose}>
+      <p class="muted">Only members can listen, so this makes {session.account.name} a member.</p>
+      <NamePicker
+        api={api}
+        kind="group"
+        chosen={groups}
+        existing={session.membership.groups}
+        onToggle={toggleGroup}
+      />
+      <div class="chosen">
+        <ChosenNames names={groups} onRemove={toggleGroup} />
+      </div>
+    </Dialog>
+  );
+}

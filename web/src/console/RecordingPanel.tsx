@@ -1,0 +1,192 @@
+import { Download, Ear, X } from "lucide-preact";
+import { useState } from "preact/hooks";
+import { getBurstKey } from "../core/catch_up";
+import { formatBothNames } from "../core/display_names";
+import type { RecordingInfo } from "../core/protocol";
+import { Dialog } from "../ui/Dialog";
+import { PARTIAL_HISTORY_TEXT, RecordingRow } from "../ui/History";
+import { SearchList, type PageFetcher } from "../ui/SearchList";
+import { useReportOutcome } from "../ui/Toast";
+import { describeError, formatTime } from "../view/text";
+import type { AdminApi, NameKind, NameMatch, RecordingEntry } from "./admin_api";
+import type { ConsoleContext } from "./context";
+import { NamePicker, NameSearch } from "./NamePicker";
+
+/** Searches, plays and exports the recordings of all groups. */
+export function RecordingPanel({ session, api }: ConsoleContext) {
+  const reportOutcome = useReportOutcome();
+  const [fields, setFields] = useState({
+    group: session.membership.selection.selected ?? "",
+    talker: "",
+    from: "",
+    to: "",
+  });
+  const [searchCount, setSearchCount] = useState(0);
+  const [inspected, setInspected] = useState<RecordingInfo>();
+  const filter = { ...fields, from: convertLocalTime(fields.from), to: convertLocalTime(fields.to) };
+  const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
+    const { recordings, next_cursor, unreachable_servers } = await api.searchRecordings(filter, cursor);
+    return {
+      items: (recordings ?? []).map(convertEntry),
+      nextCursor: next_cursor === "" ? undefined : next_cursor,
+      warning: unreachable_servers?.length ? PARTIAL_HISTORY_TEXT : undefined,
+    };
+  };
+  const renderItem = (recording: RecordingInfo) => (
+    <RecordingRow
+      key={getBurstKey(recording)}
+      session={session}
+      recording={recording}
+      fetchFrames={() => api.fetchRecording(recording)}
+    >
+      <button class="icon-button" title="Who heard this?" onClick={() => setInspected(recording)}>
+        <Ear />
+      </button>
+      <button
+        class="icon-button"
+        title="Download the recording"
+        onClick={() => reportOutcome(api.downloadRecording(recording))}
+      >
+        <Download />
+      </button>
+    </RecordingRow>
+  );
+  return (
+    <section class="section" aria-label="Recordings">
+      <div class="filters">
+        <NameField
+          api={api}
+          kind="group"
+          label="Group"
+          value={fields.group}
+          onChange={(group) => setFields({ ...fields, group })}
+        />
+        <NameField
+          api={api}
+          kind="handset"
+          label="Talker"
+          value={fields.talker}
+          onChange={(talker) => setFields({ ...fields, talker })}
+        />
+        {(["from", "to"] as const).map((name) => (
+          <label key={name} class="field">
+            {{ from: "From", to: "To" }[name]}
+            <input
+              type="datetime-local"
+              value={fields[name]}
+              onChange={(event) => setFields({ ...fields, [name]: event.currentTarget.value })}
+            />
+          </label>
+        ))}
+        <button class="button" onClick={() => setSearchCount(searchCount + 1)}>
+          Refresh
+        </button>
+        <button class="button" onClick={() => reportOutcome(api.exportRecordings(filter))}>
+          <Download /> Export all
+        </button>
+      </div>
+      <SearchList
+        key={JSON.stringify([filter, searchCount])}
+        label="results"
+        source={fetchPage}
+        getText={({ group, talker }) => `${group} ${session.names.lookUpBoth(talker)}`}
+        emptyText="No recordings match."
+        renderItem={renderItem}
+      />
+      {inspected && (
+        <Dialog
+          title={`Who heard ${inspected.talker} in ${inspected.group} at ${formatTime(inspected.startedAt)}?`}
+          onClose={() => setInspected(undefined)}
+        >
+          <NameSearch
+            api={api}
+            kind="handset"
+            renderItem={(match) => (
+              <DeliveryRow key={match.name} api={api} recording={inspected} match={match} />
+            )}
+          />
+        </Dialog>
+      )}
+    </section>
+  );
+}
+
+function convertLocalTime(value: string): string {
+  return value && new Date(value).toISOString();
+}
+
+function convertEntry({ started_at, frame_count, is_complete, ...entry }: RecordingEntry): RecordingInfo {
+  return {
+    ...entry,
+    startedAt: started_at,
+    frameCount: frame_count,
+    isComplete: is_complete,
+    isAvailable: true,
+  };
+}
+
+interface NameFieldProps {
+  api: AdminApi;
+  kind: NameKind;
+  label: string;
+  /** Empty selects all. */
+  value: string;
+  onChange: (name: string) => void;
+}
+
+function NameField({ api, kind, label, value, onChange }: NameFieldProps) {
+  const [isOpen, setOpen] = useState(false);
+  const chooseName = (name: string) => {
+    onChange(name);
+    setOpen(false);
+  };
+  return (
+    <div class="field">
+      {label}
+      <div class="row">
+        <button class="button choice" aria-label={label} onClick={() => setOpen(true)}>
+          {value || "Any"}
+        </button>
+        {value && (
+          <button class="icon-button" title={`Any ${label.toLowerCase()}`} onClick={() => onChange("")}>
+            <X />
+          </button>
+        )}
+      </div>
+      {isOpen && (
+        <Dialog title={label} onClose={() => setOpen(false)}>
+          <NamePicker api={api} kind={kind} chosen={[value]} onToggle={chooseName} />
+        </Dialog>
+      )}
+    </div>
+  );
+}
+
+/** Each check is audited, so none is made without a click. */
+function DeliveryRow({
+  api,
+  recording,
+  match,
+}: {
+  api: AdminApi;
+  recording: RecordingInfo;
+  match: NameMatch;
+}) {
+  const [answer, setAnswer] = useState("");
+  const checkDelivery = () =>
+    void api
+      .fetchDelivery(recording, match.name)
+      .then(({ explanation }) => explanation, describeError)
+      .then(setAnswer);
+  return (
+    <div class="row card">
+      <div class="row-text">
+        <strong>{formatBothNames(match.name, match.display_name)}</strong>
+        <small role="status">{answer}</small>
+      </div>
+      <button class="button" aria-label={`Check ${match.name}`} onClick={checkDelivery}>
+        Check
+      </button>
+    </div>
+  );
+}

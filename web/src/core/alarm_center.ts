@@ -1,0 +1,78 @@
+import type { Tone } from "../audio/tones";
+import { AlarmLocator } from "./alarm_location";
+import { AlarmBoard, getAlarmKey, OwnAlarms, selectLatestReport } from "./alarms";
+import { readClock } from "./clock";
+import type { ConnectionPool } from "./connection_pool";
+import type { Alarm, PageMessage } from "./protocol";
+
+const ALARM_TONE_INTERVAL_MS = 5000;
+
+/** Connects the page's own alarms and a console's board to the gateways, tones and system notifications. */
+export class AlarmCenter {
+  readonly own: OwnAlarms;
+  readonly board: AlarmBoard;
+  private readonly locator = new AlarmLocator((location) => this.own.setLocation(location));
+  private nextToneAt = 0;
+
+  constructor(
+    handset: string,
+    private readonly pool: ConnectionPool,
+    private readonly listener: { playTone(tone: Tone): void; notifyChange(): void },
+    signal: AbortSignal,
+  ) {
+    const broadcast = (message: PageMessage) => pool.broadcast(message);
+    this.own = new OwnAlarms(handset, broadcast, () => listener.notifyChange(), signal);
+    this.board = new AlarmBoard(broadcast);
+    signal.addEventListener("abort", () => this.locator.stop());
+  }
+
+  /** Whether some gateway is delivering every new alarm to the board. */
+  get isBoardCurrent(): boolean {
+    return this.pool.connections.some((connection) => connection.isUsable && connection.isAlarmWatchCurrent);
+  }
+
+  raiseAlarm(group: string): void {
+    this.own.raiseAlarm(group);
+    this.locator.stop(); // A new watch starts with a fix for this alarm.
+  }
+
+  /** Applies the alarms of which a gateway has a new report. isWatched is false for the page's own. */
+  applyReports(alarms: Alarm[], isWatched: boolean): void {
+    const latestReports = alarms.flatMap((alarm) => {
+      const reports = this.pool.connections.flatMap(
+        (connection) => connection.alarms.get(getAlarmKey(alarm)) ?? [],
+      );
+      return selectLatestReport(reports) ?? [];
+    });
+    for (const report of latestReports) {
+      if (this.own.applyReport(report)) this.listener.playTone("acknowledged");
+    }
+    const newAlarm = isWatched && latestReports.filter((report) => this.board.applyReport(report)).at(-1);
+    if (!newAlarm) return;
+    this.nextToneAt = 0;
+    if (!document.hasFocus()) void showNotification(newAlarm, this.board.openCount);
+  }
+
+  /** Runs on the worker's tick, which a background tab does not throttle. */
+  handleTick(isButtonDown: boolean, isDispatcher: boolean): void {
+    const { connections } = this.pool;
+    if (isDispatcher) connections.forEach((connection) => connection.watchAlarms());
+    if (this.isBoardCurrent)
+      this.board.removeUnlistedAlarms((key) => connections.some(({ alarms }) => alarms.has(key)));
+    this.locator.followAlarm(this.own.activeAlarms.length > 0, isButtonDown);
+    if (this.board.openCount === 0 || isButtonDown || readClock() < this.nextToneAt) return;
+    this.nextToneAt = readClock() + ALARM_TONE_INTERVAL_MS;
+    this.listener.playTone("emergency");
+  }
+}
+
+async function showNotification(alarm: Alarm, openCount: number): Promise<void> {
+  if (!("Notification" in window) || Notification.permission !== "granted") return;
+  const title = `Emergency: ${alarm.handset}`;
+  const body = `${alarm.group || "No group"}. Open alarms: ${openCount}`;
+  const options = { body, tag: "ringtalk-alarm", renotify: true, requireInteraction: true };
+  // Android allows notifications only through a service worker.
+  const registration = "serviceWorker" in navigator && (await navigator.serviceWorker.getRegistration());
+  if (registration && registration.active) await registration.showNotification(title, options);
+  else new Notification(title, options).onclick = () => focus();
+}

@@ -1,0 +1,25 @@
+/** Returns the JSON value that storage has under key, or undefined if it is absent or malformed. */
+export function readStoredValue(storage: Storage, key: string): unknown {
+  try {
+    return JSON.parse(storage.getItem(key) ?? "");
+  } catch {
+    return undefined;
+  }
+}
+
+/** A full storage must not stop a call or an alarm, so the value is then kept in memory only. */
+export function writeStoredValue(storage: Storage, key: string, value: unknown): void {
+  try {
+    storage.setItem(key, JSON.stringify(value));
+  } catch (error) {
+    console.warn(`Storing ${key} failed:`, error);
+  }
+}
+
+/** Calls onChange when another tab changes key in localStorage, until signal aborts. */
+export function watchStoredValue(key: string, onChange: () => void, signal: AbortSignal): void {
+  const handleEvent = (event: StorageEvent) => {
+    if (event.key === key || event.key === null) onChange();
+  };
+  addEventListener("storage", handleEvent, { signal });
+}

@@ -1,0 +1,58 @@
+import type { Session } from "../core/session";
+import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
+import { describeLatestActivity } from "../view/page_view";
+import { formatTime } from "../view/text";
+import { LevelMeter } from "./LevelMeter";
+
+/** Shows one group: that of the press, the one being heard, the one being replayed, or the selected one. */
+export function Display({ session }: { session: Session }) {
+  const group = getDisplayedGroup(session);
+  const replay = session.speaker.replay.current;
+  if (replay?.phase === "playing") {
+    const { talker, startedAt } = replay.recording;
+    return (
+      <div class="display" data-state="replay">
+        <div class="display-heading">
+          <h1>{replay.recording.group}</h1>
+          <span class="badge recording">Recording</span>
+        </div>
+        <p class="display-floor">{session.names.lookUp(talker)}</p>
+        <p class="display-detail muted">Not live. Recorded at {formatTime(startedAt)}</p>
+        <LevelMeter analyser={session.speaker.analyser} state="replay" />
+      </div>
+    );
+  }
+  if (!group) {
+    const { isConfirmed } = session.membership;
+    const text = isConfirmed
+      ? `${session.account.name} is not a member of any group.`
+      : "Your groups are not known yet.";
+    return (
+      <div class="display muted" data-state="unknown">
+        {text}
+      </div>
+    );
+  }
+  const view = viewGroup(session, group);
+  const activity = describeLatestActivity(session, group);
+  const showsActivity = view.detail === undefined || session.transmitter.recentFailure !== undefined;
+  const isTalking = session.transmitter.press?.phase === "holding";
+  const outputAnalyser = session.reception.getReceiver(group).activeBurst && session.speaker.analyser;
+  return (
+    <div class="display" data-state={view.state}>
+      <div class="display-heading">
+        <h1>{group}</h1>
+        {group !== getTalkGroup(session) && <span class="badge">Scan</span>}
+        {session.membership.isIncident(group) && <span class="badge incident">Incident</span>}
+        {view.state === "emergency" && <span class="badge emergency">Emergency</span>}
+      </div>
+      <p class="display-floor" role="status">
+        {view.text}
+      </p>
+      <p class={`display-detail ${showsActivity && activity.isWarning ? "error" : "muted"}`} role="status">
+        {showsActivity ? activity.text : view.detail}
+      </p>
+      <LevelMeter analyser={isTalking ? session.microphone.analyser : outputAnalyser} state={view.state} />
+    </div>
+  );
+}

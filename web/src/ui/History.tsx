@@ -1,0 +1,131 @@
+import { Play, RefreshCw, Square } from "lucide-preact";
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { getBurstKey } from "../core/catch_up";
+import { FRAME_DURATION_MS, Priority, type MissedBurst, type RecordingInfo } from "../core/protocol";
+import { listRecordings, replayRecording, type RecordedFrames } from "../core/recordings";
+import type { Session } from "../core/session";
+import { formatTime } from "../view/text";
+import { SearchList, type PageFetcher } from "./SearchList";
+import { useReportOutcome } from "./Toast";
+
+const MISS_REASON_TEXTS: Record<string, string> = {
+  offline: "you were offline",
+  other_group: "other audio had priority",
+  frames_lost: "audio was lost or late",
+};
+
+export const PARTIAL_HISTORY_TEXT = "Some servers did not answer, so recordings may be missing here.";
+
+/** The bursts that this handset missed, and the recordings of the selected group. */
+export function History({ session }: { session: Session }) {
+  const { catchUp } = session.reception;
+  const { selected } = session.membership.selection;
+  const [refreshCount, setRefreshCount] = useState(0);
+  const getText = ({ group, talker, startedAt }: RecordingInfo) =>
+    `${group} ${session.names.lookUpBoth(talker)} ${formatTime(startedAt)}`;
+  const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
+    const { recordings, nextToken, isPartial } = await listRecordings(session, selected ?? "", cursor || "0");
+    return {
+      items: recordings,
+      nextCursor: nextToken === "0" ? undefined : nextToken,
+      warning: isPartial ? PARTIAL_HISTORY_TEXT : undefined,
+    };
+  };
+  return (
+    <>
+      {catchUp.missedBursts.length > 0 && (
+        <section class="section" aria-label="Missed">
+          <div class="section-heading">
+            <h2>Missed</h2>
+            <button class="button" onClick={() => catchUp.dismissBursts(catchUp.missedBursts)}>
+              Dismiss all
+            </button>
+          </div>
+          <SearchList
+            label="missed bursts"
+            source={catchUp.missedBursts}
+            getText={getText}
+            emptyText=""
+            renderItem={(burst) => (
+              <RecordingRow
+                key={getBurstKey(burst)}
+                session={session}
+                recording={burst}
+                note={describeMiss(burst)}
+              />
+            )}
+          />
+        </section>
+      )}
+      {selected && (
+        <section class="section" aria-label="History">
+          <div class="section-heading">
+            <h2>Recordings of {selected}</h2>
+            <button class="icon-button" title="Refresh" onClick={() => setRefreshCount(refreshCount + 1)}>
+              <RefreshCw />
+            </button>
+          </div>
+          <SearchList
+            key={`${refreshCount} ${selected}`}
+            label="recordings"
+            source={fetchPage}
+            getText={getText}
+            emptyText="No recordings."
+            renderItem={(recording) => (
+              <RecordingRow key={recording.token} session={session} recording={recording} />
+            )}
+          />
+        </section>
+      )}
+    </>
+  );
+}
+
+function describeMiss({ playedFrameCount, reason }: MissedBurst): string {
+  return `${playedFrameCount > 0 ? "Partly missed" : "Missed"}: ${MISS_REASON_TEXTS[reason] ?? "cause unknown"}`;
+}
+
+interface RecordingRowProps {
+  session: Session;
+  recording: RecordingInfo;
+  note?: string;
+  /** Replaces the fetch with a member's entitlement. */
+  fetchFrames?: () => Promise<RecordedFrames>;
+  /** Further buttons. */
+  children?: ComponentChildren;
+}
+
+export function RecordingRow({ session, recording, note, fetchFrames, children }: RecordingRowProps) {
+  const reportOutcome = useReportOutcome();
+  const { replay } = session.speaker;
+  const isPlaying =
+    replay.current !== undefined && getBurstKey(replay.current.recording) === getBurstKey(recording);
+  const toggleReplay = () =>
+    isPlaying ? replay.stop() : reportOutcome(replayRecording(session, recording, fetchFrames?.()));
+  const seconds = Math.ceil((recording.frameCount * FRAME_DURATION_MS) / 1000);
+  return (
+    <div class="row card">
+      <div class="row-text">
+        <strong>{session.names.lookUp(recording.talker) || "Unknown talker"}</strong>
+        <small>
+          {recording.group} · {formatTime(recording.startedAt)} · {seconds} s
+        </small>
+        {note && <small class="warning">{note}</small>}
+      </div>
+      {recording.priority === Priority.emergency && <span class="badge emergency">Emergency</span>}
+      {!recording.isComplete && (
+        <span class="badge">{recording.isAvailable ? "Incomplete" : "Not recorded"}</span>
+      )}
+      {children}
+      <button
+        class="icon-button"
+        title={isPlaying ? "Stop the recording" : "Play the recording"}
+        disabled={!recording.isAvailable}
+        onClick={toggleReplay}
+      >
+        {isPlaying ? <Square /> : <Play />}
+      </button>
+    </div>
+  );
+}

@@ -1,0 +1,140 @@
+import type { ComponentChild } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { describeError } from "../view/text";
+
+/** A local list grows by this many rows as it is scrolled. */
+const PAGE_SIZE = 120;
+/** A shorter local list needs no search box. */
+const MIN_SEARCHED_LENGTH = 9;
+const TYPING_DELAY_MS = 120;
+
+export interface Page<Item> {
+  items: Item[];
+  /** Undefined on the last page. */
+  nextCursor?: string;
+  /** Why items may be missing. */
+  warning?: string;
+}
+
+/** Returns the matches of text from cursor onward. The first page has the empty cursor. */
+export type PageFetcher<Item> = (text: string, cursor: string) => Promise<Page<Item>>;
+
+interface SearchListProps<Item> {
+  /** A plural noun. */
+  label: string;
+  /** All items, or a function that fetches them. Give the list a new key to make it use another function. */
+  source: Item[] | PageFetcher<Item>;
+  /** Returns the text in which the page searches. Without it, the search is left to source. */
+  getText?: (item: Item) => string;
+  /** Must return an element with a key. */
+  renderItem: (item: Item, index: number) => ComponentChild;
+  emptyText: string;
+  class?: string;
+}
+
+/** The one list component: searchable, complete at any length, and explicit about what it could not load. */
+export function SearchList<Item>(props: SearchListProps<Item>) {
+  const { label, source, getText } = props;
+  const [text, setText] = useState("");
+  const [limit, setLimit] = useState(PAGE_SIZE);
+  const remote = useRemotePages(Array.isArray(source) ? undefined : source, getText ? "" : text);
+  const items = Array.isArray(source) ? source : remote.items;
+  const matches = getText ? filterItems(items, getText, text) : items;
+  const hasHiddenRows = matches.length > limit;
+  const isFinal = !remote.isLoading && !remote.error && remote.nextCursor === undefined;
+  const canShowMore =
+    hasHiddenRows || (remote.nextCursor !== undefined && !remote.isLoading && !remote.error);
+  const showMore = () => (hasHiddenRows ? setLimit(limit + PAGE_SIZE) : remote.fetchNextPage());
+  return (
+    <div class="search-list">
+      {(!getText || items.length >= MIN_SEARCHED_LENGTH || text !== "") && (
+        <input
+          type="search"
+          aria-label={`Search ${label}`}
+          placeholder={`Search ${label}`}
+          value={text}
+          onInput={(event) => {
+            setText(event.currentTarget.value);
+            setLimit(PAGE_SIZE);
+          }}
+          onKeyDown={(event) => {
+            if (event.key === "Enter") event.preventDefault(); // It would submit the surrounding form.
+          }}
+        />
+      )}
+      {remote.warning && <p class="warning">{remote.warning}</p>}
+      <div class="search-results" aria-busy={remote.isLoading}>
+        <div class={props.class ?? "rows"}>{matches.slice(0, limit).map(props.renderItem)}</div>
+        {isFinal && matches.length === 0 && !remote.warning && (
+          <p class="muted">{text ? "No match." : props.emptyText}</p>
+        )}
+        {remote.isLoading && matches.length === 0 && <p class="muted">Loading…</p>}
+        {remote.error && (
+          <p class="error" role="alert">
+            {remote.error}{" "}
+            <button type="button" class="button" onClick={remote.fetchNextPage}>
+              Try again
+            </button>
+          </p>
+        )}
+        {canShowMore && <MoreButton key={`${limit} ${remote.nextCursor ?? ""}`} onClick={showMore} />}
+      </div>
+    </div>
+  );
+}
+
+/** Returns the items whose text contains every word of query, in any case and order, as the servers' search does. */
+function filterItems<Item>(items: Item[], getText: (item: Item) => string, query: string): Item[] {
+  const words = query.toLowerCase().split(/\s+/).filter(Boolean);
+  if (words.length === 0) return items;
+  return items.filter((item) => {
+    const text = getText(item).toLowerCase();
+    return words.every((word) => text.includes(word));
+  });
+}
+
+interface RemoteState<Item> extends Page<Item> {
+  isLoading: boolean;
+  error?: string;
+}
+
+function useRemotePages<Item>(fetchPage: PageFetcher<Item> | undefined, text: string) {
+  const [state, setState] = useState<RemoteState<Item>>({ items: [], isLoading: fetchPage !== undefined });
+  const latestRequest = useRef(0);
+  const appendPage = async (previous: Page<Item>) => {
+    if (!fetchPage) return;
+    const request = ++latestRequest.current;
+    setState((current) => ({ ...current, isLoading: true, error: undefined }));
+    const next = await fetchPage(text, previous.nextCursor ?? "").then(
+      (page) => ({
+        ...page,
+        items: [...previous.items, ...page.items],
+        warning: page.warning ?? previous.warning,
+      }),
+      (error: unknown) => ({ ...previous, error: describeError(error) }),
+    );
+    if (request === latestRequest.current) setState({ error: undefined, ...next, isLoading: false });
+  };
+  useEffect(() => {
+    const timer = setTimeout(() => void appendPage({ items: [] }), text ? TYPING_DELAY_MS : 0);
+    return () => clearTimeout(timer);
+  }, [text]);
+  return { ...state, fetchNextPage: () => void appendPage(state) };
+}
+
+/** Also acts when it is scrolled into view. */
+function MoreButton({ onClick }: { onClick: () => void }) {
+  const button = useRef<HTMLButtonElement>(null);
+  useEffect(() => {
+    const observer = new IntersectionObserver(([entry]) => {
+      if (entry?.isIntersecting) button.current?.click();
+    });
+    if (button.current) observer.observe(button.current);
+    return () => observer.disconnect();
+  }, []);
+  return (
+    <button ref={button} type="button" class="button" onClick={onClick}>
+      Show more
+    </button>
+  );
+}

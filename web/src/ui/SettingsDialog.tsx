@@ -1,0 +1,98 @@
+import { useEffect, useState } from "preact/hooks";
+import { identifyKey, loadTalkKey, saveTalkKey } from "../core/talk_key";
+import { Dialog } from "./Dialog";
+
+/** These keys operate the page, and Space already talks. */
+const RESERVED_KEYS = ["Escape", "Tab", "Enter", "Space"];
+
+export function SettingsDialog({ onClose }: { onClose: () => void }) {
+  return (
+    <Dialog title="Settings" onClose={onClose}>
+      <TalkKeySetting />
+      <PermissionSetting
+        name="geolocation"
+        label="Location in alarms"
+        request={() => navigator.geolocation.getCurrentPosition(() => undefined)}
+      />
+      {"Notification" in window && (
+        <PermissionSetting
+          name="notifications"
+          label="Alarm notifications, for a console"
+          request={() => void Notification.requestPermission()}
+        />
+      )}
+    </Dialog>
+  );
+}
+
+function TalkKeySetting() {
+  const [key, setKey] = useState(loadTalkKey);
+  const [isListening, setListening] = useState(false);
+  const bindKey = (name: string | undefined) => {
+    saveTalkKey(name);
+    setKey(name);
+  };
+  useEffect(() => {
+    if (!isListening) return;
+    const captureKey = (event: KeyboardEvent) => {
+      event.preventDefault();
+      event.stopImmediatePropagation();
+      if (!RESERVED_KEYS.includes(identifyKey(event))) bindKey(identifyKey(event));
+      setListening(false);
+    };
+    addEventListener("keydown", captureKey, true);
+    return () => removeEventListener("keydown", captureKey, true);
+  }, [isListening]);
+  return (
+    <div class="row">
+      <div class="row-text">
+        <strong>Talk key</strong>
+        <small>
+          {isListening ? "Press the side key, pedal or key now…" : `Space${key ? ` and ${key}` : ""}`}
+        </small>
+      </div>
+      <button class="button" onClick={() => (key ? bindKey(undefined) : setListening(true))}>
+        {key ? "Unbind" : "Bind a key"}
+      </button>
+    </div>
+  );
+}
+
+function PermissionSetting({
+  name,
+  label,
+  request,
+}: {
+  name: PermissionName;
+  label: string;
+  request: () => void;
+}) {
+  const [state, setState] = useState<PermissionState>("prompt");
+  useEffect(() => {
+    void navigator.permissions.query({ name }).then((permission) => {
+      permission.onchange = () => setState(permission.state);
+      setState(permission.state);
+    });
+  }, [name]);
+  return (
+    <div class="row">
+      <div class="row-text">
+        <strong>{label}</strong>
+        <small>
+          {
+            {
+              granted: "Allowed",
+              denied: "Blocked in the browser's site settings",
+              prompt: "Not allowed yet",
+            }[state]
+          }
+        </small>
+      </div>
+      {state === "prompt" && (
+        <button class="button" onClick={request}>
+          Allow
+        </button>
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,150 @@
+// Every place that shows the state of a group takes it from describeGroup, which says only what is known.
+import { Priority, type Floor } from "../core/protocol";
+import type { Session } from "../core/session";
+import { describeReason } from "./text";
+
+/** What the page knows about one group. */
+export interface GroupFacts {
+  isOnline: boolean;
+  isMonitored: boolean;
+  isJoined: boolean;
+  refusalReason?: string;
+  /** As the controller reported it. Undefined if it has not. */
+  floor?: Pick<Floor, "isAvailable"> & { holder?: string };
+  /** The burst that is arriving. */
+  burst?: { talker: string; isEmergency: boolean; isAudible: boolean };
+  /** This page's own open press. */
+  press?: {
+    phase: "requesting" | "queued" | "opening" | "live" | "delayed";
+    position: number;
+    isEmergency: boolean;
+  };
+}
+
+export interface GroupView {
+  /** Selects the color. */
+  state:
+    | "idle"
+    | "unknown"
+    | "unavailable"
+    | "held"
+    | "receiving"
+    | "emergency"
+    | "waiting"
+    | "talking"
+    | "delayed";
+  text: string;
+  detail?: string;
+  /** The label of the talk button during a press. */
+  prompt?: string;
+}
+
+export function viewGroup(session: Session, group: string): GroupView {
+  return describeGroup(collectFacts(session, group));
+}
+
+export function describeGroup(facts: GroupFacts): GroupView {
+  const { floor, burst, press } = facts;
+  if (press) return describePress(press, burst?.talker);
+  if (!facts.isOnline) return { state: "unknown", text: "Unknown", detail: "Not connected" };
+  if (burst) {
+    const detail = burst.isAudible ? "is talking" : "is talking, but you cannot hear it";
+    return { state: burst.isEmergency ? "emergency" : "receiving", text: burst.talker, detail };
+  }
+  if (facts.isMonitored && facts.refusalReason) {
+    return { state: "unavailable", text: "Cannot listen", detail: describeReason(facts.refusalReason) };
+  }
+  if (floor?.isAvailable === false)
+    return { state: "unavailable", text: "No majority", detail: describeReason("no_quorum") };
+  if (floor?.holder !== undefined) {
+    return {
+      state: "held",
+      text: floor.holder,
+      detail: facts.isMonitored ? "holds the floor" : "holds the floor (muted)",
+    };
+  }
+  if (!facts.isMonitored) return { state: "unknown", text: "Not listening" };
+  if (!facts.isJoined) return { state: "unknown", text: "Connecting…" };
+  return floor
+    ? { state: "idle", text: "Floor is free" }
+    : { state: "unknown", text: "Listening", detail: "Floor unknown" };
+}
+
+function describePress(
+  { phase, position, isEmergency }: NonNullable<GroupFacts["press"]>,
+  talker?: string,
+): GroupView {
+  const waiting = {
+    state: "waiting",
+    prompt: "Keep holding",
+    detail: talker && `${talker} is talking`,
+  } as const;
+  switch (phase) {
+    case "requesting":
+      return { ...waiting, text: "Requesting…" };
+    case "queued":
+      return { ...waiting, text: `Queued, position ${position}` };
+    case "opening":
+      return { ...waiting, text: "Opening the microphone…" };
+    case "delayed":
+      return {
+        state: "delayed",
+        text: "Not going out live",
+        detail: "The connection is too slow",
+        prompt: "Not live",
+      };
+    case "live":
+      return {
+        state: isEmergency ? "emergency" : "talking",
+        text: "You are talking",
+        detail: "Release to listen",
+        prompt: "Talk now",
+      };
+  }
+}
+
+/** Returns the group of the open press, which a new incident does not interrupt, or else the selected group. */
+export function getTalkGroup(session: Session): string | undefined {
+  const press = session.transmitter.press;
+  return press?.isOpen ? press.group : session.membership.selection.selected;
+}
+
+/** A handset's display follows the scan while another group is audible. A console shows each group in its tile. */
+export function getDisplayedGroup(session: Session): string | undefined {
+  const { lastHeardGroup } = session.reception;
+  const followsScan =
+    !session.membership.isDispatcher && !session.transmitter.press?.isOpen && lastHeardGroup !== undefined;
+  return followsScan && session.reception.getReceiver(lastHeardGroup).burst?.isAudible
+    ? lastHeardGroup
+    : getTalkGroup(session);
+}
+
+function collectFacts(session: Session, group: string): GroupFacts {
+  const { activeBurst: burst, refusalReason } = session.reception.getReceiver(group);
+  const floor = session.getFloor(group);
+  return {
+    isOnline: session.status === "online",
+    isMonitored: session.membership.isMonitored(group),
+    isJoined: session.isJoined(group),
+    refusalReason,
+    floor: floor && {
+      isAvailable: floor.isAvailable,
+      holder: floor.holder && session.names.lookUp(floor.holder.handset),
+    },
+    burst: burst && {
+      talker: session.names.lookUp(burst.talker),
+      isEmergency: burst.isEmergency,
+      isAudible: burst.isAudible,
+    },
+    press: collectPressFacts(session, group),
+  };
+}
+
+function collectPressFacts({ transmitter }: Session, group: string): GroupFacts["press"] {
+  const { press, isLive } = transmitter;
+  if (press?.group !== group || !press.isOpen) return undefined;
+  const capturePhase = isLive ? "live" : "delayed";
+  const holdPhase = press.frames.length > 0 ? capturePhase : "opening";
+  const phase = press.phase === "requesting" || press.phase === "queued" ? press.phase : holdPhase;
+  return { phase, position: press.position, isEmergency: press.grantedPriority === Priority.emergency };
+}
