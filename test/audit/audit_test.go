@@ -33,12 +33,17 @@ func findFreeAddress() string {
 	}
 }
 
-// The hosts that run tests can be slow, so only the safety rules are required.
-func TestLocalOverlayKeepsSafetyRulesThroughCrashes(t *testing.T) {
+// subsecondRules have limits that a slow test host can exceed by itself. The test requires all other
+// rules, and replaces these by a bound on the share of lost frames.
+var subsecondRules = []promise.Rule{
+	promise.RuleFrameDelay, promise.RuleAudioLoss, promise.RuleAudioGap, promise.RuleAnswerTime, promise.RuleMaxBurst,
+}
+
+func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 	directory, loadStarted := t.TempDir(), make(chan struct{})
 	config := driver.Config{
 		Binary: filepath.Join(directory, "ringtalk"), OverlayDirectory: filepath.Join(directory, "overlay"), Sites: []string{"a", "b", "c"},
-		GroupCount: 2, IncidentSize: 16, Duration: 20 * time.Second, Seed: 1, OnLoadStart: func() { close(loadStarted) },
+		GroupCount: 2, IncidentSize: 16, Duration: 30 * time.Second, Seed: 1, OnLoadStart: func() { close(loadStarted) },
 	}
 	t.Setenv("RINGTALK", config.Binary)
 	runCommand(t, "go", "build", "-o", config.Binary, "ringtalk/cmd/ringtalk")
@@ -67,18 +72,41 @@ func TestLocalOverlayKeepsSafetyRulesThroughCrashes(t *testing.T) {
 	case err := <-finished:
 		t.Fatal(err)
 	}
-	controlServers([]string{"a"}, "pause", "copy-disk", "resume")
-	time.Sleep(4 * time.Second)
-	controlServers(config.Sites, "kill", "clear-runtime")
-	controlServers([]string{"a"}, "restore-disk")
-	controlServers(config.Sites, "start")
+	var faultLines bytes.Buffer
+	injectFault := func(severity, name string, inject func()) {
+		start := time.Now()
+		inject()
+		fmt.Fprintf(&faultLines, "%.3f %.3f %s %s\n", float64(start.UnixMilli())/1e3, float64(time.Now().UnixMilli())/1e3, severity, name)
+	}
+	injectFault("failure", "pause", func() { controlServers([]string{"a"}, "pause", "copy-disk", "resume") })
+	time.Sleep(3 * time.Second)
+	injectFault("failure", "crash", func() {
+		controlServers([]string{"b"}, "kill")
+		time.Sleep(4 * time.Second)
+		controlServers([]string{"b"}, "start")
+	})
+	time.Sleep(2 * time.Second)
+	injectFault("quorum_loss", "power_loss", func() { controlServers(config.Sites, "kill", "clear-runtime") })
+	injectFault("outage", "outage", func() {
+		controlServers([]string{"a"}, "restore-disk")
+		time.Sleep(3 * time.Second)
+	})
+	injectFault("quorum_loss", "restart", func() { controlServers(config.Sites, "start") })
 	require.NoError(t, <-finished)
 
 	entries, err := record.ReadEntries(&output)
 	require.NoError(t, err)
-	report := promise.CheckRecord(entries, []promise.Fault{{Name: "restart", Severity: promise.QuorumLoss, End: time.Hour}})
-	require.Positive(t, report.Counts["frames_played"])
+	faults, err := promise.ParseFaults(&faultLines, entries[0].UnixTime)
+	require.NoError(t, err)
+	report := promise.CheckRecord(entries, faults)
+	t.Log(report.FormatSummary())
 	for _, violation := range report.Violations {
-		require.False(t, violation.Rule.IsSafety(), report.FormatSummary())
+		require.Contains(t, subsecondRules, violation.Rule, violation.Description)
+	}
+	// The frames without a fault are those after the recovery from the outage.
+	for _, name := range []string{"crash", "no_fault"} {
+		require.Contains(t, report.Impacts, name)
+		impact := report.Impacts[name]
+		require.Less(t, impact.LostFrames*4, impact.ExpectedFrames, "lost and expected frames during %s", name)
 	}
 }

@@ -44,14 +44,6 @@ const (
 	RuleMaxBurst         Rule = "floor.max_burst"
 )
 
-// IsSafety reports whether the rule holds however slow the hosts are.
-func (r Rule) IsSafety() bool {
-	return slices.Contains([]Rule{
-		RuleOneHolder, RuleTokenOrder, RuleSupersededFrame, RuleEventOrder, RuleOutcome, RuleQueueOrder, RuleFrameOrder,
-		RuleGrantInOutage, RuleAuthenticFrames, RuleTalkPermission, RuleDurableDirectory,
-	}, r)
-}
-
 type checker struct {
 	model
 	faults []Fault

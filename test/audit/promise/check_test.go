@@ -165,6 +165,11 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 			e.removeEntries("a", record.LeaseRenewed)
 			e.findEntry("a", record.FloorEnded).Reason = "lease_expired"
 		}},
+		{RuleHoldContinues, "another_group_has_no_majority", func(e *execution) {
+			e.faults = append(e.faults, Fault{Severity: QuorumLoss, Start: 2 * time.Second, End: 5 * time.Second, Group: "other"})
+			e.removeEntries("a", record.LeaseRenewed)
+			e.findEntry("a", record.FloorEnded).Reason = "lease_expired"
+		}},
 		{RuleHoldContinues, "ends_before_lease", func(e *execution) {
 			e.addFault(QuorumLoss, 4*time.Second, 5*time.Second)
 			e.findEntry("a", record.FloorEnded).Reason = "lease_expired"
@@ -228,6 +233,10 @@ func TestParseFaultsConvertsUnixTimes(t *testing.T) {
 	faults, err := ParseFaults(strings.NewReader("1002.5 1004 quorum_loss two_hosts\n"), 1000)
 	require.NoError(t, err)
 	require.Equal(t, []Fault{{Name: "two_hosts", Severity: QuorumLoss, Start: 2500 * millisecond, End: 4 * time.Second}}, faults)
+
+	faults, err = ParseFaults(strings.NewReader("1 2 outage two_hosts north south\n"), 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"north", "south"}, []string{faults[0].Group, faults[1].Group})
 
 	_, err = ParseFaults(strings.NewReader("1 2 crash one_host\n"), 0)
 	require.ErrorContains(t, err, `severity "crash"`)

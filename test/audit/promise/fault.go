@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -45,8 +46,8 @@ type Fault struct {
 	Group string
 }
 
-// ParseFaults reads lines of the form "START END SEVERITY NAME", with times in Unix seconds.
-// origin is the Unix time of the record's start.
+// ParseFaults reads lines of the form "START END SEVERITY NAME [GROUP...]", with times in Unix
+// seconds. A fault that names groups affects no others. origin is the Unix time of the record's start.
 func ParseFaults(input io.Reader, origin float64) ([]Fault, error) {
 	var faults []Fault
 	scanner := bufio.NewScanner(input)
@@ -60,13 +61,21 @@ func ParseFaults(input io.Reader, origin float64) ([]Fault, error) {
 		if severity < 0 {
 			return nil, fmt.Errorf("fault %s has severity %q; expected one of %v", name, severityName, severityNames)
 		}
-		faults = append(faults, Fault{
-			Name: name, Severity: Severity(severity),
-			Start: time.Duration((start - origin) * float64(time.Second)), End: time.Duration((end - origin) * float64(time.Second)),
-		})
+		groups := strings.Fields(scanner.Text())[4:]
+		if len(groups) == 0 {
+			groups = []string{""}
+		}
+		for _, group := range groups {
+			faults = append(faults, Fault{
+				Name: name, Severity: Severity(severity), Group: group,
+				Start: time.Duration((start - origin) * float64(time.Second)), End: time.Duration((end - origin) * float64(time.Second)),
+			})
+		}
 	}
 	return faults, scanner.Err()
 }
+
+func (f Fault) affectsGroup(group string) bool { return f.Group == "" || f.Group == group }
 
 // getInfluence returns when the fault may have an effect.
 func (f Fault) getInfluence() interval {
@@ -80,7 +89,7 @@ func (f Fault) getInfluence() interval {
 func (c *checker) findFault(group string, span interval) Fault {
 	found := Fault{Name: "no_fault"}
 	for _, fault := range c.faults {
-		if fault.Severity > found.Severity && (fault.Group == "" || fault.Group == group) && fault.getInfluence().overlaps(span) {
+		if fault.Severity > found.Severity && fault.affectsGroup(group) && fault.getInfluence().overlaps(span) {
 			found = fault
 		}
 	}

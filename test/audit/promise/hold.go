@@ -40,7 +40,8 @@ func (c *checker) getTalkEnd(hold *request) time.Duration {
 
 func (c *checker) checkGrant(hold *request) {
 	for _, fault := range c.faults {
-		if fault.Severity == Outage && (interval{fault.Start + injectionUncertainty, fault.End - injectionUncertainty}).contains(hold.grantedAt) {
+		outage := interval{fault.Start + injectionUncertainty, fault.End - injectionUncertainty}
+		if fault.Severity == Outage && fault.affectsGroup(hold.group) && outage.contains(hold.grantedAt) {
 			c.addViolation(RuleGrantInOutage, hold.participant, hold.grantedAt, "token %d was granted without a majority", hold.token)
 		}
 	}
