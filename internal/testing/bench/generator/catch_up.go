@@ -15,7 +15,7 @@ func (m *membership) catchUp(event client.Event) {
 		return
 	}
 	handset.instance.FetchRecording(m.groupName, event.Token, func(recording client.Recording, err error) {
-		now := handset.readTime()
+		now := handset.readArrivalTime()
 		isWhole := err == nil && recording.IsComplete && history.VerifyBurst(recording.Frames, m.getFrameKey(event.Token, 0), now)
 		if isWhole && handset.state == stateOnline {
 			handset.recorder.RecordRecovered(now, m.groupName, event.Token, len(recording.Frames))

@@ -41,7 +41,7 @@ func (s *shard) startDispatcher(site int) error {
 	clientConfig := h.buildConfig()
 	clientConfig.OnEvent = func(event client.Event) {
 		if event.Type == client.EventAlarmsChanged {
-			user.HandleChanges(h.readTime())
+			user.HandleChanges(h.readArrivalTime())
 		}
 	}
 	added, parts, err := testhook.AddHandset(s.loop, clientConfig, h.buildPortConfig(0))

@@ -118,6 +118,12 @@ func (h *simulatedHandset) readTime() history.Time {
 	return h.shard.generator.convertTime(h.instance.Now())
 }
 
+// readArrivalTime reads the clock, for something that reaches the user now. The loop may have done
+// much other work since the reading that readTime returns.
+func (h *simulatedHandset) readArrivalTime() history.Time {
+	return h.shard.generator.convertTime(client.Now())
+}
+
 func (h *simulatedHandset) findMembership(groupName string) *membership {
 	for _, membership := range h.memberships {
 		if membership.groupName == groupName {
@@ -129,7 +135,11 @@ func (h *simulatedHandset) findMembership(groupName string) *membership {
 
 func (h *simulatedHandset) handleEvent(event client.Event) {
 	if membership := h.findMembership(event.Group); membership != nil && h.state == stateOnline {
-		h.recorder.RecordEvent(h.readTime(), handset.Event{
+		eventTime := h.readArrivalTime()
+		if event.Type == client.EventFloorEnded { // The handset accepts no frame after its decision.
+			eventTime = h.readTime()
+		}
+		h.recorder.RecordEvent(eventTime, handset.Event{
 			Type: handset.EventType(event.Type), Group: event.Group, Token: event.Token,
 			Reason: handset.Reason(event.Reason), Lease: event.Lease, FrameCount: event.FrameCount,
 		})

@@ -98,7 +98,7 @@ func (m *membership) getFrameKey(token uint64, sequence uint32) history.FrameKey
 
 // playFrame runs once per listener-frame, and allocates only when a play record ends.
 func (m *membership) playFrame(frame client.Frame) {
-	shard, now := m.handset.shard, m.handset.readTime()
+	shard, now := m.handset.shard, m.handset.readArrivalTime()
 	captureTime, isIntact := history.VerifyPayload(frame.Payload, m.getFrameKey(frame.Token, frame.Sequence), now)
 	delay := time.Duration(max(now-captureTime, 0)) * time.Microsecond
 	m.handset.recorder.RecordFrame(now, handset.Frame(frame), delay, isIntact && len(frame.Payload) == len(shard.payload))
