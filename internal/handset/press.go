@@ -179,6 +179,12 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 	if status.Token != 0 && status.Token <= p.declinedToken {
 		return
 	}
+	if p.isOutdatedRefusal(status) {
+		return
+	}
+	if p.isHoldUndone(status) {
+		p.end(ReasonLeaseExpired)
+	}
 	p.epoch = status.Epoch
 	p.checkHold()
 	switch status.Phase {
@@ -196,6 +202,18 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 			p.remove()
 		}
 	}
+}
+
+// isOutdatedRefusal reports whether status refuses an earlier copy of a request that has been accepted since.
+func (p *press) isOutdatedRefusal(status *wire.FloorStatus) bool {
+	return status.Reason == wire.Reason_REASON_QUEUE_FULL && (p.phase == phaseQueued || p.phase == phaseHolding)
+}
+
+// isHoldUndone reports whether a restore has returned the holder's request to the queue. The servers
+// then no longer forward its frames.
+func (p *press) isHoldUndone(status *wire.FloorStatus) bool {
+	isRestored := status.Epoch.GetGeneration() > p.epoch.GetGeneration()
+	return isRestored && p.phase == phaseHolding && status.Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED
 }
 
 func (p *press) declineGrant(token uint64) {
