@@ -806,7 +806,9 @@ type AlarmWatchStatus struct {
 	// The console has confirmed every record that the server had when the subscription started.
 	IsCurrent bool `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// Further servers to watch, those of other sites first.
-	Alternates    []*AlarmServer `protobuf:"bytes,3,rep,name=alternates,proto3" json:"alternates,omitempty"`
+	Alternates []*AlarmServer `protobuf:"bytes,3,rep,name=alternates,proto3" json:"alternates,omitempty"`
+	// The server is being drained, so the console should watch another one as well.
+	IsLeaving     bool `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *AlarmWatchStatus) GetAlternates() []*AlarmServer {
 		return x.Alternates
 	}
 	return nil
+}
+
+func (x *AlarmWatchStatus) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
 }
 
 // SavedAlarms is what a handset keeps across restarts.
@@ -989,7 +998,7 @@ const file_alarm_proto_rawDesc = "" +
 	"\x10needs_alternates\x18\x01 \x01(\bR\x0fneedsAlternates\"7\n" +
 	"\vAlarmServer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x87\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa6\x01\n" +
 	"\x10AlarmWatchStatus\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x01 \x01(\bR\tisRefused\x12\x1d\n" +
@@ -997,7 +1006,9 @@ const file_alarm_proto_rawDesc = "" +
 	"is_current\x18\x02 \x01(\bR\tisCurrent\x125\n" +
 	"\n" +
 	"alternates\x18\x03 \x03(\v2\x15.ringtalk.AlarmServerR\n" +
-	"alternates\"\x8a\x01\n" +
+	"alternates\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\x04 \x01(\bR\tisLeaving\"\x8a\x01\n" +
 	"\vSavedAlarms\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12/\n" +

@@ -159,6 +159,16 @@ func (c *Console) refreshSubscriptions() {
 	}
 }
 
+// countStayingServers omits the servers that are being drained. They are watched until they stop.
+func (c *Console) countStayingServers() (count int) {
+	for _, server := range c.servers {
+		if !server.status.GetIsLeaving() {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *Console) replaceStaleServers() {
 	c.servers = slices.DeleteFunc(c.servers, func(server *watchedServer) bool {
 		isStale := c.env.Scheduler.Since(server.answeredAt) > staleTimeout
@@ -167,7 +177,7 @@ func (c *Console) replaceStaleServers() {
 		}
 		return isStale
 	})
-	for ; len(c.alternates) > 0 && len(c.servers) < watchedServerCount; c.alternates = c.alternates[1:] {
+	for ; len(c.alternates) > 0 && c.countStayingServers() < watchedServerCount; c.alternates = c.alternates[1:] {
 		if address, err := netip.ParseAddrPort(c.alternates[0].Address); err == nil {
 			c.addServer(wire.ParseID(c.alternates[0].Id), address)
 		}
@@ -188,7 +198,7 @@ func (c *Console) searchUnlessAnswered() {
 }
 
 func (c *Console) sendWatch(session *transport.Session) {
-	session.SendProto(wire.KindAlarmWatch, &wire.AlarmWatch{NeedsAlternates: len(c.servers) < watchedServerCount})
+	session.SendProto(wire.KindAlarmWatch, &wire.AlarmWatch{NeedsAlternates: c.countStayingServers() < watchedServerCount})
 }
 
 func (c *Console) updateStatus() {

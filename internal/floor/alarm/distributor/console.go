@@ -7,6 +7,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/network/transport"
 )
@@ -81,7 +82,7 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 		s.mesh.keepaliveTimer.ResetAfter(0)
 	}
 	watcher.refreshedAt = s.env.Scheduler.Now()
-	status := &wire.AlarmWatchStatus{IsCurrent: watcher.feed.isCurrent()}
+	status := &wire.AlarmWatchStatus{IsCurrent: watcher.feed.isCurrent(), IsLeaving: s.ring.Self().State == overlay.StateDraining}
 	if watch.NeedsAlternates {
 		status.Alternates = t.listAlternates()
 	}
