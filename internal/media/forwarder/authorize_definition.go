@@ -58,6 +58,11 @@ func (t *stream) adoptVersion(version uint64, asOf *wire.DirectoryRevision) bool
 		return true
 	}
 	t.definition.version, t.definition.asOf = version, asOf
+	t.outdateVerdicts()
+	return true
+}
+
+func (t *stream) outdateVerdicts() {
 	for _, child := range t.subscribers {
 		if child.outdatedAt == 0 {
 			child.outdatedAt = t.getTime()
@@ -66,7 +71,6 @@ func (t *stream) adoptVersion(version uint64, asOf *wire.DirectoryRevision) bool
 			child.requestRefresh()
 		}
 	}
-	return true
 }
 
 // adoptDefinition is adoptVersion for a report that includes the group's size and kind.
@@ -81,7 +85,11 @@ func (t *stream) adoptDefinition(reply *wire.AuthorizeReply) bool {
 // readLocalReplica makes the stream a source if the local replica is current and has the newest known
 // definition of the group.
 func (t *stream) readLocalReplica() {
+	wasSource := t.isSource()
 	t.sourceSince = t.service.getSourceTime(t.rangeID)
+	if wasSource && !t.isSource() && t.service.host.GetRange(t.rangeID) != nil {
+		t.outdateVerdicts() // The replica has fallen behind, and may be unable to ask a parent what it lacks.
+	}
 	if t.isSource() && !t.adoptDefinition(t.service.buildAuthorizeReply(t.group, nil)) {
 		t.sourceSince = 0
 	}
