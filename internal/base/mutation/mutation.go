@@ -18,4 +18,8 @@ const (
 	Fsync Mechanism = "fsync"
 	// RecoveryRule is the rule that a restarted replica consults its peers before it votes.
 	RecoveryRule Mechanism = "recovery_rule"
+	// RestoreWait is the controller's wait, after a restore, for holds that its log does not show.
+	RestoreWait Mechanism = "restore_wait"
+	// MaxBurst is the controller's revocation of a hold that exceeds the maximum burst.
+	MaxBurst Mechanism = "max_burst"
 )

@@ -117,7 +117,7 @@ func addWithDrift(start clock.Time, duration time.Duration) clock.Time {
 
 // getEarliestHold returns the first instant at which a new holder may learn of its grant.
 func (a *arbiter) getEarliestHold() clock.Time {
-	if a.floors.table.Generation() < a.floors.epoch.Generation {
+	if a.floors.table.Generation() < a.floors.epoch.Generation && !mutation.IsRemoved(mutation.RestoreWait) {
 		// After a forced recovery or a restore, a holder may exist that the log does not show.
 		return addWithDrift(a.floors.leaderSince, floor.LeaseDuration+floor.MaxFrameLifetime+grantLeadTime)
 	}
@@ -223,7 +223,7 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 	if reason != wire.Reason_REASON_UNSPECIFIED {
 		return revoke
 	}
-	if a.isDue(a.grantedAt.Add(permission.maxBurst + maxBurstGrace)) {
+	if a.isDue(a.grantedAt.Add(permission.maxBurst+maxBurstGrace)) && !mutation.IsRemoved(mutation.MaxBurst) {
 		revoke.Reason = wire.Reason_REASON_MAX_BURST
 		return revoke
 	}

@@ -121,6 +121,7 @@ func (a *analysis) checkGroup(group *groupHistory) {
 	}
 	for index, hold := range group.holds {
 		a.checkHoldEnd(hold)
+		a.measureEnforcement(hold)
 		a.measureGrant(hold, group.getPreviousHold(index))
 	}
 	for _, member := range group.sortedMembers {

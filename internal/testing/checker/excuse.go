@@ -10,6 +10,7 @@ import (
 const (
 	excuseListenerOffline = "listener_offline"
 	excuseTalkerOffline   = "talker_offline"
+	excuseTalkerRemoved   = "talker_removed"
 	excuseQuorumLoss      = "quorum_loss"
 	// excuseFailure and excusePacketLoss count the frames within maxFailureLoss and maxPacketLoss.
 	excuseFailure    = "failure"
@@ -64,6 +65,11 @@ func (a *analysis) listAbsences(hold *request, listener *member) []excuse {
 	}
 	for _, offline := range hold.handset.offline {
 		add(offline, excuseTalkerOffline)
+	}
+	for _, removal := range a.listRestrictions(hold.handset, hold.group, history.ActionRemove, history.ActionExclude) {
+		if removal.overlaps(hold.getLifetime()) { // The talker may not learn that the servers drop its frames.
+			add(interval{removal.start, never}, excuseTalkerRemoved)
+		}
 	}
 	return absences
 }

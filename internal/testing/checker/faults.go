@@ -56,6 +56,12 @@ func (f *fault) getLatestChange(limit history.Time) history.Time {
 	}
 }
 
+// isPending reports whether the fault is a failure from which a listener has not been seen to recover
+// by limit: it has played no frame that was captured maxFailureLoss after the latest change.
+func (f *fault) isPending(lastPlayed, limit history.Time) bool {
+	return !f.isPlanned() && f.getLatestChange(limit)+maxFailureLoss > lastPlayed
+}
+
 // canAffect reports whether the fault can be on the path from the talker of hold to listener.
 // A history does not name the servers or the relay of a path, so any of them may be.
 func (f *fault) canAffect(hold *request, listener *member) bool {

@@ -31,10 +31,12 @@ func (h *handsetHistory) isOfflineDuring(period interval) bool {
 
 // groupHistory is everything recorded about one group.
 type groupHistory struct {
-	name         string
-	isIncident   bool
-	maxBurst     history.Time
-	queueLimit   int
+	name       string
+	isIncident bool
+	maxBurst   history.Time
+	queueLimit int
+	// limitsTime is when maxBurst was confirmed.
+	limitsTime   history.Time
 	quorumLosses []quorumLoss
 	members      map[*handsetHistory]*member
 	// sortRecords orders sortedMembers by name, requests by press, and holds by grant.
@@ -108,6 +110,7 @@ func (c *Checker) Add(record *history.Record) {
 		c.restrictions = append(c.restrictions, *record)
 	case history.TypeGroupLimits:
 		group := c.getGroup(record.Group)
+		group.limitsTime = record.Time
 		group.maxBurst, group.queueLimit = cmp.Or(record.MaxBurst, group.maxBurst), cmp.Or(record.QueueLimit, group.queueLimit)
 	case history.TypeRecovered:
 		listener := c.getMember(record)

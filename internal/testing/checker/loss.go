@@ -37,9 +37,7 @@ func (l *lossAccount) checkBurst(hold *request, runs []playRun, gaps []gap) {
 }
 
 // chargeGap charges the lost audio to failures, and reports whether any can explain it.
-//
-// A failure is pending until the listener has played a frame that was captured maxFailureLoss after
-// it. Pending failures share a gap, and suspend P4. Of the others, only the latest can be charged.
+// Pending failures share a gap, and suspend P4. Of the others, only the latest can be charged.
 func (l *lossAccount) chargeGap(gap gap) (isExplained bool) {
 	period := gap.getTransitPeriod()
 	planned, failures := l.faults.findCauses(gap.hold, l.listener, period)
@@ -50,13 +48,13 @@ func (l *lossAccount) chargeGap(gap gap) (isExplained bool) {
 	if gap.playedSequence >= 0 {
 		lastPlayed = gap.hold.getCaptureTime(gap.playedSequence)
 	}
-	firstPending := slices.IndexFunc(failures, func(failure *fault) bool {
-		return failure.getLatestChange(period.end)+maxFailureLoss > lastPlayed
-	})
+	firstPending := slices.IndexFunc(failures, func(failure *fault) bool { return failure.isPending(lastPlayed, period.end) })
+	// A change did not cause a gap whose first frame was overdue before the change began.
+	isPlanned := len(planned) > 0 && planned[0].Time <= period.start+history.MaxFrameDelay
 	switch {
 	case firstPending >= 0:
 		l.chargeFailures(gap, failures[firstPending:])
-	case len(planned) > 0 && gap.duration > maxPlannedGap:
+	case isPlanned && gap.duration > maxPlannedGap:
 		l.addViolation(rulePlannedGap, period.start, "handset %s had %v during the %v", l.listener.handset.name, gap, planned[0])
 	case len(failures) > 0:
 		l.chargeFailures(gap, failures[len(failures)-1:])

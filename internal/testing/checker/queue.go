@@ -50,7 +50,7 @@ func (a *analysis) checkIdlePeriod(waiting *request, idle interval) {
 	if idle.end-idle.start <= silentHolderTimeout || a.mayBeDisconnected(waiting, idle) || a.overload.overlaps(idle) {
 		return
 	}
-	leaseCount := 1 + a.faults.countRecentChanges(idle, isServerFault) + a.countWaiting(waiting, idle, func(other *request) bool {
+	leaseCount := 1 + a.faults.countRecentChanges(idle.extend(recoveryAllowance, 0), isServerFault) + a.countWaiting(waiting, idle, func(other *request) bool {
 		return a.mayBeDisconnected(other, interval{other.pressTime, idle.end}) || a.mayBeRestricted(other)
 	})
 	if idle.end-idle.start > history.Time(leaseCount)*silentHolderTimeout {

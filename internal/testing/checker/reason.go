@@ -10,13 +10,20 @@ import (
 // checkHoldEnd checks that the history shows the cause of the end of hold, so that no failure ended
 // the call of a connected talker (P3), and that the hold ended at the maximum burst.
 func (a *analysis) checkHoldEnd(hold *request) {
-	if duration := min(hold.endTime, a.endTime) - hold.grantTime; duration > hold.group.maxBurst+maxBurstExcess {
-		a.addViolation(ruleMaxBurst, hold.grantTime, "%v held token %d for %v; the maximum burst is %v",
-			hold, hold.token, duration, hold.group.maxBurst)
-	}
+	a.checkMaxBurst(hold)
 	if hold.endTime != never && !a.isHoldEndPermitted(hold) {
 		a.addViolation(ruleCallEnded, hold.endTime, "%v lost token %d with reason %q, which nothing in the history permits",
 			hold, hold.token, hold.endReason)
+	}
+}
+
+// checkMaxBurst allows another maximum burst for each controller that may have restarted the count.
+func (a *analysis) checkMaxBurst(hold *request) {
+	group, held := hold.group, interval{hold.grantTime, min(hold.endTime, a.endTime)}
+	deadline := max(held.start+group.maxBurst, group.limitsTime) + maxBurstExcess
+	if held.end > deadline && held.end > deadline+history.Time(a.faults.countRecentChanges(held, isServerFault))*(group.maxBurst+maxBurstExcess) {
+		a.addViolation(ruleMaxBurst, deadline, "%v held token %d for %v; the maximum burst is %v",
+			hold, hold.token, held.end-held.start, group.maxBurst)
 	}
 }
 
@@ -38,7 +45,7 @@ func (a *analysis) isHoldEndPermitted(hold *request) bool {
 		for _, period := range a.listDisconnections(hold) {
 			disconnectedTime += period.measureOverlap(interval{hold.endTime - silentHolderTimeout, hold.endTime})
 		}
-		return disconnectedTime >= minLeaseOutage
+		return disconnectedTime >= minLeaseOutage || a.mayBeRestricted(hold, history.ActionRevokeHold)
 	default:
 		return false
 	}
@@ -107,7 +114,7 @@ func (a *analysis) isRefusalPermitted(refused *request) bool {
 	case handset.ReasonOffline:
 		return refused.handset.isOfflineDuring(wait)
 	case handset.ReasonLeaseExpired, handset.ReasonMaxBurst: // The grant ended before it reached the handset.
-		return a.mayBeDisconnected(refused, wait) || a.mayBeRestricted(refused)
+		return a.mayBeDisconnected(refused, wait) || a.mayBeRestricted(refused, history.ActionRevokeHold)
 	default:
 		return false
 	}

@@ -17,6 +17,7 @@ type Report struct {
 	// ExcusedFrames counts the lost listener-frames that are no violation, by their excuse.
 	ExcusedFrames map[string]int `json:"excused_frames"`
 	ExcusedByLink LinkExcuses    `json:"excused_by_link"`
+	Enforcement   Enforcement    `json:"enforcement"`
 
 	// LostAlarmCount counts the alarms that some dispatcher never saw. Alarm has a sample per dispatcher.
 	AlarmCount     int          `json:"alarm_count"`

@@ -48,13 +48,13 @@ func (r *request) getOutcomeTime() history.Time { return min(r.grantTime, r.refu
 func (r *request) isEmergency() bool { return r.priority >= int(handset.PriorityEmergency) }
 
 // getQueuePeriod returns when the request may have been in the controller's queue. The handset
-// decides on some refusals alone, and then cancels the request.
+// decides on some refusals alone, and then cancels the request. A delayed copy may follow a refusal.
 func (r *request) getQueuePeriod() interval {
 	period := interval{r.pressTime, r.getOutcomeTime()}
 	switch r.refusalReason {
 	case handset.ReasonNoQuorum, handset.ReasonOffline:
 		period.end += maxCancellationDelay
-	case handset.ReasonCancelled:
+	case handset.ReasonCancelled, handset.ReasonNotMember, handset.ReasonNoSuchGroup, handset.ReasonReceiveOnly:
 		period.end += silentHolderTimeout
 	}
 	return period

@@ -31,6 +31,7 @@ func (r *Report) FormatSummary() string {
 	for _, violation := range r.ViolationSamples {
 		fmt.Fprintf(&summary, "  %v\n", violation)
 	}
+	addLine("enforced", "%v", r.Enforcement)
 	addLine("excused frames", "%s", FormatCounts(r.ExcusedFrames))
 	addMissRate("missed bursts", &r.Figures)
 	addMissRate("  standing groups", &r.Standing)

@@ -43,31 +43,17 @@ func (c *Cluster) StoreGroups(groups ...*Group) error {
 	return nil
 }
 
-// beginStoringGroups stores groups through a random server and calls done. It retries through
-// another server after an error, or when that server fails.
+// beginStoringGroups stores groups and calls done.
 func (c *Cluster) beginStoringGroups(groups []*Group, done func()) {
 	var changes []directory.GroupChange
 	for _, group := range groups {
-		changes = append(changes, directory.GroupChange{Name: group.Name, IsIncident: group.IsIncident, Members: directory.NewMembers(group.Members...)})
+		changes = append(changes, group.buildChange())
 	}
-	var entry *Server
-	isStored := false
-	c.pollUntil(func() bool {
-		if isStored {
-			done()
-		} else if entry == nil || !entry.IsHealthy() {
-			server := sampleElement(c.Random(), c.Servers...)
-			if entry = server; server.IsHealthy() {
-				server.Call(func() {
-					server.Node.Directory.ChangeGroups("simulator", changes, func(outcomes []directory.Outcome) {
-						entry, isStored = nil, isStored || directory.FindError(outcomes) == nil
-					})
-				})
-			}
-			return false
-		}
-		return isStored
-	})
+	c.beginOperation(newGroupOperation(changes...), done)
+}
+
+func (g *Group) buildChange() directory.GroupChange {
+	return directory.GroupChange{Name: g.Name, IsIncident: g.IsIncident, Members: directory.NewMembers(g.Members...)}
 }
 
 func (c *Cluster) waitForSubscriptions(handsets []*Handset) error {

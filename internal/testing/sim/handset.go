@@ -40,6 +40,7 @@ type Handset struct {
 	bootstrap   []netip.AddrPort
 	faultCount  int
 	alarmCount  uint64
+	isRevoked   bool
 	isClosing   bool
 }
 

@@ -24,6 +24,8 @@ func TestRemovedMechanismCausesViolation(t *testing.T) {
 		mutation.EpochFence:   "overlapping_holds",
 		mutation.LeaseWait:    "overlapping_holds",
 		mutation.FrameExpiry:  "superseded_frame",
+		mutation.RestoreWait:  "overlapping_holds",
+		mutation.MaxBurst:     "max_burst",
 		mutation.Fsync:        "token_order",
 		mutation.RecoveryRule: "token_order",
 	} {

@@ -19,6 +19,9 @@ func (s *scenario) verifyProgress() error {
 		return fmt.Errorf("no progress %v after the fault phase: %w", progressTimeout, s.findObstacle())
 	}
 	s.releasePresses()
+	if len(s.hasLowerLimits) > 0 { // The request of a handset that crashed may fill the queue for two leases.
+		s.RunFor(10 * time.Second)
+	}
 	for _, group := range s.groups {
 		if err := s.VerifyBurst(group); err != nil {
 			return fmt.Errorf("no progress after the fault phase: %w", err)
@@ -32,6 +35,9 @@ func (s *scenario) findObstacle() error {
 	if s.Now() < s.exclusiveUntil {
 		return fmt.Errorf("a fault sequence runs until %v", s.exclusiveUntil)
 	}
+	if s.pendingOperationCount > 0 {
+		return fmt.Errorf("%d operations of the operator have not succeeded", s.pendingOperationCount)
+	}
 	for _, server := range s.Servers {
 		if !server.IsRemoved && !server.IsReady() {
 			return fmt.Errorf("%s is not ready", server.Name())
@@ -42,7 +48,7 @@ func (s *scenario) findObstacle() error {
 			return fmt.Errorf("the %s of %v has not completed", fault.Record.Action, fault.Record.Targets)
 		}
 	}
-	if index := slices.IndexFunc(s.Handsets, func(user *Handset) bool { return !user.IsReceiving() }); index >= 0 {
+	if index := slices.IndexFunc(s.Handsets, func(user *Handset) bool { return !user.isRevoked && !user.IsReceiving() }); index >= 0 {
 		return fmt.Errorf("%s does not receive all of its groups", s.Handsets[index].Name())
 	}
 	return nil
@@ -66,13 +72,15 @@ func (s *scenario) logReplicas() {
 func (c *Cluster) VerifyBurst(group *Group) error {
 	// A handset that crashed while queued keeps its turn, which costs one lease.
 	const burstTimeout = 30 * time.Second
-	members := selectElements(c.Handsets, func(user *Handset) bool { return user.IsHealthy() && user.findMembership(group.Name) != nil })
+	members := selectElements(c.Handsets, func(user *Handset) bool {
+		return user.IsHealthy() && !user.isRevoked && user.findMembership(group.Name) != nil
+	})
 	var playedBefore []int
 	for _, member := range members {
 		playedBefore = append(playedBefore, member.PlayedFrames)
 	}
 	talker := sampleElement(c.Random(), members...)
-	press := talker.PressButton(group, PressConfig{Duration: time.Second})
+	press := talker.PressButton(group, PressConfig{Duration: 900 * time.Millisecond})
 	if press == nil {
 		return fmt.Errorf("%s still has an open press in %s", talker.Name(), group.Name)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
@@ -28,6 +29,8 @@ type quorumTracker struct {
 	cluster   *Cluster
 	losses    map[quorumLossKey][]history.Record
 	isPolling bool
+	// observedAt is the time of the previous observation.
+	observedAt history.Time
 }
 
 // startTracking observes the ranges now, and then until the servers have recovered from all faults.
@@ -64,12 +67,13 @@ func (t *quorumTracker) observeRanges() {
 		// Both halves of a joint configuration have a majority if only one of its voters is missing.
 		required := max(len(voters)-1, min(len(voters), 2))
 		mayLack := len(voterFaults) > 0 && c.countConnected(voters, func(voter *Server) bool {
-			return voter.canCertainlyVote(rangeID, voterFaults)
+			return voter.canCertainlyVote(descriptor, voterFaults)
 		}) < required
 		isCertain := mayLack && len(descriptor.Replicas) == 3 && len(voters) == 3 && c.countConnected(voters, (*Server).IsRunning) < 2
 		t.updateLoss(quorumLossKey{rangeID, false}, mayLack)
 		t.updateLoss(quorumLossKey{rangeID, true}, isCertain)
 	}
+	t.observedAt = c.getHistoryTime()
 }
 
 // countConnected returns the most available voters that any of them reaches in both directions.
@@ -84,13 +88,13 @@ func (c *Cluster) countConnected(voters []*Server, isAvailable func(*Server) boo
 }
 
 // canCertainlyVote reports whether none of faults, which are those of the range's voters, keeps the
-// server from voting. A replica that cannot rely on its disk votes only after all others have answered.
-func (s *Server) canCertainlyVote(rangeID wire.RangeID, faults []*Fault) bool {
-	if !s.IsRunning() {
+// server from voting. A replica that has rebooted or missed a handoff votes only after all others have answered.
+func (s *Server) canCertainlyVote(descriptor overlay.RangeDescriptor, faults []*Fault) bool {
+	local := s.Node.Host.GetRange(descriptor.ID)
+	if !s.IsRunning() || local == nil {
 		return false
 	}
-	local := s.Node.Host.GetRange(rangeID)
-	if local == nil || (s.hasRebooted && !local.IsCurrent()) {
+	if !local.IsCurrent() && (s.hasRebooted || local.Descriptor().ConfigIndex != descriptor.ConfigIndex) {
 		return false
 	}
 	return !slices.ContainsFunc(faults, func(fault *Fault) bool {
@@ -101,9 +105,13 @@ func (s *Server) canCertainlyVote(rangeID wire.RangeID, faults []*Fault) bool {
 func (t *quorumTracker) updateLoss(key quorumLossKey, isLost bool) {
 	now, records := t.cluster.getHistoryTime(), t.losses[key]
 	isOpen := len(records) > 0 && records[len(records)-1].EndTime == 0
-	if isLost && !isOpen {
+	switch {
+	case isLost == isOpen:
+	case isLost:
 		t.losses[key] = append(records, history.Record{Type: history.TypeQuorumLoss, Time: now, Certain: key.isCertain})
-	} else if isOpen && !isLost {
+	case key.isCertain:
+		records[len(records)-1].EndTime = t.observedAt
+	default:
 		records[len(records)-1].EndTime = now
 	}
 }

@@ -24,18 +24,46 @@ var StormLink = netem.Profile{
 	Delay: 30 * time.Millisecond, Jitter: 15 * time.Millisecond, LossPercent: 1, LossBurst: 2, DuplicatePercent: 0.1,
 }
 
+// scenarioKind selects the server faults of a scenario.
+type scenarioKind string
+
+const (
+	// kindPlanned has only planned changes, so the limit of P4 always applies.
+	kindPlanned scenarioKind = "planned"
+	// kindSingle has one server failure at a time, so a majority is always reachable.
+	kindSingle scenarioKind = "single"
+	// kindOverlapping lets server failures overlap, which tests safety without a majority.
+	kindOverlapping scenarioKind = "overlapping"
+	// kindRecovery has restores and forced recoveries.
+	kindRecovery scenarioKind = "recovery"
+	// kindLargeRing has over 100 servers and delegated groups, and loses a site.
+	kindLargeRing scenarioKind = "large_ring"
+)
+
+// selectKind depends only on seed, so that consecutive seeds cover every kind.
+func selectKind(seed uint64) scenarioKind {
+	const largeRingInterval = 60
+	if seed%largeRingInterval == 0 {
+		return kindLargeRing
+	}
+	kinds := []scenarioKind{kindPlanned, kindSingle, kindSingle, kindOverlapping, kindOverlapping, kindOverlapping, kindRecovery}
+	return kinds[seed%uint64(len(kinds))]
+}
+
 // scenario is one random execution: a small cluster under load and faults, and then a fault-free
 // phase in which every group must work again.
 type scenario struct {
 	*Cluster
-	random *rand.Rand
-	groups []*Group
-	// allowsOverlap lets server failures overlap, which tests safety without a majority. Otherwise a
-	// majority is always reachable, and the checker holds the cluster to every time limit.
-	allowsOverlap bool
-	endTime       time.Duration
+	random  *rand.Rand
+	groups  []*Group
+	kind    scenarioKind
+	endTime time.Duration
 	// exclusiveUntil postpones other server faults while a sequence of faults runs.
 	exclusiveUntil time.Duration
+	// pendingOperationCount counts the operator's unfinished steps. isChanging marks the groups that they concern.
+	pendingOperationCount      int
+	isChanging, hasLowerLimits map[*Group]bool
+	isRecovering               bool
 	// coverage counts the injected faults by kind.
 	coverage map[string]int
 }
@@ -60,6 +88,9 @@ func sampleConfig(seed uint64, random *rand.Rand, output Output) Config {
 // during the faults, and a quarter of those incidents are hot groups.
 func (s *scenario) createGroups() error {
 	s.AddSiteDispatchers()
+	if s.kind == kindLargeRing {
+		return s.createDelegatedGroups()
+	}
 	crew := s.AddHandsets(3+s.random.IntN(3), handset.RelayConfig{})
 	for index := range 1 + s.random.IntN(2) {
 		group, err := s.CreateGroup(fmt.Sprintf("group-%d-%d", index, s.random.IntN(100)), false, sampleElements(s.random, crew, 4))
@@ -68,7 +99,7 @@ func (s *scenario) createGroups() error {
 		}
 		s.groups = append(s.groups, group)
 	}
-	if s.random.IntN(8) == 0 {
+	if s.kind != kindRecovery && s.random.IntN(8) == 0 {
 		size := sampleElement(s.random, 8, 12, 16, hotGroupSize)
 		s.AddHandsets(size/4, relayBudget)
 		s.AddHandsets(size-size/4, handset.RelayConfig{})
@@ -104,6 +135,8 @@ func (s *scenario) repeatRandomly(meanInterval time.Duration, step func()) {
 	})
 }
 
+func (s *scenario) sampleUser() *Handset { return sampleElement(s.random, s.Handsets...) }
+
 func (s *scenario) pressRandomly() {
 	config := PressConfig{
 		Priority:    sampleElement[handset.Priority](s.random, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3),
@@ -117,8 +150,22 @@ func (s *scenario) pressRandomly() {
 }
 
 func (s *scenario) runFaultPhase() {
-	s.endTime = s.Now() + faultPhaseDuration
-	s.repeatRandomly(sampleElement(s.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second), s.pressRandomly)
-	s.scheduleFaults()
-	s.RunFor(faultPhaseDuration)
+	duration, pressInterval := faultPhaseDuration, sampleElement(s.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second)
+	switch s.kind {
+	case kindLargeRing:
+		duration, pressInterval = largeRingPhaseDuration, 200*time.Millisecond
+		s.scheduleSiteFailure()
+	case kindPlanned:
+		s.schedulePlannedChanges()
+	case kindRecovery:
+		s.scheduleRecoveries()
+	default:
+		s.scheduleFaults()
+	}
+	s.endTime = s.Now() + duration
+	s.repeatRandomly(pressInterval, s.pressRandomly)
+	if s.kind != kindLargeRing && s.random.IntN(2) == 0 {
+		s.scheduleDirectoryChanges()
+	}
+	s.RunFor(duration)
 }

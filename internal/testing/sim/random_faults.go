@@ -37,7 +37,7 @@ func (s *scenario) scheduleFaults() {
 		s.failServer, s.failServer, s.failServer, s.failSite, s.loseDisk, s.partitionController, s.cutAccess,
 		s.changeMembership, s.interruptHandoff, s.interruptHandoff,
 	}
-	if s.allowsOverlap {
+	if s.kind == kindOverlapping {
 		kinds = append(kinds, s.failReplicas, s.failReplicas, s.formStaleMajority)
 	}
 	kinds = sampleElements(s.random, kinds, 1+s.random.IntN(len(kinds)))
@@ -45,9 +45,20 @@ func (s *scenario) scheduleFaults() {
 	if s.random.IntN(2) == 0 {
 		s.repeatRandomly(3*time.Second, s.failHandset)
 	}
-	s.repeatRandomly(3*time.Second, s.failRelay)
+	s.repeatRandomly(3*time.Second, func() { s.failRelay(relayActions...) })
 	s.repeatRandomly(5*time.Second, s.stepWallClocks)
 	s.repeatRandomly(3*time.Second, func() { sampleElement(s.random, s.Servers...).SaveDiskCopy() })
+}
+
+// schedulePlannedChanges adds, drains and restarts servers, and lets relays depart.
+func (s *scenario) schedulePlannedChanges() {
+	s.repeatRandomly(sampleElement(s.random, time.Second, 3*time.Second), s.changeMembership)
+	s.repeatRandomly(3*time.Second, func() {
+		if target := s.sampleServer(); target.isPermanent() && s.areServersRecovered() {
+			s.InjectServerFault(ActionRestart, target).EndAfter(recoveryDuration + s.sampleFaultDuration())
+		}
+	})
+	s.repeatRandomly(3*time.Second, func() { s.failRelay(workload.ActionDrain) })
 }
 
 func (s *scenario) sampleFaultDuration() time.Duration {
@@ -60,7 +71,10 @@ func (s *scenario) areServersRecovered() bool {
 }
 
 func (s *scenario) permitsFailure(targets ...*Server) bool {
-	return s.Now() >= s.exclusiveUntil && (s.allowsOverlap || (s.areServersRecovered() && !s.mayRemoveMajority(targets)))
+	if s.kind == kindOverlapping {
+		return s.Now() >= s.exclusiveUntil
+	}
+	return s.kind == kindSingle && s.areServersRecovered() && !s.mayRemoveMajority(targets)
 }
 
 // injectIfPermitted applies action to the healthy targets for a random duration, and reports
@@ -88,10 +102,13 @@ func (s *scenario) failServer() {
 	s.injectIfPermitted(sampleElement(s.random, serverActions...), s.sampleServer())
 }
 
-func (s *scenario) failSite() {
+func (s *scenario) sampleSite() []*Server {
 	site := s.sampleServer().Site()
-	s.injectIfPermitted(sampleElement(s.random, workload.ActionKill, workload.ActionIsolate, ActionDisconnect),
-		selectElements(s.Servers, func(server *Server) bool { return server.Site() == site })...)
+	return selectElements(s.Servers, func(server *Server) bool { return server.Site() == site })
+}
+
+func (s *scenario) failSite() {
+	s.injectIfPermitted(sampleElement(s.random, workload.ActionKill, workload.ActionIsolate, ActionDisconnect), s.sampleSite()...)
 }
 
 func (s *scenario) failReplicas() {
@@ -185,16 +202,16 @@ func (s *scenario) interruptHandoff() {
 }
 
 func (s *scenario) failHandset() {
-	target := sampleElement(s.random, s.FindTalker(sampleElement(s.random, s.groups...)), sampleElement(s.random, s.Handsets...))
+	target := sampleElement(s.random, s.FindTalker(sampleElement(s.random, s.groups...)), s.sampleUser())
 	if target != nil && target.IsHealthy() {
 		s.InjectHandsetFault(sampleElement(s.random, handsetActions...), target).EndAfter(s.sampleFaultDuration())
 	}
 }
 
-func (s *scenario) failRelay() {
+func (s *scenario) failRelay(actions ...workload.Action) {
 	relays := selectElements(s.Handsets, func(candidate *Handset) bool { return candidate.canRelay() && candidate.IsHealthy() })
 	if len(relays) > 0 {
-		s.InjectHandsetFault(sampleElement(s.random, relayActions...), sampleElement(s.random, relays...)).EndAfter(time.Second + s.sampleFaultDuration())
+		s.InjectHandsetFault(sampleElement(s.random, actions...), sampleElement(s.random, relays...)).EndAfter(time.Second + s.sampleFaultDuration())
 	}
 }
 
@@ -202,5 +219,5 @@ func (s *scenario) failRelay() {
 func (s *scenario) stepWallClocks() {
 	s.coverage["wall_clock_step"]++
 	sampleElement(s.random, s.Servers...).StepWallClock(sampleElement(s.random, -time.Hour, time.Hour))
-	sampleElement(s.random, s.Handsets...).StepWallClock(sampleElement(s.random, -time.Hour, time.Hour))
+	s.sampleUser().StepWallClock(sampleElement(s.random, -time.Hour, time.Hour))
 }

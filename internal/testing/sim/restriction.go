@@ -16,6 +16,7 @@ type Restriction struct {
 // BeginRestriction records that an operator asks for action, such as history.ActionRemove. An empty
 // handsetName or groupName stands for all. The restriction lasts until End.
 func (c *Cluster) BeginRestriction(action, handsetName, groupName string) *Restriction {
+	c.Logger().Info("restriction begins", "action", action, "handset", handsetName, "group", groupName)
 	restriction := &Restriction{c, history.Record{
 		Type: history.TypeRestriction, Time: c.getHistoryTime(), Action: action, Handset: handsetName, Group: groupName,
 	}}
@@ -24,7 +25,10 @@ func (c *Cluster) BeginRestriction(action, handsetName, groupName string) *Restr
 }
 
 // End records that the restriction has been lifted.
-func (r *Restriction) End() { r.record.EndTime = r.cluster.getHistoryTime() }
+func (r *Restriction) End() {
+	r.cluster.Logger().Info("restriction ends", "action", r.record.Action, "handset", r.record.Handset, "group", r.record.Group)
+	r.record.EndTime = r.cluster.getHistoryTime()
+}
 
 // RecordGroupLimits tells the checker of a maximum burst or a queue limit other than the default,
 // which zero stands for.

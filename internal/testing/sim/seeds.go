@@ -43,18 +43,27 @@ func RunSeed(seed uint64, output Output) (result Result) {
 func runScenario(result *Result, output Output) error {
 	random := rand.New(rand.NewPCG(result.Seed, 0))
 	config := sampleConfig(result.Seed, random, output)
+	kind := selectKind(result.Seed)
+	if kind == kindLargeRing {
+		enlargeRing(&config, random)
+	}
+	result.Coverage[string(kind)+"_scenario"]++
 	cluster, err := NewCluster(config)
 	if err != nil {
 		return err
 	}
-	run := &scenario{Cluster: cluster, random: random, allowsOverlap: random.IntN(2) == 0, coverage: result.Coverage}
+	run := &scenario{
+		Cluster: cluster, random: random, kind: kind, coverage: result.Coverage,
+		isChanging: map[*Group]bool{}, hasLowerLimits: map[*Group]bool{},
+	}
 	config.Output = Output{}
-	run.Logger().Info("scenario", "config", fmt.Sprintf("%+v", config), "allows_overlap", run.allowsOverlap)
+	run.Logger().Info("scenario", "kind", kind, "config", fmt.Sprintf("%+v", config))
 	if err := run.createGroups(); err != nil {
 		return err
 	}
 	run.runFaultPhase()
 	progressErr := run.verifyProgress()
+	run.WaitForCatchUp(progressTimeout)
 	if result.Report, err = run.CheckHistory(checker.Options{HasLosslessLinks: config.HandsetLink.LossPercent+config.ServerLink.LossPercent == 0}); err != nil {
 		return err
 	}

@@ -29,7 +29,14 @@ func TestFixedSeedsPassAndCoverEveryFault(t *testing.T) {
 	for _, step := range handoffStepNames {
 		assert.Contains(t, totals.Coverage, "handoff_at_"+step)
 	}
-	assert.Contains(t, totals.Coverage, "hot_group")
+	for _, name := range []string{
+		"hot_group", "large_ring_scenario", "restore", "forced_recovery", "remove_member", "remove_member_behind_stale_replica",
+		"mute_member", "delete_group", "lower_limits", "revoke_hold", "revoke_handset",
+	} {
+		assert.Contains(t, totals.Coverage, name)
+	}
+	assert.Less(t, totals.Enforcement.WaivedFrames*5, totals.Enforcement.Frames, "%v", totals.Enforcement)
+	assert.Less(t, totals.Enforcement.WaivedPlannedFrames*2, totals.Enforcement.PlannedFrames, "%v", totals.Enforcement)
 }
 
 func TestSeedReproducesExecution(t *testing.T) {

@@ -11,13 +11,14 @@ type Totals struct {
 	SeedCount, FailureCount int
 	Grants, ListenerFrames  int64
 	// Coverage counts faults by kind; Violations counts violations by rule.
-	Coverage, Violations map[string]int
+	Coverage, Violations, ExcusedFrames map[string]int
+	Enforcement                         checker.Enforcement
 }
 
 // AddResult adds one seed.
 func (t *Totals) AddResult(result Result) {
 	if t.SeedCount++; t.SeedCount == 1 {
-		t.Coverage, t.Violations = map[string]int{}, map[string]int{}
+		t.Coverage, t.Violations, t.ExcusedFrames = map[string]int{}, map[string]int{}, map[string]int{}
 	}
 	if result.Err != nil {
 		t.FailureCount++
@@ -27,6 +28,8 @@ func (t *Totals) AddResult(result Result) {
 		t.Grants += result.Report.Grants
 		t.ListenerFrames += result.Report.ListenerFrames
 		addCounts(t.Violations, result.Report.ViolationsByRule)
+		addCounts(t.ExcusedFrames, result.Report.ExcusedFrames)
+		t.Enforcement.Add(result.Report.Enforcement)
 	}
 }
 
@@ -38,6 +41,7 @@ func addCounts(totals, counts map[string]int) {
 
 // FormatSummary returns the totals as lines of text.
 func (t *Totals) FormatSummary() string {
-	return fmt.Sprintf("%d seeds, %d failed; %d grants, %d listener-frames\nviolations: %s\nfaults: %s\n",
-		t.SeedCount, t.FailureCount, t.Grants, t.ListenerFrames, checker.FormatCounts(t.Violations), checker.FormatCounts(t.Coverage))
+	return fmt.Sprintf("%d seeds, %d failed; %d grants, %d listener-frames\nviolations: %s\nenforced: %v\nexcused frames: %s\nfaults: %s\n",
+		t.SeedCount, t.FailureCount, t.Grants, t.ListenerFrames, checker.FormatCounts(t.Violations),
+		t.Enforcement, checker.FormatCounts(t.ExcusedFrames), checker.FormatCounts(t.Coverage))
 }
