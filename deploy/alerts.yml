@@ -51,3 +51,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A certificate of {{ $labels.instance }} expires within 30 days. Run `ringtalk authority renew-server`.
+      - alert: RingtalkAlarmNotShown
+        expr: max(ringtalk_alarms_unshown) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No console has shown {{ $value }} emergency alarms. Run `ringtalk alarm list`."
+      - alert: RingtalkAlarmNotAcknowledged
+        expr: time() - min(ringtalk_alarm_oldest_open_timestamp_seconds > 0) > 120
+        labels: {severity: critical}
+        annotations:
+          summary: An emergency alarm has been unacknowledged for two minutes. Run `ringtalk alarm list`.

@@ -32,6 +32,7 @@ func TestBinaryOutsideCheckoutRunsDev(t *testing.T) {
 	waitUntil(t, "a crew has heard a whole burst", func() bool { return strings.Contains(readFile(t, output.Name()), "heard 120 frames") })
 	text := readFile(t, output.Name())
 	assert.Contains(t, text, "holds the floor with token")
+	assert.Contains(t, text, "truck-22 has an alarm: stored")
 	fetchPage(t, regexp.MustCompile(`(http://127\.0\.0\.1:\d+/)#code=\w`).FindStringSubmatch(text)[1], http.StatusOK)
 
 	require.NoError(t, command.Process.Signal(os.Interrupt))
