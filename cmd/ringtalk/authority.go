@@ -1,12 +1,18 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment"
+	"ringtalk/internal/server/admin"
 )
 
 func init() {
@@ -15,8 +21,8 @@ func init() {
 		newAuthorityCommand(cobra.Command{
 			Use: "renew-server [NAME]...", Short: "Write new certificates for the named servers, or for all",
 		}, renewServers),
-		newAuthorityCommand(cobra.Command{
-			Use: "renew-operator", Short: "Write new credentials for the first operator", Args: cobra.NoArgs,
+		newOverlayAdminCommand(cobra.Command{
+			Use: "renew-operator", Short: "Write new credentials for the first operator, and revoke its earlier ones", Args: cobra.NoArgs,
 		}, renewOperator),
 		newAuthorityCommand(cobra.Command{
 			Use: "rotate", Short: "Perform the next of the three steps that replace the CA key", Args: cobra.NoArgs,
@@ -33,15 +39,62 @@ func newAuthorityCommand(template cobra.Command, run func(*deployment.Deployment
 		if err != nil {
 			return err
 		}
+		defer watchTLSAuthority(command.OutOrStdout(), overlay)()
 		return run(overlay, command.OutOrStdout(), args)
 	}
 	return &template
 }
 
-func renewServers(overlay *deployment.Deployment, output io.Writer, names []string) (err error) {
-	if len(names) == 0 {
-		if names, err = overlay.ListServerNames(); err != nil {
+// newOverlayAdminCommand completes a command that needs both the overlay directory and the API. Without
+// a URL it calls the enrolled servers. run chooses the credentials.
+func newOverlayAdminCommand(template cobra.Command, run func(*adminSession, *deployment.Deployment, []string) error) *cobra.Command {
+	var directory string
+	var overlay *deployment.Deployment
+	flags := &connectionFlags{}
+	command := flags.completeCommand(template, func(s *adminSession, args []string) error { return run(s, overlay, args) })
+	addOverlayFlag(command, &directory)
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if overlay, err = deployment.Open(directory); err != nil || len(flags.urls) > 0 {
 			return err
+		}
+		servers, err := overlay.ListServers()
+		for _, server := range servers {
+			flags.urls = append(flags.urls, server.GetURL())
+		}
+		flags.tlsCAPath = cmp.Or(flags.tlsCAPath, overlay.GetTLSAuthorityPath())
+		return err
+	}
+	return command
+}
+
+// useCredentials makes the session's further requests those of credentials.
+func (s *adminSession) useCredentials(credentials *identity.Credentials) (err error) {
+	s.config.Credentials = credentials
+	s.client, err = admin.NewClient(s.config)
+	return err
+}
+
+// watchTLSAuthority returns a function that reports a change of the HTTPS CA's certificate since now.
+func watchTLSAuthority(output io.Writer, overlay *deployment.Deployment) (report func()) {
+	previous, _ := os.ReadFile(overlay.GetTLSAuthorityPath()) // The command fails if it needs a missing file.
+	return func() { reportTLSAuthorityChange(output, overlay, previous) }
+}
+
+func reportTLSAuthorityChange(output io.Writer, overlay *deployment.Deployment, previousText []byte) {
+	if current, _ := os.ReadFile(overlay.GetTLSAuthorityPath()); !bytes.Contains(previousText, current) {
+		fmt.Fprintf(output, "%s has changed to cover the servers' domains and networks. Install it on browsers and other HTTPS clients:\n"+
+			"their earlier copy may not accept the new hosts.\n", overlay.GetTLSAuthorityPath())
+	}
+}
+
+func renewServers(overlay *deployment.Deployment, output io.Writer, names []string) error {
+	if len(names) == 0 {
+		servers, err := overlay.ListServers()
+		if err != nil {
+			return err
+		}
+		for _, server := range servers {
+			names = append(names, server.Name)
 		}
 	}
 	for _, name := range names {
@@ -54,12 +107,25 @@ func renewServers(overlay *deployment.Deployment, output io.Writer, names []stri
 	return nil
 }
 
-func renewOperator(overlay *deployment.Deployment, output io.Writer, _ []string) error {
-	if err := overlay.IssueOperatorCredentials(); err != nil {
+// renewOperator first writes credentials with which to ask, because the earlier ones may be lost or expired.
+func renewOperator(s *adminSession, overlay *deployment.Deployment, _ []string) error {
+	credentials, err := overlay.IssueOperatorCredentials(time.Time{})
+	if err == nil {
+		err = s.useCredentials(credentials)
+	}
+	if err != nil {
 		return err
 	}
-	fmt.Fprintln(output, "Wrote", overlay.GetOperatorPath())
-	return nil
+	validFrom, err := s.client.RevokeOwnCertificates(s.ctx)
+	if err != nil {
+		return fmt.Errorf("wrote %s, but the earlier credentials may still be valid; repeat the command: %w", overlay.GetOperatorPath(), err)
+	}
+	if _, err := overlay.IssueOperatorCredentials(validFrom); err != nil {
+		return err
+	}
+	return s.printResult(map[string]string{"file": overlay.GetOperatorPath()}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s. The earlier credentials are revoked.\n", overlay.GetOperatorPath())
+	})
 }
 
 func rotateAuthority(overlay *deployment.Deployment, output io.Writer, _ []string) error {
@@ -71,8 +137,9 @@ func rotateAuthority(overlay *deployment.Deployment, output io.Writer, _ []strin
 	} else {
 		fmt.Fprintln(output, "Before the next step, every server needs its new files and every handset must renew its certificate.")
 	}
-	if err := renewOperator(overlay, output, nil); err != nil {
+	if _, err := overlay.IssueOperatorCredentials(time.Time{}); err != nil {
 		return err
 	}
+	fmt.Fprintln(output, "Wrote", overlay.GetOperatorPath())
 	return renewServers(overlay, output, nil)
 }

@@ -3,11 +3,11 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment"
 	"ringtalk/internal/server/serverconfig"
 )
@@ -43,14 +43,19 @@ func newInitCommand() *cobra.Command {
 			}
 			output := command.OutOrStdout()
 			fmt.Fprintf(output, "Created an overlay of %d servers and %d ranges in %s.\n", len(spec.Founders), overlay.RangeCount, flags.directory)
-			printStartInstructions(command, overlay, spec.Founders[0].Name)
+			if authorityPath != "" {
+				previous, _ := os.ReadFile(authorityPath)
+				adjacent, _ := os.ReadFile(filepath.Join(filepath.Dir(authorityPath), filepath.Base(overlay.GetTLSAuthorityPath())))
+				reportTLSAuthorityChange(output, overlay, append(previous, adjacent...))
+			}
+			printStartInstructions(command, overlay, spec.Founders[0])
 			fmt.Fprintf(output, "Then administer it with:\n  export RINGTALK_URL=%s RINGTALK_CREDENTIALS=%s RINGTALK_TLS_CA=%s\n  ringtalk status\n",
 				spec.Founders[0].GetURL(), overlay.GetOperatorPath(), overlay.GetTLSAuthorityPath())
 			return nil
 		},
 	})
 	command.Flags().IntVar(&spec.RangeCount, "ranges", 0, "number of ranges, which can never change (default 256 to 4096, by the number of servers)")
-	command.Flags().StringVar(&authorityPath, "authority", "", "reuse the CA key `file` of a lost overlay, for a restore")
+	command.Flags().StringVar(&authorityPath, "authority", "", "reuse both CAs of a lost overlay, given its authority.key `file`, for a restore")
 	command.Flags().DurationVar(&spec.Options.HoldDown, "hold-down", 0, "how long a server is down before its replicas are replaced (default 1m)")
 	command.Flags().BoolVar(&spec.Options.Profiling, "profiling", false, "serve /debug/pprof to loopback clients")
 	command.Flags().DurationVar(&faults.SiteDelay, "fault-injection", 0, "for test clusters: permit isolation, and add this one-way `delay` between sites")
@@ -61,11 +66,7 @@ func initializeOverlay(directory string, spec deployment.Spec, authorityPath str
 	if authorityPath == "" {
 		return deployment.Initialize(directory, spec)
 	}
-	authority, err := identity.LoadAuthority(authorityPath)
-	if err != nil {
-		return nil, err
-	}
-	return deployment.InitializeWithAuthority(directory, spec, authority)
+	return deployment.InitializeWithAuthority(directory, spec, authorityPath)
 }
 
 func newEnrollServerCommand() *cobra.Command {
@@ -83,13 +84,14 @@ func newEnrollServerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer watchTLSAuthority(command.OutOrStdout(), overlay)()
 			for _, server := range servers {
 				if err := overlay.EnrollServer(server, bootstrap); err != nil {
 					return err
 				}
 				fmt.Fprintln(command.OutOrStdout(), "Enrolled", server.Name+".")
 			}
-			printStartInstructions(command, overlay, servers[0].Name)
+			printStartInstructions(command, overlay, servers[0])
 			return nil
 		},
 	})
@@ -105,7 +107,7 @@ func (f *serverListFlags) addTo(command *cobra.Command) *cobra.Command {
 	addOverlayFlag(command, &f.directory)
 	command.Flags().StringVar(&f.listPath, "servers", "", "`file` with one \"NAME SITE HOST:PORT [URL]\" per line")
 	command.Flags().StringSliceVar(&f.authorityNames, "authority-on", nil,
-		"`names` of the servers that get the CA key, to enroll handsets and renew certificates, or \"none\" (default: all)")
+		"`names` of the servers that get the whole CA key, or \"none\"; the others then issue no certificates (default: each gets a share)")
 	return command
 }
 
@@ -124,7 +126,10 @@ func (f *serverListFlags) parseServers(args []string) ([]deployment.ServerSpec, 
 	return servers, deployment.RestrictAuthority(servers, f.authorityNames)
 }
 
-func printStartInstructions(command *cobra.Command, overlay *deployment.Deployment, name string) {
+func printStartInstructions(command *cobra.Command, overlay *deployment.Deployment, server deployment.ServerSpec) {
+	if overlay.HoldsAuthority(server) {
+		fmt.Fprintf(command.OutOrStdout(), "The directory of %s holds the whole CA key; protect it as you do the overlay directory.\n", server.Name)
+	}
 	fmt.Fprintf(command.OutOrStdout(), "Move each server's directory to its host and start it, for example:\n  ringtalk server --config %s\n",
-		overlay.GetConfigPath(name))
+		overlay.GetConfigPath(server.Name))
 }

@@ -1,7 +1,7 @@
 // Package deployment creates and reads an overlay directory, which the operator keeps:
 //
 //	overlay.yaml          range count, founders and default server options
-//	authority.key         the CA
+//	authority.key         the CA, and a copy of the HTTPS CA
 //	tls-ca.pem, .key      the CA of the default HTTPS certificates
 //	enrolled/NAME.yaml    what was issued to each server, for renewal
 //	operator.credentials  the first operator
@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -55,6 +57,7 @@ type Deployment struct {
 	Spec
 	Directory string
 	Authority *identity.Authority
+	tlsMutex  sync.Mutex
 }
 
 // Open reads a directory that Initialize created.
@@ -87,9 +90,10 @@ func (d *Deployment) GetConfigPath(name string) string {
 	return filepath.Join(d.GetServerDirectory(name), configFileName)
 }
 
-// IssueOperatorCredentials writes new credentials to GetOperatorPath.
-func (d *Deployment) IssueOperatorCredentials() error {
-	return d.issueCredentials(identity.Request{Name: "operator", Kind: identity.KindHandset, Role: identity.RoleOperator}, d.GetOperatorPath())
+// IssueOperatorCredentials writes new credentials to GetOperatorPath, dated no earlier than validFrom.
+func (d *Deployment) IssueOperatorCredentials(validFrom time.Time) (*identity.Credentials, error) {
+	request := identity.Request{Name: "operator", Kind: identity.KindHandset, Role: identity.RoleOperator}
+	return d.issueCredentials(request, validFrom, d.GetOperatorPath())
 }
 
 // AdvanceRotation performs the next step of identity.Authority.AdvanceRotation. It must not run
@@ -100,15 +104,29 @@ func (d *Deployment) AdvanceRotation() error {
 		return err
 	}
 	d.Authority = authority
-	return authority.Save(filepath.Join(d.Directory, authorityFileName))
+	return d.saveAuthority()
 }
 
-func (d *Deployment) issueCredentials(request identity.Request, path string) error {
-	credentials, err := d.Authority.Issue(rand.Reader, time.Now(), request)
+// saveAuthority includes the HTTPS CA, so that this one file suffices for a restore.
+func (d *Deployment) saveAuthority() error {
+	tlsAuthority, err := readTLSAuthority(d.Directory)
 	if err != nil {
 		return err
 	}
-	return credentials.Save(path)
+	return identity.WriteSecretFile(filepath.Join(d.Directory, authorityFileName), append(d.Authority.Marshal(), tlsAuthority...))
+}
+
+func (d *Deployment) issueCredentials(request identity.Request, validFrom time.Time, path string) (*identity.Credentials, error) {
+	dates := []time.Time{time.Now(), validFrom}
+	// The previous date may be that of a revocation, by a clock that is ahead of this one.
+	if previous, err := identity.LoadCredentials(path); err == nil {
+		dates = append(dates, previous.IssuedAt)
+	}
+	credentials, err := d.Authority.Issue(rand.Reader, slices.MaxFunc(dates, time.Time.Compare), request)
+	if err != nil {
+		return nil, err
+	}
+	return credentials, credentials.Save(path)
 }
 
 func readYAML(path string, value any) error {

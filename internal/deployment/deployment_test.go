@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/server/serverconfig"
 )
 
@@ -80,4 +82,71 @@ func FuzzParseServerList(f *testing.F) {
 			require.Equal(t, []ServerSpec{server}, reparsed)
 		}
 	})
+}
+
+func initializeExample(t *testing.T) *Deployment {
+	founders, err := ParseServerList("a a n1.talk.example.org:7400\nb b example.co.uk:7400\nc c 10.1.2.3:7400")
+	require.NoError(t, err)
+	overlay, err := Initialize(t.TempDir(), Spec{Founders: founders, RangeCount: 4})
+	require.NoError(t, err)
+	return overlay
+}
+
+// verifyServer checks the HTTPS certificate of a server against the PEM text of a CA.
+func verifyServer(t *testing.T, overlay *Deployment, name string, authority []byte) error {
+	directory, roots := overlay.GetServerDirectory(name), x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(authority))
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "tls.pem"), filepath.Join(directory, "tls.key"))
+	require.NoError(t, err)
+	_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots})
+	return err
+}
+
+func readFile(t *testing.T, path string) []byte {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return content
+}
+
+func TestHTTPSAuthorityCoversOnlyTheDomainsAndNetworksOfServers(t *testing.T) {
+	overlay := initializeExample(t)
+	installed := readFile(t, overlay.GetTLSAuthorityPath())
+	for index, host := range []string{"N2.talk.example.org", "10.1.9.9", "mail.example.org", "bank.co.uk", "10.2.0.1", "[2001:db8::1]"} {
+		name := fmt.Sprint("server-", index)
+		require.NoError(t, overlay.EnrollServer(ServerSpec{Name: name, Site: "a", Address: host + ":7400"}, nil))
+		assert.Equal(t, index < 2, verifyServer(t, overlay, name, installed) == nil, host)
+		assert.NoError(t, verifyServer(t, overlay, name, readFile(t, overlay.GetTLSAuthorityPath())), host)
+	}
+	assert.NoError(t, verifyServer(t, overlay, "a", readFile(t, overlay.GetTLSAuthorityPath())))
+}
+
+func TestRestoredOverlayKeepsTheHTTPSAuthority(t *testing.T) {
+	lost := initializeExample(t)
+	installed, keyPath := readFile(t, lost.GetTLSAuthorityPath()), filepath.Join(lost.Directory, authorityFileName)
+	onlyCopy := filepath.Join(t.TempDir(), "copy.key")
+	require.NoError(t, os.Rename(keyPath, onlyCopy))
+	// The first release kept the HTTPS CA only in the files beside the key.
+	require.NoError(t, lost.Authority.Save(keyPath))
+	for _, path := range []string{onlyCopy, keyPath} {
+		restored, err := InitializeWithAuthority(t.TempDir(), lost.Spec, path)
+		require.NoError(t, err)
+		assert.Equal(t, installed, readFile(t, restored.GetTLSAuthorityPath()))
+		assert.NoError(t, verifyServer(t, restored, "a", installed))
+	}
+}
+
+func TestNoServerDirectoryHoldsTheAuthority(t *testing.T) {
+	overlay := initializeExample(t)
+	require.NoError(t, overlay.EnrollServer(ServerSpec{Name: "a2", Site: "a", Address: "n2.talk.example.org:7400"}, nil))
+	var shares []*identity.Share
+	for _, name := range []string{"a", "a2"} {
+		path := filepath.Join(overlay.GetServerDirectory(name), authorityFileName)
+		_, err := InitializeWithAuthority(t.TempDir(), overlay.Spec, path)
+		require.ErrorIs(t, err, identity.ErrOnlyShare)
+		share, err := identity.LoadShare(path)
+		require.NoError(t, err)
+		shares = append(shares, share)
+	}
+	_, err := shares[0].Combine(shares[1])
+	assert.Error(t, err, "the disks of one site give the key")
 }

@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/server/serverconfig"
 )
 
@@ -22,62 +24,120 @@ func (d *Deployment) EnrollServer(server ServerSpec, bootstrap []string) error {
 	}
 	recordPath := d.getEnrollmentPath(server.Name)
 	if _, err := os.Stat(recordPath); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("server %s is already enrolled: %s exists", server.Name, recordPath)
+		return fmt.Errorf("server %s is already enrolled: %s exists; 'ringtalk replace-server' recreates a lost server", server.Name, recordPath)
 	}
-	if err := d.issueServerFiles(server); err != nil {
+	return d.writeServer(server, config, time.Time{})
+}
+
+// ReplaceServer writes a new directory for an enrolled server whose disk is lost: no data, and keys
+// dated no earlier than validFrom. It renames a directory that is still there.
+func (d *Deployment) ReplaceServer(server ServerSpec, bootstrap []string, validFrom time.Time) error {
+	config, err := d.buildConfig(server, bootstrap)
+	if err != nil {
+		return err
+	}
+	directory := d.GetServerDirectory(server.Name)
+	if err := os.Rename(directory, directory+".replaced-"+time.Now().Format("20060102-150405.000")); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.writeServer(server, config, validFrom)
+}
+
+func (d *Deployment) writeServer(server ServerSpec, config serverconfig.Config, validFrom time.Time) error {
+	if err := d.issueServerFiles(server, validFrom); err != nil {
 		return err
 	}
 	if err := config.Save(d.GetConfigPath(server.Name)); err != nil {
 		return err
 	}
-	return writeYAML(recordPath, server)
+	return writeYAML(d.getEnrollmentPath(server.Name), server)
 }
 
-// RenewServer writes new certificates, and the current CA key unless it is withheld, to the
-// directory of an enrolled server. A running server reloads them.
+// RenewServer writes new certificates, and its part of the current CA key, to the directory of an
+// enrolled server. A running server reloads them.
 func (d *Deployment) RenewServer(name string) error {
-	if err := serverconfig.ValidateLabel("name", name); err != nil {
+	server, err := d.LoadServer(name)
+	if err != nil {
 		return err
 	}
-	var server ServerSpec
-	if err := readYAML(d.getEnrollmentPath(name), &server); err != nil {
-		return fmt.Errorf("server %s is not enrolled: %w", name, err)
-	}
-	return d.issueServerFiles(server)
+	return d.issueServerFiles(server, time.Time{})
 }
 
-// ListServerNames returns the sorted names of all enrolled servers.
-func (d *Deployment) ListServerNames() ([]string, error) {
+// LoadServer returns the specification with which a server was enrolled.
+func (d *Deployment) LoadServer(name string) (server ServerSpec, err error) {
+	if err := serverconfig.ValidateLabel("name", name); err != nil {
+		return server, err
+	}
+	if err := readYAML(d.getEnrollmentPath(name), &server); err != nil {
+		return server, fmt.Errorf("server %s is not enrolled: %w", name, err)
+	}
+	return server, nil
+}
+
+// ListServers returns all enrolled servers, sorted by name.
+func (d *Deployment) ListServers() (servers []ServerSpec, err error) {
 	entries, err := os.ReadDir(filepath.Join(d.Directory, enrolledDirectoryName))
-	var names []string
 	for _, entry := range entries {
 		if name, isRecord := strings.CutSuffix(entry.Name(), ".yaml"); isRecord {
-			names = append(names, name)
+			server, loadErr := d.LoadServer(name)
+			servers, err = append(servers, server), errors.Join(err, loadErr)
 		}
 	}
-	return names, err
+	return servers, err
 }
 
 func (d *Deployment) getEnrollmentPath(name string) string {
 	return filepath.Join(d.Directory, enrolledDirectoryName, name+".yaml")
 }
 
-func (d *Deployment) issueServerFiles(server ServerSpec) error {
+func (d *Deployment) issueServerFiles(server ServerSpec, validFrom time.Time) error {
 	directory := d.GetServerDirectory(server.Name)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if !server.OmitsAuthority {
-		if err := d.Authority.Save(filepath.Join(directory, authorityFileName)); err != nil {
-			return err
-		}
+	if err := d.writeAuthorityFile(server, filepath.Join(directory, authorityFileName)); err != nil {
+		return err
 	}
 	if (serverconfig.HTTP{URL: server.GetURL()}).UsesTLS() {
 		if err := d.issueTLSCertificate(server); err != nil {
 			return err
 		}
 	}
-	return d.issueCredentials(identity.Request{Name: server.Name, Kind: identity.KindServer}, filepath.Join(directory, credentialsFileName))
+	request := identity.Request{Name: server.Name, Kind: identity.KindServer}
+	_, err := d.issueCredentials(request, validFrom, filepath.Join(directory, credentialsFileName))
+	return err
+}
+
+// writeAuthorityFile gives the servers of one site the same share, because they may share a disk or
+// a fate. If the founders have only one site, each server has a share of its own.
+func (d *Deployment) writeAuthorityFile(server ServerSpec, path string) error {
+	hasSeveralSites := slices.ContainsFunc(d.Founders, func(founder ServerSpec) bool { return founder.Site != d.Founders[0].Site })
+	switch {
+	case server.OmitsAuthority:
+		return nil
+	case d.HoldsAuthority(server):
+		return d.Authority.Save(path)
+	case hasSeveralSites:
+		return d.Authority.DeriveShare(wire.HashID("site", server.Site), 0).Save(path)
+	default:
+		return d.Authority.DeriveShare(wire.ServerID(server.Name), 0).Save(path)
+	}
+}
+
+// HoldsAuthority reports whether a server's disk gets the whole CA key: on request, or because it is
+// the only enrolled server and so has no peer with a second share.
+func (d *Deployment) HoldsAuthority(server ServerSpec) bool {
+	if server.HoldsAuthority || server.OmitsAuthority || len(d.Founders) > 1 {
+		return server.HoldsAuthority
+	}
+	enrolled, _ := d.ListServers() // An unreadable record still counts.
+	return !slices.ContainsFunc(enrolled, func(other ServerSpec) bool { return other.Name != server.Name })
+}
+
+// ValidateServer checks the configuration that server would get.
+func (d *Deployment) ValidateServer(server ServerSpec) error {
+	_, err := d.buildConfig(server, []string{server.Address})
+	return err
 }
 
 func (d *Deployment) buildConfig(server ServerSpec, bootstrap []string) (serverconfig.Config, error) {

@@ -3,12 +3,14 @@ package deployment
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/bits"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,16 +43,35 @@ func Initialize(directory string, spec Spec) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return InitializeWithAuthority(directory, spec, authority)
+	return initialize(directory, spec, authority, nil)
 }
 
-// InitializeWithAuthority is Initialize with the CA of an earlier overlay, whose handset
-// certificates thereby stay valid after a restore.
-func InitializeWithAuthority(directory string, spec Spec, authority *identity.Authority) (*Deployment, error) {
+// InitializeWithAuthority is Initialize with the two CAs of an earlier overlay, given its CA key
+// file. After a restore, its handsets and HTTPS clients keep working, and its servers are refused.
+func InitializeWithAuthority(directory string, spec Spec, authorityPath string) (*Deployment, error) {
+	authority, err := identity.LoadAuthority(authorityPath)
+	if err != nil {
+		return nil, err
+	}
+	tlsAuthority, err := findTLSAuthority(authorityPath)
+	if err != nil {
+		return nil, err
+	}
+	spec.Options.ServersValidFrom = time.Now().Truncate(time.Millisecond).UTC()
+	return initialize(directory, spec, authority, tlsAuthority)
+}
+
+// initialize creates an HTTPS CA if tlsAuthority is nil.
+func initialize(directory string, spec Spec, authority *identity.Authority, tlsAuthority *tls.Certificate) (*Deployment, error) {
 	spec.RangeCount = cmp.Or(spec.RangeCount, SelectRangeCount(len(spec.Founders)))
 	d := &Deployment{Spec: spec, Directory: directory, Authority: authority}
+	createTLSAuthority := func() error { return d.writeTLSAuthority(tlsAuthority, d.Founders) }
+	createOperator := func() error {
+		_, err := d.IssueOperatorCredentials(time.Time{})
+		return err
+	}
 	for _, step := range []func() error{
-		d.validateFounders, d.createDirectory, d.createTLSAuthority, d.IssueOperatorCredentials, d.enrollFounders, d.saveSpec,
+		d.validateFounders, d.createDirectory, createTLSAuthority, createOperator, d.enrollFounders, d.saveSpec,
 	} {
 		if err := step(); err != nil {
 			return nil, err
@@ -65,7 +86,7 @@ func (d *Deployment) validateFounders() error {
 	}
 	isUsed := map[string]bool{}
 	for _, founder := range d.Founders {
-		if _, err := d.buildConfig(founder, []string{founder.Address}); err != nil {
+		if err := d.ValidateServer(founder); err != nil {
 			return err
 		}
 		for _, key := range []string{"name " + founder.Name, "address " + founder.Address} {
@@ -82,10 +103,7 @@ func (d *Deployment) createDirectory() error {
 	if entries, _ := os.ReadDir(d.Directory); len(entries) > 0 {
 		return fmt.Errorf("directory %s is not empty; an overlay is initialized only once", d.Directory)
 	}
-	if err := os.MkdirAll(filepath.Join(d.Directory, enrolledDirectoryName), 0o700); err != nil {
-		return err
-	}
-	return d.Authority.Save(filepath.Join(d.Directory, authorityFileName))
+	return os.MkdirAll(filepath.Join(d.Directory, enrolledDirectoryName), 0o700)
 }
 
 func (d *Deployment) saveSpec() error {

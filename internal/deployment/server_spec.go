@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"unicode"
@@ -20,8 +21,10 @@ type ServerSpec struct {
 	// URL is the base URL of the HTTP listener. Empty means the TCP port with the number of the UDP
 	// port, with TLS unless the host is loopback.
 	URL string `yaml:"url,omitempty"`
-	// OmitsAuthority withholds the CA key, so the server neither enrolls handsets nor renews certificates.
+	// A server gets a share of the CA key by default. With OmitsAuthority it gets nothing, and issues no
+	// certificates. With HoldsAuthority it gets the whole key, so its disk can create operators and servers.
 	OmitsAuthority bool `yaml:"omits_authority,omitempty"`
+	HoldsAuthority bool `yaml:"holds_authority,omitempty"`
 }
 
 // GetURL returns URL or its default.
@@ -30,6 +33,15 @@ func (s ServerSpec) GetURL() string {
 		return cmp.Or(s.URL, "http://"+s.Address)
 	}
 	return cmp.Or(s.URL, "https://"+s.Address)
+}
+
+// getHost returns the host of the URL in lower case. The URL must be valid.
+func (s ServerSpec) getHost() string {
+	parsed, err := url.Parse(s.GetURL())
+	if err != nil {
+		return ""
+	}
+	return strings.TrimSuffix(strings.ToLower(parsed.Hostname()), ".")
 }
 
 // ParseServerList parses one "NAME SITE HOST:PORT [URL]" per line. Commas also separate fields,
@@ -54,7 +66,7 @@ func ParseServerList(text string) ([]ServerSpec, error) {
 	return specs, nil
 }
 
-// RestrictAuthority sets OmitsAuthority on all servers but the named ones. "none" names no server.
+// RestrictAuthority gives the whole CA key to the named servers, and nothing to the others. "none" names no server.
 func RestrictAuthority(servers []ServerSpec, names []string) error {
 	for _, name := range names {
 		if name != "none" && !slices.ContainsFunc(servers, func(server ServerSpec) bool { return server.Name == name }) {
@@ -62,7 +74,8 @@ func RestrictAuthority(servers []ServerSpec, names []string) error {
 		}
 	}
 	for index := range servers {
-		servers[index].OmitsAuthority = !slices.Contains(names, servers[index].Name)
+		isNamed := slices.Contains(names, servers[index].Name)
+		servers[index].HoldsAuthority, servers[index].OmitsAuthority = isNamed, !isNamed
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func (s *server) buildHTTPHandler() http.Handler {
 func (s *server) replaceAdminHandler() {
 	s.adminHandler.Store(admin.NewHandler(admin.Config{
 		Directory: s.node.Directory, Operations: s.node.Service, SetIsolation: s.setIsolation, Post: s.port.Post,
-		Credentials: s.keys.credentials, Authority: s.keys.authority, CertificateLifetime: s.config.CertificateLifetime,
+		Credentials: s.keys.credentials, CertificateLifetime: s.config.CertificateLifetime,
 		Logger: s.logger,
 	}))
 }

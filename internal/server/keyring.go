@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/server/serverconfig"
 )
 
@@ -21,8 +22,9 @@ const keyPollInterval = 3 * time.Second
 type keyring struct {
 	config      serverconfig.Config
 	credentials *identity.Credentials
-	// authority is nil on a server without the CA key.
+	// At most one of authority and share is set, by what the authority file holds.
 	authority      *identity.Authority
+	share          *identity.Share
 	tlsCertificate atomic.Pointer[tls.Certificate]
 }
 
@@ -38,7 +40,7 @@ func loadKeyring(config serverconfig.Config) (*keyring, error) {
 		return nil, err
 	}
 	// While the certificate is valid, maintainKeys repeats and reports a failed renewal.
-	renewalErr := keys.renewIfDue(time.Now())
+	renewalErr := keys.renewIfDue(keys.authority, time.Now())
 	if err := keys.credentials.CheckExpiry(time.Now()); err != nil {
 		return nil, errors.Join(err, renewalErr)
 	}
@@ -55,16 +57,28 @@ func (k *keyring) reloadCredentials(now time.Time) error {
 		return fmt.Errorf("credentials_file %s belongs to %s %q of overlay %s, not to this server",
 			k.config.CredentialsFile, credentials.Kind, credentials.Name, credentials.OverlayID)
 	}
-	var authority *identity.Authority
-	if k.config.AuthorityFile == "" {
+	authority, share, err := loadAuthorityFile(k.config.AuthorityFile, credentials.OverlayID)
+	if err == nil && authority == nil {
 		err = credentials.CheckExpiry(now)
-	} else if authority, err = identity.LoadAuthority(k.config.AuthorityFile); err == nil && authority.OverlayID() != credentials.OverlayID {
-		err = fmt.Errorf("authority_file %s belongs to another overlay than credentials_file", k.config.AuthorityFile)
 	}
 	if err == nil {
-		k.credentials, k.authority = credentials, authority
+		k.credentials, k.authority, k.share = credentials, authority, share
 	}
 	return err
+}
+
+// loadAuthorityFile returns the CA key or the share of it that the file holds. An empty path gives neither.
+func loadAuthorityFile(path string, overlayID wire.ID) (authority *identity.Authority, share *identity.Share, err error) {
+	if path == "" {
+		return nil, nil, nil
+	}
+	if authority, err = identity.LoadAuthority(path); errors.Is(err, identity.ErrOnlyShare) {
+		share, err = identity.LoadShare(path)
+	}
+	if authority != nil && authority.OverlayID() != overlayID || share != nil && share.OverlayID != overlayID {
+		err = fmt.Errorf("authority_file %s belongs to another overlay than credentials_file", path)
+	}
+	return authority, share, err
 }
 
 func (k *keyring) reloadTLSCertificate() error {
@@ -80,12 +94,12 @@ func (k *keyring) reloadTLSCertificate() error {
 }
 
 // renewIfDue replaces the credentials in the last third of their validity, given the CA key.
-func (k *keyring) renewIfDue(now time.Time) error {
-	if k.authority == nil || k.credentials.ExpiresAt.Sub(now) > k.credentials.ExpiresAt.Sub(k.credentials.IssuedAt)/3 {
+func (k *keyring) renewIfDue(authority *identity.Authority, now time.Time) error {
+	if authority == nil || k.credentials.ExpiresAt.Sub(now) > k.credentials.ExpiresAt.Sub(k.credentials.IssuedAt)/3 {
 		return nil
 	}
 	request := identity.Request{Name: k.credentials.Name, Kind: identity.KindServer}
-	renewed, err := k.authority.Issue(rand.Reader, now, request)
+	renewed, err := authority.Issue(rand.Reader, now, request)
 	if err == nil {
 		err = renewed.Save(k.config.CredentialsFile)
 	}
@@ -96,11 +110,44 @@ func (k *keyring) renewIfDue(now time.Time) error {
 	return nil
 }
 
-func (k *keyring) encodeOverlayKeys() []byte {
-	if k.authority == nil {
-		return k.credentials.Marshal()
+// refreshShare replaces the stored share after a server was revoked, so that the share on that
+// server's disk never matches the one on a disk that is lost later.
+func (k *keyring) refreshShare(authority *identity.Authority, epoch uint64) error {
+	if k.share == nil || authority == nil || k.share.Epoch >= epoch {
+		return nil
 	}
-	return append(k.credentials.Marshal(), k.authority.Marshal()...)
+	// The operator may have replaced the file since it was loaded.
+	stored, err := identity.LoadShare(k.config.AuthorityFile)
+	if err != nil || !stored.IsShareOf(authority) {
+		return err
+	}
+	return authority.DeriveShare(stored.Holder, epoch).Save(k.config.AuthorityFile)
+}
+
+// installKeys passes the loaded keys to the node, and returns the CA key if the node can obtain it.
+func (s *server) installKeys(ctx context.Context) (authority *identity.Authority, shareEpoch uint64) {
+	fetched := make(chan *identity.Authority, 1)
+	isReplaced := false
+	err := s.port.Call(func() {
+		if isReplaced = !bytes.Equal(s.node.Endpoint.Credentials().Marshal(), s.keys.credentials.Marshal()); isReplaced {
+			s.node.Endpoint.SetCredentials(s.keys.credentials)
+		}
+		s.node.SetAuthority(s.keys.authority, s.keys.share)
+		s.node.FetchAuthority(func(authority *identity.Authority, _ error) { fetched <- authority })
+		shareEpoch = s.node.Directory.GetServerRevocationVersion()
+	})
+	if err != nil {
+		return nil, 0
+	}
+	if isReplaced {
+		s.replaceAdminHandler()
+		s.logger.Info("credentials updated", "expires_at", s.keys.credentials.ExpiresAt)
+	}
+	select {
+	case authority = <-fetched:
+	case <-ctx.Done():
+	}
+	return authority, shareEpoch
 }
 
 // maintainKeys applies renewed and replaced keys without interrupting a session.
@@ -112,15 +159,12 @@ func (s *server) maintainKeys(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		previous := s.keys.encodeOverlayKeys()
-		err := errors.Join(s.keys.reloadCredentials(time.Now()), s.keys.renewIfDue(time.Now()), s.keys.reloadTLSCertificate())
+		err := errors.Join(s.keys.reloadCredentials(time.Now()), s.keys.reloadTLSCertificate())
+		authority, shareEpoch := s.installKeys(ctx)
+		err = errors.Join(err, s.keys.renewIfDue(authority, time.Now()), s.keys.refreshShare(authority, shareEpoch))
 		if err != nil && err.Error() != loggedError {
 			s.logger.Error("cannot update the keys; the previous ones stay in use", "error", err)
 		}
 		loggedError = fmt.Sprint(err)
-		if !bytes.Equal(previous, s.keys.encodeOverlayKeys()) && s.port.Call(func() { s.node.Endpoint.SetCredentials(s.keys.credentials) }) == nil {
-			s.replaceAdminHandler()
-			s.logger.Info("credentials updated", "expires_at", s.keys.credentials.ExpiresAt)
-		}
 	}
 }

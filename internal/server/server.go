@@ -127,6 +127,8 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 		s.logger.Warn("fault injection is enabled", "site_delay", s.config.FaultInjection.SiteDelay.String())
 		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, s.config.FaultInjection.SiteDelay).setIsolation
 	}
+	s.node.SetAuthority(s.keys.authority, s.keys.share)
+	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)
 	s.port.Attach(s.node)
 	s.logger.Info("server started", "site", s.config.Site, "address", overlayConfig.Address.String(),
 		"url", s.config.HTTP.URL, "state", overlayConfig.State.String(), "replica_count", s.node.Host.Stats().ReplicaCount)

@@ -54,14 +54,14 @@ func TestInvalidReplacementKeepsPreviousCredentials(t *testing.T) {
 	config, foreign := writeKeyFiles(t, 0), writeKeyFiles(t, 0)
 	keys, err := loadKeyring(config)
 	require.NoError(t, err)
-	expected := keys.encodeOverlayKeys()
+	expected := append(keys.credentials.Marshal(), keys.authority.Marshal()...)
 	require.NoError(t, os.Rename(foreign.AuthorityFile, config.AuthorityFile))
 	assert.ErrorContains(t, keys.reloadCredentials(time.Now()), "another overlay")
 	require.NoError(t, os.Rename(foreign.CredentialsFile, config.CredentialsFile))
 	assert.ErrorContains(t, keys.reloadCredentials(time.Now()), "not to this server")
 	require.NoError(t, os.Truncate(config.CredentialsFile, 100))
 	assert.Error(t, keys.reloadCredentials(time.Now()))
-	assert.Equal(t, expected, keys.encodeOverlayKeys())
+	assert.Equal(t, expected, append(keys.credentials.Marshal(), keys.authority.Marshal()...))
 }
 
 func TestBlockedLogOutputDoesNotBlockTheCaller(t *testing.T) {

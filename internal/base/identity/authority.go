@@ -112,20 +112,31 @@ func (a *Authority) AdvanceRotation(entropy io.Reader) (*Authority, error) {
 
 // Marshal returns the authority as PEM text, which includes its private keys.
 func (a *Authority) Marshal() []byte {
+	text := fmt.Appendf(nil, "Ringtalk certificate authority of overlay %s. Keep this file secret.\n", a.overlayID)
+	return appendBlock(text, authorityBlock, a.encode())
+}
+
+func (a *Authority) encode() []byte {
 	content := append([]byte{authorityVersion, a.signingIndex}, a.overlayID[:]...)
 	for _, key := range a.keys {
 		content = append(content, key.Seed()...)
 	}
-	text := fmt.Appendf(nil, "Ringtalk certificate authority of overlay %s. Keep this file secret.\n", a.overlayID)
-	return appendBlock(text, authorityBlock, content)
+	return content
 }
 
-// ParseAuthority decodes the output of Authority.Marshal.
+// ParseAuthority decodes the output of Authority.Marshal. It returns ErrOnlyShare for that of Share.Marshal.
 func ParseAuthority(text []byte) (*Authority, error) {
+	if len(findBlocks(text, shareBlock)) > 0 {
+		return nil, ErrOnlyShare
+	}
 	content, err := findSingleBlock(text, authorityBlock)
 	if err != nil {
 		return nil, err
 	}
+	return decodeAuthority(content)
+}
+
+func decodeAuthority(content []byte) (*Authority, error) {
 	if len(content) < authorityHeaderSize || content[0] != authorityVersion {
 		return nil, fmt.Errorf("authority is not in format version %d", authorityVersion)
 	}

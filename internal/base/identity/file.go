@@ -15,6 +15,7 @@ const (
 	privateKeyBlock   = "RINGTALK X25519 PRIVATE KEY"
 	authorityKeyBlock = "RINGTALK AUTHORITY ED25519 PUBLIC KEY"
 	authorityBlock    = "RINGTALK AUTHORITY PRIVATE KEYS"
+	shareBlock        = "RINGTALK AUTHORITY SHARE"
 )
 
 func appendBlock(text []byte, blockType string, content []byte) []byte {

@@ -26,12 +26,12 @@ func (s *Service) findRevocation(peer identity.Identity) *wire.Revocation {
 // *Error with the reason. It also wraps identity.ErrRevoked, which ends the handset's calls, unless the
 // list was just restored and may lack a new enrollment.
 func (s *Service) Authorize(peer identity.Identity) error {
-	revocation := s.findRevocation(peer)
-	if revocation == nil {
+	revocation, isReplacedServer := s.findRevocation(peer), peer.IsServer() && peer.IssuedAt.Before(s.serversValidFrom)
+	if revocation == nil && !isReplacedServer {
 		return nil
 	}
-	refusal := checkExpiry(peer.Name, revocation.ExpiresAtMs, s.env.WallClock().UnixMilli())
-	if peer.IssuedAt.Unix() < revocation.MinIssuedAtS {
+	refusal := checkExpiry(peer.Name, revocation.GetExpiresAtMs(), s.env.WallClock().UnixMilli())
+	if isReplacedServer || peer.IssuedAt.Unix() < revocation.GetMinIssuedAtS() {
 		refusal = newAccessError(ReasonRevoked, "%s %q, issued at %s", peer.Kind, peer.Name, peer.IssuedAt.Format(time.RFC3339))
 	}
 	switch {
@@ -84,6 +84,9 @@ func (s *Service) RevokeServer(name string, done func(validFrom time.Time)) {
 	}
 	s.storeRevocations(list.Revocations, func(error) { done(time.Unix(revocation.MinIssuedAtS, 0)) })
 }
+
+// RevokeServersBefore makes this server refuse all server certificates that were issued before validFrom.
+func (s *Service) RevokeServersBefore(validFrom time.Time) { s.serversValidFrom = validFrom }
 
 // GetServerRevocationVersion returns a number that rises whenever a server is revoked, or zero.
 func (s *Service) GetServerRevocationVersion() uint64 { return s.revocations.serverVersion }

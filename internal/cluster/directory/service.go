@@ -10,6 +10,8 @@
 package directory
 
 import (
+	"time"
+
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
@@ -31,10 +33,11 @@ type Service struct {
 	readAudit       func(audit.Filter, func(audit.Page, error))
 	auditObservers  []func(*wire.AuditRecord)
 
-	outboxSender *outboxSender
-	registrar    *registrar
-	presence     *presenceCollector
-	revocations  *revocationCache
+	outboxSender     *outboxSender
+	registrar        *registrar
+	presence         *presenceCollector
+	revocations      *revocationCache
+	serversValidFrom time.Time
 }
 
 // Stats is a snapshot of a Service's gauges.

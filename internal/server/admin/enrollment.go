@@ -3,12 +3,14 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
 )
 
 const ownRevocationPath = "/v1/own-revocation"
@@ -69,13 +71,14 @@ func (c *Client) RevokeOwnCertificates(ctx context.Context) (validFrom time.Time
 // issueCertificate checks everything that can fail before it asks for approval, which may use up
 // an enrollment code.
 func (h *Handler) issueCertificate(r *request, publicKey []byte, approve func(done func(directory.Approval, error))) (any, error) {
-	authority := h.config.Authority
-	if authority == nil {
-		return nil, httpapi.NewError(http.StatusNotImplemented,
-			"server %q has no CA key and issues no certificates; use an enrollment server", h.config.Credentials.Name)
-	}
 	if expectedSize := len(identity.PublicKey{}); len(publicKey) != expectedSize {
 		return nil, httpapi.NewError(http.StatusBadRequest, "public_key has %d bytes, expected %d", len(publicKey), expectedSize)
+	}
+	authority, err := await(r, h.config.Operations.FetchAuthority)
+	if errors.Is(err, operations.ErrNoAuthority) {
+		return nil, httpapi.NewError(http.StatusNotImplemented, "%s: %v", h.config.Credentials.Name, err)
+	} else if err != nil {
+		return nil, err
 	}
 	approval, err := await(r, approve)
 	if err != nil {

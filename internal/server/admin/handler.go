@@ -30,8 +30,7 @@ const (
 
 // Config connects a Handler to its server.
 type Config struct {
-	Directory *directory.Service
-	// Operations serves the routes about servers, ranges, floors and the audit log. If it is nil, they are absent.
+	Directory  *directory.Service
 	Operations *operations.Service
 	// SetIsolation runs on the event loop. It is nil unless the server permits fault injection.
 	SetIsolation func(Isolation)
@@ -39,9 +38,7 @@ type Config struct {
 	Post func(func()) error
 	// Credentials are the server's. They say which certificates to trust.
 	Credentials *identity.Credentials
-	// Authority signs handset certificates. If it is nil, this server neither enrolls nor renews.
-	Authority *identity.Authority
-	// CertificateLifetime is the validity of those certificates. Zero means identity.DefaultLifetime.
+	// CertificateLifetime is the validity of handset certificates. Zero means identity.DefaultLifetime.
 	CertificateLifetime time.Duration
 	Logger              *slog.Logger
 }
@@ -77,14 +74,12 @@ func NewHandler(config Config) *Handler {
 	h.addIncidentRoutes()
 	h.addSearchRoutes()
 	h.addEnrollmentRoutes()
-	if config.Operations != nil {
-		h.addAuditRoutes()
-		h.addServerRoutes()
-		h.addRangeRoutes()
-		h.addFloorRoutes()
-		h.addRecordingRoutes()
-		h.addAlarmRoutes()
-	}
+	h.addAuditRoutes()
+	h.addServerRoutes()
+	h.addRangeRoutes()
+	h.addFloorRoutes()
+	h.addRecordingRoutes()
+	h.addAlarmRoutes()
 	return h
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
@@ -37,7 +38,7 @@ type pendingCall struct {
 }
 
 // handler calls reply at most once, now or later. Each retransmission of a call runs it again.
-type handler func(argument []byte, reply func(result any, err error))
+type handler func(caller identity.Identity, argument []byte, reply func(result any, err error))
 
 type callTable struct {
 	handlers   map[string]handler
@@ -58,13 +59,17 @@ func (m method[Argument, Result]) register(s *Service, handle func(Argument) (Re
 }
 
 func (m method[Argument, Result]) registerAsync(s *Service, handle func(argument Argument, done func(Result, error))) {
-	s.handlers[string(m)] = func(encoded []byte, reply func(any, error)) {
+	m.registerWithCaller(s, func(_ identity.Identity, argument Argument, done func(Result, error)) { handle(argument, done) })
+}
+
+func (m method[Argument, Result]) registerWithCaller(s *Service, handle func(identity.Identity, Argument, func(Result, error))) {
+	s.handlers[string(m)] = func(caller identity.Identity, encoded []byte, reply func(any, error)) {
 		var argument Argument
 		if err := json.Unmarshal(encoded, &argument); err != nil {
 			reply(nil, err)
 			return
 		}
-		handle(argument, func(result Result, err error) { reply(result, err) })
+		handle(caller, argument, func(result Result, err error) { reply(result, err) })
 	}
 }
 
@@ -145,7 +150,7 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.Operat
 		session.SendProto(wire.KindOperationReply, reply)
 	}
 	if handle := s.handlers[request.Method]; handle != nil {
-		handle(request.Argument, sendReply)
+		handle(session.Peer(), request.Argument, sendReply)
 	} else {
 		sendReply(nil, fmt.Errorf("method %q %s", request.Method, unknownMethodText))
 	}

@@ -41,6 +41,7 @@ type Service struct {
 	callTable
 	handover
 	auditReplication
+	authorityCustody
 	// statusWaiters share the round of calls in progress. The HTTP API bounds their number.
 	statusWaiters []func(ClusterStatus)
 }
@@ -54,6 +55,7 @@ func New(env machine.Environment, components Components) *Service {
 	reportMethod.register(s, s.buildReport)
 	treeNodeMethod.register(s, s.describeTreeNode)
 	releaseMethod.register(s, func(struct{}) (struct{}, error) { return struct{}{}, nil })
+	shareMethod.registerWithCaller(s, s.supplyShare)
 	drainMethod.registerAsync(s, s.setLocalDraining)
 	return s
 }

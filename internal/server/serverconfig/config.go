@@ -27,7 +27,7 @@ type Config struct {
 
 	// Relative paths start at the directory of the configuration file.
 	CredentialsFile string `yaml:"credentials_file"`
-	// AuthorityFile enables handset enrollment and certificate renewal on this server.
+	// AuthorityFile holds the CA key or a share of it. It enables handset enrollment and certificate renewal on this server.
 	AuthorityFile string `yaml:"authority_file,omitempty"`
 	DataDirectory string `yaml:"data_directory"`
 	// RuntimeDirectory holds the marker which proves that DataDirectory is not an old copy. It must
@@ -60,6 +60,8 @@ type Options struct {
 	HoldDown time.Duration `yaml:"hold_down,omitempty"`
 	// CertificateLifetime applies to the handset certificates that it issues. Zero means one year.
 	CertificateLifetime time.Duration `yaml:"certificate_lifetime,omitempty"`
+	// ServersValidFrom revokes the server certificates issued earlier: those of an overlay that this one replaces.
+	ServersValidFrom time.Time `yaml:"servers_valid_from,omitempty"`
 	// AuditRetention is how long this server keeps an audit entry. Zero means one year.
 	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
 	// RecordingRetention applies to the groups without their own. The default is 24 hours.

@@ -1,0 +1,106 @@
+package operations
+
+import (
+	"crypto/hmac"
+	"errors"
+	"slices"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+)
+
+const (
+	// shareMethod returns the PEM text of a share.
+	shareMethod method[shareRequest, []byte] = "authority_share"
+	// sharePeerCount is how many servers are asked for a share at once.
+	sharePeerCount = 4
+)
+
+var (
+	// ErrNoAuthority means that the server has neither the CA key nor a share of it.
+	ErrNoAuthority = errors.New("this server has no CA key and issues no certificates; use an enrollment server")
+
+	errNoSecondShare = errors.New("this server cannot issue certificates yet: since its start no server of another site " +
+		"has supplied a matching share of the CA key, which also needs a majority of range 0")
+)
+
+type shareRequest struct {
+	Epoch uint64 `json:"epoch"`
+	Proof []byte `json:"proof"`
+}
+
+// authorityCustody keeps the CA key in memory only, unless the server's disk has all of it.
+type authorityCustody struct {
+	authority *identity.Authority
+	share     *identity.Share
+	// authorityWaiters share the round of calls in progress. The HTTP API bounds their number.
+	authorityWaiters []func(*identity.Authority, error)
+}
+
+// SetAuthority installs what the server's disk holds: the CA key, a share of it, or neither.
+func (s *Service) SetAuthority(authority *identity.Authority, share *identity.Share) {
+	if isKeyUnchanged := share != nil && s.authority != nil && share.IsShareOf(s.authority); !isKeyUnchanged {
+		s.authority = authority
+	}
+	s.share = share
+}
+
+// FetchAuthority returns the CA key. The first time, it combines this server's share with another's.
+func (s *Service) FetchAuthority(done func(*identity.Authority, error)) {
+	switch {
+	case s.authority != nil:
+		done(s.authority, nil)
+		return
+	case s.share == nil:
+		done(nil, ErrNoAuthority)
+		return
+	}
+	if s.authorityWaiters = append(s.authorityWaiters, done); len(s.authorityWaiters) > 1 {
+		return
+	}
+	request := shareRequest{Epoch: s.share.Epoch, Proof: s.share.ComputeProof(s.Overlay.SelfID())}
+	shareMethod.callAll(s, s.sampleSharePeers(), request, func(replies map[wire.ID][]byte) {
+		for _, text := range replies {
+			if other, err := identity.ParseShare(text); err == nil && s.authority == nil && s.share != nil {
+				s.authority, _ = s.share.Combine(other) // Another reply may match.
+			}
+		}
+		waiters, err := s.authorityWaiters, errNoSecondShare
+		if s.authorityWaiters = nil; s.authority != nil {
+			err = nil
+		}
+		for _, waiter := range waiters {
+			waiter(s.authority, err)
+		}
+	})
+}
+
+// sampleSharePeers prefers the servers of other sites, since those of one site have the same share.
+func (s *Service) sampleSharePeers() []wire.ID {
+	var remote, local []wire.ID
+	members := s.Overlay.Members()
+	for _, index := range s.env.Random.Perm(len(members)) {
+		switch member := members[index]; {
+		case member.ID == s.Overlay.SelfID() || member.State == overlay.StateLeft || !s.Overlay.IsAlive(member.ID):
+		case member.Site == s.Overlay.Self().Site:
+			local = append(local, member.ID)
+		default:
+			remote = append(remote, member.ID)
+		}
+	}
+	return slices.Concat(remote, local)[:min(len(remote)+len(local), sharePeerCount)]
+}
+
+// supplyShare answers a server that has a share of the same key and is certainly not revoked.
+func (s *Service) supplyShare(caller identity.Identity, request shareRequest, done func([]byte, error)) {
+	share := s.share
+	if s.authority != nil {
+		share = s.authority.DeriveShare(wire.HashID("share", "in transit"), request.Epoch)
+	}
+	if share == nil || !hmac.Equal(request.Proof, share.ComputeProof(caller.ID)) {
+		done(nil, errors.New("it has no share of that CA key"))
+		return
+	}
+	s.Directory.ConfirmServer(caller, func(err error) { done(share.Marshal(), err) })
+}
