@@ -10,8 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
 	"ringtalk/internal/server/serverconfig"
 )
 
@@ -167,4 +170,16 @@ func (s *server) maintainKeys(ctx context.Context) {
 		}
 		loggedError = fmt.Sprint(err)
 	}
+}
+
+// logRevocation tells the operator why a removed server does not join.
+func (s *server) logRevocation() {
+	limit := rate.Sometimes{Interval: time.Minute}
+	s.node.Endpoint.OnRejected(func(_ *transport.Session, err error) {
+		if errors.Is(err, identity.ErrRevoked) {
+			limit.Do(func() {
+				s.logger.Error("a server is revoked; 'ringtalk replace-server' gives it new keys", "error", err)
+			})
+		}
+	})
 }

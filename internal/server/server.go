@@ -129,6 +129,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	}
 	s.node.SetAuthority(s.keys.authority, s.keys.share)
 	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)
+	s.logRevocation()
 	s.port.Attach(s.node)
 	s.logger.Info("server started", "site", s.config.Site, "address", overlayConfig.Address.String(),
 		"url", s.config.HTTP.URL, "state", overlayConfig.State.String(), "replica_count", s.node.Host.Stats().ReplicaCount)

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/clustertest"
@@ -182,6 +184,13 @@ func (b *runbook) removeServer() {
 	b.expectSuccess("ringtalk drain --cancel north-2", "north-2 is active")
 	b.expectRefusal("ringtalk remove-server north-2", "drain it instead")
 	server.Kill()
+	require.NoError(b.t, os.RemoveAll(filepath.Dir(server.ConfigPath)))
+	b.expectSuccess("ringtalk replace-server north-2", "Revoked the earlier keys of north-2")
+	require.NoError(b.t, server.Start())
+	require.NoError(b.t, server.WaitUntilReady(newContext(b.t)))
+	b.expectRefusal("ringtalk replace-server north-2", "is running")
+	assert.Len(b.t, waitForStatus(b.t, b.cluster, isSettled).Servers, len(founderNames)+1)
+	server.Kill()
 	b.expectSuccess("ringtalk remove-server north-2", "north-2 is removed")
 	assert.Len(b.t, waitForStatus(b.t, b.cluster, isSettled).Servers, len(founderNames))
 }
@@ -199,18 +208,29 @@ func (b *runbook) recoverFromLostMajority(talker *testHandset) {
 
 func (b *runbook) restoreBackup() {
 	const restoreLine = "ringtalk restore ringtalk.backup"
+	earlierHTTPClient := b.cluster.HTTPClient
 	b.cluster.Close()
 	b.expectSuccess("mv overlay overlay.lost", "")
 	b.expectSuccess("ringtalk init --authority overlay.lost/authority.key --servers servers.txt --ranges 64", "Created")
 	b.startFounders()
 	b.expectSuccess(restoreLine, "Restored")
 	b.expectRefusal(restoreLine, "is not empty")
+	operator, err := admin.NewClient(admin.ClientConfig{URLs: b.cluster.ListURLs(), Credentials: b.cluster.Operator, HTTPClient: earlierHTTPClient})
+	require.NoError(b.t, err)
+	entries, err := operator.ListAudit(b.t.Context(), audit.Filter{Target: "north-2", Limit: 1})
+	require.NoError(b.t, err, "a client that trusts the earlier HTTPS CA")
+	require.Len(b.t, entries, 1)
+	assert.Equal(b.t, "server.remove", entries[0].Action, "an entry that only the backup's audit pages hold")
 }
 
 func (b *runbook) renewCertificates() {
 	b.expectSuccess("ringtalk authority renew-server north-1", "Wrote new key files")
 	b.expectSuccess("ringtalk authority renew-operator", "operator.credentials")
 	b.waitForReload()
+	waitUntil(b.t, "the earlier credentials are revoked", func() bool {
+		_, err := b.cluster.Servers()[0].Admin.GetStatus(b.t.Context())
+		return strings.Contains(fmt.Sprint(err), identity.ErrRevoked.Error())
+	})
 	for _, outputPattern := range []string{"Before the next step", "Before the next step", "last step"} {
 		b.expectSuccess("ringtalk authority rotate", outputPattern)
 		b.waitForReload()
