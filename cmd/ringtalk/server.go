@@ -33,7 +33,6 @@ func init() {
 			if exitsOnStdinClose {
 				go exitOnStdinClose()
 			}
-			server.ConfigureProcessors()
 			server.ConfigureHeap()
 			logger, closeLogger := server.NewLogger(config.Options, command.ErrOrStderr())
 			defer closeLogger()

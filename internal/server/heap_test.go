@@ -11,7 +11,13 @@ import (
 
 func TestGCPercentFallsAsTheLiveHeapGrows(t *testing.T) {
 	for liveMebibytes, expected := range map[uint64]int{0: 200, 4: 200, 10: 100, 21: 45, 40: 25, 4000: 25} {
-		require.Equal(t, expected, computeGCPercent(liveMebibytes<<20), "live heap of %d MiB", liveMebibytes)
+		require.Equal(t, expected, computeGCPercent(liveMebibytes<<20, 0), "live heap of %d MiB", liveMebibytes)
+	}
+}
+
+func TestGCPercentRisesWithTheAllocationRate(t *testing.T) {
+	for mebibytesPerSecond, expected := range map[float64]int{0.1: 25, 2: 60, 100: 150} {
+		require.Equal(t, expected, computeGCPercent(100<<20, mebibytesPerSecond*(1<<20)), "%v MiB/s", mebibytesPerSecond)
 	}
 }
 

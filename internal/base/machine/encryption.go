@@ -5,8 +5,11 @@ import (
 	"net/netip"
 )
 
-// NonceSize is the size of an Encryption's nonce, in bytes.
-const NonceSize = 12
+// The sizes of an Encryption's nonce and authentication tag, in bytes.
+const (
+	NonceSize   = 12
+	AuthTagSize = 16
+)
 
 // Encryption is all that sealing one datagram requires, so that another goroutine can do it.
 type Encryption struct {
@@ -31,7 +34,7 @@ func (e *Encryption) ComputeSealedSize(datagram []byte) int {
 	if e.Cipher == nil {
 		return len(datagram)
 	}
-	return len(datagram) + e.Cipher.Overhead()
+	return len(datagram) + AuthTagSize
 }
 
 // EncryptingSender is a Sender that can take the encryption off the machine's goroutine.

@@ -12,6 +12,8 @@ const (
 	sampleInterval = 250 * time.Millisecond
 	// sampleWeight is the weight of the newest sample in the moving averages.
 	sampleWeight = 0.5
+	// typicalBurstDuration is how long the rate at which bursts end lags behind that at which they start.
+	typicalBurstDuration = 5 * time.Second
 	// minNominalShare is the least share of the nominal rate that counts as capacity. A server that is
 	// busy at a lower rate is busy with something else than calls, and refusing presses would not help.
 	minNominalShare = 0.2
@@ -26,6 +28,8 @@ type gauge struct {
 	// A reserved rate is in freshRate until the next sample, which is about when its burst starts. It
 	// then fades from fadingRate as fast as the moving average takes it up.
 	freshRate, fadingRate float64
+	// endingRate estimates the rate of the bursts that end between two samples, which new ones replace.
+	endingRate float64
 
 	headroomRate  float64
 	headroomUntil clock.Time
@@ -34,7 +38,9 @@ type gauge struct {
 func (g *gauge) addSample(now clock.Time, sample machine.Load, datagramRate float64) {
 	g.utilization += sampleWeight * (sample.Utilization - g.utilization)
 	g.measuredRate += sampleWeight * (datagramRate - g.measuredRate)
-	g.fadingRate, g.freshRate = g.fadingRate*(1-sampleWeight)+g.freshRate, 0
+	g.fadingRate = max(g.fadingRate*(1-sampleWeight)+g.freshRate-g.endingRate, 0)
+	g.endingRate += (g.freshRate - g.endingRate) * sampleInterval.Seconds() / typicalBurstDuration.Seconds()
+	g.freshRate = 0
 	// Wake-ups dominate the time of an idle server, so its utilization understates its capacity.
 	g.capacity = sample.NominalDatagramRate * max(1-g.utilization, minNominalShare)
 	if g.utilization > 0 {

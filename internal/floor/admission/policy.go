@@ -53,7 +53,7 @@ func (r room) canFit(datagramRate float64, class Class) bool {
 	}
 	cost := datagramRate / r.capacity
 	if class == ClassPreferred {
-		return r.load+max(cost, r.startup) <= preferredLimit
+		return r.load+cost <= preferredLimit && r.getPeakLoad() <= 1
 	}
 	return r.getPeakLoad()+cost <= min(ordinaryLimit, preferredLimit-r.headroom)
 }

@@ -31,7 +31,7 @@ const (
 	counterSize    = 4
 	timeSize       = 8
 	instanceIDSize = 8
-	authTagSize    = 16
+	authTagSize    = machine.AuthTagSize
 	cookieSize     = 16
 	publicKeySize  = 32
 	dialSecretSize = 32
