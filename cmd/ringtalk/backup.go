@@ -26,7 +26,7 @@ func init() {
 		return err
 	})
 	rootCommand.AddCommand(restoreCommand, newAdminCommand(cobra.Command{
-		Use: "backup FILE", Short: "Write all groups, handsets, revocations and the audit log to a file", Args: cobra.ExactArgs(1),
+		Use: "backup FILE", Short: "Write all groups, handsets, revocations, open alarms and the audit log to a file", Args: cobra.ExactArgs(1),
 	}, writeBackup))
 }
 

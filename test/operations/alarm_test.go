@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -15,7 +16,10 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/serverconfig"
 	"ringtalk/internal/testing/clustertest"
 )
@@ -136,6 +140,35 @@ func TestNoAlarmIsLostThroughPartitionLostMajorityAndRestartOfEveryServer(t *tes
 			return len(alarms) == raisedCount
 		})
 	}
+}
+
+func TestBackupKeepsOpenAlarms(t *testing.T) {
+	source, ctx := startClusterWithGroup(t, localcluster.Config{ServerCount: 1}), newContext(t)
+	sender := connectAlarmHandset(t, source, "truck-9", identity.RoleCrew, ignoreEvent)
+	require.NoError(t, sender.SetLocation(&client.Location{Latitude: 47.5, Longitude: -122.25}))
+	_, err := sender.RaiseAlarm(groupName)
+	require.NoError(t, err)
+	waitUntil(t, "the alarm is stored", func() bool { return sender.OwnAlarms()[0].State == client.AlarmStored })
+	expected, err := source.Servers()[0].Admin.ListAlarms(ctx, false)
+	require.NoError(t, err)
+	var file bytes.Buffer
+	_, err = backup.Write(ctx, source.Servers()[0].Admin, &file)
+	require.NoError(t, err)
+	saved, err := backup.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
+	require.NoError(t, err)
+
+	target := clustertest.Start(t, localcluster.Config{ServerCount: 1}).Servers()[0].Admin
+	restoreAndList := func() []alarm.Info {
+		require.NoError(t, saved.Restore(ctx, target, backup.RestoreOptions{Overwrites: true}))
+		restored, err := target.ListAlarms(ctx, false)
+		require.NoError(t, err)
+		return restored
+	}
+	require.Equal(t, expected, restoreAndList())
+	_, err = target.AcknowledgeAlarm(ctx, admin.AlarmReference{Handset: "truck-9", ID: expected[0].ID, Sequence: 1})
+	require.NoError(t, err)
+	require.Empty(t, restoreAndList())
+	require.ErrorContains(t, target.ImportAlarms(ctx, []byte(`[{"handset": "truck-9", "id": "?", "sequence": 1}]`)), "index 0")
 }
 
 func TestAlarmCommandsMetricsAndAudit(t *testing.T) {

@@ -37,6 +37,8 @@ type Manifest struct {
 	CreatedAt     time.Time `json:"created_at"`
 	// AuditPageCount counts the files audit/N, each a JSON array of entries.
 	AuditPageCount int `json:"audit_page_count"`
+	// AlarmCount counts the unacknowledged alarms. Unless it is zero, alarms.json has them.
+	AlarmCount int `json:"alarm_count"`
 }
 
 // Write reads every range and the audit log, and writes the file to output. It fails if a range has no majority.
@@ -59,6 +61,9 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 	}
 	err = client.VisitAudit(ctx, audit.Filter{}, func(entries []audit.Entry) error { return manifest.addAuditPages(file, entries) })
 	if err != nil {
+		return manifest, err
+	}
+	if err := manifest.addAlarms(ctx, client, file); err != nil {
 		return manifest, err
 	}
 	return manifest, file.finish(manifest)

@@ -84,6 +84,9 @@ func Open(input io.ReaderAt, size int64) (*Backup, error) {
 	for index := 0; err == nil && index < b.AuditPageCount; index++ {
 		_, err = b.readEntry(formatAuditPageName(index))
 	}
+	if err == nil {
+		_, err = b.readAlarms()
+	}
 	if err != nil {
 		return nil, err
 	}

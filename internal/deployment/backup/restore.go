@@ -24,7 +24,7 @@ type RestoreOptions struct {
 	Overwrites bool
 }
 
-// Restore replaces the state of the ranges. It adds the backup's audit entries to those present.
+// Restore replaces the state of the ranges. It adds the backup's audit entries and alarms to those present.
 // Each range starts a new generation, whose tokens exceed those granted after the backup was made.
 func (b *Backup) Restore(ctx context.Context, client *admin.Client, options RestoreOptions) error {
 	if len(options.Ranges) == 0 {
@@ -33,7 +33,7 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, options Rest
 	if err := b.checkTarget(ctx, client, options); err != nil {
 		return err
 	}
-	err := b.restoreRanges(ctx, client, options.Ranges)
+	err := errors.Join(b.restoreAlarms(ctx, client), b.restoreRanges(ctx, client, options.Ranges))
 	for index := 0; err == nil && index < b.AuditPageCount; index++ {
 		var page []byte
 		if page, err = b.readEntry(formatAuditPageName(index)); err == nil {

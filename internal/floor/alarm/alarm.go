@@ -97,6 +97,17 @@ func Describe(record *wire.AlarmRecord) Info {
 	return info
 }
 
+// EncodeReport converts the part of i that its handset decides. It does not validate it.
+func (i Info) EncodeReport() *wire.AlarmRecord {
+	report := &wire.AlarmRecord{Handset: i.Handset, Id: i.ID, Location: EncodeLocation(i.Location), Press: &wire.AlarmPress{
+		Sequence: i.Sequence, Count: uint32(max(i.PressCount, 1)), Group: i.Group, RaisedAtMs: i.RaisedAt.UnixMilli(),
+	}}
+	if i.IsWithdrawn {
+		report.WithdrawnSequence = i.Sequence
+	}
+	return report
+}
+
 // Equal reports whether a user would see no difference between i and other.
 func (i Info) Equal(other Info) bool { return reflect.DeepEqual(i, other) }
 

@@ -137,13 +137,7 @@ func (s *Sender) countOpenAlarms() (count int) {
 
 // ResumeAlarm repeats an alarm that a gateway's user keeps. It is idempotent.
 func (s *Sender) ResumeAlarm(resumed alarm.Info) error {
-	report := &wire.AlarmRecord{Id: resumed.ID, Location: alarm.EncodeLocation(resumed.Location), Press: &wire.AlarmPress{
-		Sequence: resumed.Sequence, Count: uint32(max(resumed.PressCount, 1)), Group: resumed.Group,
-		RaisedAtMs: resumed.RaisedAt.UnixMilli(),
-	}}
-	if resumed.IsWithdrawn {
-		report.WithdrawnSequence = resumed.Sequence
-	}
+	report := resumed.EncodeReport()
 	if err := alarm.Validate(report); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 const (
 	alarmsPath           = "/v1/alarms"
 	acknowledgeAlarmPath = alarmsPath + "/acknowledge"
+	importAlarmsPath     = alarmsPath + "/import"
 )
 
 // AlarmReference names the presses of one alarm that a dispatcher has seen.
@@ -43,6 +45,9 @@ func (h *Handler) addAlarmRoutes() {
 		return await(r, func(done func(alarm.Info, error)) {
 			done(h.config.Operations.Alarms.AcknowledgeAlarm(r.caller, alarm.Key{Handset: seen.Handset, ID: seen.ID}, seen.Sequence))
 		})
+	}))
+	h.route("POST "+importAlarmsPath, identity.RoleOperator, withBody(func(r *request, alarms []alarm.Info) (any, error) {
+		return noContent{}, awaitError(r, func(done func(error)) { done(h.config.Operations.Alarms.ImportAlarms(alarms)) })
 	}))
 	h.route("POST "+groupsPath+"/{name}/acknowledge-emergency", role, h.acknowledgeGroup)
 }
@@ -81,6 +86,12 @@ func (c *Client) ListAlarms(ctx context.Context, includesAcknowledged bool) ([]a
 // AcknowledgeAlarm acknowledges the presses that seen names. The result is still open after a later press.
 func (c *Client) AcknowledgeAlarm(ctx context.Context, seen AlarmReference) (alarm.Info, error) {
 	return callForResult[alarm.Info](ctx, c, http.MethodPost, acknowledgeAlarmPath, seen)
+}
+
+// ImportAlarms adds the alarms of an earlier ListAlarms, given as JSON. An acknowledgement that the
+// servers still have continues to apply.
+func (c *Client) ImportAlarms(ctx context.Context, alarms json.RawMessage) error {
+	return c.Call(ctx, http.MethodPost, importAlarmsPath, alarms, nil)
 }
 
 // AcknowledgeEmergency acknowledges the group's alarms that ShowGroup has returned to this caller.

@@ -280,11 +280,28 @@ func TestPressesBeyondLimitOfOpenAlarmsAreStillShown(t *testing.T) {
 		f.members[0].RaiseAlarm(fmt.Sprint("group-", index))
 		f.RunFor(10 * time.Millisecond)
 	}
-	f.RunFor(time.Second)
+	f.RunFor(2 * time.Second)
 	shownCount := 0
 	for _, info := range console.Alarms {
 		shownCount += info.PressCount
 	}
 	require.Equal(t, pressCount, shownCount)
 	require.Less(t, len(console.Alarms), alarm.MaxOpenPerHandset)
+}
+
+func TestFloodOfOneHandsetIsBoundedAndDelaysNoOtherAlarm(t *testing.T) {
+	f := startSmallGroup(t)
+	console, raw := f.addConsole(0), f.replaceWithRawClient(f.members[0])
+	raw.sessions = raw.sessions[:1]
+	for sequence := range uint64(1000) {
+		raw.sendToAll(func(session *transport.Session) {
+			session.SendProto(wire.KindAlarmReport, &wire.AlarmRecord{Id: fmt.Sprint(sequence % 200), Press: &wire.AlarmPress{Sequence: sequence}})
+		})
+		f.RunFor(time.Millisecond)
+	}
+	f.members[1].RaiseAlarm("north")
+	f.requireOpenCount(300*time.Millisecond, console, alarm.MaxOpenPerHandset+1)
+	stats := f.Servers[0].Node.Alarms.Stats()
+	require.Less(t, stats.PressesAccepted, uint64(100))
+	require.Greater(t, stats.ReportsDeferred, uint64(900))
 }

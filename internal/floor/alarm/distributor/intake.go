@@ -1,17 +1,23 @@
 package distributor
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"time"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/network/transport"
 )
 
-// minChangeInterval bounds the rate at which a handset can make every server update one alarm.
-const minChangeInterval = 50 * time.Millisecond
+// A handset can make every server update its alarms changeBurst times at once, and then once per changeInterval.
+const (
+	changeBurst    = alarm.MaxOpenPerHandset
+	changeInterval = 100 * time.Millisecond
+)
 
 func (s *Service) handleReport(session *transport.Session, report *wire.AlarmRecord) {
 	if alarm.Validate(report) != nil {
@@ -36,7 +42,7 @@ func (s *Service) acceptReport(handset string, report *wire.AlarmRecord) *entry 
 		return known
 	}
 	isFull := known == nil && s.table.openCounts[handset] >= alarm.MaxOpenPerHandset
-	if isFull || known != nil && known.acceptedAt != 0 && s.env.Scheduler.Since(known.acceptedAt) < minChangeInterval {
+	if isFull || !s.takeChangeToken(handset) {
 		s.stats.ReportsDeferred++
 		return nil
 	}
@@ -45,9 +51,33 @@ func (s *Service) acceptReport(handset string, report *wire.AlarmRecord) *entry 
 		s.env.Logger.Warn("emergency alarm", "handset", handset, "group", report.Press.Group,
 			"id", report.Id, "sequence", report.Press.Sequence)
 	}
-	accepted := s.mergeRecord(report, wire.ID{})
-	accepted.acceptedAt = s.env.Scheduler.Now()
-	return accepted
+	return s.mergeRecord(report, wire.ID{})
+}
+
+// takeChangeToken charges one change to the handset's token bucket, unless that is empty.
+func (s *Service) takeChangeToken(handset string) bool {
+	now := s.env.Scheduler.Now()
+	fullAt := max(s.bucketsFullAt[handset], now).Add(changeInterval)
+	if fullAt.Sub(now) > changeBurst*changeInterval {
+		return false
+	}
+	s.bucketsFullAt[handset] = fullAt
+	return true
+}
+
+// ImportAlarms adds the open alarms of a backup, or none if one is malformed.
+func (s *Service) ImportAlarms(alarms []alarm.Info) error {
+	for index, info := range alarms {
+		if err := cmp.Or(identity.ValidateName(info.Handset), alarm.Validate(info.EncodeReport())); err != nil {
+			return &directory.Error{Code: directory.CodeInvalid, Message: fmt.Sprintf("alarm at index %d: %v", index, err)}
+		}
+	}
+	for _, info := range alarms {
+		record := alarm.ExtractReport(info.Handset, info.EncodeReport())
+		record.Press.ReceivedAtMs = min(max(info.ReceivedAt.UnixMilli(), 1), s.getWallMillis())
+		s.mergeRecord(record, wire.ID{})
+	}
+	return nil
 }
 
 // sendStatus tells the alarm's handset, if it reported to this server.

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
@@ -45,6 +46,8 @@ type Service struct {
 	runID        uint64
 	lastUpdateID uint64
 	stats        Stats
+	// bucketsFullAt says when each handset that has recently changed an alarm has its whole changeBurst again.
+	bucketsFullAt map[string]clock.Time
 
 	table    table
 	store    *store
@@ -58,6 +61,7 @@ func New(
 ) (*Service, error) {
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, directory: groups, runID: env.Random.Uint64() | 1, table: newTable(),
+		bucketsFullAt: map[string]clock.Time{},
 	}
 	s.store, s.mesh, s.consoles = newStore(s, disk), newMesh(s), newConsoleTable(s)
 	s.table.expiryTimer = env.Scheduler.NewTimer(s.removeExpired)

@@ -2,6 +2,7 @@ package distributor
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,8 +31,6 @@ type entry struct {
 	stored *wire.AlarmRecord
 	// reporter is the session on which the alarm's handset last reported it, or nil.
 	reporter *transport.Session
-	// acceptedAt is when a report last changed the record.
-	acceptedAt clock.Time
 }
 
 // getRecord returns nil for a nil entry.
@@ -122,7 +121,8 @@ func (s *Service) isExpired(record *wire.AlarmRecord) bool {
 }
 
 func (s *Service) removeExpired() {
-	t := &s.table
+	t, now := &s.table, s.env.Scheduler.Now()
+	maps.DeleteFunc(s.bucketsFullAt, func(_ string, fullAt clock.Time) bool { return fullAt <= now })
 	if excessCount := len(t.entries) - len(t.open) - maxAcknowledgedCount; excessCount > 0 {
 		var times []int64
 		for _, candidate := range t.entries {
