@@ -1,0 +1,55 @@
+# Alarms
+
+Problem: an emergency was an entry in its group's floor. It needed a majority, the permission to talk and room in
+the queue; a console found it by polling at most 32 groups; one acknowledgement cleared the whole list; and the sender
+learnt nothing. P6 asks for the opposite of each.
+
+## Identity of an alarm
+
+| Option | Why not, or why |
+|---|---|
+| One counter per enrollment, and two maxima (the starting design) | A handset that loses its counter, or is restored from an old copy, reuses numbers that are acknowledged. Its alarm is then born acknowledged |
+| The counter starts from the wall clock, or a server corrects it | A device whose clock was reset fails the first. A cut-off server does not know the maximum, accepts the alarm, and the merge swallows it |
+| One record per press | Safe, but thirty presses are thirty rows to acknowledge, and the state has no bound per handset |
+| **A random ID per alarm; repeated presses raise its sequence number** | Keeps the two maxima within an alarm, and needs no durable counter. An alarm restored from disk takes no further press, which covers the old copy |
+
+The cost is that acknowledged records must expire. A server that returns after their retention shows an old alarm
+again, which is the safe error.
+
+## Distribution
+
+The storm workloads raise 8 alarms per second, and each changes three times (raised, shown, acknowledged).
+
+| Option | Cost at that rate | Verdict |
+|---|---|---|
+| Store in the handset's range | Needs a majority | Fails P6 |
+| Flood over 6 neighbours, with receipts | Calculated: about 530 datagrams per second on every server, at any ring size | Not built. A tenth of a server's traffic at 300 servers |
+| Only hubs keep alarms | Least traffic | Not built. The API, the metrics and the group status would each need a query to a hub, and its failover |
+| **Two hubs per site; every other server gets batches** | Simulated at 300 servers: 25 more packets per second on the mean server (172 to 197, audit log included), about 750 more on a hub | Built. Every server answers from its own copy |
+
+The first version had each hub forward at once what another hub had sent it, which is 26 of 36 messages per change
+in three sites. They matter only if two hubs cannot reach each other, so they now wait up to 500 ms and share datagrams.
+
+Digests were considered for catching up, and dropped: a new peer gets the open alarms and the last hour, and a peer
+that sends an older open copy is answered with the acknowledgement.
+
+## Smaller decisions
+
+- `stored` means one server's disk. Waiting for a second server's receipt would protect only against the loss of both
+  datagrams to the hubs, which have left before the fsync ends; a cut-off server must say `stored` anyway.
+- The store is a second Pebble directory. The ranges' loader refuses unknown keys, and a backlog of Raft writes
+  must not delay an alarm.
+- Consoles pull a batch after one event. An event per alarm would overflow the client's 1,024 callbacks at
+  the first backlog, and close the handset.
+- The queue limit for emergencies is decided by the leader. The state machine keeps its old rule and is given a limit
+  that it cannot reach, so replicas of both releases stay equal.
+- A console that had lost all its servers first gave each guess 3 s. It now asks any server at every retry, and keeps
+  the one that answers.
+- A limit of one change per 50 ms and alarm let a handset multiply its rate by 64. It became a token bucket per handset.
+
+## Upgrade
+
+Tried with the released binary and client on three servers, upgraded one at a time. An emergency that the old
+release had listed became an alarm when an upgraded server took over its range, and an acknowledged one did not. Presses
+of the old client under an old controller were raised by the one upgraded follower. The old command line could still list and
+acknowledge them.
