@@ -35,8 +35,9 @@ type Config struct {
 	// its wake-ups cheaper (journal/wake-up-cost.md). Set it only in a program whose main job is this
 	// loop: in a library it would take that processor from the application.
 	IsDedicated bool
-	// UsesWorkers lets a busy loop encrypt and send on the other cores. It has an effect only on Linux.
-	UsesWorkers bool
+	// AdaptsToLoad lets a loop that uses much of its core double CoalesceInterval and, on Linux,
+	// encrypt and send on the other cores.
+	AdaptsToLoad bool
 }
 
 // DefaultCoalesceInterval suits servers; journal/wake-up-cost.md has the trade-off.
@@ -136,7 +137,9 @@ func (l *Loop) receiveDatagrams() error {
 	l.deferral.recordPoll(l.meter.busySince, result.deferrableCount)
 	if l.pacer.recordWakeUp(now, result.datagramCount) {
 		l.poller.setLoaded(l.pacer.isLoaded())
-		l.scaleWorkers()
+		if l.config.AdaptsToLoad {
+			l.adaptToLoad()
+		}
 	}
 	return nil
 }
