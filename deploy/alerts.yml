@@ -32,12 +32,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} ranges have fewer than three healthy replicas."
+      - alert: RingtalkNearCapacity
+        expr: avg_over_time(ringtalk_load_ratio[2m]) > 0.6
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Server {{ $labels.instance }} uses over 0.6 of its capacity, and refuses presses from 0.85. Add servers.
+      - alert: RingtalkRefusingPresses
+        expr: sum(increase(ringtalk_overload_refusals_total[2m])) > 10
+        labels: {severity: critical}
+        annotations:
+          summary: Presses are refused for load. `ringtalk_load_ratio` names the servers. Add servers.
       - alert: RingtalkOverloaded
-        expr: rate(ringtalk_drops_total{reason="overloaded"}[2m]) > 1 or rate(process_cpu_seconds_total{job="ringtalk"}[2m]) > 0.8
+        expr: >-
+          rate(ringtalk_drops_total{reason="overloaded"}[2m]) > 1 or rate(ringtalk_kernel_drops_total[2m]) > 1
+          or rate(ringtalk_kernel_send_failures_total[2m]) > 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Server {{ $labels.instance }} drops input or is near the one core of its event loop. Add servers.
+          summary: Server {{ $labels.instance }} drops datagrams. Check net.core.rmem_max and wmem_max, or add servers.
+      - alert: RingtalkProtectedQueueDrops
+        expr: increase(ringtalk_kernel_drops_total{queue=~"protected.*"}[2m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Server {{ $labels.instance }} drops renewals, emergencies or traffic from other servers.
       - alert: RingtalkPeersFlapping
         expr: rate(ringtalk_down_verdicts_total[2m]) > 0.05
         for: 10m
