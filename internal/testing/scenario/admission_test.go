@@ -146,6 +146,21 @@ func TestServersRecoverFromSaturationDuringASurge(t *testing.T) {
 	require.Equal(t, electionCount, f.countElections())
 }
 
+func TestStallingServersRefuseNoPress(t *testing.T) {
+	f := startConfiguredCluster(t, sim.Config{ServerPacketsPerSecond: surgePacketRate})
+	f.createGroup(false, f.AddHandsets(60, handset.RelayConfig{}))
+	for _, member := range f.members[:10] {
+		press := member.PressButton(f.group, sim.PressConfig{Duration: time.Second})
+		for range 6 {
+			for _, server := range f.Servers {
+				server.Stall(time.Duration(f.Random().IntN(200)) * time.Millisecond)
+			}
+			f.RunFor(250 * time.Millisecond)
+		}
+		require.True(t, press.IsGranted() || press.IsQueued(), press.Reason)
+	}
+}
+
 // Its controller has room, but the servers that would send to its listeners have none.
 func TestLargeGroupIsRefusedForTheLoadOfItsFanoutServers(t *testing.T) {
 	f := startConfiguredCluster(t, sim.Config{ServerCount: 12, ServerPacketsPerSecond: 100_000})

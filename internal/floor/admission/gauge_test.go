@@ -1,0 +1,53 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+)
+
+const nominalRate = 50_000
+
+func buildSettledGauge(utilization, datagramRate float64) *gauge {
+	settled := &gauge{}
+	for range 20 {
+		settled.addSample(0, machine.Load{Utilization: utilization, NominalDatagramRate: nominalRate}, datagramRate)
+	}
+	return settled
+}
+
+func TestClassesAreRefusedInOrder(t *testing.T) {
+	const capacity, cost = 70_000, 200
+	for utilization, firstAdmitted := range map[float64]Class{0.8: ClassOrdinary, 0.9: ClassPreferred, 0.99: ClassEmergency} {
+		own := buildSettledGauge(utilization, utilization*capacity).getRoom()
+		for _, class := range []Class{ClassOrdinary, ClassPreferred, ClassEmergency} {
+			require.Equal(t, class >= firstAdmitted, own.canFit(cost, class), "class %d at utilization %v", class, utilization)
+		}
+	}
+}
+
+func TestServerThatIsBusyWithoutDatagramsAdmits(t *testing.T) {
+	require.True(t, buildSettledGauge(1, 3000).getRoom().canFit(200, ClassOrdinary))
+}
+
+// 500 datagrams per second that take 5% of the time would suggest a capacity of 10,000.
+func TestIdleServerAdmitsManySimultaneousPresses(t *testing.T) {
+	idle := buildSettledGauge(0.05, 500)
+	idle.freshRate = 80 * 200
+	require.True(t, idle.getRoom().canFit(200, ClassOrdinary))
+}
+
+func TestOrdinaryPressesLeaveRoomForAWaitingPreferredBurst(t *testing.T) {
+	const capacity, largeCost = 100_000, 30_000
+	busy := buildSettledGauge(0.7, 0.7*capacity)
+	require.False(t, busy.getRoom().canFit(largeCost, ClassPreferred))
+	require.True(t, busy.getRoom().canFit(200, ClassOrdinary))
+
+	busy.reserveHeadroom(0, largeCost)
+	require.False(t, busy.getRoom().canFit(200, ClassOrdinary))
+	busy.addSample(clock.Time(headroomDuration), machine.Load{Utilization: 0.7}, 0.7*capacity)
+	require.True(t, busy.getRoom().canFit(200, ClassOrdinary))
+}
