@@ -117,8 +117,8 @@ func (h *Handset) OwnAlarms() (alarms []Alarm) {
 }
 
 // ResumeAlarm sends an alarm that a gateway's user numbers and keeps, and which Config.AlarmStore
-// therefore does not get. It reads ID, Sequence, PressCount, Group, RaisedAt, Location and IsWithdrawn,
-// and is idempotent. Unless it precedes an emergency Resume, a server raises a separate alarm.
+// therefore does not get. It is idempotent, and only follows an alarm whose State is AlarmAcknowledged.
+// Unless it precedes an emergency Resume, a server raises a separate alarm.
 func (h *Handset) ResumeAlarm(resumed Alarm) error {
 	return h.callInline(func() error { return h.inline.ResumeAlarm(resumed) })
 }

@@ -47,7 +47,9 @@ func (h *InlineHandset) ResumeAlarm(resumed Alarm) error {
 	}
 	return sender.ResumeAlarm(alarm.Info{
 		ID: resumed.ID, Sequence: resumed.Sequence, PressCount: resumed.PressCount, Group: resumed.Group,
-		RaisedAt: resumed.RaisedAt, Location: (*alarm.Location)(resumed.Location), IsWithdrawn: resumed.IsWithdrawn,
+		RaisedAt: resumed.RaisedAt, Location: (*alarm.Location)(resumed.Location), State: alarm.State(resumed.State),
+		IsWithdrawn: resumed.IsWithdrawn, IsWithdrawalStored: resumed.IsWithdrawalStored,
+		AcknowledgedBy: resumed.AcknowledgedBy, AcknowledgedAt: resumed.AcknowledgedAt,
 	})
 }
 

@@ -78,7 +78,7 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 	p := &press{call: c, id: id, phaseStart: c.getTime(), entry: &wire.FloorEntry{
 		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
 		FrameLifetimeMs: uint32(frameLifetime.Milliseconds()),
-		HasAlarm:        priority == PriorityEmergency && c.handset.alarms.HasAlarm(),
+		HasAlarm:        priority == PriorityEmergency,
 	}}
 	p.timer = c.handset.env.Scheduler.AfterFunc(0, p.update)
 	c.presses = append(c.presses, p)

@@ -751,6 +751,7 @@ type AlarmServer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,16 +800,24 @@ func (x *AlarmServer) GetAddress() string {
 	return ""
 }
 
+func (x *AlarmServer) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 type AlarmWatchStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The handset is neither a dispatcher nor an operator.
 	IsRefused bool `protobuf:"varint,1,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	// The console has confirmed every record that the server had when the subscription started.
 	IsCurrent bool `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	// Further servers to watch, those of other sites first.
+	// Further servers to watch, one of each site first.
 	Alternates []*AlarmServer `protobuf:"bytes,3,rep,name=alternates,proto3" json:"alternates,omitempty"`
 	// The server is being drained, so the console should watch another one as well.
-	IsLeaving     bool `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	IsLeaving     bool   `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	Site          string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +878,13 @@ func (x *AlarmWatchStatus) GetIsLeaving() bool {
 		return x.IsLeaving
 	}
 	return false
+}
+
+func (x *AlarmWatchStatus) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 // SavedAlarms is what a handset keeps across restarts.
@@ -995,10 +1011,11 @@ const file_alarm_proto_rawDesc = "" +
 	"\x12is_acknowledgement\x18\x04 \x01(\bR\x11isAcknowledgement\"7\n" +
 	"\n" +
 	"AlarmWatch\x12)\n" +
-	"\x10needs_alternates\x18\x01 \x01(\bR\x0fneedsAlternates\"7\n" +
+	"\x10needs_alternates\x18\x01 \x01(\bR\x0fneedsAlternates\"K\n" +
 	"\vAlarmServer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa6\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"\xba\x01\n" +
 	"\x10AlarmWatchStatus\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x01 \x01(\bR\tisRefused\x12\x1d\n" +
@@ -1008,7 +1025,8 @@ const file_alarm_proto_rawDesc = "" +
 	"alternates\x18\x03 \x03(\v2\x15.ringtalk.AlarmServerR\n" +
 	"alternates\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x04 \x01(\bR\tisLeaving\"\x8a\x01\n" +
+	"is_leaving\x18\x04 \x01(\bR\tisLeaving\x12\x12\n" +
+	"\x04site\x18\x05 \x01(\tR\x04site\"\x8a\x01\n" +
 	"\vSavedAlarms\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12/\n" +

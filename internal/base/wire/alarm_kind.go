@@ -12,4 +12,5 @@ const (
 	KindAlarmWatch                               // AlarmWatch
 	KindAlarmWatchStatus                         // AlarmWatchStatus
 	KindAlarmAction                              // AlarmAction
+	KindAlarmQuery                               // The ID of one of the sender's own alarms, which is not created if unknown
 )

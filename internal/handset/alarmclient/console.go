@@ -2,9 +2,7 @@ package alarmclient
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
-	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
@@ -12,16 +10,6 @@ import (
 	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset/sessionpool"
 	"ringtalk/internal/network/transport"
-)
-
-const (
-	// watchedServerCount servers push every alarm, so that a failure of two delays none.
-	watchedServerCount = 3
-	// The subscriptions are refreshed every refreshInterval, and every connectInterval until one is current.
-	refreshInterval = time.Second
-	connectInterval = 200 * time.Millisecond
-	// A server that is silent for staleTimeout no longer counts as current, and is replaced.
-	staleTimeout = 3 * time.Second
 )
 
 // WatchStatus says whether a console's list of alarms can be trusted.
@@ -34,15 +22,6 @@ const (
 	WatchRefused    WatchStatus = "refused"
 )
 
-// watchedServer is one of a console's subscriptions.
-type watchedServer struct {
-	id      wire.ID
-	session *transport.Session
-	// answeredAt is the time of the latest status, or of the start of the subscription.
-	answeredAt clock.Time
-	status     *wire.AlarmWatchStatus
-}
-
 // Console keeps a dispatcher's copy of all alarms. It removes no alarm that is open, so a server that
 // lacks one cannot hide it.
 type Console struct {
@@ -53,8 +32,10 @@ type Console struct {
 	timer    *clock.Timer
 
 	servers []*watchedServer
-	// alternates are the untried servers of the latest answer that had any.
+	// alternates are the untried servers of a recent answer.
 	alternates []*wire.AlarmServer
+	// alternatesDueAt is when to ask for alternates even if enough servers are watched.
+	alternatesDueAt clock.Time
 	// searchCount counts the attempts to find a server, while none answers.
 	searchCount int
 	status      WatchStatus
@@ -130,105 +111,6 @@ func (c *Console) notifyChange() {
 		c.isNotified = true
 		c.onChange()
 	}
-}
-
-func (c *Console) findServer(id wire.ID) *watchedServer {
-	if index := slices.IndexFunc(c.servers, func(server *watchedServer) bool { return server.id == id }); index >= 0 {
-		return c.servers[index]
-	}
-	return nil
-}
-
-func (c *Console) addServer(id wire.ID, address netip.AddrPort) {
-	if c.findServer(id) == nil {
-		c.servers = append(c.servers, &watchedServer{id: id, session: c.pool.Acquire(id, address), answeredAt: c.env.Scheduler.Now()})
-	}
-}
-
-func (c *Console) refreshSubscriptions() {
-	c.replaceStaleServers()
-	for _, server := range c.servers {
-		c.sendWatch(c.pool.GetSession(server.id))
-	}
-	c.searchUnlessAnswered()
-	c.updateStatus()
-	if c.status == WatchConnecting || c.searchCount > 0 {
-		c.timer.ResetAfter(c.env.ComputeBackoff(connectInterval, refreshInterval, c.searchCount-1))
-	} else {
-		c.timer.ResetAfter(refreshInterval)
-	}
-}
-
-// countStayingServers omits the servers that are being drained. They are watched until they stop.
-func (c *Console) countStayingServers() (count int) {
-	for _, server := range c.servers {
-		if !server.status.GetIsLeaving() {
-			count++
-		}
-	}
-	return count
-}
-
-func (c *Console) replaceStaleServers() {
-	c.servers = slices.DeleteFunc(c.servers, func(server *watchedServer) bool {
-		isStale := c.env.Scheduler.Since(server.answeredAt) > staleTimeout
-		if isStale {
-			c.pool.Release(server.session)
-		}
-		return isStale
-	})
-	for ; len(c.alternates) > 0 && c.countStayingServers() < watchedServerCount; c.alternates = c.alternates[1:] {
-		if address, err := netip.ParseAddrPort(c.alternates[0].Address); err == nil {
-			c.addServer(wire.ParseID(c.alternates[0].Id), address)
-		}
-	}
-}
-
-// searchUnlessAnswered tries any other server while none has answered the previous refresh.
-func (c *Console) searchUnlessAnswered() {
-	if slices.ContainsFunc(c.servers, func(server *watchedServer) bool {
-		return server.status != nil && c.env.Scheduler.Since(server.answeredAt) < refreshInterval*3/2
-	}) {
-		return
-	}
-	if entry := c.pool.PickEntry(c.searchCount); entry != nil {
-		c.sendWatch(entry)
-	}
-	c.searchCount++
-}
-
-func (c *Console) sendWatch(session *transport.Session) {
-	session.SendProto(wire.KindAlarmWatch, &wire.AlarmWatch{NeedsAlternates: c.countStayingServers() < watchedServerCount})
-}
-
-func (c *Console) updateStatus() {
-	status := WatchConnecting
-	for _, server := range c.servers {
-		if server.status.GetIsCurrent() {
-			status = WatchCurrent
-		} else if server.status.GetIsRefused() && status == WatchConnecting {
-			status = WatchRefused
-		}
-	}
-	if status != c.status {
-		c.status = status
-		c.notifyChange()
-	}
-}
-
-func (c *Console) handleStatus(session *transport.Session, status *wire.AlarmWatchStatus) {
-	if c.searchCount > 0 && c.timer.IsArmed() {
-		c.addServer(session.Peer().ID, session.RemoteAddress())
-	}
-	server := c.findServer(session.Peer().ID)
-	if server == nil {
-		return
-	}
-	server.status, server.answeredAt, c.searchCount = status, c.env.Scheduler.Now(), 0
-	if len(c.alternates) == 0 {
-		c.alternates = status.Alternates
-	}
-	c.updateStatus()
 }
 
 func (c *Console) handleUpdate(session *transport.Session, update *wire.AlarmUpdate) {

@@ -73,10 +73,30 @@ func (a *ownAlarm) remove() {
 func (a *ownAlarm) applyReport(report *wire.AlarmRecord) {
 	merged, isChanged := alarm.Merge(a.record, alarm.ExtractReport(a.sender.config.Handset, report))
 	if isChanged {
-		a.record, a.attemptCount, a.changedAt = merged, 0, a.sender.env.Scheduler.Now()
-		a.timer.ResetAfter(0)
-		a.sender.publishChange(a)
+		a.record = merged
+		a.announceChange()
 	}
+}
+
+// announceChange tells a server and the user.
+func (a *ownAlarm) announceChange() {
+	a.attemptCount, a.changedAt = 0, a.sender.env.Scheduler.Now()
+	a.timer.ResetAfter(0)
+	a.sender.publishChange(a)
+}
+
+// adoptAcknowledgement takes over what a gateway's user was told through another gateway.
+func (a *ownAlarm) adoptAcknowledgement(resumed alarm.Info) {
+	a.record = alarm.ExtractReport(a.sender.config.Handset, resumed.EncodeReport())
+	acknowledgement := &wire.AlarmAcknowledgement{
+		Dispatcher: resumed.AcknowledgedBy, Sequence: resumed.Sequence, TimeMs: max(resumed.AcknowledgedAt.UnixMilli(), 0),
+	}
+	a.record.Acknowledgements = []*wire.AlarmAcknowledgement{acknowledgement}
+	a.confirmed = &wire.AlarmRecord{Press: a.record.Press}
+	if resumed.IsWithdrawalStored {
+		a.confirmed.WithdrawnSequence = a.record.WithdrawnSequence
+	}
+	a.announceChange()
 }
 
 func (a *ownAlarm) describe() alarm.Info {
@@ -95,13 +115,19 @@ func (a *ownAlarm) isUnconfirmed() bool {
 
 func (a *ownAlarm) sendReport() {
 	s := a.sender
-	if a.info.State == alarm.StateAcknowledged && !a.isUnconfirmed() && s.env.Scheduler.Since(a.changedAt) > followDuration {
+	isFinished := a.info.State == alarm.StateAcknowledged && !a.isUnconfirmed()
+	if isFinished && s.env.Scheduler.Since(a.changedAt) > followDuration {
 		a.remove()
 		return
 	}
 	var roundTripTime time.Duration
 	if session := s.pool.PickEntry(a.attemptCount); session != nil {
-		session.SendProto(wire.KindAlarmReport, alarm.ExtractReport("", a.record))
+		if isFinished {
+			// A report would raise the alarm again on a server that no longer keeps it.
+			session.Send(wire.KindAlarmQuery, []byte(a.record.Id))
+		} else {
+			session.SendProto(wire.KindAlarmReport, alarm.ExtractReport("", a.record))
+		}
 		roundTripTime = session.RoundTripTime()
 	}
 	a.attemptCount++

@@ -147,6 +147,9 @@ func (s *Sender) ResumeAlarm(resumed alarm.Info) error {
 			return fmt.Errorf("the handset has %d unacknowledged alarms, which is the limit", alarm.MaxOpenPerHandset)
 		}
 		target = s.addAlarm(originResumed)
+		if resumed.State == alarm.StateAcknowledged {
+			target.adoptAcknowledgement(resumed)
+		}
 	}
 	target.applyReport(report)
 	return nil
@@ -195,8 +198,10 @@ func (s *Sender) ListAlarms() (alarms []alarm.Info) {
 	return alarms
 }
 
-// HasAlarm reports whether ListAlarms would return any.
-func (s *Sender) HasAlarm() bool { return len(s.alarms) > 0 }
+// HasResumedAlarm reports whether a gateway's user raises its alarms by itself.
+func (s *Sender) HasResumedAlarm() bool {
+	return slices.ContainsFunc(s.alarms, func(own *ownAlarm) bool { return own.origin == originResumed })
+}
 
 // IsSending reports whether a press or a withdrawal awaits a server's confirmation.
 func (s *Sender) IsSending() bool { return slices.ContainsFunc(s.alarms, (*ownAlarm).isUnconfirmed) }

@@ -13,6 +13,7 @@ import (
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -204,4 +205,36 @@ func TestAlarmCrossesPartitionThroughThirdSite(t *testing.T) {
 	f.Block(f.Servers[1].Host, f.Servers[0].Host)
 	raiseAtServer(f.Servers[0])
 	f.requireOpenOnServers(700*time.Millisecond, f.Servers, 1)
+}
+
+func TestConsoleSeesAlarmOfEachIsolatedSite(t *testing.T) {
+	const siteCount = 5
+	f := startConfiguredCluster(t, sim.Config{ServerCount: 2 * siteCount, SiteCount: siteCount})
+	console := f.addConsole(0)
+	// The console must return to a site whose servers were all down.
+	outage := f.InjectServerFault(workload.ActionKill, f.Servers[1], f.Servers[1+siteCount])
+	f.RunFor(10 * time.Second)
+	outage.End()
+	f.RunFor(15 * time.Second)
+	for site := range siteCount {
+		partition := f.InjectServerFault(workload.ActionIsolate, f.Servers[site], f.Servers[site+siteCount])
+		raiseAtServer(f.Servers[site])
+		f.requireOpenCount(200*time.Millisecond, console, site+1)
+		partition.End()
+	}
+}
+
+func TestAcknowledgedAlarmIsNotRaisedAgainOnServersThatNoLongerHaveIt(t *testing.T) {
+	f := startSmallGroup(t)
+	console, sender := f.addConsole(0), f.members[0]
+	sender.RaiseAlarm("north")
+	f.requireOpenCount(time.Second, console, 1)
+	f.acknowledgeAlarm(console, listAlarms(console)[0])
+	f.requireOwnState(time.Second, sender, alarm.StateAcknowledged)
+	acknowledged := getOwnAlarm(sender)
+	f.InjectServerFault(workload.ActionWipe, f.Servers...).End()
+	f.members[1].CallAlarms(func(gateway *alarmclient.Sender) { require.NoError(t, gateway.ResumeAlarm(acknowledged)) })
+	f.RunFor(time.Minute)
+	f.requireOwnState(0, f.members[1], alarm.StateAcknowledged)
+	f.requireOpenOnServers(0, f.Servers, 0)
 }

@@ -82,7 +82,10 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 		s.mesh.keepaliveTimer.ResetAfter(0)
 	}
 	watcher.refreshedAt = s.env.Scheduler.Now()
-	status := &wire.AlarmWatchStatus{IsCurrent: watcher.feed.isCurrent(), IsLeaving: s.ring.Self().State == overlay.StateDraining}
+	self := s.ring.Self()
+	status := &wire.AlarmWatchStatus{
+		IsCurrent: watcher.feed.isCurrent(), IsLeaving: self.State == overlay.StateDraining, Site: self.Site,
+	}
 	if watch.NeedsAlternates {
 		status.Alternates = t.listAlternates()
 	}
@@ -115,7 +118,7 @@ func (t *consoleTable) listAlternates() (alternates []*wire.AlarmServer) {
 	var secondHubs []*wire.AlarmServer
 	for _, site := range append(sites, ring.Self().Site) {
 		for rank, hub := range ring.ListSuccessors(hubPosition, site, hubsPerSite) {
-			alternate := &wire.AlarmServer{Id: hub.ID.Bytes(), Address: hub.Address.String()}
+			alternate := &wire.AlarmServer{Id: hub.ID.Bytes(), Address: hub.Address.String(), Site: site}
 			if rank == 0 {
 				alternates = append(alternates, alternate)
 			} else {

@@ -30,6 +30,13 @@ func (s *Service) handleReport(session *transport.Session, report *wire.AlarmRec
 	}
 }
 
+func (s *Service) handleQuery(session *transport.Session, id []byte) {
+	if known := s.table.entries[alarm.Key{Handset: session.Peer().Name, ID: string(id)}]; known != nil {
+		known.reporter = session
+		known.sendStatus()
+	}
+}
+
 // acceptReport merges what the named handset reports. It returns nil if that exceeds a limit.
 func (s *Service) acceptReport(handset string, report *wire.AlarmRecord) *entry {
 	report = alarm.ExtractReport(handset, report)

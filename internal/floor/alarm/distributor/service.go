@@ -70,6 +70,7 @@ func New(
 	}
 	groups.OnRevocationChange(s.applyRevocations)
 	transport.HandleProto(endpoint, wire.KindAlarmReport, transport.FromHandsets, s.handleReport)
+	endpoint.Handle(wire.KindAlarmQuery, transport.FromHandsets, s.handleQuery)
 	transport.HandleProto(endpoint, wire.KindAlarmReceipt, transport.FromAnyone, s.handleReceipt)
 	return s, nil
 }
