@@ -33,7 +33,7 @@ func (a *analysis) checkListener(group *groupHistory, listener *member) {
 		if listener.isExpectedToHear(capture) {
 			a.measurePair(hold, listener, runs, gaps)
 		}
-		if hold.isMissedWith(gaps) && slices.ContainsFunc(listener.memberships, capture.extend(joinAllowance, 0).isWithin) {
+		if hold.isMissedWith(gaps) && listener.hasJoinedFor(capture) {
 			a.checkCatchUp(hold, listener)
 		}
 		account.checkBurst(hold, runs, gaps)

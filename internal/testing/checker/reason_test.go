@@ -91,6 +91,12 @@ var reasonCases = []ruleCase{
 		b.addLossyBurst(0)
 		b.addRestriction(selectValue[history.Time](violates, -1000, -800), 0, history.ActionExclude, "c")
 	}},
+	{"a server that is cut off excuses only a late revocation", ruleRemovedListener, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(0)
+		b.addFault(-6000, 0, "isolate").EndTime = second
+		b.addRestriction(-5000, 0, history.ActionExclude, "c")
+		b.records[len(b.records)-1].Group = selectValue(violates, "g", "")
+	}},
 	{"removed member talks", ruleRemovedTalker, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 4000, "a", 1)
 		b.addRestriction(-9000, selectValue[history.Time](violates, 1000, -200), history.ActionExclude, "a")

@@ -21,18 +21,19 @@ func (a *analysis) checkRecoveries(group *groupHistory, listener *member) {
 		case hold == nil:
 			a.addViolation(rulePartialRecovery, recovered.time, "handset %s recovered token %d of group %s, which was never granted",
 				listener.handset.name, recovered.token, group.name)
-		case recovered.frameCount > hold.frameCount, recovered.frameCount < hold.frameCount && !hold.hasTalkerDeparted():
+		case recovered.frameCount > hold.frameCount, recovered.frameCount < hold.frameCount && !a.hasTalkerDeparted(hold):
 			a.addViolation(rulePartialRecovery, recovered.time, "handset %s recovered %d frames of token %d in group %s, which has %d",
 				listener.handset.name, recovered.frameCount, recovered.token, group.name, hold.frameCount)
 		}
 	}
 }
 
-// hasTalkerDeparted reports whether the talker lost its state or its connection for good, before
-// it had recoveryAllowance to hand over the end of the burst.
-func (r *request) hasTalkerDeparted() bool {
-	upload := findFreePeriod(r.handset.offline, r.endTime, recoveryAllowance)
-	return upload.end >= never || slices.ContainsFunc(r.handset.resets, interval{r.grantTime, upload.end}.overlaps)
+// hasTalkerDeparted reports whether the talker lost its state, its membership, or its connection for
+// good, before it had recoveryAllowance to hand over the end of the burst.
+func (a *analysis) hasTalkerDeparted(hold *request) bool {
+	upload := findFreePeriod(a.listDisconnections(hold), hold.endTime, recoveryAllowance)
+	removals := a.listRestrictions(hold.handset, hold.group, history.ActionRemove, history.ActionExclude)
+	return upload.end >= never || slices.ContainsFunc(slices.Concat(hold.handset.resets, removals), interval{hold.grantTime, upload.end}.overlaps)
 }
 
 // checkCatchUp measures when listener obtained a burst that it missed. If the listener fetches
@@ -62,7 +63,7 @@ func (a *analysis) checkCatchUp(hold *request, listener *member) {
 	hasListenerDeparted := !slices.ContainsFunc(listener.memberships, remainder.isWithin) ||
 		wasRestarting || slices.ContainsFunc(listener.removals, remainder.overlaps) ||
 		listener.handset.isOfflineDuring(interval{a.endTime + 1, never})
-	if hasListenerDeparted || hold.hasTalkerDeparted() {
+	if hasListenerDeparted || a.hasTalkerDeparted(hold) {
 		return
 	}
 	hold.tallies.addCount(counterUnrecoveredPairs, 1)
@@ -70,4 +71,12 @@ func (a *analysis) checkCatchUp(hold *request, listener *member) {
 		a.addViolation(ruleUnrecoveredBurst, hold.grantTime, "handset %s missed token %d of group %s and never obtained it",
 			listener.handset.name, hold.token, hold.group.name)
 	}
+}
+
+// hasJoinedFor reports whether the member belongs to the group throughout capture, and has been
+// online for joinAllowance since it asked to join.
+func (m *member) hasJoinedFor(capture interval) bool {
+	return slices.ContainsFunc(m.memberships, func(membership interval) bool {
+		return capture.isWithin(interval{findFreePeriod(m.handset.offline, membership.start, joinAllowance).end, membership.end})
+	})
 }

@@ -45,6 +45,17 @@ var serviceCases = []ruleCase{
 		b.addLossyBurst(5)
 		b.addRecord(history.TypeOffline, selectValue[history.Time](violates, 20_000, 4100), "a")
 	}},
+	{"talker is removed", ruleUnrecoveredBurst, func(b *historyBuilder, violates bool) {
+		b.records[2].CatchUp = true
+		b.addLossyBurst(5)
+		b.addRestriction(selectValue[history.Time](violates, 20_000, 4100), 0, history.ActionRemove, "a")
+	}},
+	{"listener was offline when it asked to join", ruleUnrecoveredBurst, func(b *historyBuilder, violates bool) {
+		b.records[2].CatchUp = true
+		b.addBurst()
+		b.addRecord(history.TypeOffline, selectValue[history.Time](violates, -8000, -11_000), "c").Suspended = true
+		b.addRecord(history.TypeOnline, 5000, "c")
+	}},
 	{"recovered burst lacks frames", rulePartialRecovery, func(b *historyBuilder, violates bool) {
 		b.addLossyBurst(5)
 		b.addRecovery(5000, selectValue(violates, 199, 200))
