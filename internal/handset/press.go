@@ -206,7 +206,7 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 
 // isOutdatedRefusal reports whether status refuses an earlier copy of a request that has been accepted since.
 func (p *press) isOutdatedRefusal(status *wire.FloorStatus) bool {
-	return status.Reason == wire.Reason_REASON_QUEUE_FULL && (p.phase == phaseQueued || p.phase == phaseHolding)
+	return status.RefusesUnacknowledgedCopy && (p.phase == phaseQueued || p.phase == phaseHolding)
 }
 
 // isHoldUndone reports whether a restore has returned the holder's request to the queue. The servers

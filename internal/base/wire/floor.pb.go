@@ -525,6 +525,8 @@ type FloorStatus struct {
 	// The nonce from which the lease of a grant is counted.
 	Nonce      int64  `protobuf:"varint,8,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	MaxBurstMs uint32 `protobuf:"varint,9,opt,name=max_burst_ms,json=maxBurstMs,proto3" json:"max_burst_ms,omitempty"`
+	// The refusal is not in the log, and is void if another copy of the request has been acknowledged.
+	RefusesUnacknowledgedCopy bool `protobuf:"varint,10,opt,name=refuses_unacknowledged_copy,json=refusesUnacknowledgedCopy,proto3" json:"refuses_unacknowledged_copy,omitempty"`
 	// With REASON_OVERLOADED: how long the handset must send no further press of this or a lower priority.
 	RetryAfterMs  uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -622,6 +624,13 @@ func (x *FloorStatus) GetMaxBurstMs() uint32 {
 		return x.MaxBurstMs
 	}
 	return 0
+}
+
+func (x *FloorStatus) GetRefusesUnacknowledgedCopy() bool {
+	if x != nil {
+		return x.RefusesUnacknowledgedCopy
+	}
+	return false
 }
 
 func (x *FloorStatus) GetRetryAfterMs() uint32 {
@@ -1068,7 +1077,7 @@ const file_floor_proto_rawDesc = "" +
 	" \x01(\x04R\rdeclinedToken\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\v \x01(\rR\tsilenceMs\x12!\n" +
-	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\"\xe1\x02\n" +
+	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\"\xa1\x03\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +
@@ -1079,7 +1088,9 @@ const file_floor_proto_rawDesc = "" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12\x14\n" +
 	"\x05nonce\x18\b \x01(\x03R\x05nonce\x12 \n" +
 	"\fmax_burst_ms\x18\t \x01(\rR\n" +
-	"maxBurstMs\x12$\n" +
+	"maxBurstMs\x12>\n" +
+	"\x1brefuses_unacknowledged_copy\x18\n" +
+	" \x01(\bR\x19refusesUnacknowledgedCopy\x12$\n" +
 	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"\xee\x03\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +

@@ -79,7 +79,10 @@ func (f *rangeFloors) sendStatus(request transmission, status floor.Status) {
 func (f *rangeFloors) refuseRequest(group wire.ID, request transmission, reason wire.Reason) {
 	f.confirmEpoch(func() {
 		if floor.GetStatus(f.table.GetFloor(group), request.Entry).Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN {
-			f.sendStatus(request, floor.Status{Phase: wire.FloorPhase_FLOOR_PHASE_ENDED, Reason: reason})
+			f.service.sendStatus(request, &wire.FloorStatus{
+				Group: request.Group, Entry: request.Entry, Epoch: f.epoch,
+				Phase: wire.FloorPhase_FLOOR_PHASE_ENDED, Reason: reason, RefusesUnacknowledgedCopy: !request.Acknowledged,
+			})
 		}
 	})
 }

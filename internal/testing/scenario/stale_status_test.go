@@ -12,21 +12,29 @@ import (
 )
 
 func TestDelayedRefusalDoesNotEndAnAcknowledgedRequest(t *testing.T) {
-	f := startSmallGroup(t)
-	f.changeGroup(directory.GroupChange{QueueLimit: 1})
-	holder, first := f.startTalking(f.members[0]), f.enqueuePress(f.members[1])
-	requester := f.members[2]
-	requester.Downlink.Profile.Delay += time.Second
-	press := requester.PressButton(f.group, sim.PressConfig{})
-	f.RunFor(150 * time.Millisecond) // The refusal of the first copy is under way.
-	first.ReleaseButton()
-	f.RunFor(150 * time.Millisecond)
-	requester.SetLink(wideAreaLink)
-	f.requireWithin(700*time.Millisecond, press.IsQueued)
-	f.RunFor(2 * time.Second)
-	require.Empty(t, press.Reason)
-	holder.ReleaseButton()
-	f.requireWithin(time.Second, press.IsGranted)
+	for reason, refusingChange := range map[handset.Reason]directory.GroupChange{
+		handset.ReasonQueueFull:   {QueueLimit: 1},
+		handset.ReasonReceiveOnly: {Members: []directory.MemberSpec{{Name: "handset-2", ReceiveOnly: true}}},
+	} {
+		t.Run(string(reason), func(t *testing.T) {
+			f := startSmallGroup(t)
+			f.changeGroup(refusingChange)
+			holder, first := f.startTalking(f.members[0]), f.enqueuePress(f.members[1])
+			requester := f.members[2]
+			requester.Downlink.Profile.Delay += time.Second
+			press := requester.PressButton(f.group, sim.PressConfig{})
+			f.RunFor(150 * time.Millisecond) // The refusal of the first copy is under way.
+			first.ReleaseButton()
+			f.changeGroup(directory.GroupChange{Members: directory.NewMembers(requester.Name())})
+			f.RunFor(150 * time.Millisecond)
+			requester.SetLink(wideAreaLink)
+			f.requireWithin(600*time.Millisecond, press.IsQueued)
+			f.RunFor(2 * time.Second)
+			require.Empty(t, press.Reason)
+			holder.ReleaseButton()
+			f.requireWithin(time.Second, press.IsGranted)
+		})
+	}
 }
 
 func TestHolderLearnsThatARestoreHasReturnedItToTheQueue(t *testing.T) {
