@@ -56,6 +56,8 @@ func (r *request) getQueuePeriod() interval {
 		period.end += maxCancellationDelay
 	case handset.ReasonCancelled, handset.ReasonNotMember, handset.ReasonNoSuchGroup, handset.ReasonReceiveOnly:
 		period.end += silentHolderTimeout
+	case handset.ReasonQueueFull, handset.ReasonOverloaded:
+		period.end += second
 	}
 	return period
 }
