@@ -76,6 +76,22 @@ test("a revoked handset is told what to do, and signs in again with a new code",
   await user.waitForText(".display", "RevocationFloor is free");
 });
 
+test("a browser without Ed25519 in WebCrypto signs in, and a promotion takes effect without a reload", async () => {
+  await cluster.runCommand("group", "create", "Promotion", "Truck 8");
+  const user = await fixture.openPage(cluster.getUrl());
+  await user.page.evaluate(() => {
+    crypto.subtle.importKey = () =>
+      Promise.reject(new DOMException("Unrecognized name", "NotSupportedError"));
+  });
+  await submitCode(user, await cluster.addHandset("Truck 8"));
+  await user.waitForText(".display", "PromotionFloor is free");
+  await cluster.runCommand("handset", "set", "Truck 8", "--role=dispatcher", "--display-name=Ann <Lee>");
+  await user.selectTab("Network");
+  await user.waitForText(".ring", "3 / 3");
+  await user.page.reload();
+  await user.waitForText(".header", "Ann <Lee>");
+});
+
 test("an account of format version 1 stays signed in, and gets a key that no server has seen", async () => {
   await cluster.runCommand("group", "create", "Upgrade", "Truck 5");
   const credentialsPath = path.join(cluster.directory, "truck-5.credentials");

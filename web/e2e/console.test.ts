@@ -141,6 +141,7 @@ test("a console whose own record has no majority still has its healthy groups an
   await dispatcher.page.reload();
   await dispatcher.waitForText(".tile", "Floor is free");
   await dispatcher.waitForText(".ring", "3 / 5");
+  await dispatcher.waitForText(".notice", "your list of groups may be incomplete");
   expect(await dispatcher.page.locator(".tile").count()).toBe(groups.length);
 });
 

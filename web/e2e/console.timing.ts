@@ -69,12 +69,10 @@ test("console actions with 40,000 handsets, 6,000 groups and 100 tiles", { timeo
     await timeAction("Search handsets", fill("Search handsets", handset), ".choice", handset);
     await timeAction("List tags", click("[role=tab]:text('Tags')"), ".choice", "depot-0");
     await click("[aria-label='depot-0']")();
+    await timeAction("Open an incident for a tag of 400", click("dialog .primary"), ".tile", incident);
     await timeAction(
-      "Open an incident for a tag of 400",
-      async () => {
-        await click("dialog .primary")();
-        await click(`[aria-label="Select ${incident}"]`)();
-      },
+      "Show who it reached",
+      click(`[aria-label="Select ${incident}"]`),
       "[aria-label=Incident] h2",
       "of 401",
     );

@@ -31,6 +31,7 @@ test("a console finds any name of a large roster, adds 75 groups at once, and he
   await dispatcher.waitForText("[aria-label=Groups] h2", "Monitoring 110 groups");
   await talker.pressTalkKey();
   expect(await dispatcher.listAudibleGroups()).toEqual([formatGroupName(109)]);
+  await dispatcher.waitForText("[aria-label='Active groups']", formatGroupName(109));
   await checkLayout(page, "console-large");
   await talker.releaseTalkKey();
 

@@ -6,15 +6,19 @@ import (
 	"strings"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
 
 const (
 	// MaxSearchLimit is the largest number of matches in one SearchResult.
 	MaxSearchLimit = 200
-	// searchRangeTimeout is how long a search waits for one range before it continues without it.
-	searchRangeTimeout = 400 * time.Millisecond
-	maxSearchWords     = 16
+	// searchStallTimeout is how long a search waits, with no range answering, before it continues
+	// without the awaited ones. Busy servers that still answer therefore cause no gaps.
+	searchStallTimeout = 500 * time.Millisecond
+	// maxAwaitedSearchRanges covers the smallest default overlay in one round trip.
+	maxAwaitedSearchRanges = 256
+	maxSearchWords         = 16
 )
 
 // SearchKind is the kind of name that a search selects.
@@ -59,24 +63,25 @@ func (s *Service) Search(query SearchQuery, done func(SearchResult, error)) {
 		done(SearchResult{}, err)
 		return
 	}
-	matches, result := matchSet{}, SearchResult{}
-	visitConcurrently(s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
-		s.searchRange(rangeID, request, func(answer *wire.SearchAnswer) {
-			if answer == nil {
-				result.UnansweredRangeCount++
-			}
-			for _, match := range answer.GetMatches() {
-				matches.add(match)
-			}
-			finishRange()
-		})
-	}, func() {
-		result.HasMore = len(matches) > query.Limit
-		result.Matches = convertAll(matches.listFirst(query.Limit), func(match *wire.SearchAnswer_Match) SearchMatch {
-			return SearchMatch{Name: match.Name, DisplayName: match.DisplayName, HandsetCount: int(match.HandsetCount)}
-		})
-		done(result, nil)
+	search := &rangeSearch{
+		service: s, request: request, unasked: s.listRanges(), awaited: map[wire.RangeID]bool{}, matches: matchSet{},
+	}
+	search.done = func() {
+		done(SearchResult{
+			Matches:              convertAll(search.matches.listFirst(query.Limit), describeMatch),
+			HasMore:              len(search.matches) > query.Limit,
+			UnansweredRangeCount: s.overlay.RangeCount() - search.answerCount,
+		}, nil)
+	}
+	search.stallTimer = s.env.Scheduler.NewTimer(func() {
+		clear(search.awaited)
+		search.advance()
 	})
+	search.advance()
+}
+
+func describeMatch(match *wire.SearchAnswer_Match) SearchMatch {
+	return SearchMatch{Name: match.Name, DisplayName: match.DisplayName, HandsetCount: int(match.HandsetCount)}
 }
 
 func (q SearchQuery) encode() (*wire.DirectoryQuery, error) {
@@ -95,15 +100,47 @@ func (q SearchQuery) encode() (*wire.DirectoryQuery, error) {
 	return &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Search{Search: search}}, nil
 }
 
-// searchRange passes nil to done if the range fails, is slow, or is led by a release without search.
-func (s *Service) searchRange(rangeID wire.RangeID, request *wire.DirectoryQuery, done func(*wire.SearchAnswer)) {
-	timeout := s.env.Scheduler.AfterFunc(searchRangeTimeout, func() { done(nil) })
-	s.fetchAnswer(rangeID, request, func(answer *wire.DirectoryAnswer, _ error) {
-		if timeout.IsArmed() {
-			timeout.Stop()
-			done(answer.Search)
-		}
-	})
+// rangeSearch is a search in progress.
+type rangeSearch struct {
+	service     *Service
+	request     *wire.DirectoryQuery
+	unasked     []wire.RangeID
+	awaited     map[wire.RangeID]bool
+	matches     matchSet
+	answerCount int
+	stallTimer  *clock.Timer
+	done        func()
+}
+
+func (r *rangeSearch) advance() {
+	if len(r.unasked) == 0 && len(r.awaited) == 0 {
+		r.stallTimer.Stop()
+		r.done()
+		return
+	}
+	r.stallTimer.ResetAfter(searchStallTimeout)
+	for len(r.unasked) > 0 && len(r.awaited) < maxAwaitedSearchRanges {
+		rangeID := r.unasked[0]
+		r.unasked, r.awaited[rangeID] = r.unasked[1:], true
+		r.service.fetchAnswer(rangeID, r.request, func(answer *wire.DirectoryAnswer, _ error) {
+			r.handleAnswer(rangeID, answer.Search)
+		})
+	}
+}
+
+// handleAnswer gets nil if the range failed, or is led by a release without search.
+func (r *rangeSearch) handleAnswer(rangeID wire.RangeID, answer *wire.SearchAnswer) {
+	if !r.awaited[rangeID] {
+		return
+	}
+	delete(r.awaited, rangeID)
+	if answer != nil {
+		r.answerCount++
+	}
+	for _, match := range answer.GetMatches() {
+		r.matches.add(match)
+	}
+	r.advance()
 }
 
 // search evaluates query in one range.
@@ -114,21 +151,25 @@ func (s *state) search(query *wire.SearchQuery) *wire.SearchAnswer {
 			matches.add(&wire.SearchAnswer_Match{Name: name, DisplayName: displayName, HandsetCount: uint32(handsetCount)})
 		}
 	}
-	if SearchKind(query.Kind) == SearchGroups {
+	switch SearchKind(query.Kind) {
+	case SearchGroups:
 		for _, group := range s.groups {
 			record := group.encode(false)
 			offer(record.Name, "", int(record.MemberCount))
 		}
-	}
-	for _, record := range s.handsets {
-		switch {
-		case record.IsRevoked:
-		case SearchKind(query.Kind) == SearchTags:
-			for _, tag := range record.Tags {
-				offer(tag, "", 1)
+	case SearchHandsets:
+		for _, record := range s.handsets {
+			if isKnown := record.IsDefined || len(listMemberships(record)) > 0; isKnown && !record.IsRevoked {
+				offer(record.Name, record.DisplayName, 0)
 			}
-		case SearchKind(query.Kind) == SearchHandsets && (record.IsDefined || len(listMemberships(record)) > 0):
-			offer(record.Name, record.DisplayName, 0)
+		}
+	case SearchTags:
+		for _, record := range s.handsets {
+			for _, tag := range record.Tags {
+				if !record.IsRevoked {
+					offer(tag, "", 1)
+				}
+			}
 		}
 	}
 	return &wire.SearchAnswer{Matches: matches.listFirst(int(query.Limit))}

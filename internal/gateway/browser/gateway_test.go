@@ -25,12 +25,12 @@ const testTimeout = 30 * time.Second
 
 // testPage is the page's side of one WebSocket.
 type testPage struct {
-	t      *testing.T
+	t      testing.TB
 	ctx    context.Context
 	socket *websocket.Conn
 }
 
-func dialGateway(t *testing.T, url string) testPage {
+func dialGateway(t testing.TB, url string) testPage {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	socket, _, err := websocket.Dial(ctx, url+"/browser/socket", nil) //nolint:bodyclose // Dial closes the body.
@@ -56,7 +56,7 @@ func (p testPage) sendHello(version int, proofKey string, proof any) {
 }
 
 // attachPage sends the hello and pings, and waits until the group "north" is joined.
-func attachPage(t *testing.T, url string, credentials *client.Credentials) testPage {
+func attachPage(t testing.TB, url string, credentials *client.Credentials) testPage {
 	page := dialGateway(t, url)
 	page.sendHello(2, "delegation", page.signDelegation(credentials))
 	go func() {

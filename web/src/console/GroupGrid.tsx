@@ -10,6 +10,9 @@ import type { ConsoleContext } from "./context";
 import { IncidentDialog } from "./IncidentDialog";
 import { ChosenNames, NamePicker, toggleName } from "./NamePicker";
 
+/** With more tiles, a line names the groups that can be heard, since their tiles may be scrolled away. */
+const MAX_TILES_IN_VIEW = 16;
+
 /** One tile for each group of the dispatcher. */
 export function GroupGrid(context: ConsoleContext) {
   const { session } = context;
@@ -29,6 +32,12 @@ export function GroupGrid(context: ConsoleContext) {
           <Zap /> New incident
         </button>
       </div>
+      {groups.length > MAX_TILES_IN_VIEW && (
+        <p class="truncate muted" aria-label="Active groups">
+          Active now:{" "}
+          {groups.filter((group) => session.reception.getReceiver(group).activeBurst).join(" · ") || "none"}
+        </p>
+      )}
       <SearchList
         label="tiles"
         class="tiles"

@@ -89,7 +89,7 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
         key={JSON.stringify([filter, searchCount])}
         label="results"
         source={fetchPage}
-        getText={({ group, talker }) => `${group} ${session.names.lookUpBoth(talker)}`}
+        hasOwnFilters
         emptyText="No recordings match."
         renderItem={renderItem}
       />

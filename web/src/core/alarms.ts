@@ -5,6 +5,8 @@ import { readStoredValue, watchStoredValue, writeStoredValue } from "./storage";
 const STORAGE_KEY_PREFIX = "ringtalk.alarms.v1.";
 /** Below the servers' limit for one handset. A further press repeats the latest alarm. */
 const MAX_OWN_ALARMS = 8;
+/** An acknowledgement can turn out to be void, so the alarm is repeated while servers still list it. */
+const ACKNOWLEDGED_REPEAT_MS = 30 * 60_000;
 const STATE_ORDER: AlarmState[] = ["not_sent", "stored", "shown", "acknowledged"];
 
 /** Sends message through every gateway. */
@@ -59,7 +61,9 @@ export class OwnAlarms {
 
   /** Returns what a new gateway must be told. */
   listMessages(): PageMessage[] {
-    return this.alarms.map((alarm) => ({ type: "alarm", alarm }));
+    const isCurrent = (alarm: Alarm) =>
+      isOpen(alarm) || Date.now() - Date.parse(alarm.acknowledgedAt ?? "") < ACKNOWLEDGED_REPEAT_MS;
+    return this.alarms.filter(isCurrent).map((alarm) => ({ type: "alarm", alarm }));
   }
 
   raiseAlarm(group: string): void {
@@ -185,8 +189,8 @@ export class AlarmBoard {
    * while this console was offline for long.
    */
   removeUnlistedAlarms(isListed: (key: string) => boolean): void {
-    for (const key of this.acknowledgements.keys()) {
-      if (!isListed(key)) this.removeAlarm(key);
+    for (const [key, { sequence }] of this.acknowledgements) {
+      if (!isListed(key) && this.alarms.get(key)?.sequence === sequence) this.removeAlarm(key);
     }
   }
 

@@ -1,4 +1,4 @@
-// The handset's long-lived key, which no script and no server can read. Gateways get delegations of 30 minutes.
+// The handset's long-lived key, which never leaves the browser. Gateways get delegations of 30 minutes.
 // The formats are those of internal/base/identity and internal/network/httpapi/token.go.
 import { createStore, del, get, set } from "idb-keyval";
 import { saveAccount, type Account } from "./account";
@@ -11,16 +11,14 @@ import {
   encodeText,
 } from "./bytes";
 import type { Delegation, Role } from "./protocol";
+import { deriveSigningKey, generateSigningKey, signMessage, type SigningKey } from "./signing_key";
 
-const ALGORITHM = "Ed25519";
 const ROLES: Role[] = ["crew", "dispatcher", "operator"];
 const SIGNATURE_SIZE = 64;
 const DELEGATION_PREFIX = "ringtalk delegation v1\0\x02";
 const DELEGATION_SIZE = 96;
 const MAX_DELEGATION_MS = 24 * 3600_000;
 const RENEWAL_TOKEN_SECONDS = 3600;
-/** The PKCS #8 encoding of an Ed25519 key, up to its seed (RFC 8410). */
-const PKCS8_PREFIX = decodeBase64("MC4CAQAwBQYDK2VwBCIEIA==");
 
 /** The response to an enrollment or a renewal, in base64. */
 export interface CertificateResponse {
@@ -29,14 +27,14 @@ export interface CertificateResponse {
 }
 
 interface Identity extends CertificateResponse {
-  privateKey: CryptoKey;
+  key: SigningKey;
   /** Servers have seen a key from version 1 of the account format, so it is replaced as soon as possible. */
   isKeyExposed?: boolean;
 }
 
 export class MissingKeyError extends Error {}
 
-/** Has one Identity for each Account.id, and the key pair of each enrollment in progress. */
+/** Has one Identity for each Account.id, and the key of each enrollment in progress. */
 const store = createStore("ringtalk-keys-v1", "keys");
 
 export function parseCertificate(certificate: string) {
@@ -56,12 +54,12 @@ export async function createIdentity(
   code: string,
   enroll: (publicKey: string) => Promise<CertificateResponse>,
 ): Promise<CertificateResponse> {
-  const pendingKey = `enrollment ${encodeBase64(await computeSha256(encodeText(code)))}`;
-  const keys = (await get<CryptoKeyPair>(pendingKey, store)) ?? (await generateKeys());
-  await set(pendingKey, keys, store);
-  const response = await enroll(await exportPublicKey(keys));
-  await set(accountId, { ...response, privateKey: keys.privateKey } satisfies Identity, store);
-  await del(pendingKey, store);
+  const pendingName = `enrollment ${encodeBase64(await computeSha256(encodeText(code)))}`;
+  const key = (await get<SigningKey>(pendingName, store)) ?? (await generateSigningKey());
+  await set(pendingName, key, store);
+  const response = await enroll(encodePublicKey(key));
+  await set(accountId, { ...response, key } satisfies Identity, store);
+  await del(pendingName, store);
   return response;
 }
 
@@ -77,38 +75,36 @@ export async function signDelegation(account: Account, request: string): Promise
   const expiresAt = Number(new DataView(message.buffer).getBigInt64(DELEGATION_PREFIX.length));
   if (expiresAt > Date.now() + MAX_DELEGATION_MS)
     throw new RangeError(`the delegation expires too late, at ${expiresAt}`);
-  const { privateKey, certificate, authority_keys } = await loadIdentity(account);
+  const { key, certificate, authority_keys } = await loadIdentity(account);
   return {
     certificate,
     authorityKeys: authority_keys,
-    signature: encodeBase64(await signMessage(privateKey, message)),
+    signature: encodeBase64(await signMessage(key, message)),
   };
 }
 
-/** Replaces key and certificate after half of their lifetime, or if the account's role has changed. */
+/** Replaces key and certificate after half of their lifetime, or if the account's role has changed, which it returns. */
 export async function renewIdentityIfDue(
   account: Account,
   renew: (token: string, body: string) => Promise<CertificateResponse>,
-): Promise<void> {
+): Promise<{ hasRoleChanged: boolean }> {
   const identity = await loadIdentity(account);
   const { role, issuedAt, expiresAt } = parseCertificate(identity.certificate);
   const isCurrent =
     Date.now() < (issuedAt + expiresAt) / 2 && role === account.role && !identity.isKeyExposed;
-  if (isCurrent) return;
-  const keys = await generateKeys();
-  const body = JSON.stringify({ public_key: await exportPublicKey(keys) });
+  if (isCurrent) return { hasRoleChanged: false };
+  const key = await generateSigningKey();
+  const body = JSON.stringify({ public_key: encodePublicKey(key) });
   const claims = {
     certificate: identity.certificate,
     expires_at: Math.floor(Date.now() / 1000) + RENEWAL_TOKEN_SECONDS,
     request_digest: encodeBase64(await computeSha256(encodeText(`POST /v1/renewal\n${body}`))),
   };
   const payload = encodeBase64Url(encodeText(JSON.stringify(claims)));
-  const signature = await signMessage(
-    identity.privateKey,
-    encodeText(`ringtalk bearer token v1\0${payload}`),
-  );
+  const signature = await signMessage(identity.key, encodeText(`ringtalk bearer token v1\0${payload}`));
   const response = await renew(`${payload}.${encodeBase64Url(signature)}`, body);
-  await set(account.id, { ...response, privateKey: keys.privateKey } satisfies Identity, store);
+  await set(account.id, { ...response, key } satisfies Identity, store);
+  return { hasRoleChanged: parseCertificate(response.certificate).role !== role };
 }
 
 async function loadIdentity(account: Account): Promise<Identity> {
@@ -132,29 +128,14 @@ async function importCredentials(text: string): Promise<Identity> {
   const handshakeKey = decodeBase64(findBlocks("PRIVATE KEY")[0] ?? "");
   const seed = await computeSha256(concatenateBytes(encodeText("ringtalk signing key\0"), handshakeKey));
   return {
-    privateKey: await crypto.subtle.importKey(
-      "pkcs8",
-      concatenateBytes(PKCS8_PREFIX, seed),
-      ALGORITHM,
-      false,
-      ["sign"],
-    ),
+    key: await deriveSigningKey(seed),
     certificate: findBlocks("CERTIFICATE")[0] ?? "",
     authority_keys: findBlocks("PUBLIC KEY"),
     isKeyExposed: true,
   };
 }
 
-function generateKeys(): Promise<CryptoKeyPair> {
-  return crypto.subtle.generateKey(ALGORITHM, false, ["sign", "verify"]);
-}
-
 /** The first half of a public key is for handshakes, which only the gateways make. */
-async function exportPublicKey({ publicKey }: CryptoKeyPair): Promise<string> {
-  const signingKey = new Uint8Array(await crypto.subtle.exportKey("raw", publicKey));
-  return encodeBase64(concatenateBytes(new Uint8Array(signingKey.length), signingKey));
-}
-
-async function signMessage(privateKey: CryptoKey, message: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
-  return new Uint8Array(await crypto.subtle.sign(ALGORITHM, privateKey, message));
+function encodePublicKey({ publicKey }: SigningKey): string {
+  return encodeBase64(concatenateBytes(new Uint8Array(publicKey.length), publicKey));
 }

@@ -43,7 +43,7 @@ export class Session implements ConnectionListener, MembershipListener {
   private readonly startedAt = readClock();
   private lastOnlineAt = this.startedAt;
   private nextRefreshAt = 0;
-  private nextRenewalCheckAt = 0;
+  private renewalCheck = { nextAt: 0, role: "" };
 
   constructor(
     readonly account: Account,
@@ -213,18 +213,24 @@ export class Session implements ConnectionListener, MembershipListener {
     if (readClock() < this.nextRefreshAt) return;
     this.updateWatches();
     void this.names.fetchRequestedNames();
-    void this.renewCertificate();
+    this.renewCertificate().catch((error: unknown) =>
+      console.warn("Renewing the certificate failed:", error),
+    );
     this.notifyChange();
   }
 
   /** Not every server issues certificates, so each connection is tried. A failure is retried at the next check. */
   private async renewCertificate(): Promise<void> {
-    if (!this.membership.isConfirmed || !this.pool.primary || readClock() < this.nextRenewalCheckAt) return;
-    this.nextRenewalCheckAt = readClock() + RENEWAL_CHECK_INTERVAL_MS;
-    await renewIdentityIfDue(this.account, (bearerToken, content) => {
+    const canRenew =
+      this.membership.isConfirmed && this.pool.primary !== undefined && !this.transmitter.isButtonDown;
+    const isDue = readClock() >= this.renewalCheck.nextAt || this.renewalCheck.role !== this.account.role;
+    if (!canRenew || !isDue) return;
+    this.renewalCheck = { nextAt: readClock() + RENEWAL_CHECK_INTERVAL_MS, role: this.account.role };
+    const { hasRoleChanged } = await renewIdentityIfDue(this.account, (bearerToken, content) => {
       const call = { type: "renew", bearerToken, content } as const;
       return this.pool.sendCall<CertificateResponse>(call).catch(() => this.pool.sendCall(call, true));
-    }).catch((error: unknown) => console.warn("Renewing the certificate failed:", error));
+    });
+    if (hasRoleChanged) this.pool.close(); // The next tick dials again, with the new certificate.
   }
 
   /** A console also watches its muted tiles, as far as the limit permits. */

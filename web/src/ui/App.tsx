@@ -35,7 +35,6 @@ export function App({ devices }: { devices: AudioDevices }) {
     return <SignIn key={linkCode} linkCode={linkCode ?? ""} previous={account} onSignIn={signIn} />;
 
   const signOut = () => {
-    if (!confirm(`Sign out ${account.name}? Signing in again requires a new enrollment code.`)) return;
     deleteAccount(account);
     void deleteIdentity(account);
     setAccount(undefined);
@@ -57,9 +56,15 @@ function SignedIn(props: { account: Account; devices: AudioDevices; onSignOut: (
   }, [session]);
   useTalkKeys(session);
   useWakeLock();
+  const confirmSignOut = () => {
+    const hasUnsentAlarm = session.alarms.own.activeAlarms.some(({ state }) => state === "not_sent");
+    const warning = hasUnsentAlarm ? "YOUR ALARM HAS NOT BEEN SENT. " : "";
+    if (confirm(`${warning}Sign out ${account.name}? Signing in again requires a new enrollment code.`))
+      onSignOut();
+  };
   return (
     <div class="app" onClick={() => session.notifyChange()}>
-      <Header session={session} onSignOut={onSignOut} />
+      <Header session={session} onSignOut={confirmSignOut} />
       <ToastProvider>
         {session.membership.isDispatcher ? <Console session={session} /> : <Handset session={session} />}
       </ToastProvider>

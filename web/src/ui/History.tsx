@@ -12,7 +12,7 @@ import { useReportOutcome } from "./Toast";
 const MISS_REASON_TEXTS: Record<string, string> = {
   offline: "you were offline",
   other_group: "other audio had priority",
-  frames_lost: "audio was lost or late",
+  frames_lost: "audio was lost or late, or the sound was off",
 };
 
 export const PARTIAL_HISTORY_TEXT = "Some servers did not answer, so recordings may be missing here.";

@@ -28,6 +28,8 @@ interface SearchListProps<Item> {
   getText?: (item: Item) => string;
   /** Must return an element with a key. */
   renderItem: (item: Item, index: number) => ComponentChild;
+  /** Hides the search box, because the caller's own fields select the items. */
+  hasOwnFilters?: boolean;
   emptyText: string;
   class?: string;
 }
@@ -44,10 +46,11 @@ export function SearchList<Item>(props: SearchListProps<Item>) {
   const isFinal = !remote.isLoading && !remote.error && remote.nextCursor === undefined;
   const canShowMore =
     hasHiddenRows || (remote.nextCursor !== undefined && !remote.isLoading && !remote.error);
+  const isSearchUseful = !getText || items.length >= MIN_SEARCHED_LENGTH || text !== "";
   const showMore = () => (hasHiddenRows ? setLimit(limit + PAGE_SIZE) : remote.fetchNextPage());
   return (
     <div class="search-list">
-      {(!getText || items.length >= MIN_SEARCHED_LENGTH || text !== "") && (
+      {isSearchUseful && !props.hasOwnFilters && (
         <input
           type="search"
           aria-label={`Search ${label}`}

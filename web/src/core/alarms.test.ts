@@ -1,0 +1,65 @@
+import { beforeEach, expect, test, vi } from "vitest";
+import { AlarmBoard, OwnAlarms, selectLatestReport } from "./alarms";
+import type { Alarm, PageMessage } from "./protocol";
+
+const ALARM: Alarm = {
+  handset: "truck",
+  id: "a",
+  sequence: 1,
+  pressCount: 1,
+  group: "north",
+  raisedAt: "2027-01-01T10:00:00Z",
+  state: "stored",
+};
+
+let messages: PageMessage[];
+const broadcast = (message: PageMessage) => void messages.push(structuredClone(message));
+const loadOwnAlarms = () => new OwnAlarms("truck", broadcast, vi.fn(), new AbortController().signal);
+
+beforeEach(() => {
+  messages = [];
+  const items = new Map<string, string>();
+  vi.stubGlobal("localStorage", { getItem: items.get.bind(items), setItem: items.set.bind(items) });
+  vi.stubGlobal("addEventListener", vi.fn());
+});
+
+test("the acknowledgement of an earlier press does not cover a later one", () => {
+  const own = loadOwnAlarms();
+  own.raiseAlarm("north");
+  const firstPress = { ...ALARM, ...own.alarms[0] };
+  own.raiseAlarm("north");
+  own.applyReport({ ...firstPress, state: "acknowledged" });
+  expect(loadOwnAlarms().alarms).toMatchObject([{ sequence: 2, state: "not_sent" }]);
+});
+
+test("a press is sent even if the storage is full, or the handset has many open alarms", () => {
+  vi.spyOn(console, "warn").mockReturnValue();
+  localStorage.setItem = () => {
+    throw new DOMException("full", "QuotaExceededError");
+  };
+  const own = loadOwnAlarms();
+  for (let index = 0; index < 100; index++) own.raiseAlarm(`group ${index}`);
+  expect(own.alarms.length).toBeLessThan(64);
+  expect(messages.at(-1)).toMatchObject({ type: "alarm", alarm: { group: "group 99" } });
+});
+
+test("a console acknowledges only the displayed press, and repeats that for a new gateway", () => {
+  const board = new AlarmBoard(broadcast);
+  expect(board.applyReport(ALARM)).toBe(true);
+  board.acknowledgeAlarm(ALARM);
+  expect(board.applyReport(ALARM)).toBe(false);
+  expect(board.applyReport({ ...ALARM, sequence: 2 })).toBe(true);
+  board.applyReport({ ...ALARM, state: "acknowledged" });
+  board.removeUnlistedAlarms(() => false);
+  expect(board.listOpenAlarms()).toMatchObject([{ sequence: 2 }]);
+  expect(messages).toEqual(Array(2).fill({ type: "acknowledge_alarm", alarm: ALARM }));
+});
+
+test("of two gateways' reports, a later press outranks an acknowledgement", () => {
+  const [acknowledged, repeated] = [
+    { ...ALARM, state: "acknowledged" as const },
+    { ...ALARM, sequence: 2 },
+  ];
+  expect(selectLatestReport([acknowledged, ALARM])).toBe(acknowledged);
+  expect(selectLatestReport([repeated, acknowledged])).toBe(repeated);
+});
