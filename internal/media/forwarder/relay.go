@@ -138,6 +138,10 @@ func (t *stream) offerRelays() {
 			listeners = append(listeners, child)
 		}
 	}
+	if len(listeners) == 0 {
+		return
+	}
+	relays = slices.DeleteFunc(relays, t.isAboutToMove)
 	for _, listener := range listeners {
 		relays = slices.DeleteFunc(relays, func(relay *subscriber) bool {
 			return loads[relay] >= relay.relayCapacity || !relay.isOfferable(now)
@@ -145,13 +149,19 @@ func (t *stream) offerRelays() {
 		if len(relays) == 0 {
 			return
 		}
-		if parents := t.assignParents(listener); len(parents) == 0 || !t.service.isSelf(parents[0]) {
-			continue // The listener is about to move.
+		if t.isAboutToMove(listener) {
+			continue
 		}
 		relay := slices.MinFunc(relays, func(a, b *subscriber) int { return loads[a] - loads[b] })
 		loads[relay]++
 		t.sendOffer(listener, relay)
 	}
+}
+
+// isAboutToMove reports whether another server is the preferred parent of child.
+func (t *stream) isAboutToMove(child *subscriber) bool {
+	parents := t.assignParents(child)
+	return len(parents) == 0 || !t.service.isSelf(parents[0])
 }
 
 // sendOffer starts a simultaneous open: each side learns the address at which this server sees the

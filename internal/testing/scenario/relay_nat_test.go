@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,12 +53,7 @@ func (f *fixture) countPeerDatagramsDuring(duration time.Duration) (count int) {
 }
 
 func (f *fixture) isServer(host *simnet.Host) bool {
-	for _, server := range f.Servers {
-		if server.Host == host {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(f.Servers, func(server *sim.Server) bool { return server.Host == host })
 }
 
 func TestRelaysTraverseFilteringNATsAndKeepThemOpen(t *testing.T) {
@@ -73,6 +69,24 @@ func TestListenersFindTheReachableRelays(t *testing.T) {
 	f := startNATCluster(t, netem.NATProfile{FilteringFraction: 0.7, SymmetricFraction: 0.2})
 	f.createIncidentWithRelays()
 	f.RunFor(15 * time.Second)
+	require.Greater(t, f.measureRelayShare(), 0.5)
+}
+
+// Members first subscribe at a replica, and then move to their own fan-out server.
+func TestRelayThatIsAboutToMoveIsNotOffered(t *testing.T) {
+	f := startCluster(t, 12)
+	const relayCount, openingType = 40, 9
+	f.AddHandsets(relayCount, handset.RelayConfig{UplinkBitsPerSecond: 500_000})
+	f.AddHandsets(9*relayCount, handset.RelayConfig{})
+	openingCount := 0
+	f.Filter = func(packet simnet.Packet) bool {
+		if packet.Datagram[0] == openingType {
+			openingCount++
+		}
+		return true
+	}
+	f.createGroup(true, f.Handsets)
+	require.LessOrEqual(t, openingCount, relayCount*wire.MaxRelayChildren)
 	require.Greater(t, f.measureRelayShare(), 0.5)
 }
 
