@@ -189,6 +189,8 @@ func (c *revocationCache) adoptList(list *wire.RevocationList) {
 		}
 		c.closeRefusedSessions()
 		c.scheduleRepair()
+		// A neighbor may be cut off from the replicas of revocationRange, and still forward other groups.
+		c.service.overlay.SendToNeighbors(wire.KindRevocationStatus, &wire.RevocationStatus{Revision: c.revision, ExpectsResponse: true})
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -287,4 +288,18 @@ func TestRevokedChildOfRelayStopsHearing(t *testing.T) {
 	s.RunFor(10 * time.Second)
 	assert.Equal(t, finalCount, child.PlayedFrames)
 	assert.Greater(t, s.Handsets[index+1].PlayedFrames, finalCount+400)
+}
+
+func TestRevocationReachesServerThatIsCutOffFromItsRange(t *testing.T) {
+	runSeeds(t, 0, func(t *testing.T, s *simulation) {
+		s.RunFor(2 * time.Minute)
+		replicas, _ := s.listReplicas(0)
+		cutOff := s.Servers[1+slices.IndexFunc(s.Servers[1:], func(server *sim.Server) bool { return !slices.Contains(replicas, server) })]
+		for _, replica := range replicas {
+			s.Partition([]*simnet.Host{cutOff.Host}, []*simnet.Host{replica.Host})
+		}
+		s.RunFor(5 * time.Second)
+		require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeRevoke, Name: "lost"}))
+		s.requireRevoked("lost", time.Second)
+	})
 }

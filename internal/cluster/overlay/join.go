@@ -108,11 +108,16 @@ func (o *Overlay) checkRangeCount(session *transport.Session, rangeCount uint32)
 	if int(rangeCount) == o.config.RangeCount {
 		return true
 	}
-	o.endpoint.CountDrop(transport.DropUnauthorized)
+	o.reportIgnoredPeer(transport.DropUnauthorized, "ignoring a server with a different range_count",
+		"peer", session.Peer().Name, "peer_range_count", rangeCount, "range_count", o.config.RangeCount)
+	return false
+}
+
+// reportIgnoredPeer counts a drop, and logs at most one error per joinWarningInterval.
+func (o *Overlay) reportIgnoredPeer(reason transport.DropReason, message string, attributes ...any) {
+	o.endpoint.CountDrop(reason)
 	if now := o.env.Scheduler.Now(); now >= o.nextMismatchLogAt {
 		o.nextMismatchLogAt = now.Add(joinWarningInterval)
-		o.env.Logger.Error("ignoring a server with a different range_count",
-			"peer", session.Peer().Name, "peer_range_count", rangeCount, "range_count", o.config.RangeCount)
+		o.env.Logger.Error(message, attributes...)
 	}
-	return false
 }

@@ -8,6 +8,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
 )
 
 // refutationPeriod is how long a failure report is held before it affects placement. After a
@@ -162,6 +163,7 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	hash := hashMember(member, isReportedFailed)
 	switch {
 	case entry == nil && len(o.ring) >= MaxMemberCount:
+		o.reportIgnoredPeer(transport.DropOverloaded, "ignoring a server because the membership table is full", "peer", member.Name, "limit", MaxMemberCount)
 		return nil
 	case entry == nil:
 		entry = o.insertMember(member.ID)

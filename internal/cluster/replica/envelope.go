@@ -43,6 +43,7 @@ func (h *Host) handleEnvelope(server wire.ID, envelope *wire.RangeEnvelope) {
 		return
 	}
 	if h.writer.isBacklogged() {
+		h.endpoint.CountDrop(transport.DropOverloaded)
 		return
 	}
 	r := h.ranges[rangeID]

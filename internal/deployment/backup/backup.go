@@ -17,6 +17,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/server/admin"
 )
 
@@ -53,6 +54,9 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 		snapshot, err := client.ExportRange(ctx, rangeID)
 		if err != nil {
 			return err
+		}
+		if len(snapshot) > replica.MaxCommandSize {
+			return fmt.Errorf("the snapshot has %d bytes, and a restore accepts %d; delete large groups of this range", len(snapshot), replica.MaxCommandSize)
 		}
 		return file.addEntry(formatSnapshotName(rangeID), snapshot)
 	})

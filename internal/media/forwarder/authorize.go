@@ -34,6 +34,10 @@ type membershipChecks struct {
 	unansweredSince clock.Time
 	// hasParentReport says that a parent of the upstream subscription has reported the group's version.
 	hasParentReport bool
+	// failedParents holds when each parent was found down, until it reports the version again.
+	failedParents map[wire.ID]clock.Time
+	// hasMissedChange says that the group changed during such a failure, and that some verdict is still outdated.
+	hasMissedChange bool
 }
 
 // buildAuthorizeReply reads the local replica, which must exist.
@@ -211,5 +215,6 @@ func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.Authori
 			t.applyVerdict(child, reply)
 		}
 	}
+	t.checks.hasMissedChange = t.checks.hasMissedChange && t.hasOutdatedVerdict()
 	t.admitSubscribers()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
 )
@@ -107,12 +108,35 @@ func (t *stream) addVersion(child *subscriber, reply *wire.SubscribeReply) {
 }
 
 // noteGroupVersion records the version in a parent's SubscribeReply.
-func (t *stream) noteGroupVersion(reply *wire.SubscribeReply) {
+func (t *stream) noteGroupVersion(parent wire.ID, reply *wire.SubscribeReply) {
+	wasAbsent := t.isAbsentParent(parent)
+	delete(t.checks.failedParents, parent)
 	t.checks.hasParentReport = true
 	isKnown := t.definition.hasVersion(reply.GetGroupVersion(), reply.AsOf)
-	if t.adoptVersion(reply.GetGroupVersion(), reply.AsOf) && !isKnown && t.isSource() {
+	if !t.adoptVersion(reply.GetGroupVersion(), reply.AsOf) || isKnown {
+		return
+	}
+	t.checks.hasMissedChange = t.checks.hasMissedChange || wasAbsent
+	if t.isSource() {
 		t.refreshRole()
 	}
+}
+
+// noteParentHealth runs when the overlay's view of a parent has changed.
+func (t *stream) noteParentHealth(parent wire.ID) {
+	if t.service.ring.IsAlive(parent) || t.checks.failedParents[parent] != 0 {
+		return
+	}
+	if t.checks.failedParents == nil {
+		t.checks.failedParents = map[wire.ID]clock.Time{}
+	}
+	t.checks.failedParents[parent] = t.getTime()
+}
+
+// isAbsentParent reports whether parent may have known of a change for longer than a verdict outlives one.
+func (t *stream) isAbsentParent(parent wire.ID) bool {
+	failedAt := t.checks.failedParents[parent]
+	return failedAt != 0 && t.getTime().Sub(failedAt) > outdatedVerdictLifetime
 }
 
 // hasSilentLeader reports whether the local replica, if there is one, would have heard from the leader
@@ -122,9 +146,16 @@ func (t *stream) hasSilentLeader() bool {
 	return local != nil && local.IsCurrent() && !local.HasLeaderContact(maxLeaderSilence)
 }
 
-// mayForwardFromParents reports whether the verdicts are recent enough for a parent's frames. Those of
-// a replica with a silent leader may be of any age, so a parent must confirm them first.
-func (t *stream) mayForwardFromParents() bool {
-	isOutdated := func(child *subscriber) bool { return child.isAuthorized && child.outdatedAt != 0 }
-	return !t.hasSilentLeader() || t.checks.hasParentReport && !slices.ContainsFunc(t.subscribers, isOutdated)
+// mayForwardFrom reports whether the verdicts are recent enough for a parent's frames. After a silence
+// of the leader or of that parent they may be of any age, so a parent must confirm them first.
+func (t *stream) mayForwardFrom(parent wire.ID) bool {
+	hasSilentLeader := t.hasSilentLeader()
+	if t.isAbsentParent(parent) || hasSilentLeader && !t.checks.hasParentReport {
+		return false
+	}
+	return !hasSilentLeader && !t.checks.hasMissedChange || !t.hasOutdatedVerdict()
+}
+
+func (t *stream) hasOutdatedVerdict() bool {
+	return slices.ContainsFunc(t.subscribers, func(child *subscriber) bool { return child.isAuthorized && child.outdatedAt != 0 })
 }

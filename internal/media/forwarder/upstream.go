@@ -50,6 +50,7 @@ func (s *Service) registerUpstreamHandlers() {
 func (s *Service) refreshUpstreamUsers(server wire.ID) {
 	for _, t := range s.upstreamUsers[server] {
 		t.upstream.RefreshParent(server)
+		t.noteParentHealth(server)
 		t.endAuthorizationBackoff()
 	}
 }
@@ -157,14 +158,14 @@ func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.Su
 		reply.Route = nil // It names the replicas.
 	}
 	if t.upstream.HandleReply(session.Peer().ID, reply) && reply.GroupVersion != nil {
-		t.noteGroupVersion(reply)
+		t.noteGroupVersion(session.Peer().ID, reply)
 		t.admitSubscribers()
 	}
 }
 
 func (s *Service) receiveUpstreamBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	t := s.findUpstreamUser(batch.Group)
-	if t != nil && t.mayForwardFromParents() {
+	if t != nil && t.mayForwardFrom(session.Peer().ID) {
 		t.forwardFrames(t.upstream.HandleBatch(session, batch, fanout.FromParent), fanout.FromParent, batch.Flags)
 	}
 	return t != nil

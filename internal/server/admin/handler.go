@@ -93,6 +93,10 @@ func (h *Handler) route(pattern string, requiredRole identity.Role, serve serveF
 	if requiredRole == identity.RoleCrew {
 		limit = h.handsetLimit
 	}
+	h.routeWithLimit(pattern, requiredRole, limit, serve)
+}
+
+func (h *Handler) routeWithLimit(pattern string, requiredRole identity.Role, limit requestLimit, serve serveFunc) {
 	h.addEndpoint(pattern, func(r *request) (any, error) {
 		token, err := h.authenticate(r)
 		if err != nil {

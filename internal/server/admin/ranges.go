@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -20,7 +21,9 @@ const rangesPath = "/v1/ranges"
 func (h *Handler) addRangeRoutes() {
 	const rangePath, role = rangesPath + "/{id}", identity.RoleOperator
 	h.route("GET "+rangePath+"/snapshot", role, h.withRange(h.exportRange))
-	h.route("PUT "+rangePath+"/snapshot", role, h.withRange(h.importRange))
+	// The body is a JSON string in base64.
+	snapshotLimit := requestLimit{h.adminLimit.slots, int64(base64.StdEncoding.EncodedLen(replica.MaxCommandSize) + len(`""`))}
+	h.routeWithLimit("PUT "+rangePath+"/snapshot", role, snapshotLimit, h.withRange(h.importRange))
 	h.route("GET "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
 	h.route("POST "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
 }

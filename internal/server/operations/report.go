@@ -47,7 +47,8 @@ func (s *Service) AssessRange(local *replica.Range) (hasMajority, isUnderReplica
 	isUnhealthy := func(id wire.ID) bool { return !s.Overlay.IsAlive(id) || s.Overlay.IsDiskStalled(id) }
 	voters := local.Descriptor().ListVoters()
 	healthyCount := len(slices.DeleteFunc(slices.Clone(voters), isUnhealthy))
-	hasMajority = local.IsCurrent() && !isUnhealthy(local.Leader()) && 2*healthyCount > len(voters)
+	// A replica whose disk is stalled falls behind, but still hears the leader.
+	hasMajority = (local.IsCurrent() || s.Overlay.IsDiskStalled(s.Overlay.SelfID())) && !isUnhealthy(local.Leader()) && 2*healthyCount > len(voters)
 	return hasMajority, hasMajority && healthyCount < overlay.ReplicaCount
 }
 

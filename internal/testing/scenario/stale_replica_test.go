@@ -182,3 +182,38 @@ func TestLargeGroupFollowsRestoreOfEarlierDefinition(t *testing.T) {
 	require.Zero(t, added.PlayedFrames)
 	require.Positive(t, f.members[1].PlayedFrames)
 }
+
+// The removed members cannot reach another server, which would refuse them.
+func TestServerThatReturnsForwardsNothingToMembersRemovedMeanwhile(t *testing.T) {
+	for _, action := range []workload.Action{workload.ActionIsolate, workload.ActionPause} {
+		for _, memberCount := range []int{6, 99} {
+			t.Run(fmt.Sprint(action, " with ", memberCount, " members"), func(t *testing.T) {
+				f := startCluster(t, 9)
+				f.createGroup(false, f.AddHandsets(memberCount, handset.RelayConfig{}))
+				absent := f.ListReplicas(f.group)[1]
+				if memberCount > 6 {
+					absent = f.findFanoutServer()
+				}
+				removed := f.listMembersInSite(absent.Site())[:2]
+				f.startTalking(f.listMembersInSite(f.FindController(f.group).Site())[0])
+				for _, server := range f.Servers {
+					for _, member := range removed {
+						if server != absent {
+							f.Block(member.Host, server.Host)
+							f.Block(server.Host, member.Host)
+						}
+					}
+				}
+				f.RunFor(3 * time.Second)
+				fault := f.InjectServerFault(action, absent)
+				f.changeGroupAtController(directory.GroupChange{RemovedMembers: []string{removed[0].Name(), removed[1].Name()}})
+				f.RunFor(2 * removalTimeout)
+				playedCount := countPlayedFrames(removed)
+				require.Positive(t, playedCount)
+				fault.End()
+				f.RunFor(removalTimeout)
+				require.Equal(t, playedCount, countPlayedFrames(removed))
+			})
+		}
+	}
+}
