@@ -93,7 +93,7 @@ func (r *administrationRun) prepareCommands(handsetCount int) []string {
 		"group show group-0", "member list group-0", "member add group-0 extra", "member remove group-0 extra",
 		"incident open storm --tag region-1", "incident show storm", "incident close storm",
 		"audit --limit 10000", "audit --target unit-7", "backup backup.zip", "restore backup.zip --overwrite",
-		"roster import large.csv", "group show large-0", "member add large-0 extra", "member remove large-0 extra", "group delete large-0",
+		"roster import large.csv", "group show large-0", "member remove large-0 unit-0", "member add large-0 unit-0", "group delete large-0",
 	}
 }
 
