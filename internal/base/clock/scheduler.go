@@ -6,6 +6,8 @@ const (
 	// minStallDuration is the lateness of a timer that counts as a stall.
 	minStallDuration = 50 * time.Millisecond
 	stallMemory      = 15 * time.Second
+	// minPauseDuration is the lateness that counts as a pause of the process.
+	minPauseDuration = 2 * time.Second
 )
 
 // Scheduler holds one node's current time and its timers. It never reads a system clock: the
@@ -16,6 +18,7 @@ type Scheduler struct {
 	armCount uint64
 	// stallTimes are the ends of the last two stalls, the older first.
 	stallTimes [2]Time
+	resumedAt  Time
 }
 
 // NewScheduler returns a Scheduler whose current time is now.
@@ -32,8 +35,15 @@ func (s *Scheduler) SetTime(now Time) {
 	if now.Add(-minStallDuration) >= max(s.now, s.NextDeadline()) {
 		s.stallTimes = [2]Time{s.stallTimes[1], now}
 	}
+	if now.Add(-minPauseDuration) >= max(s.now, s.NextDeadline()) {
+		s.resumedAt = now
+	}
 	s.now = max(s.now, now)
 }
+
+// ResumedAt returns when the latest pause of the process ended, or zero. Messages that are handled
+// just after it may be as old as the pause.
+func (s *Scheduler) ResumedAt() Time { return s.resumedAt }
 
 // HasStalled reports whether a timer has been late by minStallDuration within the last period.
 func (s *Scheduler) HasStalled(period time.Duration) bool {

@@ -8,6 +8,9 @@ import (
 	"ringtalk/internal/base/clock"
 )
 
+// queuedMessageTime is how long after a pause a server may still handle messages that waited during it.
+const queuedMessageTime = 100 * time.Millisecond
+
 // currency is what a replica knows about the age of its state. It is reset with the Raft node.
 type currency struct {
 	// catchUpIndex is the entry that the replica must apply to be current: the first commit index that
@@ -16,7 +19,14 @@ type currency struct {
 	// leaderCommit is the highest commit index that a leader has sent, and sweptCommit its value at
 	// the previous sweep.
 	leaderCommit, sweptCommit uint64
-	leaderContactAt           clock.Time
+	// A contact with the leader counts once the replica has applied what was committed at that time.
+	confirmedContactAt clock.Time
+	pendingContact     leaderContact
+}
+
+type leaderContact struct {
+	receivedAt clock.Time
+	commit     uint64
 }
 
 // IsCurrent reports whether the replica has caught up with a leader since it started, and has no
@@ -24,10 +34,11 @@ type currency struct {
 // current: see HasLeaderContact.
 func (r *Range) IsCurrent() bool { return r.catchUpIndex != 0 && r.applied.index >= r.catchUpIndex }
 
-// HasLeaderContact reports whether, within the last period, the replica has received a leader's message
-// or has led with the confirmation of a majority. An idle range has no such contact.
+// HasLeaderContact reports whether the replica has applied all that a leader had committed at some time
+// within the last period. Only a leader's message or a majority's confirmation proves that, so it is false
+// for an idle range.
 func (r *Range) HasLeaderContact(period time.Duration) bool {
-	return r.leaderContactAt != 0 && r.host.env.Scheduler.Since(r.leaderContactAt) < period
+	return r.confirmedContactAt != 0 && r.host.env.Scheduler.Since(r.confirmedContactAt) < period
 }
 
 // AppliedIndex returns the index of the last entry that the state machines have applied. Within one
@@ -35,11 +46,24 @@ func (r *Range) HasLeaderContact(period time.Duration) bool {
 func (r *Range) AppliedIndex() uint64 { return r.applied.index }
 
 func (r *Range) recordLeaderContact(commit uint64) {
-	r.leaderContactAt, r.leaderCommit = r.host.env.Scheduler.Now(), max(r.leaderCommit, commit)
+	scheduler := r.host.env.Scheduler
+	r.leaderCommit = max(r.leaderCommit, commit)
+	mayHaveWaited := scheduler.ResumedAt() != 0 && scheduler.Since(scheduler.ResumedAt()) < queuedMessageTime
+	if !mayHaveWaited && r.pendingContact.receivedAt == 0 {
+		r.pendingContact = leaderContact{scheduler.Now(), r.leaderCommit}
+	}
+	r.confirmContact()
 }
 
-// recordMajorityContact counts a leader's commits and confirmed reads as contact.
-func (r *Range) recordMajorityContact(ready *raft.Ready) {
+func (r *Range) confirmContact() {
+	if r.pendingContact.receivedAt != 0 && r.applied.index >= r.pendingContact.commit {
+		r.confirmedContactAt, r.pendingContact = r.pendingContact.receivedAt, leaderContact{}
+	}
+}
+
+// updateContact runs after ready has been applied. A leader's commits and confirmed reads count as contact.
+func (r *Range) updateContact(ready *raft.Ready) {
+	r.confirmContact()
 	if r.leadership != nil && len(ready.CommittedEntries)+len(ready.ReadStates) > 0 {
 		r.recordLeaderContact(r.hardState.Commit)
 	}

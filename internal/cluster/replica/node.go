@@ -155,7 +155,7 @@ func (r *Range) handleReady(ready *raft.Ready) {
 			r.sendRaftMessage(message)
 		}
 	}
-	r.recordMajorityContact(ready)
+	r.updateContact(ready)
 	r.establishLeadership()
 	r.updateElectionTimer()
 	r.notifyStatus()

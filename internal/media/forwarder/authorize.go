@@ -32,11 +32,11 @@ type membershipChecks struct {
 	proxied         []proxiedCheck
 	nextRequestAt   clock.Time
 	unansweredSince clock.Time
-	// hasParentReport says that a parent of the upstream subscription has reported the group's version.
-	hasParentReport bool
+	// reportedAt is when the last request was sent that a parent answered with the group's version, or zero.
+	reportedAt clock.Time
 	// failedParents holds when each parent was found down, until it reports the version again.
 	failedParents map[wire.ID]clock.Time
-	// hasMissedChange says that the group changed during such a failure, and that some verdict is still outdated.
+	// hasMissedChange says that the group changed during such a failure or a pause, and that some verdict is still outdated.
 	hasMissedChange bool
 }
 

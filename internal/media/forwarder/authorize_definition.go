@@ -86,6 +86,9 @@ func (t *stream) adoptDefinition(reply *wire.AuthorizeReply) bool {
 // readLocalReplica makes the stream a source if the local replica is current and has the newest known
 // definition of the group.
 func (t *stream) readLocalReplica() {
+	if t.upstream != nil && t.wasPausedSinceReport() {
+		t.upstream.Refresh()
+	}
 	wasSource := t.isSource()
 	t.sourceSince = t.service.getSourceTime(t.rangeID)
 	if wasSource && !t.isSource() && t.service.host.GetRange(t.rangeID) != nil {
@@ -111,7 +114,7 @@ func (t *stream) addVersion(child *subscriber, reply *wire.SubscribeReply) {
 func (t *stream) noteGroupVersion(parent wire.ID, reply *wire.SubscribeReply) {
 	wasAbsent := t.isAbsentParent(parent)
 	delete(t.checks.failedParents, parent)
-	t.checks.hasParentReport = true
+	t.checks.reportedAt = max(t.checks.reportedAt, clock.Time(reply.Nonce))
 	isKnown := t.definition.hasVersion(reply.GetGroupVersion(), reply.AsOf)
 	if !t.adoptVersion(reply.GetGroupVersion(), reply.AsOf) || isKnown {
 		return
@@ -136,7 +139,11 @@ func (t *stream) noteParentHealth(parent wire.ID) {
 // isAbsentParent reports whether parent may have known of a change for longer than a verdict outlives one.
 func (t *stream) isAbsentParent(parent wire.ID) bool {
 	failedAt := t.checks.failedParents[parent]
-	return failedAt != 0 && t.getTime().Sub(failedAt) > outdatedVerdictLifetime
+	return failedAt != 0 && t.getTime().Sub(failedAt) > outdatedVerdictLifetime || t.wasPausedSinceReport()
+}
+
+func (t *stream) wasPausedSinceReport() bool {
+	return t.checks.reportedAt != 0 && t.checks.reportedAt < t.service.env.Scheduler.ResumedAt()
 }
 
 // hasSilentLeader reports whether the local replica, if there is one, would have heard from the leader
@@ -150,7 +157,7 @@ func (t *stream) hasSilentLeader() bool {
 // of the leader or of that parent they may be of any age, so a parent must confirm them first.
 func (t *stream) mayForwardFrom(parent wire.ID) bool {
 	hasSilentLeader := t.hasSilentLeader()
-	if t.isAbsentParent(parent) || hasSilentLeader && !t.checks.hasParentReport {
+	if t.isAbsentParent(parent) || hasSilentLeader && t.checks.reportedAt == 0 {
 		return false
 	}
 	return !hasSilentLeader && !t.checks.hasMissedChange || !t.hasOutdatedVerdict()

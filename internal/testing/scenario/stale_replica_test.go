@@ -217,3 +217,21 @@ func TestServerThatReturnsForwardsNothingToMembersRemovedMeanwhile(t *testing.T)
 		}
 	}
 }
+
+// The replica's socket holds messages of the leader from before the removal, and then fresh frames.
+func TestResumedReplicaDoesNotTrustMessagesThatWaited(t *testing.T) {
+	f := startSmallGroup(t)
+	paused := f.ListReplicas(f.group)[1]
+	holder := f.startTalking(f.members[0])
+	talker := f.replaceWithRawClient(f.members[0])
+	pause := f.InjectServerFault(workload.ActionPause, paused)
+	f.changeGroupAtController(directory.GroupChange{MaxBurstMillis: 30_000})
+	f.RunFor(2 * time.Second)
+	f.InjectServerFault(workload.ActionIsolate, paused)
+	f.changeGroupAtController(directory.GroupChange{RemovedMembers: []string{talker.Name()}})
+	f.RunFor(removalTimeout)
+	playedCount := countPlayedFrames(f.members)
+	pause.End()
+	f.injectFrames(talker, talker.Name(), holder.Token)
+	require.Equal(t, playedCount, countPlayedFrames(f.members))
+}
