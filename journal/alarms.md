@@ -33,6 +33,9 @@ in three sites. They matter only if two hubs cannot reach each other, so they no
 Digests were considered for catching up, and dropped: a new peer gets the open alarms and the last hour, and a peer
 that sends an older open copy is answered with the acknowledgement.
 
+On 9 server processes on a loaded host, 12 alarms per second cost 0.3 cores in all (0.52 to 0.82, one run each), with
+the audit log and the fsyncs of every server.
+
 ## Smaller decisions
 
 - `stored` means one server's disk. Waiting for a second server's receipt would protect only against the loss of both
@@ -45,6 +48,12 @@ that sends an older open copy is answered with the acknowledgement.
   that it cannot reach, so replicas of both releases stay equal.
 - A console that had lost all its servers first gave each guess 3 s. It now asks any server at every retry, and keeps
   the one that answers.
+- An unanswered hub was also reported to the failure detector. No test failed without that, since five timeouts
+  within a site take about 500 ms, so it was removed.
+- Consoles first watched three servers. With 1,000 servers in 5 sites, the alarms of an isolated site then took up to
+  9.98 s, the length of the partition. They now watch one server per site.
+- A sender follows an acknowledged alarm for an hour, in case it becomes void. It first did so by repeating the
+  report, which would raise the alarm again on servers that had removed it; it now sends a query.
 - A limit of one change per 50 ms and alarm let a handset multiply its rate by 64. It became a token bucket per handset.
 
 ## Upgrade

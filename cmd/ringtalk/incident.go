@@ -18,7 +18,9 @@ func init() {
 	command.AddCommand(
 		newIncidentChangeCommand("open", "Open an incident", (*admin.Client).OpenIncident),
 		newIncidentChangeCommand("add", "Add handsets to an open incident", (*admin.Client).ExtendIncident),
-		newAdminCommand(cobra.Command{Use: "show INCIDENT", Short: "Show an incident and the members not reached", Args: cobra.ExactArgs(1)}, showIncident),
+		newAdminCommand(cobra.Command{
+			Use: "show INCIDENT", Short: "Show an incident and the members not reached", Args: cobra.ExactArgs(1),
+		}, showIncident),
 		newAdminCommand(cobra.Command{Use: "close INCIDENT", Short: "Close an incident", Args: cobra.ExactArgs(1)}, closeIncident),
 		newAdminCommand(cobra.Command{Use: "list", Short: "List the open incidents", Args: cobra.NoArgs}, listIncidents),
 	)
@@ -46,7 +48,7 @@ func newIncidentChangeCommand(
 	command.Flags().StringSliceVar(&spec.Groups, "group", nil, "select the members of these groups")
 	command.Flags().StringSliceVar(&spec.Tags, "tag", nil, "select the handsets with one of these tags")
 	command.Flags().StringSliceVar(&spec.Handsets, "handset", nil, "select these handsets")
-	command.Flags().DurationVar(&wait, "wait", 3*time.Second, "longest wait for the members to join, before listing the handsets not reached")
+	command.Flags().DurationVar(&wait, "wait", 3*time.Second, "longest wait for the members to join")
 	command.MarkFlagsOneRequired("group", "tag", "handset")
 	return command
 }

@@ -109,7 +109,8 @@ func (s *Service) changeIncident(
 		}
 		change.Members = selection.listMembers()
 		s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) {
-			done(IncidentChange{Name: change.Name, WasOpen: location.open != nil, Warning: selection.getWarning()}, FindError(outcomes))
+			result := IncidentChange{Name: change.Name, WasOpen: location.open != nil, Warning: selection.getWarning()}
+			done(result, FindError(outcomes))
 		})
 	})
 }

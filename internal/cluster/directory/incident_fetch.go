@@ -85,7 +85,9 @@ func (s *Service) fetchGroupsByName(names []string, done func(groups map[string]
 }
 
 // fetchHandsetsByName is like fetchGroupsByName for the records of handsets.
-func (s *Service) fetchHandsetsByName(names []string, done func(records map[string]*wire.HandsetRecord, errs map[string]error)) {
+func (s *Service) fetchHandsetsByName(
+	names []string, done func(records map[string]*wire.HandsetRecord, errs map[string]error),
+) {
 	records := map[string]*wire.HandsetRecord{}
 	s.fetchByName(names, wire.HandsetID, func(names []string) *wire.DirectoryQuery {
 		return newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: names})

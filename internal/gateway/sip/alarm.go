@@ -31,7 +31,8 @@ func (s *sharedHandset) handleAlarmEvent(event client.Event) {
 	if event.Type != client.EventAlarmChanged {
 		return
 	}
-	s.logger.Info("alarm changed", "group", event.Alarm.Group, "state", event.Alarm.State, "is_withdrawn", event.Alarm.IsWithdrawn)
+	s.logger.Info("alarm changed", "group", event.Alarm.Group, "state", event.Alarm.State,
+		"is_withdrawn", event.Alarm.IsWithdrawn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.closeIfUnused()

@@ -29,7 +29,9 @@ func (h *Handler) addIncidentRoutes() {
 	}))
 	h.route("GET "+incidentPath, role, func(r *request) (any, error) { return h.fetchIncident(r, r.PathValue("name")) })
 	h.route("DELETE "+incidentPath, role, func(r *request) (any, error) {
-		return noContent{}, awaitError(r, func(done func(error)) { h.config.Directory.CloseIncident(r.caller.Name, r.PathValue("name"), done) })
+		return noContent{}, awaitError(r, func(done func(error)) {
+			h.config.Directory.CloseIncident(r.caller.Name, r.PathValue("name"), done)
+		})
 	})
 }
 
@@ -63,13 +65,17 @@ func (h *Handler) fetchIncident(r *request, name string) (directory.IncidentInfo
 
 // OpenIncident opens an incident, or extends one that the caller opened. It returns when all members
 // are reached, or after wait.
-func (c *Client) OpenIncident(ctx context.Context, spec directory.IncidentSpec, wait time.Duration) (directory.IncidentInfo, error) {
+func (c *Client) OpenIncident(
+	ctx context.Context, spec directory.IncidentSpec, wait time.Duration,
+) (directory.IncidentInfo, error) {
 	path := incidentsPath + "?" + url.Values{"wait": {wait.String()}}.Encode()
 	return callForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
 }
 
 // ExtendIncident is like OpenIncident for any open incident.
-func (c *Client) ExtendIncident(ctx context.Context, spec directory.IncidentSpec, wait time.Duration) (directory.IncidentInfo, error) {
+func (c *Client) ExtendIncident(
+	ctx context.Context, spec directory.IncidentSpec, wait time.Duration,
+) (directory.IncidentInfo, error) {
 	path := joinPath(incidentsPath, spec.Name) + "/members?" + url.Values{"wait": {wait.String()}}.Encode()
 	return callForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
 }

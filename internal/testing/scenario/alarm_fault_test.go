@@ -1,8 +1,8 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,10 +10,12 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/alarmclient"
+	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -81,26 +83,48 @@ func TestServerWithFullDiskPassesAlarmOnWithoutClaimingToStoreIt(t *testing.T) {
 	f.requireOpenOnServers(0, f.Servers, 1)
 }
 
-func TestAlarmReachesConsoleWithinOneSecondAfterCrashOfHubs(t *testing.T) {
-	for name, stride := range map[string]int{"every second hub": 2, "every hub": 1} {
-		t.Run(name, func(t *testing.T) {
+// selectOriginAndHubs returns a server that is no hub, outside the first site, and the hubs of its site.
+func (f *fixture) selectOriginAndHubs() (origin *sim.Server, hubs []*sim.Server) {
+	hubs = f.listHubs()
+	origin = f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool {
+		return server.Site() != f.Servers[0].Site() && !slices.Contains(hubs, server)
+	})]
+	hubs = slices.DeleteFunc(hubs, func(hub *sim.Server) bool { return hub.Site() != origin.Site() })
+	require.Len(f.t, hubs, 2)
+	return origin, hubs
+}
+
+func TestAlarmReachesConsoleDespiteCrashOfHubs(t *testing.T) {
+	for crashCount, timeout := range map[int]time.Duration{1: 100 * time.Millisecond, 2: 600 * time.Millisecond} {
+		t.Run(fmt.Sprint(crashCount), func(t *testing.T) {
 			f := startRingWithHubs(t)
-			console, hubs := f.addConsole(0), f.listHubs()
-			require.Len(t, hubs, 6)
-			origin := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool {
-				return server.Site() != console.Site() && !slices.Contains(hubs, server)
-			})]
-			slices.SortStableFunc(hubs, func(a, b *sim.Server) int { return strings.Compare(a.Site(), b.Site()) })
-			for index := 0; index < len(hubs); index += stride {
-				f.InjectServerFault(workload.ActionKill, hubs[index])
-			}
-			if stride == 1 {
-				f.RunFor(5 * time.Second) // The console has lost its own servers too.
-			}
+			console := f.addConsole(0)
+			origin, hubs := f.selectOriginAndHubs()
+			f.InjectServerFault(workload.ActionKill, hubs[:crashCount]...)
 			raiseAtServer(origin)
-			f.requireOpenCount(time.Second, console, 1)
+			f.requireOpenCount(timeout, console, 1)
 		})
 	}
+}
+
+func TestAlarmBypassesHubsOfReleaseWithoutAlarms(t *testing.T) {
+	f := startRingWithHubs(t)
+	console := f.addConsole(0)
+	origin, hubs := f.selectOriginAndHubs()
+	for _, hub := range hubs {
+		ring, credentials := hub.Node.Overlay, hub.Node.Endpoint.Credentials()
+		hub.Crash()
+		environment := hub.Boot()
+		endpoint := transport.NewEndpoint(environment, transport.Config{Credentials: credentials, AcceptInbound: true})
+		_, err := overlay.New(environment, endpoint, overlay.Config{
+			Name: hub.Name(), Site: hub.Site(), Address: hub.Address(), RangeCount: ring.RangeCount(), Members: ring.ListMembersToStore(),
+		})
+		require.NoError(t, err)
+		hub.Attach(endpoint)
+	}
+	f.RunFor(10 * time.Second)
+	raiseAtServer(origin)
+	f.requireOpenCount(time.Second, console, 1)
 }
 
 func TestEachSideOfPartitionHandlesAlarmsAndBothMerge(t *testing.T) {

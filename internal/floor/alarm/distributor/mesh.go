@@ -22,10 +22,9 @@ const (
 	subscriptionLifetime     = 3 * keepaliveInterval
 	// selectionDelay lets a series of membership changes share one selection of hubs.
 	selectionDelay = 20 * time.Millisecond
-	// After suspectRetryCount timeouts the overlay probes a peer. After silentRetryCount, a hub that
-	// the overlay still reaches, such as one of a release without alarms, no longer counts as one.
-	suspectRetryCount = 2
-	silentRetryCount  = 5
+	// After silentRetryCount timeouts, about 500 ms within a site, a server no longer counts as a hub.
+	// It has failed, or runs a release without alarms.
+	silentRetryCount = 5
 )
 
 // hubPosition orders the servers of each site in the same way on every server.
@@ -259,9 +258,7 @@ func (p *peer) needsChange(changed *entry) bool {
 }
 
 func (p *peer) handleTimeout(retryCount int) {
-	if p.isHub && retryCount == suspectRetryCount {
-		p.mesh.service.ring.Suspect(p.id)
-	} else if p.isHub && retryCount == silentRetryCount {
+	if p.isHub && retryCount == silentRetryCount {
 		p.mesh.scheduleSelection()
 	}
 }

@@ -21,7 +21,10 @@ func (s *Service) listVoidAcknowledgements(record *wire.AlarmRecord) (voided []*
 		}
 		isRefused := errors.Is(s.directory.Authorize(dispatcher), identity.ErrRevoked) ||
 			s.directory.GetRole(dispatcher) < identity.RoleDispatcher
-		if isRefused && !acknowledgement.IsVoid && acknowledgement.TimeMs >= s.directory.GetRevocationTime(dispatcher).UnixMilli() {
+		if !isRefused || acknowledgement.IsVoid {
+			continue
+		}
+		if acknowledgement.TimeMs >= s.directory.GetRevocationTime(dispatcher).UnixMilli() {
 			marked := proto.CloneOf(acknowledgement)
 			marked.IsVoid = true
 			voided = append(voided, marked)

@@ -64,7 +64,8 @@ func (p *Proxy) handleAlarm(changed client.Alarm) {
 	case changed.IsWithdrawalStored && !previous.IsWithdrawalStored:
 		a.tone, a.isRepeated = withdrawalTone, false
 	case changed.State != previous.State || changed.Sequence != previous.Sequence:
-		a.tone, a.isRepeated = alarmTones[changed.State], changed.State == client.AlarmNotSent || changed.State == client.AlarmStored
+		a.tone = alarmTones[changed.State]
+		a.isRepeated = changed.State == client.AlarmNotSent || changed.State == client.AlarmStored
 	default:
 		return
 	}
