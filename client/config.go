@@ -35,6 +35,10 @@ type Config struct {
 	// ImmediatePlayout delivers frames in order as soon as possible, for an application that has
 	// its own jitter buffer.
 	ImmediatePlayout bool
+	// PrefetchMissed downloads the start of each missed burst before EventBurstMissed, which saves a
+	// round trip and the stalls in it. It is off because it uses data for bursts that nobody replays.
+	// Turn it on if the application fetches every missed burst. See journal/recording-catch-up.md.
+	PrefetchMissed bool
 	// Relay offers uplink capacity for forwarding frames to other handsets.
 	Relay RelayConfig
 	// OnEvent and OnFrame are called one at a time, in the order of occurrence. They may call any
@@ -72,6 +76,7 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 		UseHomeServer:     c.UseHomeServer,
 		Instance:          c.Instance,
 		ImmediatePlayout:  c.ImmediatePlayout,
+		PrefetchMissed:    c.PrefetchMissed,
 		Relay:             handset.RelayConfig(c.Relay),
 		OnEvent:           func(event handset.Event) { c.OnEvent(convertEvent(event)) },
 		OnFrame:           func(frame handset.Frame) { c.OnFrame(Frame(frame)) },

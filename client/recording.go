@@ -34,7 +34,7 @@ const (
 	ReasonUnsupported   = Reason(recordingclient.ReasonUnsupported)   // The servers run a release without recording.
 )
 
-// The reasons of EventBurstMissed. With ReasonOffline, nothing of the burst arrived.
+// The reasons of EventBurstMissed. With ReasonOffline, the handset was out of contact for all of it.
 const (
 	ReasonOtherGroup = Reason(recordingclient.ReasonOtherGroup) // Another group was playing, or the group was not joined.
 	ReasonFramesLost = Reason(recordingclient.ReasonFramesLost) // Frames were lost or late.

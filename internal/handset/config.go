@@ -48,6 +48,8 @@ type Config struct {
 	// jitter buffer, and is off because playback then follows the network's jitter. Turn it on if
 	// the application has its own jitter buffer. See journal/playout.md.
 	ImmediatePlayout bool
+	// PrefetchMissed is client.Config.PrefetchMissed.
+	PrefetchMissed bool
 	// Instance identifies this run of the program to floor controllers. Zero selects a random
 	// value. Handsets that pass a press to each other with Resume share it.
 	Instance uint64

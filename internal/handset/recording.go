@@ -20,7 +20,7 @@ func (h *Handset) Recordings() *recordingclient.Client { return h.recordings }
 
 func (h *Handset) startRecordingClient() {
 	h.recordings = recordingclient.New(h.env, h.endpoint, recordingclient.Config{
-		Sessions: h.pool,
+		Sessions: h.pool, Prefetch: h.config.PrefetchMissed,
 		OnUploadEnded: func(group string, token uint64, frameCount int, reason recordingclient.Reason) {
 			event := Event{Type: EventBurstStored, Group: group, Token: token, FrameCount: frameCount, Reason: Reason(reason)}
 			if reason != "" {

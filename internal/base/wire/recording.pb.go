@@ -584,9 +584,12 @@ type ListRequest struct {
 	AfterToken uint64                 `protobuf:"varint,3,opt,name=after_token,json=afterToken,proto3" json:"after_token,omitempty"`
 	LastToken  uint64                 `protobuf:"varint,4,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
 	// If not zero, bursts that ended longer ago are omitted.
-	MaxAgeMs      uint32 `protobuf:"varint,5,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxAgeMs uint32 `protobuf:"varint,5,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	// Is also answered if the only burst is complete and has more frames than played_frame_count.
+	Prefetch         *DownloadRequest `protobuf:"bytes,6,opt,name=prefetch,proto3" json:"prefetch,omitempty"`
+	PlayedFrameCount uint32           `protobuf:"varint,7,opt,name=played_frame_count,json=playedFrameCount,proto3" json:"played_frame_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -650,6 +653,20 @@ func (x *ListRequest) GetLastToken() uint64 {
 func (x *ListRequest) GetMaxAgeMs() uint32 {
 	if x != nil {
 		return x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *ListRequest) GetPrefetch() *DownloadRequest {
+	if x != nil {
+		return x.Prefetch
+	}
+	return nil
+}
+
+func (x *ListRequest) GetPlayedFrameCount() uint32 {
+	if x != nil {
+		return x.PlayedFrameCount
 	}
 	return 0
 }
@@ -1803,7 +1820,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x121\n" +
 	"\amissing\x18\x03 \x03(\v2\x17.ringtalk.SequenceRangeR\amissing\x12+\n" +
-	"\x06stored\x18\x04 \x01(\v2\x13.ringtalk.BurstInfoR\x06stored\"\x91\x01\n" +
+	"\x06stored\x18\x04 \x01(\v2\x13.ringtalk.BurstInfoR\x06stored\"\xf6\x01\n" +
 	"\vListRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x1f\n" +
@@ -1812,7 +1829,9 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"last_token\x18\x04 \x01(\x04R\tlastToken\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\x05 \x01(\rR\bmaxAgeMs\"\xbc\x01\n" +
+	"max_age_ms\x18\x05 \x01(\rR\bmaxAgeMs\x125\n" +
+	"\bprefetch\x18\x06 \x01(\v2\x19.ringtalk.DownloadRequestR\bprefetch\x12,\n" +
+	"\x12played_frame_count\x18\a \x01(\rR\x10playedFrameCount\"\xbc\x01\n" +
 	"\tListReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -1961,27 +1980,28 @@ var file_recording_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.UploadReply.refusal:type_name -> ringtalk.RecordingRefusal
 	5,  // 1: ringtalk.UploadReply.missing:type_name -> ringtalk.SequenceRange
 	2,  // 2: ringtalk.UploadReply.stored:type_name -> ringtalk.BurstInfo
-	0,  // 3: ringtalk.ListReply.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 4: ringtalk.ListReply.bursts:type_name -> ringtalk.BurstInfo
-	0,  // 5: ringtalk.DownloadReply.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 6: ringtalk.DownloadReply.info:type_name -> ringtalk.BurstInfo
-	1,  // 7: ringtalk.Receipt.type:type_name -> ringtalk.ReceiptType
-	11, // 8: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
-	18, // 9: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
-	19, // 10: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
-	20, // 11: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
-	21, // 12: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
-	22, // 13: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
-	0,  // 14: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 15: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
-	11, // 16: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	2,  // 17: ringtalk.BurstRecord.info:type_name -> ringtalk.BurstInfo
-	2,  // 18: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 3: ringtalk.ListRequest.prefetch:type_name -> ringtalk.DownloadRequest
+	0,  // 4: ringtalk.ListReply.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 5: ringtalk.ListReply.bursts:type_name -> ringtalk.BurstInfo
+	0,  // 6: ringtalk.DownloadReply.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 7: ringtalk.DownloadReply.info:type_name -> ringtalk.BurstInfo
+	1,  // 8: ringtalk.Receipt.type:type_name -> ringtalk.ReceiptType
+	11, // 9: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
+	18, // 10: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
+	19, // 11: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
+	20, // 12: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
+	21, // 13: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
+	22, // 14: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
+	0,  // 15: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 16: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
+	11, // 17: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
+	2,  // 18: ringtalk.BurstRecord.info:type_name -> ringtalk.BurstInfo
+	2,  // 19: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }

@@ -57,6 +57,8 @@ type Sessions interface {
 // Config connects a Client to its handset.
 type Config struct {
 	Sessions Sessions
+	// Prefetch asks for the audio of a missed burst together with its description.
+	Prefetch bool
 	// OnUploadEnded reports the outcome of a burst. An empty reason means that it is stored.
 	OnUploadEnded func(group string, token uint64, frameCount int, reason Reason)
 	// OnMissed reports a burst that was not played whole; again if info was not complete at first.
@@ -65,15 +67,18 @@ type Config struct {
 
 // Client holds the recording state of one handset.
 type Client struct {
+	playouts [4]playoutCounter
+
 	env    machine.Environment
 	config Config
 	name   string
 
-	groups    map[wire.ID]*groupState
-	exchanges map[uint64]*exchange
-	lastID    uint64
-	uploads   []*upload
-	downloads []*download
+	groups     map[wire.ID]*groupState
+	exchanges  map[uint64]*exchange
+	lastID     uint64
+	uploads    []*upload
+	downloads  []*download
+	prefetches []*download
 	// hasSeenSupport says that some server has shown that it records.
 	hasSeenSupport bool
 	lastLiveAudio  clock.Time
@@ -81,6 +86,7 @@ type Client struct {
 	stalledExchangeCount         int
 	uploadWindow, downloadWindow window
 	profileGroups                []string
+	hasProfile                   bool
 	stateTimer                   *clock.Timer
 }
 
@@ -92,7 +98,8 @@ type groupState struct {
 	// servers has the group's parents, first the one that most likely has the latest burst.
 	servers []wire.ID
 	// hold is the upload of the hold in progress, or nil.
-	hold *upload
+	hold           *upload
+	completeTokens []uint64
 	listener
 	receiptQueue
 }

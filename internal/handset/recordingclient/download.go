@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
@@ -13,12 +15,20 @@ const (
 	maxRequestCount = 1024
 	// activeDownloadCount downloads share the window, so that one that waits for a server stops no other.
 	activeDownloadCount = 3
+	// The chunks of a round leave together, so the others are lost if none arrives for this long.
+	chunkGapTimeout = 100 * time.Millisecond
+	// maxPrefetchCount bounds the prefetched bursts that wait for a call of Download.
+	maxPrefetchCount = 8
+	// A download asks for up to a minute for a burst that is known to be complete.
+	maxShortfallCount     = 20
+	maxCompleteTokenCount = 64
 )
 
 // download receives the audio of one burst in rounds. Each round asks for a window of chunks.
 type download struct {
-	group    *groupState
-	token    uint64
+	group *groupState
+	token uint64
+	// done is nil in a prefetch, which only keeps the chunks that arrive.
 	done     func(*wire.BurstInfo, [][]byte, error)
 	exchange *exchange
 
@@ -28,9 +38,12 @@ type download struct {
 	audio    []byte
 	hasChunk []bool
 	// requested has the chunks of the round that have not arrived.
-	requested      []uint32
-	requestedCount int
-	isRepeated     bool
+	requested []uint32
+	// arrivalCount chunks have arrived in this round, the first of them at firstArrival.
+	arrivalCount int
+	firstArrival clock.Time
+	// shortfallCount counts the answers with less than another server has described.
+	shortfallCount int
 }
 
 func convertRefusal(refusal wire.RecordingRefusal) error {
@@ -58,6 +71,7 @@ func (c *Client) List(group string, beforeToken uint64, done func(*wire.ListRepl
 		case wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
 			for _, info := range reply.Bursts {
 				info.Group = group
+				state.noteComplete(info)
 			}
 			done(reply, nil)
 		case wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
@@ -77,17 +91,48 @@ func (c *Client) Download(group string, token uint64, done func(*wire.BurstInfo,
 		done(nil, nil, ErrTooManyRequests)
 		return func() {}
 	}
-	d := &download{group: c.getOrCreateGroup(group), token: token, done: done}
-	d.exchange = newExchange(d.group, d.transmit, d.handleReply)
+	d := c.takePrefetch(c.getOrCreateGroup(group), token)
+	d.done = done
 	c.downloads = append(c.downloads, d)
+	if d.isWhole() {
+		d.finish()
+	} else if len(d.requested) > 0 {
+		d.awaitChunks()
+	}
 	c.startDownloads()
 	return d.remove
+}
+
+// takePrefetch returns the prefetch of a burst, or else a new download. Neither is in a list.
+func (c *Client) takePrefetch(group *groupState, token uint64) *download {
+	index := slices.IndexFunc(c.prefetches, func(d *download) bool { return d.group == group && d.token == token })
+	if index >= 0 {
+		d := c.prefetches[index]
+		c.prefetches = slices.Delete(c.prefetches, index, index+1)
+		return d
+	}
+	d := &download{group: group, token: token}
+	d.exchange = newExchange(group, d.transmit, d.handleReply)
+	d.exchange.register()
+	return d
+}
+
+// requestPrefetch returns a request for the first window of a burst, or nil if that has been answered.
+func (c *Client) requestPrefetch(group *groupState, token uint64) *wire.DownloadRequest {
+	d := c.takePrefetch(group, token)
+	if len(c.prefetches) == maxPrefetchCount {
+		c.takePrefetch(c.prefetches[0].group, c.prefetches[0].token).exchange.stop()
+	}
+	if c.prefetches = append(c.prefetches, d); d.audio != nil {
+		return nil
+	}
+	return d.startWindow(1)
 }
 
 func (c *Client) startDownloads() {
 	for _, d := range c.downloads[:min(len(c.downloads), activeDownloadCount)] {
 		if !d.exchange.timer.IsArmed() {
-			d.exchange.startRound(0)
+			d.exchange.postpone(0)
 		}
 	}
 }
@@ -99,32 +144,45 @@ func (d *download) remove() {
 	c.startDownloads()
 }
 
-func (d *download) transmit(session *transport.Session) {
+// startWindow begins a round, as one of transferCount.
+func (d *download) startWindow(transferCount int) *wire.DownloadRequest {
 	c := d.group.client
-	count := max(c.downloadWindow.getSize()/min(len(c.downloads), activeDownloadCount), 1)
-	if d.exchange.attemptCount > 1 {
-		count = 1 // A stalled link must not queue a window per repetition.
-	}
-	var indexes []uint32
-	for index := 0; len(indexes) < count && (d.audio == nil || index < len(d.hasChunk)); index++ {
+	count := c.getWindowSize(c.downloadWindow, transferCount)
+	d.requested, d.arrivalCount = nil, 0
+	for index := 0; len(d.requested) < count && (d.audio == nil || index < len(d.hasChunk)); index++ {
 		if d.audio == nil || !d.hasChunk[index] {
-			indexes = append(indexes, uint32(index))
+			d.requested = append(d.requested, uint32(index))
 		}
 	}
-	if d.exchange.attemptCount == 1 {
-		d.requested, d.requestedCount = slices.Clone(indexes), len(indexes)
+	return d.buildRequest(d.requested)
+}
+
+func (d *download) buildRequest(indexes []uint32) *wire.DownloadRequest {
+	return &wire.DownloadRequest{Id: d.exchange.id, Group: d.group.id.Bytes(), Token: d.token, ChunkIndexes: indexes}
+}
+
+func (d *download) transmit(session *transport.Session) {
+	if d.audio != nil && d.info == nil {
+		d.hasChunk[0] = false // The description travels with chunk 0.
 	}
-	session.SendProto(wire.KindDownloadRequest, &wire.DownloadRequest{
-		Id: d.exchange.id, Group: d.group.id.Bytes(), Token: d.token, ChunkIndexes: indexes,
-	})
+	if d.exchange.attemptCount > 1 && len(d.requested) > 0 {
+		// A stalled link must not queue a window per repetition.
+		session.SendProto(wire.KindDownloadRequest, d.buildRequest(d.requested[:1]))
+	} else {
+		session.SendProto(wire.KindDownloadRequest, d.startWindow(min(len(d.group.client.downloads), activeDownloadCount)))
+	}
 }
 
 func (d *download) handleReply(reply *wire.DownloadReply) {
-	switch reply.Refusal {
-	case wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
+	switch {
+	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
 		d.storeChunk(reply)
-	case wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
+	case d.done == nil:
+		d.requested = nil
+	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		d.exchange.retryElsewhere()
+	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_NOT_FOUND && d.mayFindMore():
+		d.restartElsewhere()
 	default:
 		d.remove()
 		d.done(nil, nil, convertRefusal(reply.Refusal))
@@ -132,62 +190,72 @@ func (d *download) handleReply(reply *wire.DownloadReply) {
 }
 
 func (d *download) storeChunk(reply *wire.DownloadReply) {
-	if reply.AudioSize > wire.MaxAudioSize {
+	c := d.group.client
+	if reply.AudioSize == 0 || reply.AudioSize > wire.MaxAudioSize {
 		return
 	}
 	if d.audio == nil || reply.AudioChecksum != d.checksum || int(reply.AudioSize) != len(d.audio) {
 		d.audio, d.checksum, d.info = make([]byte, reply.AudioSize), reply.AudioChecksum, nil
-		d.hasChunk = make([]bool, max((len(d.audio)+wire.AudioChunkSize-1)/wire.AudioChunkSize, 1))
+		d.hasChunk = make([]bool, (len(d.audio)+wire.AudioChunkSize-1)/wire.AudioChunkSize)
 	}
-	if reply.Info != nil {
-		d.info = reply.Info
-	}
+	d.info = cmp.Or(reply.Info, d.info)
 	if index := int(reply.ChunkIndex); index < len(d.hasChunk) && len(reply.Chunk) > 0 {
 		copy(d.audio[index*wire.AudioChunkSize:], reply.Chunk)
 		d.hasChunk[index] = true
+		if d.arrivalCount++; d.arrivalCount == 1 {
+			d.firstArrival = c.getTime()
+		}
 	}
-	// The description travels just before chunk 0, and is requested again with it.
-	if d.info == nil {
-		d.hasChunk[0] = false
-	} else if len(d.audio) == 0 {
-		d.hasChunk[0] = true
-	}
+	wasWaiting := len(d.requested) > 0
 	d.requested = slices.DeleteFunc(d.requested, func(index uint32) bool { return int(index) >= len(d.hasChunk) || d.hasChunk[index] })
-	d.continueRound()
+	if wasWaiting && len(d.requested) == 0 {
+		c.downloadWindow.addSample(d.arrivalCount-1, c.env.Scheduler.Since(d.firstArrival))
+	}
+	switch {
+	case d.done == nil:
+	case d.isWhole():
+		d.finish()
+	case len(d.requested) > 0:
+		d.awaitChunks()
+	case wasWaiting:
+		d.exchange.postpone(0)
+	}
 }
 
-// continueRound ends the download or the round if all of its chunks have arrived.
-func (d *download) continueRound() {
-	c := d.group.client
-	switch {
-	case !slices.Contains(d.hasChunk, false):
-		c.adaptWindow(&c.downloadWindow, d.exchange, d.requestedCount-len(d.requested))
-		d.finish()
-	case len(d.requested) == 0:
-		c.adaptWindow(&c.downloadWindow, d.exchange, d.requestedCount)
-		d.exchange.unavailableCount = 0
-		d.exchange.startRound(0)
-	default:
-		// The chunks of a round leave together, so the others are lost if they do not follow soon.
-		d.exchange.timer.ResetAfter(replyAllowance / 2)
-		d.exchange.attemptCount = min(d.exchange.attemptCount, 1)
-	}
+func (d *download) isWhole() bool { return d.info != nil && !slices.Contains(d.hasChunk, false) }
+
+func (d *download) awaitChunks() {
+	d.exchange.postpone(chunkGapTimeout + 2*d.group.client.downloadWindow.datagramTime)
 }
 
 func (d *download) finish() {
 	frames, err := wire.ParseAudio(d.audio)
-	if err != nil || wire.ComputeAudioChecksum(d.audio) != d.checksum {
-		d.audio = nil
-		d.exchange.retryElsewhere()
-		return
-	}
-	// The server that reported the burst as complete may have been a moment ahead of this one.
-	if !d.info.IsComplete() && !d.isRepeated {
-		d.isRepeated, d.hasChunk[0] = true, false
-		d.exchange.startRound(pollInterval)
+	isDamaged := err != nil || wire.ComputeAudioChecksum(d.audio) != d.checksum
+	if isDamaged || !d.info.IsComplete() && d.mayFindMore() {
+		d.restartElsewhere()
 		return
 	}
 	d.remove()
 	d.info.Group = d.group.name
 	d.done(d.info, wire.PadFrames(frames, d.info), nil)
+}
+
+// mayFindMore reports whether another server has described the burst as complete. The one that answers
+// now may be cut off from it.
+func (d *download) mayFindMore() bool {
+	return d.shortfallCount < maxShortfallCount && slices.Contains(d.group.completeTokens, d.token)
+}
+
+func (d *download) restartElsewhere() {
+	d.audio, d.info, d.requested = nil, nil, nil
+	d.exchange.unavailableCount = max(d.exchange.unavailableCount, d.shortfallCount)
+	d.shortfallCount++
+	d.exchange.retryElsewhere()
+}
+
+// noteComplete remembers the latest bursts that a server has described as complete.
+func (g *groupState) noteComplete(info *wire.BurstInfo) {
+	if info.IsComplete() && info.PresentFrameCount > 0 {
+		g.completeTokens = append(g.completeTokens[max(len(g.completeTokens)-maxCompleteTokenCount+1, 0):], info.Token)
+	}
 }

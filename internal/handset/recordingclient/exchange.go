@@ -24,6 +24,8 @@ const (
 	// maxUnavailableInterval.
 	unavailableInterval    = 100 * time.Millisecond
 	maxUnavailableInterval = 4 * time.Second
+	// After discoveryRefusalCount such refusals in a row, the handset also dials other servers.
+	discoveryRefusalCount = 6
 )
 
 // exchange repeats one request, at each of a group's servers in turn, until its owner stops it or
@@ -63,19 +65,27 @@ func newExchange[T any, P reply[T]](group *groupState, transmit func(*transport.
 func handleReplies[T any, P reply[T]](c *Client, endpoint *transport.Endpoint, kind wire.Kind) {
 	transport.HandleProto(endpoint, kind, transport.FromServers, func(session *transport.Session, message P) {
 		if e := c.exchanges[message.GetId()]; e != nil {
+			unavailableCount := e.unavailableCount
 			e.server = session.Peer().ID
-			e.handleReply(message)
+			if e.handleReply(message); e.unavailableCount == unavailableCount {
+				e.unavailableCount = 0
+			}
 		}
 	})
 }
 
 // startRound sends a new request after delay.
 func (e *exchange) startRound(delay time.Duration) {
+	e.register()
+	e.postpone(delay)
+}
+
+// register gives the exchange a new id, under which it receives replies.
+func (e *exchange) register() {
 	c := e.group.client
 	e.stop()
 	c.lastID++
 	e.id, c.exchanges[c.lastID] = c.lastID, e
-	e.postpone(delay)
 }
 
 // postpone repeats the request of this round after delay, as if for the first time.
@@ -87,9 +97,7 @@ func (e *exchange) postpone(delay time.Duration) {
 
 // retryElsewhere starts a round at the next server, with backoff.
 func (e *exchange) retryElsewhere() {
-	if servers := e.group.servers; len(servers) > 0 {
-		e.server = servers[(slices.Index(servers, e.server)+1)%len(servers)]
-	}
+	e.server = wire.ID{}
 	e.startRound(e.group.client.env.ComputeBackoff(unavailableInterval, maxUnavailableInterval, e.unavailableCount))
 	e.unavailableCount++
 }
@@ -141,10 +149,10 @@ func (e *exchange) selectSession() *transport.Session {
 		}
 	}
 	// A group that was left, or whose parents have all failed, is served by any other server.
-	if index := e.attemptCount % (len(candidates) + 1); index < len(candidates) {
+	if index := (e.attemptCount + e.unavailableCount) % (len(candidates) + 1); index < len(candidates) {
 		return candidates[index]
 	}
-	return sessions.PickEntry(0)
+	return sessions.PickEntry(e.unavailableCount / discoveryRefusalCount)
 }
 
 func (c *Client) resumeStalledExchanges() {

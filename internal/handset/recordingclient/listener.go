@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// playoutTimeout is how long after the last batch a frame may still be played.
+	// playoutTimeout is how long after its capture a frame may still be played.
 	playoutTimeout = 400 * time.Millisecond
 	// correctionTimeout is how long a burst that was played whole waits for ReportUnheard.
 	correctionTimeout = 2 * time.Second
@@ -23,7 +23,8 @@ const (
 	incompleteTimeout = 3 * time.Second
 	// A burst can start and end unseen during a join that takes longer than slowJoinDuration.
 	slowJoinDuration = 700 * time.Millisecond
-	staleTokenAge    = 20 * time.Second
+	// A join within assignmentWindow of a new membership counts from the start of that membership.
+	assignmentWindow = 30 * time.Second
 	// maxSpanCount bounds the unresolved spans of a group. The oldest two are then merged.
 	maxSpanCount = 256
 )
@@ -32,6 +33,8 @@ const (
 type listener struct {
 	// joinedAt is zero while the group is not joined.
 	joinedAt clock.Time
+	// assignedAt is when the group was added to the profile of the running handset, or zero.
+	assignedAt clock.Time
 	// Every token up to latestToken is resolved, is in spans, or precedes the join.
 	latestToken    uint64
 	hasLatestToken bool
@@ -53,6 +56,8 @@ type span struct {
 	pollCount int
 
 	lastArrival clock.Time
+	lastCapture clock.Time
+	hasStart    bool
 	hasEnd      bool
 	frameCount  uint32
 	// deliveredCount includes the frames that ReportUnheard has counted in unheardCount.
@@ -61,6 +66,8 @@ type span struct {
 	// endedAt is when a server first said that the hold had ended.
 	endedAt    clock.Time
 	isReported bool
+	// earlyInfo describes the complete burst while its end is still playing.
+	earlyInfo *wire.BurstInfo
 }
 
 // Join starts to track the bursts of group.
@@ -68,6 +75,7 @@ func (c *Client) Join(group string) {
 	if state := c.getOrCreateGroup(group); state.joinedAt == 0 {
 		state.joinedAt = c.getTime()
 		state.reportState(wire.ReceiptType_RECEIPT_TYPE_JOINED)
+		state.reportMissedSinceAssignment()
 	}
 }
 
@@ -118,19 +126,47 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 		}
 	}
 	observed.lastArrival, observed.frameCount = now, max(observed.frameCount, batch.EndSequence())
+	observed.hasStart = observed.hasStart || batch.FirstSequence == 0
 	observed.hasEnd = batch.Flags&wire.BatchEndsBurst != 0
-	if observed.pollCount > 0 {
+	if len(batch.Frames) > 0 {
+		observed.lastCapture = max(observed.lastCapture, batch.Frames[len(batch.Frames)-1].Capture)
+	}
+	if observed.pollCount > 0 || observed.hasEnd {
 		observed.pollCount = 0
-		observed.exchange.startRound(playoutTimeout)
+		observed.exchange.postpone(0)
 	}
 }
 
 // ObservePlayout counts a frame that was handed to the application.
 func (c *Client) ObservePlayout(group wire.ID, token uint64) {
-	if state := c.groups[group]; state != nil {
-		if played := state.findSpan(token); played != nil {
-			played.deliveredCount++
+	for index := range c.playouts {
+		if counter := &c.playouts[index]; counter.token == token && counter.group == group {
+			counter.frameCount++
+			return
 		}
+	}
+	c.flushPlayouts()
+	copy(c.playouts[1:], c.playouts[:])
+	c.playouts[0] = playoutCounter{group, token, 1}
+}
+
+// playoutCounter has frames that are not yet in the deliveredCount of their span. It keeps the
+// per-frame path within the Client's own memory.
+type playoutCounter struct {
+	group      wire.ID
+	token      uint64
+	frameCount uint32
+}
+
+func (c *Client) flushPlayouts() {
+	for index := range c.playouts {
+		counter := &c.playouts[index]
+		if state := c.groups[counter.group]; counter.frameCount > 0 && state != nil {
+			if played := state.findSpan(counter.token); played != nil {
+				played.deliveredCount += counter.frameCount
+			}
+		}
+		counter.frameCount = 0
 	}
 }
 
@@ -164,16 +200,17 @@ func (c *Client) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
 }
 
 func (g *groupState) observeEndedToken(token uint64) {
-	if g.joinedAt == 0 {
-		return
+	if g.joinedAt != 0 {
+		g.advanceTo(token, token)
 	}
-	previousCount := len(g.spans)
-	g.advanceTo(token, token)
-	// The first reply may have come from a fan-out server whose token was some seconds old.
-	if !g.isResumed && g.client.env.Scheduler.Since(g.joinedAt) < staleTokenAge {
-		for _, added := range g.spans[min(previousCount, len(g.spans)):] {
-			added.notBefore = g.joinedAt
-		}
+}
+
+// reportMissedSinceAssignment covers the bursts between the directory's change and the join, which is
+// long for a handset without coverage. The servers list only the bursts of the present membership.
+func (g *groupState) reportMissedSinceAssignment() {
+	if g.assignedAt != 0 && g.joinedAt != 0 && g.client.env.Scheduler.Since(g.assignedAt) < assignmentWindow {
+		g.assignedAt = 0
+		g.client.ReportMissedAfter(g.name, 0)
 	}
 }
 

@@ -36,12 +36,17 @@ type queuedReceipt struct {
 
 // SetProfileGroups names the groups of which the handset is a member.
 func (c *Client) SetProfileGroups(names []string) {
-	c.profileGroups = names
 	for _, name := range names {
-		if state := c.getOrCreateGroup(name); state.reportedState == wire.ReceiptType_RECEIPT_TYPE_UNSPECIFIED {
+		state := c.getOrCreateGroup(name)
+		if state.reportedState == wire.ReceiptType_RECEIPT_TYPE_UNSPECIFIED {
 			state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 		}
+		if c.hasProfile && !slices.Contains(c.profileGroups, name) {
+			state.assignedAt = c.getTime()
+			state.reportMissedSinceAssignment()
+		}
 	}
+	c.profileGroups, c.hasProfile = names, true
 }
 
 // ReportReplayed says that the user has heard the recording of a burst to its end.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
@@ -17,7 +18,29 @@ var missedReceiptTypes = map[Reason]wire.ReceiptType{
 func (s *span) isSingle() bool { return s.afterToken+1 == s.lastToken }
 
 func (s *span) getPlayedCount() uint32 {
-	return s.deliveredCount - min(s.unheardCount, s.deliveredCount)
+	count := s.deliveredCount
+	for _, counter := range s.group.client.playouts {
+		if s.isSingle() && counter.token == s.lastToken && counter.group == s.group.id {
+			count += counter.frameCount
+		}
+	}
+	return count - min(s.unheardCount, count)
+}
+
+// getPlayoutEnd returns when no more of the burst will be played, unless a further batch arrives.
+func (s *span) getPlayoutEnd() clock.Time {
+	if s.hasEnd {
+		return min(s.lastCapture, s.lastArrival).Add(playoutTimeout)
+	}
+	return s.lastArrival.Add(playoutTimeout)
+}
+
+func (s *span) isPlaying() bool { return s.group.client.getTime() < s.getPlayoutEnd() }
+
+// isCertainlyMissed reports whether more frames are unplayed than can be played before the burst's deadline.
+func (s *span) isCertainlyMissed() bool {
+	playableCount := s.getPlayoutEnd().Sub(s.group.client.getTime())/wire.FrameDuration + 1
+	return s.hasEnd && int64(s.getPlayedCount())+int64(playableCount) < int64(s.frameCount)
 }
 
 func (s *span) isPlayedWhole() bool { return s.hasEnd && s.getPlayedCount() >= s.frameCount }
@@ -31,8 +54,10 @@ func (s *span) remove() {
 func (s *span) transmit(session *transport.Session) {
 	c := s.group.client
 	switch silence := c.env.Scheduler.Since(s.lastArrival); {
-	case s.lastArrival != 0 && silence < playoutTimeout:
-		s.exchange.postpone(playoutTimeout - silence)
+	case s.isPlaying() && (s.earlyInfo != nil || !s.isCertainlyMissed()):
+		s.exchange.postpone(s.getPlayoutEnd().Sub(c.getTime()))
+	case s.earlyInfo != nil:
+		s.applyInfo(s.earlyInfo)
 	case s.isPlayedWhole() && silence < correctionTimeout:
 		s.exchange.postpone(min(correctionTimeout-silence, playoutTimeout))
 	case s.isPlayedWhole():
@@ -43,6 +68,9 @@ func (s *span) transmit(session *transport.Session) {
 		request := &wire.ListRequest{Id: s.exchange.id, Group: s.group.id.Bytes(), AfterToken: s.afterToken, LastToken: s.lastToken}
 		if s.notBefore != 0 && s.lastArrival == 0 {
 			request.MaxAgeMs = uint32(min(c.env.Scheduler.Since(s.notBefore).Milliseconds()+1, math.MaxUint32))
+		}
+		if c.config.Prefetch && s.isSingle() && s.exchange.attemptCount == 1 {
+			request.PlayedFrameCount, request.Prefetch = s.getPlayedCount(), c.requestPrefetch(s.group, s.lastToken)
 		}
 		session.SendProto(wire.KindListRequest, request)
 	}
@@ -57,6 +85,9 @@ func (s *span) handleReply(reply *wire.ListReply) {
 	switch {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		s.exchange.retryElsewhere()
+	case s.isSingle() && len(reply.Bursts) == 1 && reply.Bursts[0].IsComplete() && s.isPlaying():
+		s.earlyInfo = reply.Bursts[0]
+		s.exchange.postpone(0)
 	case s.isSingle() && len(reply.Bursts) == 1:
 		s.applyInfo(reply.Bursts[0])
 	default:
@@ -118,18 +149,24 @@ func (s *span) applyInfo(info *wire.BurstInfo) {
 }
 
 func (s *span) pollLater() {
-	s.pollCount++
-	s.exchange.startRound(s.group.client.env.ComputeBackoff(pollInterval, maxPollInterval, s.pollCount-promptPollCount))
+	delay := s.group.client.env.ComputeBackoff(pollInterval, maxPollInterval, s.pollCount-promptPollCount)
+	// The round continues, since the server answers it again if the burst completes there.
+	if s.pollCount++; s.exchange.id == 0 {
+		s.exchange.startRound(delay)
+	} else {
+		s.exchange.postpone(delay)
+	}
 }
 
 func (s *span) reportMissed(info *wire.BurstInfo) {
 	reason := s.reason
-	if reason == "" && s.lastArrival == 0 {
+	if reason == "" && !s.hasStart && s.getPlayedCount() == 0 {
 		reason = ReasonOffline
 	} else if _, isKnown := missedReceiptTypes[reason]; !isKnown {
 		reason = ReasonFramesLost
 	}
 	s.isReported, info.Group = true, s.group.name
+	s.group.noteComplete(info)
 	s.group.addReceipt(&wire.Receipt{Type: missedReceiptTypes[reason], Token: info.Token, PlayedFrameCount: s.getPlayedCount()})
 	s.group.client.config.OnMissed(info, int(s.getPlayedCount()), reason)
 }

@@ -127,7 +127,7 @@ func (u *upload) transmit(session *transport.Session) {
 // sendMissingFrames sends as many of u.missing as the window permits.
 func (u *upload) sendMissingFrames(session *transport.Session) (datagramCount int) {
 	c := u.group.client
-	limit := max(c.uploadWindow.getSize()/len(c.uploads), 1)
+	limit := c.getWindowSize(c.uploadWindow, c.countSendingUploads())
 	for _, span := range u.missing {
 		sequence, end := max(span.First, u.firstSequence), min(span.End, u.getEndSequence())
 		for ; sequence < end && datagramCount < limit; datagramCount++ {
@@ -145,6 +145,15 @@ func (u *upload) sendMissingFrames(session *transport.Session) (datagramCount in
 	return datagramCount
 }
 
+func (c *Client) countSendingUploads() (count int) {
+	for _, pending := range c.uploads {
+		if len(pending.missing) > 0 || pending.sentDatagramCount > 0 {
+			count++
+		}
+	}
+	return max(count, 1)
+}
+
 var uploadRefusalReasons = map[wire.RecordingRefusal]Reason{
 	wire.RecordingRefusal_RECORDING_REFUSAL_RECORDING_OFF: ReasonRecordingOff,
 	wire.RecordingRefusal_RECORDING_REFUSAL_DISK_FULL:     ReasonDiskFull,
@@ -153,10 +162,10 @@ var uploadRefusalReasons = map[wire.RecordingRefusal]Reason{
 
 func (u *upload) handleReply(reply *wire.UploadReply) {
 	c := u.group.client
-	if u.sentDatagramCount > 0 {
-		c.adaptWindow(&c.uploadWindow, u.exchange, u.sentDatagramCount)
-		u.sentDatagramCount = 0
+	if session := c.config.Sessions.GetSession(u.exchange.server); session != nil {
+		c.uploadWindow.addSample(u.sentDatagramCount, c.env.Scheduler.Since(u.exchange.firstSentAt)-session.RoundTripTime())
 	}
+	u.sentDatagramCount = 0
 	switch reason, isKnownRefusal := uploadRefusalReasons[reply.Refusal]; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		u.exchange.retryElsewhere()

@@ -1,52 +1,47 @@
 package recordingclient
 
 import (
+	"cmp"
 	"time"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/network/transport"
 )
 
 const (
-	initialWindowSize = 6
-	// A round may take this much longer than the link's least round trip before the window shrinks.
-	// The first limit applies during live audio, whose frames wait in the same queue.
+	// Before a measurement, a link is assumed to take assumedDatagramTime per datagram: 2 Mbit/s.
+	assumedDatagramTime = 5 * time.Millisecond
+	minWindowSize       = 3
+	// One round may occupy the link for this long. The first limit applies during live audio, whose
+	// frames wait in the same queue.
 	liveQueueingLimit = 80 * time.Millisecond
-	idleQueueingLimit = 250 * time.Millisecond
+	idleQueueingLimit = 300 * time.Millisecond
 )
 
-// window is the number of datagrams that one round of a transfer may put into the link's queue.
-// The zero value has initialWindowSize.
-type window struct{ size int }
-
-func (w *window) getSize() int {
-	if w.size == 0 {
-		return initialWindowSize
-	}
-	return w.size
+// window sizes the rounds of a transfer by the link's rate. The zero value has not measured it.
+type window struct {
+	// datagramTime is how long the link took per datagram.
+	datagramTime time.Duration
 }
 
-// adaptWindow resizes w after a round of e that carried datagramCount datagrams.
-func (c *Client) adaptWindow(w *window, e *exchange, datagramCount int) {
-	session := c.config.Sessions.GetSession(e.server)
-	if session == nil || e.attemptCount != 1 {
+// addSample records that datagramCount datagrams took duration, the round trip excluded. A later
+// sample, which may include a stall, changes the rate by a factor of two at most.
+func (w *window) addSample(datagramCount int, duration time.Duration) {
+	if datagramCount < minWindowSize-1 {
 		return
 	}
-	switch size := w.getSize(); {
-	case c.measureQueueing(e, session) > c.getQueueingLimit():
-		w.size = max(size*2/3, 2)
-	case 2*datagramCount >= size:
-		w.size = min(2*size, wire.MaxChunksPerRequest)
+	datagramTime := max(duration/time.Duration(datagramCount), assumedDatagramTime/4)
+	if w.datagramTime != 0 {
+		datagramTime = min(max(datagramTime, w.datagramTime/2), 2*w.datagramTime)
 	}
+	w.datagramTime = datagramTime
 }
 
-func (c *Client) measureQueueing(e *exchange, session *transport.Session) time.Duration {
-	return c.env.Scheduler.Since(e.firstSentAt) - session.MinRoundTripTime()
-}
-
-func (c *Client) getQueueingLimit() time.Duration {
+// getWindowSize returns how many datagrams one of transferCount transfers may have in the link's queue.
+func (c *Client) getWindowSize(w window, transferCount int) int {
+	limit := idleQueueingLimit
 	if c.hasLiveAudio() {
-		return liveQueueingLimit
+		limit = liveQueueingLimit
 	}
-	return idleQueueingLimit
+	size := min(int(limit/cmp.Or(w.datagramTime, assumedDatagramTime)), wire.MaxChunksPerRequest)
+	return max(size/transferCount, minWindowSize)
 }

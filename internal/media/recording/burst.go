@@ -32,6 +32,7 @@ type burst struct {
 	payloadSize int
 	memoryBytes int
 	isTooLarge  bool
+	pollers     []poller
 
 	holdState
 	gatherState
@@ -143,6 +144,7 @@ func (b *burst) mergeAudio(info *wire.BurstInfo, audio []byte) error {
 		}
 	}
 	b.encodeAudio()
+	b.answerPollers()
 	return nil
 }
 

@@ -57,7 +57,7 @@ func (s *Service) FetchDelivery(group string, token uint64, handset string, done
 		return
 	}
 	id := wire.GroupID(group)
-	s.lookUp(lookupKey{id, token - 1, token}, func(l *lookup) {
+	s.lookUp(newBurstKey(id, token), func(l *lookup) {
 		switch {
 		case len(l.bursts) > 0 && l.bursts[0].StartedAtMs != 0:
 			s.collectEvidence(id, &evidence{info: l.bursts[0], handset: handset}, done)
@@ -129,7 +129,7 @@ func (e *evidence) explainLiveOutcome(playedFrameCount int) (Outcome, string) {
 	case e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST):
 		return OutcomeFramesLost, "lost frames and " + share
 	case e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_OFFLINE):
-		return OutcomeOffline, "was out of contact and received nothing of the burst"
+		return OutcomeOffline, "was out of contact and played nothing of the burst"
 	case !e.info.IsRecorded():
 		return OutcomeUnknown, "may or may not have heard the burst: recording is off for the group"
 	case len(e.unreachable) > 0:

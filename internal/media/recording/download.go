@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,10 @@ const (
 	maxChunksPerSecond = 5000
 	maxChunkBurst      = 256
 	// maxListSize keeps a ListReply within one datagram, in bytes.
-	maxListSize = transport.MaxUnfragmentedSize - 64
+	maxListSize    = transport.MaxUnfragmentedSize - 64
+	maxPollerCount = 256
+	// A server near its limit spends crowdedChunkCost times as much of its budget on each chunk.
+	crowdedChunkCost = 8
 )
 
 func (s *Service) handleListRequest(session *transport.Session, request *wire.ListRequest) {
@@ -30,7 +34,7 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 			send(refusal)
 			return
 		}
-		s.lookUp(lookupKey{id, request.AfterToken, request.LastToken}, func(l *lookup) {
+		s.lookUp(lookupKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}, func(l *lookup) {
 			s.selectEntitled(peer, memberVersion, s.selectRecent(l.bursts, request.MaxAgeMs), func(bursts []*wire.BurstInfo, err error) {
 				if err != nil {
 					send(unavailable)
@@ -43,9 +47,50 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 				reply.IsPartial = l.isPartial && len(bursts) == len(l.bursts)
 				fillListReply(reply, bursts)
 				send(accepted)
+				if len(bursts) == 1 {
+					s.followListReply(session, request, bursts[0])
+				}
 			})
 		})
 	})
+}
+
+// followListReply saves a listener round trips: it sends the audio of a complete burst at once, and
+// repeats the reply when an incomplete one completes here.
+func (s *Service) followListReply(session *transport.Session, request *wire.ListRequest, info *wire.BurstInfo) {
+	if b := s.findBurst(wire.ParseID(request.Group), info.Token); b != nil && !info.IsComplete() {
+		b.addPoller(session, request)
+	} else if request.Prefetch != nil && info.IsComplete() && info.FrameCount > request.PlayedFrameCount {
+		s.handleDownloadRequest(session, request.Prefetch)
+	}
+}
+
+// poller is a listener that waits for a burst to be complete.
+type poller struct {
+	session *transport.Session
+	request *wire.ListRequest
+}
+
+func (b *burst) addPoller(session *transport.Session, request *wire.ListRequest) {
+	index := slices.IndexFunc(b.pollers, func(earlier poller) bool { return earlier.session == session })
+	if index >= 0 {
+		request.Prefetch = cmp.Or(request.Prefetch, b.pollers[index].request.Prefetch)
+		b.pollers[index].request = request
+	} else if len(b.pollers) < maxPollerCount {
+		b.pollers = append(b.pollers, poller{session, request})
+	}
+}
+
+// answerPollers saves the listeners of a burst that has just become complete their next poll.
+func (b *burst) answerPollers() {
+	if !b.info.IsComplete() {
+		return
+	}
+	pollers := b.pollers
+	b.pollers = nil
+	for _, waiting := range pollers {
+		b.service.handleListRequest(waiting.session, waiting.request)
+	}
 }
 
 func (s *Service) selectRecent(bursts []*wire.BurstInfo, maxAgeMillis uint32) []*wire.BurstInfo {
@@ -134,7 +179,11 @@ func (s *Service) sendChunks(session *transport.Session, request *wire.DownloadR
 	audio := b.encodeAudio()
 	indexes := slices.DeleteFunc(request.ChunkIndexes, func(index uint32) bool { return int(index)*wire.AudioChunkSize >= len(audio) })
 	indexes = indexes[:min(len(indexes), wire.MaxChunksPerRequest)]
-	if !s.chunkBudget.AllowN(time.Unix(0, int64(s.getTime())), len(indexes)) {
+	cost := len(indexes)
+	if s.layers.Admission.IsCrowded(s.layers.Overlay.SelfID()) {
+		cost *= crowdedChunkCost
+	}
+	if !s.chunkBudget.AllowN(time.Unix(0, int64(s.getTime())), cost) {
 		s.stats.DownloadsDelayed++
 		return unavailable
 	}

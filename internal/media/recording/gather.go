@@ -29,7 +29,7 @@ func (b *burst) gather(done func(wire.RecordingRefusal)) {
 		b.gatherWaiters = append(b.gatherWaiters, done)
 	default:
 		b.gatherWaiters = append(b.gatherWaiters, done)
-		b.service.lookUp(lookupKey{b.group.id, b.token - 1, b.token}, b.mergeLookup)
+		b.service.lookUp(newBurstKey(b.group.id, b.token), b.mergeLookup)
 	}
 }
 
@@ -46,37 +46,49 @@ func (b *burst) mergeLookup(l *lookup) {
 	case len(sources) == 0:
 		b.finishGathering(notFound)
 	default:
-		b.readSources(sources, accepted)
+		b.readSources(l.lookupKey, sources, accepted)
 	}
 }
 
 // readSources reads one server after the other until the burst is complete.
-func (b *burst) readSources(sources []source, refusal wire.RecordingRefusal) {
-	if b.info.IsComplete() {
+func (b *burst) readSources(key lookupKey, sources []source, refusal wire.RecordingRefusal) {
+	switch {
+	case b.info.IsComplete():
 		b.finishGathering(accepted)
-		return
-	}
-	if len(sources) == 0 {
+	case len(sources) > 0:
+		b.readSource(sources[0], func(hasFailed bool) {
+			if hasFailed {
+				refusal = unavailable
+			}
+			b.readSources(key, sources[1:], refusal)
+		})
+	case refusal != accepted && !key.isExhaustive:
+		// The lookup may have ended at the answer of the server that has now failed.
+		key.isExhaustive = true
+		b.service.lookUp(key, b.mergeLookup)
+	default:
 		b.finishGathering(refusal)
-		return
 	}
-	s, next := b.service, sources[0]
+}
+
+func (b *burst) readSource(next source, done func(hasFailed bool)) {
+	s := b.service
 	isOwnMemory := next.server == s.layers.Overlay.SelfID() && next.info.PresentFrameCount <= b.info.PresentFrameCount
 	if isOwnMemory || next.info.PresentFrameCount <= b.mergedCounts[next.server] {
-		b.readSources(sources[1:], refusal)
+		done(false)
 		return
 	}
 	read := &wire.ArchiveCall_Read{Group: b.group.id.Bytes(), Token: b.token}
 	s.call(next.server, &wire.ArchiveCall{Method: &wire.ArchiveCall_Read_{Read: read}}, func(result *wire.ArchiveResult) {
 		if result.Refusal != accepted || len(result.Bursts) != 1 || b.mergeAudio(result.Bursts[0], result.Audio) != nil {
-			refusal = unavailable
-		} else {
-			if b.mergedCounts == nil {
-				b.mergedCounts = map[wire.ID]uint32{}
-			}
-			b.mergedCounts[next.server] = result.Bursts[0].PresentFrameCount
+			done(true)
+			return
 		}
-		b.readSources(sources[1:], refusal)
+		if b.mergedCounts == nil {
+			b.mergedCounts = map[wire.ID]uint32{}
+		}
+		b.mergedCounts[next.server] = result.Bursts[0].PresentFrameCount
+		done(false)
 	})
 }
 

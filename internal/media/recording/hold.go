@@ -55,8 +55,18 @@ func (s *Service) handleFloorChange(state *wire.FloorState, isGrant, isCurrent b
 	}
 	g.grants = append(g.grants[max(len(g.grants)-maxGrantCount+1, 0):], grant)
 	if isCurrent {
-		isNew := g.bursts[state.Token] == nil
+		// After a restart, a replica may apply a grant that is long past as soon as it is current.
+		currentSince := s.currentSince[s.getRangeID(g.id)]
+		isNew := g.bursts[state.Token] == nil && currentSince != 0 && s.env.Scheduler.Since(currentSince) > time.Second
 		s.startHold(g, s.describeUndatedHold(g.id, state.Token)).isGrantObserved = isNew
+	}
+}
+
+func (s *Service) handleRangeChange(rangeID wire.RangeID) {
+	if local := s.layers.Host.GetRange(rangeID); local == nil || !local.IsCurrent() {
+		delete(s.currentSince, rangeID)
+	} else if s.currentSince[rangeID] == 0 {
+		s.currentSince[rangeID] = s.getTime()
 	}
 }
 

@@ -35,6 +35,12 @@ type lookupTable struct {
 type lookupKey struct {
 	group                 wire.ID
 	afterToken, lastToken uint64
+	// isExhaustive waits for every server, even if the first ones have answered in full.
+	isExhaustive bool
+}
+
+func newBurstKey(id wire.ID, token uint64) lookupKey {
+	return lookupKey{group: id, afterToken: token - 1, lastToken: token}
 }
 
 // lookup asks the group's replicas, where bursts are stored at first. If they lack one, because the
@@ -102,7 +108,7 @@ func (s *Service) runLookup(l *lookup) {
 	}
 	s.askServers(l, first, func() {
 		switch {
-		case !l.mayBeElsewhere(s.getWallMillis()):
+		case !l.isExhaustive && !l.mayBeElsewhere(s.getWallMillis()):
 			finish()
 		case s.broadcastCount >= maxBroadcastCount:
 			l.isPartial = true
@@ -128,7 +134,8 @@ func (s *Service) askServers(l *lookup, servers []wire.ID, done func()) {
 			l.selectBursts()
 		}
 		isIncomplete := func(info *wire.BurstInfo) bool { return !info.IsComplete() }
-		return len(l.bursts) > 0 && l.bursts[0].Token == l.lastToken && !l.hasHole() && !slices.ContainsFunc(l.bursts, isIncomplete)
+		hasEveryToken := !l.hasHole() && l.bursts[0].Token == l.lastToken
+		return !l.isExhaustive && hasEveryToken && !slices.ContainsFunc(l.bursts, isIncomplete)
 	}, done)
 }
 

@@ -16,9 +16,8 @@ const (
 	repairPageBytes = 1 << 20
 	repairPause     = 100 * time.Millisecond
 	// repairDelay lets a server that has just started join the ring first.
-	repairDelay         = time.Second
-	repairRetryInterval = 5 * time.Second
-	maxRepairInterval   = 5 * time.Minute
+	repairDelay       = time.Second
+	maxRepairInterval = time.Minute
 	// allPartners is the prefix of every server's ID.
 	allPartners = ""
 )
@@ -32,6 +31,8 @@ type repair struct {
 	retryCount int
 	timer      *clock.Timer
 	members    map[wire.ID]memberStatus
+	// hasPartnerInSite says that both copies of some burst are in this site, which was the only one.
+	hasPartnerInSite bool
 }
 
 // memberStatus has the properties of a server whose change starts a pass.
@@ -65,15 +66,37 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	if server == s.layers.Overlay.SelfID() && member.State != overlay.StateActive {
 		s.scheduleLazyCommit()
 	}
+	// A server that has returned may be what a pass waits for.
+	if s.repair.retryCount > 0 && s.layers.Overlay.IsAlive(server) {
+		s.repair.retryCount = 0
+		for _, prefix := range slices.Sorted(maps.Keys(s.repair.due)) {
+			s.scheduleRepair([]byte(prefix), repairDelay)
+		}
+	}
 	if current == previous {
 		return
 	}
 	s.permanentCount = 0
-	if server == s.layers.Overlay.SelfID() && current.isDraining {
+	switch self := s.layers.Overlay.Self(); {
+	case server == self.ID && current.isDraining:
 		s.scheduleRepair([]byte(allPartners), 0)
-	} else if current.bootID != previous.bootID || current.isGone {
+	case s.repair.hasPartnerInSite && member.Site != self.Site && !isLeaving(member):
+		s.repair.hasPartnerInSite = false
+		s.scheduleRepair([]byte(allPartners), repairDelay)
+	case current.bootID != previous.bootID || current.isGone:
 		s.scheduleRepair(server.Bytes(), repairDelay)
 		s.scheduleRepair(wire.ID{}.Bytes(), repairDelay)
+	}
+}
+
+// notePartner runs for each copy that this server stores or confirms.
+func (s *Service) notePartner(server wire.ID) {
+	partner, isKnown := s.layers.Overlay.GetMember(server)
+	isInSite := isKnown && partner.Site == s.layers.Overlay.Self().Site
+	s.repair.hasPartnerInSite = s.repair.hasPartnerInSite || isInSite
+	// The sender may have known fewer servers than this one.
+	if s.countRequiredCopies() == copyCount && (server.IsZero() || isInSite && s.hasSeveralSites) {
+		s.retryRepair(server.Bytes())
 	}
 }
 
@@ -147,7 +170,7 @@ func (s *Service) repairPage(prefix, cursor []byte) {
 
 func (s *Service) retryRepair(prefix []byte) {
 	if _, isDue := s.repair.due[string(prefix)]; !isDue {
-		s.scheduleRepair(prefix, s.env.ComputeBackoff(repairRetryInterval, maxRepairInterval, s.repair.retryCount))
+		s.scheduleRepair(prefix, s.env.ComputeBackoff(repairDelay, maxRepairInterval, s.repair.retryCount))
 		s.repair.retryCount++
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/floor/admission"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
 	"ringtalk/internal/media/recording/archive"
@@ -66,6 +67,7 @@ type Layers struct {
 	Directory  *directory.Service
 	Controller *controller.Service
 	Forwarder  *forwarder.Service
+	Admission  *admission.Service
 }
 
 // Stats holds gauges, and counters since the start of the server.
@@ -92,10 +94,11 @@ type Service struct {
 	archive   *archive.Archive
 	retention time.Duration
 
-	groups     map[wire.ID]*group
-	burstCount int
-	sweepTimer *clock.Timer
-	stats      Stats
+	groups       map[wire.ID]*group
+	currentSince map[wire.RangeID]clock.Time
+	burstCount   int
+	sweepTimer   *clock.Timer
+	stats        Stats
 
 	callTable
 	lookupTable
@@ -126,7 +129,7 @@ type group struct {
 func New(env machine.Environment, layers Layers, config Config) *Service {
 	s := &Service{
 		layers: layers, env: env, volume: config.Volume, archive: archive.New(config.Volume),
-		retention: config.Retention.Resolve(DefaultRetention), groups: map[wire.ID]*group{},
+		retention: config.Retention.Resolve(DefaultRetention), groups: map[wire.ID]*group{}, currentSince: map[wire.RangeID]clock.Time{},
 		chunkBudget: rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), receiptCounts: map[wire.ID]int{},
 	}
 	s.sweepTimer = env.Scheduler.NewTimer(s.sweep)
@@ -134,6 +137,7 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 	s.initializeCalls()
 	s.initializeWriter()
 	s.initializeRepair()
+	layers.Host.OnRangeChange(s.handleRangeChange)
 	layers.Controller.OnFloorChange(s.handleFloorChange)
 	layers.Forwarder.SetObserver(s)
 	transport.HandleProto(layers.Endpoint, wire.KindUploadFrames, transport.FromHandsets, s.handleUploadFrames)

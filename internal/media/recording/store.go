@@ -187,8 +187,8 @@ func (s *Service) serveCopy(request *wire.ArchiveCall_Copy, reply func(*wire.Arc
 			result.Refusal = diskFull
 		case err != nil, isLeaving(s.layers.Overlay.Self()): // A drain may have passed this burst already.
 			result.Refusal = unavailable
-		case write.Partner.IsZero() && s.countRequiredCopies() == copyCount:
-			s.scheduleRepair(write.Partner.Bytes(), repairRetryInterval)
+		default:
+			s.notePartner(write.Partner)
 		}
 		reply(result)
 	})

@@ -66,7 +66,11 @@ func (b *burst) checkUpload(session *transport.Session, request *wire.UploadRequ
 	switch isLonger := request.EndSequence > b.info.FrameCount; {
 	case b.info.Talker != session.Peer().Name:
 		return notEntitled
-	case isLonger && (b.info.IsFinal || request.EndSequence > b.getFrameLimit()):
+	case isLonger && b.info.IsFinal:
+		return exceedsHold
+	case isLonger && request.EndSequence > b.getFrameLimit() && b.hasSilentSource:
+		return unavailable // The replica that saw the whole hold may be the silent one.
+	case isLonger && request.EndSequence > b.getFrameLimit():
 		return exceedsHold
 	case b.isTooLarge:
 		return tooLarge
@@ -94,6 +98,7 @@ func (b *burst) continueUpload(session *transport.Session, request *wire.UploadR
 		session.SendProto(wire.KindUploadReply, &wire.UploadReply{Id: request.Id, Missing: missing})
 		return
 	}
+	b.answerPollers()
 	if b.isAnnouncementDue && b.info.PresentFrameCount > 0 {
 		b.isAnnouncementDue = false
 		s.announceBurst(b)

@@ -33,6 +33,9 @@ type writer struct {
 	lastCommit   clock.Time
 	isExpiryDue  bool
 	expiryTimer  *clock.Timer
+	// startedAt and startedAtMillis are the start of the server on the monotonic and the wall clock.
+	startedAt       clock.Time
+	startedAtMillis int64
 }
 
 type writeBatch struct {
@@ -45,7 +48,7 @@ type writeBatch struct {
 
 func (s *Service) initializeWriter() {
 	w := &s.writer
-	w.timer = s.env.Scheduler.NewTimer(s.commit)
+	w.timer, w.startedAt, w.startedAtMillis = s.env.Scheduler.NewTimer(s.commit), s.getTime(), s.getWallMillis()
 	w.expiryTimer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), func() {
 		w.isExpiryDue = true
 		w.expiryTimer.ResetAfter(expiryInterval)
@@ -90,7 +93,9 @@ func (s *Service) commit() {
 	if w.isDue = w.isCommitting; w.isCommitting {
 		return
 	}
-	batch, isExpiryDue, now := w.pending, w.isExpiryDue, s.getWallMillis()
+	// A wall clock that has jumped ahead must not delete anything.
+	now := min(s.getWallMillis(), w.startedAtMillis+s.env.Scheduler.Since(w.startedAt).Milliseconds())
+	batch, isExpiryDue := w.pending, w.isExpiryDue
 	w.pending, w.isExpiryDue, w.isCommitting, w.lastCommit = writeBatch{}, false, true, s.getTime()
 	w.committing = batch
 	w.timer.Stop()

@@ -61,13 +61,13 @@ func New(env machine.Environment, config Config) (*Node, error) {
 	}
 	layers.Controller = controller.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory, layers.Alarms)
 	layers.Forwarder = forwarder.New(env, layers.Endpoint, layers.Overlay, layers.Host, layers.Directory, layers.Controller)
-	layers.Recordings = recording.New(env, recording.Layers{
-		Endpoint: layers.Endpoint, Overlay: layers.Overlay, Host: layers.Host,
-		Directory: layers.Directory, Controller: layers.Controller, Forwarder: layers.Forwarder,
-	}, config.Recording)
 	layers.Directory.SetListenerSource(layers.Forwarder.ListListeners)
 	layers.Admission = admission.New(env, layers.Endpoint, layers.Overlay, layers.Forwarder)
 	layers.Controller.SetAdmission(layers.Admission)
+	layers.Recordings = recording.New(env, recording.Layers{
+		Endpoint: layers.Endpoint, Overlay: layers.Overlay, Host: layers.Host,
+		Directory: layers.Directory, Controller: layers.Controller, Forwarder: layers.Forwarder, Admission: layers.Admission,
+	}, config.Recording)
 	node := &Node{Machine: layers.Endpoint, Service: operations.New(env, layers)}
 	if err := node.OpenArchive(config.Audit); err != nil {
 		return nil, err

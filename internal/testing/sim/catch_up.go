@@ -15,11 +15,15 @@ func (h *Handset) catchUp(event handset.Event) {
 		return
 	}
 	h.Core.Recordings().Download(event.Group, event.Token, func(info *wire.BurstInfo, frames [][]byte, err error) {
-		now, key := h.getHistoryTime(), buildFrameKey(event.Group, event.Token, 0)
-		if err == nil && info.IsComplete() && history.VerifyBurst(frames, key, now) {
-			h.recorder.RecordRecovered(now, event.Group, event.Token, len(frames))
+		if err == nil && info.IsComplete() && h.VerifyRecording(event.Group, event.Token, frames) {
+			h.recorder.RecordRecovered(h.getHistoryTime(), event.Group, event.Token, len(frames))
 		}
 	})
+}
+
+// VerifyRecording reports whether each of frames is what the talker of the burst captured.
+func (h *Handset) VerifyRecording(group string, token uint64, frames [][]byte) bool {
+	return history.VerifyBurst(frames, buildFrameKey(group, token, 0), h.getHistoryTime())
 }
 
 // WaitForCatchUp runs until every handset has had time to learn of the last burst and has finished

@@ -80,6 +80,8 @@ type Config struct {
 	UseHomeServer     bool
 	// CatchUp makes the handsets download each burst that they missed.
 	CatchUp bool
+	// CertificateAge is how long before their start the nodes were enrolled.
+	CertificateAge time.Duration
 }
 
 // Cluster is a simulated deployment. It is not safe for concurrent use.
@@ -229,7 +231,7 @@ func (c *Cluster) createHost(name string, site int, link netem.Profile) *simnet.
 }
 
 func (c *Cluster) issueCredentials(name string, kind identity.Kind) *identity.Credentials {
-	return requireValue(c.authority.Issue(c.entropy, c.WallClock(), identity.Request{Name: name, Kind: kind}))
+	return requireValue(c.authority.Issue(c.entropy, c.WallClock().Add(-c.config.CertificateAge), identity.Request{Name: name, Kind: kind}))
 }
 
 func (c *Cluster) getHistoryTime() history.Time { return history.ConvertDuration(c.Now()) }

@@ -42,6 +42,8 @@ type Handset struct {
 	alarmCount  uint64
 	isRevoked   bool
 	isClosing   bool
+	// storedBursts has each EventBurstStored.
+	storedBursts []handset.Event
 }
 
 // membership is a group that the user has asked to join.
@@ -104,7 +106,7 @@ func (h *Handset) startCore() {
 	h.bootstrap = h.cluster.sampleBootstrapAddresses(nil)
 	h.Core = requireValue(handset.New(h.Boot(), handset.Config{
 		Credentials: h.Credentials, Servers: h.bootstrap, RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
-		FramesPerDatagram: config.FramesPerDatagram, UseHomeServer: config.UseHomeServer,
+		FramesPerDatagram: config.FramesPerDatagram, UseHomeServer: config.UseHomeServer, PrefetchMissed: config.CatchUp,
 		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
 		SavedAlarms: h.SavedAlarms, SaveAlarms: func(state []byte) { h.SavedAlarms = state },
 	}))
@@ -156,6 +158,7 @@ func (h *Handset) handleEvent(event handset.Event) {
 	}
 	h.recorder.RecordEvent(h.getHistoryTime(), event)
 	h.catchUp(event)
+	h.noteStoredBurst(event)
 	if joined := h.findMembership(event.Group); joined != nil {
 		switch event.Type {
 		case handset.EventJoined, handset.EventInterrupted, handset.EventJoinRefused:

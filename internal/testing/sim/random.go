@@ -81,6 +81,7 @@ func sampleConfig(seed uint64, random *rand.Rand, output Output) Config {
 		DiskLatency:       sampleElement(random, 200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond),
 		HoldDown:          sampleElement(random, 3*time.Second, time.Minute),
 		FramesPerDatagram: sampleElement(random, 0, 0, 0, 1),
+		CertificateAge:    30 * 24 * time.Hour, // Longer than all steps of a wall clock.
 	}
 }
 

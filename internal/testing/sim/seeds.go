@@ -44,6 +44,7 @@ func runScenario(result *Result, output Output) error {
 	random := rand.New(rand.NewPCG(result.Seed, 0))
 	config := sampleConfig(result.Seed, random, output)
 	kind := selectKind(result.Seed)
+	config.CatchUp = result.Seed%2 == 0 && kind != kindRecovery
 	if kind == kindLargeRing {
 		enlargeRing(&config, random)
 	}
@@ -64,6 +65,9 @@ func runScenario(result *Result, output Output) error {
 	run.runFaultPhase()
 	progressErr := run.verifyProgress()
 	run.WaitForCatchUp(progressTimeout)
+	if progressErr == nil && kind != kindRecovery { // A recovery follows the loss of two sites.
+		progressErr = run.verifyRecordings()
+	}
 	if result.Report, err = run.CheckHistory(checker.Options{HasLosslessLinks: config.HandsetLink.LossPercent+config.ServerLink.LossPercent == 0}); err != nil {
 		return err
 	}

@@ -85,6 +85,7 @@ func (h *simulatedHandset) buildConfig() client.Config {
 		Site:              workload.FormatSiteName(h.plan.Site),
 		FramesPerDatagram: settings.FramesPerDatagram,
 		UseHomeServer:     settings.UseHomeServer,
+		PrefetchMissed:    settings.CatchUp,
 		AlarmStore:        &h.alarmStore,
 		OnEvent:           h.handleEvent,
 		OnFrame:           h.handleFrame,

@@ -1,0 +1,260 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/recordingclient"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func TestBurstIsOnTwoDisksWhenItIsConfirmed(t *testing.T) {
+	for name, test := range map[string]struct{ serverCount, siteCount, copyCount int }{
+		"three sites": {6, 3, 2}, "one site": {3, 1, 2}, "one server": {1, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: test.serverCount, SiteCount: test.siteCount})
+			press := f.storeBurst(f.members[0])
+			assert.Len(t, f.listKeepers(press), test.copyCount)
+			assert.Equal(t, test.siteCount > 1, f.isInTwoSites(press))
+			f.flushCaches()
+			f.requireDownload(f.members[1], press)
+			assert.Empty(t, f.listEvents(f.members[1], handset.EventBurstMissed, press.Token))
+		})
+	}
+}
+
+func TestBurstIsNotConfirmedWhileOnlyOneSiteHasIt(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6, HoldDown: 5 * time.Second})
+	talker := f.members[0]
+	press := f.startTalking(talker)
+	f.RunFor(time.Second)
+	outage := f.InjectServerFault(workload.ActionKill, slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
+		return server.Site() == talker.Site()
+	})...)
+	press.ReleaseButton()
+	f.RunFor(20 * time.Second)
+	require.Empty(t, f.listEvents(talker, handset.EventBurstStored, press.Token))
+	outage.End()
+	f.requireEvent(talker, handset.EventBurstStored, press.Token, 20*time.Second)
+	assert.True(t, f.isInTwoSites(press))
+}
+
+func TestRecordingSurvivesTheLossOfEitherSite(t *testing.T) {
+	for index := range 2 {
+		t.Run(fmt.Sprint("keeper ", index), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 6, HoldDown: 5 * time.Second})
+			press := f.storeBurst(f.members[0])
+			lostSite := f.listKeepers(press)[index].Site()
+			f.InjectServerFault(workload.ActionKill, slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
+				return server.Site() != lostSite
+			})...)
+			f.requireDownload(f.members[1], press)
+			f.requireWithin(20*time.Second, func() bool { return f.isInTwoSites(press) })
+		})
+	}
+}
+
+func TestLostCopyIsRestored(t *testing.T) {
+	for _, action := range []workload.Action{workload.ActionWipe, workload.ActionRollback} {
+		t.Run(string(action), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+			press := f.storeBurst(f.members[0])
+			for _, keeper := range f.listKeepers(press) {
+				f.InjectServerFault(action, keeper).EndAfter(time.Second)
+				require.False(t, f.isInTwoSites(press))
+				f.requireWithin(10*time.Second, func() bool { return f.isInTwoSites(press) && f.AreServersReady() })
+			}
+			f.flushCaches()
+			f.requireDownload(f.members[1], press)
+		})
+	}
+}
+
+func TestDamagedCopyIsNeverServedAndIsReplaced(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press := f.storeBurst(f.members[0])
+	f.flushCaches()
+	for _, keeper := range f.listKeepers(press) {
+		keeper.Recordings.DamageSegments()
+		require.False(t, f.isInTwoSites(press))
+		fetched, err := awaitCall(f.fixture, keeper.Call, func(done func(recording.Recording, error)) {
+			keeper.Node.Recordings.Fetch(f.group.Name, press.Token, done)
+		})
+		require.NoError(t, err)
+		require.True(t, f.members[1].VerifyRecording(f.group.Name, press.Token, fetched.Frames))
+		f.requireWithin(10*time.Second, func() bool { return f.isInTwoSites(press) })
+		f.flushCaches()
+	}
+}
+
+func TestRecordingsOutliveEveryServerThatStoredThem(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	presses := []*sim.Press{f.storeBurst(f.members[0]), f.storeBurst(f.members[1]), f.storeBurst(f.members[2])}
+	for site, founder := range slices.Clone(f.Servers) {
+		_, addition := f.AddServer(site)
+		f.requireWithin(time.Minute, addition.IsEnded)
+		f.requireWithin(time.Minute, f.DrainServer(founder).IsEnded)
+		require.True(t, f.isInTwoSites(presses...), "after the drain of %s", founder.Name())
+	}
+	for _, press := range presses {
+		f.requireDownload(f.members[5], press)
+	}
+}
+
+func TestRecordingIsFoundAfterItsRangeHasMoved(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press := f.storeBurst(f.members[0])
+	keepers := f.listKeepers(press)
+	for index := 0; slices.ContainsFunc(f.ListReplicas(f.group), func(replica *sim.Server) bool { return slices.Contains(keepers, replica) }); index++ {
+		require.Less(t, index, 60, "the range does not leave the keepers")
+		f.AddServer(index % 3)
+		f.RunFor(3 * time.Second)
+	}
+	f.flushCaches()
+	f.requireDownload(f.members[1], press)
+}
+
+func TestPowerLossEverywhereLosesNoBurst(t *testing.T) {
+	for delay := time.Duration(0); delay <= 240*time.Millisecond; delay += 30 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3, DiskLatency: 30 * time.Millisecond})
+			talker := f.members[0]
+			press := f.talk(talker)
+			f.RunFor(delay)
+			wasConfirmed := len(f.listEvents(talker, handset.EventBurstStored, press.Token)) > 0
+			outage := f.InjectServerFault(sim.ActionPowerLoss, f.Servers...)
+			require.True(t, !wasConfirmed || len(f.listKeepers(press)) == 2)
+			outage.EndAfter(time.Second)
+			f.requireEvent(talker, handset.EventBurstStored, press.Token, 20*time.Second)
+			f.requireDownload(f.members[1], press)
+		})
+	}
+}
+
+func TestFullDisksRefuseOnlyNewRecordings(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	talker := f.members[0]
+	first := f.storeBurst(talker)
+	for _, keeper := range f.listKeepers(first) {
+		keeper.Recordings.SetFull(true)
+	}
+	second := f.storeBurst(talker)
+	assert.True(t, f.isInTwoSites(second))
+	for _, server := range f.Servers {
+		server.Recordings.SetFull(true)
+	}
+	third := f.talk(talker)
+	assert.EqualValues(t, recordingclient.ReasonDiskFull, f.requireEvent(talker, handset.EventBurstNotStored, third.Token, 3*time.Second).Reason)
+	assert.True(t, f.listKeepers(first)[0].Node.Recordings.Stats().IsDiskFull)
+	f.flushCaches()
+	f.requireDownload(f.members[1], first)
+	for _, server := range f.Servers {
+		server.Recordings.SetFull(false)
+	}
+	f.storeBurst(talker)
+	f.requireEveryFrame()
+}
+
+func TestStalledRecordingsDelayNeitherGrantsNorCatchUp(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	talker := f.members[0]
+	for _, server := range f.Servers {
+		server.Recordings.SetStalled(true)
+	}
+	var presses []*sim.Press
+	for range 3 {
+		press := f.talk(talker)
+		assert.Less(t, press.GrantTime-press.PressTime, 200*time.Millisecond)
+		f.requireDownload(f.members[1], press)
+		f.RunFor(time.Second)
+		require.Empty(t, f.listEvents(talker, handset.EventBurstStored, press.Token))
+		presses = append(presses, press)
+	}
+	for _, server := range f.Servers {
+		server.Call(func() { server.Recordings.SetStalled(false) })
+	}
+	for _, press := range presses {
+		f.requireEvent(talker, handset.EventBurstStored, press.Token, 10*time.Second)
+	}
+	f.requireEveryFrame()
+}
+
+func TestRetentionIsFixedWhenABurstIsStored(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	kept := f.storeBurst(f.members[0])
+	f.changeGroup(directory.GroupChange{Retention: new(directory.Retention(60))})
+	expiring := f.storeBurst(f.members[0])
+	f.changeGroup(directory.GroupChange{Retention: new(directory.RetentionOff)})
+	unrecorded := f.talk(f.members[0])
+	event := f.requireEvent(f.members[0], handset.EventBurstNotStored, unrecorded.Token, time.Second)
+	assert.EqualValues(t, recordingclient.ReasonRecordingOff, event.Reason)
+	_, err := f.download(f.members[1], unrecorded.Token)
+	assert.ErrorIs(t, err, recordingclient.ErrNoRecording)
+	f.requireDownload(f.members[1], expiring)
+
+	f.RunFor(time.Minute)
+	_, err = f.download(f.members[1], expiring.Token)
+	assert.ErrorIs(t, err, recordingclient.ErrNoRecording)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 1)
+	assert.Equal(t, kept.Token, page.Recordings[0].Token)
+	assert.Equal(t, recording.DefaultRetention, page.Recordings[0].ExpiresAt.Sub(page.Recordings[0].StartedAt))
+}
+
+func TestSearchPagesThroughEachBurstOnce(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	for index := range 7 {
+		f.storeBurst(f.members[index%3])
+	}
+	listTokens := func(query recording.Query) (tokens []uint64, entries []recording.Entry) {
+		for query.Limit = 2; ; {
+			page, err := f.search(query)
+			require.NoError(t, err)
+			for _, entry := range page.Recordings {
+				tokens, entries = append(tokens, entry.Token), append(entries, entry)
+			}
+			if query.Cursor = page.NextCursor; query.Cursor == "" {
+				return tokens, entries
+			}
+		}
+	}
+	tokens, entries := listTokens(recording.Query{Group: f.group.Name})
+	require.Equal(t, []uint64{7, 6, 5, 4, 3, 2, 1}, tokens)
+	tokens, _ = listTokens(recording.Query{Talker: f.members[0].Name()})
+	assert.Equal(t, []uint64{7, 4, 1}, tokens)
+	tokens, _ = listTokens(recording.Query{From: entries[4].StartedAt, To: entries[1].StartedAt})
+	assert.Equal(t, []uint64{6, 5, 4, 3}, tokens)
+	tokens, _ = listTokens(recording.Query{Group: "south"})
+	assert.Empty(t, tokens)
+
+	f.InjectServerFault(workload.ActionKill, f.Servers[0])
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	assert.Len(t, page.Recordings, 7)
+	assert.Equal(t, []string{f.Servers[0].Name()}, page.UnreachableServers)
+	for _, query := range []recording.Query{{Limit: -1}, {Limit: 1001}, {Cursor: "00"}, {Group: "a,b"}, {From: time.Unix(9, 0), To: time.Unix(8, 0)}} {
+		_, err := f.search(query)
+		assert.True(t, directory.IsRefusal(err), "%+v", query)
+	}
+}
+
+func TestCopiesSpreadWhenTheOverlayGrows(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 1, SiteCount: 1})
+	press := f.storeBurst(f.members[0])
+	f.AddServer(0)
+	f.requireWithin(10*time.Second, func() bool { return len(f.listKeepers(press)) == 2 })
+	f.RunFor(10 * time.Second)
+	f.AddServer(1)
+	f.requireWithin(10*time.Second, func() bool { return f.isInTwoSites(press) })
+}
