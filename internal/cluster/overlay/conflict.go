@@ -36,11 +36,11 @@ type processes struct {
 	refused         []*wire.OverlayConflict
 }
 
-// claim is an announcement by another process than the known one. An answer at the known address to a
-// ping after sequence refutes it.
+// claim is an announcement by another process than the known one. The known one refutes it by answering a
+// ping after sequence.
 type claim struct {
-	bootID, sequence uint64
-	session          *transport.Session
+	bootID, knownBootID, sequence uint64
+	session                       *transport.Session
 }
 
 type conflictState struct {
@@ -87,7 +87,7 @@ func (o *Overlay) admitAnnouncement(session *transport.Session, announced Member
 		return true
 	}
 	if link.claim.bootID != announced.BootID {
-		link.claim = claim{bootID: announced.BootID, sequence: o.pingSequence}
+		link.claim = claim{bootID: announced.BootID, knownBootID: known.BootID, sequence: o.pingSequence}
 	}
 	link.claim.session = session
 	// A restart is admitted at once, unless a copy has used this address before. Its service manager restarts it.
@@ -139,7 +139,7 @@ func (o *Overlay) admitPing(link *link, session *transport.Session, ping *wire.O
 	link.answeringBootID = ping.BootId
 	if refuted := link.claim; refuted.bootID != 0 && isLaterSequence(ping.EchoedSequence, refuted.sequence) {
 		link.claim = claim{}
-		if refuted.bootID != ping.BootId && refuted.session != session {
+		if ping.BootId == refuted.knownBootID {
 			o.env.Logger.Warn("refusing a second process of a server", "peer", session.Peer().Name, "source", refuted.session.RemoteAddress())
 			link.refuseProcess(refuted.bootID, false)
 			link.admitProcess(refuted.session, refuted.bootID)

@@ -36,7 +36,8 @@ type membershipChecks struct {
 	reportedAt clock.Time
 	// failedParents holds when each parent was found down, until it reports the version again.
 	failedParents map[wire.ID]clock.Time
-	// hasMissedChange says that the group changed during such a failure or a pause, and that some verdict is still outdated.
+	// hasMissedChange says that the group changed during such a failure, a pause or a silence of the
+	// leader, and that some verdict is still outdated.
 	hasMissedChange bool
 }
 

@@ -91,7 +91,8 @@ func (t *stream) readLocalReplica() {
 	}
 	wasSource := t.isSource()
 	t.sourceSince = t.service.getSourceTime(t.rangeID)
-	if wasSource && !t.isSource() && t.service.host.GetRange(t.rangeID) != nil {
+	if local := t.service.host.GetRange(t.rangeID); wasSource && !t.isSource() && local != nil {
+		t.checks.hasMissedChange = t.checks.hasMissedChange || !local.HasLeaderContact(maxLeaderSilence)
 		t.outdateVerdicts() // The replica has fallen behind, and may be unable to ask a parent what it lacks.
 	}
 	if t.isSource() && !t.adoptDefinition(t.service.buildAuthorizeReply(t.group, nil)) {

@@ -235,3 +235,28 @@ func TestResumedReplicaDoesNotTrustMessagesThatWaited(t *testing.T) {
 	f.injectFrames(talker, talker.Name(), holder.Token)
 	require.Equal(t, playedCount, countPlayedFrames(f.members))
 }
+
+// The replica's parents keep its subscription, because they do not hear that it has ended. It learns
+// that it is behind only from the heartbeats of the next burst.
+func TestReplicaThatOnlyReceivesForwardsNothingToRemovedMember(t *testing.T) {
+	f := startSmallGroup(t)
+	stale, raw := f.ListReplicas(f.group)[1], f.replaceWithRawClient(f.members[1])
+	subscribe := func(mode wire.SubscribeMode) {
+		raw.sendToAll(func(session *transport.Session) {
+			session.SendProto(wire.KindSubscribe, &wire.Subscribe{Group: wire.GroupID(f.group.Name).Bytes(), Nonce: int64(raw.Now()), Mode: mode})
+		})
+		f.RunFor(500 * time.Millisecond)
+	}
+	subscribe(fanout.ModeAll)
+	isolation := f.InjectServerFault(workload.ActionIsolate, stale)
+	subscribe(fanout.ModeSource)
+	f.RunFor(3 * time.Second) // The leader stops appending to a follower that is down.
+	f.changeGroupAtController(directory.GroupChange{RemovedMembers: []string{raw.Name()}})
+	f.RunFor(removalTimeout)
+	f.InjectServerFault(sim.ActionIsolateOutbound, stale)
+	isolation.End()
+	subscribe(fanout.ModeAll)
+	f.startTalking(f.members[0])
+	f.RunFor(5 * time.Second)
+	require.Zero(t, raw.frameCount)
+}
