@@ -34,3 +34,14 @@ to 163 MB resident. Each held about three fifths of the directory.
 Of 53 automatically generated variants of a small roster, one was wrongly rejected: a no-break space
 inside a name, which now reads as a space. A typographic apostrophe is kept as typed, so it names a
 different handset; replacing it would rename handsets on a round trip through export and import.
+
+## Files of other systems
+
+Of 58 variants of a mapped HR file, four gave another result without a message. One was a time with a zone, which is right. In three,
+a group's name had another case, full-width letters or a final period, and the import created a second group; it now refuses
+that. Dates such as 15/02/2027 are refused, since the next row may be 01/02/2027.
+
+A dispatcher's own tiles are marked when it adds itself. Never removing a dispatcher's groups was simpler, but a roster could then
+not take one away.
+
+500 sign-in cards printed to PDF by Chromium all decoded with `zbarimg`: 499 from whole pages at 150 dpi, the last at 300 dpi.

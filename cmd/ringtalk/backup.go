@@ -62,6 +62,7 @@ func restoreBackup(s *adminSession, path string, options backup.RestoreOptions) 
 		return err
 	}
 	return s.printResult(decoded.Manifest, func(w io.Writer) {
-		fmt.Fprintf(w, "Restored the state of %s. Repeat later changes, revocations above all.\n", decoded.CreatedAt.Format(time.RFC3339))
+		fmt.Fprintf(w, "Restored the state of %s. The revocations that these servers knew remain.\n"+
+			"Repeat the other later changes, removals of members first; 'ringtalk audit' lists those that it has.\n", decoded.CreatedAt.Format(time.RFC3339))
 	})
 }

@@ -424,13 +424,14 @@ type HandsetRecord struct {
 	LastIssuedAtS   int64                  `protobuf:"varint,12,opt,name=last_issued_at_s,json=lastIssuedAtS,proto3" json:"last_issued_at_s,omitempty"` // No certificate of this handset has a later issue date.
 	MinIssuedAtS    int64                  `protobuf:"varint,13,opt,name=min_issued_at_s,json=minIssuedAtS,proto3" json:"min_issued_at_s,omitempty"`    // Certificates with an earlier issue date are revoked.
 	// The version of the last change of the code, the role, the expiry or the valid certificates.
-	AccessVersion uint64 `protobuf:"varint,14,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
-	ExpiresAtMs   int64  `protobuf:"varint,15,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // When access ends, or 0.
-	RevokedAtMs   int64  `protobuf:"varint,16,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"` // When earlier certificates last lost their validity or their privileges.
-	DisplayName   string `protobuf:"bytes,17,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
-	EnrolledAtS   int64  `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"` // The issue date of the current device's earliest known certificate.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccessVersion   uint64 `protobuf:"varint,14,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
+	ExpiresAtMs     int64  `protobuf:"varint,15,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // When access ends, or 0.
+	RevokedAtMs     int64  `protobuf:"varint,16,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"` // When earlier certificates last lost their validity or their privileges.
+	DisplayName     string `protobuf:"bytes,17,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
+	DeletionVersion uint64 `protobuf:"varint,18,opt,name=deletion_version,json=deletionVersion,proto3" json:"deletion_version,omitempty"` // Of the last deletion, after which the name may be another person's.
+	EnrolledAtS     int64  `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"`           // The issue date of the current device's earliest known certificate.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HandsetRecord) Reset() {
@@ -580,6 +581,13 @@ func (x *HandsetRecord) GetDisplayName() string {
 		return x.DisplayName
 	}
 	return ""
+}
+
+func (x *HandsetRecord) GetDeletionVersion() uint64 {
+	if x != nil {
+		return x.DeletionVersion
+	}
+	return 0
 }
 
 func (x *HandsetRecord) GetEnrolledAtS() int64 {
@@ -1727,7 +1735,7 @@ type DirectoryQuery_CodeHash struct {
 }
 
 type DirectoryQuery_Revocation struct {
-	Revocation string `protobuf:"bytes,5,opt,name=revocation,proto3,oneof"` // Selects this entry of the revocation list.
+	Revocation string `protobuf:"bytes,5,opt,name=revocation,proto3,oneof"` // Selects this entry of the revocation list, as the leader knows it.
 }
 
 type DirectoryQuery_RecordingAccess struct {
@@ -2729,7 +2737,7 @@ const file_directory_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\freceive_only\x18\x03 \x01(\bR\vreceiveOnly\x121\n" +
 	"\x15incident_opened_at_ms\x18\x04 \x01(\x03R\x12incidentOpenedAtMs\x12\"\n" +
-	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\"\x87\x05\n" +
+	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\"\xb2\x05\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2751,7 +2759,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x0eaccess_version\x18\x0e \x01(\x04R\raccessVersion\x12\"\n" +
 	"\rexpires_at_ms\x18\x0f \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rrevoked_at_ms\x18\x10 \x01(\x03R\vrevokedAtMs\x12!\n" +
-	"\fdisplay_name\x18\x11 \x01(\tR\vdisplayName\x12\"\n" +
+	"\fdisplay_name\x18\x11 \x01(\tR\vdisplayName\x12)\n" +
+	"\x10deletion_version\x18\x12 \x01(\x04R\x0fdeletionVersion\x12\"\n" +
 	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\"\xe6\x01\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +

@@ -48,6 +48,14 @@ type Transfer struct {
 	Entries []Entry `json:"entries"`
 }
 
+// CountBytes approximates the size of the transfer in a message.
+func (t Transfer) CountBytes() (byteCount int) {
+	for _, entry := range t.Entries {
+		byteCount += len(entry.Actor) + len(entry.Action) + len(entry.Target) + len(entry.Detail) + entryOverhead
+	}
+	return byteCount
+}
+
 func joinKey(prefix byte, parts ...[]byte) []byte {
 	return slices.Concat([]byte{prefix}, slices.Concat(parts...))
 }

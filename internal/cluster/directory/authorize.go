@@ -13,6 +13,9 @@ import (
 // serverEntryPrefix precedes a server's name in the revocation list. No handset's name has a semicolon.
 const serverEntryPrefix = ";server "
 
+// refreshRangeCount is how many ranges RefreshRevocation asks at once.
+const refreshRangeCount = 4
+
 var errRevokedInStoredList = errors.New("certificate revoked before the server's restart")
 
 func (s *Service) findRevocation(peer identity.Identity) *wire.Revocation {
@@ -94,9 +97,34 @@ func (s *Service) GetServerRevocationVersion() uint64 { return s.revocations.ser
 // ConfirmServer is Authorize for a server, with the committed list, because the local copy may be old.
 // It needs a majority of the list's range.
 func (s *Service) ConfirmServer(peer identity.Identity, done func(error)) {
-	query := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Revocation{Revocation: serverEntryPrefix + peer.Name}}
-	s.fetchAnswer(revocationRange, query, func(answer *wire.DirectoryAnswer, err error) {
+	s.fetchRevocation(revocationRange, serverEntryPrefix+peer.Name, func(err error) { done(cmp.Or(err, s.Authorize(peer))) })
+}
+
+// RefreshRevocation updates a handset's entry of this server's list, which is old just after a restart or
+// a partition, from the leader of any range that has a majority. It fails if none of those asked answers.
+func (s *Service) RefreshRevocation(handset string, done func(error)) {
+	rangeCount := s.overlay.RangeCount()
+	rangeIDs, offset := []wire.RangeID{revocationRange}, s.env.Random.IntN(rangeCount)
+	for index := 0; index < rangeCount && len(rangeIDs) < refreshRangeCount; index++ {
+		if rangeID := wire.RangeID((offset + index) % rangeCount); s.isMajorityAlive(s.overlay.LocateRange(rangeID).ListVoters()) {
+			rangeIDs = append(rangeIDs, rangeID)
+		}
+	}
+	pendingCount := len(rangeIDs)
+	for _, rangeID := range rangeIDs {
+		s.fetchRevocation(rangeID, handset, func(err error) {
+			if pendingCount--; pendingCount == 0 || pendingCount > 0 && err == nil {
+				pendingCount = -1
+				done(err)
+			}
+		})
+	}
+}
+
+func (s *Service) fetchRevocation(rangeID wire.RangeID, name string, done func(error)) {
+	query := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Revocation{Revocation: name}}
+	s.fetchAnswer(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
 		s.revocations.adoptList(&wire.RevocationList{Revocations: answer.Revocations})
-		done(cmp.Or(err, s.Authorize(peer)))
+		done(err)
 	})
 }

@@ -220,3 +220,53 @@ func TestExpiryEndsCallsAndCanBeExtended(t *testing.T) {
 	s.RunFor(time.Second)
 	assert.NoError(t, s.Servers[0].Node.Directory.Authorize(contractor.Credentials.Identity))
 }
+
+func TestRestoreDoesNotGiveADeletedHandsetsGroupsToTheNextHolderOfItsName(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	s.enrollHandset("aid-1", "")
+	restoreRange := s.backUpRanges()
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: "aid-1"}))
+	next := s.enrollHandset("aid-1", "")
+	restoreRange(next.ID.Range(simulatedRangeCount))
+	s.RunFor(time.Second)
+	assert.ErrorIs(t, s.Servers[0].Node.Directory.Authorize(next), identity.ErrRevoked)
+}
+
+func TestEnrollmentAfterRestoreRevokesACertificateThatTheRecordLost(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	s.issueCode("alice", "")
+	s.backUpRanges()(wire.HandsetID("alice").Range(simulatedRangeCount))
+	// No server knows of this certificate, as after the loss of all servers.
+	unrecorded := identity.Identity{ID: wire.HandsetID("alice"), IssuedAt: s.enrollHandset("bob", "").IssuedAt}
+	s.RunFor(2 * time.Second)
+	s.enrollHandset("alice", "")
+	s.RunFor(time.Second)
+	assert.ErrorIs(t, s.Servers[0].Node.Directory.Authorize(unrecorded), identity.ErrRevoked)
+}
+
+func TestRecoveredRecordsRegainTheirRevocations(t *testing.T) {
+	const handsetRange = 17
+	s := startSimulation(t, 1, 0)
+	changed, untouched := s.enrollHandset(nameInRange("changed", handsetRange), ""), s.enrollHandset(nameInRange("untouched", handsetRange), "")
+	restoreRange := s.backUpRanges()
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeRevoke, Name: changed.Name},
+		directory.HandsetChange{Mode: directory.ModeRevoke, Name: untouched.Name}))
+	s.RunFor(time.Second)
+	replicas, _ := s.listReplicas(handsetRange)
+	s.InjectServerFault(workload.ActionKill, replicas...)
+	s.RunFor(5 * time.Second)
+	_, err := callNode(s, func(n *node.Node, done func(replica.RecoveryReport, error)) {
+		n.Host.ForceRecovery(handsetRange, false, done)
+	})
+	require.NoError(t, err)
+
+	// This change precedes the leader's repair, and publishes the record's state.
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: changed.Name}, directory.HandsetChange{Name: changed.Name, Role: "dispatcher"}))
+	restoreRange(handsetRange)
+	s.RunFor(5 * time.Second)
+	for _, name := range []string{changed.Name, untouched.Name} {
+		info, err := s.fetchHandset(name)
+		require.NoError(t, err)
+		assert.Equal(t, directory.StateRevoked, info.State, name)
+	}
+}

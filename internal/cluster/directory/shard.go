@@ -34,7 +34,7 @@ func (s *shard) Apply(command []byte) []byte {
 }
 
 func (s *shard) Query(request []byte) []byte {
-	answer := s.answerQuery(request)
+	answer := s.answerQuery(request, s.service.revocations.entries)
 	answer.Generation = s.replica.Generation()
 	return marshal(answer)
 }

@@ -41,6 +41,7 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 		t.recordAudit("handset.revoke", record.Name)
 	case wire.HandsetChange_MODE_DELETE:
 		record.IsDefined, record.Role, record.Tags, record.DisplayName, record.ExpiresAtMs = false, "", nil, "", 0
+		record.DeletionVersion = t.version
 		t.revokeHandset(record)
 		t.recordAudit("handset.delete", record.Name)
 	default:

@@ -8,8 +8,9 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// answerQuery evaluates an encoded DirectoryQuery. A malformed query selects nothing.
-func (s *state) answerQuery(encoded []byte) *wire.DirectoryAnswer {
+// answerQuery evaluates an encoded DirectoryQuery. A malformed query selects nothing. cached is
+// this server's copy of the revocation list.
+func (s *state) answerQuery(encoded []byte, cached map[wire.ID]*wire.Revocation) *wire.DirectoryAnswer {
 	query, answer := &wire.DirectoryQuery{}, &wire.DirectoryAnswer{}
 	if proto.Unmarshal(encoded, query) != nil {
 		return answer
@@ -24,7 +25,8 @@ func (s *state) answerQuery(encoded []byte) *wire.DirectoryAnswer {
 	case *wire.DirectoryQuery_Search:
 		answer.Search = s.search(query.Search)
 	case *wire.DirectoryQuery_Revocation:
-		answer.Revocations = selectByName(s.revocations, []string{query.Revocation}, wire.HandsetID)
+		names := []string{query.Revocation}
+		answer.Revocations = append(selectByName(s.revocations, names, wire.HandsetID), selectByName(cached, names, wire.HandsetID)...)
 	case *wire.DirectoryQuery_CodeHash:
 		if record := s.handsetsByCode[string(query.CodeHash)]; record != nil {
 			answer.Handsets = append(answer.Handsets, record)

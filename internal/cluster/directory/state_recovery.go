@@ -49,6 +49,11 @@ func copyAccess(record, later *wire.HandsetRecord) {
 	if record.IsDefined {
 		record.CodeHash, record.CodeExpiresAtMs, record.RedeemerKeyHash = later.CodeHash, later.CodeExpiresAtMs, later.RedeemerKeyHash
 	}
+	// A new holder of the name must not get the restored groups of the deleted one.
+	if later.DeletionVersion > record.DeletionVersion && record.IsDefined {
+		record.IsRevoked, record.CodeHash, record.RedeemerKeyHash = true, nil, nil
+	}
+	record.DeletionVersion = max(record.DeletionVersion, later.DeletionVersion)
 }
 
 // isMissingFromRecord reports whether a handset's entry of the revocation list is later than its record.

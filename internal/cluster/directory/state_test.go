@@ -271,7 +271,7 @@ func FuzzState(f *testing.F) {
 			return
 		}
 		marshal(restored.apply(command).result)
-		marshal(restored.answerQuery(query))
+		marshal(restored.answerQuery(query, nil))
 		_, err = decodeSnapshot(restored.encodeSnapshot(), 4)
 		require.NoError(t, err)
 	})

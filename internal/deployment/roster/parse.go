@@ -104,7 +104,7 @@ func ParseExpiry(text string, location *time.Location) (time.Time, error) {
 	if parsed, err := time.Parse(time.RFC3339, text); err == nil {
 		return parsed.UTC().Truncate(time.Millisecond), nil
 	}
-	for _, layout := range []string{"2006-1-2", "2006-1-2 15:04", "2006-1-2 15:04:05"} {
+	for _, layout := range []string{"2006-1-2", "2006-1-2 15:04", "2006-1-2 15:04:05", "2 Jan 2006", "Jan 2, 2006"} {
 		parsed, err := time.ParseInLocation(layout, strings.NewReplacer("/", "-", "T", " ").Replace(text), location)
 		if err != nil {
 			continue

@@ -42,16 +42,18 @@ type planner struct {
 }
 
 // BuildPlan compares rows with the directory. Handsets without a row, and columns that the file
-// lacks, are not changed, and nor are the groups that a dispatcher added for itself.
-// A new handset gets an enrollment code; one that is still pending gets
-// another if needsCode returns true.
+// lacks, are not changed, and nor are the groups that a dispatcher added for itself. A new handset
+// gets an enrollment code; one that is still pending gets another if needsCode returns true.
 func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool) (Plan, error) {
 	p := &planner{current: current, handsets: map[wire.ID]directory.HandsetChange{}, groups: map[wire.ID]*directory.GroupChange{}}
 	var failures []error
+	spellings := newGroupSpellings(current)
 	for _, row := range rows {
 		for _, group := range slices.Concat(row.Groups, row.ReceiveOnlyGroups) {
 			if current.groups[group].IsIncident {
 				failures = append(failures, fmt.Errorf("line %d: group %q is an open incident", row.Line, group))
+			} else if err := spellings.add(group); err != nil {
+				failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
 			}
 		}
 		p.planHandset(row, needsCode)

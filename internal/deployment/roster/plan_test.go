@@ -71,6 +71,13 @@ func TestPlanRefusesIncidentGroup(t *testing.T) {
 	assert.EqualError(t, err, `line 2: group "storm" is an open incident`)
 }
 
+func TestPlanRefusesTypingVariantOfAGroup(t *testing.T) {
+	for _, groups := range []string{"North", "north.", "\uff4eorth", "east 1;East  1"} {
+		_, err := planImport(t, "name,groups\nbob,"+groups, false)
+		assert.ErrorContains(t, err, "looks like", groups)
+	}
+}
+
 func TestCodeFileRefusesOtherContent(t *testing.T) {
 	codes := CodeFile{Path: filepath.Join(t.TempDir(), "roster.csv")}
 	require.NoError(t, os.WriteFile(codes.Path, []byte(sampleFile), 0o600))

@@ -28,12 +28,18 @@ func (h *Handler) authorize(r *request, token httpapi.Token, requiredRole identi
 	if !token.CoversRequest(r.Method, r.URL.RequestURI(), r.body) {
 		return r.refuseToken("bearer token was issued for another request")
 	}
+	return h.checkRole(r, requiredRole)
+}
+
+// checkRole checks the caller against the revocation list and requiredRole, and updates its role.
+func (h *Handler) checkRole(r *request, requiredRole identity.Role) error {
+	caller := r.caller
 	role, err := await(r, func(done func(identity.Role, error)) {
-		if err := h.config.Directory.Authorize(token.Subject); err != nil {
+		if err := h.config.Directory.Authorize(caller); err != nil {
 			done(0, err)
 			return
 		}
-		done(h.config.Directory.GetRole(token.Subject), nil)
+		done(h.config.Directory.GetRole(caller), nil)
 	})
 	if err != nil {
 		return err
@@ -43,6 +49,21 @@ func (h *Handler) authorize(r *request, token httpapi.Token, requiredRole identi
 			r.Method, r.URL.Path, requiredRole, r.caller.Name, role)
 	}
 	return nil
+}
+
+// confirmRole repeats checkRole after refreshing the caller's revocation. Otherwise a server that is
+// catching up after a restart or a partition would accept a revoked caller, and retry its write until it succeeds.
+func (h *Handler) confirmRole(requiredRole identity.Role, serve serveFunc) serveFunc {
+	return func(r *request) (any, error) {
+		err := awaitError(r, func(done func(error)) { h.config.Directory.RefreshRevocation(r.caller.Name, done) })
+		if err == nil {
+			err = h.checkRole(r, requiredRole)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return serve(r)
+	}
 }
 
 func (r *request) refuseToken(message string) error {

@@ -20,11 +20,11 @@ func (h *Handler) addGroupRoutes() {
 	const groupPath, role = groupsPath + "/{name}", identity.RoleDispatcher
 	h.route("GET "+groupsPath, role, h.listGroups)
 	h.route("GET "+groupPath, role, h.getGroup)
-	h.route("POST "+groupPath, role, withBody(h.changeGroup))
-	h.route("DELETE "+groupPath, role, func(r *request) (any, error) {
+	h.routeWrite("POST "+groupPath, role, withBody(h.changeGroup))
+	h.routeWrite("DELETE "+groupPath, role, func(r *request) (any, error) {
 		return h.changeGroup(r, directory.GroupChange{Mode: directory.ModeDelete})
 	})
-	h.route("POST "+groupChangesPath, role, withBody(func(r *request, changes []directory.GroupChange) (any, error) {
+	h.routeWrite("POST "+groupChangesPath, role, withBody(func(r *request, changes []directory.GroupChange) (any, error) {
 		return h.changeGroups(r, changes)
 	}))
 }

@@ -111,6 +111,11 @@ func (h *Handler) routeWithLimit(pattern string, requiredRole identity.Role, lim
 	})
 }
 
+// routeWrite is route for a request that writes to ranges, and so needs a majority anyway.
+func (h *Handler) routeWrite(pattern string, requiredRole identity.Role, serve serveFunc) {
+	h.route(pattern, requiredRole, h.confirmRole(requiredRole, serve))
+}
+
 func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		ctx, cancel := context.WithTimeout(httpRequest.Context(), httpapi.RequestTimeout)

@@ -28,12 +28,12 @@ func (h *Handler) addHandsetRoutes() {
 	const handsetPath = handsetsPath + "/{name}"
 	h.route("GET "+handsetsPath, identity.RoleDispatcher, h.listHandsets)
 	h.route("GET "+handsetPath, identity.RoleDispatcher, h.getHandset)
-	h.route("POST "+handsetPath, identity.RoleOperator, withBody(h.changeHandset))
-	h.route("DELETE "+handsetPath, identity.RoleOperator, func(r *request) (any, error) {
+	h.routeWrite("POST "+handsetPath, identity.RoleOperator, withBody(h.changeHandset))
+	h.routeWrite("DELETE "+handsetPath, identity.RoleOperator, func(r *request) (any, error) {
 		return h.changeHandset(r, directory.HandsetChange{Mode: directory.ModeDelete})
 	})
 	h.route("GET "+displayNamesPath, identity.RoleCrew, h.listDisplayNames)
-	h.route("POST "+handsetChangesPath, identity.RoleOperator, withBody(func(r *request, changes []directory.HandsetChange) (any, error) {
+	h.routeWrite("POST "+handsetChangesPath, identity.RoleOperator, withBody(func(r *request, changes []directory.HandsetChange) (any, error) {
 		return h.changeHandsets(r, changes)
 	}))
 }

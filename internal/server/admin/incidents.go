@@ -20,15 +20,15 @@ const (
 
 func (h *Handler) addIncidentRoutes() {
 	const incidentPath, role = incidentsPath + "/{name}", identity.RoleDispatcher
-	h.route("POST "+incidentsPath, role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
+	h.routeWrite("POST "+incidentsPath, role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
 		return h.changeIncident(r, spec, h.config.Directory.OpenIncident)
 	}))
-	h.route("POST "+incidentPath+"/members", role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
+	h.routeWrite("POST "+incidentPath+"/members", role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
 		spec.Name = r.PathValue("name")
 		return h.changeIncident(r, spec, h.config.Directory.ExtendIncident)
 	}))
 	h.route("GET "+incidentPath, role, func(r *request) (any, error) { return h.fetchIncident(r, r.PathValue("name")) })
-	h.route("DELETE "+incidentPath, role, func(r *request) (any, error) {
+	h.routeWrite("DELETE "+incidentPath, role, func(r *request) (any, error) {
 		return noContent{}, awaitError(r, func(done func(error)) {
 			h.config.Directory.CloseIncident(r.caller.Name, r.PathValue("name"), done)
 		})

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,8 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/serverconfig"
 )
 
 func TestRemovedServerNeitherRejoinsNorIssuesCertificates(t *testing.T) {
@@ -63,4 +66,23 @@ func TestRemovedServerNeitherRejoinsNorIssuesCertificates(t *testing.T) {
 		log, err := os.ReadFile(lost.LogPath)
 		return err == nil && strings.Contains(string(log), "replace-server")
 	})
+}
+
+func TestServerThatMissedARevocationWritesNothingForIt(t *testing.T) {
+	options := serverconfig.Options{FaultInjection: &serverconfig.FaultInjection{}}
+	f, ctx := startDirectoryFixture(t, localcluster.Config{Options: options}), t.Context()
+	isolated := f.cluster.Servers()[2]
+	credentials := (*identity.Credentials)(f.enrollHandset("dana", "operator"))
+	revoked, err := admin.NewClient(admin.ClientConfig{URLs: []string{isolated.URL}, Credentials: credentials})
+	require.NoError(t, err)
+	require.NoError(t, isolated.Admin.SetIsolation(ctx, true, nil))
+	f.changeHandset(directory.HandsetChange{Mode: directory.ModeRevoke, Name: "dana"})
+
+	// The partition ends while the server retries the request.
+	healing := time.AfterFunc(500*time.Millisecond, func() { assert.NoError(t, isolated.Admin.SetIsolation(ctx, false, nil)) })
+	defer healing.Stop()
+	_, err = revoked.ChangeHandset(ctx, directory.HandsetChange{Name: "eve", Role: "operator", IssueCode: true})
+	require.Error(t, err)
+	_, err = f.GetHandset(ctx, "eve")
+	assert.Equal(t, http.StatusNotFound, httpapi.GetStatus(err))
 }

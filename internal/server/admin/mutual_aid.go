@@ -22,7 +22,7 @@ type MutualAidEnd struct {
 }
 
 func (h *Handler) addMutualAidRoutes() {
-	h.route("DELETE "+mutualAidPath+"/{tag}", identity.RoleOperator, h.endMutualAid)
+	h.routeWrite("DELETE "+mutualAidPath+"/{tag}", identity.RoleOperator, h.endMutualAid)
 }
 
 // endMutualAid ends the access of the contractors that it finds, even if some ranges do not answer.

@@ -23,7 +23,7 @@ func (h *Handler) addRangeRoutes() {
 	h.route("GET "+rangePath+"/snapshot", role, h.withRange(h.exportRange))
 	// The body is a JSON string in base64.
 	snapshotLimit := requestLimit{h.adminLimit.slots, int64(base64.StdEncoding.EncodedLen(replica.MaxCommandSize) + len(`""`))}
-	h.routeWithLimit("PUT "+rangePath+"/snapshot", role, snapshotLimit, h.withRange(h.importRange))
+	h.routeWithLimit("PUT "+rangePath+"/snapshot", role, snapshotLimit, h.confirmRole(role, h.withRange(h.importRange)))
 	h.route("GET "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
 	h.route("POST "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
 }

@@ -24,6 +24,9 @@ const (
 	auditCopyDelay = 200 * time.Millisecond
 	// auditCheckInterval separates the checks for new archivists, and the retries of a failed transfer.
 	auditCheckInterval = 5 * time.Second
+	// auditByteInterval paces the bytes that all servers together send to one archivist, so that
+	// filling a new one leaves its event loop to the calls.
+	auditByteInterval = 200 * time.Nanosecond
 )
 
 var errNoArchivist = fmt.Errorf("the audit log is on the replicas of range %d, and none of them answers", archivistRange)
@@ -107,7 +110,7 @@ func (s *Service) isArchiveHandedOver() bool {
 }
 
 func (s *Service) copyArchive() {
-	s.auditCopyTimer.ResetAfter(auditCheckInterval)
+	s.auditCopyTimer.ResetAfter(s.env.AddJitter(auditCheckInterval))
 	for _, archivist := range s.listArchivists() {
 		if s.findAuditCopy(archivist) == nil {
 			member, _ := s.Overlay.GetMember(archivist)
@@ -121,23 +124,25 @@ func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
 	if progress != s.findAuditCopy(archivist) || progress.isInProgress || !s.isArchivistBehind(archivist) {
 		return
 	}
-	finish := func(cursor uint64, err error) {
-		progress.isInProgress, progress.isUnsupported = false, isUnknownMethod(err)
-		if err != nil {
-			return
-		}
-		// A cursor beyond the archive counts the records of a disk that this server has lost.
-		if progress.cursor, progress.isCursorKnown = cursor, true; cursor > s.Archive.LastArrival() {
-			progress.cursor = 0
-		}
-		s.continueAuditCopy(archivist, progress)
-	}
 	send := func(transfer audit.Transfer, err error) {
 		if transfer.Source = s.Overlay.SelfID(); err != nil {
-			finish(0, err)
+			progress.isInProgress = false
 			return
 		}
-		auditTransferMethod.call(s, archivist, transfer, finish)
+		auditTransferMethod.call(s, archivist, transfer, func(cursor uint64, err error) {
+			if progress.isUnsupported = isUnknownMethod(err); err != nil {
+				progress.isInProgress = false
+				return
+			}
+			// A cursor beyond the archive counts the records of a disk that this server has lost.
+			if progress.cursor, progress.isCursorKnown = cursor, true; cursor > s.Archive.LastArrival() {
+				progress.cursor = 0
+			}
+			s.env.Scheduler.AfterFunc(auditByteInterval*time.Duration(transfer.CountBytes()*s.Overlay.CountMembers()), func() {
+				progress.isInProgress = false
+				s.continueAuditCopy(archivist, progress)
+			})
+		})
 	}
 	if progress.isInProgress = true; progress.isCursorKnown {
 		s.Archive.ReadTransfer(progress.cursor, send)

@@ -1,7 +1,9 @@
 package operations_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,4 +113,18 @@ func TestAuditEventOnIsolatedServerIsStoredOnce(t *testing.T) {
 	f.RunFor(15 * time.Second)
 	f.InjectServerFault(workload.ActionKill, others[:2]...)
 	assert.Equal(t, []string{"isolated", "shared"}, f.listDetails(audit.Filter{}))
+}
+
+func TestDrainWaitsUntilTheAuditArchiveIsCopied(t *testing.T) {
+	f := startAuditFixture(t)
+	_, others := f.splitServers()
+	const entryCount = 300
+	others[0].Call(func() {
+		for index := range entryCount {
+			others[0].Node.Directory.RecordAudit(audit.Entry{Target: fmt.Sprint(index), Detail: strings.Repeat("x", 30_000)})
+		}
+	})
+	f.DrainServer(others[0])
+	require.True(t, f.WaitUntil(func() bool { return others[0].IsRemoved }, time.Minute))
+	assert.Equal(t, entryCount, len(f.listDetails(audit.Filter{})))
 }

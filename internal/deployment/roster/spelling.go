@@ -1,0 +1,42 @@
+package roster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+// groupSpellings keeps a typing variant of a group's name from creating a second group, whose members
+// would not hear the others.
+type groupSpellings struct {
+	isKnown map[string]bool
+	byFold  map[string]string
+}
+
+func newGroupSpellings(current Snapshot) groupSpellings {
+	s := groupSpellings{isKnown: map[string]bool{}, byFold: map[string]string{}}
+	for _, name := range slices.Sorted(maps.Keys(current.groups)) {
+		s.isKnown[name], s.byFold[foldName(name)] = true, name
+	}
+	return s
+}
+
+// foldName ignores case, character width, repeated spaces and a final period.
+func foldName(name string) string {
+	return strings.TrimSuffix(strings.Join(strings.Fields(cases.Fold().String(norm.NFKC.String(name))), " "), ".")
+}
+
+func (s groupSpellings) add(name string) error {
+	if s.isKnown[name] {
+		return nil
+	}
+	if similar, isPresent := s.byFold[foldName(name)]; isPresent {
+		return fmt.Errorf("new group %q looks like %q; correct it, or first run 'ringtalk group create' for it", name, similar)
+	}
+	s.isKnown[name], s.byFold[foldName(name)] = true, name
+	return nil
+}
