@@ -53,6 +53,8 @@ const (
 	EventLeaseRenewed   = EventType(handset.EventLeaseRenewed)   // The hold may continue for Lease.
 	EventRefused        = EventType(handset.EventRefused)        // Request ended without the floor, for Reason.
 	EventFloorEnded     = EventType(handset.EventFloorEnded)     // The hold ended for Reason, after FrameCount frames.
+	EventLiveLost       = EventType(handset.EventLiveLost)       // The frames of Token are not reaching a server in time to be played.
+	EventLiveRestored   = EventType(handset.EventLiveRestored)   // The frames of Token are reaching a server in time again.
 	EventBurstStarted   = EventType(handset.EventBurstStarted)   // Talker's burst with Token is arriving.
 	EventBurstEnded     = EventType(handset.EventBurstEnded)     // The burst with Token has been played.
 )

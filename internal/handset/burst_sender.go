@@ -7,18 +7,19 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
 	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
 	"ringtalk/internal/network/transport"
 )
 
 const (
-	// repeatInterval is how often unacknowledged frames are sent again. A loss on the uplink
-	// delays every listener, so the sender does not wait for a timeout.
-	repeatInterval = 21 * time.Millisecond
-	// overdueRepeatInterval applies once the acknowledgement is late, which indicates a loss burst.
-	overdueRepeatInterval = 7 * time.Millisecond
-	// maxRepeatCount exceeds nearly every loss burst. If that many repetitions bring no timely
-	// acknowledgement, the path is down or congested, and only new batches carry the frames again.
-	maxRepeatCount = 24
+	// repeatInterval is how often unacknowledged frames are sent again. A loss on the uplink delays
+	// every listener, so the sender does not wait for a timeout.
+	repeatInterval = 28 * time.Millisecond
+	// overdueRepeatInterval applies once the acknowledgement is late.
+	overdueRepeatInterval = 12 * time.Millisecond
+	// listenerAllowance is the time that frames are assumed to need from a server to the listeners.
+	listenerAllowance = 50 * time.Millisecond
 	// maxFramesPerAck lets single-frame batches share an acknowledgement. A frame is then no older
 	// when its replica's failure is detected than with the default packetization.
 	maxFramesPerAck = initialFramesPerDatagram
@@ -31,30 +32,44 @@ type burstSender struct {
 	batch         wire.FrameBatch
 	frameLifetime time.Duration
 	timer         *clock.Timer
+	live          liveMonitor
 
 	// Frames below acknowledgedEnd are done, those below sentEnd are in transit, and the others
 	// wait for their batch to fill, at the latest until flushAt.
 	acknowledgedEnd, sentEnd uint32
 	flushAt                  clock.Time
 	lastFlush, lastCapture   clock.Time
-	repeatCount              int
+	nextRepeat               clock.Time
+	// pathEnds has, for each server, the end of the frames that were sent to it.
+	pathEnds map[wire.ID]uint32
 	// ackRequestedEnd is sentEnd of the latest new batch that requested an acknowledgement.
 	ackRequestedEnd uint32
 }
 
 func (c *call) startSender(hold *press) {
 	if c.sender != nil {
-		c.sender.timer.Stop()
+		c.sender.stop()
 	}
 	c.sender = &burstSender{
-		call: c, frameLifetime: floor.GetFrameLifetime(hold.entry), flushAt: clock.Never,
+		call: c, frameLifetime: floor.GetFrameLifetime(hold.entry), flushAt: clock.Never, pathEnds: map[wire.ID]uint32{},
 		acknowledgedEnd: hold.firstSequence, sentEnd: hold.firstSequence,
 		batch: wire.FrameBatch{
 			Group: c.group, Token: hold.token, FirstSequence: hold.firstSequence, Priority: uint8(hold.entry.Priority),
-			FramesPerDatagram: selectFramesPerDatagram(c.handset.config.FramesPerDatagram, c.receiver, 0), Talker: []byte(c.handset.name),
+			FramesPerDatagram: c.selectFramesPerDatagram(0), Talker: []byte(c.handset.name),
 		},
 	}
 	c.sender.timer = c.handset.env.Scheduler.NewTimer(c.sender.handleTimer)
+	c.sender.live.timer = c.handset.env.Scheduler.NewTimer(func() { c.sender.setLive(false) })
+}
+
+func (s *burstSender) stop() {
+	s.timer.Stop()
+	s.live.timer.Stop()
+}
+
+// estimateCapture returns when a frame was captured, if the later ones followed without a pause.
+func (s *burstSender) estimateCapture(sequence uint32) clock.Time {
+	return s.lastCapture.Add(time.Duration(int64(sequence)+1-int64(s.batch.FirstSequence)) * wire.FrameDuration)
 }
 
 func (s *burstSender) addFrame(payload []byte, capture clock.Time) error {
@@ -65,10 +80,11 @@ func (s *burstSender) addFrame(payload []byte, capture clock.Time) error {
 	s.call.handset.recordings.AddFrame(s.call.group, payload)
 	s.batch.Frames = append(s.batch.Frames, wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload})
 	s.lastCapture = max(s.lastCapture, capture)
+	s.awaitConfirmation(capture)
 	isBatchFull := s.batch.EndSequence()-s.sentEnd >= uint32(s.batch.FramesPerDatagram)
 	if isBatchFull {
 		// Each batch announces the size of the next.
-		s.batch.FramesPerDatagram = selectFramesPerDatagram(s.call.handset.config.FramesPerDatagram, s.call.receiver, s.batch.EndSequence())
+		s.batch.FramesPerDatagram = s.call.selectFramesPerDatagram(s.batch.EndSequence())
 	}
 	isFirst := s.buffer.Insert(now, &s.batch, fanout.FromTalker).StartsBurst
 	s.batch.FirstSequence, s.batch.Frames = s.batch.EndSequence(), s.batch.Frames[:0]
@@ -98,17 +114,15 @@ func (s *burstSender) handleAck(server wire.ID, ack wire.FrameRange) {
 	if ack.Token != s.batch.Token {
 		return
 	}
-	now := s.call.getTime()
-	var delay time.Duration
-	if newest := s.buffer.FindPlayable(now, ack.End-1); newest != nil {
-		delay = now.Sub(newest.Arrival)
-	}
-	if isTimely := s.call.receiver.RecordTalkAck(server, ack.End, delay); isTimely {
-		s.repeatCount = 0
-	}
-	oldest := s.buffer.FindPlayable(now, s.acknowledgedEnd)
+	s.call.receiver.HandleTalkAck(server, ack)
+	s.confirmLive(server, ack.End)
+	oldest := s.buffer.FindPlayable(s.call.getTime(), s.acknowledgedEnd)
 	if oldest == nil || ack.First <= oldest.Sequence {
 		s.acknowledgedEnd = max(s.acknowledgedEnd, ack.End)
+	} else if link := s.call.handset.link; link.Condition() == path.Queueing {
+		link.ObserveLoss()
+		s.nextRepeat = 0
+		s.timer.ResetAfter(0)
 	}
 	if s.acknowledgedEnd >= s.sentEnd {
 		s.armTimer(clock.Never)
@@ -138,12 +152,7 @@ func (s *burstSender) handleTimer() {
 		s.armTimer(clock.Never)
 		return
 	}
-	s.transmit(now, flags)
-	interval := s.selectRepeatInterval(now)
-	if s.repeatCount++; s.repeatCount > maxRepeatCount {
-		interval = time.Duration(s.batch.FramesPerDatagram+1) * wire.FrameDuration
-	}
-	s.armTimer(now.Add(interval))
+	s.armTimer(now.Add(s.transmit(now, flags)))
 }
 
 // requestAckIfDue returns the flags of a new batch.
@@ -156,42 +165,62 @@ func (s *burstSender) requestAckIfDue() wire.BatchFlags {
 	return wire.BatchRequestsAck
 }
 
-func (s *burstSender) selectRepeatInterval(now clock.Time) time.Duration {
-	oldest, primary := s.buffer.FindPlayable(now, s.acknowledgedEnd), s.call.receiver.GetPrimarySession()
-	if oldest == nil || primary == nil {
-		return repeatInterval
-	}
-	// A fast link has time to spare, and its lateness is more often a busy server.
-	ackTime := max(primary.RoundTripTime(), 3*repeatInterval)
-	if now.Sub(oldest.Capture) > time.Duration(s.batch.FramesPerDatagram)*wire.FrameDuration+ackTime && !s.call.receiver.IsCongested() {
-		return overdueRepeatInterval
-	}
-	return repeatInterval
-}
-
-func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) {
+// selectPaths returns the paths that must carry the frames, and how many suffice if all is well.
+func (s *burstSender) selectPaths() (targets []path.Candidate, requiredCount int) {
 	// A replica that is cut off from the fan-out servers would still acknowledge, so a delegated
 	// group's frames always enter in two sites.
-	pathCount := 1
+	requiredCount = 1
 	if s.call.receiver.Route().GetDelegated() && !s.call.handset.config.UseHomeServer {
-		pathCount = 2
+		requiredCount = 2
 	}
-	if s.call.receiver.IsCongested() {
-		flags |= wire.BatchIsCongested
+	return s.call.receiver.SelectTalkPaths(requiredCount), requiredCount
+}
+
+// transmit sends each path the frames that it lacks, and returns the time until it should run again.
+func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Duration {
+	targets, requiredCount := s.selectPaths()
+	if len(targets) == 0 {
+		return repeatInterval
+	}
+	link, best, isNewBatch := s.call.handset.link, targets[0], flags&wire.BatchIsRepair == 0
+	isOverdue, isQueueing, roundTime := best.IsOverdue(), link.Condition() == path.Queueing, repeatInterval
+	if isOverdue {
+		flags, roundTime = flags|wire.BatchRequestsAck, overdueRepeatInterval
+	}
+	repeatsAll := isNewBatch && !isQueueing || !isNewBatch && now >= s.nextRepeat
+	if repeatsAll || s.pathEnds[best.Peer()] <= s.acknowledgedEnd {
+		remainingTime := fanout.PlayoutDeadline - now.Sub(s.estimateCapture(s.acknowledgedEnd))
+		slack := remainingTime - best.RoundTrip()/2 - listenerAllowance
+		s.nextRepeat = now.Add(repair.Schedule(slack, roundTime, link.Condition()).Interval)
+	}
+	if isQueueing && !repeatsAll && link.IsStalled() {
+		targets = targets[:min(requiredCount, len(targets))]
 	}
 	// The start of a burst, late frames, and frames with further hops ahead have no time to spare.
-	hasSlack := s.acknowledgedEnd > 0 && s.selectRepeatInterval(now) == repeatInterval && !s.call.receiver.Route().GetDelegated()
-	s.call.receiver.SelectTalkTargets(pathCount, flags&wire.BatchRequestsAck != 0, func(session *transport.Session, isFailover bool) {
-		span, targetFlags := fanout.Span{First: s.acknowledgedEnd, End: s.sentEnd}, flags
-		if isFailover {
-			// The substitute also gets the last acknowledged batch, so that it can repair that one.
-			span.First -= min(span.First, uint32(max(s.batch.FramesPerDatagram, initialFramesPerDatagram)))
-			targetFlags |= wire.BatchRequestsAck
+	hasSlack := s.acknowledgedEnd > 0 && !isOverdue && len(targets) == 1 && !s.call.receiver.Route().GetDelegated()
+	for _, target := range targets {
+		first, targetFlags := s.acknowledgedEnd, flags
+		if pathEnd := s.pathEnds[target.Peer()]; pathEnd < first {
+			// A substitute also gets the last acknowledged batch, so that it can repair that one.
+			first -= min(first, steadyFramesPerDatagram)
+			targetFlags |= wire.BatchRequestsAck | wire.BatchIsRepair
+		} else if !repeatsAll {
+			first = pathEnd
 		}
-		// Only this end of the session knows that the server's estimate of the capture time may be late.
-		options := fanout.EncodeOptions{Flags: targetFlags, AddedAge: session.EstimateClockBias()}
-		s.call.handset.codec.EncodeSpan(now, &s.buffer, span, options, func(message []byte) {
-			session.SendWithOptions(wire.KindTalk, message, transport.SendOptions{IsDeferrable: hasSlack && !isFailover})
-		})
+		s.sendFrames(target.Session(), first, targetFlags, transport.SendOptions{IsDeferrable: hasSlack})
+	}
+	return min(s.nextRepeat.Sub(now), repeatInterval)
+}
+
+func (s *burstSender) sendFrames(session *transport.Session, first uint32, flags wire.BatchFlags, sendOptions transport.SendOptions) {
+	server, span := session.Peer().ID, fanout.Span{First: first, End: s.sentEnd}
+	s.pathEnds[server] = s.sentEnd
+	// Only this end of the session knows that the server's estimate of the capture time may be late.
+	options := fanout.EncodeOptions{Flags: flags, AddedAge: session.EstimateSendBias()}
+	s.call.handset.codec.EncodeSpan(s.call.getTime(), &s.buffer, span, options, func(message []byte) {
+		session.SendWithOptions(wire.KindTalk, message, sendOptions)
+		if flags&wire.BatchRequestsAck != 0 {
+			s.call.receiver.ExpectTalkAck(server, s.buffer.Burst().AckEnd())
+		}
 	})
 }

@@ -55,11 +55,11 @@ func (h *Handset) Join(group string) error {
 	case !c.hasLeft():
 		return nil
 	}
-	var path playout.Path
+	var timing playout.Path
 	if !h.config.ImmediatePlayout {
-		path = c.receiver
+		timing = c.receiver
 	}
-	c.player = playout.NewPlayer(h.env.Scheduler, &c.buffer, path, c)
+	c.player = playout.NewPlayer(h.env.Scheduler, &c.buffer, timing, c)
 	c.leftAt, c.reportedState = 0, fanout.Joining
 	c.leaveTimer.Stop()
 	h.recordings.Join(group)
@@ -79,7 +79,8 @@ func (h *Handset) addCall(name string) *call {
 	c.leaveTimer = h.env.Scheduler.NewTimer(c.finishLeaving)
 	c.relayLink = relayLink{call: c, timer: h.env.Scheduler.NewTimer(c.relayLink.handleTimer)}
 	c.receiver = fanout.NewReceiver(h.env, fanout.SubscriptionConfig{
-		Group: c.group, Connector: h.pool, CompleteRequest: c.completeSubscribe, OnChange: c.handleSubscriptionChange,
+		Group: c.group, Connector: h.pool, Link: h.link,
+		CompleteRequest: c.completeSubscribe, OnChange: c.handleSubscriptionChange,
 		Discover: func(attempt int) {
 			if session := h.pool.PickEntry(attempt); session != nil {
 				c.receiver.AddEntry(session.Peer().ID, session.RemoteAddress())
@@ -120,7 +121,7 @@ func (c *call) finishLeaving() {
 		c.presses[0].remove()
 	}
 	if c.sender != nil {
-		c.sender.timer.Stop()
+		c.sender.stop()
 	}
 	c.relayLink.disconnect()
 	c.receiver.Close()

@@ -55,7 +55,7 @@ func (p *press) transmitIfDue() {
 		isRenewal := state.unansweredCount == 0 && p.phase == phaseHolding
 		if state.unansweredCount == 0 {
 			_, longestRoundTrip := p.call.receiver.GetRoundTripRange()
-			state.overdueAt = now.Add(p.call.receiver.LimitRoundTrip(longestRoundTrip) + commitAllowance)
+			state.overdueAt = now.Add(longestRoundTrip + commitAllowance)
 		}
 		if isRenewal {
 			state.overdueAt = state.overdueAt.Add(machine.MaxDeferral)
@@ -75,8 +75,8 @@ func (p *press) transmitIfDue() {
 		options := transport.SendOptions{IsDeferrable: isRenewal, IsProtected: request.Acknowledged || p.isEmergency()}
 		p.call.receiver.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, options)
 		state.nextSend = p.computeRetransmissionTime(now)
-		if overdueDuration := now.Sub(state.overdueAt); overdueDuration >= parentProbeDelay {
-			p.call.receiver.ProbeParents(overdueDuration)
+		if now.Sub(state.overdueAt) >= parentProbeDelay {
+			p.call.receiver.ProbeParents()
 		}
 	}
 	p.timer.ResetIfEarlier(state.nextSend)

@@ -43,7 +43,9 @@ func (h *Handset) startPress(group string, request RequestID, priority Priority)
 		return nil, ErrAlreadyPressed
 	}
 	h.lastRequest = max(h.lastRequest, request)
-	c.receiver.RefreshTalkOrder()
+	if !c.receiver.Route().GetDelegated() {
+		c.receiver.ProbeParents() // The replies say which replica should take the frames.
+	}
 	return c.addPress(request, priority), nil
 }
 

@@ -2,6 +2,7 @@ package handset
 
 import (
 	"net/netip"
+	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/fanout"
@@ -13,11 +14,13 @@ func (h *Handset) registerHandlers() {
 	h.endpoint.OnEstablished(h.handleEstablished)
 	h.handleFrames = h.codec.NewFramesHandler(h.env.Scheduler, h.endpoint, h.receiveParentBatch)
 	h.endpoint.Handle(wire.KindFrames, transport.FromServers, h.handleFrames)
+	h.endpoint.Handle(wire.KindWakeUp, transport.FromServers, func(*transport.Session, []byte) {}) // Its arrival is its effect.
 	h.endpoint.Handle(wire.KindRelayBundle, transport.FromServers, h.handleRelayBundle)
 	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
 	transport.HandleProto(h.endpoint, wire.KindRelayIntroduction, transport.FromServers, h.handleRelayIntroduction)
 	transport.HandleProto(h.endpoint, wire.KindRelayProbe, transport.FromHandsets, h.handleRelayProbe)
 	transport.HandleProto(h.endpoint, wire.KindSubscribeReply, transport.FromServers, func(session *transport.Session, reply *wire.SubscribeReply) {
+		session.ObserveWallClock(time.Duration(reply.WallClockOffsetNs))
 		h.recordings.ObserveSubscribeReply(session.Peer().ID, reply)
 		if c := h.findCall(wire.ParseID(reply.Group)); c != nil && c.receiver.HandleReply(session.Peer().ID, reply) {
 			c.relayLink.handleSubscribeReply(session, reply)

@@ -16,6 +16,7 @@ import (
 	"ringtalk/internal/handset/registration"
 	"ringtalk/internal/handset/sessionpool"
 	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/path"
 	"ringtalk/internal/network/transport"
 )
 
@@ -33,6 +34,7 @@ type Handset struct {
 	name         string
 	endpoint     *transport.Endpoint
 	pool         *sessionpool.Pool
+	link         *path.Link
 	registration *registration.Registration
 	alarms       *alarmclient.Sender
 	// console is nil until WatchAlarms.
@@ -71,6 +73,7 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	h.pool = sessionpool.New(env, endpoint, sessionpool.Config{
 		Bootstrap: config.Servers, RefreshBootstrap: config.RefreshServers, OnRediscovered: h.handleRediscovered,
 	})
+	h.link = path.NewLink(env.Scheduler, endpoint, h.pool.GetSession)
 	h.registration = registration.New(env, endpoint, h.pool, h.handleProfile)
 	h.startRecordingClient()
 	h.startConnectionMonitor()

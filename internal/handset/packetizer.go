@@ -14,30 +14,30 @@ const (
 	initialFramesPerDatagram = 3
 	initialFrameCount        = 12
 	steadyFramesPerDatagram  = 4
-	// maxSteadyRoundTrip is the longest round trip at which steadyFramesPerDatagram leaves time for
-	// two repair rounds.
-	maxSteadyRoundTrip = 100 * time.Millisecond
-	// congestedFramesPerDatagram lowers the load of a server that has fallen behind.
-	congestedFramesPerDatagram = MaxFramesPerDatagram
+	minFramesPerDatagram     = 2
+	// repairReserve covers the jitter of a frame and of its repair, and the time to notice the loss.
+	repairReserve = 120 * time.Millisecond
 	// relayFramesPerDatagram leaves time for loss repair behind a relay's two further links. A
 	// talker on a fast link has that time anyway.
 	relayFramesPerDatagram = 2
 )
 
 // selectFramesPerDatagram returns the size of the next batch of a burst that has sentCount frames.
-func selectFramesPerDatagram(configured int, path *fanout.Receiver, sentCount uint32) uint8 {
-	roundTrip, _ := path.GetRoundTripRange()
-	switch {
-	case path.Route().GetUsesRelays() && roundTrip > wire.FrameDuration && configured != 1:
+func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
+	roundTrip, _ := c.receiver.GetRoundTripRange()
+	switch configured := c.handset.config.FramesPerDatagram; {
+	case c.receiver.Route().GetUsesRelays() && roundTrip > wire.FrameDuration && configured != 1:
 		return relayFramesPerDatagram
 	case configured != 0:
 		return uint8(configured)
-	case sentCount < initialFrameCount:
-		return initialFramesPerDatagram
-	case path.IsCongested():
-		return congestedFramesPerDatagram
-	case roundTrip <= maxSteadyRoundTrip:
-		return steadyFramesPerDatagram
+	case c.handset.link.IsProneToStalls():
+		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
 	}
-	return initialFramesPerDatagram
+	transitTime, repairTime := c.receiver.EstimateWorstListener()
+	slack := fanout.PlayoutDeadline - transitTime - repairTime - repairReserve
+	frameCount := min(max(1+int(slack/wire.FrameDuration), minFramesPerDatagram), steadyFramesPerDatagram)
+	if sentCount < initialFrameCount {
+		frameCount = min(frameCount, initialFramesPerDatagram)
+	}
+	return uint8(frameCount)
 }

@@ -24,6 +24,8 @@ const (
 	// releaseTimeout is how long an unconfirmed release or cancellation is retransmitted. After
 	// that the controller's lease expiry removes the request.
 	releaseTimeout = time.Minute
+	// expiryMargin covers clock drift, and samples that were slower than the least delay.
+	expiryMargin = 10 * time.Millisecond
 	// maxPressCount bounds the presses per group whose release is unconfirmed. A newer request
 	// ends all older ones at the controller.
 	maxPressCount = 4
@@ -72,9 +74,9 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 	if len(c.presses) >= maxPressCount {
 		c.presses[slices.IndexFunc(c.presses, func(candidate *press) bool { return !candidate.isOpen() })].remove()
 	}
-	// Receivers shorten the lifetime by about half of the talker's round trip and half of their own.
-	shortestRoundTrip, _ := c.receiver.GetRoundTripRange()
-	frameLifetime := fanout.PlayoutDeadline + shortestRoundTrip
+	// Each hop shortens the lifetime by the uncertainty of its clock offset, which is its least delay.
+	transitTime, _ := c.receiver.EstimateWorstListener()
+	frameLifetime := fanout.PlayoutDeadline + transitTime + expiryMargin
 	p := &press{call: c, id: id, phaseStart: c.getTime(), entry: &wire.FloorEntry{
 		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
 		FrameLifetimeMs: uint32(frameLifetime.Milliseconds()),

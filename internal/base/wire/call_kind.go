@@ -24,4 +24,5 @@ const (
 	KindRelayedFrames                             // RelayBundle with one tag, from a relay to its child
 	KindBurstHint                                 // BurstHint
 	KindGroupAnnouncement                         // GroupAnnouncement
+	KindWakeUp                                    // The group's ID, toward the listeners, shortly before a burst
 )

@@ -37,8 +37,8 @@ const (
 	BatchRequestsAck
 	// BatchIsRepair marks a retransmission, whose arrival time says nothing about the path delay.
 	BatchIsRepair
-	// BatchIsCongested says that the talker's acknowledgements are late.
-	BatchIsCongested
+	// BatchIsDelayed says that the batch reached the sender late, so the last link is not the cause.
+	BatchIsDelayed
 )
 
 // Frame is one frame of a FrameBatch. Its times are on the clock of the node that holds the value.
@@ -71,6 +71,14 @@ type FrameBatch struct {
 
 // EndSequence returns the sequence number that follows the batch's last frame.
 func (b *FrameBatch) EndSequence() uint32 { return b.FirstSequence + uint32(len(b.Frames)) }
+
+// AckEnd returns the End of the FrameRange that acknowledges the batch.
+func (b *FrameBatch) AckEnd() uint32 {
+	if b.Flags&BatchEndsBurst != 0 {
+		return b.EndSequence() + 1
+	}
+	return b.EndSequence()
+}
 
 // Append appends the encoded batch to buffer.
 func (b *FrameBatch) Append(buffer []byte) []byte {
@@ -127,6 +135,13 @@ func (b *FrameBatch) Parse(message []byte) error {
 	return nil
 }
 
+// The causes that the delay of a KindTalkAck may have.
+const (
+	AckOfOriginal       uint8 = iota // Only the talker's link.
+	AckOfRetransmission              // The loss of earlier copies.
+	AckAfterServerDelay              // A stall of the server, or a further hop.
+)
+
 // FrameRange names the frames from First up to, but not including, End. The end of a burst counts
 // as one more frame after its last. The big-endian layout is:
 //
@@ -135,7 +150,8 @@ type FrameRange struct {
 	Group      ID
 	Token      uint64
 	First, End uint32
-	// CopyCount is how many datagrams should answer a KindNack.
+	// CopyCount is how many datagrams should answer a KindNack. A KindTalkAck has one of the
+	// Ack constants in its place.
 	CopyCount uint8
 }
 

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -93,6 +94,8 @@ type Subscribe struct {
 	RejectedRelay []byte `protobuf:"bytes,7,opt,name=rejected_relay,json=rejectedRelay,proto3" json:"rejected_relay,omitempty"`
 	// The handset asks to stay on this server instead of moving to the group's own servers.
 	UseHomeServer bool `protobuf:"varint,8,opt,name=use_home_server,json=useHomeServer,proto3" json:"use_home_server,omitempty"`
+	// The sender's link delays datagrams and loses none, so it needs no copies.
+	IsQueueing bool `protobuf:"varint,9,opt,name=is_queueing,json=isQueueing,proto3" json:"is_queueing,omitempty"`
 	// The sender is a server that takes frames and membership verdicts from a fan-out server.
 	IsEntry bool `protobuf:"varint,15,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
 	// The handset's RelayVersion. A server uses it as a relay or as a child only if that is its own.
@@ -183,6 +186,13 @@ func (x *Subscribe) GetRejectedRelay() []byte {
 func (x *Subscribe) GetUseHomeServer() bool {
 	if x != nil {
 		return x.UseHomeServer
+	}
+	return false
+}
+
+func (x *Subscribe) GetIsQueueing() bool {
+	if x != nil {
+		return x.IsQueueing
 	}
 	return false
 }
@@ -372,6 +382,8 @@ type SubscribeReply struct {
 	MayBeCutOff bool `protobuf:"varint,11,opt,name=may_be_cut_off,json=mayBeCutOff,proto3" json:"may_be_cut_off,omitempty"`
 	// The parent's process has recently stalled more than once, so talkers prefer another.
 	IsStalling bool `protobuf:"varint,12,opt,name=is_stalling,json=isStalling,proto3" json:"is_stalling,omitempty"`
+	// The parent's Unix time minus its monotonic clock. Set only on a session with a long round trip.
+	WallClockOffsetNs int64 `protobuf:"varint,13,opt,name=wall_clock_offset_ns,json=wallClockOffsetNs,proto3" json:"wall_clock_offset_ns,omitempty"`
 	// As in AuthorizeReply, for group_version.
 	AsOf *DirectoryRevision `protobuf:"bytes,45,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// The latest token whose hold has ended. Absent if the parent does not record or does not know it yet.
@@ -492,6 +504,13 @@ func (x *SubscribeReply) GetIsStalling() bool {
 		return x.IsStalling
 	}
 	return false
+}
+
+func (x *SubscribeReply) GetWallClockOffsetNs() int64 {
+	if x != nil {
+		return x.WallClockOffsetNs
+	}
+	return 0
 }
 
 func (x *SubscribeReply) GetAsOf() *DirectoryRevision {
@@ -1006,7 +1025,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xc4\x02\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xe5\x02\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1015,7 +1034,9 @@ const file_subscription_proto_rawDesc = "" +
 	"\x0erelay_capacity\x18\x05 \x01(\rR\rrelayCapacity\x12\x14\n" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12%\n" +
 	"\x0erejected_relay\x18\a \x01(\fR\rrejectedRelay\x12&\n" +
-	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\x12\x19\n" +
+	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\x12\x1f\n" +
+	"\vis_queueing\x18\t \x01(\bR\n" +
+	"isQueueing\x12\x19\n" +
 	"\bis_entry\x18\x0f \x01(\bR\aisEntry\x12#\n" +
 	"\rrelay_version\x18# \x01(\rR\frelayVersion\"h\n" +
 	"\x06Parent\x12\x0e\n" +
@@ -1029,7 +1050,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xa7\x04\n" +
+	"usesRelays\"\xd8\x04\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1046,7 +1067,8 @@ const file_subscription_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01\x12#\n" +
 	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOff\x12\x1f\n" +
 	"\vis_stalling\x18\f \x01(\bR\n" +
-	"isStalling\x120\n" +
+	"isStalling\x12/\n" +
+	"\x14wall_clock_offset_ns\x18\r \x01(\x03R\x11wallClockOffsetNs\x120\n" +
 	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\x12$\n" +
 	"\vended_token\x18\x19 \x01(\x04H\x01R\n" +
 	"endedToken\x88\x01\x01B\x10\n" +

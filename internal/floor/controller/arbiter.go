@@ -53,6 +53,8 @@ type leaderState struct {
 	nextProposalAt                           clock.Time
 	pendingQueueCount, pendingEmergencyCount int
 	notice                                   notice
+	// imminentToken is one more than the latest token at the last report of an imminent grant.
+	imminentToken uint64
 }
 
 func newArbiter(floors *rangeFloors, group wire.ID) *arbiter {
@@ -172,6 +174,9 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 		return a.selectHolderCommand(state)
 	}
 	a.isGrantDue = false
+	if len(state.GetQueue()) > 0 && a.isDue(a.getEarliestHold().Add(-imminentGrantLead)) {
+		a.reportImminentGrant()
+	}
 	if len(state.GetQueue()) == 0 || !a.isDue(a.getEarliestHold().Add(-grantLeadTime)) {
 		return nil
 	}

@@ -39,7 +39,8 @@ type Service struct {
 	// proxied has the session of each forwarded request.
 	proxied recentMap[proxyKey, *transport.Session]
 	overloadState
-	stats Stats
+	stats                 Stats
+	imminentGrantObserver func(group wire.ID)
 }
 
 // New registers the floor state machine with host, which must not have started.

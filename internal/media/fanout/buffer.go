@@ -84,9 +84,10 @@ type Buffer struct {
 	burst        wire.FrameBatch
 	slots        []Slot
 	nextSequence uint32
-	lastCapture  clock.Time
-	lastArrival  clock.Time
-	endOrigins   Origin
+	// lastCapture and lastDeadline are those of the frame before nextSequence.
+	lastCapture, lastDeadline clock.Time
+	lastArrival               clock.Time
+	endOrigins                Origin
 }
 
 // Burst returns the token, talker, priority and packetization of the latest burst.
@@ -151,7 +152,8 @@ func (b *Buffer) Insert(now clock.Time, batch *wire.FrameBatch, origin Origin) (
 func (b *Buffer) startBurst(now clock.Time, batch *wire.FrameBatch) {
 	b.burst.Group, b.burst.Token, b.burst.Priority = batch.Group, batch.Token, batch.Priority
 	b.burst.Talker = append(b.burst.Talker[:0], batch.Talker...)
-	b.nextSequence, b.endOrigins, b.lastCapture, b.lastArrival = 0, 0, now, now
+	b.nextSequence, b.endOrigins, b.lastArrival = 0, 0, now
+	b.lastCapture, b.lastDeadline = now, now.Add(PlayoutDeadline)
 	if b.slots == nil {
 		b.slots = make([]Slot, slotCount)
 	}
@@ -165,7 +167,7 @@ func (b *Buffer) insertFrame(now clock.Time, sequence uint32, frame *wire.Frame,
 		return
 	}
 	if sequence >= b.nextSequence {
-		b.nextSequence, b.lastCapture = sequence+1, frame.Capture
+		b.nextSequence, b.lastCapture, b.lastDeadline = sequence+1, frame.Capture, min(frame.Expiry, frame.Capture.Add(PlayoutDeadline))
 	}
 	if now >= GetDeadline(frame) {
 		return

@@ -31,7 +31,7 @@ func (c *Codec) Decode(now clock.Time, sender *transport.Session, message []byte
 	}
 	peerTime := c.batch.Frames[0].Capture
 	localTime, uncertainty := sender.ConvertPeerTime(peerTime)
-	offset, bias := localTime.Sub(peerTime), sender.EstimateClockBias()
+	offset, bias := localTime.Sub(peerTime), sender.EstimateReceiveBias()
 	for index := range c.batch.Frames {
 		frame := &c.batch.Frames[index]
 		frame.Capture = min(frame.Capture.Add(offset-bias), now)

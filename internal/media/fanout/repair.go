@@ -5,31 +5,24 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
 )
 
-// Losses come in bursts, so the last round that can meet the deadline sends many datagrams. It is
-// as late as possible, because a frame that is only delayed makes every listener ask. Earlier rounds
-// send one NACK. See journal/loss-repair.md and journal/overload.md.
 const (
-	lastRoundNackCount = 6
-	congestedNackCount = 2
-	followUpNackCount  = 2
-	// lastRoundMargin covers the jitter of a round trip, and the spacing of the NACKs.
-	lastRoundMargin = 28 * time.Millisecond
-	// maxFollowUpDelay keeps the pause below 200 ms if the last round is lost.
-	maxFollowUpDelay = 70 * time.Millisecond
-	// MaxCopyCount is the most datagrams that answer one NACK.
-	MaxCopyCount = 3
-	nackSpacing  = 2 * time.Millisecond
-	// roundAllowance is added to a round trip before a round has failed.
-	roundAllowance   = 8 * time.Millisecond
-	minRoundInterval = 25 * time.Millisecond
-	// maxNackPostponement keeps a short delay at the talker or the server from making every
-	// listener ask at once.
-	maxNackPostponement = 25 * time.Millisecond
-	// parentProbeSilence is how long a parent may be silent during repair before it is probed.
-	parentProbeSilence    = 250 * time.Millisecond
-	congestedProbeSilence = 2 * parentProbeSilence
+	// answerAllowance is added to a round trip before a NACK counts as unanswered.
+	answerAllowance = 8 * time.Millisecond
+	// minRoundTime applies between servers and on local networks, where lateness is more often a busy peer.
+	minRoundTime = 25 * time.Millisecond
+	// maxPostponement keeps a short delay at the talker or a server from making every listener ask.
+	maxPostponement = 25 * time.Millisecond
+	// standbyLead is how long before its last useful instant a standby is first asked. That one NACK must
+	// suffice despite jitter, and the frames may expire earlier on the standby's path.
+	standbyLead = repair.FinalPhase + 28*time.Millisecond
+	// alternativeInterval separates the NACKs to a parent that has not been delivering the burst.
+	alternativeInterval = 30 * time.Millisecond
+	// probeSilence is how long a burst may make no progress before the parents are probed.
+	probeSilence = 250 * time.Millisecond
 )
 
 type repairState struct {
@@ -37,38 +30,21 @@ type repairState struct {
 	token uint64
 	// cursor is the lowest sequence number that may still need repair.
 	cursor uint32
-	// requested is the first frame of the latest round.
+	// requested is the first frame of the latest NACK.
 	requested uint32
-	deadline  clock.Time
-	// abandoned is one more than the latest frame that has had its last round.
-	abandoned      uint32
-	roundCount     int
-	nextRound      clock.Time
-	remainingNacks int
-	sentNackCount  int
-	nextNack       clock.Time
-	copyCount      uint8
 }
 
-// gap is the first missing frame that is worth requesting.
+// gap is a run of missing frames.
 type gap struct {
-	sequence uint32
-	// overdueAt is when the frame should have arrived, and deadline when it becomes useless.
+	Span
+	// overdueAt is when the first frame should have arrived, and deadline when it becomes useless.
 	overdueAt, deadline clock.Time
 	hasSuccessor        bool
 }
 
-// getRepairTarget returns the parent that should be delivering the burst, or nil.
-func (r *Receiver) getRepairTarget() *parent {
-	if source := r.findParent(r.source); source != nil && source.requestedMode != ModeStandby {
-		return source
-	}
-	return r.getPrimary(r.env.Scheduler.Now())
-}
-
-// findGap returns the first hole that a retransmission can still fill, or else the frame that is
+// findGap returns the first hole that a retransmission can still fill, or else the frames that are
 // expected next. It returns false when the burst is complete or abandoned.
-func (r *Receiver) findGap(now clock.Time, roundTrip time.Duration) (gap, bool) {
+func (r *Receiver) findGap(now clock.Time) (gap, bool) {
 	buffer, cursor := r.buffer, &r.repair.cursor
 	for ; *cursor < buffer.nextSequence; *cursor++ {
 		following := buffer.FindPlayable(now, *cursor)
@@ -77,144 +53,88 @@ func (r *Receiver) findGap(now clock.Time, roundTrip time.Duration) (gap, bool) 
 		}
 		*cursor = max(*cursor, following.Sequence-min(following.Sequence, slotCount))
 		distance := time.Duration(following.Sequence-*cursor) * wire.FrameDuration
-		if deadline := following.Capture.Add(PlayoutDeadline - distance); distance > 0 && deadline.Sub(now) > roundTrip*3/4 {
+		if deadline := GetDeadline(&following.Frame).Add(-distance); distance > 0 && deadline.Sub(now) > r.repairTime*3/4 {
 			// Single frames are close enough together for jitter to reorder them.
 			overdueAt := min(following.Arrival.Add(wire.FrameDuration), following.Capture.Add(r.ArrivalDelay()-distance))
-			return gap{*cursor, overdueAt, deadline, true}, true
+			return gap{Span{*cursor, following.Sequence}, overdueAt, deadline, true}, true
 		}
 	}
 	if buffer.HasEnded() && (*cursor >= buffer.nextSequence || now.Sub(buffer.lastArrival) > PlayoutDeadline) {
 		return gap{}, false
 	}
-	capture := buffer.lastCapture.Add(wire.FrameDuration)
-	overdueAt := capture.Add(r.ArrivalDelay())
-	if r.IsCongested() {
-		overdueAt = max(overdueAt, buffer.lastArrival.Add(getBatchingDelay(buffer.burst.FramesPerDatagram)+congestedSilence))
-	}
-	return gap{*cursor, overdueAt, capture.Add(PlayoutDeadline), false}, now.Sub(buffer.lastArrival) < BurstTimeout
+	overdueAt := buffer.lastCapture.Add(wire.FrameDuration + r.ArrivalDelay())
+	return gap{SpanFrom(*cursor), overdueAt, buffer.lastDeadline.Add(wire.FrameDuration), false}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
 
-// requestRepair sends the NACK that is due, if any, and arms the timer for the next one.
+// requestRepair sends the NACKs that are due, and arms the timer for the next one.
 func (r *Receiver) requestRepair() {
-	now, state, roundTrip := r.env.Scheduler.Now(), &r.repair, r.RepairTime()
-	if state.token != r.buffer.burst.Token {
+	now, state := r.env.Scheduler.Now(), &r.repair
+	isNewGap := state.token != r.buffer.burst.Token
+	if isNewGap {
 		*state = repairState{timer: state.timer, token: r.buffer.burst.Token}
 	}
-	missing, isMissing := r.findGap(now, roundTrip)
+	missing, isMissing := r.findGap(now)
 	if !isMissing {
 		state.timer.Stop()
 		return
 	}
-	if state.roundCount > 0 {
-		if repaired := r.buffer.FindPlayable(now, state.requested); repaired != nil && repaired.Sequence < missing.sequence {
-			state.roundCount, state.remainingNacks = 0, 0
-		}
+	isNewGap = isNewGap || missing.First != state.requested && (!missing.hasSuccessor || r.hasFrameIn(now, Span{state.requested, missing.First}))
+	state.requested = missing.First
+	wakeAt := missing.overdueAt
+	if now >= missing.overdueAt {
+		wakeAt = now.Add(PlayoutDeadline)
 	}
-	if state.remainingNacks == 0 {
-		roundTime := max(roundTrip+roundAllowance, minRoundInterval)
-		if state.roundCount == 0 {
-			// The answer to the first round must still be able to prevent the last.
-			slack := r.getRemainingTime(missing.overdueAt, missing, roundTime) - roundTime - r.repairTime - lastRoundMargin
-			state.nextRound = missing.overdueAt.Add(min(max(slack, 0), maxNackPostponement))
-		}
-		if now < state.nextRound {
-			state.timer.ResetAt(state.nextRound)
-			return
-		}
-		r.startRound(now, missing, roundTime)
-	}
-	if now >= state.nextNack {
-		r.sendNack(missing.sequence)
-		state.remainingNacks--
-		state.nextNack = now.Add(nackSpacing)
-	}
-	state.timer.ResetAt(state.nextNack)
-}
-
-// getRemainingTime returns how long after now playback waits for missing. If no round fits into
-// that time, it returns the time until the deadline.
-func (r *Receiver) getRemainingTime(now clock.Time, missing gap, roundTime time.Duration) time.Duration {
-	remainingTime := missing.deadline.Sub(now)
-	if awaited := remainingTime - (PlayoutDeadline - r.waitLimit); awaited > roundTime/2 {
-		return awaited
-	}
-	return remainingTime
-}
-
-func (r *Receiver) startRound(now clock.Time, missing gap, roundTime time.Duration) {
-	state, remainingTime := &r.repair, r.getRemainingTime(now, missing, roundTime)
-	state.requested, state.nextNack, state.nextRound = missing.sequence, now, now.Add(roundTime)
-	state.remainingNacks, state.sentNackCount, state.copyCount = 1, 0, MaxCopyCount
-	state.roundCount++
-	state.deadline = now.Add(remainingTime)
-	switch untilLastRound := remainingTime - r.repairTime - lastRoundMargin; {
-	case untilLastRound > 0:
-		state.nextRound = now.Add(min(roundTime, untilLastRound))
-	case missing.hasSuccessor:
-		// A later frame shows that this one is lost, and that the burst of losses is over.
-		state.remainingNacks, state.copyCount = lastRoundNackCount, 1
-	case r.IsCongested() && untilLastRound > -lastRoundMargin:
-		// The full round follows only if the silence lasts, and then saves the later frames.
-		state.remainingNacks, state.copyCount = congestedNackCount, 2
-		state.nextRound = now.Add(min(roundTime, maxFollowUpDelay))
-	case state.abandoned == missing.sequence+1 && remainingTime >= 0 && !r.IsCongested():
-		// This round can still keep the pause below 200 ms.
-		state.remainingNacks = followUpNackCount
-	case state.abandoned == missing.sequence+1 || remainingTime < 0:
-		// Only later frames can be saved. The talker may be silent, so the interval doubles.
-		state.nextRound, state.copyCount = state.nextRound.Add(max(-remainingTime, 0)), 2
-	default:
-		state.abandoned, state.remainingNacks, state.copyCount = missing.sequence+1, lastRoundNackCount, 2
-		state.nextRound = now.Add(min(roundTime, maxFollowUpDelay))
-	}
-}
-
-// sendNack asks for everything from sequence on.
-func (r *Receiver) sendNack(sequence uint32) {
-	state, target := &r.repair, r.getRepairTarget()
-	nack := wire.FrameRange{Group: r.config.Group, Token: state.token, First: sequence, End: SpanFrom(sequence).End, CopyCount: state.copyCount}
-	isTargetSilent := target == nil || target.lastFrames < r.burstStartedAt
 	for _, parent := range r.parents {
-		if session := parent.getSession(); session != nil && (parent == target || isTargetSilent || r.needsNack(parent)) {
-			SendRange(session, wire.KindNack, nack)
+		if isNewGap {
+			parent.nextNack = 0
+		}
+		if now >= missing.overdueAt && parent.hasSession() {
+			wakeAt = min(wakeAt, r.sendDueNack(now, parent, missing))
 		}
 	}
-	state.sentNackCount++
-	r.probeSilentParents(target)
+	state.timer.ResetAt(wakeAt)
+	if now.Sub(r.buffer.lastArrival) > probeSilence {
+		r.ProbeParents()
+	}
 }
 
-// needsNack reports whether the next NACK also goes to other, a parent that is not the repair target.
-// The target may have failed, or the talker may have left it.
-func (r *Receiver) needsNack(other *parent) bool {
-	state := &r.repair
-	isRoundStart := state.sentNackCount == 0
-	isLastChance := state.sentNackCount%2 == 0 && state.nextRound.Add(other.getRoundTripTime()+lastRoundMargin) > state.deadline
+func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
+	first := r.buffer.FindPlayable(now, span.First)
+	return first != nil && first.Sequence < span.End
+}
+
+// sendDueNack follows the schedule of one parent, and returns when its next NACK is due.
+//
+// A parent that has been delivering the burst is asked at once. The others are asked only at their last
+// useful instant, and less often: they are needed only if the source has failed or the talker has left it.
+func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) clock.Time {
+	roundTrip, condition := target.RoundTrip(), r.config.Link.Condition()
+	lastUsefulAt, roundTime := missing.deadline.Add(-roundTrip), max(roundTrip+answerAllowance, minRoundTime)
+	isConcurrent := r.buffer.lastArrival.Sub(target.deliveredAt) < PlayoutDeadline && target.requestedMode != ModeStandby
+	isSource := target.Peer() == r.source || isConcurrent
+	dueAt := lastUsefulAt.Add(-repair.FinalPhase)
 	switch {
-	case isRoundStart && (state.remainingNacks > 1 || state.roundCount > 2):
-		return true
-	case r.route.GetDelegated():
-		// Only NACKs activate a standby, whereas a talker moves to another replica by itself.
-		return isRoundStart && state.roundCount > 1 || isLastChance
-	case r.IsCongested():
-		return false
+	case condition == path.Queueing && !missing.hasSuccessor && target.requestedMode != ModeStandby:
+		return clock.Never // The frames are on their way, unless the server has failed, which a probe shows.
+	case target.nextNack != 0 && missing.hasSuccessor && target.nackedAt < r.buffer.lastArrival:
+		dueAt = min(dueAt, target.nextNack) // The silence has ended, and so does the backoff.
+	case target.nextNack != 0:
+		dueAt = target.nextNack
+	case isSource:
+		// The first answer must still be able to prevent the final phase.
+		dueAt = min(dueAt.Add(-roundTime), missing.overdueAt.Add(maxPostponement))
+	case target.requestedMode == ModeStandby:
+		dueAt = lastUsefulAt.Add(-standbyLead)
 	}
-	// A talker that has used two replicas at once continues with either.
-	isConcurrentSource := r.buffer.lastArrival.Sub(other.lastFrames) < getBatchingDelay(r.buffer.burst.FramesPerDatagram)+2*wire.FrameDuration
-	return isConcurrentSource || isLastChance && state.sentNackCount+state.remainingNacks == lastRoundNackCount
-}
-
-// probeSilentParents checks whether a parent's failure is why no frames arrive. During congestion
-// it waits longer and asks only target, since a server with a queue still sends something.
-func (r *Receiver) probeSilentParents(target *parent) {
-	now, lastArrival := r.env.Scheduler.Now(), r.buffer.lastArrival
-	switch probeAt := lastArrival.Add(congestedProbeSilence); {
-	case !r.IsCongested():
-		if now.Sub(lastArrival) > parentProbeSilence {
-			r.ProbeParents(parentProbeSilence)
-		}
-	case now < probeAt:
-		r.repair.nextRound = min(r.repair.nextRound, probeAt)
-	case target != nil:
-		r.probeParent(target, parentProbeSilence)
+	if now < dueAt {
+		return dueAt
 	}
+	attempt := repair.Schedule(lastUsefulAt.Sub(now), roundTime, condition)
+	if !isSource {
+		attempt.CopyCount, attempt.Interval = 1, max(attempt.Interval, alternativeInterval)
+	}
+	nack := wire.FrameRange{Group: r.config.Group, Token: r.repair.token, First: missing.First, End: missing.End, CopyCount: attempt.CopyCount}
+	SendRange(target.Session(), wire.KindNack, nack)
+	target.nackedAt, target.nextNack = now, now.Add(attempt.Interval)
+	return target.nextNack
 }

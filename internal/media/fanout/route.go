@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/path"
 )
 
 // minRouteInterval keeps two servers that disagree from moving a subscriber back and forth.
@@ -35,17 +36,21 @@ func (s *Subscription) OfferRoute(route *wire.Route) {
 
 func (s *Subscription) connectParent(server wire.ID, address netip.AddrPort) *parent {
 	s.config.Connector.Connect(server, address)
-	return &parent{connector: s.config.Connector, id: server, minNonce: clock.Never}
+	return &parent{Estimator: s.config.Link.Acquire(server), minNonce: clock.Never}
 }
 
-// getPrimary returns the first usable parent of the route, or nil. One that may be cut off comes last.
-func (s *Subscription) getPrimary(now clock.Time) (primary *parent) {
-	for _, parent := range s.parents {
-		if parent.isAssigned && parent.isUsable(now) && (primary == nil || primary.mayBeCutOff && !parent.mayBeCutOff) {
-			primary = parent
-		}
+func (s *Subscription) disconnectParent(removed *parent) {
+	s.config.Connector.Disconnect(removed.Peer())
+	s.config.Link.Release(removed.Estimator)
+}
+
+// getPrimary returns the best responsive parent of the route, or nil.
+func (s *Subscription) getPrimary() *parent {
+	candidates := s.listCandidates(func(candidate *parent) bool { return candidate.isAssigned && candidate.isResponsive() })
+	if len(candidates) == 0 {
+		return nil
 	}
-	return primary
+	return s.findParent(path.Select(candidates, 1)[0].Peer())
 }
 
 // considerRoute decides on the route that sender named. Servers compute fan-out assignments from
@@ -56,7 +61,7 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 	}
 	now := s.env.Scheduler.Now()
 	s.refreshRestartedParents(now, sender, route)
-	order, primary := route.CompareVersion(s.route), s.getPrimary(now)
+	order, primary := route.CompareVersion(s.route), s.getPrimary()
 	switch {
 	case s.route == nil || order > 0 && (!route.Delegated || !s.route.Delegated):
 		s.adoptRoute(route)
@@ -66,7 +71,7 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 		}
 	case order < 0 && !route.Delegated:
 		// The epoch fence: the sender has not heard of the latest handoff.
-	case primary != nil && primary != sender && (!primary.mayBeCutOff || sender.mayBeCutOff):
+	case primary != nil && primary != sender && (!primary.report.mayBeCutOff || sender.report.mayBeCutOff):
 		if primary.unansweredCount == 0 {
 			primary.nextSend = now
 		}
@@ -81,8 +86,8 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 func (s *Subscription) refreshRestartedParents(now clock.Time, sender *parent, route *wire.Route) {
 	for _, named := range route.Parents {
 		parent := s.findParent(wire.ParseID(named.Id))
-		if parent != nil && parent != sender && parent.bootID != 0 && parent.bootID != named.BootId && parent.reportedBootID != named.BootId {
-			parent.reportedBootID, parent.nextSend, parent.warmAt = named.BootId, now, clock.Never
+		if parent != nil && parent != sender && parent.report.bootID != 0 && parent.report.bootID != named.BootId && parent.reportedBootID != named.BootId {
+			parent.reportedBootID, parent.nextSend, parent.report.warmAt = named.BootId, now, clock.Never
 			s.timer.ResetAt(now)
 		}
 	}
@@ -125,7 +130,7 @@ func (s *Subscription) adoptRoute(route *wire.Route) {
 		// Connecting again passes on a changed address.
 		parent := s.connectParent(id, address)
 		if existing := s.findParent(id); existing != nil {
-			s.config.Connector.Disconnect(id)
+			s.disconnectParent(parent)
 			parent = existing
 		}
 		parent.isAssigned, parent.isLeader = true, named.IsLeader
@@ -142,8 +147,8 @@ func (s *Subscription) adoptRoute(route *wire.Route) {
 }
 
 // selectMode returns the mode that the route requires of an assigned parent.
-func (s *Subscription) selectMode(now clock.Time, assigned *parent) wire.SubscribeMode {
-	isPrimary := assigned == s.getPrimary(now)
+func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
+	isPrimary := assigned == s.getPrimary()
 	if s.route.Delegated {
 		if isPrimary {
 			return ModeAll
@@ -151,16 +156,16 @@ func (s *Subscription) selectMode(now clock.Time, assigned *parent) wire.Subscri
 		return ModeStandby
 	}
 	// The talker may be using the replica that this node cannot reach.
-	if isPrimary && slices.ContainsFunc(s.parents, func(other *parent) bool { return other.isAssigned && !other.isUsable(now) }) {
+	if isPrimary && slices.ContainsFunc(s.parents, func(other *parent) bool { return other.isAssigned && !other.isResponsive() }) {
 		return ModeAll
 	}
 	return ModeSource
 }
 
 // isSettled reports whether the assigned parents alone deliver every frame.
-func (s *Subscription) isSettled(now clock.Time) bool {
-	return s.getPrimary(now) != nil && !slices.ContainsFunc(s.parents, func(parent *parent) bool {
-		return parent.isAssigned && parent.isUsable(now) && parent.confirmedMode < s.selectMode(now, parent)
+func (s *Subscription) isSettled() bool {
+	return s.getPrimary() != nil && !slices.ContainsFunc(s.parents, func(parent *parent) bool {
+		return parent.isAssigned && parent.isResponsive() && parent.confirmedMode < s.selectMode(parent)
 	})
 }
 
@@ -168,7 +173,7 @@ func (s *Subscription) isSettled(now clock.Time) bool {
 // assigned parents have been settled for retirementDelay.
 func (s *Subscription) assignModes(now clock.Time) {
 	mayRetire := false
-	if s.isSettled(now) {
+	if s.isSettled() {
 		if s.settledSince == 0 {
 			s.settledSince = now
 		}
@@ -180,7 +185,7 @@ func (s *Subscription) assignModes(now clock.Time) {
 		s.settledSince = 0
 	}
 	if mayRetire {
-		isPrimaryCutOff := s.getPrimary(now).mayBeCutOff
+		isPrimaryCutOff := s.getPrimary().report.mayBeCutOff
 		s.removeParents(func(parent *parent) bool {
 			return !parent.isAssigned && (!isPrimaryCutOff || !parent.mayReachReplicas())
 		})
@@ -189,7 +194,7 @@ func (s *Subscription) assignModes(now clock.Time) {
 		if !parent.isAssigned {
 			continue
 		}
-		if mode := s.selectMode(now, parent); mode > parent.requestedMode || mayRetire && mode < parent.requestedMode {
+		if mode := s.selectMode(parent); mode > parent.requestedMode || mayRetire && mode < parent.requestedMode {
 			parent.requestedMode, parent.confirmedMode = mode, min(mode, parent.confirmedMode)
 			parent.scheduleRefresh(now)
 		}

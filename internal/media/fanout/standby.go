@@ -17,18 +17,18 @@ func (s *Subscription) retainStandbys() {
 		return
 	}
 	for _, parent := range s.parents {
-		parent.isAssigned = hasParent(s.route, parent.id) || parent.isSelfAssigned && parent.isConfirmed()
+		parent.isAssigned = hasParent(s.route, parent.Peer()) || parent.report.isSelfAssigned && parent.isConfirmed()
 	}
 }
 
 // needsStandby reports whether parents answer but all of those may be cut off. They cannot name a
 // server beyond their partition, so the subscriber must find one.
 func (s *Subscription) needsStandby() bool {
-	return s.standbySearchCount < maxStandbySearchCount &&
+	return s.route.GetDelegated() && s.standbySearchCount < maxStandbySearchCount &&
 		slices.ContainsFunc(s.parents, (*parent).isResponsive) && !slices.ContainsFunc(s.parents, (*parent).mayReachReplicas)
 }
 
-func (p *parent) mayReachReplicas() bool { return p.isResponsive() && !p.mayBeCutOff }
+func (p *parent) mayReachReplicas() bool { return p.isResponsive() && !p.report.mayBeCutOff }
 
 func hasParent(route *wire.Route, server wire.ID) bool {
 	return slices.ContainsFunc(route.GetParents(), func(named *wire.Parent) bool { return wire.ParseID(named.Id) == server })

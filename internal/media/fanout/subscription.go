@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/path"
 	"ringtalk/internal/network/transport"
 )
 
@@ -20,7 +21,10 @@ const (
 	// retirementDelay is how long an old parent overlaps with the assigned ones.
 	retirementDelay = 500 * time.Millisecond
 	// replyAllowance is added to a round trip for a parent that must first consult a replica.
-	replyAllowance       = 60 * time.Millisecond
+	replyAllowance = 60 * time.Millisecond
+	// stalledRetryInterval applies while the node's own link may have stalled, so that 2 s of that cause
+	// no failover.
+	stalledRetryInterval = 700 * time.Millisecond
 	maxRetryInterval     = time.Second
 	refusedRetryInterval = 5 * time.Second
 	minDiscoveryInterval = 200 * time.Millisecond
@@ -50,6 +54,7 @@ type SubscriptionConfig struct {
 	// Self is never used as a parent.
 	Self      wire.ID
 	Connector Connector
+	Link      *path.Link
 	// Discover runs, with backoff, while no parent answers. It calls AddEntry or OfferRoute.
 	Discover func(attempt int)
 	// CompleteRequest sets the owner's fields of each outgoing Subscribe.
@@ -72,7 +77,9 @@ type Subscription struct {
 	settledSince   clock.Time
 	lastNonce      clock.Time
 	refreshPhase   time.Duration
-	congestedUntil clock.Time
+	nextProbe      clock.Time
+	// candidates is the buffer of listCandidates.
+	candidates []path.Candidate
 
 	state            State
 	refusal          wire.Reason
@@ -160,11 +167,14 @@ func Unsubscribe(now clock.Time, session *transport.Session, group wire.ID) {
 // HandleReply processes a SubscribeReply, and reports whether it confirms the latest request.
 func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) bool {
 	now, parent := s.env.Scheduler.Now(), s.findParent(server)
-	if parent == nil || clock.Time(reply.Nonce) < parent.minNonce || parent.wasSuspended(now) {
+	if parent == nil {
+		return false
+	}
+	parent.Confirm(s.buildKey(wire.KindSubscribe, uint64(reply.Nonce)))
+	if clock.Time(reply.Nonce) < parent.minNonce || parent.wasSuspended(now) {
 		return false
 	}
 	s.timer.ResetAt(now)
-	parent.replyDelay, parent.repliedAt = now.Sub(clock.Time(reply.Nonce)), now
 	if reply.Refusal != wire.Reason_REASON_UNSPECIFIED {
 		if parent.confirmedMode != ModeNone {
 			parent.scheduleRefresh(now)
@@ -176,26 +186,25 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		}
 		return false
 	}
-	hasMoved := parent.observedAddress != "" && parent.observedAddress != reply.ObservedAddress
-	hasRestarted := parent.bootID != 0 && parent.bootID != reply.BootId
+	hasMoved := parent.report.observedAddress != "" && parent.report.observedAddress != reply.ObservedAddress
+	hasRestarted := parent.report.bootID != 0 && parent.report.bootID != reply.BootId
 	if hasMoved || hasRestarted {
 		// The other parents probably have the old address, or restarted too.
 		for _, other := range s.parents {
-			other.nextSend, other.observedAddress = now, ""
+			other.nextSend, other.report.observedAddress = now, ""
 		}
 	}
-	parent.confirmedMode, parent.bootID, parent.observedAddress = reply.Mode, reply.BootId, reply.ObservedAddress
-	parent.unansweredCount, parent.nextSend = 0, s.computeRefreshTime(now, parent)
-	parent.warmAt = now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond)
-	if parent.isSuspect = parent.isSuspect && s.isSlow(now.Sub(clock.Time(reply.Nonce))); parent.isSuspect {
-		parent.bypass(now)
+	parent.confirmedMode, parent.unansweredCount, parent.nextSend = reply.Mode, 0, s.computeRefreshTime(now, parent)
+	parent.report = parentReport{
+		bootID: reply.BootId, observedAddress: reply.ObservedAddress, mayBeCutOff: reply.MayBeCutOff,
+		isSelfAssigned: reply.Route.GetDelegated() && hasParent(reply.Route, server),
+		warmAt:         now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond),
 	}
+	parent.ReportStalling(reply.IsStalling)
 	s.refusalCount = 0
 	if !reply.MayBeCutOff {
 		s.discoveryAttempt, s.standbySearchCount = 0, 0
 	}
-	parent.isSelfAssigned = reply.Route.GetDelegated() && hasParent(reply.Route, server)
-	parent.mayBeCutOff, parent.isStalling = reply.MayBeCutOff, reply.IsStalling
 	s.considerRoute(parent, reply.Route)
 	return true
 }
@@ -207,13 +216,13 @@ func (s *Subscription) computeRefreshTime(now clock.Time, refreshed *parent) clo
 	rank, count := 0, 1
 	for _, other := range s.parents {
 		if other.isAssigned && other != refreshed {
-			rank, count = rank+max(refreshed.id.Compare(other.id), 0), count+1
+			rank, count = rank+max(refreshed.Peer().Compare(other.Peer()), 0), count+1
 		}
 	}
 	earliest := now.Add(maxRetryInterval)
 	phase := s.refreshPhase + RefreshInterval*time.Duration(rank)/time.Duration(count)
 	refreshAt := earliest.Add(RefreshInterval - (time.Duration(earliest)+phase)%RefreshInterval)
-	if session := refreshed.getSession(); session != nil {
+	if session := refreshed.Session(); session != nil {
 		return session.AlignSendTime(refreshAt)
 	}
 	return refreshAt
@@ -221,7 +230,7 @@ func (s *Subscription) computeRefreshTime(now clock.Time, refreshed *parent) clo
 
 func (s *Subscription) findParent(server wire.ID) *parent {
 	for _, parent := range s.parents {
-		if parent.id == server {
+		if parent.Peer() == server {
 			return parent
 		}
 	}
@@ -233,10 +242,10 @@ func (s *Subscription) removeParents(shouldRemove func(*parent) bool) {
 		if !shouldRemove(parent) {
 			return false
 		}
-		if session := parent.getSession(); session != nil {
+		if session := parent.Session(); session != nil {
 			Unsubscribe(s.issueNonce(), session, s.config.Group)
 		}
-		s.config.Connector.Disconnect(parent.id)
+		s.disconnectParent(parent)
 		return true
 	})
 }
@@ -257,9 +266,6 @@ func (s *Subscription) update() {
 			s.sendSubscribe(now, parent)
 		}
 		s.timer.ResetIfEarlier(parent.nextSend)
-		if now < parent.bypassUntil {
-			s.timer.ResetIfEarlier(parent.bypassUntil)
-		}
 	}
 	if s.needsEntry() {
 		s.discoverParents(now)
@@ -273,16 +279,25 @@ func (s *Subscription) update() {
 }
 
 func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
+	isRetry := parent.unansweredCount > 0 && parent.minNonce != clock.Never
+	mayBeStalled := s.config.Link.Condition() == path.Queueing && !parent.IsOvertaken()
+	if isRetry && mayBeStalled && now.Sub(parent.sentAt) < stalledRetryInterval {
+		parent.nextSend = now.Add(replyAllowance)
+		return
+	}
+	parent.sentAt = now
 	if parent.wasSuspended(now) {
 		parent.scheduleRefresh(now)
 	}
 	isPeriodic := parent.minNonce != clock.Never && parent.unansweredCount == 0 && parent.confirmedMode == parent.requestedMode
 	nonce := s.issueNonce()
 	parent.minNonce = min(parent.minNonce, nonce)
-	if session := parent.getSession(); session != nil {
+	if session := parent.Session(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
-		s.config.CompleteRequest(parent.id, request)
+		request.IsQueueing = s.config.Link.Condition() == path.Queueing
+		s.config.CompleteRequest(parent.Peer(), request)
 		session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isPeriodic})
+		parent.Expect(s.buildKey(wire.KindSubscribe, uint64(nonce)), replyAllowance)
 		if s.route == nil && s.discoveryAttempt == 1 && parent.unansweredCount == 0 {
 			for range extraJoinCopyCount {
 				session.Flush()
@@ -291,15 +306,15 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 		}
 	}
 	parent.unansweredCount++
-	if parent.unansweredCount == unresponsiveAttemptCount+1 {
+	if parent.unansweredCount == maxUnansweredCount+1 {
 		s.timer.ResetAt(now) // The other parents' modes change.
 	}
 	limit := maxRetryInterval
 	if s.state == Refused {
 		limit = refusedRetryInterval
 	}
-	roundTrip := parent.getReplyDelay(now)
-	backoff := s.env.ComputeBackoff(roundTrip/4+replyAllowance, limit, parent.unansweredCount-unresponsiveAttemptCount)
+	roundTrip := parent.RoundTrip()
+	backoff := s.env.ComputeBackoff(roundTrip/4+replyAllowance, limit, parent.unansweredCount-maxUnansweredCount)
 	parent.nextSend = now.Add(roundTrip + backoff)
 }
 

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"time"
 	"unsafe"
 
@@ -10,16 +11,24 @@ import (
 	"ringtalk/internal/media/fanout"
 )
 
-// prefetchCount is the number of subscribers whose cache misses forwardFrames overlaps.
-const prefetchCount = 32
+const (
+	// maxAnnouncedSequence is the last frame that counts as the start of a burst.
+	maxAnnouncedSequence = 20
+	// maxLateness is by how much jitter can make a batch older than the burst's fastest one.
+	maxLateness = 35 * time.Millisecond
+	// prefetchCount is the number of subscribers whose cache misses forwardFrames overlaps.
+	prefetchCount = 32
+)
 
 // burstState is what a stream knows of its latest burst besides the frames.
 type burstState struct {
 	token     uint64
 	talker    wire.ID
 	startedAt clock.Time
-	// leastAge belongs to bypassesRelays.
+	// leastAge is the least age of a batch on arrival, apart from the wait of its frames for each other.
 	leastAge time.Duration
+	// firstDeadline is that of the first frame which this server received.
+	firstDeadline clock.Time
 	// isAcceptedHere says that this server has taken frames of the burst from the talker.
 	isAcceptedHere bool
 	// isTakenOver says that the first frames to arrive here were from the middle of the burst.
@@ -29,6 +38,14 @@ type burstState struct {
 // isBurstFor reports whether this server is responsible for telling child of the current burst.
 func (t *stream) isBurstFor(child *subscriber) bool {
 	return child.mode != fanout.ModeNone && child.id != t.burst.talker && (child.mode != fanout.ModeSource || t.burst.isAcceptedHere)
+}
+
+// measureLateness returns by how much the batch that starts with first is older than the fastest one.
+func (t *stream) measureLateness(now clock.Time, first *fanout.Slot) time.Duration {
+	batchSize := min(t.buffer.NextSequence()-first.Sequence, uint32(t.buffer.Burst().FramesPerDatagram))
+	age := now.Sub(first.Capture) - fanout.GetBatchingDelay(uint8(batchSize))
+	t.burst.leastAge = min(cmp.Or(t.burst.leastAge, age), age)
+	return age - t.burst.leastAge
 }
 
 // prefetchSubscribers starts loading what forwardFrames reads of each of children.
@@ -59,21 +76,29 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 	isFirst := t.burst.token != burst.Token
 	if isFirst {
 		t.burst = burstState{token: burst.Token, talker: wire.HandsetID(string(burst.Talker)), startedAt: now, isTakenOver: span.First > maxAnnouncedSequence}
-		t.announceTimer.ResetAfter(firstRepeatDelay)
+		t.burst.firstDeadline = now
+		if first := t.buffer.FindPlayable(now, 0); first != nil {
+			t.burst.firstDeadline = fanout.GetDeadline(&first.Frame)
+		}
+		t.announceTimer.ResetAfter(2 * ackAllowance)
 	}
 	if isFromTalker && !t.burst.isAcceptedHere {
 		t.burst.isAcceptedHere = true
 		if span.First <= maxAnnouncedSequence {
 			t.hintTimer.ResetAfter(hintInterval)
 		}
-		if isNew {
-			defer t.repeatTakeover(span.First)
-		}
 	}
-	isDirect := t.bypassesRelays(span) || isFirst
+	oldest := t.buffer.FindPlayable(now, span.First)
+	flags &= wire.BatchIsRepair
+	if oldest == nil || t.measureLateness(now, oldest) > maxLateness {
+		flags |= wire.BatchIsDelayed
+	}
+	// A late batch, as after an outage of the talker's link, has no time for a relay's two further links.
+	isDirect := isFirst || flags&wire.BatchIsDelayed != 0
 	var handsetCount uint64
-	t.service.codec.EncodeSpan(now, &t.buffer, span, fanout.EncodeOptions{Flags: flags & (wire.BatchIsRepair | wire.BatchIsCongested)}, func(message []byte) {
-		handsetCount = 0
+	repairableRoundTrip, unrepairable := getRepairableRoundTrip(now, oldest), t.service.unrepairable
+	t.service.codec.EncodeSpan(now, &t.buffer, span, fanout.EncodeOptions{Flags: flags}, func(message []byte) {
+		handsetCount, unrepairable = 0, unrepairable[:0]
 		deliveryCount := 0
 		for index, child := range t.subscribers {
 			if index%prefetchCount == 0 {
@@ -94,10 +119,16 @@ func (t *stream) forwardFrames(insertion fanout.Insertion, origin fanout.Origin,
 			deliveryCount += 1 + len(child.children)
 			if !child.isServer {
 				handsetCount++
+				if child.roundTrip > repairableRoundTrip {
+					unrepairable = append(unrepairable, child)
+				}
 			}
 		}
 		t.service.repairBudget.recordDeliveries(deliveryCount)
 	})
+	t.sendRedundancy(unrepairable, flags)
+	clear(unrepairable)
+	t.service.unrepairable = unrepairable[:0]
 	sentCount := handsetCount * uint64(min(span.End, t.buffer.NextSequence())-span.First)
 	t.framesSent += sentCount
 	t.service.stats.FramesSent += sentCount

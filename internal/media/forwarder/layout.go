@@ -82,7 +82,7 @@ func (l layout) getRedundancy() redundancy {
 }
 
 // ListFanoutServers returns the servers to which a group of memberCount members is delegated: in
-// each site, the successors of a position derived from the group's ID.
+// each site that is not cut off, the successors of a position derived from the group's ID.
 func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Member {
 	sites := s.ring.Sites()
 	if memberCount <= delegationThreshold || len(sites) == 0 {
@@ -92,7 +92,9 @@ func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Me
 	position := wire.HashID("fanout", string(group[:]))
 	var servers []overlay.Member
 	for _, site := range sites {
-		servers = append(servers, s.ring.ListSuccessors(position, site, (serverCount+len(sites)-1)/len(sites))...)
+		if !s.ring.IsSiteCutOff(site) {
+			servers = append(servers, s.ring.ListSuccessors(position, site, (serverCount+len(sites)-1)/len(sites))...)
+		}
 	}
 	return servers
 }

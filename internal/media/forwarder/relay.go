@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"net/netip"
 	"slices"
@@ -28,8 +27,6 @@ const (
 	// with each rejection, up to maxSuspensionDoublings times.
 	relaySuspension        = time.Second
 	maxSuspensionDoublings = 6
-	// maxRelayedLateness is the delay, beyond the burst's least, up to which frames go through relays.
-	maxRelayedLateness = 2 * wire.FrameDuration
 )
 
 // relayState is a subscriber's part in the relay tree, which has one level.
@@ -177,23 +174,6 @@ func (t *stream) sendOffer(listener, relay *subscriber) {
 		Group: t.group.Bytes(), Relay: relay.id.Bytes(), Address: relay.session.RemoteAddress().String(),
 		Version: wire.RelayVersion,
 	})
-}
-
-// bypassesRelays reports whether the frames of span go directly to the children of relays, and
-// records their age. Late frames, as after an outage of the talker's link, have no time left for a
-// relay's two further links.
-func (t *stream) bypassesRelays(span fanout.Span) bool {
-	if !t.layout.usesRelays {
-		return false
-	}
-	now := t.getTime()
-	if newest := t.buffer.FindPlayable(now, span.End-1); newest != nil {
-		age := now.Sub(newest.Capture)
-		t.burst.leastAge = min(cmp.Or(t.burst.leastAge, age), age)
-	}
-	batchingDelay := time.Duration(max(t.buffer.Burst().FramesPerDatagram, 1)-1) * wire.FrameDuration
-	oldest := t.buffer.FindPlayable(now, span.First)
-	return oldest == nil || now.Sub(oldest.Capture) > t.burst.leastAge+batchingDelay+maxRelayedLateness
 }
 
 // sendBundle sends a relay an encoded batch, with a tag for each of its children.

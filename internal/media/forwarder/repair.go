@@ -3,42 +3,42 @@ package forwarder
 import (
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
 	"ringtalk/internal/network/transport"
 )
 
 const (
-	// A listener cannot request frames of a burst that it has not heard of, so the start of a
-	// burst is repeated until it is acknowledged or too old to play.
-	firstRepeatDelay = 60 * time.Millisecond
-	repeatInterval   = 15 * time.Millisecond
-	repeatDuration   = 330 * time.Millisecond
-	// A server that takes over after maxAnnouncedSequence repeats only for those who get no further batch.
-	maxAnnouncedSequence = 20
-	// Frames that are minTakeoverAge old when a replica first hears the talker get takeoverCopyCount extra copies.
-	minTakeoverAge    = 150 * time.Millisecond
-	takeoverCopyCount = 5
-
+	// ackAllowance is added to a round trip before the acknowledgement of a burst's start is overdue.
+	ackAllowance = 25 * time.Millisecond
+	// lossDetectionTime is how long after a batch is due a listener requests it.
+	lossDetectionTime = 25 * time.Millisecond
+	// lateCopyCount is the number of extra datagrams for a retransmitted batch that cannot be requested.
+	lateCopyCount = 3
 	// minTransitTime covers the time that a datagram waits in the queues of busy hosts.
 	minTransitTime = 15 * time.Millisecond
 	// maxAssumedTransitTime limits the effect of a round trip that a delayed handshake has inflated.
 	maxAssumedTransitTime = 50 * time.Millisecond
 )
 
-// sendBacklog sends child the buffered frames from first on, in datagrams of their own.
-func (t *stream) sendBacklog(child *subscriber, first uint32, flags wire.BatchFlags) {
+// sendBacklog sends child the buffered frames of span, in datagrams of their own.
+func (t *stream) sendBacklog(child *subscriber, span fanout.Span, flags wire.BatchFlags) {
 	now := t.getTime()
 	if now.Sub(t.buffer.LastArrival()) > fanout.BurstTimeout {
 		return
 	}
 	// Frames that would be late on arrival are left out, which often saves a second datagram.
 	arrival := now.Add(min(child.session.MinRoundTripTime()/2, maxAssumedTransitTime))
-	t.service.codec.EncodeSpan(arrival, &t.buffer, fanout.SpanFrom(first), fanout.EncodeOptions{Flags: flags | wire.BatchIsRepair}, func(message []byte) {
+	options := fanout.EncodeOptions{Flags: flags | wire.BatchIsRepair}
+	t.service.codec.EncodeSpan(arrival, &t.buffer, span, options, func(message []byte) {
 		if !child.tryUseRepair(now) {
 			t.service.endpoint.CountDrop(transport.DropOverloaded)
 			return
 		}
+		child.session.Flush()
 		child.session.Send(wire.KindFrames, message)
 		child.session.Flush()
 		t.service.stats.RepairsSent++
@@ -56,7 +56,7 @@ func (s *Service) handleNack(session *transport.Session, nack wire.FrameRange) {
 	child.acknowledgedToken = max(child.acknowledgedToken, nack.Token)
 	if nack.Token == child.stream.buffer.Burst().Token {
 		for range min(nack.CopyCount, child.stream.getCopyLimit(child, nack.First)) {
-			child.stream.sendBacklog(child, nack.First, 0)
+			child.stream.sendBacklog(child, fanout.Span{First: nack.First, End: nack.End}, 0)
 		}
 	}
 }
@@ -68,13 +68,13 @@ func (t *stream) getCopyLimit(child *subscriber, sequence uint32) uint8 {
 	now, roundTrip := t.getTime(), child.session.RoundTripTime()
 	switch frame := t.buffer.FindPlayable(now, sequence); {
 	case frame == nil || now.Sub(frame.Arrival) >= max(roundTrip*3/4, minTransitTime):
-		return fanout.MaxCopyCount
+		return repair.MaxCopyCount
 	case child.relay != nil, child.mode == fanout.ModeStandby, child.mode == fanout.ModeSource && frame.Origin != fanout.FromTalker:
 		// The frame is on its way through another node, and one direct copy may be faster.
 		if now < child.repairQuota.redundantUntil {
 			return 0
 		}
-	case now.Add(2*roundTrip+repeatInterval) < fanout.GetDeadline(&frame.Frame):
+	case now.Add(2*roundTrip+minTransitTime) < fanout.GetDeadline(&frame.Frame):
 		return 0
 	}
 	return 1
@@ -86,38 +86,54 @@ func (s *Service) handleBurstAck(session *transport.Session, ack wire.FrameRange
 	}
 }
 
-// repeatBurstStart sends the burst so far to each subscriber whose acknowledgement is overdue.
+// repeatBurstStart sends the burst so far to each subscriber whose acknowledgement is overdue. A
+// listener cannot request the frames of a burst that it has not heard of.
 func (t *stream) repeatBurstStart() {
 	now := t.getTime()
-	if now.Sub(t.burst.startedAt) > repeatDuration {
-		return
-	}
 	for _, child := range t.subscribers {
-		getsEveryBatch := child.relay == nil && child.mode != fanout.ModeStandby
-		if child.acknowledgedToken >= t.burst.token || !t.isBurstFor(child) || t.burst.isTakenOver && getsEveryBatch {
+		if child.acknowledgedToken >= t.burst.token || !t.isBurstFor(child) {
 			continue
 		}
-		overdueAt := t.burst.startedAt.Add(child.session.RoundTripTime()*9/8 + repeatInterval)
-		if now >= overdueAt {
-			t.sendBacklog(child, 0, wire.BatchRequestsAck)
+		getsEveryBatch := child.relay == nil && child.mode != fanout.ModeStandby
+		if t.burst.isTakenOver && getsEveryBatch {
+			continue
 		}
-		t.announceTimer.ResetIfEarlier(max(overdueAt, now.Add(repeatInterval)))
+		roundTime := child.roundTrip + ackAllowance
+		child.nextRepeat = max(child.nextRepeat, t.burst.startedAt.Add(roundTime))
+		if now >= child.nextRepeat {
+			t.sendBacklog(child, fanout.SpanFrom(0), wire.BatchRequestsAck)
+			slack := t.burst.firstDeadline.Sub(now) - child.roundTrip/2 - repair.FinalPhase
+			child.nextRepeat = now.Add(repair.Schedule(slack, ackAllowance, child.condition).Interval)
+		}
+		if child.nextRepeat < t.burst.startedAt.Add(fanout.PlayoutDeadline) {
+			t.announceTimer.ResetIfEarlier(child.nextRepeat)
+		}
 	}
 }
 
-// repeatTakeover sends extra copies of the frames with which a talker moved to this replica. They
-// are too old for a NACK, and one lost datagram would cost a listener all of them.
-func (t *stream) repeatTakeover(first uint32) {
-	now := t.getTime()
-	if oldest := t.buffer.FindPlayable(now, first); oldest == nil || now.Sub(oldest.Capture) < minTakeoverAge {
-		return
+// getRepairableRoundTrip returns the longest round trip with which a listener that loses oldest
+// can still request it.
+func getRepairableRoundTrip(now clock.Time, oldest *fanout.Slot) time.Duration {
+	if oldest == nil {
+		return fanout.PlayoutDeadline
 	}
-	// If the repair budget runs out, every listener has had the same number of copies.
-	for range takeoverCopyCount {
-		for _, child := range t.subscribers {
-			if !child.isServer && !t.isDelegated(child) && t.isBurstFor(child) {
-				child.session.Flush()
-				t.sendBacklog(child, first, 0)
+	return (fanout.GetDeadline(&oldest.Frame).Sub(now) - lossDetectionTime) * 2 / 3
+}
+
+// sendRedundancy follows a batch with every frame that is still playable, for the listeners that have no
+// time to request it. A retransmitted batch gets more copies, since the next one comes too late for it.
+func (t *stream) sendRedundancy(listeners []*subscriber, flags wire.BatchFlags) {
+	copyCount := lateCopyCount
+	switch {
+	case flags&wire.BatchIsRepair == 0 && flags&wire.BatchIsDelayed != 0:
+		return // A batch that has waited in a queue is no sign of loss.
+	case flags == 0:
+		copyCount = 1
+	}
+	for range copyCount {
+		for _, child := range listeners {
+			if child.condition != path.Queueing {
+				t.sendBacklog(child, fanout.SpanFrom(0), 0)
 			}
 		}
 	}

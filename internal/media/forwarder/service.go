@@ -15,6 +15,7 @@ import (
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/path"
 	"ringtalk/internal/network/transport"
 )
 
@@ -73,17 +74,21 @@ type Service struct {
 	changedServers  map[wire.ID]bool
 	announcements   map[wire.ID]announcement
 
+	link          *path.Link
 	codec         fanout.Codec
 	bundle        wire.RelayBundle
 	bundleMessage []byte
 	repairBudget  repairBudget
-	stats         Stats
+	// unrepairable is a buffer of forwardFrames.
+	unrepairable []*subscriber
+	stats        Stats
 }
 
 // New returns a service without streams.
 func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host, groups *directory.Service, floors *controller.Service) *Service {
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, controller: floors, observer: absentObserver{},
+		link:           path.NewLink(env.Scheduler, endpoint, ring.GetSession),
 		streams:        map[wire.ID]*stream{},
 		rangeStreams:   map[wire.RangeID][]*stream{},
 		subscriptions:  map[*transport.Session][]*subscriber{},
@@ -108,6 +113,8 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	transport.HandleProto(endpoint, wire.KindAuthorizeRequest, transport.FromServers, s.handleAuthorizeRequest)
 	transport.HandleProto(endpoint, wire.KindAuthorizeReply, transport.FromServers, s.handleAuthorizeReply)
 	transport.HandleProto(endpoint, wire.KindBurstHint, transport.FromServers, s.handleBurstHint)
+	endpoint.Handle(wire.KindWakeUp, transport.FromServers, s.handleWakeUp)
+	floors.OnGrantImminent(s.wakeListeners)
 	endpoint.Handle(wire.KindTalk, transport.FromAnyone, s.handleTalk)
 	fanout.HandleRange(endpoint, wire.KindNack, transport.FromAnyone, s.handleNack)
 	fanout.HandleRange(endpoint, wire.KindBurstAck, transport.FromAnyone, s.handleBurstAck)

@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/path"
 	"ringtalk/internal/network/transport"
 )
 
@@ -32,6 +33,8 @@ type subscriber struct {
 	mode              wire.SubscribeMode
 	isServer          bool
 	acknowledgedToken uint64
+	// roundTrip is that of session at the latest Subscribe.
+	roundTrip time.Duration
 	relayState
 
 	stream *stream
@@ -58,6 +61,10 @@ type subscriber struct {
 	remainingNotices int
 	nextNotice       clock.Time
 	repairQuota      repairQuota
+	// condition is that of the subscriber's link.
+	condition path.Condition
+	// nextRepeat is when the start of the burst is sent again unless it is acknowledged.
+	nextRepeat clock.Time
 }
 
 func (s *Service) findSubscriber(session *transport.Session, group wire.ID) *subscriber {
@@ -173,7 +180,11 @@ func (t *stream) sendRedirect(session *transport.Session, request *wire.Subscrib
 func (t *stream) applyRequest(child *subscriber, request *wire.Subscribe) {
 	child.requestedMode, child.site, child.useHomeServer = request.Mode, request.Site, request.UseHomeServer
 	child.nonce, child.lastHeard, child.isReplyDue, child.remainingNotices = request.Nonce, t.getTime(), true, 0
-	child.nonceBootID = child.getBootID()
+	child.condition = path.Lossy
+	if request.IsQueueing {
+		child.condition = path.Queueing
+	}
+	child.nonceBootID, child.roundTrip = child.getBootID(), path.GetRoundTrip(child.session)
 	t.applyRelayRequest(child, request)
 	child.isEntry = child.isServer && request.IsEntry
 	if (t.upstream == nil || child.isEntry && t.usesFanoutServers()) && t.needsUpstream(child) {
@@ -214,7 +225,7 @@ func (t *stream) changeMode(child *subscriber) {
 		t.service.stats.JoinsAdmitted++
 	}
 	if child.mode > previousMode && t.isBurstFor(child) {
-		t.sendBacklog(child, 0, 0)
+		t.sendBacklog(child, fanout.SpanFrom(0), 0)
 	}
 	if previousMode == fanout.ModeStandby && child.mode == fanout.ModeAll {
 		if parents := t.assignParents(child); len(parents) > 0 && !t.service.isSelf(parents[0]) {
@@ -234,9 +245,10 @@ func (t *stream) sendReply(child *subscriber) {
 		Group: t.group.Bytes(), Nonce: child.nonce, Mode: child.mode, Route: t.buildRoute(parents, t.isDelegated(child)),
 		BootId: t.service.ring.Self().BootID, WarmUpMs: uint32(warmUp.Milliseconds()),
 		ObservedAddress: child.session.RemoteAddress().String(), IsRelayed: child.relay != nil,
-		MayBeCutOff: t.isDelegated(child) && t.layout.mayBeCutOff, IsStalling: t.service.env.Scheduler.IsStalling(),
+		MayBeCutOff: t.layout.mayBeCutOff && (t.isDelegated(child) || !child.isServer), IsStalling: t.service.env.Scheduler.IsStalling(),
 	}
 	t.addVersion(child, reply)
+	reply.WallClockOffsetNs = int64(child.session.OfferWallClock())
 	reply.EndedToken = t.service.observer.GetEndedToken(t.group)
 	child.session.SendProto(wire.KindSubscribeReply, reply)
 }

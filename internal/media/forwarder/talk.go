@@ -44,9 +44,11 @@ func (s *Service) handleTalk(session *transport.Session, message []byte) {
 	}
 	t.forwardFrames(t.buffer.Insert(now, batch, fanout.FromTalker), fanout.FromTalker, batch.Flags)
 	if batch.Flags&wire.BatchRequestsAck != 0 {
-		ack := wire.FrameRange{Group: batch.Group, Token: batch.Token, First: batch.FirstSequence, End: batch.EndSequence()}
-		if batch.Flags&wire.BatchEndsBurst != 0 {
-			ack.End++
+		ack := wire.FrameRange{Group: batch.Group, Token: batch.Token, First: batch.FirstSequence, End: batch.AckEnd()}
+		if batch.Flags&wire.BatchIsRepair != 0 {
+			ack.CopyCount = wire.AckOfRetransmission
+		} else if s.env.Scheduler.HasStalled(fanout.PlayoutDeadline) {
+			ack.CopyCount = wire.AckAfterServerDelay
 		}
 		fanout.SendRange(session, wire.KindTalkAck, ack)
 	}
@@ -54,10 +56,10 @@ func (s *Service) handleTalk(session *transport.Session, message []byte) {
 
 func (t *stream) passUpstream(talker *transport.Session, batch *wire.FrameBatch) {
 	t.talker = talker
-	t.upstream.SelectTalkTargets(1, batch.Flags&wire.BatchRequestsAck != 0, func(session *transport.Session, isFailover bool) {
-		if isFailover {
-			batch.Flags |= wire.BatchRequestsAck
+	for _, target := range t.upstream.SelectTalkPaths(1) {
+		target.Session().Send(wire.KindTalk, t.service.codec.Encode(batch))
+		if batch.Flags&wire.BatchRequestsAck != 0 {
+			t.upstream.ExpectTalkAck(target.Peer(), batch.AckEnd())
 		}
-		session.Send(wire.KindTalk, t.service.codec.Encode(batch))
-	})
+	}
 }

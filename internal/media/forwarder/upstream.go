@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -24,10 +25,6 @@ func (c upstreamConnector) Disconnect(server wire.ID) {
 	c.stream.service.ring.Unwatch(server)
 }
 
-func (c upstreamConnector) GetSession(server wire.ID) *transport.Session {
-	return c.stream.service.ring.GetSession(server)
-}
-
 func (s *Service) registerUpstreamHandlers() {
 	s.endpoint.Handle(wire.KindFrames, transport.FromServers, s.codec.NewFramesHandler(s.env.Scheduler, s.endpoint, s.receiveUpstreamBatch))
 	transport.HandleProto(s.endpoint, wire.KindSubscribeReply, transport.FromServers, s.handleUpstreamReply)
@@ -38,7 +35,8 @@ func (s *Service) registerUpstreamHandlers() {
 	})
 	fanout.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
 		if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
-			t.upstream.RecordTalkAck(session.Peer().ID, ack.End, session.RoundTripTime())
+			t.upstream.HandleTalkAck(session.Peer().ID, ack)
+			ack.CopyCount = cmp.Or(ack.CopyCount, wire.AckAfterServerDelay)
 			fanout.SendRange(t.talker, wire.KindTalkAck, ack)
 		}
 	})
@@ -87,7 +85,7 @@ func (t *stream) updateUpstream() {
 	switch {
 	case t.upstream == nil && isNeeded:
 		t.upstream = fanout.NewReceiver(t.service.env, fanout.SubscriptionConfig{
-			Group: t.group, Self: t.service.ring.SelfID(), Connector: upstreamConnector{t},
+			Group: t.group, Self: t.service.ring.SelfID(), Connector: upstreamConnector{t}, Link: t.service.link,
 			Discover: func(int) { t.subscribeToReplicas() },
 			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) {
 				request.Site, request.IsEntry = t.service.ring.Self().Site, t.usesFanoutServers()

@@ -36,8 +36,6 @@ type Path interface {
 	ArrivalDelay() time.Duration
 	// RepairTime returns how long one retransmission takes.
 	RepairTime() time.Duration
-	// SetWaitLimit says at what age playback stops waiting for a missing frame.
-	SetWaitLimit(age time.Duration)
 }
 
 // Output receives what a Player plays. Its methods may call Player.Close.
@@ -167,7 +165,6 @@ func (p *Player) adaptDelay(current time.Duration) {
 	if p.path != nil {
 		target := min(p.path.ArrivalDelay()+p.path.RepairTime()+repairAllowance, maxTargetDelay)
 		p.delay = min(max(target, current-adaptationStep), current+adaptationStep, maxDelay)
-		p.path.SetWaitLimit(min(p.delay+maxPause-wire.FrameDuration, fanout.PlayoutDeadline))
 	}
 }
 

@@ -35,7 +35,6 @@ func newFixture() *fixture {
 
 func (f *fixture) ArrivalDelay() time.Duration { return arrivalDelay }
 func (f *fixture) RepairTime() time.Duration   { return repairTime + f.extraRepairTime }
-func (f *fixture) SetWaitLimit(time.Duration)  {}
 func (f *fixture) StartBurst(*wire.FrameBatch) {}
 func (f *fixture) EndBurst(uint64)             { f.endCount++ }
 func (f *fixture) PlayFrame(_ uint64, frame *fanout.Slot) {

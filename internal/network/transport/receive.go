@@ -16,10 +16,12 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 		e.CountDrop(DropUnauthenticated)
 		return
 	}
+	skippedCount := keys.replay.countSkipped(counter)
 	if !keys.replay.accept(counter) {
 		e.CountDrop(DropReplayed)
 		return
 	}
+	e.stats.DatagramsMissing += skippedCount
 	s := keys.session
 	s.lastReceived = e.now()
 	if parsePacketType(datagram) == packetDataWithClock {

@@ -12,6 +12,14 @@ type replayWindow struct {
 	words   [replayWordCount]uint64
 }
 
+// countSkipped returns how many counters a new counter leaves out, or -1 if it was left out before.
+func (w *replayWindow) countSkipped(counter uint32) int64 {
+	if counter < w.highest && counter > 0 {
+		return -1
+	}
+	return max(int64(counter)-int64(w.highest)-1, 0)
+}
+
 // accept records counter, and reports whether it is new and within the window.
 func (w *replayWindow) accept(counter uint32) bool {
 	if counter > w.highest {

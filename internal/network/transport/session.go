@@ -44,6 +44,7 @@ type Session struct {
 	dialSecret [dialSecretSize]byte
 	// acceptorInstanceID is the instanceID of the accepting endpoint.
 	acceptorInstanceID [instanceIDSize]byte
+	asymmetry          asymmetry
 	// handshakeNumber orders the handshakes of this session.
 	handshakeNumber uint32
 

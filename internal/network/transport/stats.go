@@ -44,8 +44,10 @@ type Stats struct {
 	HandshakesCompleted uint64
 	DatagramsSent       uint64
 	DatagramsReceived   uint64
-	BytesSent           uint64
-	BytesReceived       uint64
+	// DatagramsMissing counts those that peers have sent before a received one, and that have not arrived.
+	DatagramsMissing int64
+	BytesSent        uint64
+	BytesReceived    uint64
 	// Drops is indexed by DropReason.
 	Drops [DropReasonCount]uint64
 }

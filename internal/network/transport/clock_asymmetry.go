@@ -1,0 +1,61 @@
+package transport
+
+import "time"
+
+// maxSymmetricUncertainty is the half round trip up to which both directions are assumed equally slow.
+const maxSymmetricUncertainty = 50 * time.Millisecond
+
+// The midpoint of ConvertPeerTime is wrong by half the difference between the two directions' delays,
+// which no exchange of messages can measure. On a slow session the wall clocks therefore serve as
+// evidence. They can only make frames count as older, and expiry does not depend on them.
+
+// asymmetry holds the age that a dialed session adds to frames in each direction.
+type asymmetry struct{ sendBias, receiveBias time.Duration }
+
+// OfferWallClock returns the argument of the peer's ObserveWallClock, or zero if the session needs none.
+func (s *Session) OfferWallClock() time.Duration {
+	if s.MinRoundTripTime() <= 2*maxSymmetricUncertainty {
+		return 0
+	}
+	return s.endpoint.getWallClockOffset()
+}
+
+func (e *Endpoint) getWallClockOffset() time.Duration {
+	return time.Duration(e.env.WallClock().UnixNano() - int64(e.now()))
+}
+
+// ObserveWallClock takes the result of the peer's OfferWallClock.
+func (s *Session) ObserveWallClock(peerOffset time.Duration) {
+	s.asymmetry = asymmetry{}
+	if peerOffset == 0 {
+		return
+	}
+	peerTime := s.peerClock.upper.peer
+	midpoint, uncertainty := s.ConvertPeerTime(peerTime)
+	midpointError := peerTime.Add(peerOffset - s.endpoint.getWallClockOffset()).Sub(midpoint)
+	if midpointError.Abs() <= uncertainty {
+		s.asymmetry = asymmetry{max(midpointError, 0), max(-midpointError, 0)}
+		return
+	}
+	// A wall clock is wrong, so either direction may be the slow one.
+	bias := min(max(2*(uncertainty-maxSymmetricUncertainty), 0), uncertainty)
+	s.asymmetry = asymmetry{bias, bias}
+}
+
+// EstimateSendBias returns by how much the peer may underestimate the age of a local time.
+func (s *Session) EstimateSendBias() time.Duration {
+	return max(s.EstimateClockBias(), s.limitBias(s.asymmetry.sendBias))
+}
+
+// EstimateReceiveBias returns by how much ConvertPeerTime may underestimate the age of a peer's time.
+func (s *Session) EstimateReceiveBias() time.Duration {
+	return max(s.EstimateClockBias(), s.limitBias(s.asymmetry.receiveBias))
+}
+
+// limitBias removes a bias once faster datagrams have narrowed the bounds that it was derived from.
+func (s *Session) limitBias(bias time.Duration) time.Duration {
+	if bias == 0 || s.MinRoundTripTime() <= 2*maxSymmetricUncertainty {
+		return 0
+	}
+	return min(bias, s.MinRoundTripTime()/2)
+}
