@@ -82,7 +82,7 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 	if err != nil {
 		return err
 	}
-	loopConfig := eventloop.Config{CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true, AdaptsToLoad: true}
+	loopConfig := eventloop.Config{CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true, UsesWorkers: true}
 	if s.loop, err = eventloop.New(loopConfig); err != nil {
 		return err
 	}

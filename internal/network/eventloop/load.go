@@ -69,8 +69,8 @@ type meter struct {
 	// busySince is the end of the latest wait, or the time up to which loopTime is complete.
 	busySince   clock.Time
 	workerCount int
-	// adapted and sampled are the readings of the latest adaptToLoad and sampleLoad.
-	adapted, sampled   usage
+	// scaled and sampled are the readings of the latest scaleWorkers and sampleLoad.
+	scaled, sampled    usage
 	sampledProcessTime time.Duration
 }
 
@@ -90,18 +90,17 @@ func (l *Loop) measureUsage() usage {
 func countCores() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
 
 func (l *Loop) getMaxWorkerCount() int {
-	if !l.config.AdaptsToLoad || !supportsWorkers {
+	if !l.config.UsesWorkers || !supportsWorkers {
 		return 0
 	}
 	return min(countCores()-1, maxWorkerCount)
 }
 
-// adaptToLoad paces the loop, and starts or stops the workers, according to the load since its previous call.
-func (l *Loop) adaptToLoad() {
+// scaleWorkers starts or stops the workers according to the load since its previous call.
+func (l *Loop) scaleWorkers() {
 	m, current := &l.meter, l.measureUsage()
-	loop, workers := current.computeUtilization(m.adapted)
-	m.adapted = current
-	l.pacer.recordUtilization(loop)
+	loop, workers := current.computeUtilization(m.scaled)
+	m.scaled = current
 	switch total := loop + workers; {
 	case total >= startWorkersUtilization:
 		m.workerCount = l.getMaxWorkerCount()

@@ -35,9 +35,8 @@ type Config struct {
 	// its wake-ups cheaper (journal/wake-up-cost.md). Set it only in a program whose main job is this
 	// loop: in a library it would take that processor from the application.
 	IsDedicated bool
-	// AdaptsToLoad lets a loop that uses much of its core double CoalesceInterval and, on Linux,
-	// encrypt and send on the other cores.
-	AdaptsToLoad bool
+	// UsesWorkers lets a busy loop encrypt and send on the other cores. It has an effect only on Linux.
+	UsesWorkers bool
 }
 
 // DefaultCoalesceInterval suits servers; journal/wake-up-cost.md has the trade-off.
@@ -137,9 +136,7 @@ func (l *Loop) receiveDatagrams() error {
 	l.deferral.recordPoll(l.meter.busySince, result.deferrableCount)
 	if l.pacer.recordWakeUp(now, result.datagramCount) {
 		l.poller.setLoaded(l.pacer.isLoaded())
-		if l.config.AdaptsToLoad {
-			l.adaptToLoad()
-		}
+		l.scaleWorkers()
 	}
 	return nil
 }

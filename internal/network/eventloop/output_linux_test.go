@@ -55,7 +55,7 @@ func TestWorkersAndUtilizationFollowTheLoad(t *testing.T) {
 		t.Skip("a single core has no workers")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	f := startLoopWithConfig(t, Config{IsDedicated: true, AdaptsToLoad: true})
+	f := startLoopWithConfig(t, Config{IsDedicated: true, UsesWorkers: true})
 	var timer *clock.Timer
 	busyTime := 10 * time.Millisecond
 	f.runCall(func() {

@@ -15,10 +15,6 @@ const (
 	// minCoalescedEvents is the mean number of events per interval from which coalescing saves
 	// CPU time. It must exceed 1, because an empty interval counts as an event.
 	minCoalescedEvents = 3
-	// The interval doubles once the loop is busy for heavyUtilization of the time, until that falls
-	// below lightUtilization. Each iteration costs a disk sync and a datagram to each other replica.
-	heavyUtilization = 0.45
-	lightUtilization = 0.3
 )
 
 // pacer measures the rate of events (datagrams, and wake-ups without one) and spaces the iterations
@@ -30,7 +26,6 @@ type pacer struct {
 	eventCount  int
 	// eventRate is that of the last complete window, per second.
 	eventRate float64
-	isHeavy   bool
 }
 
 // recordWakeUp counts the events of a poll that started at now, and reports whether eventRate is new.
@@ -44,11 +39,6 @@ func (p *pacer) recordWakeUp(now clock.Time, datagramCount int) bool {
 	p.eventRate = float64(p.eventCount) / elapsed.Seconds()
 	p.windowStart, p.eventCount = now, 0
 	return true
-}
-
-// recordUtilization takes the share of the last window for which the loop was busy.
-func (p *pacer) recordUtilization(utilization float64) {
-	p.isHeavy = utilization >= heavyUtilization || p.isHeavy && utilization >= lightUtilization
 }
 
 func (p *pacer) isLoaded() bool {
@@ -67,9 +57,6 @@ func (p *pacer) limitDeadline(deadline clock.Time) clock.Time {
 func (p *pacer) computeDelay(now clock.Time) time.Duration {
 	if p.eventRate*p.interval.Seconds() < minCoalescedEvents {
 		return 0
-	}
-	if p.isHeavy {
-		return p.polledAt.Add(2 * p.interval).Sub(now)
 	}
 	return p.polledAt.Add(p.interval).Sub(now)
 }

@@ -27,14 +27,3 @@ func TestPacerDelaysOnlyWhileEventsAreFrequent(t *testing.T) {
 	recordWakeUps(20*time.Millisecond, 1)
 	require.Equal(t, clock.Never, p.limitDeadline(clock.Never))
 }
-
-func TestHeavyLoadDoublesTheInterval(t *testing.T) {
-	p := pacer{interval: DefaultCoalesceInterval, eventRate: 10_000}
-	for _, step := range []struct {
-		utilization float64
-		factor      time.Duration
-	}{{0.4, 1}, {0.5, 2}, {0.4, 2}, {0.2, 1}} {
-		p.recordUtilization(step.utilization)
-		require.Equal(t, step.factor*DefaultCoalesceInterval, p.computeDelay(0), "utilization %v", step.utilization)
-	}
-}
