@@ -59,13 +59,10 @@ func (q Queue) IsDeferrable() bool { return q&QueueDeferrable != 0 }
 // GetReadLimit returns how many datagrams a driver takes from the queue between two runs of the
 // timers. It is the queue's share of a saturated server, and bounds the delay that it adds to the others.
 func (q Queue) GetReadLimit() int {
-	switch {
-	case q&QueueProtected != 0:
+	if q&QueueProtected != 0 {
 		return 1024
-	case q == QueueOrdinary:
-		return 64
 	}
-	return 256
+	return 64
 }
 
 // String returns the queue's name as a metric label value.

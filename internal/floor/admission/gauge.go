@@ -17,6 +17,12 @@ const (
 	// minNominalShare is the least share of the nominal rate that counts as capacity. A server that is
 	// busy at a lower rate is busy with something else than calls, and refusing presses would not help.
 	minNominalShare = 0.2
+	// Large groups and garbage collection come in long steps, which delay frames enough to draw NACKs
+	// well before the server saturates. Each sample with an iteration above maxIterationTime therefore
+	// takes deratingStep off the capacity, up to maxDerating, and each other one returns half as much.
+	maxIterationTime = 25 * time.Millisecond
+	deratingStep     = 0.04
+	maxDerating      = 0.3
 	// headroomDuration is how long a server keeps room for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
@@ -24,7 +30,7 @@ const (
 // gauge estimates this server's load. Rates are datagrams per second, sent plus received.
 type gauge struct {
 	utilization, measuredRate float64
-	capacity                  float64
+	capacity, derating        float64
 	// A reserved rate is in freshRate until the next sample, which is about when its burst starts. It
 	// then fades from fadingRate as fast as the moving average takes it up.
 	freshRate, fadingRate float64
@@ -46,6 +52,12 @@ func (g *gauge) addSample(now clock.Time, sample machine.Load, datagramRate floa
 	if g.utilization > 0 {
 		g.capacity = max(g.capacity, g.measuredRate/g.utilization)
 	}
+	if sample.LongestIteration > maxIterationTime {
+		g.derating = min(g.derating+deratingStep, maxDerating)
+	} else {
+		g.derating = max(g.derating-deratingStep/2, 0)
+	}
+	g.capacity *= 1 - g.derating
 	if now >= g.headroomUntil {
 		g.headroomRate = 0
 	}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,7 +22,7 @@ func buildSettledGauge(utilization, datagramRate float64) *gauge {
 
 func TestClassesAreRefusedInOrder(t *testing.T) {
 	const capacity, cost = 70_000, 200
-	for utilization, firstAdmitted := range map[float64]Class{0.8: ClassOrdinary, 0.9: ClassPreferred, 0.99: ClassEmergency} {
+	for utilization, firstAdmitted := range map[float64]Class{0.75: ClassOrdinary, 0.85: ClassPreferred, 0.99: ClassEmergency} {
 		own := buildSettledGauge(utilization, utilization*capacity).getRoom()
 		for _, class := range []Class{ClassOrdinary, ClassPreferred, ClassEmergency} {
 			require.Equal(t, class >= firstAdmitted, own.canFit(cost, class), "class %d at utilization %v", class, utilization)
@@ -50,4 +51,20 @@ func TestOrdinaryPressesLeaveRoomForAWaitingPreferredBurst(t *testing.T) {
 	require.False(t, busy.getRoom().canFit(200, ClassOrdinary))
 	busy.addSample(clock.Time(headroomDuration), machine.Load{Utilization: 0.7}, 0.7*capacity)
 	require.True(t, busy.getRoom().canFit(200, ClassOrdinary))
+}
+
+func TestLongIterationsLowerTheLimitOnlyOfABusyServer(t *testing.T) {
+	const capacity = 100_000
+	for utilization, canFit := range map[float64]bool{0.5: true, 0.7: false} {
+		delayed := buildSettledGauge(utilization, utilization*capacity)
+		addSamples := func(longestIteration time.Duration) {
+			for range 20 {
+				delayed.addSample(0, machine.Load{Utilization: utilization, LongestIteration: longestIteration}, utilization*capacity)
+			}
+		}
+		addSamples(2 * maxIterationTime)
+		require.Equal(t, canFit, delayed.getRoom().canFit(200, ClassOrdinary), "utilization %v", utilization)
+		addSamples(maxIterationTime / 2)
+		require.True(t, delayed.getRoom().canFit(200, ClassOrdinary), "utilization %v", utilization)
+	}
 }

@@ -13,8 +13,8 @@ const (
 	// From crowdedLoad on, the redundant copies of a press are not forwarded.
 	crowdedLoad = 0.65
 	// ordinaryLimit and preferredLimit bound the load with a new burst. The rest is for repairs and emergencies.
-	ordinaryLimit  = 0.85
-	preferredLimit = 0.95
+	ordinaryLimit  = 0.8
+	preferredLimit = 0.9
 )
 
 // RetryAfter is how long a refused handset waits, on average, before it sends another press.

@@ -11,6 +11,8 @@ import (
 // The estimate matters only until the server has measured the burst.
 const (
 	datagramsPerListener = 18
+	// A large group has shorter batches.
+	datagramsPerDelegatedListener = 25
 	// datagramsPerSource covers the incoming frames, their acknowledgements and the lease renewals.
 	datagramsPerSource = 40
 )
@@ -19,7 +21,7 @@ const (
 func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.Cost) {
 	t := s.getOrCreateStream(group)
 	if fanoutServers := t.layout.fanoutServers; len(fanoutServers) > 0 {
-		rate := datagramsPerSource + datagramsPerListener*float64(t.definition.memberCount)/float64(len(fanoutServers))
+		rate := datagramsPerSource + datagramsPerDelegatedListener*float64(t.definition.memberCount)/float64(len(fanoutServers))
 		for _, server := range fanoutServers {
 			costs = append(costs, admission.Cost{Server: server.ID, DatagramRate: rate})
 		}

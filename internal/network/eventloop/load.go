@@ -67,7 +67,9 @@ func (u usage) computeUtilization(earlier usage) (loop, workers float64) {
 type meter struct {
 	loopTime time.Duration
 	// busySince is the end of the latest wait, or the time up to which loopTime is complete.
-	busySince   clock.Time
+	busySince clock.Time
+	// longestStep is the longest busy time without a wait since the latest sampleLoad.
+	longestStep time.Duration
 	workerCount int
 	// scaled and sampled are the readings of the latest scaleWorkers and sampleLoad.
 	scaled, sampled    usage
@@ -77,8 +79,8 @@ type meter struct {
 func limitBusyTime(step time.Duration) time.Duration { return min(step, maxBusyStep) }
 
 func (m *meter) recordBusyUntil(now clock.Time) {
-	m.loopTime += limitBusyTime(now.Sub(m.busySince))
-	m.busySince = now
+	step := limitBusyTime(now.Sub(m.busySince))
+	m.loopTime, m.longestStep, m.busySince = m.loopTime+step, max(m.longestStep, step), now
 }
 
 func (l *Loop) measureUsage() usage {
@@ -116,8 +118,10 @@ func (l *Loop) sampleLoad() machine.Load {
 	m, current, processTime := &l.meter, l.measureUsage(), readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
 	loop, workers := current.computeUtilization(m.sampled)
 	process := float64(processTime-m.sampledProcessTime) / float64(max(current.measuredAt.Sub(m.sampled.measuredAt), 1))
-	m.sampled, m.sampledProcessTime = current, processTime
+	longestStep := m.longestStep
+	m.sampled, m.sampledProcessTime, m.longestStep = current, processTime, 0
 	return machine.Load{
+		LongestIteration:    longestStep,
 		Utilization:         min(max(loop, workers/float64(max(m.workerCount, 1)), process/float64(countCores())), 1),
 		NominalDatagramRate: float64(nominalDatagramRate * min(1+l.getMaxWorkerCount(), 2)),
 	}
