@@ -37,7 +37,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Server {{ $labels.instance }} uses over 0.6 of its capacity, and refuses presses from 0.85. Add servers.
+          summary: Server {{ $labels.instance }} uses over 0.6 of its capacity, and refuses presses from 0.8. Add servers.
       - alert: RingtalkRefusingPresses
         expr: sum(increase(ringtalk_overload_refusals_total[2m])) > 10
         labels: {severity: critical}

@@ -12,7 +12,7 @@ func sampleAdmission(n *node.Node) []sample {
 	stats := n.Admission.Stats()
 	return []sample{
 		newSample("utilization_ratio", stats.Utilization, "Share of the time for which the scarcest processor is busy."),
-		newSample("load_ratio", stats.Load, "Share of the capacity that calls use. Presses are refused from 0.85."),
+		newSample("load_ratio", stats.Load, "Share of the capacity that calls use. Presses are refused from 0.8."),
 		newSample("capacity_datagrams_per_second", stats.Capacity, "Estimated limit of datagrams, sent plus received."),
 		newSample("overload_refusals_total", n.Controller.Stats().OverloadRefusals, "Presses refused for load."),
 	}
