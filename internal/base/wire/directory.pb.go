@@ -1466,7 +1466,8 @@ type DirectoryResult struct {
 	OperationId   uint64                 `protobuf:"fixed64,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Failures      []*ChangeFailure       `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
 	Approval      *CertificateApproval   `protobuf:"bytes,3,opt,name=approval,proto3" json:"approval,omitempty"`
-	Revocations   []*Revocation          `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"` // Those that the command added to the outbox.
+	Revocations   []*Revocation          `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`      // Those that the command added to the outbox.
+	TimeMs        int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // Of the command.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1527,6 +1528,13 @@ func (x *DirectoryResult) GetRevocations() []*Revocation {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *DirectoryResult) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 type AuditRecord struct {
@@ -2851,12 +2859,13 @@ const file_directory_proto_rawDesc = "" +
 	"\x13CertificateApproval\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1e\n" +
-	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\xdc\x01\n" +
+	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\xf5\x01\n" +
 	"\x0fDirectoryResult\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x06R\voperationId\x123\n" +
 	"\bfailures\x18\x02 \x03(\v2\x17.ringtalk.ChangeFailureR\bfailures\x129\n" +
 	"\bapproval\x18\x03 \x01(\v2\x1d.ringtalk.CertificateApprovalR\bapproval\x126\n" +
-	"\vrevocations\x18\x04 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\"\xa0\x01\n" +
+	"\vrevocations\x18\x04 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xa0\x01\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +

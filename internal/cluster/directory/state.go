@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,8 +14,11 @@ const (
 	formatVersion = 1
 	// minorVersion rises with additions that servers of the same formatVersion can ignore.
 	minorVersion = 1
-	// maxRememberedResults is how many results a range keeps in order to detect a repeated command.
-	maxRememberedResults = 256
+	// A range keeps results in order to detect a repeated command: the last minRememberedResults, and up to
+	// maxRememberedResults while their commands may still be retried.
+	minRememberedResults = 256
+	maxRememberedResults = 8192
+	resultLifetime       = 20 * time.Second
 )
 
 // state is the directory's replicated state in one range. It depends only on the applied commands.
@@ -91,8 +95,11 @@ func (s *state) apply(encoded []byte) *transaction {
 		s.outbox.applyReceipt(receipt)
 	}
 	if command.OperationId != 0 {
-		t.result.OperationId = command.OperationId
+		t.result.OperationId, t.result.TimeMs = command.OperationId, t.timeMillis
 		s.results = appendBounded(s.results, t.result, maxRememberedResults)
+		for len(s.results) > minRememberedResults && t.timeMillis-s.results[0].TimeMs > resultLifetime.Milliseconds() {
+			s.results = s.results[1:]
+		}
 	}
 	return t
 }

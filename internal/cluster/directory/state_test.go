@@ -98,9 +98,16 @@ func TestRepeatedCommandDoesNotUndoLaterChange(t *testing.T) {
 	creation := f.encodeChanges(7, GroupChange{Name: "north", Members: NewMembers("alice")}.encode())
 	f.apply(creation)
 	f.applyChanges(GroupChange{Name: "north", RemovedMembers: []string{"alice"}}.encode())
+	for index := range uint64(2 * minRememberedResults) {
+		f.apply(f.encodeChanges(100+index, GroupChange{Name: "north"}.encode()))
+	}
 	assert.Empty(t, f.apply(creation).result.Failures)
 	assert.Zero(t, f.getGroup().MemberCount())
 	assert.Len(t, f.audit, 2)
+
+	f.timeMillis += 2 * resultLifetime.Milliseconds()
+	f.apply(f.encodeChanges(8, GroupChange{Name: "north"}.encode()))
+	assert.Len(t, f.results, minRememberedResults)
 }
 
 func TestDelayedAssignmentDoesNotUndoRemoval(t *testing.T) {
