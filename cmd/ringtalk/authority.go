@@ -22,7 +22,8 @@ func init() {
 			Use: "renew-server [NAME]...", Short: "Write new certificates for the named servers, or for all",
 		}, renewServers),
 		newOverlayAdminCommand(cobra.Command{
-			Use: "renew-operator", Short: "Write new credentials for the first operator, and revoke its earlier ones", Args: cobra.NoArgs,
+			Use: "renew-operator", Short: "Write new credentials for the first operator, and revoke its earlier ones",
+			Args: cobra.NoArgs,
 		}, renewOperator),
 		newAuthorityCommand(cobra.Command{
 			Use: "rotate", Short: "Perform the next of the three steps that replace the CA key", Args: cobra.NoArgs,
@@ -118,7 +119,8 @@ func renewOperator(s *adminSession, overlay *deployment.Deployment, _ []string) 
 	}
 	validFrom, err := s.client.RevokeOwnCertificates(s.ctx)
 	if err != nil {
-		return fmt.Errorf("wrote %s, but the earlier credentials may still be valid; repeat the command: %w", overlay.GetOperatorPath(), err)
+		return fmt.Errorf("wrote %s, but the earlier credentials may still be valid; repeat the command: %w",
+			overlay.GetOperatorPath(), err)
 	}
 	if _, err := overlay.IssueOperatorCredentials(validFrom); err != nil {
 		return err

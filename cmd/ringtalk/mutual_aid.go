@@ -39,11 +39,13 @@ func newMutualAidStartCommand() *cobra.Command {
 	command := newAdminCommand(cobra.Command{
 		Use:   "start TAG FILE",
 		Short: "Import a roster of contractors with a tag and an expiry date, and write their sign-in cards",
-		Long:  "Import a roster of contractors with a tag and an expiry date, and write their sign-in cards.\nRun it again to add rows or to change the date.",
-		Args:  cobra.ExactArgs(2),
+		Long: "Import a roster of contractors with a tag and an expiry date, and write their sign-in cards.\n" +
+			"Run it again to add rows or to change the date.",
+		Args: cobra.ExactArgs(2),
 	}, func(s *adminSession, args []string) error {
 		if aid.Tag = args[0]; aid.ExpiresAt.IsZero() {
-			return fmt.Errorf("mutual aid needs an expiry date; pass for example --expires %s", time.Now().AddDate(0, 0, 14).Format(time.DateOnly))
+			return fmt.Errorf("mutual aid needs an expiry date; pass for example --expires %s",
+				time.Now().AddDate(0, 0, 14).Format(time.DateOnly))
 		}
 		if err := flags.importFile(s, args[1]); err != nil || flags.isDryRun {
 			return err
@@ -80,7 +82,8 @@ func addLinkFlag(command *cobra.Command, linkURL *string) {
 func newCardsCommand() *cobra.Command {
 	var linkURL string
 	command := newAdminCommand(cobra.Command{
-		Use: "cards CODES_FILE", Short: "Write a printable page with a QR code for each unused code of an import", Args: cobra.ExactArgs(1),
+		Use: "cards CODES_FILE", Short: "Write a printable page with a QR code for each unused code of an import",
+		Args: cobra.ExactArgs(1),
 	}, func(s *adminSession, args []string) error {
 		if _, err := os.Stat(args[0]); err != nil {
 			return err
@@ -93,7 +96,8 @@ func newCardsCommand() *cobra.Command {
 
 // writeCards writes the page beside codeFile, for the handsets with one of the tags or for all.
 func writeCards(s *adminSession, codeFile roster.CodeFile, linkURL string, tags ...string) error {
-	if linkURL = cmp.Or(linkURL, s.config.URLs[0]); !strings.HasPrefix(linkURL, "https://") && !strings.HasPrefix(linkURL, "http://") {
+	linkURL = cmp.Or(linkURL, s.config.URLs[0])
+	if !strings.HasPrefix(linkURL, "https://") && !strings.HasPrefix(linkURL, "http://") {
 		return fmt.Errorf("--link-url is %q, expected https://HOST:PORT", linkURL)
 	}
 	codes, err := codeFile.ReadCodes()

@@ -22,7 +22,8 @@ type serverReplacement struct{ address, url, credentialsPath string }
 func init() {
 	flags := &serverReplacement{}
 	command := newOverlayAdminCommand(cobra.Command{
-		Use: "replace-server SERVER", Short: "Revoke the keys of a server whose disk is lost, and write its directory again", Args: cobra.ExactArgs(1),
+		Use: "replace-server SERVER", Short: "Revoke the keys of a server whose disk is lost, and write its directory again",
+		Args: cobra.ExactArgs(1),
 	}, flags.replaceServer)
 	command.Flags().StringVar(&flags.address, "address", "", "new UDP `HOST:PORT` of the server")
 	command.Flags().StringVar(&flags.url, "server-url", "", "new base `URL` of the server")
@@ -62,7 +63,8 @@ func (f *serverReplacement) replaceServer(s *adminSession, overlay *deployment.D
 	if err := overlay.ReplaceServer(server, bootstrap, validFrom); err != nil {
 		return err
 	}
-	fmt.Fprintf(s.command.OutOrStdout(), "Revoked the earlier keys of %s, and wrote %s.\n", server.Name, overlay.GetServerDirectory(server.Name))
+	fmt.Fprintf(s.command.OutOrStdout(), "Revoked the earlier keys of %s, and wrote %s.\n",
+		server.Name, overlay.GetServerDirectory(server.Name))
 	printStartInstructions(s.command, overlay, server)
 	return nil
 }

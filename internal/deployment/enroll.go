@@ -24,7 +24,8 @@ func (d *Deployment) EnrollServer(server ServerSpec, bootstrap []string) error {
 	}
 	recordPath := d.getEnrollmentPath(server.Name)
 	if _, err := os.Stat(recordPath); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("server %s is already enrolled: %s exists; 'ringtalk replace-server' recreates a lost server", server.Name, recordPath)
+		return fmt.Errorf("server %s is already enrolled: %s exists; 'ringtalk replace-server' recreates a lost server",
+			server.Name, recordPath)
 	}
 	return d.writeServer(server, config, time.Time{})
 }
@@ -37,7 +38,8 @@ func (d *Deployment) ReplaceServer(server ServerSpec, bootstrap []string, validF
 		return err
 	}
 	directory := d.GetServerDirectory(server.Name)
-	if err := os.Rename(directory, directory+".replaced-"+time.Now().Format("20060102-150405.000")); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err = os.Rename(directory, directory+".replaced-"+time.Now().Format("20060102-150405.000"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return d.writeServer(server, config, validFrom)
@@ -111,7 +113,9 @@ func (d *Deployment) issueServerFiles(server ServerSpec, validFrom time.Time) er
 // writeAuthorityFile gives the servers of one site the same share, because they may share a disk or
 // a fate. If the founders have only one site, each server has a share of its own.
 func (d *Deployment) writeAuthorityFile(server ServerSpec, path string) error {
-	hasSeveralSites := slices.ContainsFunc(d.Founders, func(founder ServerSpec) bool { return founder.Site != d.Founders[0].Site })
+	hasSeveralSites := slices.ContainsFunc(d.Founders, func(founder ServerSpec) bool {
+		return founder.Site != d.Founders[0].Site
+	})
 	switch {
 	case server.OmitsAuthority:
 		return nil

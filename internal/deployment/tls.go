@@ -81,7 +81,8 @@ func (d *Deployment) writeTLSAuthority(previous *tls.Certificate, servers []Serv
 	authority := previous
 	if previous != nil {
 		template.RawSubject, template.SubjectKeyId = previous.Leaf.RawSubject, previous.Leaf.SubjectKeyId
-		template.PermittedDNSDomains, template.PermittedIPRanges = previous.Leaf.PermittedDNSDomains, previous.Leaf.PermittedIPRanges
+		template.PermittedDNSDomains = previous.Leaf.PermittedDNSDomains
+		template.PermittedIPRanges = previous.Leaf.PermittedIPRanges
 	}
 	if isWidened := permitServers(template, servers); isWidened {
 		if authority, err = signTLSCertificate(template, nil, previous); err != nil {
@@ -152,8 +153,10 @@ func saveTLSCertificate(pathPrefix string, certificate *tls.Certificate) error {
 	if err != nil {
 		return err
 	}
-	if err := identity.WriteSecretFile(pathPrefix+keyExtension, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})); err != nil {
+	keyText := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})
+	if err := identity.WriteSecretFile(pathPrefix+keyExtension, keyText); err != nil {
 		return err
 	}
-	return os.WriteFile(pathPrefix+certificateExtension, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), 0o644)
+	certificateText := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})
+	return os.WriteFile(pathPrefix+certificateExtension, certificateText, 0o644)
 }

@@ -21,9 +21,13 @@ const (
 // if there are none.
 func isHostPermitted(authority *x509.Certificate, host string) bool {
 	if address := net.ParseIP(host); address != nil {
-		return slices.ContainsFunc(authority.PermittedIPRanges, func(network *net.IPNet) bool { return network.Contains(address) })
+		return slices.ContainsFunc(authority.PermittedIPRanges, func(network *net.IPNet) bool {
+			return network.Contains(address)
+		})
 	}
-	return slices.ContainsFunc(authority.PermittedDNSDomains, func(domain string) bool { return strings.HasSuffix("."+host, "."+domain) })
+	return slices.ContainsFunc(authority.PermittedDNSDomains, func(domain string) bool {
+		return strings.HasSuffix("."+host, "."+domain)
+	})
 }
 
 // permitServers extends the name constraints of authority to the domain or network of each server,

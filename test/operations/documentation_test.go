@@ -215,7 +215,15 @@ func (b *runbook) restoreBackup() {
 	b.startFounders()
 	b.expectSuccess(restoreLine, "Restored")
 	b.expectRefusal(restoreLine, "is not empty")
-	operator, err := admin.NewClient(admin.ClientConfig{URLs: b.cluster.ListURLs(), Credentials: b.cluster.Operator, HTTPClient: earlierHTTPClient})
+	lostServer, err := identity.LoadCredentials(filepath.Join(b.directory, "overlay.lost/servers/north-1/server.credentials"))
+	require.NoError(b.t, err)
+	config := admin.ClientConfig{URLs: b.cluster.ListURLs(), Credentials: lostServer, HTTPClient: earlierHTTPClient}
+	lostClient, err := admin.NewClient(config)
+	require.NoError(b.t, err)
+	_, err = lostClient.GetStatus(b.t.Context())
+	assert.ErrorContains(b.t, err, `certificate revoked: server "north-1"`)
+	config.Credentials = b.cluster.Operator
+	operator, err := admin.NewClient(config)
 	require.NoError(b.t, err)
 	entries, err := operator.ListAudit(b.t.Context(), audit.Filter{Target: "north-2", Limit: 1})
 	require.NoError(b.t, err, "a client that trusts the earlier HTTPS CA")

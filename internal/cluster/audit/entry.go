@@ -92,7 +92,8 @@ func describeRecord(key []byte, record *wire.AuditRecord) Entry {
 func (e Entry) Encode() *wire.AuditRecord {
 	repair := func(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
 	record := &wire.AuditRecord{
-		TimeMs: e.Time.UnixMilli(), Actor: repair(e.Actor), Action: repair(e.Action), Target: repair(e.Target), Detail: repair(e.Detail),
+		TimeMs: e.Time.UnixMilli(),
+		Actor:  repair(e.Actor), Action: repair(e.Action), Target: repair(e.Target), Detail: repair(e.Detail),
 	}
 	if key := e.ID.decodeKey(); key != nil {
 		record.Sequence = binary.BigEndian.Uint64(key[8:])

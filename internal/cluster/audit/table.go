@@ -175,7 +175,8 @@ func (t *table) readPage(filter Filter) (page Page, err error) {
 		upper = []byte{0xff}
 	}
 	bounds := storage.Bounds{
-		Lower: slices.Concat(prefix, encodeTime(filter.Since.UnixMilli())), Upper: slices.Concat(prefix, upper), IsDescending: true,
+		Lower: slices.Concat(prefix, encodeTime(filter.Since.UnixMilli())), Upper: slices.Concat(prefix, upper),
+		IsDescending: true,
 	}
 	lastKey, err := t.scanRecords(bounds, func(entry Entry) (isSelected, hasRoom bool) {
 		isSelected = entry.Actor == cmp.Or(filter.Actor, entry.Actor) && entry.Target == cmp.Or(filter.Target, entry.Target)

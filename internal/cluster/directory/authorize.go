@@ -106,7 +106,8 @@ func (s *Service) RefreshRevocation(handset string, done func(error)) {
 	rangeCount := s.overlay.RangeCount()
 	rangeIDs, offset := []wire.RangeID{revocationRange}, s.env.Random.IntN(rangeCount)
 	for index := 0; index < rangeCount && len(rangeIDs) < refreshRangeCount; index++ {
-		if rangeID := wire.RangeID((offset + index) % rangeCount); s.isMajorityAlive(s.overlay.LocateRange(rangeID).ListVoters()) {
+		rangeID := wire.RangeID((offset + index) % rangeCount)
+		if s.isMajorityAlive(s.overlay.LocateRange(rangeID).ListVoters()) {
 			rangeIDs = append(rangeIDs, rangeID)
 		}
 	}

@@ -50,7 +50,8 @@ func (s *Service) RedeemCode(text string, publicKey []byte, done func(Approval, 
 				done(Approval{}, err)
 				return
 			}
-			s.requestApproval(record.Name, &wire.DirectoryChange{Change: &wire.DirectoryChange_Redemption{Redemption: redemption}}, done)
+			change := &wire.DirectoryChange{Change: &wire.DirectoryChange_Redemption{Redemption: redemption}}
+			s.requestApproval(record.Name, change, done)
 		})
 	})
 }
@@ -64,7 +65,8 @@ func (s *Service) SetAuditReader(read func(audit.Filter, func(audit.Page, error)
 // a restore or a forced recovery. generation is the Unix time of the last one.
 func (s *Service) checkLostRedemption(record *wire.HandsetRecord, generation uint64, done func(error)) {
 	// Both values are no earlier than the issue of the code, whose expiry is truncated to seconds.
-	issuedAt := time.UnixMilli(min(int64(record.AccessVersion/1000)+1, record.CodeExpiresAtMs-(CodeLifetime-time.Second).Milliseconds()))
+	issuedAtMillis := record.CodeExpiresAtMs - (CodeLifetime - time.Second).Milliseconds()
+	issuedAt := time.UnixMilli(min(int64(record.AccessVersion/1000)+1, issuedAtMillis))
 	if len(record.RedeemerKeyHash) > 0 || issuedAt.Unix() > int64(generation)+1 {
 		done(nil)
 		return
@@ -82,7 +84,8 @@ func (s *Service) checkLostRedemption(record *wire.HandsetRecord, generation uin
 // revokesEarlier, every certificate with an earlier date than the approval's becomes invalid.
 func (s *Service) ApproveRenewal(handset identity.Identity, revokesEarlier bool, done func(Approval, error)) {
 	renewal := &wire.CertificateRenewal{
-		Handset: handset.Name, IssuedAtS: handset.IssuedAt.Unix(), Role: s.GetRole(handset).String(), RevokesEarlier: revokesEarlier,
+		Handset: handset.Name, IssuedAtS: handset.IssuedAt.Unix(), Role: s.GetRole(handset).String(),
+		RevokesEarlier: revokesEarlier,
 	}
 	s.requestApproval(handset.Name, &wire.DirectoryChange{Change: &wire.DirectoryChange_Renewal{Renewal: renewal}}, done)
 }

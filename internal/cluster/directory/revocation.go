@@ -39,8 +39,7 @@ const (
 
 // ExportRevocations encodes this server's revocation list for RestoreRevocations.
 func (s *Service) ExportRevocations() []byte {
-	encoded, _ := proto.Marshal(encodeDifference(s.revocations.entries, s.revocations.revision, nil)) // Its strings were valid when decoded.
-	return encoded
+	return marshal(encodeDifference(s.revocations.entries, s.revocations.revision, nil))
 }
 
 // RestoreRevocations adopts the list of the previous run. Newer entries replace its own.
@@ -234,7 +233,8 @@ func (c *revocationCache) repairRanges() {
 		rangeID := s.findRange(id)
 		local := s.shards[rangeID]
 		isRecoveredLeader := local != nil && local.replica.IsLeader() && local.replica.Generation() > 0
-		if isRecoveredLeader && !strings.HasPrefix(revocation.Handset, serverEntryPrefix) && local.isMissingFromRecord(revocation) {
+		isHandset := !strings.HasPrefix(revocation.Handset, serverEntryPrefix)
+		if isRecoveredLeader && isHandset && local.isMissingFromRecord(revocation) {
 			missingByRange[rangeID] = append(missingByRange[rangeID], revocation)
 		}
 	}

@@ -34,7 +34,8 @@ func checkRedemption(record *wire.HandsetRecord, keyHash []byte, nowMillis int64
 	case len(record.RedeemerKeyHash) > 0 && !bytes.Equal(record.RedeemerKeyHash, keyHash):
 		return newUsedCodeError(record.Name)
 	case nowMillis > record.CodeExpiresAtMs:
-		return newAccessError(ReasonCodeExpired, "enrollment code of handset %q expired at %s", record.Name, formatExpiry(record.CodeExpiresAtMs))
+		return newAccessError(ReasonCodeExpired, "enrollment code of handset %q expired at %s",
+			record.Name, formatExpiry(record.CodeExpiresAtMs))
 	}
 	return nil
 }

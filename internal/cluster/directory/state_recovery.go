@@ -41,19 +41,23 @@ func (s *state) keepLaterAccess(previous *state) {
 
 func copyAccess(record, later *wire.HandsetRecord) {
 	// After a forced recovery, later may be a new record that never knew of the revocation.
-	record.IsRevoked = later.IsRevoked || record.IsRevoked && later.MinIssuedAtS <= record.MinIssuedAtS
-	record.IsEnrolled = record.IsEnrolled || later.IsEnrolled
-	record.MinIssuedAtS, record.EnrolledAtS = max(record.MinIssuedAtS, later.MinIssuedAtS), max(record.EnrolledAtS, later.EnrolledAtS)
-	record.RevokedAtMs, record.ExpiresAtMs = max(record.RevokedAtMs, later.RevokedAtMs), later.ExpiresAtMs
-	record.Role = cmp.Or(later.Role, record.Role)
-	if record.IsDefined {
-		record.CodeHash, record.CodeExpiresAtMs, record.RedeemerKeyHash = later.CodeHash, later.CodeExpiresAtMs, later.RedeemerKeyHash
-	}
-	// A new holder of the name must not get the restored groups of the deleted one.
-	if later.DeletionVersion > record.DeletionVersion && record.IsDefined {
-		record.IsRevoked, record.CodeHash, record.RedeemerKeyHash = true, nil, nil
-	}
+	isStillRevoked := record.IsRevoked && later.MinIssuedAtS <= record.MinIssuedAtS
+	isDeleted := record.IsDefined && later.DeletionVersion > record.DeletionVersion
+	record.IsRevoked, record.IsEnrolled = later.IsRevoked || isStillRevoked, record.IsEnrolled || later.IsEnrolled
+	record.MinIssuedAtS = max(record.MinIssuedAtS, later.MinIssuedAtS)
+	record.EnrolledAtS = max(record.EnrolledAtS, later.EnrolledAtS)
+	record.RevokedAtMs = max(record.RevokedAtMs, later.RevokedAtMs)
 	record.DeletionVersion = max(record.DeletionVersion, later.DeletionVersion)
+	if isDeleted {
+		// A new holder of the name must not get the restored groups of the deleted one.
+		record.IsRevoked, record.CodeHash, record.RedeemerKeyHash = true, nil, nil
+		return
+	}
+	record.Role, record.ExpiresAtMs = cmp.Or(later.Role, record.Role), later.ExpiresAtMs
+	if record.IsDefined {
+		record.CodeHash, record.RedeemerKeyHash = later.CodeHash, later.RedeemerKeyHash
+		record.CodeExpiresAtMs = later.CodeExpiresAtMs
+	}
 }
 
 // isMissingFromRecord reports whether a handset's entry of the revocation list is later than its record.
@@ -77,7 +81,8 @@ func (t *transaction) reconcileHandset(revocation *wire.Revocation) {
 		record.MinIssuedAtS, record.LastIssuedAtS = minimum, max(record.LastIssuedAtS, minimum)
 		t.replaceCode(record, nil, 0)
 	}
-	record.Role, record.ExpiresAtMs, record.RevokedAtMs = cmp.Or(revocation.Role, record.Role), revocation.ExpiresAtMs, revocation.RevokedAtMs
+	record.Role = cmp.Or(revocation.Role, record.Role)
+	record.ExpiresAtMs, record.RevokedAtMs = revocation.ExpiresAtMs, revocation.RevokedAtMs
 	record.AccessVersion, t.version = revocation.Version, max(t.version, revocation.Version)+1
 	t.touchProfile(record)
 }

@@ -44,7 +44,9 @@ func (s *Service) ChangeHandsets(actor string, changes []HandsetChange, done fun
 				switch outcome := &outcomes[index]; {
 				case change.Mode != ModeDelete:
 				case removalErr != nil && outcome.Err == nil:
-					outcome.Err = fmt.Errorf("handset %q is revoked, but may still be in groups; repeat the deletion: %s", change.Name, removalErr.Error())
+					// The cause is not wrapped, because a refusal would claim that nothing was changed.
+					outcome.Err = fmt.Errorf("handset %q is revoked, but may still be in groups; repeat the deletion: %s",
+						change.Name, removalErr.Error())
 				case wasMember[change.Name] && hasErrorCode(outcome.Err, CodeNotFound):
 					outcome.Err = nil // The name had only memberships, and no record.
 				}
@@ -80,7 +82,8 @@ func (s *Service) removeFromAllGroups(actor string, handsets []string, done func
 		return
 	}
 	var removals []GroupChange
-	s.fetchAllRanges(newGroupQuery(&wire.DirectoryQuery_Groups{WithMembers: true, Members: handsets}), func(answer *wire.DirectoryAnswer) {
+	query := newGroupQuery(&wire.DirectoryQuery_Groups{WithMembers: true, Members: handsets})
+	s.fetchAllRanges(query, func(answer *wire.DirectoryAnswer) {
 		for _, group := range answer.Groups {
 			removal := GroupChange{Mode: ModeUpdate, Name: group.Name}
 			for _, member := range group.Members {
@@ -146,7 +149,8 @@ func (b *batch) submit(done func([]Outcome)) {
 func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 	part := b.parts[rangeID]
 	command := &wire.DirectoryCommand{
-		OperationId: b.service.env.Random.Uint64() | 1, Actor: b.actor, Changes: part.changes, KnownRevocations: part.knownRevocations,
+		OperationId: b.service.env.Random.Uint64() | 1, Actor: b.actor, Changes: part.changes,
+		KnownRevocations: part.knownRevocations,
 	}
 	b.service.storeCommand(rangeID, command, func(result *wire.DirectoryResult, err error) {
 		for _, outcome := range part.outcomes {
@@ -157,7 +161,8 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 		}
 		for _, failure := range result.Failures {
 			if int(failure.Index) < len(part.outcomes) {
-				*part.outcomes[failure.Index] = Outcome{Err: &Error{Code: ErrorCode(failure.Code), Message: failure.Message, Reason: Reason(failure.Reason)}}
+				refusal := &Error{Code: ErrorCode(failure.Code), Message: failure.Message, Reason: Reason(failure.Reason)}
+				*part.outcomes[failure.Index] = Outcome{Err: refusal}
 			}
 		}
 		b.confirmRevocations(part, result.Revocations, done)

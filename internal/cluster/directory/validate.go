@@ -72,7 +72,8 @@ func (c HandsetChange) Validate() error {
 		return newError(CodeInvalid, "mode %q excludes role, tags, display_name, expires_at and issue_code", c.Mode)
 	}
 	if c.ExpiresAt != nil && !c.ExpiresAt.IsZero() && (c.ExpiresAt.Year() < minExpiryYear || c.ExpiresAt.Year() > maxExpiryYear) {
-		return newError(CodeInvalid, "expires_at is %s, expected a year from %d to %d", c.ExpiresAt.Format(time.RFC3339), minExpiryYear, maxExpiryYear)
+		return newError(CodeInvalid, "expires_at is %s, expected a year from %d to %d",
+			c.ExpiresAt.Format(time.RFC3339), minExpiryYear, maxExpiryYear)
 	}
 	if _, err := identity.ParseRole(c.Role); err != nil && c.Role != "" {
 		return newError(CodeInvalid, "%v", err)
@@ -103,7 +104,8 @@ func validateDisplayName(name *string) error {
 	switch {
 	case name == nil:
 	case len(*name) > identity.MaxNameLength:
-		return newError(CodeInvalid, "display name %.20q... has %d bytes, the limit is %d", *name, len(*name), identity.MaxNameLength)
+		return newError(CodeInvalid, "display name %.20q... has %d bytes, the limit is %d",
+			*name, len(*name), identity.MaxNameLength)
 	case strings.ContainsFunc(*name, isForbidden):
 		return newError(CodeInvalid, "display name %+q contains a line break or a control character", *name)
 	case strings.IndexAny(*name, "=+-@") == 0 || strings.TrimSpace(*name) != *name:

@@ -48,7 +48,9 @@ func RenderCards(handsets []admin.Handset, codes map[string]Code, baseURL string
 		}
 		cards = append(cards, card{handset.HandsetInfo, cmp.Or(handset.DisplayName, handset.Name), code.Text, link, image})
 	}
-	slices.SortStableFunc(cards, func(a, b card) int { return strings.Compare(strings.ToLower(a.Title), strings.ToLower(b.Title)) })
+	slices.SortStableFunc(cards, func(a, b card) int {
+		return strings.Compare(strings.ToLower(a.Title), strings.ToLower(b.Title))
+	})
 	var output bytes.Buffer
 	err = cardsTemplate.Execute(&output, map[string]any{"Cards": cards, "BaseURL": baseURL})
 	return output.Bytes(), len(cards), err

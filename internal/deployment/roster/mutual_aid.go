@@ -21,7 +21,8 @@ func (a *MutualAid) CompleteRows(rows []Row, current Snapshot) error {
 		row := &rows[index]
 		existing := current.handsets[row.Name]
 		if isDefined(existing) && (existing.ExpiresAt.IsZero() || !slices.Contains(existing.Tags, a.Tag)) {
-			failures = append(failures, fmt.Errorf("line %d: handset %q exists and is no contractor of %q", row.Line, row.Name, a.Tag))
+			failures = append(failures, fmt.Errorf("line %d: handset %q exists and is no contractor of %q",
+				row.Line, row.Name, a.Tag))
 		}
 		if row.ExpiresAt == nil || row.ExpiresAt.IsZero() || row.ExpiresAt.After(a.ExpiresAt) {
 			row.ExpiresAt = &a.ExpiresAt

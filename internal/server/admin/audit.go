@@ -50,7 +50,8 @@ func (h *Handler) listAudit(r *request) (any, error) {
 	}
 	query := r.URL.Query()
 	return h.fetchAudit(r, audit.Filter{
-		Actor: query.Get("actor"), Target: query.Get("target"), Since: since, Before: before, Limit: cmp.Or(limit, DefaultAuditLimit),
+		Actor: query.Get("actor"), Target: query.Get("target"), Since: since, Before: before,
+		Limit: cmp.Or(limit, DefaultAuditLimit),
 	})
 }
 

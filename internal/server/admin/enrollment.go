@@ -57,7 +57,9 @@ func (h *Handler) revokeOwnCertificates(r *request) (any, error) {
 	if err := h.requireUpgradedServers(r, "the revocation of an operator's earlier certificates"); err != nil {
 		return nil, err
 	}
-	approval, err := await(r, func(done func(directory.Approval, error)) { h.config.Directory.ApproveRenewal(r.caller, true, done) })
+	approval, err := await(r, func(done func(directory.Approval, error)) {
+		h.config.Directory.ApproveRenewal(r.caller, true, done)
+	})
 	return revocationResponse{approval.IssuedAt.UTC()}, err
 }
 

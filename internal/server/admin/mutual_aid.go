@@ -28,7 +28,9 @@ func (h *Handler) addMutualAidRoutes() {
 // endMutualAid ends the access of the contractors that it finds, even if some ranges do not answer.
 func (h *Handler) endMutualAid(r *request) (any, error) {
 	tag := r.PathValue("tag")
-	handsets, err := await(r, func(done func([]directory.HandsetInfo, error)) { h.config.Directory.ListHandsets([]string{tag}, done) })
+	handsets, err := await(r, func(done func([]directory.HandsetInfo, error)) {
+		h.config.Directory.ListHandsets([]string{tag}, done)
+	})
 	if err == nil && len(handsets) == 0 {
 		return nil, httpapi.NewError(http.StatusNotFound, "no handset has the tag %q", tag)
 	}

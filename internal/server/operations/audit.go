@@ -59,7 +59,9 @@ type auditCopy struct {
 func (s *Service) OpenArchive(config audit.Config) (err error) {
 	s.auditCopies = map[wire.ID]*auditCopy{}
 	s.auditCopyTimer = s.env.Scheduler.AfterFunc(auditCheckInterval, s.copyArchive)
-	s.Archive, err = audit.Open(s.env, config, func() { s.auditCopyTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(auditCopyDelay)) })
+	s.Archive, err = audit.Open(s.env, config, func() {
+		s.auditCopyTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(auditCopyDelay))
+	})
 	if err != nil {
 		return err
 	}
@@ -97,16 +99,20 @@ func (s *Service) isArchiveCopied(archivists []wire.ID) bool {
 }
 
 func (s *Service) isArchivistBehind(archivist wire.ID) bool {
-	progress := s.findAuditCopy(archivist)
-	return archivist != s.Overlay.SelfID() && s.Archive.LastArrival() > 0 && (progress == nil || progress.cursor < s.Archive.LastArrival())
+	var cursor uint64
+	if progress := s.findAuditCopy(archivist); progress != nil {
+		cursor = progress.cursor
+	}
+	return archivist != s.Overlay.SelfID() && cursor < s.Archive.LastArrival()
 }
 
 // isArchiveHandedOver reports whether a drain may end without the loss of a copy.
 func (s *Service) isArchiveHandedOver() bool {
-	return s.Overlay.IsDiskStalled(s.Overlay.SelfID()) || s.isArchiveCopied(slices.DeleteFunc(s.listArchivists(), func(id wire.ID) bool {
+	upgraded := slices.DeleteFunc(s.listArchivists(), func(id wire.ID) bool {
 		progress := s.findAuditCopy(id)
 		return progress != nil && progress.isUnsupported
-	}))
+	})
+	return s.Overlay.IsDiskStalled(s.Overlay.SelfID()) || s.isArchiveCopied(upgraded)
 }
 
 func (s *Service) copyArchive() {

@@ -1,8 +1,6 @@
 package operations
 
 import (
-	"cmp"
-
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 )
@@ -30,7 +28,7 @@ func (s *Service) RequireUpgradedServers(feature string, done func(error)) {
 		}
 		releaseMethod.call(s, member.ID, struct{}{}, func(_ struct{}, err error) {
 			if hasAllAnswered = hasAllAnswered && err == nil; isUnknownMethod(err) {
-				refusal = cmp.Or(refusal, newRefusal(directory.CodeConflict, "%s needs the upgrade of server %s first", feature, member.Name))
+				refusal = newRefusal(directory.CodeConflict, "%s needs the upgrade of server %s first", feature, member.Name)
 			}
 			countDown()
 		})
