@@ -81,7 +81,9 @@ func (d *driver) runLoad(ctx context.Context) error {
 	}
 	d.OnLoadStart()
 	for index, m := range d.members {
-		if !m.isRelay {
+		if m.isDispatcher {
+			startTask(func() error { return d.runDispatcher(listening, index) })
+		} else if !m.isRelay {
 			startTask(func() error { return d.runCrewHandset(load, listening, index) })
 		}
 	}
@@ -109,7 +111,10 @@ func (d *driver) recordStalls(ctx context.Context) {
 func (d *driver) getTime() time.Duration { return client.Now().Sub(d.origin) }
 
 func (d *driver) buildClientConfig(memberIndex int) client.Config {
-	return client.Config{Credentials: d.credentials[memberIndex], Servers: d.Servers, Site: d.Sites[memberIndex%len(d.Sites)]}
+	return client.Config{
+		Credentials: d.credentials[memberIndex], Servers: d.Servers, Site: d.Sites[memberIndex%len(d.Sites)],
+		AlarmStore: &client.MemoryAlarmStore{},
+	}
 }
 
 // sleepFor reports whether duration passed before ctx ended.

@@ -29,6 +29,12 @@ func newObserver(d *driver, handset string) *observer {
 }
 
 func (o *observer) recordEvent(callbackTime client.Time, event client.Event) {
+	if event.Type == client.EventAlarmChanged {
+		entry := buildAlarmEntry(record.AlarmChanged, event.Alarm)
+		entry.Time = callbackTime.Sub(o.driver.origin)
+		o.driver.writer.WriteEntry(entry)
+		return
+	}
 	o.driver.writer.WriteEntry(record.Entry{
 		Kind: record.Kind(event.Type), Time: callbackTime.Sub(o.driver.origin), Handset: o.handset, Group: event.Group,
 		Request: uint64(event.Request), Token: event.Token, Reason: string(event.Reason), Duration: event.Lease,

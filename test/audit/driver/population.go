@@ -29,6 +29,7 @@ type member struct {
 	meanIdleTime time.Duration
 	isResponder  bool
 	isRelay      bool
+	isDispatcher bool
 }
 
 // buildPopulation returns groups whose sizes and press rates fall with their index.
@@ -49,13 +50,18 @@ func buildPopulation(config Config) []member {
 	for _, name := range []string{outsiderName, receiveOnlyName, removedName, revokedName} {
 		members = append(members, member{name: name, group: busiestGroup, meanIdleTime: 4 * time.Second})
 	}
+	for index := range config.Sites { // Consecutive members are in different sites.
+		members = append(members, member{name: fmt.Sprintf("dispatcher-%d", index), isDispatcher: true})
+	}
 	return members
 }
 
-// formatRosterRow returns the cells name, groups, receive_only_groups and tags.
+// formatRosterRow returns the cells name, role, groups, receive_only_groups and tags.
 func (m member) formatRosterRow() string {
-	groups, receiveOnlyGroups, tags := m.group, "", ""
+	role, groups, receiveOnlyGroups, tags := "crew", m.group, "", ""
 	switch {
+	case m.isDispatcher:
+		role = "dispatcher"
 	case m.name == outsiderName:
 		groups = ""
 	case m.name == receiveOnlyName:
@@ -63,5 +69,5 @@ func (m member) formatRosterRow() string {
 	case m.isResponder:
 		tags = incidentTag
 	}
-	return fmt.Sprintf("%s,%s,%s,%s\n", m.name, groups, receiveOnlyGroups, tags)
+	return fmt.Sprintf("%s,%s,%s,%s,%s\n", m.name, role, groups, receiveOnlyGroups, tags)
 }

@@ -18,7 +18,7 @@ import (
 const maxConcurrentEnrollments = 16
 
 func (d *driver) enrollRoster(ctx context.Context) error {
-	roster := []byte("name,groups,receive_only_groups,tags\n")
+	roster := []byte("name,role,groups,receive_only_groups,tags\n")
 	for _, m := range d.members {
 		roster = append(roster, m.formatRosterRow()...)
 	}
@@ -38,7 +38,7 @@ func (d *driver) enrollRoster(ctx context.Context) error {
 		return err
 	}
 	for _, m := range d.members {
-		if !m.isRelay && m.name != outsiderName {
+		if m.group != "" && m.name != outsiderName {
 			d.recordChange(record.Entry{Kind: record.Admit, Group: m.group, IsReceiveOnly: m.name == receiveOnlyName}, m.name)
 		}
 	}

@@ -66,6 +66,9 @@ func (t *talker) repeatPresses(load context.Context, meanIdleTime time.Duration)
 func (t *talker) pressButton(load context.Context) {
 	priority := t.drawPriority()
 	entry := record.Entry{Kind: record.Press, Time: t.driver.getTime(), Handset: t.name, Group: t.group, Priority: int(priority)}
+	if priority == client.PriorityEmergency {
+		t.driver.writer.WriteEntry(record.Entry{Kind: record.Emergency, Time: entry.Time, Handset: t.name, Group: t.group})
+	}
 	request, err := t.handset.Press(t.group, priority)
 	if err != nil {
 		return // The incident is closed.

@@ -24,6 +24,7 @@ const (
 	RuleQueueOrder       Rule = "P2.queue_order"
 	RuleFrameOrder       Rule = "P3.frame_order"
 	RuleGrantInOutage    Rule = "P5.grant_in_outage"
+	RuleAlarmState       Rule = "P6.alarm_state"
 	RuleAuthenticFrames  Rule = "access.authentic_frames"
 	RuleTalkPermission   Rule = "access.talk"
 	RuleDurableDirectory Rule = "directory.durable"
@@ -38,6 +39,8 @@ const (
 	RuleHoldContinues    Rule = "P3.hold_continues"
 	RuleAudioGap         Rule = "P4.audio_gap"
 	RuleAnswerTime       Rule = "P5.answer_time"
+	RuleAlarmDelivery    Rule = "P6.alarm_delivery"
+	RuleAlarmDelay       Rule = "P6.alarm_delay"
 	RuleListenPermission Rule = "access.listen"
 	RuleJoin             Rule = "directory.join"
 	RulePreemption       Rule = "floor.preemption"
@@ -67,6 +70,9 @@ func CheckRecord(entries []record.Entry, faults []Fault) *Report {
 	}
 	for member, connections := range c.connections {
 		c.checkCompleteness(member, connections)
+	}
+	for sender, entries := range c.alarms {
+		c.checkAlarms(sender, entries)
 	}
 	c.checkDirectory()
 	slices.SortFunc(c.report.Violations, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })

@@ -94,6 +94,15 @@ func (e *execution) addRefusal(isQueued bool, delay time.Duration, reason string
 	e.addEntry("a", record.Entry{Kind: record.Refused, Time: pressedAt + delay, Request: 1, Reason: reason})
 }
 
+// addAlarm adds an emergency press of a at 14 s, which a dispatcher sees after delay.
+func (e *execution) addAlarm(delay time.Duration) {
+	const pressedAt = 14 * time.Second
+	e.addEntry("", record.Entry{Kind: record.Watch, Dispatcher: "console"})
+	e.addEntry("a", record.Entry{Kind: record.Emergency, Time: pressedAt})
+	e.addEntry("a", record.Entry{Kind: record.AlarmSeen, Time: pressedAt + delay, Alarm: "x", PressCount: 1, Dispatcher: "console"})
+	e.addEntry("a", record.Entry{Kind: record.AlarmChanged, Time: pressedAt + delay, Alarm: "x", PressCount: 1, Reason: "shown"})
+}
+
 func (e *execution) listViolatedRules(t *testing.T) (rules []Rule) {
 	var file bytes.Buffer
 	writer := record.NewWriter(&file)
@@ -184,6 +193,19 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 			e.addRefusal(false, 2001*millisecond, "no_quorum")
 		}},
 		{RuleGrantInOutage, "granted", func(e *execution) { e.addFault(Outage, 8*time.Second, 12*time.Second) }},
+		{RuleAlarmDelivery, "second_press", func(e *execution) {
+			e.addAlarm(time.Second)
+			e.addEntry("a", record.Entry{Kind: record.Emergency, Time: 30 * time.Second})
+		}},
+		{RuleAlarmDelivery, "second_dispatcher", func(e *execution) {
+			e.addAlarm(time.Second)
+			e.addEntry("", record.Entry{Kind: record.Watch, Dispatcher: "other"})
+		}},
+		{RuleAlarmDelay, "late", func(e *execution) { e.addAlarm(2001 * millisecond) }},
+		{RuleAlarmState, "shown_before_seen", func(e *execution) {
+			e.addAlarm(time.Second)
+			e.findEntry("a", record.AlarmChanged).Time -= millisecond
+		}},
 		{RuleAuthenticFrames, "altered", func(e *execution) { e.addEntry("b", record.Entry{Kind: record.Altered, Time: time.Second}) }},
 		{RuleAuthenticFrames, "never_sent", func(e *execution) { e.findEntry("b", record.Played).Sequences[149] = 150 }},
 		{RuleTalkPermission, "non_member", func(e *execution) { e.removeEntries("b", record.Admit) }},
@@ -218,6 +240,7 @@ func TestExecutionAtTheLimitsHasNoViolation(t *testing.T) {
 	e.addFault(Failure, 2*time.Second, 5*time.Second)
 	e.findEntry("b", record.Played).Times[149] += 300 * millisecond
 	e.dropFrames(10, 50)
+	e.addAlarm(2 * time.Second)
 	e.findEntry("a", record.Played).Times[149] += 200 * millisecond
 	e.addFault(Outage, 19*time.Second, 25*time.Second)
 	e.addRefusal(false, 2*time.Second, "no_quorum")

@@ -53,6 +53,10 @@ func (c *checker) addEntry(entry record.Entry) {
 		c.report.Counts["frames_relayed"] += entry.RelayedCount
 	case record.Altered:
 		c.addViolation(RuleAuthenticFrames, member, entry.Time, "a frame of token %d has an altered payload", entry.Token)
+	case record.Emergency, record.AlarmChanged, record.AlarmSeen:
+		c.alarms[member] = append(c.alarms[member], entry)
+	case record.Watch:
+		c.dispatchers = append(c.dispatchers, entry.Dispatcher)
 	case record.Listed:
 		c.isListed[member] = true
 	case record.Stall:

@@ -75,6 +75,9 @@ type model struct {
 	playouts    map[playoutKey][]record.Entry
 	isJoined    map[participant]bool
 	isListed    map[participant]bool
+	// alarms has the emergency presses of each sender, and what it and the dispatchers saw of them.
+	alarms      map[participant][]record.Entry
+	dispatchers []string
 	finishedAt  time.Duration
 }
 
@@ -83,7 +86,7 @@ func newModel() model {
 		requests: map[requestKey]*request{}, presses: map[string][]*request{}, holds: map[string][]*request{},
 		memberships: map[participant][]*membership{}, connections: map[participant][]interval{},
 		bursts: map[burstKey]record.Entry{}, playouts: map[playoutKey][]record.Entry{},
-		isJoined: map[participant]bool{}, isListed: map[participant]bool{},
+		isJoined: map[participant]bool{}, isListed: map[participant]bool{}, alarms: map[participant][]record.Entry{},
 	}
 }
 

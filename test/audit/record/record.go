@@ -16,6 +16,9 @@ const (
 	Depart  Kind = "depart"  // Handset closes, or vanishes if IsAbrupt.
 	Stall   Kind = "stall"   // The driver's process did not run from Time until Until.
 
+	Emergency Kind = "emergency" // Handset is about to press Emergency in Group, which need not exist.
+	Watch     Kind = "watch"     // Dispatcher starts to watch the alarms.
+
 	// An administrative change was requested at Time and confirmed at Until.
 	Admit Kind = "admit" // Handset becomes a member of Group, which has the maximum burst Duration.
 	Expel Kind = "expel" // Handset loses its membership of Group, or its certificate.
@@ -35,6 +38,10 @@ const (
 	FloorEnded   Kind = "floor_ended"
 	Played       Kind = "played"  // Sequences and Times list frames of Token in playout order.
 	Altered      Kind = "altered" // A frame of Token had another payload than the talker's.
+
+	// Alarm covers PressCount presses of Handset in Group, and Reason is its state.
+	AlarmChanged Kind = "alarm_changed" // On the sender's screen.
+	AlarmSeen    Kind = "alarm_seen"    // On the console of Dispatcher.
 )
 
 // Entry is one line of a record. All times are on the driver's monotonic clock, from Start.
@@ -55,6 +62,9 @@ type Entry struct {
 	Sequences     []uint32        `json:"sequences,omitempty"`
 	Times         []time.Duration `json:"times,omitempty"`
 	RelayedCount  int             `json:"relayed_count,omitempty"`
+	Alarm         string          `json:"alarm,omitempty"`
+	PressCount    int             `json:"press_count,omitempty"`
+	Dispatcher    string          `json:"dispatcher,omitempty"`
 	FormatVersion int             `json:"format_version,omitempty"`
 	UnixTime      float64         `json:"unix_time,omitempty"`
 }
