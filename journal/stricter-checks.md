@@ -1,0 +1,62 @@
+# Checks that can fail
+
+## Problem
+
+At 69fb68a `ringtalk check` accepted each of these histories of a 500-frame burst (confirmed with the released binary;
+the present one exits with 1 for each):
+
+| History | Why it passed |
+|---|---|
+| Every 50th frame plays; every 9th during a drain | Each gap was judged alone |
+| 1.8 s lost at a kill, 4.5 s after another | Every failure of the last 5 s lent its allowance |
+| A listener joins 0.9 s early and plays nothing | Only gaps between played frames were judged |
+| `revoked` without a revocation; `not_member` for a member | Reasons were trusted |
+| Any loss after two failures | One flag waived all groups, without end |
+
+The seeds waived the loss limits for 36% of their fault phase and enforced P4 for at most 13% of planned-change time.
+
+## What P3 allows without a failure
+
+Read literally, nothing. The options:
+
+| Limit per listener and burst | Effect |
+|---|---|
+| No lost frame | Random loss defeats any number of copies with some probability. `storm_small` lost 2 of 20 million listener-frames outside failures, so every large run would violate P3, and the count would hide real violations |
+| 1%, the definition of a missed burst | One lost datagram misses any burst under 500 frames, so this is nearly the same. The missed-burst rate already reports it |
+| 1 s, as if packet loss were a failure | Accepts 10% loss in a long burst, and the loss of any short one |
+| **200 ms, never the whole burst, and 200 ms plus 1% over the run** | No fault can then cost more than a planned change may. Chosen |
+
+The tolerated frames are reported as `excused_frames.packet_loss`. Seeds with lossless links tolerate none.
+
+## Which failure pays
+
+Dividing a gap among all recent failures is too lenient. Charging only the latest is wrong for two failures 0.5 s apart.
+A fixed window is wrong for an idle listener, which meets a dead server at its next burst. So a failure is pending until the
+listener has played audio from 1 s after it, and only pending failures share a gap or suspend P4.
+
+A wrong first guess: a gap that began before a planned change was charged to it if its end overlapped.
+
+## Lost majorities
+
+The simulator derives them from the faults, the voters and the blocked links, not from whether a leader exists, which would let
+the product excuse itself. It needs the product's word only for a restarted replica that is not yet current, and only while
+another voter has a fault or had one in the last 3 s. `bench` computes the placement before and after each planned change. It
+ignores the replacement of a server that stays down, which can only matter in runs longer than the hold-down.
+
+A restore was first recorded as a lost majority. That hid the second finding below, so it is now an ordinary failure.
+
+## Findings
+
+| Found by | Cause | Fix |
+|---|---|---|
+| `refusal_reason`, `call_ended` | A delayed refusal of a request's first copy ended the request, or its hold, after a later copy had been accepted | The controller marks refusals that are not in the log. The first fix covered only `queue_full`; a seed then found `no_such_group` |
+| `audio_loss` after a restore, 1 recovery seed in 5 | The backup had the holder's request in the queue. The holder ignored that answer and talked unheard for up to 3 s | It ends the hold |
+| `removed_listener` | A server that could receive but not send never learned of a removal | A replica that falls behind outdates its verdicts |
+| `removed_listener` | A paused server forwarded queued frames before it applied the removal | See [stale-replicas.md](stale-replicas.md) |
+| `late_alarm` | A console stayed with three draining servers, and noticed 3 s after they had stopped | A draining server says so |
+| `overload_refusal` | Ordinary requests filled the queue for an emergency | See [alarms.md](alarms.md) |
+| `audio_loss` in a large ring | The routes through a cut-off site, which no ring of 9 servers has | The media path |
+| `unrecovered_burst` | A server whose wall clock was an hour off hid bursts from a handset that had just enrolled or joined | The recordings |
+
+With random presses alone, the first seeds to detect the removal of the wait after a restore and of the controller's maximum
+burst were 349 and 2,270. The scenarios now start a long hold before they restore or lower the limit.
