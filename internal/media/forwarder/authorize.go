@@ -34,6 +34,8 @@ type membershipChecks struct {
 	unansweredSince clock.Time
 	// reportedAt is when the last request was sent that a parent answered with the group's version, or zero.
 	reportedAt clock.Time
+	// reporters are the parents that have reported the version.
+	reporters []wire.ID
 	// failedParents holds when each parent was found down, until it reports the version again.
 	failedParents map[wire.ID]clock.Time
 	// hasMissedChange says that the group changed during such a failure, a pause or a silence of the

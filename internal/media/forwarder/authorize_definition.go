@@ -115,6 +115,9 @@ func (t *stream) addVersion(child *subscriber, reply *wire.SubscribeReply) {
 func (t *stream) noteGroupVersion(parent wire.ID, reply *wire.SubscribeReply) {
 	wasAbsent := t.isAbsentParent(parent)
 	delete(t.checks.failedParents, parent)
+	if !slices.Contains(t.checks.reporters, parent) {
+		t.checks.reporters = append(t.checks.reporters, parent)
+	}
 	t.checks.reportedAt = max(t.checks.reportedAt, clock.Time(reply.Nonce))
 	isKnown := t.definition.hasVersion(reply.GetGroupVersion(), reply.AsOf)
 	if !t.adoptVersion(reply.GetGroupVersion(), reply.AsOf) || isKnown {
@@ -158,7 +161,7 @@ func (t *stream) hasSilentLeader() bool {
 // of the leader or of that parent they may be of any age, so a parent must confirm them first.
 func (t *stream) mayForwardFrom(parent wire.ID) bool {
 	hasSilentLeader := t.hasSilentLeader()
-	if t.isAbsentParent(parent) || hasSilentLeader && t.checks.reportedAt == 0 {
+	if t.isAbsentParent(parent) || hasSilentLeader && !slices.Contains(t.checks.reporters, parent) {
 		return false
 	}
 	return !hasSilentLeader && !t.checks.hasMissedChange || !t.hasOutdatedVerdict()
