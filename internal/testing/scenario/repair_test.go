@@ -19,12 +19,14 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	}
 	listener.Downlink.Blocked = true
 	f.RunFor(420 * time.Millisecond)
+	var otherCounts []int
 	for _, replica := range f.ListReplicas(f.group) {
 		nackCount := int(replica.Node.Forwarder.Stats().NacksReceived - initialCounts[replica.Site()])
 		if replica.Site() == talker.Site() {
-			require.InDelta(t, 13, nackCount, 1, "two early attempts, the final phase and the backoff")
+			require.Equal(t, 13, nackCount, "two early attempts, the final phase and the backoff")
 		} else {
-			require.InDelta(t, 4, nackCount, 1, "the final phase and the backoff")
+			otherCounts = append(otherCounts, nackCount)
 		}
 	}
+	require.ElementsMatch(t, []int{4, 5}, otherCounts, "the final phase and the backoff")
 }
