@@ -33,9 +33,10 @@ func (f *fault) isPlanned() bool {
 
 func (f *fault) isServerFailure() bool { return len(f.handsets) == 0 && !f.isPlanned() }
 
-// isIntermittent reports whether the targets fail and recover repeatedly while the fault lasts.
+// isIntermittent reports whether a path can fail at any time while the fault lasts. No server can
+// detect cut_access, so any change of a handset's route may lead to the server that it cannot reach.
 func (f *fault) isIntermittent() bool {
-	return f.Action == "stall" || f.Action == "degrade" || strings.HasPrefix(f.Action, "relay_")
+	return slices.Contains([]string{"stall", "degrade", "cut_access"}, f.Action) || strings.HasPrefix(f.Action, "relay_")
 }
 
 // isCauseDuring reports whether the fault counts as a cause at some time in period. A server that

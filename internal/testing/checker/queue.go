@@ -47,7 +47,11 @@ func (a *analysis) checkQueueProgress(waiting *request) {
 // checkIdlePeriod allows one lease for the previous holder, one for each new controller, and one
 // for each request that was granted while its handset was unreachable.
 func (a *analysis) checkIdlePeriod(waiting *request, idle interval) {
-	if idle.end-idle.start <= silentHolderTimeout || a.mayBeDisconnected(waiting, idle) || a.overload.overlaps(idle) {
+	if idle.end-idle.start <= silentHolderTimeout || a.overload.overlaps(idle) {
+		return
+	}
+	removals := a.listRevocations(waiting.handset, history.ActionRemove) // No server answers a revoked handset.
+	if a.mayBeDisconnected(waiting, idle) || slices.ContainsFunc(removals, idle.overlaps) {
 		return
 	}
 	leaseCount := 1 + a.faults.countRecentChanges(idle.extend(recoveryAllowance, 0), isServerFault) + a.countWaiting(waiting, idle, func(other *request) bool {

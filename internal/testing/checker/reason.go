@@ -17,11 +17,23 @@ func (a *analysis) checkHoldEnd(hold *request) {
 	}
 }
 
-// checkMaxBurst allows another maximum burst for each controller that may have restarted the count.
+// checkMaxBurst counts from the last instant at which a replica can have started, because a new
+// controller may not know when the hold began. A talker that is offline cannot be told to stop.
 func (a *analysis) checkMaxBurst(hold *request) {
 	group, held := hold.group, interval{hold.grantTime, min(hold.endTime, a.endTime)}
-	deadline := max(held.start+group.maxBurst, group.limitsTime) + maxBurstExcess
-	if held.end > deadline && held.end > deadline+history.Time(a.faults.countRecentChanges(held, isServerFault))*(group.maxBurst+maxBurstExcess) {
+	if held.end-held.start <= group.maxBurst+maxBurstExcess {
+		return
+	}
+	restarts := slices.Clone(hold.handset.offline)
+	for _, fault := range a.faults.scheduled {
+		if isServerFault(fault) && fault.isPlanned() {
+			restarts = append(restarts, fault.window)
+		} else if isServerFault(fault) {
+			restarts = append(restarts, interval{fault.EndTime, fault.EndTime + electionAllowance})
+		}
+	}
+	deadline := findFreePeriod(restarts, max(held.start, group.limitsTime-group.maxBurst), group.maxBurst+maxBurstExcess).end
+	if held.end > deadline {
 		a.addViolation(ruleMaxBurst, deadline, "%v held token %d for %v; the maximum burst is %v",
 			hold, hold.token, held.end-held.start, group.maxBurst)
 	}

@@ -20,6 +20,11 @@ func (a *analysis) listRestrictions(handset *handsetHistory, group *groupHistory
 	return periods
 }
 
+// listRevocations returns the periods of the restrictions with action that cover all groups of handset.
+func (a *analysis) listRevocations(handset *handsetHistory, action string) []interval {
+	return a.listRestrictions(handset, &groupHistory{}, action)
+}
+
 // mayBeRestricted reports whether the requester may have lacked the permission to talk during the
 // lifetime of request, or was subject to one of otherActions.
 func (a *analysis) mayBeRestricted(request *request, otherActions ...string) bool {
@@ -31,7 +36,7 @@ func (a *analysis) mayBeRestricted(request *request, otherActions ...string) boo
 // serving a group by itself, but learns that a certificate is revoked only once it is connected.
 func (a *analysis) computeRemovalDeadline(removed *handsetHistory, exclusion interval) history.Time {
 	var outages []interval
-	if slices.Contains(a.listRestrictions(removed, &groupHistory{}, history.ActionExclude), exclusion) {
+	if slices.Contains(a.listRevocations(removed, history.ActionExclude), exclusion) {
 		for _, fault := range a.faults.scheduled {
 			if fault.isServerFailure() {
 				outages = append(outages, newInterval(&fault.Record))

@@ -122,7 +122,7 @@ func (s *scenario) lowerLimits(group *Group) {
 	s.isChanging[group], s.hasLowerLimits[group] = true, true
 	const maxBurst, queueLimit = time.Second, 1
 	change := directory.GroupChange{Name: group.Name, MaxBurstMillis: int(maxBurst.Milliseconds()), QueueLimit: queueLimit}
-	s.sampleUser().PressButton(group, PressConfig{Priority: handset.PriorityEmergency, Duration: 12 * time.Second})
+	s.sampleUser().PressButton(group, PressConfig{Priority: handset.PriorityEmergency, Duration: 20 * time.Second})
 	s.runAfter(time.Second, func() {
 		s.runOperation(newGroupOperation(change), func() {
 			s.isChanging[group] = false
