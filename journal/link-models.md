@@ -48,3 +48,10 @@ repository.
   all listeners of a burst at once, which points to the talker's uplink.
 - In `surge` the servers' queues reach seconds: press to grant has a p99 of 8.7 s, and 2,225 presses get `no_quorum`.
 - In `storm_cellular`, 195 of the 353 misses are at the start of a burst, where DRX delays the first frames.
+
+## Should the oracle count bytes?
+
+After the media redesign, 129 P3 violations remained in a half-size LTE run, nearly all after the trace's one long stall in
+each direction. Packet logs of three handsets showed that the first transmissions alone drain within 6 ms (downlink, one
+group) and 115 ms (uplink) of the stall's end. Repairs, further subscriptions and copies extended that to between 225 and
+750 ms. The loss is avoidable, so the oracle still ignores capacity.

@@ -42,6 +42,9 @@ pairs. With relays the share is about 0.5.
 | Released, late batches sent directly | | 26 |
 | Redesigned, an early version | 3 | 16 |
 
+The incident of `storm_cellular` alone (2,000 members, with DRX and the faults; one seed) on the redesigned path missed 9 of
+20,070 pairs without relays. With them it missed 38 of 22,058, at a share of 0.47, and had one gap of 243 ms during a drain.
+
 The likely cause is the time that a relay takes, not its outages. A frame reaches a child's downlink about 75 ms later, so
 an outage of that downlink needs to last 200 ms instead of 275 ms to lose it. With exponential outages of mean 40 ms, that is
 e^(75/40) = 6.5 times as likely, which matches the measured factor for the relayed half of the listeners. This is a
