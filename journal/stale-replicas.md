@@ -23,6 +23,14 @@ that is known to be outdated lasts 2.5 s.
 A replica with a silent leader could still forward the backlog that a parent sends before its reply, so it waits for that reply.
 Waiting whenever the leader is unknown would have delayed every failover.
 
+Random seeds and a scripted heal then found three leaks of up to a second, each at the return of a server.
+
+| Case | Fix |
+|---|---|
+| A partition heals, and frames arrive before the definition | A parent that was down for 2.5 s must report first, and the verdicts must follow |
+| After a pause, leader messages from the socket count as fresh | Contact counts only after what it announced is applied, and not in the first 100 ms |
+| A replica that can only receive learns late that it is behind, and so starts the 2.5 s late | It holds frames if its leader was silent before. A first fix, for parents that are down from the start, only changed the seed's timing |
+
 Reports are ordered by generation and applied index, not by the group's version. That also orders "no such group", which a
 replica that was cut off before the group's creation used to impose on a fan-out server.
 

@@ -6,3 +6,8 @@ const (
 	KindRangeRequest
 	KindRangeResponse
 )
+
+// IsBulk reports whether a message of kind k that needs fragments is administration or a copy of a range.
+func (k Kind) IsBulk() bool {
+	return k == KindRangeEnvelope || k == KindRangeRequest || k == KindRangeResponse || k == KindOperationRequest || k == KindOperationReply
+}

@@ -47,17 +47,6 @@ func (s *Service) FetchDisplayNames(handsets []string, done func(map[string]stri
 	}, func() { done(displayNames) })
 }
 
-// ListGroups reads all groups, in no particular order. If a range is unavailable, done
-// receives the results of the others together with the error.
-func (s *Service) ListGroups(withMembers bool, done func([]GroupInfo, error)) {
-	groups := []GroupInfo{}
-	s.fetchAllRanges(newGroupQuery(&wire.DirectoryQuery_Groups{WithMembers: withMembers}),
-		func(answer *wire.DirectoryAnswer) {
-			groups = append(groups, convertAll(answer.Groups, describeGroup)...)
-		},
-		func(err error) { done(groups, err) })
-}
-
 // ListHandsets reads the handsets that have one of the tags, or all if there are no tags, in no
 // particular order. If a range is unavailable, done
 // receives the results of the others together with the error.

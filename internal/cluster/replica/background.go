@@ -15,15 +15,18 @@ const (
 	maxBulkBytesInFlight = 128 << 10
 	// maxBackgroundJobs bounds the waiting jobs. Further requests are refused, and their senders retry.
 	maxBackgroundJobs = 1024
+	// busyDelayFactor lengthens the wait after background work while the server is busy with calls.
+	busyDelayFactor = 3
 	// maxBackgroundDelay limits the effect of an iteration during which the process was paused.
 	maxBackgroundDelay = time.Second
 )
 
 // backgroundQueue runs the work whose cost grows with the directory, below the calls: one job per
 // iteration of the event loop. After an iteration with such work it waits as long as that iteration took,
-// so the work gets at most half of the loop, and less under load.
+// so the work gets at most half of the loop, and a quarter of a busy server's.
 type backgroundQueue struct {
 	scheduler *clock.Scheduler
+	isBusy    func() bool
 	jobs      []backgroundJob
 	timer     *clock.Timer
 	// chargedSince is the start of the iteration that is being measured, or zero.
@@ -39,10 +42,13 @@ type backgroundJob struct {
 }
 
 func newBackgroundQueue(scheduler *clock.Scheduler) *backgroundQueue {
-	q := &backgroundQueue{scheduler: scheduler}
+	q := &backgroundQueue{scheduler: scheduler, isBusy: func() bool { return false }}
 	q.timer = scheduler.NewTimer(q.runNextJob)
 	return q
 }
+
+// SetBusyCheck slows the background work for as long as isBusy returns true.
+func (h *Host) SetBusyCheck(isBusy func() bool) { h.background.isBusy = isBusy }
 
 func (q *backgroundQueue) isFull() bool { return len(q.jobs) >= maxBackgroundJobs }
 
@@ -75,7 +81,11 @@ func (q *backgroundQueue) chargeIteration() {
 func (q *backgroundQueue) runNextJob() {
 	now := q.scheduler.Now()
 	if q.chargedSince != 0 {
-		q.resumeAt = min(max(q.resumeAt, now).Add(now.Sub(q.chargedSince)), now.Add(maxBackgroundDelay))
+		delay := now.Sub(q.chargedSince)
+		if q.isBusy() {
+			delay *= busyDelayFactor
+		}
+		q.resumeAt = min(max(q.resumeAt, now).Add(delay), now.Add(maxBackgroundDelay))
 		q.chargedSince = 0
 	}
 	switch {

@@ -9,20 +9,23 @@ import (
 	"ringtalk/internal/base/clock"
 )
 
-func TestBackgroundJobsTakeHalfOfTheLoop(t *testing.T) {
+func TestBackgroundJobsTakeHalfOfTheLoopOrAQuarterIfItIsBusy(t *testing.T) {
 	const jobCount, jobDuration = 20, 10 * time.Millisecond
-	scheduler := clock.NewScheduler(1)
-	queue, now, doneCount := newBackgroundQueue(scheduler), scheduler.Now(), 0
-	for range jobCount {
-		queue.add(backgroundJob{run: func() { now, doneCount = now.Add(jobDuration), doneCount+1 }})
+	for isBusy, expectedPeriod := range map[bool]time.Duration{false: 2 * jobDuration, true: 4 * jobDuration} {
+		scheduler := clock.NewScheduler(1)
+		queue, now, doneCount := newBackgroundQueue(scheduler), scheduler.Now(), 0
+		queue.isBusy = func() bool { return isBusy }
+		for range jobCount {
+			queue.add(backgroundJob{run: func() { now, doneCount = now.Add(jobDuration), doneCount+1 }})
+		}
+		for doneCount < jobCount {
+			now = max(now, scheduler.NextDeadline())
+			previousCount := doneCount
+			scheduler.Advance(now)
+			require.LessOrEqual(t, doneCount, previousCount+1)
+		}
+		require.InDelta(t, (jobCount-1)*expectedPeriod+jobDuration, now.Sub(1), float64(time.Millisecond))
 	}
-	for doneCount < jobCount {
-		now = max(now, scheduler.NextDeadline())
-		previousCount := doneCount
-		scheduler.Advance(now)
-		require.LessOrEqual(t, doneCount, previousCount+1)
-	}
-	require.InDelta(t, (2*jobCount-1)*jobDuration, now.Sub(1), float64(time.Millisecond))
 }
 
 func TestSmallCommandOvertakesBulkCommands(t *testing.T) {

@@ -30,7 +30,9 @@ const (
 // gauge estimates this server's load. Rates are datagrams per second, sent plus received.
 type gauge struct {
 	utilization, measuredRate float64
-	capacity, derating        float64
+	// bulkRate is the part of measuredRate that is administration. It is no load, since refusing a press would not reduce it.
+	bulkRate           float64
+	capacity, derating float64
 	// A reserved rate is in freshRate until the next sample, which is about when its burst starts. It
 	// then fades from fadingRate as fast as the moving average takes it up.
 	freshRate, fadingRate float64
@@ -63,6 +65,10 @@ func (g *gauge) addSample(now clock.Time, sample machine.Load, datagramRate floa
 	}
 }
 
+func (g *gauge) addBulkSample(datagramRate float64) {
+	g.bulkRate += sampleWeight * (datagramRate - g.bulkRate)
+}
+
 func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
 	g.headroomRate, g.headroomUntil = max(g.headroomRate, datagramRate), now.Add(headroomDuration)
 }
@@ -72,7 +78,7 @@ func (g *gauge) getRoom() room {
 		return room{}
 	}
 	return room{
-		load:     (g.measuredRate + g.freshRate + g.fadingRate) / g.capacity,
+		load:     (max(g.measuredRate-g.bulkRate, 0) + g.freshRate + g.fadingRate) / g.capacity,
 		capacity: g.capacity,
 		startup:  g.freshRate / g.capacity,
 		headroom: g.headroomRate / g.capacity,

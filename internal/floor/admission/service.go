@@ -54,12 +54,13 @@ type Service struct {
 	ring     *overlay.Overlay
 	topology Topology
 
-	gauge        gauge
-	sampleTimer  *clock.Timer
-	sampledAt    clock.Time
-	sampledCount uint64
-	reportedLoad float64
-	reports      map[wire.ID]*report
+	gauge            gauge
+	sampleTimer      *clock.Timer
+	sampledAt        clock.Time
+	sampledCount     uint64
+	sampledBulkCount uint64
+	reportedLoad     float64
+	reports          map[wire.ID]*report
 	// refusedAt is when this controller last found no room on each server.
 	refusedAt map[wire.ID]clock.Time
 }
@@ -86,6 +87,9 @@ func (s *Service) Stats() Stats {
 	own := s.gauge.getRoom()
 	return Stats{Utilization: s.gauge.utilization, Load: own.load, Capacity: own.capacity}
 }
+
+// IsBusy reports whether calls use so much of this server that it reports its load.
+func (s *Service) IsBusy() bool { return s.reportedLoad >= busyLoad }
 
 // TryStartBurst reserves room for a burst that would start now, and reports whether there is any.
 // If a preferred burst finds none, ordinary presses are refused until it would.
@@ -181,14 +185,15 @@ func (s *Service) takeSample() {
 	s.sampleTimer.ResetAfter(sampleInterval)
 	count := stats.DatagramsSent + stats.DatagramsReceived
 	s.gauge.addSample(now, s.env.SampleLoad(), float64(count-s.sampledCount)/now.Sub(s.sampledAt).Seconds())
-	s.sampledAt, s.sampledCount = now, count
+	s.gauge.addBulkSample(float64(stats.BulkFragments-s.sampledBulkCount) / now.Sub(s.sampledAt).Seconds())
+	s.sampledAt, s.sampledCount, s.sampledBulkCount = now, count, stats.BulkFragments
 	maps.DeleteFunc(s.reports, func(_ wire.ID, latest *report) bool { return now.Sub(latest.receivedAt) > reportLifetime })
 	s.sendReports()
 }
 
 // sendReports sends nothing unless the server is busy, or was at its previous report.
 func (s *Service) sendReports() {
-	own, wasBusy := s.gauge.getRoom(), s.reportedLoad >= busyLoad
+	own, wasBusy := s.gauge.getRoom(), s.IsBusy()
 	s.reportedLoad = own.getPeakLoad()
 	if s.reportedLoad < busyLoad && !wasBusy {
 		return

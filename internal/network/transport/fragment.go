@@ -72,3 +72,9 @@ func (s *Session) discardFragments() {
 	}
 	s.fragmentSender, s.fragmentReceiver = nil, nil
 }
+
+func (e *Endpoint) countFragment(counted fragment) {
+	if counted.kind.IsBulk() {
+		e.stats.BulkFragments++
+	}
+}

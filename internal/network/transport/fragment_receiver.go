@@ -30,6 +30,7 @@ func (s *Session) handleFragment(payload []byte) {
 		s.fragmentReceiver = &fragmentReceiver{session: s, outOfOrder: map[uint64]fragment{}}
 		s.fragmentReceiver.ackTimer = s.endpoint.env.Scheduler.NewTimer(s.fragmentReceiver.sendAck)
 	}
+	s.endpoint.countFragment(received)
 	s.fragmentReceiver.insert(received)
 }
 

@@ -84,6 +84,7 @@ func (f *fragmentSender) fillWindow() {
 func (f *fragmentSender) transmit(index int) {
 	queued := &f.queue[index]
 	queued.windowOffset, queued.sentAt = uint8(index), f.session.endpoint.now()
+	f.session.endpoint.countFragment(queued.fragment)
 	var buffer [MaxUnfragmentedSize]byte
 	f.session.Send(wire.KindFragment, queued.appendTo(buffer[:0]))
 }

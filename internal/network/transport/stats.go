@@ -46,8 +46,10 @@ type Stats struct {
 	DatagramsReceived   uint64
 	// DatagramsMissing counts those that peers have sent before a received one, and that have not arrived.
 	DatagramsMissing int64
-	BytesSent        uint64
-	BytesReceived    uint64
+	// BulkFragments counts the fragments of wire.Kind.IsBulk messages, sent plus received. Nearly each fills a datagram.
+	BulkFragments uint64
+	BytesSent     uint64
+	BytesReceived uint64
 	// Drops is indexed by DropReason.
 	Drops [DropReasonCount]uint64
 }

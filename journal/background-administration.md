@@ -1,0 +1,45 @@
+# Administration below the calls
+
+## Problem
+
+`BenchmarkAdministration` at 400,000 handsets on three servers, one run on a host that other jobs loaded:
+
+| Command | Seconds | Elections | Slowest grant | Server memory |
+|---|---|---|---|---|
+| `roster export` | 19 | 129 | 1.1 s | 1,074 MB |
+| `handset list` | 14 | 70 | 1.1 s | 1,026 MB |
+| `backup` | 35 | 102 | 0.7 s | 742 MB |
+| `restore` | failed after 54 | 68, and 64 refusals | 8.7 s | 1,223 MB |
+
+No single range was expensive: one scan takes about 10 ms. But a leader ran 21 of them in one iteration, the entry server decoded 64
+answers on its loop, and a caller repeated its request after 150 ms while the answer was still in transit, which ran the scan again.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Pages within a range, by key | Needs an ordered index or a sort per page. A range is already a small enough unit. Not built |
+| A budget of bytes per second | Needs a cost per byte, which differs by machine and by command. Not built |
+| Snapshots encoded on another goroutine | Needs immutable records in every state machine. Not built |
+| One job per iteration, then a wait as long as that iteration took | Chosen. It measures time through the scheduler alone, so it costs nothing in the simulator |
+
+The other changes were not measured one by one; each has its own test.
+
+- A page is a 64th of the ring and is decoded outside the loop. Presence is asked only for that page, of its replicas.
+- A retry is ignored while a large answer is in transit.
+- A change of more than 2,500 members takes several entries. It is checked whole first, but is no longer atomic.
+- An import started a new term in every range, which was 64 elections per restore. Epochs compare by generation first, so that went.
+  The 4 s without grants stay: an earlier hold may still run.
+- The audit store read before each write through a cache that its memtables filled. Those reads were a quarter of a server's CPU
+  time during an import. It now has a cache and Bloom filters, for about 10 MB.
+- Fragments counted as load. With the CPU saturated by an import, admission then refused 8 presses in two of three concurrent runs.
+
+The results are in `docs/administration.md`. Those for 400,000 handsets predate the last item.
+
+## Failures
+
+Two runs at 400,000 on a host with a load average above 60 had 203 and 493 elections during the import, although the event loop was
+at most 31% busy. The same code had none in three runs on a quiet machine. Garbage collection is a third to a half of the CPU time, and
+we suspect its pauses when threads are descheduled, but did not confirm that.
+
+Deleting or reading a group of 100,000 is still one step of up to 0.2 s.
