@@ -91,7 +91,8 @@ func convertRecordingInfo(info *wire.BurstInfo) *RecordingInfo {
 	converted := &RecordingInfo{
 		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: Priority(info.Priority),
 		StartedAt: time.UnixMilli(info.StartedAtMs), FrameCount: int(info.FrameCount),
-		MissingFrameCount: int(info.FrameCount - info.PresentFrameCount), IsComplete: info.IsComplete(), IsAvailable: info.IsRecorded(),
+		MissingFrameCount: int(info.FrameCount - info.PresentFrameCount),
+		IsComplete:        info.IsComplete(), IsAvailable: info.IsRecorded(),
 	}
 	if info.IsRecorded() {
 		converted.ExpiresAt = time.UnixMilli(info.ExpiresAtMs)
@@ -138,7 +139,9 @@ func (h *InlineHandset) IsCatchingUp() bool { return h.core.Recordings().IsCatch
 // the newest of all. The group need not be joined. It retries until a server answers or ctx ends. It
 // blocks, so a callback should start a goroutine for it.
 func (h *Handset) ListRecordings(ctx context.Context, group string, beforeToken uint64) (RecordingPage, error) {
-	return awaitResult(ctx, h, func(done func(RecordingPage, error)) func() { return h.inline.ListRecordings(group, beforeToken, done) })
+	return awaitResult(ctx, h, func(done func(RecordingPage, error)) func() {
+		return h.inline.ListRecordings(group, beforeToken, done)
+	})
 }
 
 // FetchRecording downloads a burst, in a way that leaves the link to live audio. It blocks like

@@ -62,6 +62,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Server {{ $labels.instance }} repeatedly loses contact with other servers.
+      - alert: RingtalkRecordingDiskFull
+        expr: ringtalk_recording_disk_full > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Server {{ $labels.instance }} has no room for recordings. Add space or shorten the retention.
+      - alert: RingtalkRecordingsAtRisk
+        expr: rate(ringtalk_recording_store_failures_total[5m]) > 0 or rate(ringtalk_recording_disk_errors_total[5m]) > 0
+        for: 6m
+        labels: {severity: critical}
+        annotations:
+          summary: Server {{ $labels.instance }} cannot store bursts in two sites, or its recordings' disk reports errors.
       - alert: RingtalkCertificateExpiring
         expr: >-
           ringtalk_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -62,7 +62,8 @@ func parseInstant(text string) (time.Time, error) {
 		return time.Now().Add(-age), nil
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if instant, err := time.ParseInLocation(layout, strings.Replace(strings.TrimSpace(text), " ", "T", 1), time.Local); err == nil {
+		normalized := strings.Replace(strings.TrimSpace(text), " ", "T", 1)
+		if instant, err := time.ParseInLocation(layout, normalized, time.Local); err == nil {
 			return instant, nil
 		}
 	}
@@ -71,7 +72,7 @@ func parseInstant(text string) (time.Time, error) {
 
 func newRecordingListCommand() *cobra.Command {
 	var query recording.Query
-	template := cobra.Command{Use: "list", Aliases: []string{"search"}, Short: "Search recordings, newest first", Args: cobra.NoArgs}
+	template := cobra.Command{Use: "list", Short: "Search recordings, newest first", Args: cobra.NoArgs}
 	command := newAdminCommand(template, func(s *adminSession, _ []string) error {
 		page, err := s.client.SearchRecordings(s.ctx, query)
 		if err != nil {
@@ -81,7 +82,8 @@ func newRecordingListCommand() *cobra.Command {
 			defer fmt.Fprintf(s.command.ErrOrStderr(), "older recordings exist; pass --cursor %s\n", page.NextCursor)
 		}
 		if len(page.UnreachableServers) > 1 {
-			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list may be incomplete: %s did not answer\n", strings.Join(page.UnreachableServers, ", "))
+			names := strings.Join(page.UnreachableServers, ", ")
+			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list may be incomplete: %s did not answer\n", names)
 		}
 		return s.printResult(page, func(w io.Writer) {
 			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE")
@@ -99,7 +101,7 @@ func newRecordingListCommand() *cobra.Command {
 
 func newRecordingExportCommand() *cobra.Command {
 	var query recording.Query
-	template := cobra.Command{Use: "export DIRECTORY", Short: "Write recordings and a CSV index to a new directory", Args: cobra.ExactArgs(1)}
+	template := cobra.Command{Use: "export DIRECTORY", Short: "Write recordings and a CSV index", Args: cobra.ExactArgs(1)}
 	command := newAdminCommand(template, func(s *adminSession, args []string) error { return exportRecordings(s, query, args[0]) })
 	addRecordingFilters(command, &query)
 	return command

@@ -30,7 +30,8 @@ func (h *Handset) startRecordingClient() {
 		},
 		OnMissed: func(info *wire.BurstInfo, playedFrameCount int, reason recordingclient.Reason) {
 			h.emitEvent(Event{
-				Type: EventBurstMissed, Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: Priority(info.Priority),
+				Type: EventBurstMissed, Group: info.Group, Token: info.Token, Talker: info.Talker,
+				Priority:   Priority(info.Priority),
 				FrameCount: int(info.FrameCount), PlayedFrameCount: playedFrameCount, Reason: Reason(reason), Recording: info,
 			})
 		},

@@ -4,6 +4,7 @@
 package recordingclient
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -127,6 +128,12 @@ func (c *Client) getOrCreateGroup(name string) *groupState {
 		c.groups[id] = &groupState{client: c, name: name, id: id}
 	}
 	return c.groups[id]
+}
+
+// findGroup is for a name that the application chose. It keeps no state of an unknown group.
+func (c *Client) findGroup(name string) *groupState {
+	id := wire.GroupID(name)
+	return cmp.Or(c.groups[id], &groupState{client: c, name: name, id: id})
 }
 
 // ObserveSubscribeReply takes note of a parent and of the latest burst that has ended.

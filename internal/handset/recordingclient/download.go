@@ -60,7 +60,7 @@ func (c *Client) List(group string, beforeToken uint64, done func(*wire.ListRepl
 		done(nil, ErrTooManyRequests)
 		return func() {}
 	}
-	state, lastToken := c.getOrCreateGroup(group), cmp.Or(beforeToken, math.MaxUint64)-1
+	state, lastToken := c.findGroup(group), cmp.Or(beforeToken, math.MaxUint64)-1
 	var e *exchange
 	transmit := func(session *transport.Session) {
 		session.SendProto(wire.KindListRequest, &wire.ListRequest{Id: e.id, Group: state.id.Bytes(), LastToken: lastToken})
@@ -91,7 +91,7 @@ func (c *Client) Download(group string, token uint64, done func(*wire.BurstInfo,
 		done(nil, nil, ErrTooManyRequests)
 		return func() {}
 	}
-	d := c.takePrefetch(c.getOrCreateGroup(group), token)
+	d := c.takePrefetch(c.findGroup(group), token)
 	d.done = done
 	c.downloads = append(c.downloads, d)
 	if d.isWhole() {
@@ -207,7 +207,8 @@ func (d *download) storeChunk(reply *wire.DownloadReply) {
 		}
 	}
 	wasWaiting := len(d.requested) > 0
-	d.requested = slices.DeleteFunc(d.requested, func(index uint32) bool { return int(index) >= len(d.hasChunk) || d.hasChunk[index] })
+	isSettled := func(index uint32) bool { return int(index) >= len(d.hasChunk) || d.hasChunk[index] }
+	d.requested = slices.DeleteFunc(d.requested, isSettled)
 	if wasWaiting && len(d.requested) == 0 {
 		c.downloadWindow.addSample(d.arrivalCount-1, c.env.Scheduler.Since(d.firstArrival))
 	}

@@ -27,6 +27,8 @@ const (
 	assignmentWindow = 30 * time.Second
 	// maxSpanCount bounds the unresolved spans of a group. The oldest two are then merged.
 	maxSpanCount = 256
+	// maxGroupCount bounds the groups that ReportMissedAfter adds before their join.
+	maxGroupCount = 4096
 )
 
 // listener finds the bursts of one group that the handset did not play whole.
@@ -94,6 +96,9 @@ func (c *Client) Leave(group wire.ID) {
 
 // ReportMissedAfter makes every burst after token that this handset does not play count as missed.
 func (c *Client) ReportMissedAfter(group string, token uint64) {
+	if c.groups[wire.GroupID(group)] == nil && len(c.groups) >= maxGroupCount {
+		return
+	}
 	state := c.getOrCreateGroup(group)
 	state.isResumed = true
 	if !state.hasLatestToken {

@@ -51,7 +51,9 @@ func (c *Client) SetProfileGroups(names []string) {
 
 // ReportReplayed says that the user has heard the recording of a burst to its end.
 func (c *Client) ReportReplayed(group string, token uint64) {
-	c.getOrCreateGroup(group).addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_REPLAYED, Token: token})
+	if len(c.exchanges) < maxRequestCount && token != 0 {
+		c.findGroup(group).addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_REPLAYED, Token: token})
+	}
 }
 
 // SendReceipts sends the receipts of group to server, for which a datagram is about to leave.

@@ -103,11 +103,13 @@ func (s *span) split(reply *wire.ListReply) {
 		kept := g.addSpan(afterToken, lastToken)
 		kept.notBefore, kept.pollCount = s.notBefore, s.pollCount
 		if kept.isSingle() && s.isSingle() {
-			kept.lastArrival, kept.deliveredCount, kept.unheardCount, kept.reason = s.lastArrival, s.deliveredCount, s.unheardCount, s.reason
+			kept.lastArrival, kept.hasStart, kept.reason = s.lastArrival, s.hasStart, s.reason
+			kept.deliveredCount, kept.unheardCount = s.deliveredCount, s.unheardCount
 		}
 		return kept
 	}
-	bursts := slices.DeleteFunc(reply.Bursts, func(info *wire.BurstInfo) bool { return info.Token <= s.afterToken || info.Token > lastToken })
+	isOutside := func(info *wire.BurstInfo) bool { return info.Token <= s.afterToken || info.Token > lastToken }
+	bursts := slices.DeleteFunc(reply.Bursts, isOutside)
 	previousToken := max(s.afterToken, min(reply.NextToken, lastToken-1))
 	if previousToken > s.afterToken {
 		keepTokens(s.afterToken, previousToken).exchange.startRound(0)

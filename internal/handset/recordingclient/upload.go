@@ -67,7 +67,7 @@ func (c *Client) EndHold(group wire.ID, isFinal bool) {
 
 // Upload offers the last frames of a hold that ended before they reached this handset.
 func (c *Client) Upload(group string, token uint64, firstSequence uint32, frames [][]byte) {
-	added := &upload{group: c.getOrCreateGroup(group), token: token, firstSequence: firstSequence, isFinal: true}
+	added := &upload{group: c.findGroup(group), token: token, firstSequence: firstSequence, isFinal: true}
 	for _, payload := range frames {
 		added.addFrame(payload)
 	}

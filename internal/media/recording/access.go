@@ -101,7 +101,9 @@ func (s *Service) fetchAccess(g *group) {
 
 // selectEntitled passes those of bursts to done that a member since memberVersion may fetch: they
 // were granted during its present membership, and did not end before its device enrolled.
-func (s *Service) selectEntitled(peer identity.Identity, memberVersion uint64, bursts []*wire.BurstInfo, done func([]*wire.BurstInfo, error)) {
+func (s *Service) selectEntitled(
+	peer identity.Identity, memberVersion uint64, bursts []*wire.BurstInfo, done func([]*wire.BurstInfo, error),
+) {
 	bursts = slices.DeleteFunc(slices.Clone(bursts), func(info *wire.BurstInfo) bool { return info.GroupVersion < memberVersion })
 	endsBefore := func(millis int64) func(*wire.BurstInfo) bool {
 		// A hold without a date has no frames.

@@ -45,12 +45,14 @@ type pendingCall struct {
 func (s *Service) initializeCalls() {
 	s.calls, s.serving, s.lastCallID = map[uint64]*pendingCall{}, map[uint64]bool{}, s.env.Random.Uint64()
 	transport.HandleProto(s.layers.Endpoint, wire.KindArchiveCall, transport.FromServers, s.handleCall)
-	transport.HandleProto(s.layers.Endpoint, wire.KindArchiveResult, transport.FromServers, func(session *transport.Session, result *wire.ArchiveResult) {
-		if call := s.calls[result.Id]; call != nil && call.server == session.Peer().ID {
-			s.finishCall(call, result)
-		}
-	})
+	transport.HandleProto(s.layers.Endpoint, wire.KindArchiveResult, transport.FromServers, s.handleResult)
 	s.layers.Overlay.OnMemberChange(s.failCallsIfDown)
+}
+
+func (s *Service) handleResult(session *transport.Session, result *wire.ArchiveResult) {
+	if call := s.calls[result.Id]; call != nil && call.server == session.Peer().ID {
+		s.finishCall(call, result)
+	}
 }
 
 // call runs method on server, which may be this one. done runs later, with the refusal unavailable
@@ -126,7 +128,9 @@ func (s *Service) finishCall(call *pendingCall, result *wire.ArchiveResult) {
 
 // callAll calls each of servers, passes each result to collect, and then runs done. If collect
 // returns true, done runs at once and later results are dropped.
-func (s *Service) callAll(servers []wire.ID, request *wire.ArchiveCall, collect func(wire.ID, *wire.ArchiveResult) bool, done func()) {
+func (s *Service) callAll(
+	servers []wire.ID, request *wire.ArchiveCall, collect func(wire.ID, *wire.ArchiveResult) bool, done func(),
+) {
 	remainingCount := len(servers)
 	for _, server := range servers {
 		s.call(server, request, func(result *wire.ArchiveResult) {

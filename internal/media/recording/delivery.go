@@ -26,6 +26,8 @@ const (
 	OutcomeUnknown    Outcome = "unknown"
 )
 
+const unknownPhrase = "may or may not have heard the burst: "
+
 // Delivery answers whether one handset heard one burst.
 type Delivery struct {
 	Handset string  `json:"handset"`
@@ -97,7 +99,8 @@ func (e *evidence) hasReceipt(receiptType wire.ReceiptType) bool {
 }
 
 func (e *evidence) judge() Delivery {
-	delivery := Delivery{Handset: e.handset, FrameCount: int(e.info.FrameCount), IsReplayed: e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_REPLAYED)}
+	isReplayed := e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_REPLAYED)
+	delivery := Delivery{Handset: e.handset, FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed}
 	for _, receipt := range e.receipts {
 		delivery.PlayedFrameCount = max(delivery.PlayedFrameCount, int(receipt.PlayedFrameCount))
 	}
@@ -131,9 +134,9 @@ func (e *evidence) explainLiveOutcome(playedFrameCount int) (Outcome, string) {
 	case e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_OFFLINE):
 		return OutcomeOffline, "was out of contact and played nothing of the burst"
 	case !e.info.IsRecorded():
-		return OutcomeUnknown, "may or may not have heard the burst: recording is off for the group"
+		return OutcomeUnknown, unknownPhrase + "recording is off for the group"
 	case len(e.unreachable) > 0:
-		return OutcomeUnknown, "may or may not have heard the burst: its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
+		return OutcomeUnknown, unknownPhrase + "its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
 	case state.GetType() == wire.ReceiptType_RECEIPT_TYPE_CLOSED:
 		return OutcomeOffline, "was switched off since " + since
 	case state.GetType() == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED:
@@ -141,9 +144,9 @@ func (e *evidence) explainLiveOutcome(playedFrameCount int) (Outcome, string) {
 	case e.isNotMember:
 		return OutcomeNotMember, "is not a member of the group or was added later, and has reported nothing about the burst"
 	case !e.isConnected:
-		return OutcomeUnknown, "may or may not have heard the burst: it has reported nothing, and is not connected now"
+		return OutcomeUnknown, unknownPhrase + "it has reported nothing, and is not connected now"
 	}
-	return OutcomeUnknown, "may or may not have heard the burst: it has not reported yet, which takes up to 10 s while it has coverage"
+	return OutcomeUnknown, unknownPhrase + "it has not reported yet, which takes up to 10 s while it has coverage"
 }
 
 // findLastingState returns the handset's state at the start of the burst, or nil if it is unknown or

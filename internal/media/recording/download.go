@@ -35,7 +35,8 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 			return
 		}
 		s.lookUp(lookupKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}, func(l *lookup) {
-			s.selectEntitled(peer, memberVersion, s.selectRecent(l.bursts, request.MaxAgeMs), func(bursts []*wire.BurstInfo, err error) {
+			recent := s.selectRecent(l.bursts, request.MaxAgeMs)
+			s.selectEntitled(peer, memberVersion, recent, func(bursts []*wire.BurstInfo, err error) {
 				if err != nil {
 					send(unavailable)
 					return
@@ -177,7 +178,8 @@ func (s *Service) handleDownloadRequest(session *transport.Session, request *wir
 
 func (s *Service) sendChunks(session *transport.Session, request *wire.DownloadRequest, b *burst) wire.RecordingRefusal {
 	audio := b.encodeAudio()
-	indexes := slices.DeleteFunc(request.ChunkIndexes, func(index uint32) bool { return int(index)*wire.AudioChunkSize >= len(audio) })
+	isBeyondEnd := func(index uint32) bool { return int(index)*wire.AudioChunkSize >= len(audio) }
+	indexes := slices.DeleteFunc(request.ChunkIndexes, isBeyondEnd)
 	indexes = indexes[:min(len(indexes), wire.MaxChunksPerRequest)]
 	cost := len(indexes)
 	if s.layers.Admission.IsCrowded(s.layers.Overlay.SelfID()) {

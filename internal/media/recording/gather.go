@@ -74,7 +74,8 @@ func (b *burst) readSources(key lookupKey, sources []source, refusal wire.Record
 func (b *burst) readSource(next source, done func(hasFailed bool)) {
 	s := b.service
 	isOwnMemory := next.server == s.layers.Overlay.SelfID() && next.info.PresentFrameCount <= b.info.PresentFrameCount
-	if isOwnMemory || next.info.PresentFrameCount <= b.mergedCounts[next.server] {
+	hasNothingNew := next.info.PresentFrameCount <= b.mergedCounts[next.server] || b.listMissing(0, next.info.FrameCount, 1) == nil
+	if isOwnMemory || hasNothingNew {
 		done(false)
 		return
 	}
@@ -108,7 +109,7 @@ func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply func(*wire.Archiv
 		if len(result.Bursts) > 0 {
 			stored = result.Bursts[0]
 		}
-		if b := s.findBurst(id, read.Token); b != nil && b.info != nil && b.info.Supersedes(stored) && b.info.PresentFrameCount > 0 {
+		if b := s.findBurst(id, read.Token); b != nil && b.info.GetPresentFrameCount() > 0 && b.info.Supersedes(stored) {
 			result = &wire.ArchiveResult{Bursts: []*wire.BurstInfo{b.info}, Audio: b.encodeAudio()}
 		}
 		reply(result)

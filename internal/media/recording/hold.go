@@ -231,7 +231,8 @@ func (s *Service) announceBurst(b *burst) {
 // passes it on only once per noticeInterval.
 func (s *Service) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
 	const noticeInterval = time.Second
-	if b := s.useBurst(wire.ParseID(notice.Group), notice.Token); b.noticedAt == 0 || s.env.Scheduler.Since(b.noticedAt) > noticeInterval {
+	b := s.useBurst(wire.ParseID(notice.Group), notice.Token)
+	if b.noticedAt == 0 || s.env.Scheduler.Since(b.noticedAt) > noticeInterval {
 		b.noticedAt = s.getTime()
 		s.layers.Forwarder.SendToSubscribers(b.group.id, wire.KindBurstNotice, notice)
 	}

@@ -115,7 +115,8 @@ func (s *Service) runLookup(l *lookup) {
 			finish()
 		default:
 			s.broadcastCount++
-			s.askServers(l, slices.DeleteFunc(s.listServers(), func(server wire.ID) bool { return slices.Contains(first, server) }), func() {
+			others := slices.DeleteFunc(s.listServers(), func(server wire.ID) bool { return slices.Contains(first, server) })
+			s.askServers(l, others, func() {
 				s.broadcastCount--
 				finish()
 			})
@@ -125,7 +126,8 @@ func (s *Service) runLookup(l *lookup) {
 
 func (s *Service) askServers(l *lookup, servers []wire.ID, done func()) {
 	query := &wire.ArchiveCall_Lookup{Group: l.group.Bytes(), AfterToken: l.afterToken, LastToken: l.lastToken}
-	s.callAll(servers, &wire.ArchiveCall{Method: &wire.ArchiveCall_Lookup_{Lookup: query}}, func(server wire.ID, result *wire.ArchiveResult) bool {
+	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Lookup_{Lookup: query}}
+	s.callAll(servers, request, func(server wire.ID, result *wire.ArchiveResult) bool {
 		l.isPartial = l.isPartial || result.Refusal != accepted
 		for _, info := range result.Bursts {
 			l.sources[info.Token] = append(l.sources[info.Token], source{server, info})
@@ -177,7 +179,8 @@ func (l *lookup) hasHole() bool {
 
 func (l *lookup) mayBeElsewhere(nowMillis int64) bool {
 	isOldAndIncomplete := func(info *wire.BurstInfo) bool {
-		return info.HasEnded && !info.IsComplete() && info.IsRecorded() && nowMillis-getEndMillis(info, info.FrameLimit) > relocationAge.Milliseconds()
+		isOld := nowMillis-getEndMillis(info, info.FrameLimit) > relocationAge.Milliseconds()
+		return info.HasEnded && !info.IsComplete() && info.IsRecorded() && isOld
 	}
 	lacksNewest := len(l.bursts) > 0 && l.bursts[0].Token < l.lastToken && l.lastToken != math.MaxUint64-1
 	return l.hasHole() || lacksNewest || slices.ContainsFunc(l.bursts, isOldAndIncomplete)
@@ -238,7 +241,9 @@ func (s *Service) mergeLocalBursts(query *wire.ArchiveCall_Lookup, stored []*wir
 		}
 	}
 	bursts = slices.DeleteFunc(bursts, s.hasExpired)
-	slices.SortStableFunc(bursts, func(a, b *wire.BurstInfo) int { return cmp.Or(cmp.Compare(b.Token, a.Token), compareProgress(b, a)) })
+	slices.SortStableFunc(bursts, func(a, b *wire.BurstInfo) int {
+		return cmp.Or(cmp.Compare(b.Token, a.Token), compareProgress(b, a))
+	})
 	bursts = slices.CompactFunc(bursts, func(a, b *wire.BurstInfo) bool { return a.Token == b.Token })
 	return bursts[:min(len(bursts), lookupLimit)]
 }

@@ -31,31 +31,40 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 			}
 			if retention > 0 {
 				stored := &wire.Receipt{
-					Type: receipt.Type, Token: receipt.Token, PlayedFrameCount: receipt.PlayedFrameCount, ChangedAtMs: receipt.ChangedAtMs,
+					Type: receipt.Type, Token: receipt.Token,
+					PlayedFrameCount: receipt.PlayedFrameCount, ChangedAtMs: receipt.ChangedAtMs,
 				}
-				write := archive.ReceiptWrite{Group: id, Handset: handset, Receipt: stored, ExpiresAt: receivedAt + retention.Milliseconds()}
+				expiresAt := receivedAt + retention.Milliseconds()
+				write := archive.ReceiptWrite{Group: id, Handset: handset, Receipt: stored, ExpiresAt: expiresAt}
 				s.writer.pending.receipts = append(s.writer.pending.receipts, write)
 				s.scheduleLazyCommit()
 			}
 		}
-		session.SendProtoWithOptions(wire.KindReceiptsReply, &wire.ReceiptsReply{Id: request.Id}, transport.SendOptions{IsDeferrable: true})
+		reply := &wire.ReceiptsReply{Id: request.Id}
+		session.SendProtoWithOptions(wire.KindReceiptsReply, reply, transport.SendOptions{IsDeferrable: true})
 	})
 }
 
-// findRetention passes a group's retention to done, unless the directory cannot be read.
+// findRetention passes a group's retention to done, or zero if handset is known not to be a member.
+// It does nothing if the directory cannot be read.
 func (s *Service) findRetention(id, handset wire.ID, done func(time.Duration)) {
 	if definition := s.layers.Directory.GetGroup(id); definition != nil {
-		s.useGroup(id)
-		done(definition.Retention.Resolve(s.retention))
-		return
+		if _, isMember := definition.GetMember(handset); isMember {
+			s.useGroup(id)
+			done(definition.Retention.Resolve(s.retention))
+			return
+		}
 	}
 	if g := s.groups[id]; g != nil && g.retentionReadAt != 0 && s.env.Scheduler.Since(g.retentionReadAt) < retentionLifetime {
 		done(s.useGroup(id).retention)
 		return
 	}
 	s.checkMembership(id, handset, func(_ uint64, refusal wire.RecordingRefusal) {
-		if refusal != unavailable {
+		switch refusal {
+		case accepted:
 			done(s.useGroup(id).retention)
+		case notEntitled:
+			done(0)
 		}
 	})
 }

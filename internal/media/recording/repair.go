@@ -53,7 +53,8 @@ func getMemberStatus(member overlay.Member) memberStatus {
 }
 
 func (s *Service) initializeRepair() {
-	s.repair = repair{due: map[string]clock.Time{}, members: map[wire.ID]memberStatus{}, timer: s.env.Scheduler.NewTimer(s.startPass)}
+	s.repair = repair{due: map[string]clock.Time{}, members: map[wire.ID]memberStatus{}}
+	s.repair.timer = s.env.Scheduler.NewTimer(s.startPass)
 	// This server may have missed any change while it was down.
 	s.scheduleRepair([]byte(allPartners), repairDelay)
 	s.layers.Overlay.OnMemberChange(s.handleMemberChange)
@@ -187,12 +188,14 @@ func (s *Service) repairBurst(record *wire.BurstRecord, done func()) {
 	partner, isKnown := ring.GetMember(partnerID)
 	// A restart moves nothing, so a partner is awaited until the hold-down has passed.
 	isAbsent := !ring.IsAlive(partnerID) || partner.State == overlay.StateStopping
-	if isAwaited := isKnown && isAbsent && !getMemberStatus(partner).isGone; isAwaited && !isLeaving(ring.Self()) || ring.Self().State == overlay.StateStopping {
+	isAwaited := isKnown && isAbsent && !getMemberStatus(partner).isGone && !isLeaving(ring.Self())
+	if isAwaited || ring.Self().State == overlay.StateStopping {
 		finish(unavailable)
 		return
 	}
 	id := wire.GroupID(record.Info.Group)
-	s.placeCopies(id, []wire.ID{ring.SelfID(), partnerID}, nil, func(keepers []wire.ID, index int, done func(wire.RecordingRefusal)) {
+	preferred := []wire.ID{ring.SelfID(), partnerID}
+	s.placeCopies(id, preferred, nil, func(keepers []wire.ID, index int, done func(wire.RecordingRefusal)) {
 		s.offerCopy(keepers, index, record.Info, done)
 	}, finish)
 }

@@ -67,7 +67,8 @@ func describeEntry(info *wire.BurstInfo) Entry {
 	return Entry{
 		Group: info.Group, Token: info.Token, Talker: info.Talker, Priority: int(info.Priority),
 		StartedAt: time.UnixMilli(info.StartedAtMs).UTC(), ExpiresAt: time.UnixMilli(info.ExpiresAtMs).UTC(),
-		FrameCount: int(info.FrameCount), MissingFrameCount: int(info.FrameCount - info.PresentFrameCount), IsComplete: info.IsComplete(),
+		FrameCount: int(info.FrameCount), MissingFrameCount: int(info.FrameCount - info.PresentFrameCount),
+		IsComplete: info.IsComplete(),
 	}
 }
 
@@ -88,7 +89,8 @@ func (q Query) encode() (*wire.ArchiveCall_Search, error) {
 	case q.Limit < 0 || q.Limit > MaxSearchLimit:
 		return nil, newRefusal(directory.CodeInvalid, "limit is %d, expected 1 to %d", q.Limit, MaxSearchLimit)
 	case !q.To.IsZero() && q.To.Before(q.From):
-		return nil, newRefusal(directory.CodeInvalid, "to (%s) is before from (%s)", q.To.Format(time.RFC3339), q.From.Format(time.RFC3339))
+		return nil, newRefusal(directory.CodeInvalid, "to (%s) is before from (%s)",
+			q.To.Format(time.RFC3339), q.From.Format(time.RFC3339))
 	case err != nil || q.Cursor != "" && len(cursor) != archive.PositionSize:
 		return nil, newRefusal(directory.CodeInvalid, "cursor is not the next_cursor of a page")
 	case q.Cursor != "" && bytes.Compare(cursor, search.Before) < 0:
@@ -105,7 +107,9 @@ func validateOptionalName(kind, name string) error {
 }
 
 // broadcast calls every server, and passes the names of those that did not answer to done.
-func (s *Service) broadcast(request *wire.ArchiveCall, collect func(*wire.ArchiveResult), done func(unreachable []string, err error)) {
+func (s *Service) broadcast(
+	request *wire.ArchiveCall, collect func(*wire.ArchiveResult), done func(unreachable []string, err error),
+) {
 	if s.broadcastCount >= 2*maxBroadcastCount { // Handsets cannot take the second half.
 		done(nil, errBusy)
 		return
@@ -143,7 +147,8 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 		slices.SortFunc(found, func(a, b positioned) int {
 			return cmp.Or(bytes.Compare(b.position, a.position), compareProgress(b.info, a.info))
 		})
-		found = slices.CompactFunc(found, func(a, b positioned) bool { return a.info.Token == b.info.Token && a.info.Group == b.info.Group })
+		isSameBurst := func(a, b positioned) bool { return a.info.Token == b.info.Token && a.info.Group == b.info.Group }
+		found = slices.CompactFunc(found, isSameBurst)
 		found = found[:min(len(found), limit+1)]
 	}
 	s.broadcast(&wire.ArchiveCall{Method: &wire.ArchiveCall_Search_{Search: search}}, func(result *wire.ArchiveResult) {

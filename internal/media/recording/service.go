@@ -129,8 +129,9 @@ type group struct {
 func New(env machine.Environment, layers Layers, config Config) *Service {
 	s := &Service{
 		layers: layers, env: env, volume: config.Volume, archive: archive.New(config.Volume),
-		retention: config.Retention.Resolve(DefaultRetention), groups: map[wire.ID]*group{}, currentSince: map[wire.RangeID]clock.Time{},
-		chunkBudget: rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), receiptCounts: map[wire.ID]int{},
+		retention: config.Retention.Resolve(DefaultRetention), groups: map[wire.ID]*group{},
+		currentSince: map[wire.RangeID]clock.Time{},
+		chunkBudget:  rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), receiptCounts: map[wire.ID]int{},
 	}
 	s.sweepTimer = env.Scheduler.NewTimer(s.sweep)
 	s.lookups, s.enrollments, s.fullUntil = map[lookupKey]*lookup{}, map[uint64]int64{}, map[wire.ID]clock.Time{}

@@ -171,7 +171,8 @@ func (s *Service) serveCopy(request *wire.ArchiveCall_Copy, reply func(*wire.Arc
 		reply(&wire.ArchiveResult{Refusal: unavailable})
 		return
 	}
-	if b := s.findBurst(wire.GroupID(request.Info.Group), request.Info.Token); b != nil && len(request.Audio) > 0 && request.Info.Supersedes(b.info) {
+	b := s.findBurst(wire.GroupID(request.Info.Group), request.Info.Token)
+	if b != nil && len(request.Audio) > 0 && request.Info.Supersedes(b.info) {
 		if b.mergeAudio(request.Info, request.Audio) != nil {
 			reply(&wire.ArchiveResult{Refusal: unavailable})
 			return

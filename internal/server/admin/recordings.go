@@ -58,7 +58,8 @@ func (h *Handler) addRecordingRoutes() {
 	}))
 	h.route("GET "+burstPath+"/delivery/{handset}", role, withToken(func(r *request, token uint64) (any, error) {
 		group, handset := r.PathValue("name"), r.PathValue("handset")
-		entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: fmt.Sprintf("token %d, handset %s", token, handset)}
+		detail := fmt.Sprintf("token %d, handset %s", token, handset)
+		entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: detail}
 		return awaitAudited(r, entry, func(service *recording.Service, done func(recording.Delivery, error)) {
 			service.FetchDelivery(group, token, handset, done)
 		})
@@ -182,7 +183,8 @@ func (c *Client) FetchRecording(ctx context.Context, group string, token uint64)
 
 // FetchDelivery returns whether handset heard a burst, or why not.
 func (c *Client) FetchDelivery(ctx context.Context, group string, token uint64, handset string) (recording.Delivery, error) {
-	return callForResult[recording.Delivery](ctx, c, http.MethodGet, joinPath(formatBurstPath(group, token)+"/delivery", handset), nil)
+	path := joinPath(formatBurstPath(group, token)+"/delivery", handset)
+	return callForResult[recording.Delivery](ctx, c, http.MethodGet, path, nil)
 }
 
 func formatBurstPath(group string, token uint64) string {

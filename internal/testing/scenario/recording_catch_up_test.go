@@ -47,7 +47,8 @@ func TestListenerLearnsOfEveryBurstInADeadZone(t *testing.T) {
 func TestTalkerUploadsAfterItsLeaseAndLaterBursts(t *testing.T) {
 	for name, memberCount := range map[string]int{"replicas": 6, "fan-out servers": 100} {
 		t.Run(name, func(t *testing.T) {
-			f := &recordingFixture{startConfiguredCluster(t, sim.Config{ServerCount: 9, CatchUp: true}), map[*sim.Handset][]handset.Event{}}
+			cluster := startConfiguredCluster(t, sim.Config{ServerCount: 9, CatchUp: true})
+			f := &recordingFixture{cluster, map[*sim.Handset][]handset.Event{}}
 			f.createGroup(false, f.AddHandsets(memberCount, handset.RelayConfig{}))
 			talker, listener := f.members[0], f.members[1]
 			f.observe(talker, listener)
@@ -98,7 +99,8 @@ func TestBurstIsWholeAfterItsReplicaFails(t *testing.T) {
 	press := f.startTalking(talker)
 	f.RunFor(2 * time.Second)
 	replicas := f.ListReplicas(f.group)
-	f.InjectServerFault(workload.ActionKill, replicas[slices.IndexFunc(replicas, func(replica *sim.Server) bool { return replica.Site() == talker.Site() })])
+	nearestIndex := slices.IndexFunc(replicas, func(replica *sim.Server) bool { return replica.Site() == talker.Site() })
+	f.InjectServerFault(workload.ActionKill, replicas[nearestIndex])
 	f.RunFor(2 * time.Second)
 	press.ReleaseButton()
 	f.requireEvent(talker, handset.EventBurstStored, press.Token, 2*time.Second)
@@ -114,14 +116,15 @@ func TestRestartedHandsetAsksForWhatItMissed(t *testing.T) {
 	f.RunFor(time.Second)
 	outage.End()
 	f.RunFor(8 * time.Second)
-	require.Empty(t, f.listEvents(listener, handset.EventBurstMissed, missed.Token), "a burst before the join is not missed by itself")
+	require.Empty(t, f.listEvents(listener, handset.EventBurstMissed, missed.Token), "it precedes the join")
 	listener.Call(func() { listener.Core.Recordings().ReportMissedAfter(f.group.Name, heard.Token) })
 	f.requireEvent(listener, handset.EventBurstMissed, missed.Token, time.Second)
 	assert.Empty(t, f.listEvents(listener, handset.EventBurstMissed, heard.Token))
 }
 
 func TestMassCatchUpDisturbsNoCall(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3, CatchUp: true, ServerPacketsPerSecond: 12000, Acceleration: sim.Acceleration{StubsCryptography: true}})
+	acceleration := sim.Acceleration{StubsCryptography: true}
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, CatchUp: true, ServerPacketsPerSecond: 12000, Acceleration: acceleration})
 	crowd := f.AddHandsets(400, handset.RelayConfig{})
 	incident, err := f.CreateGroup("storm", true, crowd)
 	require.NoError(t, err)
@@ -149,8 +152,11 @@ func TestOnlyMembersThenAndNowMayFetch(t *testing.T) {
 		t.Helper()
 		_, err := f.download(listener, press.Token)
 		require.ErrorIs(t, err, recordingclient.ErrNotEntitled)
-		reply, _ := awaitCall(f.fixture, listener.Call, func(done func(*wire.ListReply, error)) { listener.Core.Recordings().List(f.group.Name, 0, done) })
-		require.False(t, slices.ContainsFunc(reply.GetBursts(), func(info *wire.BurstInfo) bool { return info.Token == press.Token }))
+		reply, _ := awaitCall(f.fixture, listener.Call, func(done func(*wire.ListReply, error)) {
+			listener.Core.Recordings().List(f.group.Name, 0, done)
+		})
+		isPress := func(info *wire.BurstInfo) bool { return info.Token == press.Token }
+		require.False(t, slices.ContainsFunc(reply.GetBursts(), isPress))
 	}
 	requireRefusal(outsider)
 

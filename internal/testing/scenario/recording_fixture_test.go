@@ -39,7 +39,9 @@ func (f *recordingFixture) listEvents(source *sim.Handset, eventType handset.Eve
 }
 
 // requireEvent returns the latest event of a type about token, once there is one.
-func (f *recordingFixture) requireEvent(source *sim.Handset, eventType handset.EventType, token uint64, timeout time.Duration) handset.Event {
+func (f *recordingFixture) requireEvent(
+	source *sim.Handset, eventType handset.EventType, token uint64, timeout time.Duration,
+) handset.Event {
 	f.t.Helper()
 	f.requireWithin(timeout, func() bool { return len(f.listEvents(source, eventType, token)) > 0 })
 	events := f.listEvents(source, eventType, token)
@@ -74,7 +76,9 @@ func awaitCall[T any](f *fixture, call func(func()), start func(done func(T, err
 func (f *recordingFixture) download(listener *sim.Handset, token uint64) ([][]byte, error) {
 	f.t.Helper()
 	return awaitCall(f.fixture, listener.Call, func(done func([][]byte, error)) {
-		listener.Core.Recordings().Download(f.group.Name, token, func(_ *wire.BurstInfo, frames [][]byte, err error) { done(frames, err) })
+		listener.Core.Recordings().Download(f.group.Name, token, func(_ *wire.BurstInfo, frames [][]byte, err error) {
+			done(frames, err)
+		})
 	})
 }
 

@@ -115,7 +115,8 @@ func TestRecordingIsFoundAfterItsRangeHasMoved(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	press := f.storeBurst(f.members[0])
 	keepers := f.listKeepers(press)
-	for index := 0; slices.ContainsFunc(f.ListReplicas(f.group), func(replica *sim.Server) bool { return slices.Contains(keepers, replica) }); index++ {
+	isKeeper := func(replica *sim.Server) bool { return slices.Contains(keepers, replica) }
+	for index := 0; slices.ContainsFunc(f.ListReplicas(f.group), isKeeper); index++ {
 		require.Less(t, index, 60, "the range does not leave the keepers")
 		f.AddServer(index % 3)
 		f.RunFor(3 * time.Second)
@@ -154,7 +155,8 @@ func TestFullDisksRefuseOnlyNewRecordings(t *testing.T) {
 		server.Recordings.SetFull(true)
 	}
 	third := f.talk(talker)
-	assert.EqualValues(t, recordingclient.ReasonDiskFull, f.requireEvent(talker, handset.EventBurstNotStored, third.Token, 3*time.Second).Reason)
+	event := f.requireEvent(talker, handset.EventBurstNotStored, third.Token, 3*time.Second)
+	assert.EqualValues(t, recordingclient.ReasonDiskFull, event.Reason)
 	assert.True(t, f.listKeepers(first)[0].Node.Recordings.Stats().IsDiskFull)
 	f.flushCaches()
 	f.requireDownload(f.members[1], first)
@@ -243,7 +245,9 @@ func TestSearchPagesThroughEachBurstOnce(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, page.Recordings, 7)
 	assert.Equal(t, []string{f.Servers[0].Name()}, page.UnreachableServers)
-	for _, query := range []recording.Query{{Limit: -1}, {Limit: 1001}, {Cursor: "00"}, {Group: "a,b"}, {From: time.Unix(9, 0), To: time.Unix(8, 0)}} {
+	for _, query := range []recording.Query{
+		{Limit: -1}, {Limit: 1001}, {Cursor: "00"}, {Group: "a,b"}, {From: time.Unix(9, 0), To: time.Unix(8, 0)},
+	} {
 		_, err := f.search(query)
 		assert.True(t, directory.IsRefusal(err), "%+v", query)
 	}

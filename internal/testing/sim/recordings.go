@@ -32,7 +32,8 @@ func (s *scenario) verifyRecordings() error {
 				return len(keepers) >= min(len(permanent), 2) && (hasOtherSite(keepers) || !hasOtherSite(permanent))
 			}
 			if !isRedundant() && !s.WaitUntil(isRedundant, progressTimeout) {
-				return fmt.Errorf("P7: token %d of %s was confirmed as stored, but is only on %v", stored.Token, stored.Group, listNames(keepers))
+				return fmt.Errorf("P7: token %d of %s was confirmed as stored, but is only on %v",
+					stored.Token, stored.Group, listNames(keepers))
 			}
 		}
 	}

@@ -130,7 +130,8 @@ func TestExpiryLeavesNothingBehind(t *testing.T) {
 	kept.Info.ExpiresAtMs += 10 * hourMillis
 	requireWrite(t, archive, kept)
 	countKeys := func() (count int) {
-		require.NoError(t, volume.Scan([]byte{0}, []byte{math.MaxUint8}, Ascending, func(_, _ []byte) bool { count++; return true }))
+		countKey := func(_, _ []byte) bool { count++; return true }
+		require.NoError(t, volume.Scan([]byte{0}, []byte{math.MaxUint8}, Ascending, countKey))
 		return count
 	}
 	expectedCount := countKeys()
@@ -165,7 +166,8 @@ func TestReserveRefusesOnlyNewAudio(t *testing.T) {
 
 func TestDamagedSegmentIsReported(t *testing.T) {
 	directory, write := t.TempDir(), newWrite("north", "ada", 1)
-	archive, path := New(openVolume(t, DiskConfig{Directory: directory})), filepath.Join(directory, formatSegmentName(write.Info.ExpiresAtMs))
+	archive := New(openVolume(t, DiskConfig{Directory: directory}))
+	path := filepath.Join(directory, formatSegmentName(write.Info.ExpiresAtMs))
 	requireWrite(t, archive, write)
 	for name, damage := range map[string]func() error{
 		"altered":   func() error { return os.WriteFile(path, bytes.ToUpper(write.Audio), 0o600) },

@@ -62,7 +62,8 @@ func OpenDiskVolume(config DiskConfig) (*DiskVolume, error) {
 	}
 	options := &pebble.Options{CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	index, err := storage.OpenDatabase(config.FileSystem, config.FileSystem.PathJoin(config.Directory, "index"), options, config.Logger)
+	indexPath := config.FileSystem.PathJoin(config.Directory, "index")
+	index, err := storage.OpenDatabase(config.FileSystem, indexPath, options, config.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -83,7 +83,9 @@ func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*w
 
 // ListCopies returns the next bursts with audio whose partner's ID starts with prefix, up to the
 // limits, and the cursor of the page that follows. A nil cursor is the start and the end.
-func (a *Archive) ListCopies(prefix, cursor []byte, maxCount, maxBytes int, now int64) (records []*wire.BurstRecord, next []byte, err error) {
+func (a *Archive) ListCopies(
+	prefix, cursor []byte, maxCount, maxBytes int, now int64,
+) (records []*wire.BurstRecord, next []byte, err error) {
 	lower := buildKey(partnerPrefix, prefix)
 	upper := getPrefixEnd(lower)
 	if cursor != nil {
@@ -101,7 +103,9 @@ func (a *Archive) ListCopies(prefix, cursor []byte, maxCount, maxBytes int, now 
 }
 
 // visitReferenced visits the unexpired bursts that the keys from lower to upper name in their last bytes.
-func (a *Archive) visitReferenced(lower, upper []byte, order Order, now int64, visit func([]byte, *wire.BurstRecord) bool) (err error) {
+func (a *Archive) visitReferenced(
+	lower, upper []byte, order Order, now int64, visit func([]byte, *wire.BurstRecord) bool,
+) (err error) {
 	scanErr := a.volume.Scan(lower, upper, order, func(key, _ []byte) bool {
 		var record *wire.BurstRecord
 		record, err = a.getRecord(buildKey(burstPrefix, key[len(key)-burstIDSize:]))

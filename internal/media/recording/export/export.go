@@ -52,7 +52,8 @@ func Select(source Source, query recording.Query) (selection Selection, err erro
 			message := fmt.Sprintf("more than %d recordings match; export a shorter period", MaxRecordingCount)
 			return Selection{}, &directory.Error{Code: directory.CodeInvalid, Message: message}
 		}
-		selection.UnreachableServers = slices.Compact(slices.Sorted(slices.Values(append(selection.UnreachableServers, page.UnreachableServers...))))
+		unreachable := slices.Concat(selection.UnreachableServers, page.UnreachableServers)
+		selection.UnreachableServers = slices.Compact(slices.Sorted(slices.Values(unreachable)))
 		if query.Cursor = page.NextCursor; query.Cursor == "" {
 			slices.Reverse(selection.Entries)
 			return selection, nil
@@ -89,7 +90,8 @@ func (s Selection) Write(source Source, writeFile func(name string, data []byte)
 	if len(s.UnreachableServers) > 1 {
 		failureCount++
 		notice := make([]string, len(indexColumns))
-		notice[len(notice)-1] = "recordings may be absent, because these servers did not answer: " + strings.Join(s.UnreachableServers, " ")
+		names := strings.Join(s.UnreachableServers, " ")
+		notice[len(notice)-1] = "recordings may be absent, because these servers did not answer: " + names
 		rows = append(rows, notice)
 	}
 	var index bytes.Buffer

@@ -23,7 +23,8 @@ import (
 )
 
 func newRecording(group string, token uint64, frames [][]byte) recording.Recording {
-	entry := recording.Entry{Group: group, Token: token, Talker: "Zoë", StartedAt: time.Unix(1_900_000_000, 0), FrameCount: len(frames)}
+	startedAt := time.Unix(1_900_000_000, 0)
+	entry := recording.Entry{Group: group, Token: token, Talker: "Zoë", StartedAt: startedAt, FrameCount: len(frames)}
 	return recording.Recording{Entry: entry, Frames: frames}
 }
 
