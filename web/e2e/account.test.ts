@@ -142,4 +142,9 @@ test("the page is installable, and starts and talks while the server that it cam
   await restarted.waitForText(".display", "OutageFloor is free");
   await restarted.pressTalkKey();
   expect(await listener.listAudibleGroups()).toEqual(["Outage"]);
+
+  const code = await cluster.addHandset("Truck 9");
+  await cluster.stopServer(cluster.listServers()[1] ?? "", "SIGKILL");
+  const newcomer = await fixture.openPage(`${cluster.getUrl(otherServer)}/#code=${code}`);
+  await newcomer.waitForText("[role=alert]", "Your code still works: try again in a minute");
 });

@@ -90,6 +90,15 @@ test("14 alarms are ordered, leave the controls usable, and are acknowledged one
   expect((await cluster.showGroup("Downtown")).token).toBe(0);
 });
 
+test("a receive-only member's alarm is raised, and the refusal of the floor says so", async () => {
+  await cluster.runCommand("group", "create", "Bulletins");
+  await cluster.runCommand("member", "add", "Bulletins", "Truck 5", "--receive-only");
+  const sender = await fixture.signIn("Truck 5");
+  await sender.pressButton("Emergency");
+  await sender.waitForText(".display", "Alarm only, without speech. You can only listen");
+  await sender.waitForText(".notice", "Alarm sent");
+});
+
 test("a console in a background tab sounds, changes its title and shows a notification", async () => {
   const [dispatcher, sender] = await Promise.all([
     fixture.signIn("Dispatch 3", { role: "dispatcher" }),

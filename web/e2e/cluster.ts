@@ -90,8 +90,20 @@ export class Cluster {
     if (server?.kill(signal)) await once(server, "exit");
   }
 
+  /** Cuts a server off from all others, or ends that. Pages still reach it. */
+  async setIsolation(name: string, isIsolated: boolean): Promise<void> {
+    const headers = { Authorization: `Bearer ${(await this.runAsOperator("token")).trim()}` };
+    const body = JSON.stringify({ is_isolated: isIsolated });
+    const response = await fetch(`${this.getUrl(name)}/v1/isolation`, { method: "PUT", headers, body });
+    if (!response.ok) throw new Error(await response.text());
+  }
+
   /** Runs a ringtalk command as the operator, and returns its JSON output. */
   async runCommand<Output>(...commandLine: string[]): Promise<Output> {
+    return JSON.parse(await this.runAsOperator(...commandLine, "--json")) as Output;
+  }
+
+  private async runAsOperator(...commandLine: string[]): Promise<string> {
     const env = {
       RINGTALK_URL: this.listServers()
         .map((name) => this.getUrl(name))
@@ -99,9 +111,7 @@ export class Cluster {
       RINGTALK_TLS_CA: this.tlsAuthorityPath,
       RINGTALK_CREDENTIALS: path.join(this.directory, "overlay", "operator.credentials"),
     };
-    return JSON.parse(
-      (await runProgram(this.binary, [...commandLine, "--json"], { env, maxBuffer: Infinity })).stdout,
-    ) as Output;
+    return (await runProgram(this.binary, commandLine, { env, maxBuffer: Infinity })).stdout;
   }
 
   /** Returns the enrollment code of a new handset. */

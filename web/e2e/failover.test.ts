@@ -97,3 +97,14 @@ test("a page replaces a silent standby gateway", async () => {
   onTestFinished(() => cluster.signalServer(standby, "SIGCONT"));
   await expect.poll(findStandby).not.toBe(standby);
 });
+
+test("a page leaves a gateway that is cut off from the other servers, and shows the true floor", async () => {
+  const [talker, listener] = await fixture.signInPair("Partition", "Truck 2", "Truck 3");
+  const server = await talker.findPrimaryServer();
+  await cluster.setIsolation(server, true);
+  onTestFinished(() => cluster.setIsolation(server, false));
+  await expect.poll(() => talker.findPrimaryServer()).not.toBe(server);
+  await talker.waitForText(".display", "Floor is free");
+  await talker.pressTalkKey();
+  expect(await listener.listAudibleGroups()).toEqual(["Partition"]);
+});

@@ -3,6 +3,7 @@ import { spawn } from "node:child_process";
 import path from "node:path";
 import puppeteer, { type Browser, type Page } from "puppeteer-core";
 import { afterAll, beforeAll, expect, test } from "vitest";
+import { TONES } from "../src/audio/tones";
 import { findProgram } from "./browsers";
 import { Cluster } from "./cluster";
 import { installProbe } from "./probe";
@@ -72,15 +73,20 @@ async function expectSound(page: Page) {
     .toBeGreaterThan(50);
 }
 
-test("Firefox signs in, talks, hears, raises an alarm, and starts while its server is down", async () => {
+test("Firefox signs in, talks, hears, gets an alarm in a background tab, and starts while its server is down", async () => {
   await cluster.runCommand("group", "create", "North", "Truck 1", "Dispatch 1");
   const [origin = "", otherServer] = cluster.listServers();
   const dispatcher = await signIn("Dispatch 1", "dispatcher", otherServer);
   const crew = await signIn("Truck 1", "crew", origin);
+  await (await dispatcher.browserContext().newPage()).bringToFront();
+  await expect.poll(() => dispatcher.evaluate(() => document.hidden)).toBe(true);
   await crew.hover(".emergency-button");
   await crew.mouse.down();
   await expectSound(dispatcher);
   await crew.mouse.up();
+  await expect.poll(() => dispatcher.title()).toContain("EMERGENCY");
+  expect(await dispatcher.evaluate(() => window.probe.notes)).toContain(TONES.emergency.frequencies[0]);
+  await dispatcher.bringToFront();
   await dispatcher.locator("::-p-text(Acknowledge)").click();
   await waitForText(crew, ".notice", "Alarm acknowledged by Dispatch 1");
 

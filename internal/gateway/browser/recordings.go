@@ -2,11 +2,14 @@ package browser
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"strconv"
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/network/httpapi"
 )
 
 // recordingFields is a client.RecordingInfo.
@@ -46,10 +49,24 @@ func (s *session) listRecordings(ctx context.Context, group string, beforeToken 
 	for _, info := range page.Recordings {
 		recordings = append(recordings, describeRecording(info))
 	}
-	return map[string]any{"recordings": recordings, "nextToken": strconv.FormatUint(page.NextToken, 10), "isPartial": page.IsPartial}, err
+	return map[string]any{"recordings": recordings, "nextToken": strconv.FormatUint(page.NextToken, 10), "isPartial": page.IsPartial}, explainRecordingError(err)
 }
 
 func (s *session) fetchRecording(ctx context.Context, group string, token uint64) (any, error) {
 	recording, err := s.handset.FetchRecording(ctx, group, token)
-	return map[string]any{"frames": recording.Frames}, err
+	return map[string]any{"frames": recording.Frames}, explainRecordingError(err)
+}
+
+// explainRecordingError gives err the status by which the page selects its text.
+func explainRecordingError(err error) error {
+	status := http.StatusServiceUnavailable
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, client.ErrNotEntitled):
+		status = http.StatusForbidden
+	case errors.Is(err, client.ErrNoRecording):
+		status = http.StatusNotFound
+	}
+	return httpapi.NewError(status, "%v", err)
 }

@@ -130,7 +130,7 @@ export class AdminApi {
   }
 
   private fetchPath<Result>(path: string): Promise<Result> {
-    return this.pool.sendCall({ type: "call", method: "GET", path }, true);
+    return this.pool.sendCall({ type: "call", method: "GET", path });
   }
 
   private sendChange<Result>(method: string, path: string, body?: unknown): Promise<Result> {
@@ -139,7 +139,7 @@ export class AdminApi {
 
   /** A file may be larger than the page's memory, so the gateway streams it from a single-use URL. */
   private async downloadFile(path: string): Promise<void> {
-    const connection = this.pool.selectConnection(true);
+    const connection = this.pool.selectConnection(false);
     const href = connection.server.url + ((await connection.sendCall({ type: "download", path })) as string);
     Object.assign(document.createElement("a"), { href, target: "_blank" }).click();
   }

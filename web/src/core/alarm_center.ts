@@ -45,7 +45,8 @@ export class AlarmCenter {
       return selectLatestReport(reports) ?? [];
     });
     for (const report of latestReports) {
-      if (this.own.applyReport(report)) this.listener.playTone("acknowledged");
+      const tone = this.own.applyReport(report);
+      if (tone) this.listener.playTone(tone);
     }
     const newAlarm = isWatched && latestReports.filter((report) => this.board.applyReport(report)).at(-1);
     if (!newAlarm) return;

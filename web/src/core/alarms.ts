@@ -1,3 +1,4 @@
+import type { Tone } from "../audio/tones";
 import type { Alarm, AlarmLocation, AlarmState, PageMessage } from "./protocol";
 import { readStoredValue, watchStoredValue, writeStoredValue } from "./storage";
 
@@ -107,15 +108,16 @@ export class OwnAlarms {
     this.saveAlarms();
   }
 
-  /** Applies what the servers know. Returns whether that is a new acknowledgement. */
-  applyReport(report: Alarm): boolean {
+  /** Applies what the servers know. Returns the tone that announces the change, if it has one. */
+  applyReport(report: Alarm): Tone | undefined {
     const alarm = this.alarms.find((candidate) => getAlarmKey(candidate) === getAlarmKey(report));
-    if (alarm?.sequence !== report.sequence) return false;
-    const wasOpen = isOpen(alarm);
+    if (alarm?.sequence !== report.sequence) return undefined;
+    const previousState = alarm.state;
     const { state, isWithdrawalStored, acknowledgedBy, acknowledgedAt } = report;
     Object.assign(alarm, { state, isWithdrawalStored, acknowledgedBy, acknowledgedAt });
     this.saveAlarms();
-    return wasOpen && !isOpen(alarm);
+    if (state === "acknowledged") return previousState === state ? undefined : "acknowledged";
+    return previousState === "not_sent" ? "alarmSent" : undefined;
   }
 
   private sendChange(alarm: Alarm, change: Partial<Alarm>): void {

@@ -66,6 +66,16 @@ export class ConnectionPool {
     for (const connection of this.connections) {
       if (rankConnection(connection, group) > rankConnection(this.primary, group)) this.primary = connection;
     }
+    if (!this.isPrimaryCutOff(group)) return;
+    const primaryRank = rankConnection(this.primary, group);
+    const reachesFloor = (connection: Connection) =>
+      connection.floors.get(group)?.isAvailable && rankConnection(connection, group) >= primaryRank;
+    this.primary = this.connections.find(reachesFloor) ?? this.primary;
+  }
+
+  /** Returns whether the primary gateway cannot reach the controller of group. Another one may, in a partition. */
+  isPrimaryCutOff(group: string): boolean {
+    return this.primary?.floors.get(group)?.isAvailable === false;
   }
 
   /** Adds a gateway's list to the servers that may be dialed, and returns them all. */

@@ -17,6 +17,13 @@ export type PressConnection = Pick<
 /** "releasing": the hold is over for the user, but no gateway has confirmed the release yet. */
 export type PressPhase = "requesting" | "queued" | "holding" | "releasing" | "ended";
 
+interface Route {
+  isGranted: boolean;
+  /** Whether the gateway has reported that the frames do not reach the group's servers in time. */
+  isLate: boolean;
+  nextSequence: number;
+}
+
 interface CapturedFrame {
   sequence: number;
   capturedAt: number;
@@ -33,15 +40,13 @@ export class Press {
   token = 0n;
   /** All frames of the hold, by sequence. */
   readonly frames: CapturedFrame[] = [];
-  /** Whether the gateway has reported that the frames are too late to be played. */
-  isReportedLate = false;
   /** The group may limit the member to less than the requested priority. */
   grantedPriority: Priority | undefined;
   private leaseExpiry = -Infinity;
   private phaseStartedAt = readClock();
   private target: PressConnection | undefined;
   /** The target and, until it answers, its predecessors: a planned move is make-before-break. */
-  private readonly routes = new Map<PressConnection, { isGranted: boolean; nextSequence: number }>();
+  private readonly routes = new Map<PressConnection, Route>();
 
   constructor(
     readonly group: string,
@@ -52,6 +57,10 @@ export class Press {
 
   get isOpen(): boolean {
     return this.phase !== "releasing" && this.phase !== "ended";
+  }
+
+  get isReportedLate(): boolean {
+    return [...this.routes.values()].every((route) => route.isLate);
   }
 
   get hasTimelyRoute(): boolean {
@@ -111,6 +120,9 @@ export class Press {
     // Expiry is final, so it is checked before a renewal can extend the lease.
     this.checkDeadlines();
     const route = this.routes.get(connection);
+    const isLiveEvent = event.type === "live_lost" || event.type === "live_restored";
+    const isOwnToken = event.group === this.group && BigInt(event.token) === this.token;
+    if (route && isLiveEvent && isOwnToken) route.isLate = event.type === "live_lost";
     if (!route || event.request !== this.request) return;
     if (event.leaseExpiry !== undefined) {
       this.leaseExpiry = Math.max(this.leaseExpiry, connection.offset.convertToLocal(event.leaseExpiry));
@@ -174,7 +186,7 @@ export class Press {
     const resendFrom = readClock() - RESEND_WINDOW_MS;
     const nextSequence =
       this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.frames.length;
-    this.routes.set(connection, { isGranted: false, nextSequence });
+    this.routes.set(connection, { isGranted: false, isLate: false, nextSequence });
     connection.send({ type: "press", group, request, priority, nextSequence });
   }
 

@@ -105,6 +105,8 @@ export interface HandsetEvent {
     | "floor_ended"
     | "burst_started"
     | "burst_ended"
+    | "live_lost"
+    | "live_restored"
     | "burst_stored"
     | "burst_not_stored"
     | "burst_missed"

@@ -1,6 +1,13 @@
 import { decodeBase64 } from "./bytes";
-import type { RecordingInfo } from "./protocol";
+import { CallError } from "./connection";
+import type { Call, RecordingInfo } from "./protocol";
 import type { Session } from "./session";
+
+const UNAVAILABLE_TEXT = "The recordings cannot be reached right now. Try again shortly.";
+const TEXTS_BY_STATUS: Record<number, string> = {
+  403: "Only those who were members then, and still are, may hear this.",
+  404: "This recording has expired, or was not stored.",
+};
 
 /** In base64. A missing frame is null. */
 export interface RecordedFrames {
@@ -17,7 +24,7 @@ export interface RecordingPage {
 
 /** Returns the recordings of group before token that this handset may hear, newest first. "0" is the newest. */
 export function listRecordings(session: Session, group: string, token: string): Promise<RecordingPage> {
-  return session.pool.sendCall({ type: "list_recordings", group, token }, true);
+  return sendRecordingCall(session, { type: "list_recordings", group, token });
 }
 
 /** Plays recording from download, which by default is fetched with the entitlement of a member. */
@@ -27,7 +34,7 @@ export function replayRecording(
   download?: Promise<RecordedFrames>,
 ): Promise<void> {
   const { group, token } = recording;
-  download ??= session.pool.sendCall({ type: "fetch_recording", group, token }, true);
+  download ??= sendRecordingCall(session, { type: "fetch_recording", group, token });
   const frames = download.then((reply) =>
     (reply.frames ?? []).map((frame) => (frame ? decodeBase64(frame) : null)),
   );
@@ -44,5 +51,12 @@ export async function replayLatestRecording(session: Session, group: string): Pr
     ({ token }) => BigInt(token) !== session.reception.getReceiver(group).activeBurst?.token,
   );
   if (latest) return replayRecording(session, latest);
-  throw new Error(isPartial ? "The recordings cannot be reached right now." : `${group} has no recordings.`);
+  throw new Error(isPartial ? UNAVAILABLE_TEXT : `${group} has no recordings.`);
+}
+
+function sendRecordingCall<Result>(session: Session, call: Call): Promise<Result> {
+  return session.pool.sendCall<Result>(call, true).catch((error: unknown) => {
+    const status = error instanceof CallError ? error.status : undefined;
+    throw new Error(TEXTS_BY_STATUS[status ?? 0] ?? UNAVAILABLE_TEXT, { cause: error });
+  });
 }

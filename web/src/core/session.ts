@@ -241,8 +241,10 @@ export class Session implements ConnectionListener, MembershipListener {
       0,
       MAX_WATCHED_FLOORS,
     );
+    const { selected = "" } = this.membership.selection;
+    const standbyGroups = this.pool.isPrimaryCutOff(selected) ? [selected] : [];
     for (const connection of this.pool.connections) {
-      connection.watchFloors(connection === this.pool.primary ? watchedGroups : []);
+      connection.watchFloors(connection === this.pool.primary ? watchedGroups : standbyGroups);
     }
   }
 

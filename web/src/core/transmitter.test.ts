@@ -231,3 +231,14 @@ test("a burst that is not confirmed is uploaded once through each new gateway", 
   first.isUsable = false;
   expect(uploadAt(6000, second)).toBe(1);
 });
+
+test("a talker is told while its gateway reports that the frames are late", async () => {
+  await first.grantFloor();
+  const states = [];
+  for (const type of ["live_lost", "live_restored"] as const) {
+    await first.emitEvent(type, { request: undefined });
+    transmitter.checkDeadlines();
+    states.push(transmitter.isLive);
+  }
+  expect(states).toEqual([false, true]);
+});

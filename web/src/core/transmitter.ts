@@ -74,7 +74,10 @@ export class Transmitter {
     const now = readClock();
     press?.checkDeadlines();
     if (press?.phase !== "holding") return;
-    if (now - this.lastCaptureAt > MICROPHONE_TIMEOUT_MS) press.end("microphone_timeout");
+    if (now - this.lastCaptureAt > MICROPHONE_TIMEOUT_MS) {
+      press.end("microphone_timeout");
+      return;
+    }
     if (press.hasTimelyRoute) this.lastReachableAt = now;
     const isLive = !press.isReportedLate && now - this.lastReachableAt <= MAX_UNREACHABLE_MS;
     if (this.isLive && !isLive) this.playTone("notLive");

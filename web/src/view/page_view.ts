@@ -1,5 +1,5 @@
 // What the page says about its connection, its alarms and its latest burst.
-import type { Alarm, Rejection } from "../core/protocol";
+import { Priority, type Alarm, type Rejection } from "../core/protocol";
 import type { Session } from "../core/session";
 import { describeReason, formatTime } from "./text";
 
@@ -73,9 +73,12 @@ export function describeLatestActivity(
   session: Session,
   group: string,
 ): { text: string; isWarning: boolean } {
-  const { recentFailure } = session.transmitter;
+  const { recentFailure, press } = session.transmitter;
   const ownBurst = session.transmitter.bursts.latest;
-  if (recentFailure) return { text: describeReason(recentFailure), isWarning: true };
+  if (recentFailure) {
+    const prefix = press?.priority === Priority.emergency ? "Alarm only, without speech. " : "";
+    return { text: prefix + describeReason(recentFailure), isWarning: true };
+  }
   const heard = session.reception.getReceiver(group).burst;
   if (heard?.talker) {
     return {
