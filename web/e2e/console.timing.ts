@@ -77,6 +77,17 @@ test("console actions with 40,000 handsets, 6,000 groups and 100 tiles", { timeo
       "of 401",
     );
     await timeAction("Close it", click("button:text('Close incident')"), heading, "Monitoring 100 groups");
+    await click("button:has-text('New incident')")();
+    await page.locator("dialog .field input").fill(`Large ${incident}`);
+    await click(`dialog [aria-label="${formatGroupName(0)}"]`)();
+    await timeAction(
+      "Open an incident for a group of 2,000",
+      click("dialog .primary"),
+      ".tile",
+      `Large ${incident}`,
+    );
+    await click(`[aria-label="Select Large ${incident}"]`)();
+    await timeAction("Close that", click("button:text('Close incident')"), heading, "Monitoring 100 groups");
   }
   console.info(
     Object.entries(durations)
