@@ -1,5 +1,5 @@
 // Prints how long each console action takes with a full roster. It asserts no limit.
-import { test } from "vitest";
+import { expect, test } from "vitest";
 import { Fixture } from "./fixture";
 import { formatGroupName, formatHandsetName, importRoster } from "./roster";
 
@@ -22,6 +22,7 @@ test("console actions with 40,000 handsets, 6,000 groups and 100 tiles", { timeo
       [selector, text],
     );
     (durations[name] ??= []).push(Math.round(performance.now() - startTime));
+    expect(await page.locator("dialog .warning").count(), `${name} has gaps`).toBe(0);
   };
   const click = (selector: string) => () => page.locator(selector).dispatchEvent("click");
   const fill = (label: string, text: string) => () => page.locator(`input[aria-label="${label}"]`).fill(text);

@@ -109,7 +109,11 @@ test("a dispatcher searches, plays and exports recordings, and sees who heard on
   }
 
   await dispatcher.clickButton("Who heard this?");
-  await dispatcher.clickButton("Check Truck 6");
-  await dispatcher.waitForText("dialog [role=status]", "live");
+  // The answer is "unknown" until the listener's receipt has arrived.
+  const checkDelivery = async () => {
+    await dispatcher.clickButton("Check Truck 6");
+    return dispatcher.page.locator("dialog .row", { hasText: "Truck 6" }).textContent();
+  };
+  await expect.poll(checkDelivery, { interval: 500 }).toContain("played the whole burst live");
   await checkLayout(dispatcher.page, "console-delivery");
 });

@@ -2,7 +2,7 @@ import os from "node:os";
 import { defineConfig } from "vitest/config";
 
 /** Each file runs a cluster and a browser in real time. */
-const CORES_PER_FILE = 6;
+const CORES_PER_FILE = 3;
 
 export default defineConfig(({ mode }) => ({
   test: {

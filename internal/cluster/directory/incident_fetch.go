@@ -101,7 +101,7 @@ func (s *Service) fetchHandsetsByName(
 // searchHandsets visits the handsets that have one of the tags, or all if there are no tags.
 func (s *Service) searchHandsets(tags []string, visit func(*wire.HandsetRecord), done func(isComplete bool)) {
 	query, isComplete := newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}), true
-	visitConcurrently(s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
+	visitWithLimit(maxAwaitedSearchRanges, s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
 		s.fetchUnlessMajorityIsDown(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
 			isComplete = isComplete && err == nil
 			for _, record := range answer.Handsets {

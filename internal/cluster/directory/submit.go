@@ -224,7 +224,12 @@ func wrapRangeError(rangeID wire.RangeID, err error) error {
 // visitConcurrently runs the asynchronous visit for each item, at most maxRangeRequests at a time,
 // and calls done after the last has finished.
 func visitConcurrently[T any](items []T, visit func(item T, done func()), done func()) {
-	workerCount := maxRangeRequests
+	visitWithLimit(maxRangeRequests, items, visit, done)
+}
+
+// visitWithLimit is visitConcurrently with at most limit visits at a time.
+func visitWithLimit[T any](limit int, items []T, visit func(item T, done func()), done func()) {
+	workerCount := limit
 	var visitNext func()
 	visitNext = func() {
 		if len(items) > 0 {
@@ -235,7 +240,7 @@ func visitConcurrently[T any](items []T, visit func(item T, done func()), done f
 			done()
 		}
 	}
-	for range maxRangeRequests {
+	for range limit {
 		visitNext()
 	}
 }

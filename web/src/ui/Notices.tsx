@@ -31,7 +31,7 @@ export function Notice({ kind, icon, action, children }: NoticeProps) {
 }
 
 /** What stays on the screen until it is over or the user has dealt with it. The most urgent comes first. */
-export function Notices({ session }: { session: Session }) {
+export function Notices({ session, alarms }: { session: Session; alarms: ComponentChildren }) {
   const { status, problem, action } = viewConnection(session);
   const reload = { label: "Reload", run: () => location.reload() };
   const signIn = { label: "Enter a code", run: () => (location.hash = "code=") };
@@ -60,6 +60,7 @@ export function Notices({ session }: { session: Session }) {
           {groupNotice} {selected ? `Talk now goes to ${selected}.` : "You have no group to talk in."}
         </Notice>
       )}
+      {alarms}
       <MissedNotice session={session} />
       {isUpdateInstalled() && !action && (
         <Notice kind="warning" icon={<RefreshCw />} action={reload}>

@@ -31,8 +31,7 @@ export function Workspace({ session, panels, alarms, details, aside }: Workspace
       </div>
       <div class="main-column">
         <div class="notices">
-          <Notices session={session} />
-          {alarms}
+          <Notices session={session} alarms={alarms} />
         </div>
         <div class="panels">
           <Tabs names={names} current={name} onSelect={setChosenName} />
