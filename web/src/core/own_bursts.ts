@@ -37,6 +37,8 @@ export class OwnBursts {
     if (!burst) return;
     if (type === "burst_stored")
       burst.storage = frameCount >= burst.press.frames.length ? "stored" : "incomplete";
+    // The report for a short burst arrives after its end, when the press no longer follows it.
+    if (type === "live_lost" && !burst.press.isOpen) burst.wasDelayed = true;
     if (type === "burst_not_stored") burst.storage = reason;
     if (!PENDING_STATES.includes(burst.storage))
       this.pending = this.pending.filter((other) => other !== burst);

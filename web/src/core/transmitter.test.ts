@@ -242,3 +242,11 @@ test("a talker is told while its gateway reports that the frames are late", asyn
   }
   expect(states).toEqual([false, true]);
 });
+
+test("a late report marks a burst that has already ended", async () => {
+  await first.grantFloor();
+  captureFrames(20);
+  transmitter.releaseButton("talk");
+  await first.emitEvent("live_lost", { request: undefined });
+  expect(transmitter.bursts.latest?.wasDelayed).toBe(true);
+});

@@ -4,7 +4,7 @@ import type { Session } from "../core/session";
 import { describeReason, formatTime } from "./text";
 
 const REJECTION_TEXTS: Record<Rejection, string> = {
-  revoked: "This handset's access has been revoked. Ask your dispatcher for a new code.",
+  revoked: "This handset's access has ended or has been revoked. Ask your dispatcher for a new code.",
   expired: "This handset's access has expired. Ask your dispatcher for a new code.",
   missing_key: "The browser has erased this handset's key. Ask your dispatcher for a new code.",
   clock: "This device's date is wrong. Correct it in the device's settings.",
