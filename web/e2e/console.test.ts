@@ -1,4 +1,4 @@
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { checkLayout, Fixture, PHONE } from "./fixture";
 
 const DISTRICTS = [
@@ -138,10 +138,16 @@ test("a console whose own record has no majority still has its healthy groups an
   await dispatcher.waitForText("[aria-label=Groups] h2", "Monitoring 10 groups");
   await Promise.all(failedServers.map((name) => cluster.stopServer(name, "SIGKILL")));
   onTestFinished(() => cluster.startServers(...failedServers));
-  await dispatcher.page.reload();
+  // The surviving replica serves the record until it notices that it has no majority.
+  const reloadWithoutProfile = async () => {
+    await dispatcher.page.reload();
+    await dispatcher.page
+      .locator(".notice", { hasText: "your list of groups may be incomplete" })
+      .waitFor({ timeout: 8000 });
+  };
+  await vi.waitFor(reloadWithoutProfile, 60_000);
   await dispatcher.waitForText(".tile", "Floor is free");
   await dispatcher.waitForText(".ring", "3 / 5");
-  await dispatcher.waitForText(".notice", "your list of groups may be incomplete");
   expect(await dispatcher.page.locator(".tile").count()).toBe(groups.length);
 });
 
