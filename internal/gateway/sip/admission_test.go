@@ -53,7 +53,7 @@ func TestRequestsOutsideCalls(t *testing.T) {
 func TestAuthorizationIsValidForOneInvite(t *testing.T) {
 	phone := newCaller(t, startIsolatedGateway(t), testGroup)
 	authorization := phone.fetchAuthorization(sip.INVITE)
-	require.Equal(t, sip.StatusNotAcceptableHere, phone.sendRequest(sip.INVITE, "", authorization).StatusCode)
+	require.Equal(t, sip.StatusNotAcceptableHere, phone.sendRequest(sip.INVITE, "v=0", authorization).StatusCode)
 	require.Equal(t, sip.StatusUnauthorized, phone.sendRequest(sip.INVITE, "", authorization).StatusCode)
 	require.Equal(t, sip.StatusForbidden, phone.sendRequest(sip.INVITE, "", phone.fetchAuthorization(sip.REGISTER)).StatusCode)
 }

@@ -129,12 +129,18 @@ func (b *bridge) sendAudioPacket(packet *rtp.Packet) {
 	}
 }
 
-func parseAudioPacket(datagram []byte) (*rtp.Packet, bool) {
+func parseAudioPacket(datagram []byte) (_ *rtp.Packet, ssrc uint32, isValid bool) {
+	// RTCP that a caller multiplexes on the RTP port reads as these payload types (RFC 5761, section 4).
+	const firstRTCPType, lastRTCPType = 72, 79
 	packet := &rtp.Packet{}
-	return packet, packet.Unmarshal(datagram) == nil && packet.Version == 2
+	isValid = packet.Unmarshal(datagram) == nil && packet.Version == 2
+	return packet, packet.SSRC, isValid && (packet.PayloadType < firstRTCPType || packet.PayloadType > lastRTCPType)
 }
 
-func parseFloorMessages(datagram []byte) ([]mcptt.Message, bool) {
+func parseFloorMessages(datagram []byte) (_ []mcptt.Message, ssrc uint32, isValid bool) {
 	messages, err := mcptt.ParseMessages(datagram)
-	return messages, err == nil && len(messages) > 0
+	if err != nil || len(messages) == 0 {
+		return nil, 0, false
+	}
+	return messages, messages[0].SSRC, true
 }

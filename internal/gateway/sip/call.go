@@ -38,11 +38,16 @@ type call struct {
 	acknowledgedSequence atomic.Uint32
 
 	// mutex serializes the caller's requests.
-	mutex          sync.Mutex
-	bridge         *bridge
-	origin         media.Origin
-	answer         []byte
-	remoteSequence uint32
+	mutex  sync.Mutex
+	bridge *bridge
+	origin media.Origin
+	// negotiated is the latest accepted offer or answer, or nil.
+	negotiated *media.Offer
+	// pendingOffer is the gateway's offer that awaits the ACK with the CSeq pendingSequence, or nil.
+	pendingOffer    *media.Offer
+	pendingSequence uint32
+	// nextSequence is the lowest CSeq that the caller's next request may have.
+	nextSequence uint32
 }
 
 // run returns why the INVITE must be rejected, or else nil once the answered call has ended.
@@ -53,13 +58,17 @@ func (c *call) run(handset *sharedHandset, invite sip.ServerTransaction) error {
 		return err
 	}
 	defer c.bridge.closeSockets()
+	response, err := c.negotiateSession(c.dialog.InviteRequest)
+	if err != nil {
+		return err
+	}
 	listener, err := c.joinGroup(handset)
 	if err != nil {
 		return err
 	}
 	c.logger.Info("SIP call started", "source", c.dialog.InviteRequest.Source())
 	var signalling sync.WaitGroup
-	signalling.Go(func() { c.runDialog(invite) })
+	signalling.Go(func() { c.runDialog(invite, response) })
 	c.bridge.run(c.ctx)
 	handset.detachListener(listener)
 	signalling.Wait()
@@ -67,41 +76,19 @@ func (c *call) run(handset *sharedHandset, invite sip.ServerTransaction) error {
 	return nil
 }
 
-func (c *call) createBridge() error {
-	invite := c.dialog.InviteRequest
-	offer, err := media.ParseOffer(invite.Body())
-	if err != nil {
-		return statusError{sip.StatusNotAcceptableHere, err}
-	}
+func (c *call) createBridge() (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.bridge, err = newBridge(c.config, c.group); err != nil {
 		return err
 	}
-	c.remoteSequence = invite.CSeq().SeqNo
 	c.origin = media.Origin{
 		SessionID: rand.Uint32(),
 		Address:   c.config.Advertise,
 		AudioPort: getLocalPort(c.bridge.audio.socket),
 		FloorPort: getLocalPort(c.bridge.control.socket),
 	}
-	c.acceptOffer(offer, invite)
 	return nil
-}
-
-// acceptOffer requires c.mutex.
-func (c *call) acceptOffer(offer *media.Offer, request *sip.Request) {
-	c.bridge.setSession(offer.Session, getSourceAddress(request))
-	c.origin.Version++
-	c.answer = offer.BuildAnswer(c.origin)
-}
-
-// buildAnswerResponse requires c.mutex.
-func (c *call) buildAnswerResponse(invite *sip.Request) *sip.Response {
-	response := sip.NewSDPResponseFromRequest(invite, c.answer)
-	response.AppendHeader(c.contact.Clone())
-	response.AppendHeader(newAllowHeader())
-	return response
 }
 
 // joinGroup returns an attached listener once a server has admitted the handset to the group.

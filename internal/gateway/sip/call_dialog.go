@@ -21,10 +21,7 @@ var errMissingAck = errors.New("the caller sent no ACK")
 
 // runDialog answers the INVITE, probes the caller until the call ends, and then sends BYE unless
 // the caller did.
-func (c *call) runDialog(invite sip.ServerTransaction) {
-	c.mutex.Lock()
-	response := c.buildAnswerResponse(c.dialog.InviteRequest)
-	c.mutex.Unlock()
+func (c *call) runDialog(invite sip.ServerTransaction, response *sip.Response) {
 	// WriteResponse retransmits until the ACK arrives or the transaction terminates.
 	defer context.AfterFunc(c.ctx, invite.Terminate)()
 	if err := c.dialog.WriteResponse(response); err != nil {
@@ -51,6 +48,10 @@ func (c *call) probeCaller() error {
 		}
 		response, err := c.dialog.Do(c.ctx, sip.NewRequest(sip.OPTIONS, c.dialog.InviteRequest.Contact().Address))
 		if response == nil {
+			// A NAT may have dropped only the binding for SIP, which is idle during a call.
+			if time.Since(c.bridge.audio.getReceiveTime()) < probeInterval {
+				continue
+			}
 			return errors.Join(errors.New("the caller did not answer OPTIONS"), err)
 		}
 		if status := response.StatusCode; status == sip.StatusCallTransactionDoesNotExists || status == sip.StatusRequestTimeout {
@@ -64,6 +65,7 @@ func (c *call) handleRequest(request *sip.Request, transaction sip.ServerTransac
 	var err error
 	switch request.Method {
 	case sip.ACK:
+		c.acceptAnswer(request)
 		c.acknowledgedSequence.Store(request.CSeq().SeqNo)
 		_ = c.dialog.ReadAck(request, transaction) // It accepts only the ACK of the first INVITE.
 	case sip.BYE:
@@ -83,10 +85,10 @@ func (c *call) handleRequest(request *sip.Request, transaction sip.ServerTransac
 // advanceSequence rejects a request that arrives after a later one. It requires c.mutex.
 func (c *call) advanceSequence(request *sip.Request) error {
 	sequence := request.CSeq().SeqNo
-	if sequence <= c.remoteSequence {
-		return statusError{sip.StatusInternalServerError, fmt.Errorf("CSeq %d is not above %d", sequence, c.remoteSequence)}
+	if sequence < c.nextSequence {
+		return statusError{sip.StatusInternalServerError, fmt.Errorf("CSeq %d is below %d", sequence, c.nextSequence)}
 	}
-	c.remoteSequence = sequence
+	c.nextSequence = sequence + 1
 	return nil
 }
 
@@ -106,7 +108,7 @@ func (c *call) handleInfo(request *sip.Request, transaction sip.ServerTransactio
 // handleReinvite answers a session refresh, a hold or another change, and retransmits the answer
 // until it is acknowledged (RFC 3261, section 13.3.1.4).
 func (c *call) handleReinvite(request *sip.Request, transaction sip.ServerTransaction) error {
-	response, err := c.renegotiateSession(request)
+	response, err := c.negotiateSession(request)
 	if err != nil {
 		return err
 	}
@@ -122,21 +124,4 @@ func (c *call) handleReinvite(request *sip.Request, transaction sip.ServerTransa
 		}
 	}
 	return nil
-}
-
-// renegotiateSession leaves the session unchanged if request has no offer or an unacceptable one.
-func (c *call) renegotiateSession(request *sip.Request) (*sip.Response, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err := c.advanceSequence(request); err != nil {
-		return nil, err
-	}
-	if len(request.Body()) > 0 {
-		offer, err := media.ParseOffer(request.Body())
-		if err != nil {
-			return nil, statusError{sip.StatusNotAcceptableHere, err}
-		}
-		c.acceptOffer(offer, request)
-	}
-	return c.buildAnswerResponse(request), nil
 }

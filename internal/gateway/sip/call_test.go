@@ -115,19 +115,10 @@ func TestCallsOfOneAccountShareHandset(t *testing.T) {
 	network.requireUplink(t, console)
 }
 
-func TestMediaFollowsOnlyReinvite(t *testing.T) {
+func TestMediaFollowsReinvite(t *testing.T) {
 	network := startNetwork(t)
 	console := connectCaller(t, network.gateway, testGroup)
 	console.acquireFloor()
-	frames := createFrames("first port", 3)
-	console.sendFrames(frames)
-	for _, frame := range frames {
-		require.Equal(t, frame, receiveValue(t, network.native.frames))
-	}
-
-	unnegotiated := *console
-	unnegotiated.audio = openTestSocket(t)
-	unnegotiated.sendFrames(createFrames("other port", 10))
 	network.requireUplink(t, console)
 
 	console.audio = openTestSocket(t)

@@ -56,6 +56,9 @@ type caller struct {
 	// answer holds the gateway's media addresses.
 	answer        media.Session
 	audioSequence uint16
+	ssrc          uint32
+	// ackBody is the body of each ACK.
+	ackBody string
 }
 
 func newCaller(t *testing.T, gateway *Gateway, group string) *caller {
@@ -109,7 +112,7 @@ func (c *caller) sendRequest(method sip.RequestMethod, body string, headers ...s
 		c.answer, c.toTag, c.branch = answer.Session, ";tag="+tag, rand.Text()
 	}
 	if method == sip.INVITE {
-		c.writeRequest(sip.ACK, "")
+		c.writeRequest(sip.ACK, c.ackBody)
 	}
 	return response
 }
@@ -166,7 +169,7 @@ func (c *caller) acquireFloor() {
 func (c *caller) sendFrames(frames [][]byte) {
 	sendInRealTime(frames, func(frame []byte) {
 		c.audioSequence++
-		datagram, err := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: opusPayloadType, SequenceNumber: c.audioSequence}, Payload: frame}.Marshal()
+		datagram, err := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: opusPayloadType, SequenceNumber: c.audioSequence, SSRC: c.ssrc}, Payload: frame}.Marshal()
 		require.NoError(c.t, err)
 		c.audio.sendDatagram(c.t, c.answer.AudioAddress, datagram)
 	})

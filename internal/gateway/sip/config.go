@@ -1,6 +1,7 @@
 package sip
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -31,9 +32,11 @@ type Config struct {
 	// Servers and Site are as in client.Config.
 	Servers []string `yaml:"servers"`
 	Site    string   `yaml:"site"`
-	// RenewalURLs lists HTTP base URLs of servers, at which certificates are renewed during calls.
-	RenewalURLs []string  `yaml:"renewal_urls"`
-	Accounts    []Account `yaml:"accounts"`
+	// RenewalURLs lists HTTP base URLs of servers, at which certificates are renewed.
+	RenewalURLs []string `yaml:"renewal_urls"`
+	// TLSAuthorityFile has the CAs to trust at RenewalURLs. The default is $RINGTALK_TLS_CA, or else the system's CAs.
+	TLSAuthorityFile string    `yaml:"tls_ca_file"`
+	Accounts         []Account `yaml:"accounts"`
 }
 
 // PortRange is an inclusive range of UDP ports. The zero value means 16384 to 32767.
@@ -60,15 +63,20 @@ func LoadConfig(path string) (config Config, err error) {
 	if err := decoder.Decode(&config); err != nil {
 		return config, fmt.Errorf("SIP configuration %s: %w", path, err)
 	}
-	for index, account := range config.Accounts {
-		if account.CredentialsFile != "" && !filepath.IsAbs(account.CredentialsFile) {
-			config.Accounts[index].CredentialsFile = filepath.Join(filepath.Dir(path), account.CredentialsFile)
+	resolvePath := func(field *string) {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
 		}
+	}
+	resolvePath(&config.TLSAuthorityFile)
+	for index := range config.Accounts {
+		resolvePath(&config.Accounts[index].CredentialsFile)
 	}
 	return config, nil
 }
 
 func (c *Config) applyDefaults() {
+	c.TLSAuthorityFile = cmp.Or(c.TLSAuthorityFile, os.Getenv("RINGTALK_TLS_CA"))
 	if !c.Listen.IsValid() {
 		c.Listen = netip.MustParseAddrPort(defaultListenAddress)
 	}

@@ -66,11 +66,15 @@ func createGateway(t testing.TB, credentials *client.Credentials, servers []stri
 
 func startGateway(t *testing.T, credentials *client.Credentials, servers []string) (*Gateway, context.CancelFunc) {
 	gateway := createGateway(t, credentials, servers, slog.Default().With("test", t.Name()))
+	return gateway, runGateway(t, gateway)
+}
+
+func runGateway(t *testing.T, gateway *Gateway) context.CancelFunc {
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)
 	go func() { stopped <- gateway.Run(ctx) }()
 	t.Cleanup(func() { require.NoError(t, receiveValue(t, stopped)) })
-	return gateway, cancel
+	return cancel
 }
 
 func connectNativeHandset(t *testing.T, cluster *localcluster.Cluster) *nativeHandset {

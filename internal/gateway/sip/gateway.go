@@ -83,6 +83,9 @@ func (g *Gateway) Address() netip.AddrPort {
 // Run serves calls until ctx ends. It then ends every call with a BYE and closes the socket.
 func (g *Gateway) Run(ctx context.Context) (err error) {
 	g.activeCalls.Go(g.repeatSavedAlarms)
+	for _, account := range g.handsets {
+		g.activeCalls.Go(func() { account.renewWhileIdle(g.callContext) })
+	}
 	stopped := make(chan error, 1)
 	go func() { stopped <- g.server.ServeUDP(g.socket) }()
 	select {
@@ -120,7 +123,7 @@ func (g *Gateway) loadAccounts() error {
 		}
 	}
 	g.authenticator = newAuthenticator(passwords)
-	return nil
+	return g.configureRenewal()
 }
 
 func (g *Gateway) createUserAgent() error {

@@ -1,14 +1,20 @@
 package sip
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 )
 
-const maxMediaDatagramSize = 1500
+const (
+	maxMediaDatagramSize = 1500
+	// sourceTimeout is how long the latched source must be silent before another stream may replace it.
+	sourceTimeout = 500 * time.Millisecond
+)
 
 // mediaSocket exchanges the datagrams of one stream with one caller. It is safe for concurrent use.
 type mediaSocket struct {
@@ -19,8 +25,10 @@ type mediaSocket struct {
 	offered netip.AddrPort
 	// signalling is the source of the INVITE, which is the caller's public address if it is behind NAT.
 	signalling netip.Addr
-	// latched is the first source that was accepted.
-	latched netip.AddrPort
+	// latched is the source of the latest accepted packet, which had latchedSSRC and arrived at receivedAt.
+	latched     netip.AddrPort
+	latchedSSRC uint32
+	receivedAt  time.Time
 }
 
 // bindMediaSockets binds an even port for RTP and the next one for RTCP, which includes floor control.
@@ -59,40 +67,52 @@ func (m *mediaSocket) setRemoteAddress(offered netip.AddrPort, signalling netip.
 
 // receivePackets calls handle for each datagram from the caller that parse accepts, until the
 // socket is closed. The packet is valid only during the call.
-func receivePackets[Packet any](m *mediaSocket, parse func([]byte) (Packet, bool), handle func(Packet)) {
+func receivePackets[Packet any](m *mediaSocket, parse func([]byte) (_ Packet, ssrc uint32, isValid bool), handle func(Packet)) {
 	buffer := make([]byte, maxMediaDatagramSize)
 	for {
 		size, source, err := m.socket.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return
 		}
-		if packet, isValid := parse(buffer[:size]); isValid && m.acceptSource(source) {
+		if packet, ssrc, isValid := parse(buffer[:size]); isValid && m.latchSource(source, ssrc) {
 			handle(packet)
 		}
 	}
 }
 
-// acceptSource accepts the offered address, and the first other port of the caller's IP addresses.
-func (m *mediaSocket) acceptSource(source netip.AddrPort) bool {
+// latchSource accepts the offered address, and one other port of the caller's IP addresses at a time.
+// A stream that keeps its SSRC changes the port at once, as after a NAT's rebinding.
+func (m *mediaSocket) latchSource(source netip.AddrPort, ssrc uint32) (isAccepted bool) {
 	source = netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isCallerHost := source.Addr() == m.offered.Addr() || source.Addr() == m.signalling
-	if source == m.offered || (isCallerHost && m.offered.IsValid() && !m.latched.IsValid()) {
-		m.latched = source
+	isCallerHost := m.offered.IsValid() && (source.Addr() == m.offered.Addr() || source.Addr() == m.signalling)
+	isLatchFree := !m.latched.IsValid() || time.Since(m.receivedAt) >= sourceTimeout
+	isAccepted = source == m.offered || source == m.latched || isCallerHost && (isLatchFree || ssrc == m.latchedSSRC)
+	if isAccepted {
+		m.latched, m.latchedSSRC, m.receivedAt = source, ssrc, time.Now()
 	}
-	return source == m.latched
+	return isAccepted
 }
 
-// sendPacket sends to the offered address, or to the latched one if the caller is behind NAT.
+func (m *mediaSocket) getReceiveTime() time.Time {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.receivedAt
+}
+
+// sendPacket sends to the latched address, or else to the offered one. If they differ only in the port it
+// sends to both: the caller may be behind a NAT whose address it knows, or may receive on a separate socket.
 func (m *mediaSocket) sendPacket(packet interface{ Marshal() ([]byte, error) }) {
 	m.mutex.Lock()
-	destination := m.offered
-	if m.latched.IsValid() && m.latched.Addr() != m.offered.Addr() {
-		destination = m.latched
-	}
+	offered, destination := m.offered, cmp.Or(m.latched, m.offered)
 	m.mutex.Unlock()
-	if datagram, err := packet.Marshal(); err == nil {
-		_, _ = m.socket.WriteToUDPAddrPort(datagram, destination) // A failure is equivalent to packet loss.
+	datagram, err := packet.Marshal()
+	if err != nil {
+		return
+	}
+	_, _ = m.socket.WriteToUDPAddrPort(datagram, destination) // A failure is equivalent to packet loss.
+	if destination != offered && destination.Addr() == offered.Addr() {
+		_, _ = m.socket.WriteToUDPAddrPort(datagram, offered)
 	}
 }

@@ -35,6 +35,8 @@ type sharedHandset struct {
 	credentialsFile string
 	config          *Config
 	logger          *slog.Logger
+	// renewal is nil without Config.RenewalURLs.
+	renewal *client.RenewalConfig
 
 	// mutex also protects the listeners of every connection.
 	mutex      sync.Mutex
@@ -82,16 +84,11 @@ func (s *sharedHandset) connectHandset() (err error) {
 		Servers:   s.config.Servers,
 		Site:      s.config.Site,
 		Selection: client.Selection{MixesAudio: true, IgnoresIncidents: true},
+		Renewal:   s.renewal,
 		Logger:    s.logger,
 	}
 	if config.Credentials, err = client.LoadCredentials(s.credentialsFile); err != nil {
 		return err
-	}
-	if len(s.config.RenewalURLs) > 0 {
-		config.Renewal = &client.RenewalConfig{
-			EnrollmentConfig: client.EnrollmentConfig{URLs: s.config.RenewalURLs},
-			Save:             func(renewed *client.Credentials) error { return renewed.Save(s.credentialsFile) },
-		}
 	}
 	config.OnEvent = func(event client.Event) {
 		for _, listener := range s.listListeners(connection, event.Group) {

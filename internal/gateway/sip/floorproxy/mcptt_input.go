@@ -1,6 +1,9 @@
 package floorproxy
 
 import (
+	"cmp"
+	"math"
+
 	"ringtalk/client"
 	"ringtalk/internal/gateway/sip/mcptt"
 )
@@ -12,7 +15,7 @@ const highFloorPriority = 128
 func (p *Proxy) HandleMessage(message mcptt.Message) {
 	switch message.Type {
 	case mcptt.FloorRequest:
-		p.requestFloor(getRequestedPriority(message))
+		p.requestFloor(p.getRequestedPriority(message))
 	case mcptt.FloorRelease:
 		if message.RequiresAcknowledgement {
 			p.messages.sendOnce(mcptt.FloorAck,
@@ -27,12 +30,14 @@ func (p *Proxy) HandleMessage(message mcptt.Message) {
 	}
 }
 
-func getRequestedPriority(request mcptt.Message) client.Priority {
+// getRequestedPriority limits the Floor Priority to the negotiated mc_priority, but never an emergency.
+func (p *Proxy) getRequestedPriority(request mcptt.Message) client.Priority {
+	floorPriority := min(uint8(request.GetUint16(mcptt.FieldPriority)>>8), cmp.Or(p.session.MaxFloorPriority, math.MaxUint8))
 	indicator := request.GetUint16(mcptt.FieldIndicator)
 	switch {
 	case indicator&mcptt.IndicatorEmergency != 0:
 		return client.PriorityEmergency
-	case indicator&mcptt.IndicatorImminentPeril != 0, request.GetUint16(mcptt.FieldPriority)>>8 >= highFloorPriority:
+	case indicator&mcptt.IndicatorImminentPeril != 0, floorPriority >= highFloorPriority:
 		return client.PriorityHigh
 	default:
 		return client.PriorityNormal

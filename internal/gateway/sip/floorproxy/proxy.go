@@ -92,7 +92,8 @@ func (p *Proxy) SetSession(session media.Session) {
 	if !session.CallerSends || (p.session.CallerReceives && !session.CallerReceives) {
 		p.releaseFloor()
 	}
-	if session.Codec != p.session.Codec || session.PayloadType != p.session.PayloadType {
+	hasNewPayloadType := session.PayloadType != p.session.PayloadType || session.UplinkPayloadType != p.session.UplinkPayloadType
+	if session.Codec != p.session.Codec || hasNewPayloadType {
 		p.uplink = media.NewUplink(session)
 	}
 	p.session, p.notifier, p.messages.sendMessage = session, toneNotifier(p.PlayTone), p.SendMessage

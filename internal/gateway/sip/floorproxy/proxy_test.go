@@ -185,3 +185,13 @@ func TestCallHoldReleasesFloor(t *testing.T) {
 		require.Equal(t, 1, f.releaseCount)
 	}
 }
+
+func TestNegotiatedPriorityLimitsFloorPriority(t *testing.T) {
+	for limit, expected := range map[uint8]client.Priority{0: client.PriorityHigh, 5: client.PriorityNormal, 128: client.PriorityHigh} {
+		session := consoleSession
+		session.MaxFloorPriority = limit
+		f := newFixture(session)
+		f.receiveMessage(mcptt.FloorRequest, mcptt.NewField(mcptt.FieldPriority, 200, 0))
+		require.Equal(t, []client.Priority{expected}, f.presses)
+	}
+}

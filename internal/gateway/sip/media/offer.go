@@ -1,11 +1,11 @@
 package media
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,10 +13,21 @@ import (
 	"github.com/pion/sdp/v3"
 )
 
+const eventEncodingPrefix = "telephone-event/"
+
+var (
+	// codecs is in the gateway's order of preference. Opus needs no transcoding.
+	codecs          = []*Codec{Opus, PCMU, PCMA}
+	staticEncodings = map[string]string{"0": PCMU.Name, "8": PCMA.Name}
+	priorityPattern = regexp.MustCompile(`mc_priority\s*=\s*([0-9]+)`)
+)
+
 // Session is the outcome of SDP negotiation.
 type Session struct {
 	Codec       *Codec
 	PayloadType uint8
+	// UplinkPayloadType, if not zero, replaces PayloadType in the packets from the caller.
+	UplinkPayloadType uint8
 	// EventPayloadType is that of RFC 4733 telephone events, or zero if they were not offered.
 	EventPayloadType uint8
 	AudioAddress     netip.AddrPort
@@ -26,42 +37,49 @@ type Session struct {
 	FloorAddress netip.AddrPort
 	// SupportsQueueing reports that an MCPTT caller offered mc_queueing.
 	SupportsQueueing bool
+	// MaxFloorPriority is the mc_priority of an MCPTT caller, or zero if it offered none.
+	MaxFloorPriority uint8
 }
 
-// Offer is a parsed SDP offer with the session that the gateway selects from it.
+// format is an RTP payload type with its encoding, as in an rtpmap attribute.
+type format struct {
+	payloadType uint8
+	encoding    string
+}
+
+// Offer is the state of a negotiation: the streams, and the session that the gateway selects from them.
 type Offer struct {
 	Session
-	streams []*sdp.MediaDescription
+	streams []*stream
 	// audio and floor are the accepted elements of streams. floor can be nil.
-	audio, floor  *sdp.MediaDescription
-	eventEncoding string
+	audio, floor *stream
+	// formats are those in the gateway's description of audio.
+	formats []format
 }
 
-// ParseOffer selects the first usable audio stream and the first MCPTT stream of body. It prefers
-// Opus, which needs no transcoding.
+// ParseOffer selects the first usable audio stream and the first MCPTT stream of body.
 func ParseOffer(body []byte) (*Offer, error) {
-	// TS 24.380 writes the protocol in lower case, which the SDP library rejects.
-	body = bytes.ReplaceAll(body, []byte(" udp MCPTT"), []byte(" UDP MCPTT"))
-	var description sdp.SessionDescription
-	if err := description.Unmarshal(body); err != nil {
-		return nil, fmt.Errorf("invalid SDP: %w", err)
+	return parseDescription(body, func([]format) []*Codec { return codecs })
+}
+
+// parseDescription selects the first codec of rankCodecs that is among the audio stream's formats.
+func parseDescription(body []byte, rankCodecs func([]format) []*Codec) (*Offer, error) {
+	streams, err := parseStreams(body)
+	if err != nil {
+		return nil, err
 	}
-	offer := &Offer{streams: description.MediaDescriptions}
-	for _, stream := range offer.streams {
-		address, protocol := getStreamAddress(&description, stream), strings.Join(stream.MediaName.Protos, "/")
+	offer := &Offer{streams: streams}
+	for _, candidate := range streams {
+		isAudio := candidate.kind == "audio" && strings.EqualFold(candidate.protocol, "RTP/AVP")
+		isFloor := candidate.kind == "application" && strings.EqualFold(candidate.protocol, "udp") &&
+			slices.Contains(candidate.formats, "MCPTT")
 		switch {
-		case !address.IsValid():
-		case offer.audio == nil && stream.MediaName.Media == "audio" && protocol == "RTP/AVP" && offer.selectCodec(stream):
-			offer.audio, offer.AudioAddress = stream, address
-			direction := cmp.Or(findDirection(stream.Attributes), findDirection(description.Attributes), sdp.DirectionSendRecv)
-			offer.CallerSends = direction == sdp.DirectionSendRecv || direction == sdp.DirectionSendOnly
-			offer.CallerReceives = (direction == sdp.DirectionSendRecv || direction == sdp.DirectionRecvOnly) &&
-				!address.Addr().IsUnspecified()
-		case offer.floor == nil && stream.MediaName.Media == "application" && strings.EqualFold(protocol, "udp") &&
-			slices.Contains(stream.MediaName.Formats, "MCPTT"):
-			parameters, _ := stream.Attribute("fmtp")
-			offer.floor, offer.FloorAddress = stream, address
-			offer.SupportsQueueing = strings.Contains(parameters, "mc_queueing")
+		case !candidate.address.IsValid():
+		case isAudio && offer.audio == nil:
+			formats := listFormats(candidate)
+			offer.selectAudio(candidate, formats, rankCodecs(formats))
+		case isFloor && offer.floor == nil:
+			offer.selectFloor(candidate)
 		}
 	}
 	if offer.audio == nil {
@@ -70,62 +88,58 @@ func ParseOffer(body []byte) (*Offer, error) {
 	return offer, nil
 }
 
-// selectCodec sets the codec and the payload types, and reports whether stream has a supported codec.
-func (o *Offer) selectCodec(stream *sdp.MediaDescription) bool {
-	payloadTypes := listPayloadTypes(stream)
-	for _, codec := range []*Codec{Opus, PCMU, PCMA} {
-		payloadType, isOffered := payloadTypes[strings.ToLower(codec.Name)]
+// selectAudio accepts audio if formats has one of rankedCodecs.
+func (o *Offer) selectAudio(audio *stream, formats []format, rankedCodecs []*Codec) {
+	for _, codec := range rankedCodecs {
+		selected, isOffered := findFormat(formats, codec.Name)
 		if !isOffered {
 			continue
 		}
-		o.Codec, o.PayloadType = codec, payloadType
-		// Many phones offer events only at 8 kHz, even beside Opus. The codec's own rate overrides that.
-		for _, clockRate := range []int{narrowbandRate, codec.clockRate} {
-			if encoding := fmt.Sprintf("telephone-event/%d", clockRate); payloadTypes[encoding] != 0 {
-				o.EventPayloadType, o.eventEncoding = payloadTypes[encoding], encoding
-			}
+		o.Codec, o.PayloadType, o.formats = codec, selected.payloadType, []format{selected}
+		if events, isOffered := findEventFormat(formats, codec); isOffered {
+			o.EventPayloadType, o.formats = events.payloadType, append(o.formats, events)
 		}
-		return true
+		direction := audio.getDirection()
+		o.audio, o.AudioAddress = audio, audio.address
+		o.CallerSends = direction == sdp.DirectionSendRecv || direction == sdp.DirectionSendOnly
+		o.CallerReceives = (direction == sdp.DirectionSendRecv || direction == sdp.DirectionRecvOnly) &&
+			!audio.address.Addr().IsUnspecified()
+		return
 	}
-	return false
 }
 
-// listPayloadTypes maps the lower-case encodings of stream to the first payload type of each.
-func listPayloadTypes(stream *sdp.MediaDescription) map[string]uint8 {
-	encodings := map[string]string{"0": PCMU.Name, "8": PCMA.Name}
-	for _, attribute := range stream.Attributes {
-		if format, encoding, _ := strings.Cut(attribute.Value, " "); attribute.Key == "rtpmap" {
-			encodings[format] = strings.TrimSuffix(strings.TrimSpace(encoding), "/1")
-		}
+func (o *Offer) selectFloor(floor *stream) {
+	parameters := floor.findFormatAttribute("fmtp", "MCPTT")
+	o.floor, o.FloorAddress, o.SupportsQueueing = floor, floor.address, strings.Contains(parameters, "mc_queueing")
+	if match := priorityPattern.FindStringSubmatch(parameters); match != nil {
+		priority, _ := strconv.ParseUint(match[1], 10, 8) // A value above 255 yields 255.
+		o.MaxFloorPriority = uint8(priority)
 	}
-	payloadTypes := make(map[string]uint8)
-	for _, format := range slices.Backward(stream.MediaName.Formats) {
-		if payloadType, err := strconv.ParseUint(format, 10, 7); err == nil {
-			payloadTypes[strings.ToLower(encodings[format])] = uint8(payloadType)
-		}
-	}
-	return payloadTypes
 }
 
-// getStreamAddress returns the zero value for a stream that is disabled, multicast or has a host name.
-func getStreamAddress(description *sdp.SessionDescription, stream *sdp.MediaDescription) netip.AddrPort {
-	connection := cmp.Or(stream.ConnectionInformation, description.ConnectionInformation)
-	if connection == nil || connection.Address == nil || stream.MediaName.Port.Value == 0 {
-		return netip.AddrPort{}
-	}
-	address, err := netip.ParseAddr(connection.Address.Address)
-	if err != nil || address.IsMulticast() {
-		return netip.AddrPort{}
-	}
-	return netip.AddrPortFrom(address, uint16(stream.MediaName.Port.Value))
-}
-
-// findDirection returns zero if attributes has no direction.
-func findDirection(attributes []sdp.Attribute) sdp.Direction {
-	for _, attribute := range attributes {
-		if direction, err := sdp.NewDirection(attribute.Key); err == nil {
-			return direction
+func listFormats(audio *stream) (formats []format) {
+	for _, text := range audio.formats {
+		if payloadType, err := strconv.ParseUint(text, 10, 7); err == nil {
+			encoding := cmp.Or(audio.findFormatAttribute("rtpmap", text), staticEncodings[text])
+			formats = append(formats, format{uint8(payloadType), strings.TrimSuffix(encoding, "/1")})
 		}
 	}
-	return 0
+	return formats
+}
+
+func findFormat(formats []format, encoding string) (found format, isFound bool) {
+	for _, candidate := range formats {
+		if strings.EqualFold(candidate.encoding, encoding) {
+			return format{candidate.payloadType, encoding}, true
+		}
+	}
+	return format{}, false
+}
+
+// findEventFormat prefers the clock rate of codec. Many phones offer events only at 8 kHz, even beside Opus.
+func findEventFormat(formats []format, codec *Codec) (found format, isFound bool) {
+	if found, isFound = findFormat(formats, fmt.Sprint(eventEncodingPrefix, codec.clockRate)); isFound {
+		return found, true
+	}
+	return findFormat(formats, fmt.Sprint(eventEncodingPrefix, narrowbandRate))
 }

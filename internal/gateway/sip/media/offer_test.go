@@ -1,6 +1,7 @@
 package media
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
@@ -25,10 +26,11 @@ func TestAnswerPrefersOpusAndKeepsStreamOrder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Session{
 		Codec: Opus, PayloadType: 96, EventPayloadType: 102, CallerSends: true, CallerReceives: true, SupportsQueueing: true,
-		AudioAddress: netip.MustParseAddrPort("127.0.0.2:4000"), FloorAddress: netip.MustParseAddrPort("127.0.0.3:4002"),
+		MaxFloorPriority: 5,
+		AudioAddress:     netip.MustParseAddrPort("127.0.0.2:4000"), FloorAddress: netip.MustParseAddrPort("127.0.0.3:4002"),
 	}, offer.Session)
 	require.Regexp(t, `(?s)m=video 0 RTP/AVP 31\r\nm=audio 20000 RTP/AVP 96 102\r\n.*a=sendrecv\r\n`+
-		`m=application 20001 udp MCPTT\r\na=fmtp:MCPTT mc_queueing\r\n$`, string(offer.BuildAnswer(testOrigin)))
+		`m=application 20001 udp MCPTT\r\na=fmtp:MCPTT mc_queueing;mc_priority=5\r\n$`, string(offer.BuildAnswer(testOrigin)))
 }
 
 func TestAnswerMirrorsDirection(t *testing.T) {
@@ -57,4 +59,33 @@ func FuzzParseOffer(f *testing.F) {
 			require.Contains(t, string(offer.BuildAnswer(testOrigin)), offer.Codec.Name)
 		}
 	})
+}
+
+func TestUnknownStreamsAreDeclined(t *testing.T) {
+	for _, other := range []string{
+		"image %d udptl t38", "video %d UDP/TLS/RTP/SAVPF 97", "control %d tcp x", "audio %d RTP/SAVP 0",
+	} {
+		offer, err := ParseOffer(buildOffer("m="+fmt.Sprintf(other, 4002), "b=RS:0", "m=audio 4000 RTP/AVP 0"))
+		require.NoError(t, err, other)
+		require.Contains(t, string(offer.BuildAnswer(testOrigin)), "m="+fmt.Sprintf(other, 0)+"\r\nm=audio 20000 RTP/AVP 0\r\n")
+	}
+}
+
+func TestIrregularOfferIsAccepted(t *testing.T) {
+	offer, err := ParseOffer([]byte("v=0\no=Desk Phone 1 1 IN IP4 127.0.0.2\ns=\nt=0 0\nc=IN IP4 127.0.0.2\nb=XY:1\n\n" +
+		"m=audio 4000 RTP/AVP 8 \na=ptime:20"))
+	require.NoError(t, err)
+	require.Equal(t, PCMA, offer.Codec)
+}
+
+func TestAnswerSelectsItsFirstCodecAndOfferedPayloadTypes(t *testing.T) {
+	answer, err := NewFirstOffer().ParseAnswer(buildOffer("m=audio 4000 RTP/AVP 8 0"))
+	require.NoError(t, err)
+	require.Equal(t, PCMA, answer.Codec)
+	require.Zero(t, answer.EventPayloadType)
+
+	answer, err = NewFirstOffer().ParseAnswer(
+		buildOffer("m=audio 4000 RTP/AVP 107 97", "a=rtpmap:107 opus/48000/2", "a=rtpmap:97 telephone-event/8000"))
+	require.NoError(t, err)
+	require.Equal(t, []uint8{107, 96, 101}, []uint8{answer.PayloadType, answer.UplinkPayloadType, answer.EventPayloadType})
 }

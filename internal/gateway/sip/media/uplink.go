@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/pion/rtp"
@@ -41,7 +42,8 @@ type Uplink struct {
 
 // NewUplink returns an empty uplink for the session's codec.
 func NewUplink(session Session) *Uplink {
-	return &Uplink{codec: session.Codec, payloadType: session.PayloadType, transcoder: newTranscoder(session.Codec.bandwidth)}
+	payloadType := cmp.Or(session.UplinkPayloadType, session.PayloadType)
+	return &Uplink{codec: session.Codec, payloadType: payloadType, transcoder: newTranscoder(session.Codec.bandwidth)}
 }
 
 // PushPacket queues a copy of packet. A packet of another payload type, such as a telephone event,
