@@ -36,6 +36,27 @@ Simulated. "Surge" is `surge.json`, "a third" the same with a third of its hands
 Preferred presses were first refused by the same doubled figure, and so now and then while normal ones were still admitted.
 They now use the plain load, and the doubled one only against 1.
 
+## Large groups
+
+Nine servers of 8,000 datagrams/s, groups of up to 300 members, an incident of 600 that joins during a surge of 15 times the press rate.
+One burst is up to a fifth of a fan-out server, and one batch takes it 10 ms. From a utilization of 0.8 the queueing delay drew NACKs,
+which saturated it. One seed each.
+
+| Variant, cumulative | Admitted bursts missed |
+|---|---|
+| Limits 0.85 and 0.95 | 5.9% |
+| Limits 0.8 and 0.9, 64 datagrams per unprotected queue and iteration, and the rebuilt media path | 7.8% |
+| The capacity falls by up to 30% while iterations exceed 25 ms; 25 datagrams/s per delegated listener | 2.9% |
+
+That misses the target of 0.1%. The rest was not diagnosed; joins and emergencies, which nothing refuses, are the candidates.
+On `surge.json`, limits of 0.84 and 0.93 carry 6% more and also miss nothing. The lower ones were kept for the large groups.
+
+## A failure during a surge
+
+A third of `surge.json` with one of its three servers killed for 8 s in the surge leaves the others more than they can carry. With 256
+datagrams per queue and iteration, five holds expired. With 64, none. A quarter of the admitted bursts are missed either way, and
+240 presses get `no_quorum`, in part while the restarted server repeats 2,000 handshakes. Admission keeps no reserve for a failure.
+
 ## Saturation is metastable
 
 In the 2,000 datagrams/s case, one server at 95% drew a volley of 2,000 NACKs in half a second. After that, unanswered

@@ -200,6 +200,7 @@ func (p *poller) readStats() Stats {
 }
 
 func (p *poller) close() {
+	p.setWorkerCount(0)
 	for _, s := range p.sockets {
 		p.closeSocket(s)
 	}
