@@ -77,7 +77,7 @@ const (
 	// sheddingBufferBytes holds what about two iterations read from the ordinary queue.
 	sheddingBufferBytes = 100 << 10
 	// maxBacklogTime is how long the ordinary queue may stay nonempty while the driver reads it.
-	maxBacklogTime = 100 * time.Millisecond
+	maxBacklogTime = 400 * time.Millisecond
 )
 
 // BacklogLimiter sizes the ordinary queue. A server that cannot keep up would answer each request

@@ -153,6 +153,8 @@ func (w *waiter) wait(now, deadline clock.Time) error {
 	case now.Sub(w.parkedAt) > maxUnparkedTime:
 		wakeRuntimeMonitor()
 		runtime.Gosched()
+		// Each yield can cost a time slice of the garbage collector, so short iterations share one.
+		w.parkedAt = Now()
 	}
 	if w.isReadable(wakeIndex) {
 		w.transferWakeCounter(unix.SYS_READ)
@@ -215,12 +217,18 @@ func (w *waiter) setWatched(index int, s *socket) (err error) {
 	return err
 }
 
-// sleep ignores sockets and timers for duration, which must be a few milliseconds at most. A wake
-// call ends it early only if the loop has reserved a processor.
+// sleep ignores sockets and timers for duration, which must be a few milliseconds at most. A
+// dedicated loop keeps its processor meanwhile, and wake ends its sleep. If it released the only
+// processor, an idle garbage collection worker would take that and ignore the runtime's timers.
 func (w *waiter) sleep(duration time.Duration) {
-	if !w.hasProcessor {
+	if !w.isDedicated {
 		time.Sleep(duration)
 		return
+	}
+	if !w.hasProcessor {
+		end := Now().Add(duration)
+		runtime.Gosched() // There may be no other processor for the goroutines that the loop has woken.
+		duration = max(end.Sub(Now()), 0)
 	}
 	timeout := unix.NsecToTimespec(int64(duration))
 	pollDescriptors(w.watched[:wakeIndex+1], &timeout)
