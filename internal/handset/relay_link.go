@@ -167,7 +167,8 @@ func (l *relayLink) receiveMessage(message []byte) {
 // too many.
 func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion fanout.Insertion, origin fanout.Origin) {
 	now, delivered := l.call.getTime(), insertion.NewFromOrigin
-	if !l.isReachable || insertion.StartsBurst {
+	// The server sends the first batch of a burst and delayed batches directly, whatever the relay does.
+	if !l.isReachable || insertion.StartsBurst || batch.Flags&wire.BatchIsDelayed != 0 {
 		l.silentSince, l.nextSequence = 0, 0
 		return
 	}

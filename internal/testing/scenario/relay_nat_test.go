@@ -152,3 +152,17 @@ func TestLateFramesOfTheTalkerBypassRelays(t *testing.T) {
 		require.Zero(t, member.Core.Stats().RelaysBypassed, "the relays are not at fault")
 	}
 }
+
+func TestRelaysOutlastALongDelayOfTheTalker(t *testing.T) {
+	f := startNATCluster(t, netem.NATProfile{})
+	f.createIncidentWithRelays()
+	talker := f.members[0]
+	f.startTalking(talker)
+	f.RunFor(time.Second)
+	talker.Uplink.Profile.Delay += 80 * time.Millisecond
+	f.RunFor(2 * time.Second)
+	f.requireEveryFrame()
+	for _, member := range f.members {
+		require.Zero(t, member.Core.Stats().RelaysBypassed)
+	}
+}
