@@ -91,9 +91,10 @@ func (t *stream) readLocalReplica() {
 	}
 	wasSource := t.isSource()
 	t.sourceSince = t.service.getSourceTime(t.rangeID)
-	if local := t.service.host.GetRange(t.rangeID); wasSource && !t.isSource() && local != nil {
-		t.checks.hasMissedChange = t.checks.hasMissedChange || !local.HasLeaderContact(maxLeaderSilence)
-		t.outdateVerdicts() // The replica has fallen behind, and may be unable to ask a parent what it lacks.
+	if wasSource && !t.isSource() {
+		local := t.service.host.GetRange(t.rangeID)
+		t.checks.hasMissedChange = t.checks.hasMissedChange || local != nil && !local.HasLeaderContact(maxLeaderSilence)
+		t.outdateVerdicts() // The replica is behind or gone, and the server may be unable to ask a parent what it lacks.
 	}
 	if t.isSource() && !t.adoptDefinition(t.service.buildAuthorizeReply(t.group, nil)) {
 		t.sourceSince = 0
