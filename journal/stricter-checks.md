@@ -51,7 +51,8 @@ A restore was first recorded as a lost majority. That hid the second finding bel
 |---|---|---|
 | `refusal_reason`, `call_ended` | A delayed refusal of a request's first copy ended the request, or its hold, after a later copy had been accepted | The controller marks refusals that are not in the log. The first fix covered only `queue_full`; a seed then found `no_such_group` |
 | `audio_loss` after a restore, 1 recovery seed in 5 | The backup had the holder's request in the queue. The holder ignored that answer and talked unheard for up to 3 s | It ends the hold |
-| `removed_listener` | A server that could receive but not send never learned of a removal | A replica that falls behind outdates its verdicts |
+| `removed_listener` | A server that could receive but not send never learned of a removal | A replica that falls behind outdates its verdicts. Excluding a deleted replica, to save messages in a handoff, failed in 1 of 3,000 seeds |
+| `removed_listener` | A server with a silent leader forwarded a new parent's frames before that parent's report | Each parent must report first |
 | `removed_listener` | A paused server forwarded queued frames before it applied the removal | See [stale-replicas.md](stale-replicas.md) |
 | `late_alarm` | A console stayed with three draining servers, and noticed 3 s after they had stopped | A draining server says so |
 | `overload_refusal` | Ordinary requests filled the queue for an emergency | See [alarms.md](alarms.md) |
@@ -59,4 +60,9 @@ A restore was first recorded as a lost majority. That hid the second finding bel
 | `unrecovered_burst` | A server whose wall clock was an hour off hid bursts from a handset that had just enrolled or joined | The recordings |
 
 With random presses alone, the first seeds to detect the removal of the wait after a restore and of the controller's maximum
-burst were 349 and 2,270. The scenarios now start a long hold before they restore or lower the limit.
+burst were 349 and 2,270. The scenarios now start a long hold before they restore or lower the limit. That found the first at
+seed 20, but the second not within 1,865 seeds: the rule allowed another burst for every server fault. It now counts from the last
+restart or planned change, and seed 100 detects the removal.
+
+Three failures were errors of the checker: a paused talker that could not be told to stop, a revoked requester that could not hear its
+refusal, and a P4 gap whose cause was a route to a server that the listener could not reach.
