@@ -114,8 +114,9 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 
 func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (err error) {
 	address := s.config.GetListenAddress(overlayConfig.Address)
-	if s.port, err = s.loop.Listen(eventloop.PortConfig{Address: address, SplitsQueues: true, Logger: s.logger}); err != nil {
-		return fmt.Errorf("listen on UDP %s: %w", address, err)
+	portConfig := eventloop.PortConfig{Address: address, SplitsQueues: true, PinsReplySource: true, Logger: s.logger}
+	if s.port, err = s.loop.Listen(portConfig); err != nil {
+		return fmt.Errorf("listen on UDP port %d: %w", address.Port(), err)
 	}
 	if s.node, err = node.New(s.port.Environment(), node.Config{
 		Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig, Audit: s.archive,

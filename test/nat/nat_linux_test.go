@@ -107,17 +107,25 @@ func callInNamespace(name string, operation func() error) error {
 	return errors.Join(operation(), unix.Setns(int(original.Fd()), unix.CLONE_NEWNET))
 }
 
-func startServer(t *testing.T, members []string) *localcluster.Cluster {
+// startServers starts one server at each address.
+func startServers(t *testing.T, members []string, addresses ...string) *localcluster.Cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	config := localcluster.Config{Directory: t.TempDir(), Binary: clustertest.BuildBinary(t)}
-	founder := deployment.ServerSpec{Name: "server-1", Site: "site-1", Address: serverAddress}
-	_, err := deployment.Initialize(config.Directory, deployment.Spec{RangeCount: 1, Founders: []deployment.ServerSpec{founder}})
+	spec := deployment.Spec{RangeCount: 1}
+	for index, address := range addresses {
+		spec.Founders = append(spec.Founders, deployment.ServerSpec{
+			Name: localcluster.FormatServerName(index), Site: localcluster.FormatSiteName(index), Address: address,
+		})
+	}
+	_, err := deployment.Initialize(config.Directory, spec)
 	require.NoError(t, err)
 	cluster, err := localcluster.Open(config)
 	require.NoError(t, err)
 	clustertest.RegisterCleanup(t, cluster)
-	require.NoError(t, cluster.StartServers(founder.Name))
+	for _, founder := range spec.Founders {
+		require.NoError(t, cluster.StartServers(founder.Name))
+	}
 	require.NoError(t, cluster.WaitUntilReady(ctx))
 	adminClient, err := cluster.NewAdminClient()
 	require.NoError(t, err)
@@ -132,6 +140,7 @@ func startServer(t *testing.T, members []string) *localcluster.Cluster {
 // member is a handset behind its own router.
 type member struct {
 	*client.InlineHandset
+	loop                                *client.Loop
 	directFrameCount, relayedFrameCount atomic.Int32
 }
 
@@ -143,11 +152,13 @@ func (m *member) countFrame(frame client.Frame) {
 	}
 }
 
-func startMember(t *testing.T, cluster *localcluster.Cluster, loop *client.Loop, name string) *member {
+func startMember(t *testing.T, cluster *localcluster.Cluster, loop *client.Loop, name, server string) *member {
 	credentials, err := cluster.IssueHandset(name, identity.RoleCrew)
 	require.NoError(t, err)
-	started := &member{}
-	config := client.Config{Credentials: credentials, Servers: []string{serverAddress}, OnFrame: started.countFrame}
+	started := &member{loop: loop}
+	config := client.Config{
+		Credentials: credentials, Servers: []string{server}, OnFrame: started.countFrame, AlarmStore: &client.MemoryAlarmStore{},
+	}
 	if name == "relay" {
 		config.Relay.UplinkBitsPerSecond = 500_000
 	}
@@ -169,28 +180,46 @@ func TestRelayServesAChildThroughTwoNATs(t *testing.T) {
 	}
 	runScript(t, publicScript)
 	names := []string{"talker", "relay", "filtering", "symmetric"}
-	cluster := startServer(t, names)
-	loop, err := client.StartLoop(client.LoopConfig{})
-	require.NoError(t, err)
-	defer loop.Close()
+	cluster := startServers(t, names, serverAddress)
+	loop := startLoop(t)
 	members := map[string]*member{}
 	for index, name := range names {
 		runScript(t, routerScript, name, fmt.Sprint(2+index), map[string]string{"symmetric": "fully-random"}[name])
-		members[name] = startMember(t, cluster, loop, name)
+		members[name] = startMember(t, cluster, loop, name, serverAddress)
 	}
 
 	const minFrameCount = 150
 	talker, filtering, symmetric := members["talker"], members["filtering"], members["symmetric"]
-	require.Eventually(t, func() bool {
-		_ = loop.Call(func() error {
-			talker.Invoke(func() {
-				if talker.SendFrame(groupName, []byte("frame")) != nil {
-					_, _ = talker.Press(groupName, client.PriorityNormal) // It fails while a press is open.
-				}
-			})
-			return nil
-		})
+	talker.talkUntil(t, func() bool {
 		return filtering.relayedFrameCount.Load() >= minFrameCount && symmetric.directFrameCount.Load() >= minFrameCount
-	}, timeout, client.FrameDuration)
+	})
 	require.Zero(t, symmetric.relayedFrameCount.Load())
+}
+
+// talkUntil takes the floor and sends frames until isDone returns true.
+func (m *member) talkUntil(t *testing.T, isDone func() bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		m.invoke(func() {
+			if m.SendFrame(groupName, []byte("frame")) != nil {
+				_, _ = m.Press(groupName, client.PriorityNormal) // It fails while a press is open.
+			}
+		})
+		return isDone()
+	}, timeout, client.FrameDuration)
+	m.invoke(func() { m.Release(groupName) })
+}
+
+func (m *member) invoke(operation func()) {
+	_ = m.loop.Call(func() error {
+		m.Invoke(operation)
+		return nil
+	})
+}
+
+func startLoop(t *testing.T) *client.Loop {
+	loop, err := client.StartLoop(client.LoopConfig{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, loop.Close()) })
+	return loop
 }

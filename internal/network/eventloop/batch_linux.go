@@ -21,12 +21,6 @@ type messageHeader struct {
 	size uint32
 }
 
-// packetInfoMessage is an IP_PKTINFO control message.
-type packetInfoMessage struct {
-	header unix.Cmsghdr
-	info   unix.Inet4Pktinfo
-}
-
 // batchSlot is the memory to which one messageHeader points.
 type batchSlot struct {
 	vector unix.Iovec
@@ -51,8 +45,6 @@ func newBatch() *batch {
 		slot, header := &b.slots[index], &b.headers[index]
 		slot.vector.Base = &slot.content[0]
 		slot.vector.SetLen(len(slot.content))
-		slot.control.header = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_PKTINFO}
-		slot.control.header.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
 		header.Name = (*byte)(unsafe.Pointer(&slot.address))
 		header.Control = (*byte)(unsafe.Pointer(&slot.control))
 		header.Iov, header.Iovlen = &slot.vector, 1
@@ -98,15 +90,15 @@ func (b *batch) sendTo(s *socket) (failedCount int) {
 }
 
 // appendDatagram seals and adds a datagram that will be sent through s. The batch must not be full.
+// If source is the zero value, the kernel chooses it.
 func (b *batch) appendDatagram(s *socket, source netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
 	slot, header := &b.slots[b.count], &b.headers[b.count]
 	b.count++
 	size := copy(slot.content[:], datagram)
 	slot.vector.SetLen(min(len(encryption.Seal(slot.content[:size])), len(slot.content)))
 	header.Namelen = slot.encodeAddress(destination, s.address.Addr().Is4())
-	if s.isShared() {
-		slot.control.info.Spec_dst = source.As4()
-		header.SetControllen(int(unsafe.Sizeof(slot.control)))
+	if source.IsValid() {
+		header.SetControllen(slot.control.encodeSource(source, s.address.Addr().Is4()))
 	} else {
 		header.SetControllen(0)
 	}

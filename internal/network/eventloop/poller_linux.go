@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -111,8 +110,8 @@ func (s *socket) openDescriptor(config net.ListenConfig) error {
 	controlErr := rawConnection.Control(func(descriptor uintptr) {
 		// With fragmentation forbidden, the kernel skips generating an IP identifier per datagram.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
-		if s.isShared() {
-			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+		if s.isShared() || s.replySources != nil {
+			err = enablePacketInfo(int(descriptor), s.address.Addr().Is4())
 		}
 		if err == nil {
 			s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
@@ -174,11 +173,14 @@ func (p *poller) drainSocket(s *socket, readLimit int) (datagramCount int) {
 		now := Now()
 		for index := range p.input.count {
 			slot, port := &p.input.slots[index], s.port
+			source := slot.decodeAddress()
 			if s.isShared() {
-				port = s.portsByAddress[netip.AddrFrom4(slot.control.info.Addr)]
+				port = s.portsByAddress[slot.control.decodeDestination()]
+			} else if s.replySources != nil {
+				s.replySources.recordArrival(source, slot.control.decodeDestination())
 			}
 			if port != nil {
-				port.receive(now, slot.decodeAddress(), slot.content[:p.input.headers[index].size])
+				port.receive(now, source, slot.content[:p.input.headers[index].size])
 			}
 		}
 		datagramCount += p.input.count

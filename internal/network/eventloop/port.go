@@ -20,7 +20,8 @@ var noEncryption machine.Encryption
 
 // PortConfig configures a Port.
 type PortConfig struct {
-	// Address is the local address. Port 0 selects a free port; the zero value also means all interfaces.
+	// Address is the local address. Port 0 selects a free port. Without an IP address it means all
+	// interfaces, for IPv4 and IPv6.
 	Address netip.AddrPort
 	// ShareSocket makes the port use the loop's one shared socket. Address must then be an IPv4
 	// loopback address that is unique in this loop, and its port number is ignored. Where
@@ -30,7 +31,10 @@ type PortConfig struct {
 	// deferrable datagrams while they are frequent. It has an effect only on Linux, and only for the
 	// first socket of a loop.
 	SplitsQueues bool
-	Impairment   Impairment
+	// PinsReplySource makes a port on all interfaces send to each peer from the local address to which
+	// that peer last sent. It has an effect only on Linux.
+	PinsReplySource bool
+	Impairment      Impairment
 	// Logger is passed to the machine. Nil means slog.Default.
 	Logger *slog.Logger
 }
@@ -157,9 +161,16 @@ func (p *Port) SendPlaintext(destination netip.AddrPort, datagram []byte, encryp
 }
 
 func (p *Port) transmit(destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
-	if p.socket != nil {
-		p.loop.poller.send(p.socket, p.address.Addr(), destination, datagram, encryption)
+	var source netip.Addr
+	switch {
+	case p.socket == nil:
+		return
+	case p.socket.isShared():
+		source = p.address.Addr()
+	case p.socket.replySources != nil:
+		source = p.socket.replySources.findSource(destination)
 	}
+	p.loop.poller.send(p.socket, source, destination, datagram, encryption)
 }
 
 func (p *Port) transmitSealed(destination netip.AddrPort, datagram []byte) {

@@ -18,6 +18,8 @@ type socket struct {
 	address        netip.AddrPort
 	port           *Port
 	portsByAddress map[netip.Addr]*Port
+	// replySources is nil unless PortConfig.PinsReplySource applies.
+	replySources *replySources
 }
 
 func (s *socket) isShared() bool { return s.portsByAddress != nil }
@@ -61,6 +63,9 @@ func (p *Port) bind(address netip.AddrPort) error {
 		address = netip.MustParseAddrPort("127.0.0.1:0")
 	}
 	opened := &socket{address: address, port: p}
+	if p.config.PinsReplySource && (!address.Addr().IsValid() || address.Addr().IsUnspecified()) {
+		opened.replySources = newReplySources()
+	}
 	if err := p.loop.poller.openSocket(opened); err != nil {
 		return err
 	}

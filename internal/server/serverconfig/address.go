@@ -44,18 +44,15 @@ func rankAddress(address netip.Addr) int {
 }
 
 // GetListenAddress returns the local address of the UDP socket, given the resolved Address.
+// A result without an IP address means all interfaces, for IPv6 too if the host supports it.
 func (c Config) GetListenAddress(advertised netip.AddrPort) netip.AddrPort {
 	if listen, err := netip.ParseAddrPort(c.Listen); err == nil {
 		return listen
 	}
-	switch {
-	case advertised.Addr().IsLoopback():
+	if advertised.Addr().IsLoopback() {
 		return advertised
-	case advertised.Addr().Is4():
-		return netip.AddrPortFrom(netip.IPv4Unspecified(), advertised.Port())
-	default:
-		return netip.AddrPortFrom(netip.IPv6Unspecified(), advertised.Port())
 	}
+	return netip.AddrPortFrom(netip.Addr{}, advertised.Port())
 }
 
 // UsesTLS reports whether the listener itself serves TLS.

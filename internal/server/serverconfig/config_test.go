@@ -55,10 +55,11 @@ func TestInvalidConfigurationNamesTheKey(t *testing.T) {
 }
 
 func TestListenAddressesDefaultToAllInterfacesExceptOnLoopback(t *testing.T) {
-	for advertised, expected := range map[string]string{
-		"127.0.0.1:7400": "127.0.0.1:7400", "192.0.2.1:7400": "0.0.0.0:7400", "[2001:db8::1]:7400": "[::]:7400",
+	allInterfaces, loopback := netip.AddrPortFrom(netip.Addr{}, 7400), netip.MustParseAddrPort("127.0.0.1:7400")
+	for advertised, expected := range map[string]netip.AddrPort{
+		"127.0.0.1:7400": loopback, "192.0.2.1:7400": allInterfaces, "[2001:db8::1]:7400": allInterfaces,
 	} {
-		assert.Equal(t, expected, Config{}.GetListenAddress(netip.MustParseAddrPort(advertised)).String())
+		assert.Equal(t, expected, Config{}.GetListenAddress(netip.MustParseAddrPort(advertised)))
 	}
 	assert.Equal(t, ":443", HTTP{URL: "https://server.example"}.GetListenAddress())
 	assert.Equal(t, "localhost:7400", HTTP{URL: "http://localhost:7400"}.GetListenAddress())
