@@ -129,6 +129,7 @@ func (h *Handset) Close(done func()) {
 	if !h.isClosed {
 		h.isClosed, h.closedAt = true, h.env.Scheduler.Now()
 		h.registration.Close()
+		h.recordings.BeginClose()
 		h.connection.timer.Stop()
 		for _, open := range h.calls {
 			open.leave(ReasonOffline)

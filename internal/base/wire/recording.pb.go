@@ -10,12 +10,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -378,7 +377,9 @@ type UploadRequest struct {
 	FirstSequence uint32                 `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	EndSequence   uint32                 `protobuf:"varint,5,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// No frame follows. Otherwise the burst may continue on another gateway.
-	IsFinal       bool `protobuf:"varint,6,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,6,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// The handset is closing, so the commits do not wait for other bursts.
+	IsUrgent      bool `protobuf:"varint,7,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +452,13 @@ func (x *UploadRequest) GetEndSequence() uint32 {
 func (x *UploadRequest) GetIsFinal() bool {
 	if x != nil {
 		return x.IsFinal
+	}
+	return false
+}
+
+func (x *UploadRequest) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
 	}
 	return false
 }
@@ -1572,6 +1580,7 @@ type ArchiveCall_Copy struct {
 	Audio []byte                 `protobuf:"bytes,2,opt,name=audio,proto3" json:"audio,omitempty"`
 	// The server of the other copy.
 	Partner       []byte `protobuf:"bytes,3,opt,name=partner,proto3" json:"partner,omitempty"`
+	IsUrgent      bool   `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1634,13 @@ func (x *ArchiveCall_Copy) GetPartner() []byte {
 		return x.Partner
 	}
 	return nil
+}
+
+func (x *ArchiveCall_Copy) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 // The newest stored bursts from from_ms on that precede the position before.
@@ -1806,14 +1822,15 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\rR\rfirstSequence\x12\x16\n" +
-	"\x06frames\x18\x04 \x03(\fR\x06frames\"\xb0\x01\n" +
+	"\x06frames\x18\x04 \x03(\fR\x06frames\"\xcd\x01\n" +
 	"\rUploadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12%\n" +
 	"\x0efirst_sequence\x18\x04 \x01(\rR\rfirstSequence\x12!\n" +
 	"\fend_sequence\x18\x05 \x01(\rR\vendSequence\x12\x19\n" +
-	"\bis_final\x18\x06 \x01(\bR\aisFinal\"7\n" +
+	"\bis_final\x18\x06 \x01(\bR\aisFinal\x12\x1b\n" +
+	"\tis_urgent\x18\a \x01(\bR\bisUrgent\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\"\xb3\x01\n" +
@@ -1870,7 +1887,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"9\n" +
 	"\vBurstNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"\xad\x06\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xca\x06\n" +
 	"\vArchiveCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\x06lookup\x18\x02 \x01(\v2\x1c.ringtalk.ArchiveCall.LookupH\x00R\x06lookup\x120\n" +
@@ -1886,11 +1903,12 @@ const file_recording_proto_rawDesc = "" +
 	"last_token\x18\x03 \x01(\x04R\tlastToken\x1a2\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\x1a_\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x1a|\n" +
 	"\x04Copy\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.ringtalk.BurstInfoR\x04info\x12\x14\n" +
 	"\x05audio\x18\x02 \x01(\fR\x05audio\x12\x18\n" +
-	"\apartner\x18\x03 \x01(\fR\apartner\x1a}\n" +
+	"\apartner\x18\x03 \x01(\fR\apartner\x12\x1b\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x1a}\n" +
 	"\x06Search\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06talker\x18\x02 \x01(\tR\x06talker\x12\x17\n" +

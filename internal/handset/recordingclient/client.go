@@ -82,6 +82,7 @@ type Client struct {
 	prefetches []*download
 	// hasSeenSupport says that some server has shown that it records.
 	hasSeenSupport bool
+	isClosing      bool
 	lastLiveAudio  clock.Time
 	// stalledExchangeCount is the number of exchanges that wait for a sign that the link works again.
 	stalledExchangeCount         int
@@ -166,6 +167,14 @@ func (g *groupState) preferServer(server wire.ID) {
 
 func (c *Client) hasLiveAudio() bool {
 	return c.lastLiveAudio != 0 && c.env.Scheduler.Since(c.lastLiveAudio) < liveAudioTimeout
+}
+
+// BeginClose asks the servers to confirm the remaining bursts at once.
+func (c *Client) BeginClose() {
+	c.isClosing = true
+	for _, pending := range c.uploads {
+		pending.exchange.postpone(0)
+	}
 }
 
 // IsBusy reports whether a burst of this handset has not been confirmed as stored by a server that records.

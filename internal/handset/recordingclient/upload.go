@@ -17,7 +17,7 @@ const (
 	frameEncodingSize  = 3
 	// A server that has all frames confirms unasked. The handset asks again after confirmationInterval,
 	// which doubles up to maxConfirmationInterval.
-	confirmationInterval    = 1500 * time.Millisecond
+	confirmationInterval    = 2 * time.Second
 	maxConfirmationInterval = 15 * time.Second
 )
 
@@ -120,7 +120,7 @@ func (u *upload) transmit(session *transport.Session) {
 	u.missing = nil
 	session.SendProto(wire.KindUploadRequest, &wire.UploadRequest{
 		Id: u.exchange.id, Group: u.group.id.Bytes(), Token: u.token,
-		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsFinal: u.isFinal,
+		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsFinal: u.isFinal, IsUrgent: u.group.client.isClosing,
 	})
 }
 

@@ -168,7 +168,7 @@ func (s *Service) handleCall(session *transport.Session, request *wire.ArchiveCa
 	reply := func(result *wire.ArchiveResult) {
 		delete(s.serving, request.Id)
 		result.Id = request.Id
-		session.SendProto(wire.KindArchiveResult, result)
+		session.SendProtoWithOptions(wire.KindArchiveResult, result, transport.SendOptions{IsDeferrable: request.GetCopy() != nil})
 	}
 	switch method := request.Method.(type) {
 	case *wire.ArchiveCall_Lookup_:

@@ -202,7 +202,7 @@ func (s *Service) repairBurst(record *wire.BurstRecord, done func()) {
 
 // offerCopy sends the audio only if the keeper lacks it.
 func (s *Service) offerCopy(keepers []wire.ID, index int, info *wire.BurstInfo, done func(wire.RecordingRefusal)) {
-	s.sendCopy(keepers, index, info, nil, func(refusal wire.RecordingRefusal) {
+	s.sendCopy(keepers, index, &wire.ArchiveCall_Copy{Info: info}, func(refusal wire.RecordingRefusal) {
 		if refusal != notFound {
 			done(refusal)
 			return
@@ -213,7 +213,7 @@ func (s *Service) offerCopy(keepers []wire.ID, index int, info *wire.BurstInfo, 
 				return
 			}
 			s.stats.CopiesRestored++
-			s.sendCopy(keepers, index, result.Bursts[0], result.Audio, done)
+			s.sendCopy(keepers, index, &wire.ArchiveCall_Copy{Info: result.Bursts[0], Audio: result.Audio, IsUrgent: true}, done)
 		})
 	})
 }

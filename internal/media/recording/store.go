@@ -34,6 +34,8 @@ type keeperTable struct {
 // storeState is the progress of making a burst durable.
 type storeState struct {
 	isStoring bool
+	isUrgent  bool
+	keepers   []wire.ID
 	// stored describes the version that is durable in two sites, or is nil.
 	stored *wire.BurstInfo
 	// uploader waits for the outcome, with the request uploadID.
@@ -85,8 +87,7 @@ func (s *Service) selectKeepers(id wire.ID, preferred, excluded []wire.ID) (keep
 }
 
 // sendCopy passes the refusal of the keeper with the given index to done.
-func (s *Service) sendCopy(keepers []wire.ID, index int, info *wire.BurstInfo, audio []byte, done func(wire.RecordingRefusal)) {
-	request := &wire.ArchiveCall_Copy{Info: info, Audio: audio}
+func (s *Service) sendCopy(keepers []wire.ID, index int, request *wire.ArchiveCall_Copy, done func(wire.RecordingRefusal)) {
 	if len(keepers) == copyCount {
 		request.Partner = keepers[1-index].Bytes()
 	}
@@ -148,7 +149,8 @@ func (b *burst) store() {
 		preferred = append(preferred, s.layers.Overlay.SelfID())
 	}
 	send := func(keepers []wire.ID, index int, done func(wire.RecordingRefusal)) {
-		s.sendCopy(keepers, index, info, audio, done)
+		b.keepers = keepers
+		s.sendCopy(keepers, index, &wire.ArchiveCall_Copy{Info: info, Audio: audio, IsUrgent: b.isUrgent}, done)
 	}
 	s.placeCopies(b.group.id, preferred, nil, send, func(refusal wire.RecordingRefusal) {
 		b.isStoring, b.lastUsed = false, s.getTime()
@@ -164,6 +166,17 @@ func (b *burst) store() {
 			b.replyToUploader(&wire.UploadReply{Stored: info})
 		}
 	})
+}
+
+// hastenStore makes the keepers commit without waiting for other bursts.
+func (b *burst) hastenStore() {
+	if b.isStoring && !b.isUrgent {
+		for index := range b.keepers {
+			request := &wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), IsUrgent: true}
+			b.service.sendCopy(b.keepers, index, request, func(wire.RecordingRefusal) {})
+		}
+	}
+	b.isUrgent = true
 }
 
 func (s *Service) serveCopy(request *wire.ArchiveCall_Copy, reply func(*wire.ArchiveResult)) {
@@ -193,4 +206,7 @@ func (s *Service) serveCopy(request *wire.ArchiveCall_Copy, reply func(*wire.Arc
 		}
 		reply(result)
 	})
+	if request.IsUrgent {
+		s.writer.timer.ResetIfEarlier(s.getTime())
+	}
 }

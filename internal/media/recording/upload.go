@@ -83,6 +83,9 @@ func (b *burst) continueUpload(session *transport.Session, request *wire.UploadR
 	if !b.isUploadAdmitted {
 		b.isUploadAdmitted, b.isAnnouncementDue = true, b.info.PresentFrameCount == 0 && !b.wasCompleteElsewhere
 	}
+	if request.IsUrgent {
+		b.hastenStore()
+	}
 	b.uploader, b.uploadID = session, request.Id
 	b.info.FrameCount, b.info.IsFinal = max(b.info.FrameCount, request.EndSequence), b.info.IsFinal || request.IsFinal
 	if b.info.StartedAtMs == 0 {

@@ -12,7 +12,7 @@ import (
 const (
 	// Bursts share a commit per commitInterval, unless they amount to eagerCommitBytes. Holds and receipts
 	// wait for such a commit, at most for lazyCommitDelay.
-	commitInterval   = 500 * time.Millisecond
+	commitInterval   = time.Second
 	eagerCommitBytes = 256 << 10
 	lazyCommitDelay  = 10 * time.Second
 	// Limits on what waits for a slow disk.

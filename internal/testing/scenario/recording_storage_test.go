@@ -262,3 +262,21 @@ func TestCopiesSpreadWhenTheOverlayGrows(t *testing.T) {
 	f.AddServer(1)
 	f.requireWithin(10*time.Second, func() bool { return f.isInTwoSites(press) })
 }
+
+func TestClosingHandsetGetsItsConfirmation(t *testing.T) {
+	for _, delay := range []time.Duration{0, 100 * time.Millisecond} { // Before and after the copies are sent.
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			talker := f.members[0]
+			other, err := f.CreateGroup("south", false, f.members)
+			require.NoError(t, err)
+			f.RunFor(5 * time.Second)
+			// A slightly earlier burst on each server makes the talker's wait for a whole commit interval.
+			f.members[3].PressButton(other, sim.PressConfig{Duration: 950 * time.Millisecond})
+			press := f.talk(talker)
+			f.RunFor(delay)
+			f.InjectHandsetFault(workload.ActionDrain, talker)
+			f.requireEvent(talker, handset.EventBurstStored, press.Token, 400*time.Millisecond)
+		})
+	}
+}
