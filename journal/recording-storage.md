@@ -19,6 +19,20 @@ ranges' fsync queue. A datagram costs far more than a byte on disk, so the copy 
 | | A linearizable read, batched per group and cached for 3 s | Chosen |
 | Index | Pebble, with keys for each of four search scopes | Chosen: the cost of a search depends only on its limit |
 
+## CPU time
+
+Against a build without recording, run at the same time on a loaded host, with 600 handsets in groups of up to 60. Small groups are the worst case,
+since a copy costs the same whatever the number of listeners. The copies add 5% to the servers' datagrams.
+
+| Commits per second and server | Added server CPU |
+|---|---|
+| 2 | 11.2 and 11.4% |
+| 1, with deferrable confirmations | 8.4, 9.1 and 10.4% |
+
+A profile had shown the two syncs of a commit as the largest part besides the datagrams. One commit per second is slower than `Close` waits, so a closing
+handset asks for an immediate one. In a storm of 1,200 handsets the cost is 4.6 to 5.9%. Two of those three runs missed one pair, and the runs without
+recording none; the cause was not examined.
+
 ## What the random seeds found
 
 The seeds require two copies of each confirmed burst at their end. In the first 300, two failed; with catch-up on, 22 of 400.
