@@ -40,8 +40,12 @@ type burstSender struct {
 	flushAt                  clock.Time
 	lastFlush, lastCapture   clock.Time
 	nextRepeat               clock.Time
-	// pathEnds has, for each server, the end of the frames that were sent to it.
-	pathEnds map[wire.ID]uint32
+	paths                    map[wire.ID]pathProgress
+	// lastExpiry and sentExpiry are the latest expiries of all frames, and of those below sentEnd.
+	lastExpiry, sentExpiry clock.Time
+	// soleForwarder, if not zero, may shorten the wait for the next hold by maxSaving.
+	soleForwarder wire.ID
+	maxSaving     time.Duration
 	// ackRequestedEnd is sentEnd of the latest new batch that requested an acknowledgement.
 	ackRequestedEnd uint32
 }
@@ -51,7 +55,7 @@ func (c *call) startSender(hold *press) {
 		c.sender.stop()
 	}
 	c.sender = &burstSender{
-		call: c, frameLifetime: floor.GetFrameLifetime(hold.entry), flushAt: clock.Never, pathEnds: map[wire.ID]uint32{},
+		call: c, frameLifetime: floor.GetFrameLifetime(hold.entry), flushAt: clock.Never, paths: map[wire.ID]pathProgress{},
 		acknowledgedEnd: hold.firstSequence, sentEnd: hold.firstSequence,
 		batch: wire.FrameBatch{
 			Group: c.group, Token: hold.token, FirstSequence: hold.firstSequence, Priority: uint8(hold.entry.Priority),
@@ -80,6 +84,7 @@ func (s *burstSender) addFrame(payload []byte, capture clock.Time) error {
 	s.call.handset.recordings.AddFrame(s.call.group, payload)
 	s.batch.Frames = append(s.batch.Frames, wire.Frame{Capture: capture, Expiry: capture.Add(s.frameLifetime), Payload: payload})
 	s.lastCapture = max(s.lastCapture, capture)
+	s.lastExpiry = s.lastCapture.Add(s.frameLifetime)
 	s.awaitConfirmation(capture)
 	isBatchFull := s.batch.EndSequence()-s.sentEnd >= uint32(s.batch.FramesPerDatagram)
 	if isBatchFull {
@@ -102,8 +107,10 @@ func (s *burstSender) finish(endsBurst bool) int {
 	if endsBurst && s.batch.FirstSequence > 0 {
 		s.batch.Flags = wire.BatchEndsBurst
 		s.buffer.Insert(s.call.getTime(), &s.batch, fanout.FromTalker)
+		s.shortenTail(s.call.getTime())
 		s.flushAt = s.call.getTime()
 		s.handleTimer()
+		s.selectSoleForwarder(s.call.getTime())
 	}
 	return int(s.batch.FirstSequence)
 }
@@ -140,6 +147,7 @@ func (s *burstSender) armTimer(repeatAt clock.Time) {
 func (s *burstSender) handleTimer() {
 	now, flags := s.call.getTime(), wire.BatchIsRepair
 	if now >= s.flushAt {
+		s.sentExpiry = s.lastExpiry
 		s.sentEnd, s.flushAt, s.lastFlush = s.batch.FirstSequence, clock.Never, now
 		if s.buffer.HasEnded() {
 			s.sentEnd++
@@ -188,19 +196,25 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		flags, roundTime = flags|wire.BatchRequestsAck, overdueRepeatInterval
 	}
 	repeatsAll := isNewBatch && !isQueueing || !isNewBatch && now >= s.nextRepeat
-	if repeatsAll || s.pathEnds[best.Peer()] <= s.acknowledgedEnd {
+	if repeatsAll || s.paths[best.Peer()].end <= s.acknowledgedEnd {
 		remainingTime := fanout.PlayoutDeadline - now.Sub(s.estimateCapture(s.acknowledgedEnd))
 		slack := remainingTime - best.RoundTrip()/2 - listenerAllowance
 		s.nextRepeat = now.Add(repair.Schedule(slack, roundTime, link.Condition()).Interval)
 	}
-	if isQueueing && !repeatsAll && link.IsStalled() {
-		targets = targets[:min(requiredCount, len(targets))]
+	if isQueueing && link.IsStalled() {
+		// Everything that was sent is still in the queue. The last frame alone tests the other paths.
+		if repeatsAll {
+			for _, target := range targets[1:] {
+				s.sendFrames(target.Session(), s.sentEnd-1, flags, transport.SendOptions{})
+			}
+		}
+		targets, repeatsAll = targets[:min(requiredCount, len(targets))], false
 	}
 	// The start of a burst, late frames, and frames with further hops ahead have no time to spare.
 	hasSlack := s.acknowledgedEnd > 0 && !isOverdue && len(targets) == 1 && !s.call.receiver.Route().GetDelegated()
 	for _, target := range targets {
 		first, targetFlags := s.acknowledgedEnd, flags
-		if pathEnd := s.pathEnds[target.Peer()]; pathEnd < first {
+		if pathEnd := s.paths[target.Peer()].end; pathEnd < first {
 			// A substitute also gets the last acknowledged batch, so that it can repair that one.
 			first -= min(first, steadyFramesPerDatagram)
 			targetFlags |= wire.BatchRequestsAck | wire.BatchIsRepair
@@ -214,7 +228,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 
 func (s *burstSender) sendFrames(session *transport.Session, first uint32, flags wire.BatchFlags, sendOptions transport.SendOptions) {
 	server, span := session.Peer().ID, fanout.Span{First: first, End: s.sentEnd}
-	s.pathEnds[server] = s.sentEnd
+	s.prepareFrames(server)
+	s.paths[server] = pathProgress{s.sentEnd, s.sentExpiry}
 	// Only this end of the session knows that the server's estimate of the capture time may be late.
 	options := fanout.EncodeOptions{Flags: flags, AddedAge: session.EstimateSendBias()}
 	s.call.handset.codec.EncodeSpan(s.call.getTime(), &s.buffer, span, options, func(message []byte) {

@@ -68,12 +68,17 @@ func (p *press) transmitIfDue() {
 		}
 		// Another gateway may have held a resumed press.
 		request.Holding = p.token != 0 || request.Release && (p.isResumed || p.wasForgotten)
+		var forwarder *transport.Session
 		if sender := p.call.sender; request.Release && !p.isResumed && sender != nil && sender.batch.Token == p.token {
-			request.SilenceMs = uint32(min(now.Sub(sender.lastCapture), floor.LeaseDuration).Milliseconds())
+			forwarder = sender.completeRelease(now, request)
 		}
 		request.IsRedundant = p.getParentIndex() > 0 && !request.Overdue
 		options := transport.SendOptions{IsDeferrable: isRenewal, IsProtected: request.Acknowledged || p.isEmergency()}
-		p.call.receiver.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, options)
+		if forwarder != nil && !request.Overdue {
+			forwarder.SendProtoWithOptions(wire.KindFloorRequest, request, options)
+		} else {
+			p.call.receiver.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, options)
+		}
 		state.nextSend = p.computeRetransmissionTime(now)
 		if now.Sub(state.overdueAt) >= parentProbeDelay {
 			p.call.receiver.ProbeParents()

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -392,6 +391,11 @@ type FloorRequest struct {
 	DeclinedToken uint64 `protobuf:"varint,10,opt,name=declined_token,json=declinedToken,proto3" json:"declined_token,omitempty"`
 	// In a release: the time since the last frame was captured, which shortens the wait for its expiry.
 	SilenceMs uint32 `protobuf:"varint,11,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	// In a release: the only server that has unexpired frames of released_token, if there is one. It may add up
+	// to max_saving_ms to silence_ms. Frames that go to another server later expire that much earlier.
+	SoleForwarder []byte `protobuf:"bytes,12,opt,name=sole_forwarder,json=soleForwarder,proto3" json:"sole_forwarder,omitempty"`
+	ReleasedToken uint64 `protobuf:"varint,13,opt,name=released_token,json=releasedToken,proto3" json:"released_token,omitempty"`
+	MaxSavingMs   uint32 `protobuf:"varint,14,opt,name=max_saving_ms,json=maxSavingMs,proto3" json:"max_saving_ms,omitempty"`
 	// A copy that is not overdue, sent to another server than the first copy was.
 	IsRedundant   bool `protobuf:"varint,30,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -501,6 +505,27 @@ func (x *FloorRequest) GetDeclinedToken() uint64 {
 func (x *FloorRequest) GetSilenceMs() uint32 {
 	if x != nil {
 		return x.SilenceMs
+	}
+	return 0
+}
+
+func (x *FloorRequest) GetSoleForwarder() []byte {
+	if x != nil {
+		return x.SoleForwarder
+	}
+	return nil
+}
+
+func (x *FloorRequest) GetReleasedToken() uint64 {
+	if x != nil {
+		return x.ReleasedToken
+	}
+	return 0
+}
+
+func (x *FloorRequest) GetMaxSavingMs() uint32 {
+	if x != nil {
+		return x.MaxSavingMs
 	}
 	return 0
 }
@@ -1063,7 +1088,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf4\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe6\x03\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1077,7 +1102,10 @@ const file_floor_proto_rawDesc = "" +
 	"\x0edeclined_token\x18\n" +
 	" \x01(\x04R\rdeclinedToken\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\v \x01(\rR\tsilenceMs\x12!\n" +
+	"silence_ms\x18\v \x01(\rR\tsilenceMs\x12%\n" +
+	"\x0esole_forwarder\x18\f \x01(\fR\rsoleForwarder\x12%\n" +
+	"\x0ereleased_token\x18\r \x01(\x04R\rreleasedToken\x12\"\n" +
+	"\rmax_saving_ms\x18\x0e \x01(\rR\vmaxSavingMs\x12!\n" +
 	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\"\xa1\x03\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +

@@ -32,6 +32,8 @@ type arbiter struct {
 	grantedAt     clock.Time
 	// frameExpiryLimit bounds the expiry of the grantee's frames, should it ignore the end of its hold.
 	frameExpiryLimit clock.Time
+	// stampedExpiry is the latest expiry of a frame that this server has accepted from a talker.
+	stampedExpiry clock.Time
 	// nextHoldAt is when all frames of earlier holds have expired.
 	nextHoldAt clock.Time
 

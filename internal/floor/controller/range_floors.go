@@ -14,10 +14,11 @@ import (
 
 // rangeFloors is the replica.StateMachine of one range's floors.
 type rangeFloors struct {
-	service  *Service
-	replica  *replica.Range
-	table    floor.Table
-	arbiters map[wire.ID]*arbiter
+	service   *Service
+	replica   *replica.Range
+	table     floor.Table
+	arbiters  map[wire.ID]*arbiter
+	createdAt clock.Time
 	// epoch is that of this server's leadership, or nil. A new leadership has a new pointer.
 	epoch       *wire.FloorEpoch
 	leaderSince clock.Time

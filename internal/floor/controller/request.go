@@ -201,6 +201,9 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	if !a.tryAdmitPress(request, requestedPriority, command.Operation == wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT) {
 		return
 	}
+	if emergencyCount > 0 {
+		a.announcePreemption()
+	}
 	sender.isProposing = true
 	a.pendingQueueCount++
 	a.pendingEmergencyCount += emergencyCount

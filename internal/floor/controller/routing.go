@@ -48,6 +48,7 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.FloorR
 		// The entry goes into the log, which must not store whatever a handset appends to it.
 		request.Entry.ProtoReflect().SetUnknown(nil)
 		request.ProtoReflect().SetUnknown(nil)
+		s.shortenTurnover(group, session, request)
 	}
 	s.raiseMissingAlarm(group, request.Entry)
 	if floors := s.ranges[s.getRangeID(group)]; floors != nil && floors.isLeader() {

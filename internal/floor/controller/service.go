@@ -3,7 +3,6 @@
 package controller
 
 import (
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
@@ -53,7 +52,7 @@ func New(
 		ranges: map[wire.RangeID]*rangeFloors{},
 	}
 	host.Register(wire.ModuleFloor, func(local *replica.Range) replica.StateMachine {
-		floors := &rangeFloors{service: s, replica: local, arbiters: map[wire.ID]*arbiter{}}
+		floors := &rangeFloors{service: s, replica: local, arbiters: map[wire.ID]*arbiter{}, createdAt: env.Scheduler.Now()}
 		s.ranges[local.ID()] = floors
 		return floors
 	})
@@ -64,20 +63,5 @@ func New(
 
 // Stats returns the counters.
 func (s *Service) Stats() Stats { return s.stats }
-
-// AuthorizeTalker returns the request that holds or last held the group's floor, if it has the
-// given token and handset name, and the latest expiry that its frames may have. Otherwise, or
-// without a local replica, it returns nil.
-func (s *Service) AuthorizeTalker(group wire.ID, token uint64, handset []byte) (*wire.FloorEntry, clock.Time) {
-	floors := s.ranges[s.getRangeID(group)]
-	if floors == nil {
-		return nil, 0
-	}
-	state := floors.table.GetFloor(group)
-	if state.GetGrantee() == nil || state.Token != token || state.Grantee.Handset != string(handset) {
-		return nil, 0
-	}
-	return state.Grantee, floors.getArbiter(group).frameExpiryLimit
-}
 
 func (s *Service) getRangeID(group wire.ID) wire.RangeID { return group.Range(s.ring.RangeCount()) }

@@ -78,6 +78,12 @@ func (s *Subscription) SelectTalkPaths(requiredCount int) []path.Candidate {
 	return path.Select(candidates, requiredCount)
 }
 
+// IsHealthyReplica reports whether server is a healthy parent that accepts frames itself.
+func (s *Subscription) IsHealthyReplica(server wire.ID) bool {
+	parent := s.findParent(server)
+	return parent != nil && parent.isAssigned && !s.route.GetDelegated() && !parent.report.mayBeCutOff && parent.State() == path.Healthy
+}
+
 // ExpectTalkAck records that server must acknowledge the frames before end.
 func (s *Subscription) ExpectTalkAck(server wire.ID, end uint32) {
 	parent, allowance := s.findParent(server), time.Duration(0)

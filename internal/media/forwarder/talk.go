@@ -2,7 +2,6 @@ package forwarder
 
 import (
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor"
 	"ringtalk/internal/media/fanout"
 	"ringtalk/internal/network/transport"
 )
@@ -25,23 +24,19 @@ func (s *Service) handleTalk(session *transport.Session, message []byte) {
 	if t == nil {
 		return
 	}
+	grantee := s.controller.StampFrames(batch)
 	if !t.isSource() {
 		if child := s.findSubscriber(session, batch.Group); child != nil && (child.isAuthorized || child.isEntry) && t.upstream != nil {
 			t.passUpstream(session, batch)
 		}
 		return
 	}
-	grantee, expiryLimit := s.controller.AuthorizeTalker(batch.Group, batch.Token, batch.Talker)
 	if grantee == nil || t.hasSilentLeader() {
 		s.endpoint.CountDrop(transport.DropUnauthorized)
 		return
 	}
 	s.observer.HandleTalk(batch)
 	batch.Priority = uint8(grantee.Priority)
-	expiryLimit = min(expiryLimit, now.Add(floor.GetFrameLifetime(grantee)))
-	for index := range batch.Frames {
-		batch.Frames[index].Expiry = min(batch.Frames[index].Expiry, expiryLimit)
-	}
 	t.forwardFrames(t.buffer.Insert(now, batch, fanout.FromTalker), fanout.FromTalker, batch.Flags)
 	if batch.Flags&wire.BatchRequestsAck != 0 {
 		ack := wire.FrameRange{Group: batch.Group, Token: batch.Token, First: batch.FirstSequence, End: batch.AckEnd()}

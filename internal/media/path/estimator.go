@@ -82,14 +82,16 @@ func (e *Estimator) Session() *transport.Session {
 // MinRoundTrip returns the round trip without jitter or queues.
 func (e *Estimator) MinRoundTrip() time.Duration {
 	if session := e.Session(); session != nil {
-		return min(session.MinRoundTripTime(), session.RoundTripTime())
+		return session.MinRoundTripTime()
 	}
 	return assumedRoundTrip
 }
 
-// GetRoundTrip returns the typical round trip of session. The samples of a stall do not inflate it.
+// GetRoundTrip returns the typical round trip of session. Neither the samples of a stall nor those of a
+// retransmitted handshake distort it.
 func GetRoundTrip(session *transport.Session) time.Duration {
-	return min(session.RoundTripTime(), session.MinRoundTripTime()*5/4+minTimeoutMargin)
+	least := session.MinRoundTripTime()
+	return min(max(session.RoundTripTime(), least), least*5/4+minTimeoutMargin)
 }
 
 // RoundTrip returns the typical round trip.

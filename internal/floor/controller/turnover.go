@@ -1,0 +1,78 @@
+package controller
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
+	"ringtalk/internal/network/transport"
+)
+
+// The next hold waits until the frames of the last one have expired. Converting an expiry to a server's
+// clock makes it earlier by the talker's downlink delay, and a release arrives later by its uplink delay.
+// The only replica that has forwarded the frames knows when they really expire, so it can save that round
+// trip. spec/turnover.pml is the model.
+
+// StampFrames authorizes a batch of the group's latest grantee, and limits the expiries of its frames.
+// It returns that grantee, or nil if the batch is not its or there is no local replica.
+func (s *Service) StampFrames(batch *wire.FrameBatch) *wire.FloorEntry {
+	a := s.findGranteeArbiter(batch.Group, batch.Token, string(batch.Talker))
+	if a == nil {
+		return nil
+	}
+	grantee := a.getState().Grantee
+	limit := min(a.frameExpiryLimit, a.getTime().Add(floor.GetFrameLifetime(grantee)))
+	for index := range batch.Frames {
+		frame := &batch.Frames[index]
+		frame.Expiry = min(frame.Expiry, limit)
+		a.stampedExpiry = max(a.stampedExpiry, frame.Expiry)
+	}
+	return grantee
+}
+
+// findGranteeArbiter returns nil unless the local replica shows that handset holds or last held token.
+func (s *Service) findGranteeArbiter(group wire.ID, token uint64, handset string) *arbiter {
+	floors := s.ranges[s.getRangeID(group)]
+	// An earlier process or replica may have stamped or fenced frames that have not expired yet.
+	if floors == nil || s.env.Scheduler.Since(floors.createdAt) < floor.MaxFrameLifetime {
+		return nil
+	}
+	if state := floors.table.GetFloor(group); state.GetGrantee() == nil || state.Token != token || state.Grantee.Handset != handset {
+		return nil
+	}
+	return floors.getArbiter(group)
+}
+
+// shortenTurnover runs on a release that came directly from the handset. If it names this server as the
+// only forwarder, the frames are fenced at their expiry on this clock, and the release reports that instead.
+func (s *Service) shortenTurnover(group wire.ID, session *transport.Session, request *wire.FloorRequest) {
+	if !request.Release || wire.ParseID(request.SoleForwarder) != s.ring.SelfID() {
+		return
+	}
+	a := s.findGranteeArbiter(group, request.ReleasedToken, request.Entry.Handset)
+	if a == nil {
+		return
+	}
+	lifetime, silence := floor.GetFrameLifetime(a.getState().Grantee), time.Duration(request.SilenceMs)*time.Millisecond
+	lastExpiry, uncertainty := session.ConvertPeerTime(clock.Time(request.Nonce).Add(lifetime - silence))
+	fence := max(lastExpiry.Add(-uncertainty), a.stampedExpiry)
+	a.frameExpiryLimit = min(a.frameExpiryLimit, fence)
+	remainingTime := max(fence.Sub(a.getTime()), 0)
+	saving := lifetime - silence - remainingTime - clock.MaxDrift(remainingTime)
+	request.SilenceMs += min(uint32(max(saving, 0).Milliseconds()), request.MaxSavingMs)
+}
+
+// announcePreemption tells the holder to stop while the emergency's request is still being committed.
+// Ending a hold early is always safe.
+func (a *arbiter) announcePreemption() {
+	state := a.getState()
+	if !state.GetHeld() || state.Grantee.Priority >= floor.EmergencyPriority {
+		return
+	}
+	if holder := a.contacts[getRequester(state.Grantee)]; holder != nil && holder.latest.Entry.Request == state.Grantee.Request {
+		a.floors.sendStatus(holder.latest, floor.Status{
+			Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: wire.Reason_REASON_PREEMPTED, Token: state.Token,
+		})
+	}
+}

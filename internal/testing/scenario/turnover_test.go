@@ -1,0 +1,56 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func TestTurnoverWaitsOnlyUntilTheForwardedFramesExpire(t *testing.T) {
+	f := startSmallGroup(t)
+	hold := f.startTalking(f.members[0])
+	for index := range 24 {
+		next := f.members[(index+1)%len(f.members)].PressButton(f.group, sim.PressConfig{})
+		f.RunFor(time.Second + time.Duration(index)*7*time.Millisecond)
+		hold.ReleaseButton()
+		f.requireWithin(time.Second, next.IsGranted)
+		hold = next
+	}
+	require.Less(t, f.requireEveryFrame().ReleaseToGrant.P50, 480.0)
+}
+
+func TestPreemptionDoesNotWaitForTheCommit(t *testing.T) {
+	f := startSmallGroup(t)
+	for index := range 12 {
+		f.startTalking(f.members[index%len(f.members)])
+		f.RunFor(time.Second + time.Duration(index)*7*time.Millisecond)
+		config := sim.PressConfig{Priority: handset.PriorityEmergency, Duration: 200 * time.Millisecond}
+		f.requireWithin(2*time.Second, f.members[(index+1)%len(f.members)].PressButton(f.group, config).IsEnded)
+		f.RunFor(time.Second)
+	}
+	require.Less(t, f.requireEveryFrame().EmergencyToGrant.P50, 590.0)
+}
+
+func TestReplicaCrashAtTheReleaseLosesNoFrame(t *testing.T) {
+	for delay := time.Duration(0); delay <= 100*time.Millisecond; delay += 20 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startSmallGroup(t)
+			talker, replicas := f.members[0], f.ListReplicas(f.group)
+			hold := f.startTalking(talker)
+			f.enqueuePress(f.members[1])
+			f.RunFor(time.Second)
+			isNearest := func(server *sim.Server) bool { return server.Site() == talker.Site() }
+			f.InjectServerFault(workload.ActionKill, replicas[slices.IndexFunc(replicas, isNearest)])
+			f.RunFor(delay)
+			hold.ReleaseButton()
+			f.RunFor(4 * time.Second)
+			f.requireEveryFrame()
+		})
+	}
+}
