@@ -84,10 +84,10 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		r.activateStandby(now, sender)
 		r.updateSource(sender, insertion.StartsBurst)
 	}
-	// The source's latest batch counts even if it has expired.
+	// The source's latest batch counts even if it has expired. Earlier ones may have waited for the radio to wake.
 	isLatest := batch.Token == r.buffer.burst.Token && batch.EndSequence() == r.buffer.nextSequence
 	isOriginal := batch.Flags&(wire.BatchIsRepair|wire.BatchEndsBurst) == 0 && len(batch.Frames) > 0
-	if isOriginal && sender.Peer() == r.source && (isLatest || isNew) {
+	if isOriginal && sender.Peer() == r.source && isLatest {
 		r.observeArrival(now, batch, batchSize, origin)
 	}
 	if isNew {

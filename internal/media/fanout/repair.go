@@ -20,7 +20,7 @@ const (
 	// suffice despite jitter, and the frames may expire earlier on the standby's path.
 	standbyLead = repair.FinalPhase + 28*time.Millisecond
 	// alternativeInterval separates the NACKs to a parent that has not been delivering the burst.
-	alternativeInterval = 30 * time.Millisecond
+	alternativeInterval = 20 * time.Millisecond
 	// probeSilence is how long a burst may make no progress before the parents are probed.
 	probeSilence = 250 * time.Millisecond
 )
@@ -109,21 +109,26 @@ func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
 // useful instant, and less often: they are needed only if the source has failed or the talker has left it.
 func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) clock.Time {
 	roundTrip, condition := target.RoundTrip(), r.config.Link.Condition()
+	if missing.hasSuccessor && condition == path.Congested {
+		condition = path.Lossy // A queue keeps the order, so this gap is a loss.
+	}
 	lastUsefulAt, roundTime := missing.deadline.Add(-roundTrip), max(roundTrip+answerAllowance, minRoundTime)
 	isConcurrent := r.buffer.lastArrival.Sub(target.deliveredAt) < PlayoutDeadline && target.requestedMode != ModeStandby
 	isSource := target.Peer() == r.source || isConcurrent
+	isStandby := target.requestedMode == ModeStandby
+	isDelayed := !missing.hasSuccessor && (condition == path.Queueing || condition == path.Congested && target.Peer() != r.source)
 	dueAt := lastUsefulAt.Add(-repair.FinalPhase)
 	switch {
-	case condition == path.Queueing && !missing.hasSuccessor && target.requestedMode != ModeStandby:
+	case isDelayed && !isStandby:
 		return clock.Never // The frames are on their way, unless the server has failed, which a probe shows.
 	case target.nextNack != 0 && missing.hasSuccessor && target.nackedAt < r.buffer.lastArrival:
 		dueAt = min(dueAt, target.nextNack) // The silence has ended, and so does the backoff.
 	case target.nextNack != 0:
 		dueAt = target.nextNack
-	case isSource:
+	case isSource && (condition == path.Lossy || missing.hasSuccessor):
 		// The first answer must still be able to prevent the final phase.
 		dueAt = min(dueAt.Add(-roundTime), missing.overdueAt.Add(maxPostponement))
-	case target.requestedMode == ModeStandby:
+	case isStandby:
 		dueAt = lastUsefulAt.Add(-standbyLead)
 	}
 	if now < dueAt {
@@ -131,7 +136,10 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	}
 	attempt := repair.Schedule(lastUsefulAt.Sub(now), roundTime, condition)
 	if !isSource {
-		attempt.CopyCount, attempt.Interval = 1, max(attempt.Interval, alternativeInterval)
+		attempt.Interval = max(attempt.Interval, alternativeInterval)
+	}
+	if !isSource && isStandby {
+		attempt.CopyCount = 1 // A standby always has the frames, also when the source's answer is on its way.
 	}
 	nack := wire.FrameRange{Group: r.config.Group, Token: r.repair.token, First: missing.First, End: missing.End, CopyCount: attempt.CopyCount}
 	SendRange(target.Session(), wire.KindNack, nack)

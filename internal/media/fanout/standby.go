@@ -6,8 +6,12 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// maxStandbySearchCount ends the search for a standby, since the group may have no majority at all.
-const maxStandbySearchCount = 8
+const (
+	// promptStandbySearchCount is the number of searches for a standby before the backoff starts.
+	promptStandbySearchCount = 3
+	// maxStandbySearchCount ends the search, since the group may have no majority at all.
+	maxStandbySearchCount = promptStandbySearchCount + 8
+)
 
 // retainStandbys keeps a fan-out server that the route no longer lists, for as long as it answers
 // and its own route lists it. A primary that is cut off regards its standby as down and omits it,

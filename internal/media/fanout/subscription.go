@@ -326,10 +326,13 @@ func (s *Subscription) needsEntry() bool {
 func (s *Subscription) discoverParents(now clock.Time) {
 	if now >= s.nextDiscovery {
 		s.lastDiscovery = now
-		s.nextDiscovery = now.Add(s.env.ComputeBackoff(minDiscoveryInterval, maxDiscoveryInterval, s.discoveryAttempt))
+		retryCount := s.discoveryAttempt
 		if s.needsStandby() {
+			// Servers answer, so nothing is overloaded, and one pick in three is in the same site.
+			retryCount = s.standbySearchCount - promptStandbySearchCount
 			s.standbySearchCount++
 		}
+		s.nextDiscovery = now.Add(s.env.ComputeBackoff(minDiscoveryInterval, maxDiscoveryInterval, retryCount))
 		s.config.Discover(s.discoveryAttempt)
 		s.discoveryAttempt++
 	}

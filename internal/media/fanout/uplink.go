@@ -99,6 +99,9 @@ func (s *Subscription) HandleTalkAck(server wire.ID, ack wire.FrameRange) {
 		excess := parent.Confirm(s.buildKey(wire.KindTalk, uint64(ack.End)))
 		if excess > path.MinQueueingDelay && ack.CopyCount != wire.AckOfRetransmission {
 			s.config.Link.ObserveQueue(ack.CopyCount == wire.AckOfOriginal)
+			if ack.CopyCount == wire.AckAfterServerDelay {
+				s.ProbeParents() // The server may report that it keeps stalling.
+			}
 		}
 	}
 }

@@ -38,8 +38,8 @@ type Condition uint8
 // The conditions of a Link.
 const (
 	Lossy     Condition = iota // They are lost, so copies help. This is the assumption without evidence.
-	Congested                  // Some have just waited in a queue, here or at another node, and some were lost.
-	Queueing                   // Some have waited in a queue and none was lost, so copies only add delay.
+	Congested                  // Some have just waited in a queue, here or at another node.
+	Queueing                   // Several have waited in this link's queue and none was lost, so copies only add delay.
 )
 
 // Link is a node's own access to the network, and the table of its peers. It is not safe for
@@ -52,6 +52,8 @@ type Link struct {
 	// awaited lists the peers that have requests which are neither answered nor overtaken.
 	awaited        []*Estimator
 	congestedUntil clock.Time
+	// ownDelayCount counts the datagrams that this link has delayed since the congestion began.
+	ownDelayCount int
 	// queueTimes are the last two separate occasions on which datagrams were delayed, the older first.
 	queueTimes [2]clock.Time
 	// lossWindows are the counters at the start of the previous and of the current window.
@@ -84,9 +86,15 @@ func (l *Link) Release(estimator *Estimator) {
 // no other node can be the cause.
 func (l *Link) ObserveQueue(isOwn bool) {
 	now := l.scheduler.Now()
+	if !l.isCongested() {
+		l.ownDelayCount = 0
+	}
 	l.congestedUntil = now.Add(congestionMemory)
-	isSameOccasion := l.queueTimes[1] != 0 && now.Sub(l.queueTimes[1]) < minQueueSpacing
-	if !isOwn || isSameOccasion || l.scheduler.HasStalled(congestionMemory) {
+	if !isOwn || l.scheduler.HasStalled(congestionMemory) {
+		return
+	}
+	l.ownDelayCount++
+	if l.queueTimes[1] != 0 && now.Sub(l.queueTimes[1]) < minQueueSpacing {
 		return
 	}
 	l.queueTimes = [2]clock.Time{l.queueTimes[1], now}
@@ -100,10 +108,9 @@ func (l *Link) ObserveLoss() { l.queueTimes, l.congestedUntil = [2]clock.Time{},
 
 // Condition returns what most probably happens to a datagram that is overdue.
 func (l *Link) Condition() Condition {
+	hasOwnQueue := l.hasQueuedRepeatedly() || l.isCongested() && l.ownDelayCount > 1
 	switch {
-	case !l.isCongested() && !l.hasQueuedRepeatedly():
-		return Lossy
-	case l.endpoint.Stats().DatagramsMissing <= l.lossWindows[0].missingCount:
+	case hasOwnQueue && l.endpoint.Stats().DatagramsMissing <= l.lossWindows[0].missingCount:
 		return Queueing
 	case l.isCongested():
 		return Congested

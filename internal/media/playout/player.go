@@ -22,6 +22,8 @@ const (
 	safeDelay = fanout.PlayoutDeadline + wire.FrameDuration - maxPause
 	// maxTargetDelay leaves time before the deadline for a timer that fires late on a busy device.
 	maxTargetDelay = 280 * time.Millisecond
+	// maxHoldDelay is the age until which a frame may wait for a missing successor.
+	maxHoldDelay = maxDelay - wire.FrameDuration
 	// adaptationStep is the most that the delay changes per frame.
 	adaptationStep = 3 * time.Millisecond
 	// reorderAllowance lets the first datagram of a long retransmission arrive after the second.
@@ -124,7 +126,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 	if frame.Sequence != p.nextSequence {
 		dueAt = min(frame.Capture.Add(maxDelay), max(p.pauseEnd, frame.Arrival.Add(reorderAllowance)))
 	} else if p.mayPauseTooLong(now, frame) {
-		dueAt = max(dueAt, frame.Capture.Add(safeDelay))
+		dueAt = max(dueAt, p.computeHoldEnd(frame))
 	}
 	dueAt = min(dueAt, frame.Expiry.Add(-wire.FrameDuration))
 	if now < dueAt {
@@ -139,11 +141,19 @@ func (p *Player) step(now clock.Time) clock.Time {
 // mayPauseTooLong reports whether the successor of frame is missing on a path whose repairs can
 // exceed maxPause. Holding frame back then divides that pause in two.
 func (p *Player) mayPauseTooLong(now clock.Time, frame *fanout.Slot) bool {
-	if p.path == nil || p.delay >= safeDelay || 3*p.path.RepairTime() < maxPause || p.buffer.HasEnded() && frame.Sequence+1 == p.buffer.NextSequence() {
+	if p.path == nil || 3*p.path.RepairTime() < maxPause || p.buffer.HasEnded() && frame.Sequence+1 == p.buffer.NextSequence() {
 		return false
 	}
 	successor := p.buffer.FindPlayable(now, frame.Sequence+1)
 	return successor == nil || successor.Sequence != frame.Sequence+1
+}
+
+// computeHoldEnd returns until when frame may wait for its successor.
+func (p *Player) computeHoldEnd(frame *fanout.Slot) clock.Time {
+	if p.pauseEnd == clock.Never {
+		return frame.Capture.Add(safeDelay) // A longer wait would delay the start of the burst.
+	}
+	return min(frame.Capture.Add(maxHoldDelay), max(p.pauseEnd, frame.Capture.Add(safeDelay)))
 }
 
 func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {

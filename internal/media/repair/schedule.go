@@ -18,7 +18,7 @@ const (
 	backoffStart = 80 * time.Millisecond
 	// These separate the attempts from the final phase on, by the condition of the link.
 	finalInterval     = 4 * time.Millisecond
-	congestedInterval = 20 * time.Millisecond
+	congestedInterval = 50 * time.Millisecond
 	queueingInterval  = 500 * time.Millisecond
 )
 
@@ -41,17 +41,14 @@ func Schedule(slack, roundTime time.Duration, condition path.Condition) Attempt 
 	attempt := Attempt{CopyCount: finalCopyCount, Interval: finalInterval}
 	switch {
 	case condition == path.Queueing:
-		attempt.Interval = queueingInterval
+		attempt = Attempt{CopyCount: 1, Interval: queueingInterval}
 	case slack > FinalPhase:
 		attempt = Attempt{CopyCount: MaxCopyCount, Interval: min(roundTime, slack-FinalPhase)}
 	case condition == path.Congested:
-		attempt.Interval = congestedInterval
+		attempt = Attempt{CopyCount: 1, Interval: congestedInterval}
 	}
 	if slack < -backoffStart {
 		return Attempt{CopyCount: 1, Interval: max(-slack, attempt.Interval)}
-	}
-	if condition != path.Lossy {
-		attempt.CopyCount = 1
 	}
 	attempt.Interval += max(-slack, 0) / 2
 	return attempt

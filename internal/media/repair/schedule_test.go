@@ -1,0 +1,35 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/media/path"
+)
+
+const roundTime = 80 * time.Millisecond
+
+// listAttempts follows the schedule from slack until limit, and returns the slack of each attempt in ms.
+func listAttempts(slack, limit time.Duration, condition path.Condition) (slacks []int64) {
+	for ; slack >= limit; slack -= Schedule(slack, roundTime, condition).Interval {
+		slacks = append(slacks, slack.Milliseconds())
+	}
+	return slacks
+}
+
+func TestAttemptsWaitForAnswersUntilTheFinalPhase(t *testing.T) {
+	require.Equal(t, []int64{200, 120, 40, 16, 12, 8, 4, 0}, listAttempts(200*time.Millisecond, 0, path.Lossy))
+}
+
+func TestQueuesGetFewerAttempts(t *testing.T) {
+	require.Equal(t, []int64{100, 20, 16}, listAttempts(100*time.Millisecond, -20*time.Millisecond, path.Congested))
+	require.Equal(t, []int64{100}, listAttempts(100*time.Millisecond, -20*time.Millisecond, path.Queueing))
+	require.EqualValues(t, 1, Schedule(0, roundTime, path.Queueing).CopyCount)
+}
+
+func TestAttemptsBackOffAfterTheLastUsefulInstant(t *testing.T) {
+	require.Len(t, listAttempts(0, -3*time.Second, path.Lossy), 12)
+	require.EqualValues(t, 1, Schedule(-100*time.Millisecond, roundTime, path.Lossy).CopyCount)
+}
