@@ -34,8 +34,10 @@ type holdState struct {
 	startedAt       clock.Time
 	maxFrameCount   uint32
 	hasTimelyFrame  bool
-	isSettling      bool
-	noticedAt       clock.Time
+	// liveFrameCount is the length that the burst's last live batch stated, or zero.
+	liveFrameCount uint32
+	isSettling     bool
+	noticedAt      clock.Time
 }
 
 func countFrames(holdDuration time.Duration) uint32 {
@@ -148,21 +150,27 @@ func (b *burst) writeHold() {
 	b.service.writeBurst(archive.BurstWrite{Info: proof}, nil)
 }
 
+func (b *burst) isCompletedByOtherServer() bool { return b.info.IsComplete() && !b.isUploadAdmitted }
+
 // scheduleSettlement stores the frames later, unless the talker completes the burst at some server.
 func (b *burst) scheduleSettlement() {
-	if b.isSettling || b.info.PresentFrameCount == 0 || b.info.IsComplete() {
+	if b.isSettling || b.info.PresentFrameCount == 0 || b.isCompletedByOtherServer() {
 		return
 	}
 	b.isSettling = true
 	b.service.env.Scheduler.AfterFunc(settleDelay, func() {
-		if b.info.IsComplete() {
+		if b.isCompletedByOtherServer() {
 			b.isSettling = false
 			return
 		}
 		b.gather(func(wire.RecordingRefusal) {
-			if b.isSettling = false; !b.wasCompleteElsewhere {
-				b.store()
+			if b.isSettling = false; b.wasCompleteElsewhere {
+				return
 			}
+			// A talker of the first release, or one destroyed after its release, uploads nothing.
+			b.info.IsFinal = b.info.IsFinal || b.liveFrameCount == b.info.FrameCount
+			b.answerPollers()
+			b.store()
 		})
 	})
 }
@@ -184,6 +192,9 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 	for index, frame := range batch.Frames {
 		b.addFrame(batch.FirstSequence+uint32(index), frame.Payload)
 		b.hasTimelyFrame = b.hasTimelyFrame || s.env.Scheduler.Since(frame.Capture) < timelyFrameAge
+	}
+	if batch.Flags&wire.BatchEndsBurst != 0 {
+		b.liveFrameCount = batch.EndSequence()
 	}
 	if b.group.hold != b {
 		b.scheduleSettlement()

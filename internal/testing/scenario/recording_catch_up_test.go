@@ -257,3 +257,16 @@ func TestDeliveryNamesWhyAHandsetDidNotHear(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstThatEndedLiveIsCompleteWithoutAnUpload(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	talker := f.members[0]
+	press := f.startTalking(talker)
+	f.RunFor(time.Second)
+	// Like a handset of the first release, the talker sends the end of its burst but no upload.
+	talker.Call(talker.Core.Recordings().Close)
+	press.ReleaseButton()
+	f.requireWithin(6*time.Second, func() bool { return f.isInTwoSites(press) })
+	assert.Empty(t, f.listEvents(talker, handset.EventBurstStored, press.Token))
+	f.requireDownload(f.members[1], press)
+}
