@@ -81,9 +81,10 @@ type Client struct {
 	downloads  []*download
 	prefetches []*download
 	// hasSeenSupport says that some server has shown that it records.
-	hasSeenSupport bool
-	isClosing      bool
-	lastLiveAudio  clock.Time
+	hasSeenSupport   bool
+	isClosing        bool
+	lastRefreshReply clock.Time
+	lastLiveAudio    clock.Time
 	// stalledExchangeCount is the number of exchanges that wait for a sign that the link works again.
 	stalledExchangeCount         int
 	uploadWindow, downloadWindow window
@@ -139,6 +140,7 @@ func (c *Client) findGroup(name string) *groupState {
 
 // ObserveSubscribeReply takes note of a parent and of the latest burst that has ended.
 func (c *Client) ObserveSubscribeReply(server wire.ID, reply *wire.SubscribeReply) {
+	c.lastRefreshReply = c.getTime()
 	c.resumeStalledExchanges()
 	group := c.groups[wire.ParseID(reply.Group)]
 	if group == nil || reply.EndedToken == nil {

@@ -13,8 +13,9 @@ const (
 	maxUploadCount = 1024
 	maxUploadBytes = 2 * wire.MaxAudioSize
 	// uploadDatagramSize bounds the encoded frames of one UploadFrames, in bytes.
-	uploadDatagramSize = transport.MaxUnfragmentedSize - 48
-	frameEncodingSize  = 3
+	uploadDatagramSize      = transport.MaxUnfragmentedSize - 48
+	frameEncodingSize       = 3
+	unsupportedAttemptCount = 6
 	// A server that has all frames confirms unasked. The handset asks again after confirmationInterval,
 	// which doubles up to maxConfirmationInterval.
 	confirmationInterval    = 2 * time.Second
@@ -111,7 +112,9 @@ func (u *upload) start() {
 }
 
 func (u *upload) transmit(session *transport.Session) {
-	if !u.group.client.hasSeenSupport && u.exchange.isStalled && session.LastReceived() > u.exchange.firstSentAt {
+	// Servers of the first release answer refreshes, and ignore uploads.
+	c := u.group.client
+	if !c.hasSeenSupport && u.exchange.attemptCount > unsupportedAttemptCount && c.lastRefreshReply > u.exchange.firstSentAt {
 		u.finish(ReasonUnsupported)
 		return
 	}
@@ -120,7 +123,7 @@ func (u *upload) transmit(session *transport.Session) {
 	u.missing = nil
 	session.SendProto(wire.KindUploadRequest, &wire.UploadRequest{
 		Id: u.exchange.id, Group: u.group.id.Bytes(), Token: u.token,
-		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsFinal: u.isFinal, IsUrgent: u.group.client.isClosing,
+		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsFinal: u.isFinal, IsUrgent: c.isClosing,
 	})
 }
 
