@@ -93,7 +93,10 @@ func (t *stream) readLocalReplica() {
 	t.sourceSince = t.service.getSourceTime(t.rangeID)
 	if wasSource && !t.isSource() {
 		local := t.service.host.GetRange(t.rangeID)
-		t.checks.hasMissedChange = t.checks.hasMissedChange || local != nil && !local.HasLeaderContact(maxLeaderSilence)
+		resumedAt := t.service.env.Scheduler.ResumedAt()
+		wasPaused := resumedAt != 0 && t.getTime().Sub(resumedAt) < outdatedVerdictLifetime
+		hadSilentLeader := local != nil && !local.HasLeaderContact(maxLeaderSilence)
+		t.checks.hasMissedChange = t.checks.hasMissedChange || wasPaused || hadSilentLeader
 		t.outdateVerdicts() // The replica is behind or gone, and the server may be unable to ask a parent what it lacks.
 	}
 	if t.isSource() && !t.adoptDefinition(t.service.buildAuthorizeReply(t.group, nil)) {
