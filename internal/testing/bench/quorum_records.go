@@ -55,7 +55,8 @@ func (r runResults) listGroupsWithoutMajority(injections []supervisor.Injection,
 	failed := map[wire.ID]bool{}
 	for index, injection := range injections {
 		fault := r.plan.Workload.Faults[index]
-		if !fault.IsPlanned() && fault.Action != workload.ActionStall && injection.Start <= instant && instant < getRecoveryTime(injection) {
+		stopsVoting := !fault.IsPlanned() && fault.Action != workload.ActionStall
+		if stopsVoting && injection.Start <= instant && instant < getRecoveryTime(injection) {
 			for _, name := range injection.Targets {
 				failed[wire.ServerID(name)] = true
 			}

@@ -47,7 +47,8 @@ func (a *analysis) measureEnforcement(hold *request) {
 		})
 		if slices.ContainsFunc(causes, (*fault).isPlanned) {
 			sample.PlannedFrames = sample.Frames
-			if sample.WaivedFrames > 0 || slices.ContainsFunc(causes, func(cause *fault) bool { return cause.isPending(capture, transit.end) }) {
+			isPending := func(cause *fault) bool { return cause.isPending(capture, transit.end) }
+			if sample.WaivedFrames > 0 || slices.ContainsFunc(causes, isPending) {
 				sample.WaivedPlannedFrames = sample.Frames
 			}
 		}

@@ -54,7 +54,8 @@ func (a *analysis) checkIdlePeriod(waiting *request, idle interval) {
 	if a.mayBeDisconnected(waiting, idle) || slices.ContainsFunc(removals, idle.overlaps) {
 		return
 	}
-	leaseCount := 1 + a.faults.countRecentChanges(idle.extend(recoveryAllowance, 0), isServerFault) + a.countWaiting(waiting, idle, func(other *request) bool {
+	controllerCount := a.faults.countRecentChanges(idle.extend(recoveryAllowance, 0), isServerFault)
+	leaseCount := 1 + controllerCount + a.countWaiting(waiting, idle, func(other *request) bool {
 		return a.mayBeDisconnected(other, interval{other.pressTime, idle.end}) || a.mayBeRestricted(other)
 	})
 	if idle.end-idle.start > history.Time(leaseCount)*silentHolderTimeout {
@@ -77,7 +78,8 @@ func (a *analysis) checkQueueOrder(group *groupHistory) {
 			// The turn of a disconnected requester can pass without a record.
 			mayHaveExpired := other.grantTime == never && a.mayBeDisconnected(other, interval{other.pressTime, hold.grantTime})
 			mayHaveLostTurn := mayHaveExpired || other.refusalReason == handset.ReasonPreempted
-			if !mayHaveLostTurn && a.isAhead(other, hold, group.getPreviousHold(index)) && !a.mayBeRestricted(other, history.ActionRevokeHold) {
+			isOvertaken := !mayHaveLostTurn && a.isAhead(other, hold, group.getPreviousHold(index))
+			if isOvertaken && !a.mayBeRestricted(other, history.ActionRevokeHold) {
 				a.addViolation(ruleQueueOrder, hold.grantTime, "%v (priority %d, pressed at %v) was granted before request %s (priority %d, acknowledged at %v)",
 					hold, hold.priority, hold.pressTime, other.id, other.priority, other.queueTime)
 			}

@@ -33,7 +33,8 @@ func (a *analysis) checkRecoveries(group *groupHistory, listener *member) {
 func (a *analysis) hasTalkerDeparted(hold *request) bool {
 	upload := findFreePeriod(a.listDisconnections(hold), hold.endTime, recoveryAllowance)
 	removals := a.listRestrictions(hold.handset, hold.group, history.ActionRemove, history.ActionExclude)
-	return upload.end >= never || slices.ContainsFunc(slices.Concat(hold.handset.resets, removals), interval{hold.grantTime, upload.end}.overlaps)
+	departures := slices.Concat(hold.handset.resets, removals)
+	return upload.end >= never || slices.ContainsFunc(departures, interval{hold.grantTime, upload.end}.overlaps)
 }
 
 // checkCatchUp measures when listener obtained a burst that it missed. If the listener fetches

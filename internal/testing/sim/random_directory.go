@@ -89,7 +89,8 @@ func (s *scenario) removeMember(group *Group) {
 func (s *scenario) removeMemberBehindStaleReplica(group *Group) {
 	if target := sampleElement(s.random, s.ListReplicas(group)...); target.IsHealthy() && s.permitsFailure(target) {
 		s.coverage["remove_member_behind_stale_replica"]++
-		action := sampleElement(s.random, ActionFillDisk, ActionStallDisk, workload.ActionIsolate, ActionIsolateInbound, ActionIsolateOutbound)
+		action := sampleElement(s.random, ActionFillDisk, ActionStallDisk,
+			workload.ActionIsolate, ActionIsolateInbound, ActionIsolateOutbound)
 		s.InjectServerFault(action, target).EndAfter(12 * time.Second)
 		s.removeMember(group)
 	}
@@ -109,7 +110,8 @@ func (s *scenario) deleteGroup(group *Group) {
 	}
 	s.coverage["delete_group"]++
 	// Unlike the deletion alone, this succeeds when it is repeated.
-	createAndDelete := newGroupOperation(directory.GroupChange{Name: group.Name}, directory.GroupChange{Mode: directory.ModeDelete, Name: group.Name})
+	createAndDelete := newGroupOperation(
+		directory.GroupChange{Name: group.Name}, directory.GroupChange{Mode: directory.ModeDelete, Name: group.Name})
 	s.restrictTemporarily(group, history.ActionRemove, "", createAndDelete, group.buildChange())
 }
 
@@ -155,6 +157,8 @@ func (s *scenario) revokeHandset() {
 	s.BeginRestriction(history.ActionRemove, name, "")
 	s.runOperation(func(server *Server, done func(error)) {
 		changes := []directory.HandsetChange{{Name: name}, {Mode: directory.ModeRevoke, Name: name}}
-		server.Node.Directory.ChangeHandsets("simulator", changes, func(outcomes []directory.Outcome) { done(directory.FindError(outcomes)) })
+		server.Node.Directory.ChangeHandsets("simulator", changes, func(outcomes []directory.Outcome) {
+			done(directory.FindError(outcomes))
+		})
 	}, func() { s.BeginRestriction(history.ActionExclude, name, "") })
 }

@@ -21,7 +21,8 @@ func (c *checker) checkAlarms(sender participant, entries []record.Entry) {
 			c.checkAlarmDelivery(sender, entry.Time, pressCount, entries)
 		case entry.Kind == record.AlarmChanged && (entry.Reason == "shown" || entry.Reason == "acknowledged"):
 			wasSeen := slices.ContainsFunc(entries, func(seen record.Entry) bool {
-				return seen.Kind == record.AlarmSeen && seen.Alarm == entry.Alarm && seen.PressCount >= entry.PressCount && seen.Time <= entry.Time
+				coversPresses := seen.Alarm == entry.Alarm && seen.PressCount >= entry.PressCount
+				return seen.Kind == record.AlarmSeen && coversPresses && seen.Time <= entry.Time
 			})
 			if !wasSeen {
 				c.addViolation(RuleAlarmState, sender, entry.Time, "alarm %s is %s, but no dispatcher has seen it", entry.Alarm, entry.Reason)
