@@ -34,7 +34,8 @@ The other changes were not measured one by one; each has its own test.
   time during an import. It now has a cache and Bloom filters, for about 10 MB.
 - Fragments counted as load. With the CPU saturated by an import, admission then refused 8 presses in two of three concurrent runs.
 
-The results are in `docs/administration.md`. Those for 400,000 handsets predate the last item.
+The results are in `docs/administration.md`. An earlier series, with the heap growing by 25% between collections, had the same
+absence of elections at 735 to 831 MB per server.
 
 ## Failures
 
