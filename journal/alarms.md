@@ -36,6 +36,21 @@ that sends an older open copy is answered with the acknowledgement.
 On 9 server processes on a loaded host, 12 alarms per second cost 0.3 cores in all (0.52 to 0.82, one run each), with
 the audit log and the fsyncs of every server.
 
+## A side without hubs
+
+Hubs were replaced two at a time, one timeout per pair, and an idle server noticed their loss only at its next keepalive. A side
+with no hub took up to 5 s among 15 servers, and the search grows with the size of a site.
+
+| Option | Verdict |
+|---|---|
+| More hubs, or faster keepalives | Raises the idle cost, and a side can still have none |
+| Every server knows the servers with consoles, and sends to them | Not built. Needs a replicated list, and misses a console that moves after the partition |
+| Probe all candidates at once when the hubs are lost | Not built. Every idle server of the site would dial all others, and each new peer gets a backlog |
+| **A server with a recent change sends it to every server of a site that lost two hubs** | Built. No idle cost and no new message. Longest delay 0.59 s at 45 and 300 servers, 0.57 s at 1,000 |
+
+The bypass lasts 30 s rather than until new hubs answer: the receiving server may not have subscribed to them yet. It costs the
+sender one handshake per reachable server of that site, so dials are paced at 100 per 20 ms.
+
 ## Smaller decisions
 
 - `stored` means one server's disk. Waiting for a second server's receipt would protect only against the loss of both

@@ -139,7 +139,7 @@ func TestEachSideOfPartitionHandlesAlarmsAndBothMerge(t *testing.T) {
 		raiseAtServer(server)
 	}
 	f.requireOpenOnServers(time.Second, majority, 1)
-	f.requireOpenOnServers(5*time.Second, minority, len(minority))
+	f.requireOpenOnServers(time.Second, minority, len(minority))
 	f.RunFor(2 * time.Minute)
 	partition.End()
 	f.requireOpenOnServers(10*time.Second, f.Servers, len(minority)+1)

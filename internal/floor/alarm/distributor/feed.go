@@ -61,6 +61,8 @@ type feed struct {
 	changesDueAt, nextBatchAt clock.Time
 	flights                   []flight
 	retryCount                int
+	// unansweredSince is when the first of the retryCount transmissions was sent.
+	unansweredSince clock.Time
 }
 
 func newFeed(service *Service, target recipient) *feed {
@@ -76,6 +78,9 @@ func (f *feed) restart() {
 	f.sentIndex, f.backlogIndex, f.backlogEnd, f.flights, f.retryCount = lastIndex, 0, lastIndex, nil, 0
 	f.timer.ResetAfter(0)
 }
+
+// skipBacklog makes a new feed send only the changes after afterIndex.
+func (f *feed) skipBacklog(afterIndex uint64) { f.sentIndex, f.backlogEnd = afterIndex, 0 }
 
 // observeRun restarts the feed if the recipient has restarted.
 func (f *feed) observeRun(runID uint64) {
@@ -153,6 +158,9 @@ func (f *feed) repeatOverdueFlights(now clock.Time) {
 	timeout, overdueCount := f.getRetryTimeout(), 0
 	for overdueCount < len(f.flights) && now.Sub(f.flights[overdueCount].sentAt) >= timeout {
 		overdue := &f.flights[overdueCount]
+		if overdueCount == 0 && f.retryCount == 0 {
+			f.unansweredSince = overdue.sentAt
+		}
 		overdue.sentAt = now
 		if overdueCount == 0 || f.retryCount < maxFullRetryCount {
 			records, _ := f.collectRecords(*overdue, func(int) bool { return true })

@@ -40,17 +40,26 @@ type mesh struct {
 	peers     []*peer
 	peersByID map[wire.ID]*peer
 	isHub     bool
+	bypass    bypass
 	// announced is the subscription that the hubs were last told.
 	announced                      wire.AlarmUpdate_Subscription
 	selectionTimer, keepaliveTimer *clock.Timer
 }
 
+// serverLink is the part of a recipient that is common to all servers.
+type serverLink struct {
+	mesh *mesh
+	id   wire.ID
+}
+
 // peer is a hub of this server, a subscriber to it, or both.
 type peer struct {
-	mesh  *mesh
-	id    wire.ID
+	serverLink
 	feed  *feed
 	isHub bool
+	// site is set once the peer is a hub. isLost means that the bypass has counted its present silence.
+	site   string
+	isLost bool
 	// subscription is what the peer requested at subscribedAt.
 	subscription wire.AlarmUpdate_Subscription
 	subscribedAt clock.Time
@@ -58,6 +67,7 @@ type peer struct {
 
 func newMesh(service *Service) *mesh {
 	m := &mesh{service: service, peersByID: map[wire.ID]*peer{}}
+	m.bypass = bypass{mesh: m, lostHubs: map[wire.ID]lostHub{}, targetsByID: map[wire.ID]*bypassTarget{}}
 	m.selectionTimer = service.env.Scheduler.AfterFunc(0, m.selectHubs)
 	m.keepaliveTimer = service.env.Scheduler.AfterFunc(service.env.AddJitter(keepaliveInterval), m.sendKeepalives)
 	service.ring.OnMemberChange(func(id wire.ID) {
@@ -98,10 +108,16 @@ func (m *mesh) listCandidates(site string) (candidates []overlay.Member) {
 
 func (m *mesh) selectHubs() {
 	ring := m.service.ring
+	for _, known := range m.peers {
+		if known.isHub && !ring.IsAlive(known.id) {
+			m.bypass.recordLoss(known)
+		}
+	}
 	hubs := m.listCandidates(ring.Self().Site)
 	isSelf := func(member overlay.Member) bool { return member.ID == ring.SelfID() }
 	// A server that is stopping may have no other in its site.
-	if m.isHub = len(hubs) < hubsPerSite || slices.ContainsFunc(hubs, isSelf); m.isHub {
+	m.isHub = len(hubs) < hubsPerSite || slices.ContainsFunc(hubs, isSelf)
+	if bypassesOwnSite := m.bypass.updateTargets(); m.isHub || bypassesOwnSite {
 		for _, site := range ring.Sites() {
 			if site != ring.Self().Site {
 				hubs = append(hubs, m.listCandidates(site)...)
@@ -114,7 +130,7 @@ func (m *mesh) selectHubs() {
 	}
 	for _, hub := range hubs {
 		if selected := m.getOrAddPeer(hub.ID); !selected.isHub {
-			selected.isHub = true
+			selected.isHub, selected.site = true, hub.Site
 			selected.feed.sendKeepalive()
 		}
 	}
@@ -124,7 +140,7 @@ func (m *mesh) selectHubs() {
 
 func (m *mesh) getOrAddPeer(id wire.ID) *peer {
 	if m.peersByID[id] == nil {
-		added := &peer{mesh: m, id: id}
+		added := &peer{serverLink: serverLink{m, id}}
 		added.feed = newFeed(m.service, added)
 		m.peers, m.peersByID[id] = append(m.peers, added), added
 	}
@@ -178,6 +194,7 @@ func (m *mesh) sendKeepalives() {
 
 // notifyChange delays a change from one hub to another. The first has sent it to all that it reaches.
 func (m *mesh) notifyChange(changed *entry) {
+	m.bypass.notifyChange()
 	source := m.peersByID[changed.source]
 	for _, known := range m.peers {
 		if known.isHub && source != nil && source.isHub {
@@ -216,7 +233,9 @@ func (m *mesh) handleUpdate(session *transport.Session, update *wire.AlarmUpdate
 }
 
 func (m *mesh) handleReceipt(source wire.ID, receipt *wire.AlarmReceipt) {
+	m.bypass.handleReceipt(source, receipt)
 	if known := m.peersByID[source]; known != nil {
+		known.isLost = false
 		if known.isSilent() {
 			m.scheduleSelection()
 		}
@@ -234,12 +253,16 @@ func (p *peer) sendUpdate(update *wire.AlarmUpdate) {
 	if p.isHub {
 		update.Subscription = p.mesh.getSubscription()
 	}
-	p.mesh.service.ring.SendProto(p.id, wire.KindAlarmUpdate, update)
+	p.serverLink.sendUpdate(update)
 }
 
-func (p *peer) getRoundTripTime() time.Duration {
+func (l serverLink) sendUpdate(update *wire.AlarmUpdate) {
+	l.mesh.service.ring.SendProto(l.id, wire.KindAlarmUpdate, update)
+}
+
+func (l serverLink) getRoundTripTime() time.Duration {
 	const assumedRoundTripTime = 50 * time.Millisecond
-	if session := p.mesh.service.ring.GetSession(p.id); session != nil && session.IsEstablished() {
+	if session := l.mesh.service.ring.GetSession(l.id); session != nil && session.IsEstablished() {
 		return session.RoundTripTime()
 	}
 	return assumedRoundTripTime
@@ -253,11 +276,15 @@ func (p *peer) getBatchInterval() time.Duration {
 }
 
 // needsChange keeps a server that is no hub from passing one hub's changes to the other.
-func (p *peer) needsChange(changed *entry) bool {
-	return changed.source.IsZero() || changed.source != p.id && p.mesh.isForwarding()
+func (l serverLink) needsChange(changed *entry) bool {
+	return changed.source.IsZero() || changed.source != l.id && l.mesh.isForwarding()
 }
 
 func (p *peer) handleTimeout(retryCount int) {
+	// A single timeout may be this server's own pause.
+	if p.isHub && retryCount > 1 && p.mesh.service.env.Scheduler.Since(p.feed.unansweredSince) >= hubLossTimeout {
+		p.mesh.bypass.recordLoss(p)
+	}
 	if p.isHub && retryCount == silentRetryCount {
 		p.mesh.scheduleSelection()
 	}

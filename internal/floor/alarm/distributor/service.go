@@ -124,7 +124,7 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 	if source.IsZero() {
 		s.auditChange(known.getRecord(), merged)
 	}
-	changed := s.putRecord(merged)
+	changed := s.putRecord(merged, s.env.Scheduler.Now())
 	changed.source = wire.ID{}
 	if proto.Equal(merged, update) {
 		changed.source = source

@@ -51,7 +51,7 @@ func (s *store) loadRecords() error {
 		if err := cmp.Or(proto.Unmarshal(value, record), alarm.Validate(record)); err != nil {
 			return fmt.Errorf("alarm store, key %q: %w", key, err)
 		}
-		s.service.putRecord(record).stored = record
+		s.service.putRecord(record, 0).stored = record
 		return nil
 	})
 }

@@ -45,6 +45,8 @@ func (e *entry) getRecord() *wire.AlarmRecord {
 type change struct {
 	index uint64
 	entry *entry
+	// mergedAt is zero for a record that was loaded from disk.
+	mergedAt clock.Time
 }
 
 func (c change) isSuperseded() bool { return c.entry.changeIndex != c.index }
@@ -78,7 +80,7 @@ func (t *table) listChanges(after, last uint64) []change {
 }
 
 // putRecord replaces or adds a record.
-func (s *Service) putRecord(record *wire.AlarmRecord) *entry {
+func (s *Service) putRecord(record *wire.AlarmRecord, mergedAt clock.Time) *entry {
 	t, key := &s.table, alarm.GetKey(record)
 	target := t.entries[key]
 	if target == nil {
@@ -90,7 +92,7 @@ func (s *Service) putRecord(record *wire.AlarmRecord) *entry {
 	}
 	t.lastIndex++
 	target.record, target.changeIndex = record, t.lastIndex
-	t.changes = append(t.changes, change{t.lastIndex, target})
+	t.changes = append(t.changes, change{t.lastIndex, target, mergedAt})
 	if len(t.changes) > 2*len(t.entries) {
 		t.changes = slices.DeleteFunc(t.changes, change.isSuperseded)
 	}

@@ -41,7 +41,7 @@ func TestAcknowledgedAlarmsAreBoundedAndOpenOnesStay(t *testing.T) {
 			record.Acknowledgements = []*wire.AlarmAcknowledgement{{Sequence: 1, TimeMs: start.UnixMilli() + int64(index)}}
 		}
 		records = append(records, record)
-		s.putRecord(record)
+		s.putRecord(record, 0)
 		s.store.scheduleWrite(alarm.GetKey(record), false)
 	}
 	runFor(s, 2*expiryInterval)
