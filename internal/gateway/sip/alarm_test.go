@@ -21,7 +21,7 @@ func TestAlarmOutlastsCallAndRestartOfGateway(t *testing.T) {
 	for _, server := range cluster.Servers() {
 		server.Kill()
 	}
-	caller.sendFloorMessage(mcptt.FloorRequest, mcptt.NewUint16Field(mcptt.FieldIndicator, mcptt.IndicatorEmergency))
+	caller.requestEmergency()
 	caller.waitForFloorMessage(mcptt.FloorDeny)
 	require.Equal(t, sip.StatusOK, caller.sendRequest(sip.BYE, "").StatusCode)
 	network.stopGateway()

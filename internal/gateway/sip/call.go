@@ -21,7 +21,7 @@ const joinTimeout = 10 * time.Second
 
 var (
 	errEndedByCaller = errors.New("the caller ended the call")
-	errJoinTimeout   = fmt.Errorf("no Ringtalk server admitted the call within %s", joinTimeout)
+	errJoinTimeout   = fmt.Errorf("no Ringtalk server admitted the call within %s; dial *9 for an emergency", joinTimeout)
 )
 
 // call is the signalling of one SIP dialog. Its bridge carries the audio and the floor control.
@@ -31,6 +31,8 @@ type call struct {
 	logger  *slog.Logger
 	group   string
 	dialog  *sipgo.DialogServerSession
+	// isEmergency means that the call raises an alarm, and does not depend on its group.
+	isEmergency bool
 	// end cancels ctx with the reason for ending the call.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -98,7 +100,7 @@ func (c *call) joinGroup(shared *sharedHandset) (*groupListener, error) {
 	listener := &groupListener{group: c.group, cancel: c.end, onFrame: c.bridge.handleFrame, onEvent: func(event client.Event) {
 		if event.Type == client.EventJoined {
 			signalJoined()
-		} else if err := findPermanentRefusal(event); err != nil {
+		} else if err := findPermanentRefusal(event); err != nil && !c.outlastsRefusal(event) {
 			c.end(err)
 		}
 		c.bridge.handleEvent(event)
@@ -108,6 +110,10 @@ func (c *call) joinGroup(shared *sharedHandset) (*groupListener, error) {
 		return nil, err
 	}
 	c.bridge.setHandset(handset)
+	if c.isEmergency {
+		c.startEmergency(handset)
+		return listener, nil
+	}
 	if err := handset.Join(c.group); err != nil {
 		c.end(statusError{sip.StatusNotFound, err})
 	}

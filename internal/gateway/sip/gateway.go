@@ -11,7 +11,6 @@ import (
 	"math"
 	"net"
 	"net/netip"
-	"net/url"
 	"sync"
 	"time"
 
@@ -169,6 +168,7 @@ func (g *Gateway) handleInvite(request *sip.Request, transaction sip.ServerTrans
 		return
 	}
 	if required := request.GetHeader("Require"); required != nil {
+		g.raiseAlarmOfRejectedCall(request, credentials.Username)
 		sendResponse(transaction, buildResponse(request, sip.StatusBadExtension, sip.NewHeader("Unsupported", required.Value())))
 		return
 	}
@@ -178,13 +178,14 @@ func (g *Gateway) handleInvite(request *sip.Request, transaction sip.ServerTrans
 		err = created.run(g.handsets[credentials.Username], transaction)
 	}
 	if err != nil {
+		g.raiseAlarmOfRejectedCall(request, credentials.Username)
 		g.logger.Info("SIP call rejected", "user", credentials.Username, "group", request.Recipient.User, "reason", err)
 		sendResponse(transaction, buildRejection(request, err))
 	}
 }
 
 func (g *Gateway) addCall(request *sip.Request, transaction sip.ServerTransaction, username string) (*call, error) {
-	group, err := url.PathUnescape(request.Recipient.User)
+	group, isEmergency, err := parseDestination(request)
 	if err != nil {
 		return nil, statusError{sip.StatusBadRequest, err}
 	}
@@ -203,6 +204,8 @@ func (g *Gateway) addCall(request *sip.Request, transaction sip.ServerTransactio
 		logger:  g.logger.With("user", username, "group", group),
 		group:   group,
 		dialog:  dialog,
+
+		isEmergency: isEmergency,
 	}
 	created.ctx, created.end = context.WithCancelCause(g.callContext)
 	g.calls[dialog.ID] = created
