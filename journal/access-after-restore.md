@@ -30,9 +30,23 @@ An isolated server accepted a revoked operator's request from its old list, and 
 meanwhile, a new operator existed. A write now first asks up to four ranges, range 0 among them, for the caller's entry, and takes the first
 answer. Asking only range 0 would make every change depend on it. The cost is one quorum read per request.
 
-## Left as it is
+## Removed members
 
-A restore does undo the removal of a member: that cannot be told from the mistake that a restore is meant to undo.
+A restore first undid them, since a removal cannot be told from the mistake that a restore is meant to undo. But the two errors differ:
+a member too few is named and added again with one command, while a member too many listens unnoticed.
+
+| Option | Verdict |
+|---|---|
+| Merge with the overwritten state, in the import's log entry | Covers only `--overwrite`; a lost range or a stale survivor has no such state |
+| Put removals in the revocation list | Every server would hold every removal of every incident |
+| **The commands compare each rebuilt group with the audit log and the handsets' tombstones** | Built. Covers all three cases, and changes no stored format |
+
+The audit log alone fails when a group shares its three lost replicas with range 0; the tombstones alone expire after a day. Only
+changes later than the group's version count, so a gap in the log cannot remove a member that was added again. `recover` compares twice,
+because both sources may be in the ranges that it rebuilds; the second pass uses the version from before the first correction.
+
+A deleted standing group returns, and is named. Deleting it again would leave no way to undo the deletion, and a later recovery would
+repeat it. An option to undo removals was dropped for the second reason.
 
 ## Expiry dates
 

@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/deployment/backup"
+	"ringtalk/internal/server/admin"
 )
 
 func init() {
@@ -58,11 +59,16 @@ func restoreBackup(s *adminSession, path string, options backup.RestoreOptions) 
 	if err != nil {
 		return fmt.Errorf("%s is not a valid backup: %w", path, err)
 	}
-	if err := decoded.Restore(s.ctx, s.client, options); err != nil {
+	report, err := decoded.Restore(s.ctx, s.client, options)
+	if err != nil {
 		return err
 	}
-	return s.printResult(decoded.Manifest, func(w io.Writer) {
-		fmt.Fprintf(w, "Restored the state of %s. The revocations that these servers knew remain.\n"+
-			"Repeat the other later changes, removals of members first; 'ringtalk audit' lists those that it has.\n", decoded.CreatedAt.Format(time.RFC3339))
+	result := struct {
+		backup.Manifest
+		admin.AccessReport
+	}{decoded.Manifest, report}
+	return s.printResult(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Restored the state of %s.\n", decoded.CreatedAt.Format(time.RFC3339))
+		printAccessReport(w, report)
 	})
 }

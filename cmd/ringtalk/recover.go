@@ -49,6 +49,7 @@ func printRecovery(w io.Writer, recovery admin.Recovery) {
 		return fmt.Sprintf("range %d continues from entry %d on %s", plan.ID, plan.LastIndex, plan.Survivor)
 	})
 	if recovery.IsApplied {
+		printAccessReport(w, recovery.AccessReport)
 		fmt.Fprintf(w, "\nThe ranges are rebuilt. Next, for the servers that will not return: ringtalk remove-server %s\n", strings.Join(recovery.Lost, " "))
 	} else {
 		fmt.Fprintf(w, "\nNothing was changed. Once these servers are certain to be stopped: ringtalk recover --lost %s\n", strings.Join(recovery.Lost, ","))

@@ -159,7 +159,8 @@ func TestBackupKeepsOpenAlarms(t *testing.T) {
 
 	target := clustertest.Start(t, localcluster.Config{ServerCount: 1}).Servers()[0].Admin
 	restoreAndList := func() []alarm.Info {
-		require.NoError(t, saved.Restore(ctx, target, backup.RestoreOptions{Overwrites: true}))
+		_, err := saved.Restore(ctx, target, backup.RestoreOptions{Overwrites: true})
+		require.NoError(t, err)
 		restored, err := target.ListAlarms(ctx, false)
 		require.NoError(t, err)
 		return restored

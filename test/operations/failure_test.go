@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"bytes"
 	"sync"
 	"testing"
 	"time"
@@ -124,11 +123,7 @@ func TestDrainIsRefusedImmediatelyAfterAPeerFails(t *testing.T) {
 
 func TestRangeWithoutSurvivorIsRecoveredAndRestored(t *testing.T) {
 	cluster := startClusterWithGroup(t, localcluster.Config{ServerCount: 6})
-	var content bytes.Buffer
-	_, err := backup.Write(newContext(t), cluster.Servers()[0].Admin, &content)
-	require.NoError(t, err)
-	saved, err := backup.Open(bytes.NewReader(content.Bytes()), int64(content.Len()))
-	require.NoError(t, err)
+	saved := saveBackup(t, cluster.Servers()[0].Admin)
 	talker := connectHandset(t, cluster, "talker")
 	tokenAfterBackup := talker.acquireToken()
 	group, err := cluster.Servers()[0].Admin.ShowGroupTree(newContext(t), groupName)
@@ -146,6 +141,7 @@ func TestRangeWithoutSurvivorIsRecoveredAndRestored(t *testing.T) {
 	require.ErrorContains(t, err, "not confirmed as lost")
 	_, err = operator.ApplyRecovery(newContext(t), plan, plan.Lost)
 	require.NoError(t, err)
-	require.NoError(t, saved.Restore(newContext(t), operator, backup.RestoreOptions{Ranges: []wire.RangeID{group.Range.ID}}))
+	_, err = saved.Restore(newContext(t), operator, backup.RestoreOptions{Ranges: []wire.RangeID{group.Range.ID}})
+	require.NoError(t, err)
 	assert.Greater(t, talker.acquireToken(), tokenAfterBackup)
 }

@@ -45,6 +45,8 @@ type HandsetInfo struct {
 	Tags        []string     `json:"tags"`
 	// Groups is updated asynchronously after a group changes. It includes incident groups.
 	Groups []string `json:"groups"`
+	// FormerGroups has the version at which a membership ended, for at least a day.
+	FormerGroups map[string]uint64 `json:"former_groups,omitempty"`
 	// ExpiresAt is when the handset's access ends, or zero.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// CodeExpiresAt is set while the handset has an unused enrollment code.
@@ -86,6 +88,14 @@ func describeHandset(record *wire.HandsetRecord, nowMillis int64) HandsetInfo {
 		State:       StateUndefined,
 		Tags:        append([]string{}, record.Tags...),
 		Groups:      convertAll(listMemberships(record), (*wire.Assignment).GetGroup),
+	}
+	for _, assignment := range record.Assignments {
+		if assignment.RemovedAtMs != 0 {
+			if info.FormerGroups == nil {
+				info.FormerGroups = map[string]uint64{}
+			}
+			info.FormerGroups[assignment.Group] = assignment.Version
+		}
 	}
 	if record.IsDefined {
 		info.Role = record.Role

@@ -65,12 +65,18 @@ func nameGroupAction(group *Group, action string) string {
 	return "group." + action
 }
 
+const receiveOnlySuffix = " (receive-only)"
+
+func formatPrioritySuffix(priority int) string {
+	return fmt.Sprintf(" (maximum priority %d)", priority)
+}
+
 func formatMember(member Member) string {
 	switch {
 	case member.ReceiveOnly:
-		return member.Name + " (receive-only)"
+		return member.Name + receiveOnlySuffix
 	case member.MaxPriority != DefaultMaxPriority:
-		return fmt.Sprintf("%s (maximum priority %d)", member.Name, member.MaxPriority)
+		return member.Name + formatPrioritySuffix(int(member.MaxPriority))
 	}
 	return member.Name
 }

@@ -16,6 +16,9 @@ import (
 // maxRestoreBytesInFlight bounds the snapshots that a server may have to apply at once. A larger one is sent alone.
 const maxRestoreBytesInFlight = 1 << 20
 
+// maxClockDifference is how much earlier than the backup's time another server may date a later change.
+const maxClockDifference = time.Hour
+
 // RestoreOptions restricts and permits a restore.
 type RestoreOptions struct {
 	// Ranges lists the ranges to restore. Empty means all.
@@ -26,14 +29,17 @@ type RestoreOptions struct {
 
 // Restore replaces the state of the ranges. It adds the backup's audit entries and alarms to those present.
 // Each range starts a new generation, whose tokens exceed those granted after the backup was made.
-func (b *Backup) Restore(ctx context.Context, client *admin.Client, options RestoreOptions) error {
+// Later removals of members are repeated, as far as the servers know them.
+func (b *Backup) Restore(ctx context.Context, client *admin.Client, options RestoreOptions) (admin.AccessReport, error) {
 	if len(options.Ranges) == 0 {
 		options.Ranges = b.listRanges()
 	}
 	if err := b.checkTarget(ctx, client, options); err != nil {
-		return err
+		return admin.AccessReport{}, err
 	}
-	err := errors.Join(b.restoreAlarms(ctx, client), b.restoreRanges(ctx, client, options.Ranges))
+	corrector := client.NewAccessCorrector(b.RangeCount, b.CreatedAt.Add(-maxClockDifference))
+	corrector.LoadHistory(ctx, true)
+	err := errors.Join(b.restoreAlarms(ctx, client), b.restoreRanges(ctx, client, options.Ranges, corrector))
 	for index := 0; err == nil && index < b.AuditPageCount; index++ {
 		var page []byte
 		if page, err = b.readEntry(formatAuditPageName(index)); err == nil {
@@ -42,12 +48,14 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, options Rest
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("the restore is incomplete; repeat it with --overwrite: %w", err)
+		err = fmt.Errorf("the restore is incomplete; repeat it with --overwrite: %w", err)
 	}
-	return nil
+	return corrector.GetReport(), err
 }
 
-func (b *Backup) restoreRanges(ctx context.Context, client *admin.Client, ranges []wire.RangeID) error {
+func (b *Backup) restoreRanges(
+	ctx context.Context, client *admin.Client, ranges []wire.RangeID, corrector *admin.AccessCorrector,
+) error {
 	inFlight := semaphore.NewWeighted(maxRestoreBytesInFlight)
 	return forEachRange(ctx, client, "restored", ranges, func(ctx context.Context, rangeID wire.RangeID) error {
 		snapshot, err := b.readEntry(formatSnapshotName(rangeID))
@@ -59,7 +67,10 @@ func (b *Backup) restoreRanges(ctx context.Context, client *admin.Client, ranges
 			return err
 		}
 		defer inFlight.Release(weight)
-		return client.ImportRange(ctx, rangeID, snapshot)
+		if err := client.ImportRange(ctx, rangeID, snapshot); err != nil {
+			return err
+		}
+		return corrector.CorrectRange(ctx, rangeID)
 	})
 }
 

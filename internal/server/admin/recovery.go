@@ -3,12 +3,15 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
 )
@@ -24,6 +27,9 @@ type Recovery struct {
 	Groups []string `json:"groups"`
 	// Ranges starts with those that have no survivor.
 	Ranges []operations.RangeRecovery `json:"ranges"`
+	AccessReport
+
+	rangeCount int
 }
 
 // PlanRecovery finds the ranges without a majority. It changes nothing.
@@ -32,14 +38,15 @@ func (c *Client) PlanRecovery(ctx context.Context) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
-	plan := Recovery{Groups: status.GroupsWithoutMajority}
+	plan := Recovery{Groups: status.GroupsWithoutMajority, rangeCount: status.RangeCount}
 	for _, unavailable := range status.WithoutMajority {
 		plan.Ranges = append(plan.Ranges, operations.RangeRecovery{ID: unavailable.ID})
 	}
-	return c.requestRecovery(ctx, http.MethodGet, plan)
+	return c.requestRecovery(ctx, http.MethodGet, plan, func(wire.RangeID) {})
 }
 
 // ApplyRecovery executes plan, provided that confirmedLost includes every server of plan.Lost.
+// It repeats the removals of members that the surviving replicas lack.
 func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost []string) (Recovery, error) {
 	for _, name := range plan.Lost {
 		if !slices.Contains(confirmedLost, name) {
@@ -47,18 +54,39 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost
 		}
 	}
 	plan.IsApplied = true
-	return c.requestRecovery(ctx, http.MethodPost, plan)
+	if len(plan.Ranges) == 0 {
+		return plan, nil
+	}
+	corrector := c.NewAccessCorrector(plan.rangeCount, time.Time{})
+	corrector.LoadHistory(ctx, false)
+	recovery, err := c.requestRecovery(ctx, http.MethodPost, plan, func(rangeID wire.RangeID) {
+		_ = corrector.CorrectRange(ctx, rangeID) // The second pass repeats it, and reports its errors.
+	})
+	// The recovered ranges may hold the audit log and handsets' records.
+	corrector.LoadHistory(ctx, true)
+	var group errgroup.Group
+	group.SetLimit(recoveryConcurrency)
+	for _, recovered := range recovery.Ranges {
+		group.Go(func() error { return corrector.CorrectRange(ctx, recovered.ID) })
+	}
+	err = errors.Join(err, group.Wait())
+	recovery.AccessReport = corrector.GetReport()
+	return recovery, err
 }
 
 // requestRecovery replaces recovery.Ranges with the server's answers, omitting the available ranges.
-func (c *Client) requestRecovery(ctx context.Context, method string, recovery Recovery) (Recovery, error) {
+func (c *Client) requestRecovery(
+	ctx context.Context, method string, recovery Recovery, onSuccess func(wire.RangeID),
+) (Recovery, error) {
 	results := make([]*operations.RangeRecovery, len(recovery.Ranges))
 	var group errgroup.Group
 	group.SetLimit(recoveryConcurrency)
 	for index, planned := range recovery.Ranges {
 		group.Go(func() error {
 			err := c.Call(ctx, method, formatRangePath(planned.ID, "recovery"), nil, &results[index])
-			if err != nil && httpapi.GetStatus(err) != http.StatusConflict {
+			if err == nil {
+				onSuccess(planned.ID)
+			} else if httpapi.GetStatus(err) != http.StatusConflict {
 				return fmt.Errorf("range %d: %w", planned.ID, err)
 			}
 			return nil

@@ -1,0 +1,168 @@
+package directory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"ringtalk/internal/base/wire"
+)
+
+const versionsPerSecond = 1_000_000
+
+// AccessHistory is what the audit log and the handsets' records know about changes of memberships. A group
+// that a restore or a forced recovery has rolled back is compared with it. The zero value is empty.
+type AccessHistory struct{ groups map[string]*groupHistory }
+
+type groupHistory struct {
+	// createdVersion and deletedVersion are those of the latest creation and deletion, or zero.
+	createdVersion, deletedVersion uint64
+	// deletions has the second of every deletion: an entry of the first release has no exact version.
+	deletions map[uint64]bool
+	members   map[string]membershipChange
+}
+
+// membershipChange is the latest known change of one member. Its spec is unset for a removal.
+type membershipChange struct {
+	version   uint64
+	isRemoval bool
+	spec      MemberSpec
+}
+
+// AccessCorrection takes from a rolled-back group the access that had ended since.
+type AccessCorrection struct {
+	Group      string       `json:"group"`
+	Removed    []string     `json:"removed,omitempty"`
+	Restricted []MemberSpec `json:"restricted,omitempty"`
+	// IsClosed means that the group is an incident that had been closed.
+	IsClosed bool `json:"is_closed,omitempty"`
+	// IsUndeleted means that a deleted standing group is back. That is what a restore is for, so it stays.
+	IsUndeleted bool `json:"is_undeleted,omitempty"`
+}
+
+func (h *AccessHistory) getOrAddGroup(name string) *groupHistory {
+	if h.groups == nil {
+		h.groups = map[string]*groupHistory{}
+	}
+	if h.groups[name] == nil {
+		h.groups[name] = &groupHistory{deletions: map[uint64]bool{}, members: map[string]membershipChange{}}
+	}
+	return h.groups[name]
+}
+
+// AddAuditEntry accepts entries in any order, and ignores those that change no group.
+func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
+	isAction := func(action string) bool {
+		return entry.Action == "group."+action || entry.Action == incidentActions[action]
+	}
+	if !isAction("create") && !isAction("update") && !isAction("delete") {
+		return
+	}
+	// An entry of the first release has no sequence number. A version is at least its time in microseconds.
+	version := cmp.Or(entry.Encode().Sequence, uint64(entry.Time.UnixMicro()))
+	group := h.getOrAddGroup(entry.Target)
+	if isAction("delete") {
+		group.deletedVersion, group.deletions[version/versionsPerSecond] = max(group.deletedVersion, version), true
+		return
+	}
+	if isAction("create") {
+		group.createdVersion = max(group.createdVersion, version)
+	}
+	// This inverts describeMembers. No name contains a comma or a semicolon.
+	for detail := range strings.SplitSeq(entry.Detail, "; ") {
+		verb, list, _ := strings.Cut(detail, " ")
+		for text := range strings.SplitSeq(list, ", ") {
+			switch verb {
+			case "removed":
+				group.addChange(text, membershipChange{version: version, isRemoval: true})
+			case "added", "modified":
+				spec := parseMember(text)
+				group.addChange(spec.Name, membershipChange{version: version, spec: spec})
+			}
+		}
+	}
+}
+
+// AddHandset adds the removals that a handset's record remembers. Call it after the last AddAuditEntry,
+// which tells the deletion of a group from the removal of a member.
+func (h *AccessHistory) AddHandset(handset HandsetInfo) {
+	for name, version := range handset.FormerGroups {
+		if group := h.getOrAddGroup(name); !group.deletions[version/versionsPerSecond] {
+			group.addChange(handset.Name, membershipChange{version: version, isRemoval: true})
+		}
+	}
+}
+
+func (g *groupHistory) addChange(handset string, change membershipChange) {
+	if change.version > g.members[handset].version {
+		g.members[handset] = change
+	}
+}
+
+// parseMember inverts formatMember.
+func parseMember(text string) MemberSpec {
+	if name, isReceiveOnly := strings.CutSuffix(text, receiveOnlySuffix); isReceiveOnly {
+		return MemberSpec{Name: name, ReceiveOnly: true, MaxPriority: DefaultMaxPriority}
+	}
+	for priority := 1; priority < DefaultMaxPriority; priority++ {
+		if name, isLimited := strings.CutSuffix(text, formatPrioritySuffix(priority)); isLimited {
+			return MemberSpec{Name: name, MaxPriority: priority}
+		}
+	}
+	return MemberSpec{Name: text, MaxPriority: DefaultMaxPriority}
+}
+
+// ListGroupsByRange returns the names of the groups that have a history.
+func (h *AccessHistory) ListGroupsByRange(rangeCount int) map[wire.RangeID][]string {
+	byRange := map[wire.RangeID][]string{}
+	for _, name := range slices.Sorted(maps.Keys(h.groups)) {
+		rangeID := wire.GroupID(name).Range(rangeCount)
+		byRange[rangeID] = append(byRange[rangeID], name)
+	}
+	return byRange
+}
+
+// PlanCorrection compares group with the changes that are later than its version. A correction
+// never adds a member or a permission.
+func (h *AccessHistory) PlanCorrection(group GroupInfo) (correction AccessCorrection) {
+	history := h.groups[group.Name]
+	if history == nil {
+		return correction
+	}
+	isDeleted := history.deletedVersion > max(group.Version, history.createdVersion)
+	correction = AccessCorrection{
+		Group: group.Name, IsClosed: isDeleted && group.IsIncident, IsUndeleted: isDeleted && !group.IsIncident,
+	}
+	if correction.IsClosed {
+		return correction
+	}
+	for _, member := range group.Members {
+		change := history.members[member.Name]
+		switch {
+		case max(change.version, history.createdVersion) <= group.Version:
+		// A group that was deleted and created again has only the members that were added since.
+		case change.isRemoval || change.version < history.createdVersion:
+			correction.Removed = append(correction.Removed, member.Name)
+		case change.spec.ReceiveOnly && !member.ReceiveOnly || change.spec.MaxPriority < member.MaxPriority:
+			correction.Restricted = append(correction.Restricted, MemberSpec{
+				Name: member.Name, ReceiveOnly: member.ReceiveOnly || change.spec.ReceiveOnly,
+				MaxPriority: min(member.MaxPriority, change.spec.MaxPriority),
+			})
+		}
+	}
+	return correction
+}
+
+// NeedsChange reports whether the group grants access that had ended.
+func (c AccessCorrection) NeedsChange() bool {
+	return c.IsClosed || len(c.Removed)+len(c.Restricted) > 0
+}
+
+// BuildChange returns the change that applies the correction.
+func (c AccessCorrection) BuildChange() GroupChange {
+	if c.IsClosed {
+		return GroupChange{Mode: ModeDelete, Name: c.Group, IsIncident: true}
+	}
+	return GroupChange{Mode: ModeUpdate, Name: c.Group, Members: c.Restricted, RemovedMembers: c.Removed}
+}

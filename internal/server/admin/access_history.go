@@ -1,0 +1,126 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
+)
+
+// AccessReport says what access a restore or a forced recovery kept from returning.
+type AccessReport struct {
+	// Corrections is sorted by group.
+	Corrections []directory.AccessCorrection `json:"corrections,omitempty"`
+	// UnreadSources has an error for each source of removals that could not be read.
+	UnreadSources []string `json:"unread_sources,omitempty"`
+}
+
+// AccessCorrector repeats the removals of members that a range loses when it is rolled back.
+// Only CorrectRange is safe for concurrent use.
+type AccessCorrector struct {
+	client     *Client
+	rangeCount int
+	since      time.Time
+	// auditErr and handsetErr are nil once that source is in history.
+	auditErr, handsetErr error
+	history              directory.AccessHistory
+	groupsByRange        map[wire.RangeID][]string
+
+	mutex       sync.Mutex
+	corrections []directory.AccessCorrection
+	// rolledBackVersions has the version of each group before its first correction.
+	rolledBackVersions map[string]uint64
+}
+
+var errNotRead = errors.New("not read")
+
+// NewAccessCorrector returns a corrector for the changes since a time, or for all if since is zero.
+func (c *Client) NewAccessCorrector(rangeCount int, since time.Time) *AccessCorrector {
+	return &AccessCorrector{
+		client: c, rangeCount: rangeCount, since: since, auditErr: errNotRead, handsetErr: errNotRead,
+		rolledBackVersions: map[string]uint64{},
+	}
+}
+
+// LoadHistory reads the sources that it has not read yet. The handsets' records need a majority in every
+// range. A source that is unavailable is no reason to leave a range without service, so the report names it.
+func (a *AccessCorrector) LoadHistory(ctx context.Context, includesHandsets bool) {
+	// The listing waits for every recovered range, so the server then knows where the audit log is.
+	var handsets []Handset
+	if includesHandsets && a.handsetErr != nil {
+		handsets, a.handsetErr = a.client.ListHandsets(ctx)
+	}
+	if a.auditErr != nil {
+		a.auditErr = a.client.VisitAudit(ctx, audit.Filter{Since: a.since}, func(entries []audit.Entry) error {
+			for _, entry := range entries {
+				a.history.AddAuditEntry(entry)
+			}
+			return nil
+		})
+	}
+	for _, handset := range handsets {
+		a.history.AddHandset(handset.HandsetInfo)
+	}
+	a.groupsByRange = a.history.ListGroupsByRange(a.rangeCount)
+}
+
+// CorrectRange must directly follow the range's import or recovery, while its first grants still wait.
+// It may be repeated after LoadHistory.
+func (a *AccessCorrector) CorrectRange(ctx context.Context, rangeID wire.RangeID) error {
+	var failures []error
+	for _, name := range a.groupsByRange[rangeID] {
+		if err := a.correctGroup(ctx, name); err != nil && httpapi.GetStatus(err) != http.StatusNotFound {
+			failures = append(failures, fmt.Errorf("group %q may have members that had been removed: %w", name, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (a *AccessCorrector) correctGroup(ctx context.Context, name string) error {
+	group, err := a.client.GetGroup(ctx, name)
+	if err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	firstVersion, isRepeated := a.rolledBackVersions[name]
+	group.Version = cmp.Or(firstVersion, group.Version)
+	a.rolledBackVersions[name] = group.Version
+	a.mutex.Unlock()
+
+	correction := a.history.PlanCorrection(group)
+	if correction.NeedsChange() {
+		if err := a.client.ChangeGroup(ctx, correction.BuildChange()); err != nil {
+			return err
+		}
+	}
+	if correction.IsUndeleted = correction.IsUndeleted && !isRepeated; correction.NeedsChange() || correction.IsUndeleted {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.corrections = append(a.corrections, correction)
+	}
+	return nil
+}
+
+// GetReport must follow the last CorrectRange.
+func (a *AccessCorrector) GetReport() AccessReport {
+	slices.SortStableFunc(a.corrections, func(left, right directory.AccessCorrection) int {
+		return cmp.Compare(left.Group, right.Group)
+	})
+	report := AccessReport{Corrections: a.corrections}
+	if a.auditErr != nil {
+		report.UnreadSources = append(report.UnreadSources, "the audit log: "+a.auditErr.Error())
+	}
+	if a.handsetErr != nil {
+		report.UnreadSources = append(report.UnreadSources, "the handsets' records: "+a.handsetErr.Error())
+	}
+	return report
+}
