@@ -42,6 +42,8 @@ The seeds require two copies of each confirmed burst at their end. In the first 
 - A talker repeated its upload at a leaving server, the only parent that it knew. Refusals now rotate through any server.
 - After a restart of all replicas, one applied a grant and its end together, and refused the upload as longer than the hold. A replica that has just become
   current no longer measures holds, and that refusal is not final while another replica is silent.
+- Two of 4,000 later seeds left one copy, because a keeper was told of a partner that lacked the burst: by a server with an earlier version, and by a draining
+  server that was wiped before it sent the audio. An earlier version now names no partner, and a keeper checks each partner that a drain names.
 - A lookup ended at the first complete answer, whose copy was damaged. A failed read now repeats the lookup on every server.
 - Most failures were a wall clock stepped back by an hour on a server, seconds after the handsets' enrollment: the burst seemed to precede the enrollment.
   The seeds now enroll 30 days earlier, and the dependence is a documented limit. Removing it needs the enrollment in the group's log.

@@ -176,7 +176,7 @@ func (s *Service) handleCall(session *transport.Session, request *wire.ArchiveCa
 	case *wire.ArchiveCall_Read_:
 		s.serveRead(method.Read, reply)
 	case *wire.ArchiveCall_Copy_:
-		s.serveCopy(method.Copy, reply)
+		s.serveCopy(session.Peer().ID, method.Copy, reply)
 	case *wire.ArchiveCall_Search_:
 		s.serveSearch(method.Search, reply)
 	case *wire.ArchiveCall_Receipts_:

@@ -179,7 +179,7 @@ func (b *burst) hastenStore() {
 	b.isUrgent = true
 }
 
-func (s *Service) serveCopy(request *wire.ArchiveCall_Copy, reply func(*wire.ArchiveResult)) {
+func (s *Service) serveCopy(caller wire.ID, request *wire.ArchiveCall_Copy, reply func(*wire.ArchiveResult)) {
 	if request.Info.GetPresentFrameCount() == 0 || isLeaving(s.layers.Overlay.Self()) {
 		reply(&wire.ArchiveResult{Refusal: unavailable})
 		return
@@ -203,6 +203,10 @@ func (s *Service) serveCopy(request *wire.ArchiveCall_Copy, reply func(*wire.Arc
 			result.Refusal = unavailable
 		default:
 			s.notePartner(write.Partner)
+			// A draining server may fail before the partner that it has named has the audio.
+			if member, _ := s.layers.Overlay.GetMember(caller); isLeaving(member) {
+				s.scheduleRepair(write.Partner.Bytes(), transferTimeout)
+			}
 		}
 		reply(result)
 	})

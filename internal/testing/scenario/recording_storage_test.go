@@ -280,3 +280,16 @@ func TestClosingHandsetGetsItsConfirmation(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyIsRestoredAfterADrainingServerIsWiped(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	press := f.storeBurst(f.members[0])
+	f.RunFor(5 * time.Second)
+	draining := f.listKeepers(press)[0]
+	f.DrainServer(draining)
+	// By then the other keeper has been told of a new partner, which has no audio yet.
+	f.RunFor(30 * time.Millisecond)
+	f.InjectServerFault(workload.ActionWipe, draining).EndAfter(time.Second)
+	require.False(t, f.isInTwoSites(press))
+	f.requireWithin(30*time.Second, func() bool { return f.isInTwoSites(press) })
+}

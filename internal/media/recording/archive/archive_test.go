@@ -114,9 +114,9 @@ func TestWriteKeepsTheVersionWithMoreFrames(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, long.Audio, audio)
 
-	offer.Partner = wire.ServerID("successor")
-	requireWrite(t, archive, offer)
-	for partner, expectedCount := range map[string]int{"partner": 0, "successor": 1} {
+	long.Audio, long.Partner, offer.Partner = nil, wire.ServerID("successor"), wire.ServerID("outdated")
+	requireWrite(t, archive, long, offer)
+	for partner, expectedCount := range map[string]int{"partner": 0, "successor": 1, "outdated": 0} {
 		records, _, err := archive.ListCopies(wire.ServerID(partner).Bytes(), nil, 10, 1000, startMillis)
 		require.NoError(t, err)
 		assert.Len(t, records, expectedCount, partner)

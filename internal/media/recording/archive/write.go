@@ -100,7 +100,9 @@ func (t *transaction) applyBurst(write BurstWrite) error {
 		current.Info.PresentFrameCount = 0
 		t.changed[string(key)] = &wire.BurstRecord{Info: current.Info}
 	case !isNewer:
-		if write.Info.PresentFrameCount > 0 && wire.ParseID(current.Partner) != write.Partner {
+		// A server with an earlier version is no second copy of this one.
+		isSameVersion := write.Info.PresentFrameCount == current.Info.PresentFrameCount && write.Info.IsFinal == current.Info.IsFinal
+		if isSameVersion && current.AudioSize > 0 && wire.ParseID(current.Partner) != write.Partner {
 			current.Partner, t.changed[string(key)] = write.Partner.Bytes(), current
 		}
 	case !t.hasRoom:
