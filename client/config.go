@@ -19,6 +19,12 @@ type Config struct {
 	// learns the others. At least one name must resolve. Names are resolved again while a server
 	// does not answer.
 	Servers []string
+	// ServerURLs maps an entry of Servers to the base URL of that server, for use while UDP is blocked.
+	// It is needed only if that is not HTTPS on the same host and port number.
+	ServerURLs map[string]string
+	// DisableFallback limits the handset to UDP and to the addresses that routes name. Set it for a
+	// handset on the servers' own network, where silence can only mean that a server has failed.
+	DisableFallback bool
 	// Site names the site whose servers are nearest. Empty means no preference.
 	Site string
 	// FramesPerDatagram is how many frames the talker sends together. Zero adapts it to the path.
@@ -64,6 +70,14 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 	servers, err := resolveServers(c.Servers)
 	if err != nil {
 		return handset.Config{}, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	for server, url := range c.ServerURLs {
+		if !slices.Contains(c.Servers, server) {
+			return handset.Config{}, fmt.Errorf("%w: ServerURLs has the key %q, which is not in Servers", ErrInvalidConfig, server)
+		}
+		if _, err := (EnrollmentConfig{URLs: []string{url}}).newCaller(nil); err != nil {
+			return handset.Config{}, err
+		}
 	}
 	names := slices.Clone(c.Servers)
 	resolver := &serverResolver{resolvedAt: time.Now(), resolve: func() ([]netip.AddrPort, error) { return resolveServers(names) }}

@@ -17,6 +17,8 @@ type InlineHandset struct {
 	port       *eventloop.Port
 	scheduler  *clock.Scheduler
 	alarmSaver *alarmSaver
+	// fallback is nil with Config.DisableFallback.
+	fallback *fallback
 }
 
 // Invoke brings the handset's clock up to date, runs operation and sends the resulting datagrams.
@@ -88,4 +90,9 @@ func (h *InlineHandset) Stats() Stats { return Stats(h.core.Stats()) }
 func (h *InlineHandset) Close(done func()) { h.core.Close(done) }
 
 // Abort removes the handset from its loop without notice to anyone.
-func (h *InlineHandset) Abort() { h.port.Close() }
+func (h *InlineHandset) Abort() {
+	h.port.Close()
+	if h.fallback != nil {
+		h.fallback.stop()
+	}
+}

@@ -14,7 +14,9 @@ import (
 func init() {
 	testhook.StartLoop = func(config eventloop.Config) (any, error) { return startLoop(config) }
 	testhook.AddHandset = func(loop, config any, port eventloop.PortConfig) (any, testhook.Parts, error) {
-		inline, err := loop.(*Loop).addHandset(config.(Config), port)
+		impaired := config.(Config)
+		impaired.DisableFallback = true // A tunnel would bypass the port's impairment.
+		inline, err := loop.(*Loop).addHandset(impaired, port)
 		if err != nil {
 			return nil, testhook.Parts{}, err
 		}
@@ -94,13 +96,18 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 	}
 	saver, savedAlarms := newAlarmSaver(config, port.Post)
 	coreConfig.SavedAlarms, coreConfig.SaveAlarms = savedAlarms, saver.scheduleSave
-	core, err := handset.New(port.Environment(), coreConfig)
-	if err != nil {
+	inline := &InlineHandset{port: port, scheduler: port.Environment().Scheduler, alarmSaver: saver}
+	env, attach := port.Environment(), func(core *handset.Handset) { port.Attach(core) }
+	if !config.DisableFallback {
+		inline.fallback, env = newFallback(l.lifetime, config, port)
+		attach = inline.fallback.attach
+	}
+	if inline.core, err = handset.New(env, coreConfig); err != nil {
 		port.Close()
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
-	port.Attach(core)
-	return &InlineHandset{core: core, port: port, scheduler: port.Environment().Scheduler, alarmSaver: saver}, nil
+	attach(inline.core)
+	return inline, nil
 }
 
 // Close stops the loop and aborts its handsets. It returns the socket error that stopped the loop

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"unicode"
 
-	"ringtalk/internal/server/serverconfig"
+	"ringtalk/internal/network/httpapi"
 )
 
 // ServerSpec describes one server to enroll.
@@ -29,10 +29,7 @@ type ServerSpec struct {
 
 // GetURL returns URL or its default.
 func (s ServerSpec) GetURL() string {
-	if serverconfig.IsLoopback(s.Address) {
-		return cmp.Or(s.URL, "http://"+s.Address)
-	}
-	return cmp.Or(s.URL, "https://"+s.Address)
+	return cmp.Or(s.URL, httpapi.GetDefaultURL(s.Address))
 }
 
 // getHost returns the host of the URL in lower case. The URL must be valid.

@@ -17,12 +17,15 @@ const (
 	// interruptedSilenceLimit replaces sessionpool.SilenceLimit while every group is interrupted.
 	interruptedSilenceLimit = time.Second
 	connectionPollInterval  = time.Second
+	// firstAnswerTimeout is how long after its start a handset reports that no server answers.
+	firstAnswerTimeout = 4 * time.Second
 )
 
 // connectionMonitor produces EventConnected and EventDisconnected.
 type connectionMonitor struct {
 	timer       *clock.Timer
 	isConnected bool
+	hasReported bool
 	// rejection is the reported reason why servers refuse the handshake, since rejectedAt.
 	rejection  string
 	rejectedAt clock.Time
@@ -30,6 +33,11 @@ type connectionMonitor struct {
 
 func (h *Handset) startConnectionMonitor() {
 	h.connection.timer = h.env.Scheduler.NewTimer(h.updateConnection)
+	h.env.Scheduler.AfterFunc(firstAnswerTimeout, func() {
+		if !h.isClosed && !h.connection.hasReported {
+			h.reportConnection(Event{Type: EventDisconnected})
+		}
+	})
 	h.endpoint.OnRejected(func(session *transport.Session, err error) {
 		isRelay := slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.relayLink.session == session })
 		// A revoked or expired certificate fails at every server. Other errors may concern only one.
@@ -42,8 +50,13 @@ func (h *Handset) startConnectionMonitor() {
 		h.connection.isConnected = false
 		h.connection.timer.ResetAfter(connectionPollInterval)
 		h.connection.rejection, h.connection.rejectedAt = cause, h.env.Scheduler.Now()
-		h.emitEvent(Event{Type: EventDisconnected, Err: err})
+		h.reportConnection(Event{Type: EventDisconnected, Err: err})
 	})
+}
+
+func (h *Handset) reportConnection(event Event) {
+	h.connection.hasReported = true
+	h.emitEvent(event)
 }
 
 func (h *Handset) hasCallInState(state fanout.State) bool {
@@ -72,8 +85,8 @@ func (h *Handset) updateConnection() {
 	}
 	h.connection.isConnected, h.connection.rejection = isConnected, ""
 	if isConnected {
-		h.emitEvent(Event{Type: EventConnected})
+		h.reportConnection(Event{Type: EventConnected})
 	} else {
-		h.emitEvent(Event{Type: EventDisconnected})
+		h.reportConnection(Event{Type: EventDisconnected})
 	}
 }

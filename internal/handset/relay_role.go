@@ -24,7 +24,8 @@ const (
 // relayRole forwards one group's frames to the children that the server names in each bundle. It
 // keeps no frames: a child repairs its losses at the server.
 type relayRole struct {
-	config RelayConfig
+	isSuspended bool
+	config      RelayConfig
 	// call is the group to which the uplink budget is offered, or nil.
 	call *call
 	// previousCall is still served until departureEnd.
@@ -44,12 +45,24 @@ type relayRole struct {
 
 // SetRelay changes the relay budget. Children beyond the new one return to a server without a gap.
 func (h *Handset) SetRelay(config RelayConfig) {
+	h.config.Relay = config
+	if h.relay.isSuspended {
+		config = RelayConfig{}
+	}
 	h.relay.config = config
 	h.endpoint.SetAcceptInbound(config.UplinkBitsPerSecond > 0)
 	if h.relay.call != nil {
 		h.relay.announceCapacity()
 	}
 	h.assignRelayCall()
+}
+
+// SuspendRelay withdraws or restores the offer of SetRelay, for a handset that other handsets cannot reach.
+func (h *Handset) SuspendRelay(isSuspended bool) {
+	if h.relay.isSuspended != isSuspended {
+		h.relay.isSuspended = isSuspended
+		h.SetRelay(h.config.Relay)
+	}
 }
 
 // SetRelayFilter passes each message for a child through filter, for fault injection. The filter

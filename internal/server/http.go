@@ -13,8 +13,9 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/network/tunnel"
 	"ringtalk/internal/server/admin"
-	"ringtalk/internal/server/serverconfig"
 )
 
 const (
@@ -31,6 +32,7 @@ func (s *server) buildHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", s.mountGateway(adminHandler))
 	mux.Handle("/v1/", adminHandler)
+	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(s.port.Address()))
 	mux.Handle("GET /healthz", s.buildProbe(func() error { return nil }))
 	mux.Handle("GET /readyz", s.buildProbe(s.node.CheckReadiness))
 	mux.Handle("GET /metrics", s.buildMetricsHandler())
@@ -65,7 +67,7 @@ func (s *server) buildProbe(check func() error) http.Handler {
 
 func restrictToLoopback(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !serverconfig.IsLoopback(r.RemoteAddr) {
+		if !httpapi.IsLoopback(r.RemoteAddr) {
 			http.Error(w, "profiles are served only to loopback clients", http.StatusForbidden)
 			return
 		}

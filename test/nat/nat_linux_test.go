@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"runtime"
@@ -79,6 +80,7 @@ func runIsolated(t *testing.T) {
 	command.Env = append(os.Environ(), isolatedVariable+"=1", "RINGTALK_BINARY="+clustertest.BuildBinary(t))
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	t.Logf("%s", output)
 }
 
 func runScript(t *testing.T, script string, arguments ...string) {
@@ -159,6 +161,7 @@ func startMember(t *testing.T, cluster *localcluster.Cluster, loop *client.Loop,
 	config := client.Config{
 		Credentials: credentials, Servers: []string{server}, OnFrame: started.countFrame, AlarmStore: &client.MemoryAlarmStore{},
 	}
+	config.Logger = slog.Default().With("handset", name)
 	if name == "relay" {
 		config.Relay.UplinkBitsPerSecond = 500_000
 	}

@@ -57,6 +57,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 	s.handset, err = loop.Connect(client.Config{
 		Credentials:      credentials,
 		Servers:          addresses,
+		DisableFallback:  true,
 		Site:             config.Site,
 		Instance:         hello.Instance,
 		ImmediatePlayout: true,

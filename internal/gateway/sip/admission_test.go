@@ -14,6 +14,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
 )
 
 // issueCredentials returns credentials of testUser in an overlay without servers.
@@ -28,7 +29,10 @@ func issueCredentials(t testing.TB) *client.Credentials {
 // startIsolatedGateway starts a gateway whose only server never answers.
 func startIsolatedGateway(t *testing.T) *Gateway {
 	t.Parallel()
-	gateway, _ := startGateway(t, issueCredentials(t), []string{openTestSocket(t).LocalAddr().String()})
+	address, reservation, err := localcluster.ReserveAddress()
+	require.NoError(t, err)
+	t.Cleanup(func() { reservation.Close() })
+	gateway, _ := startGateway(t, issueCredentials(t), []string{address})
 	return gateway
 }
 

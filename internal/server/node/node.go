@@ -54,6 +54,7 @@ func New(env machine.Environment, config Config) (*Node, error) {
 	if layers.Overlay, err = overlay.New(env, layers.Endpoint, config.Overlay); err != nil {
 		return nil, err
 	}
+	serveServerURLs(layers.Endpoint, layers.Overlay)
 	layers.Host = replica.NewHost(env, layers.Endpoint, layers.Overlay, replica.Config{Disk: config.Disk})
 	layers.Directory = directory.New(env, layers.Endpoint, layers.Overlay, layers.Host)
 	if layers.Alarms, err = distributor.New(env, layers.Endpoint, layers.Overlay, layers.Directory, config.AlarmDisk); err != nil {

@@ -9,13 +9,9 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-)
 
-// IsLoopback reports whether the host of a host:port is "localhost" or a loopback IP address.
-func IsLoopback(hostPort string) bool {
-	host, _, _ := net.SplitHostPort(hostPort)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
+	"ringtalk/internal/network/httpapi"
+)
 
 // ResolveAddress resolves a host:port. It prefers IPv4, and avoids the loopback address to which
 // many systems map their own host name.
@@ -61,7 +57,7 @@ func (h HTTP) UsesTLS() bool { return strings.HasPrefix(h.URL, "https://") && !h
 // GetListenAddress returns the local address of the listener, in the form of net.Listen.
 func (h HTTP) GetListenAddress() string {
 	hostPort := h.getHostPort()
-	if IsLoopback(hostPort) {
+	if httpapi.IsLoopback(hostPort) {
 		return cmp.Or(h.Listen, hostPort)
 	}
 	_, port, _ := net.SplitHostPort(hostPort)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/network/httpapi"
 )
 
 const validConfig = `site: north
@@ -69,7 +71,7 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(validConfig))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if config, err := Parse(content); err == nil {
-			assert.True(t, config.HTTP.UsesTLS() || config.HTTP.Plaintext || IsLoopback(config.HTTP.GetListenAddress()))
+			assert.True(t, config.HTTP.UsesTLS() || config.HTTP.Plaintext || httpapi.IsLoopback(config.HTTP.GetListenAddress()))
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/httpapi"
 )
 
 const maxURLSize = 255
@@ -61,7 +62,7 @@ func (h HTTP) validate() error {
 		return err
 	}
 	return errors.Join(
-		checkValue(h.UsesTLS() || h.Plaintext || IsLoopback(h.GetListenAddress()), "http.url", h.URL,
+		checkValue(h.UsesTLS() || h.Plaintext || httpapi.IsLoopback(h.GetListenAddress()), "http.url", h.URL,
 			"https on an interface other than loopback (set http.plaintext behind a TLS proxy)"),
 		checkValue((h.CertificateFile != "") == h.UsesTLS(), "http.certificate_file", h.CertificateFile, "a path exactly if the listener serves TLS"),
 		checkValue((h.KeyFile != "") == h.UsesTLS(), "http.key_file", h.KeyFile, "a path exactly if the listener serves TLS"),

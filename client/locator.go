@@ -1,0 +1,82 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/network/reachability"
+)
+
+const lookupTimeout = 3 * time.Second
+
+// location has other ways to reach the server at a UDP address. Either field may be empty.
+type location struct {
+	alternatives []netip.AddrPort
+	url          string
+}
+
+// serverLocator finds locations by name lookups. Each runs on its own goroutine and reports by itself,
+// so that a name that does not resolve delays no other.
+type serverLocator struct {
+	ctx        context.Context
+	servers    []string
+	serverURLs map[string]string
+	report     func(netip.AddrPort, location)
+}
+
+func newServerLocator(ctx context.Context, config Config, report func(netip.AddrPort, location)) *serverLocator {
+	return &serverLocator{ctx, slices.Clone(config.Servers), maps.Clone(config.ServerURLs), report}
+}
+
+// locateAddress reports the entries of Config.Servers that resolve to address, and its NAT64 addresses.
+func (l *serverLocator) locateAddress(address netip.AddrPort) {
+	for _, server := range l.servers {
+		go func() {
+			host, portName, _ := net.SplitHostPort(server)
+			if port, _ := net.LookupPort("udp", portName); port != int(address.Port()) {
+				return
+			}
+			if resolved := l.resolveHost(host, address.Port()); slices.Contains(resolved, address) {
+				l.report(address, location{resolved, cmp.Or(l.serverURLs[server], httpapi.GetDefaultURL(server))})
+			}
+		}()
+	}
+	if address.Addr().Is4() && !address.Addr().IsLoopback() {
+		go l.locateNAT64Addresses(address)
+	}
+}
+
+func (l *serverLocator) locateNAT64Addresses(address netip.AddrPort) {
+	var found location
+	for _, discovered := range l.resolveHost(reachability.NAT64DiscoveryName, address.Port()) {
+		if synthesized, isValid := reachability.SynthesizeNAT64Address(discovered.Addr(), address.Addr()); isValid {
+			found.alternatives = append(found.alternatives, netip.AddrPortFrom(synthesized, address.Port()))
+		}
+	}
+	l.report(address, found)
+}
+
+// locateURL reports the addresses of the host in serverURL, which belongs to the server at address.
+func (l *serverLocator) locateURL(address netip.AddrPort, serverURL string) {
+	if parsed, err := url.Parse(serverURL); err == nil {
+		go func() { l.report(address, location{alternatives: l.resolveHost(parsed.Hostname(), address.Port())}) }()
+	}
+}
+
+// resolveHost returns nil after an error, because the selector repeats its request.
+func (l *serverLocator) resolveHost(host string, port uint16) (resolved []netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(l.ctx, lookupTimeout)
+	defer cancel()
+	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	for _, address := range addresses {
+		resolved = append(resolved, netip.AddrPortFrom(address.Unmap(), port))
+	}
+	return resolved
+}

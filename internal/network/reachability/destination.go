@@ -1,0 +1,141 @@
+package reachability
+
+import (
+	"net/netip"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// minUnansweredCount excludes single datagrams, some of which need no answer.
+	minUnansweredCount = 2
+	// A search starts after this much silence: soon if the address family has not worked within
+	// idleTimeout, and otherwise only after the protocol has had time to replace a failed server.
+	unprovenSilenceLimit = 250 * time.Millisecond
+	provenSilenceLimit   = 1500 * time.Millisecond
+	// tunnelDelay is how much longer UDP has to answer, so that loss or a busy server causes no TLS handshakes.
+	tunnelDelay = 1250 * time.Millisecond
+	// tunnelTimeout is how long a tunnel may stay unanswered, its TCP and TLS handshakes included.
+	tunnelTimeout = 5 * time.Second
+	// retiredTunnelLifetime lets a tunnel deliver what the server sends until it learns the new address.
+	retiredTunnelLifetime = 2 * time.Second
+	// A search repeats its steps at intervals that rise to maxRetryInterval with the silence.
+	minLookupInterval = time.Second
+	maxRetryInterval  = 3 * time.Second
+)
+
+// destination is a server, or a relay, which has no alternatives.
+type destination struct {
+	// address is the one that the protocol uses, and path the one to which UDP datagrams go.
+	address, path netip.AddrPort
+	alternatives  []netip.AddrPort
+	url           string
+
+	tunnel         Tunnel
+	tunnelOpenedAt clock.Time
+	// isTunneled means that tunnel has answered. Until then datagrams also go to path.
+	isTunneled bool
+
+	sentAt clock.Time
+	// unansweredCount datagrams were sent since the last answer, the first at silentSince.
+	unansweredCount int
+	silentSince     clock.Time
+	hasAnswered     bool
+	// handshake is the latest datagram before the first answer. A new path gets it without the dialer's backoff.
+	handshake []byte
+
+	nextProbeAt, nextLocateAt, nextTunnelAt clock.Time
+}
+
+func (d *destination) recordSend(now clock.Time, datagram []byte) {
+	if d.unansweredCount == 0 {
+		d.silentSince = now
+	}
+	d.sentAt = now
+	d.unansweredCount++
+	if !d.hasAnswered {
+		d.handshake = append(d.handshake[:0], datagram...)
+	}
+}
+
+func (d *destination) recordAnswer() { d.unansweredCount, d.hasAnswered, d.handshake = 0, true, nil }
+
+func (d *destination) closeTunnel() {
+	if d.tunnel != nil {
+		d.tunnel.Close()
+	}
+	d.tunnel, d.isTunneled = nil, false
+}
+
+func (s *Selector) retireTunnel(d *destination) {
+	if d.tunnel != nil {
+		s.scheduler.AfterFunc(retiredTunnelLifetime, d.tunnel.Close)
+	}
+	d.tunnel, d.isTunneled = nil, false
+}
+
+func (s *Selector) updateAll() {
+	s.removeIdle()
+	for _, d := range s.destinations {
+		isWaiting := d.unansweredCount >= minUnansweredCount || d.unansweredCount > 0 && s.isUDPBlocked()
+		// The protocol retransmits for as long as it needs a destination.
+		isWaiting = isWaiting && s.scheduler.Since(d.sentAt) < tunnelTimeout
+		if isWaiting {
+			s.handleSilence(d)
+		}
+		if d.isTunneled {
+			s.probePaths(d, maxRetryInterval)
+		}
+		if isWaiting || d.tunnel != nil {
+			s.updateTimer.ResetIfEarlier(s.scheduler.Now().Add(updateInterval))
+		}
+	}
+}
+
+// handleSilence searches for another path to d, unless the cause is d itself and not the network.
+func (s *Selector) handleSilence(d *destination) {
+	now, familyAnsweredAt := s.scheduler.Now(), *s.getAnswerTime(d.path)
+	if d.tunnel != nil && now.Sub(max(d.silentSince, d.tunnelOpenedAt)) >= tunnelTimeout {
+		d.closeTunnel()
+	}
+	silence, silenceLimit := now.Sub(d.silentSince), unprovenSilenceLimit
+	if familyAnsweredAt != 0 && now.Sub(familyAnsweredAt) < idleTimeout {
+		silenceLimit = provenSilenceLimit
+	}
+	switch {
+	case d.isTunneled, silence < silenceLimit && !s.isUDPBlocked():
+		return
+	case familyAnsweredAt > d.silentSince && !s.isUDPBlocked():
+		d.unansweredCount = 0
+		return
+	}
+	retryInterval := min(silence/4, maxRetryInterval)
+	s.probePaths(d, retryInterval)
+	if now >= d.nextLocateAt {
+		d.nextLocateAt = now.Add(max(retryInterval, minLookupInterval))
+		s.config.Locate(d.address)
+	}
+	isUDPSilent := now.Sub(max(d.silentSince, s.getUDPAnswerTime())) >= silenceLimit+tunnelDelay
+	if canOpen := d.tunnel == nil && d.url != "" && now >= d.nextTunnelAt; canOpen && (isUDPSilent || s.isUDPBlocked()) {
+		d.nextTunnelAt = now.Add(max(retryInterval, minLookupInterval))
+		d.tunnel, d.tunnelOpenedAt = s.config.OpenTunnel(d.address, d.url), now
+		if d.handshake != nil {
+			d.tunnel.Send(d.handshake)
+		}
+	}
+}
+
+// probePaths probes every UDP address of d, at most once per interval.
+func (s *Selector) probePaths(d *destination, interval time.Duration) {
+	if s.scheduler.Now() < d.nextProbeAt {
+		return
+	}
+	d.nextProbeAt = s.scheduler.Now().Add(interval)
+	probe := transport.BuildProbe(s.probeIndex)
+	s.socket.SendDatagram(d.address, probe)
+	for _, alternative := range d.alternatives {
+		s.socket.SendDatagram(alternative, probe)
+	}
+}

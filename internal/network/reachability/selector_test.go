@@ -1,0 +1,168 @@
+package reachability
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/machine"
+)
+
+const requestInterval = 100 * time.Millisecond
+
+var (
+	firstServer  = netip.MustParseAddrPort("192.0.2.1:7400")
+	secondServer = netip.MustParseAddrPort("192.0.2.2:7400")
+	ipv6Address  = netip.MustParseAddrPort("[2001:db8::1]:7400")
+	request      = []byte("request")
+)
+
+// fixture is a selector on a network in which every reachable server answers after 1 ms.
+type fixture struct {
+	*Selector
+	// reachable has the addresses that answer by UDP.
+	reachable map[netip.AddrPort]bool
+	// ignoresRequests makes them answer only probes, like a server whose handshake queue is full.
+	ignoresRequests bool
+	tunnels         []*testTunnel
+	// answerCount counts the answers that the protocol gets.
+	answerCount, locateCount int
+}
+
+type testTunnel struct {
+	fixture            *fixture
+	address            netip.AddrPort
+	isClosed, isBroken bool
+}
+
+func (t *testTunnel) Close() { t.isClosed = true }
+
+func (t *testTunnel) Send([]byte) {
+	if f := t.fixture; !t.isBroken {
+		f.scheduler.AfterFunc(time.Millisecond, func() {
+			f.HandleTunnelDatagram(t.address, t)
+			f.answerCount++
+		})
+	}
+}
+
+func newFixture(reachable ...netip.AddrPort) *fixture {
+	f := &fixture{reachable: map[netip.AddrPort]bool{}}
+	for _, address := range reachable {
+		f.reachable[address] = true
+	}
+	env := machine.Environment{
+		Scheduler: clock.NewScheduler(clock.Time(time.Hour)), Sender: testSocket{f},
+		Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+	}
+	f.Selector = New(env, Config{
+		OnPathChange: func() {},
+		Locate: func(address netip.AddrPort) {
+			f.locateCount++
+			f.scheduler.AfterFunc(time.Millisecond, func() { f.AddLocation(address, []netip.AddrPort{ipv6Address}, "url") })
+		},
+		OpenTunnel: func(address netip.AddrPort, _ string) Tunnel {
+			f.tunnels = append(f.tunnels, &testTunnel{fixture: f, address: address})
+			return f.tunnels[len(f.tunnels)-1]
+		},
+	})
+	return f
+}
+
+type testSocket struct{ *fixture }
+
+func (f testSocket) SendDatagram(address netip.AddrPort, datagram []byte) {
+	const unknownSessionType = 6
+	answer, isProbe := request, len(datagram) > len(request)
+	if isProbe {
+		answer = append([]byte{unknownSessionType}, datagram[1:5]...)
+	}
+	if f.reachable[address] && (isProbe || !f.ignoresRequests) {
+		f.scheduler.AfterFunc(time.Millisecond, func() {
+			if f.HandleUDPDatagram(f.scheduler.Now(), address, answer) {
+				f.answerCount++
+			}
+		})
+	}
+}
+
+// sendRequests sends to each server once per requestInterval, and returns the number of answers.
+func (f *fixture) sendRequests(duration time.Duration, servers ...netip.AddrPort) (answerCount int) {
+	f.answerCount = 0
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
+		for _, server := range servers {
+			if elapsed%requestInterval == 0 {
+				f.SendDatagram(server, request)
+			}
+		}
+		f.scheduler.Advance(f.scheduler.Now().Add(time.Millisecond))
+	}
+	return f.answerCount
+}
+
+func TestFailedServerStartsNoSearchWhileAnotherAnswers(t *testing.T) {
+	f := newFixture(firstServer)
+	f.sendRequests(time.Minute, firstServer, secondServer)
+	require.Zero(t, f.locateCount)
+	require.Empty(t, f.tunnels)
+}
+
+func TestBusyServerGetsNoTunnel(t *testing.T) {
+	f := newFixture(firstServer)
+	f.ignoresRequests = true
+	f.sendRequests(time.Minute, firstServer)
+	require.Empty(t, f.tunnels)
+}
+
+func TestPathFollowsWorkingAddressFamily(t *testing.T) {
+	f := newFixture(ipv6Address)
+	require.Positive(t, f.sendRequests(500*time.Millisecond, firstServer))
+	f.reachable = map[netip.AddrPort]bool{firstServer: true}
+	require.Positive(t, f.sendRequests(2*time.Second, firstServer))
+	require.Empty(t, f.tunnels)
+}
+
+func TestTunnelIsUsedOnlyWhileUDPIsBlocked(t *testing.T) {
+	f := newFixture()
+	require.Positive(t, f.sendRequests(2*time.Second, firstServer))
+	require.Positive(t, f.sendRequests(requestInterval, secondServer), "a further server must not wait for UDP")
+
+	f.reachable[firstServer] = true
+	require.Equal(t, 60, f.sendRequests(6*time.Second, firstServer), "the return to UDP must lose nothing")
+	require.True(t, f.tunnels[0].isClosed)
+	f.sendRequests(idleTimeout, firstServer)
+	require.False(t, f.UsesTunnel())
+	require.True(t, f.tunnels[1].isClosed)
+
+	clear(f.reachable)
+	require.Positive(t, f.sendRequests(3500*time.Millisecond, firstServer))
+}
+
+func TestSilentTunnelIsReplaced(t *testing.T) {
+	f := newFixture()
+	f.sendRequests(2*time.Second, firstServer)
+	f.tunnels[0].isBroken = true
+	require.Positive(t, f.sendRequests(tunnelTimeout+time.Second, firstServer))
+	require.True(t, f.tunnels[0].isClosed)
+}
+
+func TestNAT64AddressForEachPrefixLength(t *testing.T) {
+	for discovered, expected := range map[string]string{
+		"64:ff9b::c000:aa":             "64:ff9b::c000:221",
+		"2001:db8:c000:ab::":           "2001:db8:c000:221::",
+		"2001:db8:1c0:0:aa::":          "2001:db8:1c0:2:21::",
+		"2001:db8:122:c000:0:aa00::":   "2001:db8:122:c000:2:2100::",
+		"2001:db8:122:3c0:0:aa::":      "2001:db8:122:3c0:0:221::",
+		"2001:db8:122:344:c0:0:aa00:0": "2001:db8:122:344:c0:2:2100:0",
+		"192.0.0.170":                  "invalid IP",
+		"2001:db8::1":                  "invalid IP",
+	} {
+		synthesized, _ := SynthesizeNAT64Address(netip.MustParseAddr(discovered), netip.MustParseAddr("192.0.2.33"))
+		require.Equal(t, expected, synthesized.String())
+	}
+}
