@@ -45,6 +45,10 @@ The audit log alone fails when a group shares its three lost replicas with range
 changes later than the group's version count, so a gap in the log cannot remove a member that was added again. `recover` compares twice,
 because both sources may be in the ranges that it rebuilds; the second pass uses the version from before the first correction.
 
+`restore` first corrected each range just after its import, relying on the delay before the first grant. Tried with real handsets, a
+removed member heard 17 frames of a burst that was in progress, and a closed incident took the selection for 0.2 s. A handset's range
+could also be imported after the correction had reached it. The snapshots are now corrected before the import.
+
 A deleted standing group returns, and is named. Deleting it again would leave no way to undo the deletion, and a later recovery would
 repeat it. An option to undo removals was dropped for the second reason.
 

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/client"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/backup"
@@ -63,6 +66,10 @@ func TestRestoreKeepsAccessEnded(t *testing.T) {
 		directory.GroupChange{Name: "deleted", Members: crew},
 		directory.GroupChange{Name: "recreated", Members: crew},
 		directory.GroupChange{Name: "storm", Members: crew, IsIncident: true})
+	waitUntil(t, "the records have the memberships", func() bool {
+		handsets, err := operator.ListHandsets(t.Context())
+		return err == nil && len(handsets) == 7 && len(handsets[0].Groups)+len(handsets[1].Groups) == 6
+	})
 	saved := saveBackup(t, operator)
 	changeGroups(t, operator,
 		directory.GroupChange{Name: "north", RemovedMembers: []string{"removed", "returned"}, Members: []directory.MemberSpec{
@@ -82,9 +89,40 @@ func TestRestoreKeepsAccessEnded(t *testing.T) {
 			"deleted ann false 3", "north kept false 3", "north limited false 1", "north muted true 3", "north returned false 3",
 			"recreated bob false 3",
 		}, listMembers(t, operator))
+		for handset, expected := range map[string][]string{"ann": {"deleted"}, "bob": {"recreated"}} {
+			record, err := operator.GetHandset(newContext(t), handset)
+			require.NoError(t, err)
+			assert.Equal(t, expected, record.Groups, handset)
+		}
 		require.Len(t, report.Corrections, 4)
 		assert.Equal(t, directory.AccessCorrection{Group: "deleted", Removed: []string{"bob"}, IsUndeleted: true}, report.Corrections[0])
 	}
+}
+
+func TestRemovedMemberHearsNothingOfBurstDuringRestore(t *testing.T) {
+	cluster := startClusterWithGroup(t, localcluster.Config{})
+	operator := cluster.Servers()[0].Admin
+	saved := saveBackup(t, operator)
+	talker, removed := connectHandset(t, cluster, "talker"), connectHandset(t, cluster, "listener")
+	changeGroups(t, operator, directory.GroupChange{Name: groupName, RemovedMembers: []string{"listener"}})
+	removed.waitForEvent(0, client.EventJoinRefused)
+	removed.runLocked(func() { removed.events = nil })
+	grant := talker.requestFloor(client.PriorityNormal)
+	require.Equal(t, client.EventGranted, grant.Type)
+	var isRestored atomic.Bool
+	go func() {
+		for ticker := time.NewTicker(client.FrameDuration); !isRestored.Load(); <-ticker.C {
+			_ = talker.SendFrame(groupName, []byte{1}) // The restore ends the hold.
+		}
+	}()
+	_, err := saved.Restore(newContext(t), operator, backup.RestoreOptions{Overwrites: true})
+	talker.waitForEvent(grant.Request, client.EventFloorEnded)
+	isRestored.Store(true)
+	require.NoError(t, err)
+	removed.runLocked(func() {
+		assert.Empty(t, removed.sequences)
+		assert.False(t, slices.ContainsFunc(removed.events, func(event client.Event) bool { return event.Type == client.EventJoined }))
+	})
 }
 
 func TestRecoveryFromStaleReplicaKeepsRemoval(t *testing.T) {

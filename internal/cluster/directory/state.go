@@ -85,7 +85,7 @@ func (s *state) apply(encoded []byte) *transaction {
 		t.reconcileHandset(revocation)
 	}
 	for index, change := range command.Changes {
-		s.version = max(s.version+1, uint64(t.timeMillis)*1000)
+		t.advanceVersion()
 		if err := t.applyChange(change); err != nil {
 			t.recordFailure(index, err)
 		}
@@ -103,6 +103,8 @@ func (s *state) apply(encoded []byte) *transaction {
 	}
 	return t
 }
+
+func (t *transaction) advanceVersion() { t.version = max(t.version+1, uint64(t.timeMillis)*1000) }
 
 func (s *state) findResult(operationID uint64) *wire.DirectoryResult {
 	index := slices.IndexFunc(s.results, func(result *wire.DirectoryResult) bool { return result.OperationId == operationID })

@@ -11,6 +11,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/operations"
 )
 
 // maxRestoreBytesInFlight bounds the snapshots that a server may have to apply at once. A larger one is sent alone.
@@ -34,12 +35,17 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, options Rest
 	if len(options.Ranges) == 0 {
 		options.Ranges = b.listRanges()
 	}
-	if err := b.checkTarget(ctx, client, options); err != nil {
+	status, err := client.GetStatus(ctx)
+	if err == nil {
+		err = b.checkTarget(ctx, client, status, options)
+	}
+	if err != nil {
 		return admin.AccessReport{}, err
 	}
 	corrector := client.NewAccessCorrector(b.RangeCount, b.CreatedAt.Add(-maxClockDifference))
 	corrector.LoadHistory(ctx, true)
-	err := errors.Join(b.restoreAlarms(ctx, client), b.restoreRanges(ctx, client, options.Ranges, corrector))
+	correct := func(snapshot []byte) ([]byte, error) { return corrector.CorrectSnapshot(snapshot, status.Time) }
+	err = errors.Join(b.restoreAlarms(ctx, client), b.restoreRanges(ctx, client, options.Ranges, correct))
 	for index := 0; err == nil && index < b.AuditPageCount; index++ {
 		var page []byte
 		if page, err = b.readEntry(formatAuditPageName(index)); err == nil {
@@ -54,7 +60,7 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, options Rest
 }
 
 func (b *Backup) restoreRanges(
-	ctx context.Context, client *admin.Client, ranges []wire.RangeID, corrector *admin.AccessCorrector,
+	ctx context.Context, client *admin.Client, ranges []wire.RangeID, correct func(snapshot []byte) ([]byte, error),
 ) error {
 	inFlight := semaphore.NewWeighted(maxRestoreBytesInFlight)
 	return forEachRange(ctx, client, "restored", ranges, func(ctx context.Context, rangeID wire.RangeID) error {
@@ -67,18 +73,17 @@ func (b *Backup) restoreRanges(
 			return err
 		}
 		defer inFlight.Release(weight)
-		if err := client.ImportRange(ctx, rangeID, snapshot); err != nil {
+		if snapshot, err = correct(snapshot); err != nil {
 			return err
 		}
-		return corrector.CorrectRange(ctx, rangeID)
+		return client.ImportRange(ctx, rangeID, snapshot)
 	})
 }
 
-func (b *Backup) checkTarget(ctx context.Context, client *admin.Client, options RestoreOptions) error {
-	status, err := client.GetStatus(ctx)
+func (b *Backup) checkTarget(
+	ctx context.Context, client *admin.Client, status operations.ClusterStatus, options RestoreOptions,
+) error {
 	switch {
-	case err != nil:
-		return err
 	case int(slices.Max(options.Ranges)) >= b.RangeCount:
 		return fmt.Errorf("range %d is not in the backup, which has ranges 0 to %d", slices.Max(options.Ranges), b.RangeCount-1)
 	case status.RangeCount != b.RangeCount:

@@ -25,7 +25,7 @@ type AccessReport struct {
 }
 
 // AccessCorrector repeats the removals of members that a range loses when it is rolled back.
-// Only CorrectRange is safe for concurrent use.
+// Only CorrectSnapshot and CorrectRange are safe for concurrent use.
 type AccessCorrector struct {
 	client     *Client
 	rangeCount int
@@ -40,6 +40,9 @@ type AccessCorrector struct {
 	// rolledBackVersions has the version of each group before its first correction.
 	rolledBackVersions map[string]uint64
 }
+
+// restoreActor is the actor of the audit entries of a corrected snapshot. No handset can have this name.
+const restoreActor = "(restore)"
 
 var errNotRead = errors.New("not read")
 
@@ -73,7 +76,20 @@ func (a *AccessCorrector) LoadHistory(ctx context.Context, includesHandsets bool
 	a.groupsByRange = a.history.ListGroupsByRange(a.rangeCount)
 }
 
-// CorrectRange must directly follow the range's import or recovery, while its first grants still wait.
+// CorrectSnapshot returns a range of a backup without the access that has ended since. now is a server's time.
+func (a *AccessCorrector) CorrectSnapshot(snapshot []byte, now time.Time) ([]byte, error) {
+	corrected, corrections, err := a.history.CorrectSnapshot(snapshot, restoreActor, now)
+	a.addCorrections(corrections...)
+	return corrected, err
+}
+
+func (a *AccessCorrector) addCorrections(corrections ...directory.AccessCorrection) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.corrections = append(a.corrections, corrections...)
+}
+
+// CorrectRange must directly follow the range's recovery, while its first grants still wait.
 // It may be repeated after LoadHistory.
 func (a *AccessCorrector) CorrectRange(ctx context.Context, rangeID wire.RangeID) error {
 	var failures []error
@@ -103,14 +119,12 @@ func (a *AccessCorrector) correctGroup(ctx context.Context, name string) error {
 		}
 	}
 	if correction.IsUndeleted = correction.IsUndeleted && !isRepeated; correction.NeedsChange() || correction.IsUndeleted {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.corrections = append(a.corrections, correction)
+		a.addCorrections(correction)
 	}
 	return nil
 }
 
-// GetReport must follow the last CorrectRange.
+// GetReport must follow the last correction.
 func (a *AccessCorrector) GetReport() AccessReport {
 	slices.SortStableFunc(a.corrections, func(left, right directory.AccessCorrection) int {
 		return cmp.Compare(left.Group, right.Group)
