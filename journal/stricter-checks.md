@@ -66,3 +66,18 @@ restart or planned change, and seed 100 detects the removal.
 
 Three failures were errors of the checker: a paused talker that could not be told to stop, a revoked requester that could not hear its
 refusal, and a P4 gap whose cause was a route to a server that the listener could not reach.
+
+## Open failures
+
+From 8,000 fresh seeds and the first 800. A seed reproduces a failure only at its commit.
+
+| Commit | Seed | Failure |
+|---|---|---|
+| 1bc26d1 | 31178 | P4: about 100 listeners of a delegated group have a gap of 1 s while several servers drain and one restarts |
+| 1bc26d1 | 32880 | P3: one listener of a large ring loses 1.12 s when a site is cut off |
+| 1bc26d1 | 180 | P3: one listener of a large ring loses more than 200 ms of a burst without a failure |
+| 2b74377 | 22879 | A removed member hears 0.2 s when a new server joins, which its cut-off server can hear |
+| 2b74377 | 20296, 23655 | A stored burst is still on one server 60 s after the other copy's disk was erased |
+| 2b74377 | 21825 | A press that races a restore gets `no_quorum` |
+
+Seed 32518 at 1bc26d1 was an error of the checker, which expected a hold to be revoked without a majority.
