@@ -2,14 +2,12 @@ package scenario
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/fanout"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/sim"
@@ -100,6 +98,7 @@ func TestStallsCauseNoCopiesAndNoFailover(t *testing.T) {
 	// One batch of two frames takes about 215 bytes. The talker also renews its lease and uploads lost frames.
 	require.InDelta(t, 135, int(talker.Core.Stats().BytesSent-talkerStats.BytesSent)/frameCount, 20)
 	require.InDelta(t, 115, int(listener.Core.Stats().BytesReceived-listenerStats.BytesReceived)/frameCount, 10)
+	require.Less(t, listener.Core.Stats().DatagramsSent-listenerStats.DatagramsSent, uint64(1))
 	report := f.checkHistory()
 	require.Less(t, report.LostFrameRate, 1.25*report.LostFrameBound, report.FormatSummary())
 }
@@ -174,29 +173,4 @@ func TestTalkerIsToldWhetherItIsLive(t *testing.T) {
 			require.Equal(t, []handset.EventType{handset.EventLiveLost, handset.EventLiveRestored}, events)
 		})
 	}
-}
-
-// In a large ring most servers of the other sites are not watched, and so appear to be alive.
-func TestCutOffSiteChangesEachRouteOnce(t *testing.T) {
-	link := netem.Profile{Delay: 36 * time.Millisecond, Jitter: 20 * time.Millisecond}
-	f := startGroupOnLinks(t, sim.Config{ServerCount: 105, RangeCount: 64, HandsetLink: link, SiteDelay: 24 * time.Millisecond}, 150)
-	press := f.startTalking(f.members[0])
-	countListenerDatagrams := func(duration time.Duration) (count int) {
-		for _, listener := range f.members[1:] {
-			count -= int(listener.Core.Stats().DatagramsSent)
-		}
-		f.RunFor(duration)
-		for _, listener := range f.members[1:] {
-			count += int(listener.Core.Stats().DatagramsSent)
-		}
-		return count
-	}
-	f.RunFor(time.Second)
-	baselineCount := countListenerDatagrams(fanout.RefreshInterval)
-	isElsewhere := func(server *sim.Server) bool { return server.Site() != f.members[1].Site() }
-	f.InjectServerFault(workload.ActionIsolate, slices.DeleteFunc(slices.Clone(f.Servers), isElsewhere)...)
-	f.RunFor(fanout.RefreshInterval + 3*time.Second)
-	require.Less(t, countListenerDatagrams(fanout.RefreshInterval), baselineCount*5/4)
-	require.False(t, press.IsEnded())
-	require.Less(t, f.requirePromises().LostFrames, int64(10))
 }

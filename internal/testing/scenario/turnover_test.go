@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -41,12 +40,10 @@ func TestReplicaCrashAtTheReleaseLosesNoFrame(t *testing.T) {
 	for delay := time.Duration(0); delay <= 100*time.Millisecond; delay += 20 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			f := startSmallGroup(t)
-			talker, replicas := f.members[0], f.ListReplicas(f.group)
-			hold := f.startTalking(talker)
+			hold := f.startTalking(f.members[0])
 			f.enqueuePress(f.members[1])
 			f.RunFor(time.Second)
-			isNearest := func(server *sim.Server) bool { return server.Site() == talker.Site() }
-			f.InjectServerFault(workload.ActionKill, replicas[slices.IndexFunc(replicas, isNearest)])
+			f.InjectServerFault(workload.ActionKill, f.findNearestReplica(f.members[0]))
 			f.RunFor(delay)
 			hold.ReleaseButton()
 			f.RunFor(4 * time.Second)
