@@ -14,8 +14,6 @@ const (
 	FinalPhase = 16 * time.Millisecond
 
 	finalCopyCount = 2
-	// backoffStart is how long after the last useful instant a whole batch is lost. The interval then doubles.
-	backoffStart = 80 * time.Millisecond
 	// These separate the attempts from the final phase on, by the condition of the link.
 	finalInterval     = 4 * time.Millisecond
 	congestedInterval = 50 * time.Millisecond
@@ -46,9 +44,6 @@ func Schedule(slack, roundTime time.Duration, condition path.Condition) Attempt 
 		attempt = Attempt{CopyCount: MaxCopyCount, Interval: min(roundTime, slack-FinalPhase)}
 	case condition == path.Congested:
 		attempt = Attempt{CopyCount: 1, Interval: congestedInterval}
-	}
-	if slack < -backoffStart {
-		return Attempt{CopyCount: 1, Interval: max(-slack, attempt.Interval)}
 	}
 	attempt.Interval += max(-slack, 0) / 2
 	return attempt

@@ -30,6 +30,5 @@ func TestQueuesGetFewerAttempts(t *testing.T) {
 }
 
 func TestAttemptsBackOffAfterTheLastUsefulInstant(t *testing.T) {
-	require.Len(t, listAttempts(0, -3*time.Second, path.Lossy), 12)
-	require.EqualValues(t, 1, Schedule(-100*time.Millisecond, roundTime, path.Lossy).CopyCount)
+	require.Equal(t, []int64{0, -4, -10, -19, -32, -52, -83, -128}, listAttempts(0, -150*time.Millisecond, path.Lossy))
 }

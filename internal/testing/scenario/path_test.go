@@ -10,7 +10,6 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/netem"
-	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -56,16 +55,14 @@ func TestTalkerStopsSendingToAnOvertakenReplica(t *testing.T) {
 	f.requireEveryFrame()
 }
 
-// The near replica answers promptly, but cannot learn of the grant.
-func TestTalkerPrefersAFarReplicaToOneThatIsCutOff(t *testing.T) {
-	f := startSmallGroup(t)
-	nearest := f.findNearestReplica(f.members[0])
-	f.isolateSite(nearest.Site())
-	f.RunFor(2 * time.Second)
-	f.members[0].PressButton(f.group, sim.PressConfig{})
-	countRefused := func() uint64 { return nearest.Node.Endpoint.Stats().Drops[transport.DropUnauthorized] }
-	require.Zero(t, f.measureGrowth(2*time.Second, countRefused))
-	f.requireEveryFrame()
+// The near server answers promptly, but gets no frames of a talker in another site.
+func TestListenersPreferAFarServerToOneThatIsCutOff(t *testing.T) {
+	f := startHotGroup(t)
+	near := f.findFanoutServer()
+	f.isolateSite(near.Site())
+	f.RunFor(5 * time.Second)
+	require.Zero(t, f.describeGroup(near).ListenerCount)
+	require.NoError(t, f.VerifyBurst(f.group))
 }
 
 func TestStandbyThatRepairsForASilentPrimaryDeliversAtOnce(t *testing.T) {
@@ -90,7 +87,7 @@ func TestSlowPathsGetSmallerBatches(t *testing.T) {
 	f.startTalking(f.members[0])
 	f.RunFor(time.Second)
 	datagramCount := f.measureGrowth(300*wire.FrameDuration, func() uint64 { return f.members[1].Core.Stats().DatagramsReceived })
-	require.InDelta(t, 300/3, datagramCount, 10)
+	require.InDelta(t, 300/2, datagramCount, 10)
 }
 
 // In a large ring most servers of the other sites are not watched, and so appear to be alive.

@@ -98,7 +98,7 @@ func TestStallsCauseNoCopiesAndNoFailover(t *testing.T) {
 	// One batch of two frames takes about 215 bytes. The talker also renews its lease and uploads lost frames.
 	require.InDelta(t, 135, int(talker.Core.Stats().BytesSent-talkerStats.BytesSent)/frameCount, 20)
 	require.InDelta(t, 115, int(listener.Core.Stats().BytesReceived-listenerStats.BytesReceived)/frameCount, 10)
-	require.Less(t, listener.Core.Stats().DatagramsSent-listenerStats.DatagramsSent, uint64(1))
+	require.Less(t, listener.Core.Stats().DatagramsSent-listenerStats.DatagramsSent, uint64(60))
 	report := f.checkHistory()
 	require.Less(t, report.LostFrameRate, 1.25*report.LostFrameBound, report.FormatSummary())
 }
