@@ -66,7 +66,7 @@ presses, their cancellations and probing subscriptions alone kept all servers at
 |---|---|
 | Protected queues | In place before this was found. They did not prevent it |
 | A queue for talkers' frames, and 64 ordinary datagrams per iteration | 40% more frames forwarded; still no recovery |
-| The ordinary buffer shrinks to 100 KiB after 100 ms of backlog | Recovers after about 4 s |
+| The ordinary buffer shrinks to 100 KiB after 100 ms of backlog (now 400; see [cores.md](cores.md)) | Recovers after about 4 s |
 
 The long queue was the cause: every answer came after its press had timed out.
 
