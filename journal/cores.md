@@ -40,3 +40,17 @@ simulator has no collector and showed nothing. The loop now yields once per 10 m
 after 400 ms instead of 100. That explanation is from the code and from drops that coincided with collections; the three fixes were not measured apart.
 
 The cost of removing `runtime.goyield` was not measured alone. In the profile of 100 groups of 10 the loop parks, and never reaches that code.
+
+## Beside the peers
+
+100 groups of 10 at 4 frames per datagram, on a loaded host. Today's code cost 0.72 of the best peer in two runs (5.3 and 6.1 µs per frame),
+and 69fb68a 0.49 in one between them (4.1 µs). Bare `sendmmsg` is 0.30 to 0.34, so the goal of 0.4 leaves a quarter of that for everything else.
+Side by side, two runs each, in µs per frame:
+
+| Commit | Adds, among others | CPU |
+|---|---|---|
+| `37dd480` | | 3.7, 4.3 |
+| `31abf9e^` | Recording, alarms | 4.1, 4.7 |
+| `31abf9e` | Admission, five queues, workers | 4.0, 4.8 |
+| `4796fa8^` | | 4.4, 5.0 |
+| `4796fa8` | The rebuilt media path | 4.4, 4.7 |
