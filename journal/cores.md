@@ -54,3 +54,20 @@ Side by side, two runs each, in µs per frame:
 | `31abf9e` | Admission, five queues, workers | 4.0, 4.8 |
 | `4796fa8^` | | 4.4, 5.0 |
 | `4796fa8` | The rebuilt media path | 4.4, 4.7 |
+
+## Open: real servers at their limit lose audio
+
+The runs in docs/cost.md were made after those three fixes, on a quiet machine. No hold was lost (P8 had no violation), but 1 to 39% of the admitted bursts
+were missed, and in three runs presses got `no_quorum`. On the same kind of machine, 69fb68a did better below its own collapse:
+
+| Presses/s | 69fb68a: listener-frames/s, cores, missed | Before the three fixes: admitted bursts missed |
+|---|---|---|
+| 260 | 354,000, 1.53, 0.003% | |
+| 330 | 406,000, 1.91, 0.69% | 0.44% |
+| 450 to 500 | 493,000, 2.42, 3.2% | 27% |
+| 1,200 | | 2.7% |
+
+So the fixes did not remove the loss, and its cause is not established. `1e3d54e`, with the earlier media path and 256 datagrams per
+audio queue and iteration, missed 0.04%, 1.7% and 1.7% at 400 presses/s with 15,000 handsets. Untested suspects: the read limit of 64, which gives NACKs the
+same share as frames; shedding, which also drops probes and so causes failovers and handshakes; NACK volleys of the rebuilt media path after a
+collection; and a start-up cost of a burst on real servers above the factor of two.
