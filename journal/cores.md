@@ -71,3 +71,6 @@ So the fixes did not remove the loss, and its cause is not established. `1e3d54e
 audio queue and iteration, missed 0.04%, 1.7% and 1.7% at 400 presses/s with 15,000 handsets. Untested suspects: the read limit of 64, which gives NACKs the
 same share as frames; shedding, which also drops probes and so causes failovers and handshakes; NACK volleys of the rebuilt media path after a
 collection; and a start-up cost of a burst on real servers above the factor of two.
+
+One side-by-side attempt at the first two suspects was invalid, because all three generators fell over 300 ms behind. In it, read limits of 64 and of
+256 had no P8 violation, and a limit of 1,024 without shedding had 140.
