@@ -51,6 +51,11 @@ with no hub took up to 5 s among 15 servers, and the search grows with the size 
 The bypass lasts 30 s rather than until new hubs answer: the receiving server may not have subscribed to them yet. It costs the
 sender one handshake per reachable server of that site, so dials are paced at 100 per 20 ms.
 
+That leaves a console that reaches both sides but watches only one, as when a few servers are isolated and handsets still reach
+them. A server cannot dial a console, so only the sender can cross. Its rotation over bootstrap addresses took 0.6 to 7.7 s among 15
+servers. A status now names the hubs, and the sender reports to them: at most 0.4 s. Waiting only for `shown` was not enough, because a
+console on the sender's side hides the others; the status therefore also says that the server has lost a hub.
+
 ## Smaller decisions
 
 - `stored` means one server's disk. Waiting for a second server's receipt would protect only against the loss of both

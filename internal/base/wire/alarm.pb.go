@@ -460,7 +460,11 @@ type AlarmStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *AlarmRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// The record's press and withdrawal are on the server's disk.
-	IsStored      bool `protobuf:"varint,2,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	IsStored bool `protobuf:"varint,2,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	// The servers that consoles watch. Set for an open alarm that is not shown, or if is_cut_off.
+	Hubs []*AlarmServer `protobuf:"bytes,3,rep,name=hubs,proto3" json:"hubs,omitempty"`
+	// The server does not reach one of them, so some consoles may not get the alarm from it.
+	IsCutOff      bool `protobuf:"varint,4,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +509,20 @@ func (x *AlarmStatus) GetRecord() *AlarmRecord {
 func (x *AlarmStatus) GetIsStored() bool {
 	if x != nil {
 		return x.IsStored
+	}
+	return false
+}
+
+func (x *AlarmStatus) GetHubs() []*AlarmServer {
+	if x != nil {
+		return x.Hubs
+	}
+	return nil
+}
+
+func (x *AlarmStatus) GetIsCutOff() bool {
+	if x != nil {
+		return x.IsCutOff
 	}
 	return false
 }
@@ -988,10 +1006,13 @@ const file_alarm_proto_rawDesc = "" +
 	"\x12withdrawn_sequence\x18\x05 \x01(\x04R\x11withdrawnSequence\x12%\n" +
 	"\x0eshown_sequence\x18\x06 \x01(\x04R\rshownSequence\x12J\n" +
 	"\x10acknowledgements\x18\a \x03(\v2\x1e.ringtalk.AlarmAcknowledgementR\x10acknowledgements\x12)\n" +
-	"\x05views\x18\b \x03(\v2\x13.ringtalk.AlarmViewR\x05views\"Y\n" +
+	"\x05views\x18\b \x03(\v2\x13.ringtalk.AlarmViewR\x05views\"\xa2\x01\n" +
 	"\vAlarmStatus\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.ringtalk.AlarmRecordR\x06record\x12\x1b\n" +
-	"\tis_stored\x18\x02 \x01(\bR\bisStored\"\x97\x02\n" +
+	"\tis_stored\x18\x02 \x01(\bR\bisStored\x12)\n" +
+	"\x04hubs\x18\x03 \x03(\v2\x15.ringtalk.AlarmServerR\x04hubs\x12\x1c\n" +
+	"\n" +
+	"is_cut_off\x18\x04 \x01(\bR\bisCutOff\"\x97\x02\n" +
 	"\vAlarmUpdate\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1b\n" +
 	"\tupdate_id\x18\x02 \x01(\x04R\bupdateId\x12F\n" +
@@ -1068,15 +1089,16 @@ var file_alarm_proto_depIdxs = []int32{
 	3,  // 2: ringtalk.AlarmRecord.acknowledgements:type_name -> ringtalk.AlarmAcknowledgement
 	4,  // 3: ringtalk.AlarmRecord.views:type_name -> ringtalk.AlarmView
 	5,  // 4: ringtalk.AlarmStatus.record:type_name -> ringtalk.AlarmRecord
-	0,  // 5: ringtalk.AlarmUpdate.subscription:type_name -> ringtalk.AlarmUpdate.Subscription
-	5,  // 6: ringtalk.AlarmUpdate.records:type_name -> ringtalk.AlarmRecord
-	11, // 7: ringtalk.AlarmWatchStatus.alternates:type_name -> ringtalk.AlarmServer
-	5,  // 8: ringtalk.SavedAlarms.records:type_name -> ringtalk.AlarmRecord
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 5: ringtalk.AlarmStatus.hubs:type_name -> ringtalk.AlarmServer
+	0,  // 6: ringtalk.AlarmUpdate.subscription:type_name -> ringtalk.AlarmUpdate.Subscription
+	5,  // 7: ringtalk.AlarmUpdate.records:type_name -> ringtalk.AlarmRecord
+	11, // 8: ringtalk.AlarmWatchStatus.alternates:type_name -> ringtalk.AlarmServer
+	5,  // 9: ringtalk.SavedAlarms.records:type_name -> ringtalk.AlarmRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_alarm_proto_init() }

@@ -129,8 +129,13 @@ func (o *Overlay) CountMembers() int { return len(o.ring) }
 // ListSuccessors returns up to count distinct active servers of site that are not known to be
 // down, in ring order from position. An empty site matches every site.
 func (o *Overlay) ListSuccessors(position wire.ID, site string, count int) []Member {
+	return o.ListSuccessorsWhere(position, site, count, o.IsAlive)
+}
+
+// ListSuccessorsWhere is ListSuccessors with isEligible in place of IsAlive.
+func (o *Overlay) ListSuccessorsWhere(position wire.ID, site string, count int, isEligible func(wire.ID) bool) []Member {
 	entries := o.ring.findSuccessors(getPosition(&position), count, func(entry *memberEntry) bool {
-		return (site == "" || entry.Site == site) && entry.State == StateActive && o.IsAlive(entry.ID)
+		return (site == "" || entry.Site == site) && entry.State == StateActive && isEligible(entry.ID)
 	})
 	members := make([]Member, len(entries))
 	for index, entry := range entries {

@@ -50,6 +50,7 @@ type ownAlarm struct {
 	timer     *clock.Timer
 	// attemptCount counts the reports since the last progress.
 	attemptCount int
+	hubs         *hubReporter
 }
 
 // addAlarm returns an alarm to which the caller applies a report at once.
@@ -60,12 +61,14 @@ func (s *Sender) addAlarm(source origin) *ownAlarm {
 	}
 	added := &ownAlarm{sender: s, origin: source}
 	added.timer = s.env.Scheduler.NewTimer(added.sendReport)
+	added.hubs = newHubReporter(added)
 	s.alarms = append(s.alarms, added)
 	return added
 }
 
 func (a *ownAlarm) remove() {
 	a.timer.Stop()
+	a.hubs.disconnectHubs()
 	a.sender.alarms = slices.DeleteFunc(a.sender.alarms, func(own *ownAlarm) bool { return own == a })
 }
 
@@ -130,6 +133,7 @@ func (a *ownAlarm) sendReport() {
 		}
 		roundTripTime = session.RoundTripTime()
 	}
+	a.hubs.sendReports()
 	a.attemptCount++
 	a.scheduleReport(roundTripTime)
 }
@@ -151,6 +155,7 @@ func (a *ownAlarm) scheduleReport(roundTripTime time.Duration) {
 
 func (a *ownAlarm) handleStatus(status *wire.AlarmStatus) {
 	a.record, _ = alarm.Merge(a.record, status.Record)
+	a.hubs.handleStatus(status)
 	// A server with a failed disk still passes the alarm to the consoles.
 	isDisplayed := alarm.Describe(status.Record).State != alarm.StateStored
 	if status.IsStored {

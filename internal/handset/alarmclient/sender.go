@@ -52,8 +52,12 @@ func NewSender(
 	s := &Sender{env: env, pool: pool, config: config}
 	transport.HandleProto(endpoint, wire.KindAlarmStatus, transport.FromServers, s.handleStatus)
 	endpoint.OnEstablished(func(session *transport.Session) {
+		if !session.Peer().IsServer() {
+			return
+		}
 		for _, own := range s.alarms {
-			if session.Peer().IsServer() && own.isUnconfirmed() {
+			own.hubs.handleEstablished(session)
+			if own.isUnconfirmed() {
 				own.attemptCount = 0
 				own.timer.ResetAfter(0)
 			}
@@ -218,6 +222,7 @@ func (s *Sender) Refresh() {
 func (s *Sender) Close() {
 	for _, own := range s.alarms {
 		own.timer.Stop()
+		own.hubs.disconnectHubs()
 	}
 	s.alarms = nil
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -60,4 +63,54 @@ func TestAlarmReachesConsoleOnSideWithoutHubs(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Handsets reach both sides, but the console watches no server of the smaller one.
+func TestSenderReportsAlarmPastPartitionBetweenServers(t *testing.T) {
+	for _, age := range []time.Duration{0, 2 * time.Minute} {
+		for _, hasNearConsole := range []bool{false, true} {
+			t.Run(fmt.Sprint("after ", age, ", with a console on the smaller side ", hasNearConsole), func(t *testing.T) {
+				f := startCluster(t, 15)
+				f.createGroup(false, f.AddHandsets(18, handset.RelayConfig{}))
+				console, hubs := f.addConsole(0), f.listHubs()
+				side := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
+					return server.Node.Alarms.Stats().ConsoleCount > 0 || slices.Contains(hubs, server)
+				})
+				if hasNearConsole {
+					f.addConsoleOf(side)
+				}
+				f.InjectServerFault(workload.ActionIsolate, side...)
+				f.RunFor(age)
+				cutOffCount := 0
+				for _, sender := range f.members {
+					hasAlarm := func(server *sim.Server) bool {
+						return slices.ContainsFunc(server.Node.Alarms.ListAlarms(false), func(info alarm.Info) bool { return info.Handset == sender.Name() })
+					}
+					sender.RaiseAlarm("north")
+					f.requireWithin(time.Second, func() bool { return slices.ContainsFunc(f.Servers, hasAlarm) })
+					if slices.ContainsFunc(side, hasAlarm) {
+						cutOffCount++
+					}
+					receivedAt := f.Now()
+					f.requireOpenCount(time.Second, console, 1)
+					t.Log("delay:", f.Now()-receivedAt)
+					f.acknowledgeAlarm(console, slices.MaxFunc(listAlarms(console), alarm.CompareByAge))
+					f.requireOwnState(3*time.Second, sender, alarm.StateAcknowledged)
+					f.requireOpenCount(time.Second, console, 0)
+				}
+				require.Positive(t, cutOffCount)
+			})
+		}
+	}
+}
+
+// addConsoleOf starts a console that reaches only servers.
+func (f *fixture) addConsoleOf(servers []*sim.Server) {
+	console := f.AddDispatcher("near-console", 1, 0)
+	for _, server := range f.Servers {
+		if !slices.Contains(servers, server) {
+			f.CutAccess(server, []*sim.Handset{console.Handset})
+		}
+	}
+	f.requireWithin(time.Minute, func() bool { return console.Status == alarmclient.WatchCurrent })
 }

@@ -46,9 +46,18 @@ type bypassTarget struct {
 }
 
 func (b *bypass) recordLoss(hub *peer) {
-	if !hub.isLost {
-		hub.isLost, b.lostHubs[hub.id] = true, lostHub{hub.site, b.mesh.service.env.Scheduler.Now()}
-		b.mesh.scheduleSelection()
+	if hub.isLost {
+		return
+	}
+	s := b.mesh.service
+	hub.isLost, b.lostHubs[hub.id] = true, lostHub{hub.site, s.env.Scheduler.Now()}
+	b.mesh.scheduleSelection()
+	// The handsets of recent alarms may still reach the hub.
+	afterIndex, _ := b.findRecentChanges()
+	for _, recent := range s.table.listChanges(afterIndex, s.table.lastIndex) {
+		if !recent.isSuperseded() {
+			s.sendStatus(recent.entry)
+		}
 	}
 }
 

@@ -87,7 +87,7 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 		IsCurrent: watcher.feed.isCurrent(), IsLeaving: self.State == overlay.StateDraining, Site: self.Site,
 	}
 	if watch.NeedsAlternates {
-		status.Alternates = t.listAlternates()
+		status.Alternates = s.listAlternates(s.ring.IsAlive)
 	}
 	session.SendProto(wire.KindAlarmWatchStatus, status)
 }
@@ -111,13 +111,13 @@ func (t *consoleTable) handleAction(session *transport.Session, action *wire.Ala
 }
 
 // listAlternates returns the first hub of each site and then the second, this server's site last.
-func (t *consoleTable) listAlternates() (alternates []*wire.AlarmServer) {
+func (s *Service) listAlternates(isEligible func(wire.ID) bool) (alternates []*wire.AlarmServer) {
 	const maxAlternateCount = 8
-	ring := t.service.ring
+	ring := s.ring
 	sites := slices.DeleteFunc(slices.Clone(ring.Sites()), func(site string) bool { return site == ring.Self().Site })
 	var secondHubs []*wire.AlarmServer
 	for _, site := range append(sites, ring.Self().Site) {
-		for rank, hub := range ring.ListSuccessors(hubPosition, site, hubsPerSite) {
+		for rank, hub := range ring.ListSuccessorsWhere(hubPosition, site, hubsPerSite, isEligible) {
 			alternate := &wire.AlarmServer{Id: hub.ID.Bytes(), Address: hub.Address.String(), Site: site}
 			if rank == 0 {
 				alternates = append(alternates, alternate)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/identity"
@@ -26,14 +27,14 @@ func (s *Service) handleReport(session *transport.Session, report *wire.AlarmRec
 	}
 	if accepted := s.acceptReport(session.Peer().Name, report); accepted != nil {
 		accepted.reporter = session
-		accepted.sendStatus()
+		s.sendStatus(accepted)
 	}
 }
 
 func (s *Service) handleQuery(session *transport.Session, id []byte) {
 	if known := s.table.entries[alarm.Key{Handset: session.Peer().Name, ID: string(id)}]; known != nil {
 		known.reporter = session
-		known.sendStatus()
+		s.sendStatus(known)
 	}
 }
 
@@ -88,13 +89,23 @@ func (s *Service) ImportAlarms(alarms []alarm.Info) error {
 }
 
 // sendStatus tells the alarm's handset, if it reported to this server.
-func (e *entry) sendStatus() {
+func (s *Service) sendStatus(e *entry) {
 	if e.reporter != nil && e.reporter.IsClosed() {
 		e.reporter = nil
 	}
-	if e.reporter != nil {
-		e.reporter.SendProto(wire.KindAlarmStatus, &wire.AlarmStatus{Record: e.record, IsStored: e.isStored()})
+	if e.reporter == nil {
+		return
 	}
+	status := &wire.AlarmStatus{Record: e.record, IsStored: e.isStored()}
+	if alarm.IsOpen(e.record) {
+		// These are the hubs of an overlay without failures. They may be alive on the other side of a partition.
+		hubs := s.listAlternates(func(wire.ID) bool { return true })
+		status.IsCutOff = slices.ContainsFunc(hubs, func(hub *wire.AlarmServer) bool { return s.mesh.isUnreachable(wire.ParseID(hub.Id)) })
+		if status.IsCutOff || e.record.ShownSequence < e.record.Press.Sequence {
+			status.Hubs = hubs
+		}
+	}
+	e.reporter.SendProto(wire.KindAlarmStatus, status)
 }
 
 // RaiseForRequest raises the alarm of an emergency floor request whose handset raises none. Any

@@ -158,6 +158,11 @@ func (m *mesh) removeUnusedPeers() {
 	})
 }
 
+func (m *mesh) isUnreachable(server wire.ID) bool {
+	known := m.peersByID[server]
+	return !m.service.ring.IsAlive(server) || known != nil && known.isLost
+}
+
 // isForwarding reports whether other servers depend on this one for changes.
 func (m *mesh) isForwarding() bool {
 	return m.isHub || slices.ContainsFunc(m.peers, (*peer).isSubscribed)

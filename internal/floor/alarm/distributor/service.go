@@ -132,7 +132,7 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 	s.store.scheduleWrite(alarm.GetKey(merged), source.IsZero())
 	s.mesh.notifyChange(changed)
 	s.consoles.notifyChange()
-	changed.sendStatus()
+	s.sendStatus(changed)
 	return changed
 }
 

@@ -100,7 +100,7 @@ func (s *store) finishWrite(keys []alarm.Key, records []*wire.AlarmRecord, err e
 		} else if written := s.service.table.entries[key]; written != nil {
 			wasStored := written.isStored()
 			if written.stored = records[index]; !wasStored {
-				written.sendStatus()
+				s.service.sendStatus(written)
 			}
 		}
 	}
