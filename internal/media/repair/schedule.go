@@ -4,6 +4,7 @@ package repair
 import (
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
 )
 
@@ -14,6 +15,8 @@ const (
 	FinalPhase = 16 * time.Millisecond
 
 	finalCopyCount = 2
+	// Until maxOutageLateness after the last useful instant, each frame still gets an attempt of its own.
+	maxOutageLateness = 300 * time.Millisecond
 	// These separate the attempts from the final phase on, by the condition of the link.
 	finalInterval     = 4 * time.Millisecond
 	congestedInterval = 50 * time.Millisecond
@@ -34,7 +37,7 @@ type Attempt struct {
 //
 // While there is slack, one attempt per roundTime suffices. An outage is the more likely to have ended
 // the later an attempt is, so the others are concentrated at the last useful instant. After it, each
-// attempt still saves later frames, but the interval grows, because the link or the talker may be gone.
+// attempt still saves later frames, and at last the interval grows, because the link or the talker may be gone.
 func Schedule(slack, roundTime time.Duration, condition path.Condition) Attempt {
 	attempt := Attempt{CopyCount: finalCopyCount, Interval: finalInterval}
 	switch {
@@ -45,6 +48,14 @@ func Schedule(slack, roundTime time.Duration, condition path.Condition) Attempt 
 	case condition == path.Congested:
 		attempt = Attempt{CopyCount: 1, Interval: congestedInterval}
 	}
-	attempt.Interval += max(-slack, 0) / 2
+	lateness := max(-slack, 0)
+	if lateness > 2*wire.FrameDuration {
+		attempt.CopyCount = 1
+	}
+	backoff := lateness / 2
+	if lateness < maxOutageLateness {
+		backoff = min(backoff, wire.FrameDuration-finalInterval)
+	}
+	attempt.Interval += backoff
 	return attempt
 }

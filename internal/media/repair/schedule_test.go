@@ -30,5 +30,7 @@ func TestQueuesGetFewerAttempts(t *testing.T) {
 }
 
 func TestAttemptsBackOffAfterTheLastUsefulInstant(t *testing.T) {
-	require.Equal(t, []int64{0, -4, -10, -19, -32, -52, -83, -128}, listAttempts(0, -150*time.Millisecond, path.Lossy))
+	slacks := listAttempts(0, -time.Second, path.Lossy)
+	require.Equal(t, []int64{0, -4, -10, -19, -32, -52, -72}, slacks[:7])
+	require.Equal(t, []int64{-292, -312, -472, -713}, slacks[len(slacks)-4:])
 }
