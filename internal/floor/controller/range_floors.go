@@ -14,11 +14,10 @@ import (
 
 // rangeFloors is the replica.StateMachine of one range's floors.
 type rangeFloors struct {
-	service   *Service
-	replica   *replica.Range
-	table     floor.Table
-	arbiters  map[wire.ID]*arbiter
-	createdAt clock.Time
+	service  *Service
+	replica  *replica.Range
+	table    floor.Table
+	arbiters map[wire.ID]*arbiter
 	// epoch is that of this server's leadership, or nil. A new leadership has a new pointer.
 	epoch       *wire.FloorEpoch
 	leaderSince clock.Time
@@ -132,6 +131,7 @@ func (f *rangeFloors) Close() {
 func (f *rangeFloors) removeArbiters() {
 	for _, removed := range f.arbiters {
 		removed.timer.Stop()
+		f.service.lostStamps[f.replica.ID()] = max(f.service.lostStamps[f.replica.ID()], removed.stampedExpiry)
 	}
 	clear(f.arbiters)
 }

@@ -3,6 +3,7 @@
 package controller
 
 import (
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
@@ -34,6 +35,10 @@ type Service struct {
 	alarms    *distributor.Service
 	ranges    map[wire.RangeID]*rangeFloors
 
+	startedAt clock.Time
+	// lostStamps has, for each range, the latest stampedExpiry of the arbiters that were removed.
+	lostStamps map[wire.RangeID]clock.Time
+
 	floorObserver FloorObserver
 	// proxied has the session of each forwarded request.
 	proxied recentMap[proxyKey, *transport.Session]
@@ -49,10 +54,10 @@ func New(
 ) *Service {
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, alarms: alarms,
-		ranges: map[wire.RangeID]*rangeFloors{},
+		ranges: map[wire.RangeID]*rangeFloors{}, startedAt: env.Scheduler.Now(), lostStamps: map[wire.RangeID]clock.Time{},
 	}
 	host.Register(wire.ModuleFloor, func(local *replica.Range) replica.StateMachine {
-		floors := &rangeFloors{service: s, replica: local, arbiters: map[wire.ID]*arbiter{}, createdAt: env.Scheduler.Now()}
+		floors := &rangeFloors{service: s, replica: local, arbiters: map[wire.ID]*arbiter{}}
 		s.ranges[local.ID()] = floors
 		return floors
 	})

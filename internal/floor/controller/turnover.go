@@ -31,11 +31,16 @@ func (s *Service) StampFrames(batch *wire.FrameBatch) *wire.FloorEntry {
 	return grantee
 }
 
+// mayHaveLostFence reports whether an earlier process, or a replica that has been removed or restored, may
+// have fenced frames of the range that could still arrive.
+func (s *Service) mayHaveLostFence(rangeID wire.RangeID) bool {
+	return s.env.Scheduler.Since(max(s.startedAt, s.lostStamps[rangeID])) < floor.MaxFrameLifetime
+}
+
 // findGranteeArbiter returns nil unless the local replica shows that handset holds or last held token.
 func (s *Service) findGranteeArbiter(group wire.ID, token uint64, handset string) *arbiter {
 	floors := s.ranges[s.getRangeID(group)]
-	// An earlier process or replica may have stamped or fenced frames that have not expired yet.
-	if floors == nil || s.env.Scheduler.Since(floors.createdAt) < floor.MaxFrameLifetime {
+	if floors == nil || s.mayHaveLostFence(floors.replica.ID()) {
 		return nil
 	}
 	if state := floors.table.GetFloor(group); state.GetGrantee() == nil || state.Token != token || state.Grantee.Handset != handset {
@@ -57,7 +62,7 @@ func (s *Service) shortenTurnover(group wire.ID, session *transport.Session, req
 	lifetime, silence := floor.GetFrameLifetime(a.getState().Grantee), time.Duration(request.SilenceMs)*time.Millisecond
 	lastExpiry, uncertainty := session.ConvertPeerTime(clock.Time(request.Nonce).Add(lifetime - silence))
 	fence := max(lastExpiry.Add(-uncertainty), a.stampedExpiry)
-	a.frameExpiryLimit = min(a.frameExpiryLimit, fence)
+	a.frameExpiryLimit, a.stampedExpiry = min(a.frameExpiryLimit, fence), fence
 	remainingTime := max(fence.Sub(a.getTime()), 0)
 	saving := lifetime - silence - remainingTime - clock.MaxDrift(remainingTime)
 	request.SilenceMs += min(uint32(max(saving, 0).Milliseconds()), request.MaxSavingMs)

@@ -14,6 +14,8 @@ import (
 const (
 	// timerAllowance covers the lateness of timers on a network without jitter.
 	timerAllowance = 4 * time.Millisecond
+	// maxInitialArrival limits the effect of a round trip that a delayed handshake has inflated.
+	maxInitialArrival = PlayoutDeadline / 2
 	// maxArrivalExcess limits the effect of one stall on the estimate of the arrival delay.
 	maxArrivalExcess = 60 * time.Millisecond
 	// maxDeliveryInterval is the longest time between two batches of a parent that delivers a burst.
@@ -68,7 +70,9 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	insertion := r.buffer.Insert(now, batch, origin)
 	if insertion.StartsBurst {
 		r.burstStartedAt, batchSize = now, batch.FramesPerDatagram
-		r.arrival.Restart(session.RoundTripTime(), (session.RoundTripTime()+GetBatchingDelay(batchSize))/24)
+		// The frames take about one round trip if the talker's link is like this one.
+		initial := min(path.GetRoundTrip(session), maxInitialArrival)
+		r.arrival.Restart(initial, (initial+GetBatchingDelay(batchSize))/24)
 	}
 	if sender == nil {
 		Unsubscribe(r.issueNonce(), session, batch.Group)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
+	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -50,4 +51,18 @@ func TestReplicaCrashAtTheReleaseLosesNoFrame(t *testing.T) {
 			f.requireEveryFrame()
 		})
 	}
+}
+
+// A talker of a large group keeps its fan-out server, which must not hold back frames when it gets a replica.
+func TestFanoutServerThatBecomesAReplicaKeepsAcceptingFrames(t *testing.T) {
+	f := startCluster(t, 6)
+	f.createGroup(false, f.AddHandsets(210, handset.RelayConfig{}))
+	talker := f.members[0]
+	draining := f.findNearestReplica(talker)
+	f.startTalking(talker)
+	f.RunFor(time.Second)
+	f.requireWithin(20*time.Second, f.DrainServer(draining).IsEnded)
+	f.RunFor(2 * time.Second)
+	require.Zero(t, f.findNearestReplica(talker).Node.Endpoint.Stats().Drops[transport.DropUnauthorized])
+	f.requireEveryFrame()
 }
