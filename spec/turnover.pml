@@ -5,6 +5,7 @@
  * If the talker has used only one forwarder, its release passes through that one, which reports when
  * its own stamps expire. The controller then waits only that long. lease.pml checks the full wait.
  *
+ * A restarted process has new session keys and another instance ID, so it counts as forwarder 1.
  * Every deadline is a countdown in true time. Any message may be lost, or delayed without bound.
  *
  * Checked (P1): no frame is playable once the next hold has started.
@@ -22,7 +23,7 @@ bool names_forwarder; /* The release says that only forwarder 0 has frames. */
 
 byte stamped;         /* the latest expiry that forwarder 0 remembers */
 byte fence = NO_FENCE;
-byte restart_wait;    /* ticks until forwarder 0 has run for a frame lifetime */
+byte restart_wait;    /* ticks until forwarder 0 has had its replica for a frame lifetime */
 
 byte playable;        /* the latest expiry of any forwarded frame */
 bool is_waiting;
@@ -87,7 +88,7 @@ active proctype run_group() {
   :: d_step { accept_at_first(0) }
   :: d_step { accept_at_first(1) }
   :: d_step { playable = maximum(playable, sent_expiry[1]) }
-  :: d_step { stamped = 0; fence = NO_FENCE; restart_wait = FRAME_LIFETIME } /* Forwarder 0 restarts. */
+  :: d_step { stamped = 0; fence = NO_FENCE; restart_wait = FRAME_LIFETIME } /* Its replica is replaced. */
   :: d_step { shorten_release(0) }
   :: d_step { shorten_release(1) }
   :: d_step { shorten_release(2) }

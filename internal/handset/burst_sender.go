@@ -40,11 +40,11 @@ type burstSender struct {
 	flushAt                  clock.Time
 	lastFlush, lastCapture   clock.Time
 	nextRepeat               clock.Time
-	paths                    map[wire.ID]pathProgress
+	paths                    map[forwarderID]pathProgress
 	// lastExpiry and sentExpiry are the latest expiries of all frames, and of those below sentEnd.
 	lastExpiry, sentExpiry clock.Time
 	// soleForwarder, if not zero, may shorten the wait for the next hold by maxSaving.
-	soleForwarder wire.ID
+	soleForwarder forwarderID
 	maxSaving     time.Duration
 	// ackRequestedEnd is sentEnd of the latest new batch that requested an acknowledgement.
 	ackRequestedEnd uint32
@@ -55,7 +55,7 @@ func (c *call) startSender(hold *press) {
 		c.sender.stop()
 	}
 	c.sender = &burstSender{
-		call: c, frameLifetime: floor.GetFrameLifetime(hold.entry), flushAt: clock.Never, paths: map[wire.ID]pathProgress{},
+		call: c, frameLifetime: floor.GetFrameLifetime(hold.entry), flushAt: clock.Never, paths: map[forwarderID]pathProgress{},
 		acknowledgedEnd: hold.firstSequence, sentEnd: hold.firstSequence,
 		batch: wire.FrameBatch{
 			Group: c.group, Token: hold.token, FirstSequence: hold.firstSequence, Priority: uint8(hold.entry.Priority),
@@ -196,7 +196,7 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		flags, roundTime = flags|wire.BatchRequestsAck, overdueRepeatInterval
 	}
 	repeatsAll := isNewBatch && !isQueueing || !isNewBatch && now >= s.nextRepeat
-	if repeatsAll || s.paths[best.Peer()].end <= s.acknowledgedEnd {
+	if repeatsAll || s.paths[getForwarderID(best.Session())].end <= s.acknowledgedEnd {
 		remainingTime := fanout.PlayoutDeadline - now.Sub(s.estimateCapture(s.acknowledgedEnd))
 		slack := remainingTime - best.RoundTrip()/2 - listenerAllowance
 		s.nextRepeat = now.Add(repair.Schedule(slack, roundTime, link.Condition()).Interval)
@@ -214,7 +214,7 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 	hasSlack := s.acknowledgedEnd > 0 && !isOverdue && len(targets) == 1 && !s.call.receiver.Route().GetDelegated()
 	for _, target := range targets {
 		first, targetFlags := s.acknowledgedEnd, flags
-		if pathEnd := s.paths[target.Peer()].end; pathEnd < first {
+		if pathEnd := s.paths[getForwarderID(target.Session())].end; pathEnd < first {
 			// A substitute also gets the last acknowledged batch, so that it can repair that one.
 			first -= min(first, steadyFramesPerDatagram)
 			targetFlags |= wire.BatchRequestsAck | wire.BatchIsRepair
@@ -227,15 +227,15 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 }
 
 func (s *burstSender) sendFrames(session *transport.Session, first uint32, flags wire.BatchFlags, sendOptions transport.SendOptions) {
-	server, span := session.Peer().ID, fanout.Span{First: first, End: s.sentEnd}
-	s.prepareFrames(server)
-	s.paths[server] = pathProgress{s.sentEnd, s.sentExpiry}
+	forwarder, span := getForwarderID(session), fanout.Span{First: first, End: s.sentEnd}
+	s.prepareFrames(forwarder)
+	s.paths[forwarder] = pathProgress{s.sentEnd, s.sentExpiry}
 	// Only this end of the session knows that the server's estimate of the capture time may be late.
 	options := fanout.EncodeOptions{Flags: flags, AddedAge: session.EstimateSendBias()}
 	s.call.handset.codec.EncodeSpan(s.call.getTime(), &s.buffer, span, options, func(message []byte) {
 		session.SendWithOptions(wire.KindTalk, message, sendOptions)
 		if flags&wire.BatchRequestsAck != 0 {
-			s.call.receiver.ExpectTalkAck(server, s.buffer.Burst().AckEnd())
+			s.call.receiver.ExpectTalkAck(forwarder.server, s.buffer.Burst().AckEnd())
 		}
 	})
 }

@@ -9,7 +9,17 @@ import (
 	"ringtalk/internal/network/transport"
 )
 
-// pathProgress is what a talker has sent to one server.
+// forwarderID identifies one run of a server. A restart loses the frames and the fence of the previous one.
+type forwarderID struct {
+	server   wire.ID
+	instance uint64
+}
+
+func getForwarderID(session *transport.Session) forwarderID {
+	return forwarderID{session.Peer().ID, session.AcceptorInstanceID()}
+}
+
+// pathProgress is what a talker has sent to one forwarder.
 type pathProgress struct {
 	end uint32
 	// expiry is not earlier than that of any of those frames.
@@ -34,22 +44,22 @@ func (s *burstSender) limitExpiries(now clock.Time, limit clock.Time) {
 // selectSoleForwarder lets a replica shorten the wait for the next hold by its round trip, if no other
 // server has unexpired frames. spec/turnover.pml is the model.
 func (s *burstSender) selectSoleForwarder(now clock.Time) {
-	var forwarders []wire.ID
-	for server, progress := range s.paths {
+	var forwarders []forwarderID
+	for forwarder, progress := range s.paths {
 		if progress.expiry > now {
-			forwarders = append(forwarders, server)
+			forwarders = append(forwarders, forwarder)
 		}
 	}
-	if len(forwarders) == 1 && s.call.receiver.IsHealthyReplica(forwarders[0]) {
+	if len(forwarders) == 1 && s.call.receiver.IsHealthyReplica(forwarders[0].server) {
 		s.soleForwarder = forwarders[0]
-		s.maxSaving = s.call.handset.pool.GetSession(s.soleForwarder).MinRoundTripTime().Truncate(time.Millisecond)
+		s.maxSaving = s.call.handset.pool.GetSession(s.soleForwarder.server).MinRoundTripTime().Truncate(time.Millisecond)
 	}
 }
 
-// prepareFrames runs before frames go to server. After a release, only the sole forwarder's fence
+// prepareFrames runs before frames go to forwarder. After a release, only the sole forwarder's fence
 // can keep frames with the full lifetime out of the next hold.
-func (s *burstSender) prepareFrames(server wire.ID) {
-	if !s.soleForwarder.IsZero() && server != s.soleForwarder {
+func (s *burstSender) prepareFrames(forwarder forwarderID) {
+	if !s.soleForwarder.server.IsZero() && forwarder != s.soleForwarder {
 		s.limitExpiries(s.call.getTime(), s.lastExpiry.Add(-s.maxSaving))
 	}
 }
@@ -59,10 +69,11 @@ func (s *burstSender) prepareFrames(server wire.ID) {
 func (s *burstSender) completeRelease(now clock.Time, request *wire.FloorRequest) *transport.Session {
 	silence := now.Sub(s.lastExpiry) + s.frameLifetime
 	request.SilenceMs = uint32(min(max(silence, 0), floor.LeaseDuration) / time.Millisecond)
-	if s.soleForwarder.IsZero() {
+	session := s.call.handset.pool.GetSession(s.soleForwarder.server)
+	if session == nil || getForwarderID(session) != s.soleForwarder {
 		return nil
 	}
-	request.SoleForwarder, request.ReleasedToken = s.soleForwarder.Bytes(), s.batch.Token
+	request.SoleForwarder, request.ReleasedToken = s.soleForwarder.server.Bytes(), s.batch.Token
 	request.MaxSavingMs = uint32(s.maxSaving.Milliseconds())
-	return s.call.handset.pool.GetSession(s.soleForwarder)
+	return session
 }

@@ -35,7 +35,6 @@ type Service struct {
 	alarms    *distributor.Service
 	ranges    map[wire.RangeID]*rangeFloors
 
-	startedAt clock.Time
 	// lostStamps has, for each range, the latest stampedExpiry of the arbiters that were removed.
 	lostStamps map[wire.RangeID]clock.Time
 
@@ -54,7 +53,7 @@ func New(
 ) *Service {
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, host: host, directory: groups, alarms: alarms,
-		ranges: map[wire.RangeID]*rangeFloors{}, startedAt: env.Scheduler.Now(), lostStamps: map[wire.RangeID]clock.Time{},
+		ranges: map[wire.RangeID]*rangeFloors{}, lostStamps: map[wire.RangeID]clock.Time{},
 	}
 	host.Register(wire.ModuleFloor, func(local *replica.Range) replica.StateMachine {
 		floors := &rangeFloors{service: s, replica: local, arbiters: map[wire.ID]*arbiter{}}

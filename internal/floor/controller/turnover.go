@@ -31,10 +31,11 @@ func (s *Service) StampFrames(batch *wire.FrameBatch) *wire.FloorEntry {
 	return grantee
 }
 
-// mayHaveLostFence reports whether an earlier process, or a replica that has been removed or restored, may
-// have fenced frames of the range that could still arrive.
+// mayHaveLostFence reports whether a replica that has been removed or restored may have fenced frames of the
+// range that could still arrive. The talker itself treats a restarted process as another forwarder.
 func (s *Service) mayHaveLostFence(rangeID wire.RangeID) bool {
-	return s.env.Scheduler.Since(max(s.startedAt, s.lostStamps[rangeID])) < floor.MaxFrameLifetime
+	lostAt := s.lostStamps[rangeID]
+	return lostAt != 0 && s.env.Scheduler.Since(lostAt) < floor.MaxFrameLifetime
 }
 
 // findGranteeArbiter returns nil unless the local replica shows that handset holds or last held token.

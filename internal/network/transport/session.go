@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"hash"
 	"net/netip"
 	"time"
@@ -64,6 +65,11 @@ func (e *Endpoint) newSession(address netip.AddrPort) *Session {
 
 // Peer returns the identity verified by the latest handshake, or the zero Identity before the first.
 func (s *Session) Peer() identity.Identity { return s.peer }
+
+// AcceptorInstanceID returns a value that changes when the accepting side restarts.
+func (s *Session) AcceptorInstanceID() uint64 {
+	return binary.BigEndian.Uint64(s.acceptorInstanceID[:])
+}
 
 // RemoteAddress returns the dialed address, or the peer's latest validated address.
 func (s *Session) RemoteAddress() netip.AddrPort { return s.address }

@@ -23,7 +23,7 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	for _, replica := range f.ListReplicas(f.group) {
 		nackCount := int(replica.Node.Forwarder.Stats().NacksReceived - initialCounts[replica.Site()])
 		if replica.Site() == talker.Site() {
-			require.Equal(t, 13, nackCount, "two early attempts, the final phase and the backoff")
+			require.Equal(t, 14, nackCount, "two early attempts, the final phase and the backoff")
 		} else {
 			otherCounts = append(otherCounts, nackCount)
 		}
