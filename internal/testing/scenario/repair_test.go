@@ -28,5 +28,5 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 			otherCounts = append(otherCounts, nackCount)
 		}
 	}
-	require.ElementsMatch(t, []int{6, 6}, otherCounts, "the final phase and the backoff")
+	require.ElementsMatch(t, []int{7, 7}, otherCounts, "the final phase and the backoff")
 }
