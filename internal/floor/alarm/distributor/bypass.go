@@ -17,6 +17,8 @@ const (
 	bypassDuration = 2 * keepaliveInterval
 	// recentChangeAge exceeds the time from a change to the detection that its hubs are lost.
 	recentChangeAge = 5 * time.Second
+	// bypassBatchInterval bounds the datagrams of a server that bypasses the hubs of several large sites.
+	bypassBatchInterval = 200 * time.Millisecond
 	// A dial costs a key exchange, so at most maxBypassDialCount start per selectionDelay.
 	maxBypassDialCount = 100
 )
@@ -144,6 +146,6 @@ func (b *bypass) handleReceipt(source wire.ID, receipt *wire.AlarmReceipt) {
 	}
 }
 
-func (t *bypassTarget) getBatchInterval() time.Duration { return immediateInterval }
+func (t *bypassTarget) getBatchInterval() time.Duration { return bypassBatchInterval }
 
 func (t *bypassTarget) handleTimeout(int) {}
