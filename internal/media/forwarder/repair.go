@@ -18,6 +18,8 @@ const (
 	lossDetectionTime = 25 * time.Millisecond
 	// lateCopyCount is the number of extra datagrams for a retransmitted batch that cannot be requested.
 	lateCopyCount = 3
+	// minTransitTime covers the time that a datagram waits in the queues of busy hosts.
+	minTransitTime = 15 * time.Millisecond
 	// maxAssumedTransitTime limits the effect of a round trip that a delayed handshake has inflated.
 	maxAssumedTransitTime = 50 * time.Millisecond
 )
@@ -53,10 +55,29 @@ func (s *Service) handleNack(session *transport.Session, nack wire.FrameRange) {
 	child.countNack(s.env.Scheduler.Now())
 	child.acknowledgedToken = max(child.acknowledgedToken, nack.Token)
 	if nack.Token == child.stream.buffer.Burst().Token {
-		for range min(nack.CopyCount, repair.MaxCopyCount) {
+		for range min(nack.CopyCount, child.stream.getCopyLimit(child, nack.First)) {
 			child.stream.sendBacklog(child, fanout.Span{First: nack.First, End: nack.End}, 0)
 		}
 	}
+}
+
+// getCopyLimit returns how many datagrams may answer a NACK. One that has crossed the frame in
+// transit proves no loss, and a late talker or server makes every listener send such NACKs. They
+// are answered only if a later NACK would not be in time.
+func (t *stream) getCopyLimit(child *subscriber, sequence uint32) uint8 {
+	now, roundTrip := t.getTime(), child.session.RoundTripTime()
+	switch frame := t.buffer.FindPlayable(now, sequence); {
+	case frame == nil || now.Sub(frame.Arrival) >= max(roundTrip*3/4, minTransitTime):
+		return repair.MaxCopyCount
+	case child.relay != nil, child.mode == fanout.ModeStandby, child.mode == fanout.ModeSource && frame.Origin != fanout.FromTalker:
+		// The frame is on its way through another node, and one direct copy may be faster.
+		if now < child.repairQuota.redundantUntil {
+			return 0
+		}
+	case now.Add(2*roundTrip+minTransitTime) < fanout.GetDeadline(&frame.Frame):
+		return 0
+	}
+	return 1
 }
 
 func (s *Service) handleBurstAck(session *transport.Session, ack wire.FrameRange) {

@@ -30,3 +30,23 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	}
 	require.ElementsMatch(t, []int{7, 7}, otherCounts, "the final phase and the backoff")
 }
+
+// A late talker or server makes every listener ask for frames that are already on their way.
+func TestNackThatCrossesItsFramesGetsFewerCopies(t *testing.T) {
+	f := startSmallGroup(t)
+	talker := f.members[0]
+	nearest := f.findNearestReplica(talker)
+	f.startTalking(talker)
+	f.RunFor(3 * time.Second)
+	initial := nearest.Node.Forwarder.Stats()
+	for range 3 {
+		nearest.Pause()
+		f.RunFor(120 * time.Millisecond)
+		nearest.Resume()
+		f.RunFor(16 * time.Second)
+	}
+	final := nearest.Node.Forwarder.Stats()
+	require.Greater(t, final.NacksReceived, initial.NacksReceived)
+	require.Less(t, final.RepairsSent-initial.RepairsSent, 2*(final.NacksReceived-initial.NacksReceived))
+	f.requireEveryFrame()
+}
