@@ -116,6 +116,15 @@ func TestSuspendedHoldEndsAtLeaseDeadline(t *testing.T) {
 	assert.Contains(t, records, Record{Type: TypeFloorEnd, Time: 3_000_000, Request: "a/1", Reason: "lease_expired", FrameCount: 1})
 }
 
+func TestHoldDoesNotEndBeforeItsGrant(t *testing.T) {
+	var records recordList
+	recorder := NewRecorder("a", &records)
+	recorder.RecordPress(0, "g", handset.PriorityNormal)
+	recorder.RecordEvent(12, handset.Event{Type: handset.EventGranted, Group: "g", Token: 1})
+	recorder.RecordEvent(10, handset.Event{Type: handset.EventFloorEnded, Group: "g", Reason: handset.ReasonPreempted})
+	assert.Contains(t, records, Record{Type: TypeFloorEnd, Time: 12, Request: "a/1", Reason: "preempted"})
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add(sampleRecords.encodeLines())
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -24,6 +24,7 @@ type Recorder struct {
 type openPress struct {
 	group, request      string
 	isQueued, isGranted bool
+	grantTime           Time
 	leaseDeadline       Time
 	// captureTime is that of frame 0 if it precedes the grant, and otherwise zero.
 	captureTime Time
@@ -105,7 +106,7 @@ func (r *Recorder) RecordEvent(now Time, event handset.Event) {
 			r.sink.Add(&Record{Type: TypeQueued, Time: now, Request: press.request})
 		}
 	case handset.EventGranted:
-		press.isGranted, press.leaseDeadline = true, now+ConvertDuration(event.Lease)
+		press.isGranted, press.grantTime, press.leaseDeadline = true, now, now+ConvertDuration(event.Lease)
 		r.sink.Add(&Record{Type: TypeGranted, Time: now, Request: press.request, Token: event.Token, CaptureTime: press.captureTime})
 	case handset.EventLeaseRenewed:
 		press.leaseDeadline = now + ConvertDuration(event.Lease)
@@ -158,8 +159,10 @@ func (r *Recorder) findPress(group string) *openPress {
 	return nil
 }
 
+// endHold records no end before the grant. A generator stamps a grant with a fresh clock reading and an end with
+// that of its loop iteration, so the two can be out of order within one iteration.
 func (r *Recorder) endHold(endTime Time, press openPress, reason handset.Reason) {
-	r.closePress(press, Record{Type: TypeFloorEnd, Time: endTime, Reason: string(reason), FrameCount: press.frameCount})
+	r.closePress(press, Record{Type: TypeFloorEnd, Time: max(endTime, press.grantTime), Reason: string(reason), FrameCount: press.frameCount})
 }
 
 func (r *Recorder) closePress(press openPress, outcome Record) {
