@@ -49,7 +49,9 @@ with no hub took up to 5 s among 15 servers, and the search grows with the size 
 | **A server with a recent change sends it to every server of a site that lost two hubs** | Built. No idle cost and no new message. Longest delay 0.59 s at 45 and 300 servers, 0.57 s at 1,000 |
 
 The bypass lasts 30 s rather than until new hubs answer: the receiving server may not have subscribed to them yet. It costs the
-sender one handshake per reachable server of that site, so dials are paced at 100 per 20 ms.
+sender one handshake per reachable server of that site, so dials are paced at 100 per 20 ms. With one of five sites of 1,000
+servers isolated, the busiest server peaked at 8,529 packets per second without the bypass, 40,043 with it, and 25,308 once it
+batched changes for 200 ms (one simulation each). Idle traffic stayed at 65 per second. The rest of the peak was not traced.
 
 That leaves a console that reaches both sides but watches only one, as when a few servers are isolated and handsets still reach
 them. A server cannot dial a console, so only the sender can cross. Its rotation over bootstrap addresses took 0.6 to 7.7 s among 15
