@@ -1,0 +1,80 @@
+# One estimator, one selector, one repair schedule
+
+This replaces the failure heuristics and selection rules of [loss-repair.md](loss-repair.md), and the congestion
+batches of [overload.md](overload.md). docs/media.md describes the result. All figures here are simulated unless marked.
+
+## Decisions
+
+- **Evidence against a server is relative.** A request counts only once another server has answered a later one. The
+  earlier code blamed servers for the handset's own outages, and then dialled more servers into a stalled link.
+- **One estimate per server and node**, shared by groups (`media/path`). Ranking reads only that state.
+- **Repair is scheduled by slack** (`media/repair`), for the talker, the start of a burst and NACKs alike. With outages in
+  time, a late attempt is worth more than an early copy.
+- **The link has a condition.** On the LTE trace nearly every violation came from our own copies: 100 kB queued during
+  a stall whose originals were 7 kB.
+- **The turnover is shortened at the only replica that forwarded** (`spec/turnover.pml`, 1,395 states, six necessary rules).
+- **Asymmetric links**: wall clocks may only make a frame older, so a wrong clock costs audio and never safety.
+
+## Gain of each mechanism
+
+Each was removed alone, on reduced workloads, three seeds. Figures are missed pairs. The switches were not kept. `hard` is the
+emulated link with server faults, `cell` has outages and DRX, `iso` isolates a site, `slow` has 80 ms one way.
+
+Baseline: hard 6, cell 21, stalls 1, iso 17, slow 852, lte 1,726 with 166 violations.
+
+| Removed | Result |
+|---|---|
+| Final phase of the schedule | hard 112, cell 53, iso 54 |
+| Link condition | lte 2,724 with 1,700 violations; 158,000 lost frames instead of 74,000 |
+| No failover while the own link is stalled | lte 460 violations |
+| Retry after such a stall | lte 440 violations |
+| Two frames per batch on a link that stalls | lte 1,826 |
+| Batch size by slack | iso 82, slow 1,569 |
+| Wake-up datagram | cell 65 |
+| Redundancy for listeners too far for a NACK | slow 4,481 |
+| Repetition of a burst's start | hard 30 |
+| Tiers of the repair budget | slow 2,922 |
+| A cut-off site as one failure | iso 39; 1.34 packets per frame instead of 0.93 |
+| Activation of the standby | iso 27 |
+| A server's report that it stalls | stalls 67 |
+| NACKs to the other parents | iso 1,358 |
+| Holding back the frame before a gap | hard 36 with 14 violations |
+| The longer frame lifetime | iso 190, slow 2,873 |
+| One attempt per frame in the first 300 ms after the deadline | 34 violations on cellular links instead of 7 |
+| Fewer copies for a NACK that crossed its frames | 45 repairs for 15 NACKs instead of 21 for 17 (scenario test) |
+| The failed state, overtaking, the cut-off report, hints, retained parents, the search, the margin | No change on these workloads; each has a scenario test that fails without it |
+| A steeper backoff | No gain: deleted |
+
+Turnover p50 in its scenario test: 469 ms; 525 without the replica's report; 497 without shortening the last frames' lifetime.
+Emergency: 577 ms; 645, 611 and 613 without the report, the shortening and the early notice.
+
+## Trade-offs
+
+| Option | Result | Kept |
+|---|---|---|
+| Always 2 frames per datagram | cell 10, lte 1,631, for 40% more datagrams | Only with relays, slow or stalling links |
+| A constant playout delay of 280 ms | No fewer misses; ear p50 408 ms instead of 279 | No |
+| Sending before the grant | Ear p50 215 ms, but cell 60, iso 151, slow 3,038 | No: misses rank above delay |
+| A NACK that stays open at the server | No gain | No |
+| A batch size per listener | Not built | |
+
+## Failures
+
+- Fresh handsets were classified as queueing before they had seen any loss; the condition now needs 1,000 datagrams.
+- A copy's delay on a second path was taken as evidence of a queue.
+- A batch size from the smoothed round trip shrank under queues, which made them longer. It uses the least round trip.
+- The first turnover design bound a talker to one replica, and lost the ends of bursts when that replica was killed.
+- A new replica refused frames for a frame lifetime, which lost a fresh cluster's first burst. It now only withholds its report.
+- Treating a queueing link that never stalled as congested raised the traffic to 2.69 times in
+  `TestQueuesAtAllServersDoNotDoubleTheTraffic`. Reverted.
+- The full schedule under congestion made real, saturated servers worse.
+
+## Open
+
+- lte_trace keeps about 210 P3 violations per run, and storm_cellular 6 violations in nine runs. docs/performance.md has
+  the pooled figures. On LTE most follow the trace's longest uplink stall and are a few frames above the limit. On
+  cellular links the cases that were traced are relayed listeners: see [relay-nat.md](relay-nat.md).
+- Real servers near their limit lose more than 69fb68a did: see the end of [cores.md](cores.md). Two suspects are the weak
+  repair in the congested condition, and server queues that handsets take for their own link's.
+- The code did not shrink: `fanout`, `path` and `repair` have about 1,900 lines, and `fanout` had 1,715.
+- `fanout` still holds both subscriptions and frame buffers, and its name describes what `forwarder` does.
