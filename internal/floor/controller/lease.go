@@ -47,6 +47,14 @@ func (a *arbiter) isRenewable(request transmission) bool {
 		floor.GetStatus(a.getState(), request.Entry).Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED
 }
 
+// isGrantUndeliverable reports whether the holder has had no answer and its grant is of an earlier
+// generation. It requires that the wait for this generation's first hold covers every lease of that grant.
+func (a *arbiter) isGrantUndeliverable(request transmission) bool {
+	generation := a.floors.epoch.Generation
+	isCoveredByWait := a.floors.table.Generation() < generation && a.renewedAt == 0
+	return !request.Acknowledged && floor.PrecedesGeneration(a.heldToken, generation) && isCoveredByWait
+}
+
 // deliverGrant runs when a command that may grant has committed. confirmed arrived before that
 // command was proposed, so if it is the new holder's, its nonce needs no further confirmation.
 func (a *arbiter) deliverGrant(confirmed transmission) {

@@ -98,7 +98,10 @@ func (a *arbiter) handleOpenRequest(request transmission, status floor.Status, a
 	case request.Release:
 		a.handleRelease(sender, request, isHolder)
 	case isHolder && request.DeclinedToken == a.heldToken:
-		a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: a.heldToken})
+		a.proposeRequeue(sender, request)
+	case status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED && a.isGrantUndeliverable(request):
+		a.markHoldEnding()
+		a.proposeRequeue(sender, request)
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN:
 		a.proposeEnqueue(sender, request, allowed)
 	case status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED:
@@ -154,6 +157,10 @@ func (a *arbiter) removeEndedContacts() {
 
 func (a *arbiter) proposeEnd(sender *contact, request transmission, reason wire.Reason) {
 	a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: request.Entry, Reason: reason})
+}
+
+func (a *arbiter) proposeRequeue(sender *contact, request transmission) {
+	a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: a.heldToken})
 }
 
 func (a *arbiter) proposeAndAnswer(sender *contact, request transmission, command *wire.FloorCommand) {

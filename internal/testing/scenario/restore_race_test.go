@@ -1,0 +1,26 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/sim"
+)
+
+// With some delays, the controller proposes the grant after the import and before it has applied that.
+func TestPressThatRacesARestoreIsGranted(t *testing.T) {
+	for delay := time.Duration(0); delay <= 60*time.Millisecond; delay += 10 * time.Millisecond {
+		t.Run(fmt.Sprint("restore after ", delay), func(t *testing.T) {
+			f := startSmallGroup(t)
+			restore := f.backUpRange()
+			press := f.members[0].PressButton(f.group, sim.PressConfig{})
+			f.RunFor(delay)
+			restore()
+			f.requireWithin(6*time.Second, func() bool { return press.IsGranted() || press.IsEnded() })
+			require.True(t, press.IsGranted(), "the press was refused with reason %q", press.Reason)
+		})
+	}
+}
