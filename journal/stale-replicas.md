@@ -31,6 +31,16 @@ Random seeds and a scripted heal then found three leaks of up to a second, each 
 | After a pause, leader messages from the socket count as fresh | Contact counts only after what it announced is applied, and not in the first 100 ms |
 | A replica that can only receive learns late that it is behind, and so starts the 2.5 s late | It holds frames if its leader was silent before. A first fix, for parents that are down from the start, only changed the seed's timing |
 
+One seed in 4,000 then leaked 0.2 s. A new replica without state had learned the version from the cut-off one, and reported it back, which
+counted as a confirmation. A script showed the wider case: any server whose first verdict came from a cut-off replica forwarded the next
+parent's backlog to a removed member, 31 datagrams through six servers. A definition is now provisional until two parents have reported it.
+
+| Option | Result |
+|---|---|
+| Never report a version to the server that it came from | Covers only the first case. Not built |
+| Hold all frames until no verdict is outdated, as after a partition | A group with constant joins may never reach that state. Not built |
+| Void the provisional verdicts when a further parent has a newer version | Chosen. It delays only the handsets admitted before the second report |
+
 Reports are ordered by generation and applied index, not by the group's version. That also orders "no such group", which a
 replica that was cut off before the group's creation used to impose on a fan-out server.
 

@@ -57,6 +57,7 @@ A restore was first recorded as a lost majority. That hid the second finding bel
 | `late_alarm` | A console stayed with three draining servers, and noticed 3 s after they had stopped | A draining server says so |
 | `overload_refusal` | Ordinary requests filled the queue for an emergency | See [alarms.md](alarms.md) |
 | `audio_loss` in a large ring | The routes through a cut-off site, which no ring of 9 servers has | The media path |
+| `unanswered_press` | A grant that was proposed during a restore entered the restored state with the earlier generation, and could neither start nor be refused for 3 s | The controller returns an unanswered holder to the queue. Ignoring such a grant in the state machine would make replicas of different releases diverge |
 | `unrecovered_burst` | A server whose wall clock was an hour off hid bursts from a handset that had just enrolled or joined | The recordings |
 
 With random presses alone, the first seeds to detect the removal of the wait after a restore and of the controller's maximum
@@ -76,8 +77,5 @@ From 8,000 fresh seeds and the first 800. A seed reproduces a failure only at it
 | 1bc26d1 | 31178 | P4: about 100 listeners of a delegated group have a gap of 1 s while several servers drain and one restarts |
 | 1bc26d1 | 32880 | P3: one listener of a large ring loses 1.12 s when a site is cut off |
 | 1bc26d1 | 180 | P3: one listener of a large ring loses more than 200 ms of a burst without a failure |
-| 2b74377 | 22879 | A removed member hears 0.2 s when a new server joins, which its cut-off server can hear |
-| 2b74377 | 20296, 23655 | A stored burst is still on one server 60 s after the other copy's disk was erased |
-| 2b74377 | 21825 | A press that races a restore gets `no_quorum` |
 
 Seed 32518 at 1bc26d1 was an error of the checker, which expected a hold to be revoked without a majority.

@@ -199,12 +199,13 @@ func (s *Service) handleAuthorizeRequest(session *transport.Session, request *wi
 	}
 }
 
-func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.AuthorizeReply) {
+func (s *Service) handleAuthorizeReply(session *transport.Session, reply *wire.AuthorizeReply) {
 	t := s.streams[wire.ParseID(reply.Group)]
 	if t == nil || t.isSource() {
 		return
 	}
 	t.checks.unansweredSince = 0
+	t.discardRefutedVerdicts(session.Peer().ID, reply.Version, reply.AsOf)
 	previous := t.definition
 	if !t.adoptDefinition(reply) {
 		return

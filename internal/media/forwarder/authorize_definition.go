@@ -6,7 +6,9 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/floor"
+	"ringtalk/internal/media/fanout"
 )
 
 // A group's definition travels along the same edges as its frames. The replica that accepts a burst has
@@ -17,6 +19,9 @@ import (
 // Every renewal of a lease is such a contact, so a talker who continues has a leader that this replica
 // does not hear.
 const maxLeaderSilence = floor.LeaseDuration + time.Second
+
+// minReporterCount is a majority of a range's replicas, which cannot all have missed a change.
+const minReporterCount = overlay.ReplicaCount/2 + 1
 
 // definition is what forwarding needs to know of a group.
 type definition struct {
@@ -68,10 +73,8 @@ func (t *stream) outdateVerdicts() {
 		if child.outdatedAt == 0 {
 			child.outdatedAt = t.getTime()
 		}
-		if child.isServer {
-			child.requestRefresh()
-		}
 	}
+	t.refreshServers()
 }
 
 // adoptDefinition is adoptVersion for a report that includes the group's size and kind.
@@ -89,7 +92,7 @@ func (t *stream) readLocalReplica() {
 	if t.upstream != nil && t.wasPausedSinceReport() {
 		t.upstream.Refresh()
 	}
-	wasSource := t.isSource()
+	wasSource, wasProvisional := t.isSource(), t.isProvisional()
 	t.sourceSince = t.service.getSourceTime(t.rangeID)
 	if wasSource && !t.isSource() {
 		local := t.service.host.GetRange(t.rangeID)
@@ -102,15 +105,19 @@ func (t *stream) readLocalReplica() {
 	if t.isSource() && !t.adoptDefinition(t.service.buildAuthorizeReply(t.group, nil)) {
 		t.sourceSince = 0
 	}
+	if wasProvisional && t.isSource() {
+		t.refreshServers()
+	}
 }
 
-// addVersion puts the group's version in the reply to a server, unless no replica has reported it yet.
+// addVersion puts the group's version in the reply to a server. A provisional one may be that server's
+// own, which it would take for a confirmation.
 func (t *stream) addVersion(child *subscriber, reply *wire.SubscribeReply) {
 	if !child.isServer {
 		return
 	}
 	child.outdatedAt = 0
-	if t.definition.asOf != nil || t.definition.version != 0 {
+	if !t.isProvisional() {
 		reply.GroupVersion, reply.AsOf = &t.definition.version, t.definition.asOf
 	}
 }
@@ -119,9 +126,8 @@ func (t *stream) addVersion(child *subscriber, reply *wire.SubscribeReply) {
 func (t *stream) noteGroupVersion(parent wire.ID, reply *wire.SubscribeReply) {
 	wasAbsent := t.isAbsentParent(parent)
 	delete(t.checks.failedParents, parent)
-	if !slices.Contains(t.checks.reporters, parent) {
-		t.checks.reporters = append(t.checks.reporters, parent)
-	}
+	t.discardRefutedVerdicts(parent, reply.GetGroupVersion(), reply.AsOf)
+	t.addReporter(parent)
 	t.checks.reportedAt = max(t.checks.reportedAt, clock.Time(reply.Nonce))
 	isKnown := t.definition.hasVersion(reply.GetGroupVersion(), reply.AsOf)
 	if !t.adoptVersion(reply.GetGroupVersion(), reply.AsOf) || isKnown {
@@ -130,6 +136,46 @@ func (t *stream) noteGroupVersion(parent wire.ID, reply *wire.SubscribeReply) {
 	t.checks.hasMissedChange = t.checks.hasMissedChange || wasAbsent
 	if t.isSource() {
 		t.refreshRole()
+	}
+}
+
+// isProvisional reports whether the definition may come from nothing but a replica that is cut off.
+func (t *stream) isProvisional() bool {
+	return !t.isSource() && len(t.checks.reporters) < minReporterCount
+}
+
+func (t *stream) addReporter(parent wire.ID) {
+	if slices.Contains(t.checks.reporters, parent) {
+		return
+	}
+	wasProvisional := t.isProvisional()
+	t.checks.reporters = append(t.checks.reporters, parent)
+	if wasProvisional && !t.isProvisional() {
+		t.refreshServers()
+	}
+}
+
+// refreshServers makes the subscribed servers refresh, and so learn the group's version.
+func (t *stream) refreshServers() {
+	for _, child := range t.subscribers {
+		if child.isServer {
+			child.outdatedAt = t.getTime()
+			child.requestRefresh()
+		}
+	}
+}
+
+// discardRefutedVerdicts makes every handset wait for a verdict if a further parent has a newer
+// version than the provisional one. That change may be of any age.
+func (t *stream) discardRefutedVerdicts(parent wire.ID, version uint64, asOf *wire.DirectoryRevision) {
+	isNewer := !t.definition.hasVersion(version, asOf) && !t.definition.supersedes(version, asOf)
+	if !isNewer || !t.isProvisional() || slices.Contains(t.checks.reporters, parent) {
+		return
+	}
+	for _, child := range t.subscribers {
+		if child.isAuthorized {
+			child.isAuthorized, child.mode = false, fanout.ModeNone
+		}
 	}
 }
 
@@ -162,10 +208,12 @@ func (t *stream) hasSilentLeader() bool {
 }
 
 // mayForwardFrom reports whether the verdicts are recent enough for a parent's frames. After a silence
-// of the leader or of that parent they may be of any age, so a parent must confirm them first.
+// of the leader or of that parent, or while provisional, they may be of any age, so a parent must
+// confirm them first.
 func (t *stream) mayForwardFrom(parent wire.ID) bool {
 	hasSilentLeader := t.hasSilentLeader()
-	if t.isAbsentParent(parent) || hasSilentLeader && !slices.Contains(t.checks.reporters, parent) {
+	needsReport := hasSilentLeader || t.isProvisional()
+	if t.isAbsentParent(parent) || needsReport && !slices.Contains(t.checks.reporters, parent) {
 		return false
 	}
 	return !hasSilentLeader && !t.checks.hasMissedChange || !t.hasOutdatedVerdict()

@@ -210,6 +210,10 @@ func (t *stream) admitSubscriber(child *subscriber) {
 	if child.mode != child.requestedMode {
 		t.changeMode(child)
 	}
+	t.sendDueReply(child)
+}
+
+func (t *stream) sendDueReply(child *subscriber) {
 	if child.isReplyDue && !child.session.IsValidatingAddress() && (child.isServer && !child.isEntry || t.canDeliver()) {
 		child.isReplyDue = false
 		t.sendReply(child)
@@ -223,6 +227,9 @@ func (t *stream) changeMode(child *subscriber) {
 		child.isCounted = true
 		t.joinsAdmitted++
 		t.service.stats.JoinsAdmitted++
+	}
+	if child.isServer {
+		t.sendDueReply(child) // A server may discard the frames that precede the group's version.
 	}
 	if child.mode > previousMode && t.isBurstFor(child) {
 		t.sendBacklog(child, fanout.SpanFrom(0), 0)
