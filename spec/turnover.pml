@@ -23,7 +23,6 @@ bool names_forwarder; /* The release says that only forwarder 0 has frames. */
 
 byte stamped;         /* the latest expiry that forwarder 0 remembers */
 byte fence = NO_FENCE;
-byte restart_wait;    /* ticks until forwarder 0 has had its replica for a frame lifetime */
 
 byte playable;        /* the latest expiry of any forwarded frame */
 bool is_waiting;
@@ -31,12 +30,6 @@ byte turnover_wait;
 
 #define maximum(a, b) (a > b -> a : b)
 inline count_down(ticks) { ticks = (ticks > 0 && ticks != NO_FENCE -> ticks - 1 : ticks) }
-
-#ifdef WITHOUT_RESTART_WAIT
-#define has_run true
-#else
-#define has_run (restart_wait == 0)
-#endif
 
 #ifdef WITHOUT_SOLE_FORWARDER
 #define is_sole_forwarder true
@@ -53,14 +46,14 @@ inline count_down(ticks) { ticks = (ticks > 0 && ticks != NO_FENCE -> ticks - 1 
 #endif
 
 inline accept_at_first(loss) {
-  sent_expiry[0] > loss && has_run ->
+  sent_expiry[0] > loss ->
   expiry = sent_expiry[0] - loss;
   expiry = (expiry > fence -> fence : expiry);
   stamped = maximum(stamped, expiry); playable = maximum(playable, expiry); expiry = 0
 }
 
 inline shorten_release(loss) {
-  names_forwarder && has_run && !is_waiting ->
+  names_forwarder && !is_waiting ->
   turnover_wait = (talker_expiry > loss -> talker_expiry - loss : 0);
 #ifndef WITHOUT_STAMPED_EXPIRY
   turnover_wait = maximum(turnover_wait, stamped);
@@ -79,7 +72,7 @@ active proctype run_group() {
   do
   :: d_step {
        count_down(talker_expiry); count_down(sent_expiry[0]); count_down(sent_expiry[1]); count_down(stamped);
-       count_down(fence); count_down(restart_wait); count_down(playable); count_down(turnover_wait)
+       count_down(fence); count_down(playable); count_down(turnover_wait)
      }
   :: d_step { !is_released -> talker_expiry = FRAME_LIFETIME }
   :: d_step { sent_expiry[0] = talker_expiry }
@@ -88,7 +81,9 @@ active proctype run_group() {
   :: d_step { accept_at_first(0) }
   :: d_step { accept_at_first(1) }
   :: d_step { playable = maximum(playable, sent_expiry[1]) }
-  :: d_step { stamped = 0; fence = NO_FENCE; restart_wait = FRAME_LIFETIME } /* Its replica is replaced. */
+#ifdef WITHOUT_STATE_THAT_OUTLASTS_REPLICA
+  :: d_step { stamped = 0; fence = NO_FENCE } /* Its replica is replaced. */
+#endif
   :: d_step { shorten_release(0) }
   :: d_step { shorten_release(1) }
   :: d_step { shorten_release(2) }

@@ -37,6 +37,9 @@ type Service struct {
 
 	// lostStamps has, for each range, the latest stampedExpiry of the arbiters that were removed.
 	lostStamps map[wire.RangeID]clock.Time
+	// fences has the fences that this process has reported. They outlast a restore or a removal of the
+	// replica. The talker treats a restarted process as another forwarder.
+	fences recentMap[burstKey, clock.Time]
 
 	floorObserver FloorObserver
 	// proxied has the session of each forwarded request.

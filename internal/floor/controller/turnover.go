@@ -14,6 +14,14 @@ import (
 // The only replica that has forwarded the frames knows when they really expire, so it can save that round
 // trip. spec/turnover.pml is the model.
 
+// fenceRetention exceeds the time for which a fenced frame can still arrive unexpired.
+const fenceRetention = 2 * floor.MaxFrameLifetime
+
+type burstKey struct {
+	group wire.ID
+	token uint64
+}
+
 // StampFrames authorizes a batch of the group's latest grantee, and limits the expiries of its frames.
 // It returns that grantee, or nil if the batch is not its or there is no local replica.
 func (s *Service) StampFrames(batch *wire.FrameBatch) *wire.FloorEntry {
@@ -23,6 +31,9 @@ func (s *Service) StampFrames(batch *wire.FrameBatch) *wire.FloorEntry {
 	}
 	grantee := a.getState().Grantee
 	limit := min(a.frameExpiryLimit, a.getTime().Add(floor.GetFrameLifetime(grantee)))
+	if fence, isFenced := s.fences.find(burstKey{batch.Group, batch.Token}); isFenced {
+		limit = min(limit, fence)
+	}
 	for index := range batch.Frames {
 		frame := &batch.Frames[index]
 		frame.Expiry = min(frame.Expiry, limit)
@@ -31,17 +42,10 @@ func (s *Service) StampFrames(batch *wire.FrameBatch) *wire.FloorEntry {
 	return grantee
 }
 
-// mayHaveLostFence reports whether a replica that has been removed or restored may have fenced frames of the
-// range that could still arrive. The talker itself treats a restarted process as another forwarder.
-func (s *Service) mayHaveLostFence(rangeID wire.RangeID) bool {
-	lostAt := s.lostStamps[rangeID]
-	return lostAt != 0 && s.env.Scheduler.Since(lostAt) < floor.MaxFrameLifetime
-}
-
 // findGranteeArbiter returns nil unless the local replica shows that handset holds or last held token.
 func (s *Service) findGranteeArbiter(group wire.ID, token uint64, handset string) *arbiter {
 	floors := s.ranges[s.getRangeID(group)]
-	if floors == nil || s.mayHaveLostFence(floors.replica.ID()) {
+	if floors == nil {
 		return nil
 	}
 	if state := floors.table.GetFloor(group); state.GetGrantee() == nil || state.Token != token || state.Grantee.Handset != handset {
@@ -62,8 +66,12 @@ func (s *Service) shortenTurnover(group wire.ID, session *transport.Session, req
 	}
 	lifetime, silence := floor.GetFrameLifetime(a.getState().Grantee), time.Duration(request.SilenceMs)*time.Millisecond
 	lastExpiry, uncertainty := session.ConvertPeerTime(clock.Time(request.Nonce).Add(lifetime - silence))
-	fence := max(lastExpiry.Add(-uncertainty), a.stampedExpiry)
-	a.frameExpiryLimit, a.stampedExpiry = min(a.frameExpiryLimit, fence), fence
+	fence := max(lastExpiry.Add(-uncertainty), a.stampedExpiry, s.lostStamps[a.floors.replica.ID()])
+	a.frameExpiryLimit = min(a.frameExpiryLimit, fence)
+	burst := burstKey{group, request.ReleasedToken}
+	if earlier, isFenced := s.fences.find(burst); !isFenced || fence < earlier {
+		s.fences.store(a.getTime(), fenceRetention, burst, fence)
+	}
 	remainingTime := max(fence.Sub(a.getTime()), 0)
 	saving := lifetime - silence - remainingTime - clock.MaxDrift(remainingTime)
 	request.SilenceMs += min(uint32(max(saving, 0).Milliseconds()), request.MaxSavingMs)

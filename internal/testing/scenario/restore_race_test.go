@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -23,4 +24,16 @@ func TestPressThatRacesARestoreIsGranted(t *testing.T) {
 			require.True(t, press.IsGranted(), "the press was refused with reason %q", press.Reason)
 		})
 	}
+}
+
+// With one server, the talker has no other replica to send to.
+func TestHoldThatTheBackupContainsIsHeardThroughTheRestore(t *testing.T) {
+	f := startCluster(t, 1)
+	f.createGroup(false, f.AddHandsets(3, handset.RelayConfig{}))
+	holder := f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	f.backUpRange()()
+	f.RunFor(3 * time.Second)
+	require.False(t, holder.IsEnded())
+	f.requireEveryFrame()
 }
