@@ -5,9 +5,6 @@ import (
 	"net/netip"
 )
 
-// maxRepliesPerGeneration bounds a replySources at twice this many peers, or about 25 MB.
-const maxRepliesPerGeneration = 1 << 17
-
 // replySources remembers the local address to which each peer sends. A filtering NAT or firewall
 // discards a reply from any other, and the kernel would choose the source by the route alone.
 type replySources struct {
@@ -35,19 +32,6 @@ func findSoleAddress() (sole netip.Addr) {
 		sole = prefix.Addr()
 	}
 	return sole
-}
-
-func (r *replySources) recordArrival(peer netip.AddrPort, local netip.Addr) {
-	if local == r.soleAddress && !r.findSource(peer).IsValid() || r.current[peer] == local {
-		return
-	}
-	if local.Is4() && !local.IsLoopback() && local != r.soleAddress {
-		r.soleAddress = netip.Addr{} // The host has gained an address.
-	}
-	if len(r.current) >= maxRepliesPerGeneration {
-		r.current, r.previous = map[netip.AddrPort]netip.Addr{}, r.current
-	}
-	r.current[peer] = local
 }
 
 // findSource returns the zero value if the kernel may choose.
