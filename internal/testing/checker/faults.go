@@ -33,6 +33,11 @@ func (f *fault) isPlanned() bool {
 
 func (f *fault) isServerFailure() bool { return len(f.handsets) == 0 && !f.isPlanned() }
 
+// isPermanentCrash reports whether the targets stop and never start again, and so serve nobody.
+func (f *fault) isPermanentCrash() bool {
+	return f.EndTime == 0 && slices.Contains([]string{"kill", "power_loss", "wipe", "rollback"}, f.Action)
+}
+
 // isIntermittent reports whether a path can fail at any time while the fault lasts. No server can
 // detect cut_access, so any change of a handset's route may lead to the server that it cannot reach.
 func (f *fault) isIntermittent() bool {

@@ -97,6 +97,12 @@ var reasonCases = []ruleCase{
 		b.addRestriction(-5000, 0, history.ActionExclude, "c")
 		b.records[len(b.records)-1].Group = selectValue(violates, "g", "")
 	}},
+	{"a server that stays down excuses no late revocation", ruleRemovedListener, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(0)
+		b.addFault(-6000, 0, selectValue(violates, "kill", "isolate"))
+		b.addRestriction(-5000, 0, history.ActionExclude, "c")
+		b.records[len(b.records)-1].Group = ""
+	}},
 	{"removed member talks", ruleRemovedTalker, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 4000, "a", 1)
 		b.addRestriction(-9000, selectValue[history.Time](violates, 1000, -200), history.ActionExclude, "a")

@@ -38,7 +38,7 @@ func (a *analysis) computeRemovalDeadline(removed *handsetHistory, exclusion int
 	var outages []interval
 	if slices.Contains(a.listRevocations(removed, history.ActionExclude), exclusion) {
 		for _, fault := range a.faults.scheduled {
-			if fault.isServerFailure() {
+			if fault.isServerFailure() && !fault.isPermanentCrash() {
 				outages = append(outages, newInterval(&fault.Record))
 			}
 		}
