@@ -70,12 +70,29 @@ refusal, and a P4 gap whose cause was a route to a server that the listener coul
 
 ## Open failures
 
-From 8,000 fresh seeds and the first 800. A seed reproduces a failure only at its commit.
+From 8,000 fresh seeds and the first 800, and seeds 60000 to 65999 at ccec51c. A seed reproduces a failure only at its commit.
 
 | Commit | Seed | Failure |
 |---|---|---|
 | 1bc26d1 | 31178 | P4: about 100 listeners of a delegated group have a gap of 1 s while several servers drain and one restarts |
 | 1bc26d1 | 32880 | P3: one listener of a large ring loses 1.12 s when a site is cut off |
 | 1bc26d1 | 180 | P3: one listener of a large ring loses more than 200 ms of a burst without a failure |
+| ccec51c | 60455 | P4: a pause of 315 ms without a lost frame during a drain |
+| ccec51c | 60783 | An emergency press gets `no_quorum` while one server's link is degraded |
+| ccec51c | 63640 | P7: after a kill and two additions, a listener is told of a stored burst only that its hold has ended, and never obtains it |
+| ccec51c | 65489 | A removed member hears under 0.2 s: its server's only reporter had been cut off, and caught up while that server was disconnected |
+| ccec51c | 54520 | Error of the checker: a later copy of a refused request stayed queued for over 1 s, because the majority was lost |
+| ccec51c | 61331 | Error of the checker: it expects a revoked talker, whom no server answers, to stop at the maximum burst |
 
 Seed 32518 at 1bc26d1 was an error of the checker, which expected a hold to be revoked without a majority.
+
+## Review of the relaxed rules
+
+| Relaxation | Verdict of a second engineer |
+|---|---|
+| No maximum burst for a paused talker, or without a majority | Justified: the revocation can be neither delivered nor committed |
+| No queue progress for a revoked requester | Justified: it has no session |
+| No recording of a removed talker's burst | Justified: the talker has departed |
+| A refused request may be queued for another second | Justified: the controller accepts later copies |
+| `cut_access` counts as a failure for as long as it lasts | Justified for the handsets that are cut, whose 1 s still applies. The record does not name them, so it suspends P4 for all |
+| A server failure postpones a revocation | Justified for a server that is cut off or returns. One that stayed down disabled the rule for good, and no longer counts |
