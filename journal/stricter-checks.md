@@ -79,7 +79,7 @@ From 8,000 fresh seeds and the first 800, and seeds 60000 to 65999 at ccec51c. A
 | 1bc26d1 | 180 | P3: one listener of a large ring loses more than 200 ms of a burst without a failure |
 | ccec51c | 60455 | P4: a pause of 315 ms without a lost frame during a drain |
 | ccec51c | 60783 | An emergency press gets `no_quorum` while one server's link is degraded |
-| ccec51c | 63640 | P7: after a kill and two additions, a listener is told of a stored burst only that its hold has ended, and never obtains it |
+| ccec51c | 63640 | P7: after a kill and two additions, a listener has not obtained a stored burst 20 s later. Probably only former replicas have it, which a lookup asks after `relocationAge`, 30 s |
 | ccec51c | 65489 | A removed member hears under 0.2 s: its server's only reporter had been cut off, and caught up while that server was disconnected |
 | ccec51c | 54520 | Error of the checker: a later copy of a refused request stayed queued for over 1 s, because the majority was lost |
 | ccec51c | 61331 | Error of the checker: it expects a revoked talker, whom no server answers, to stop at the maximum burst |
