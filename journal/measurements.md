@@ -1,6 +1,7 @@
 # Measurements on one machine
 
-`benchmarks/results/single-host.jsonl` has every run in order. They led to two changes.
+The last section has the runs of the rebuilt media path. The others are about the code that it replaced. Their raw reports
+(`benchmarks/results/single-host.jsonl`), the plots with their program, and the tables of `docs/performance.md` are in commit `69fb68a`.
 
 ## All handoffs started at once
 
@@ -90,3 +91,75 @@ Three findings remain open:
 - `join_surge.1s` overloaded the generator even alone, where `3513312` passed on 24 cores of another machine. A regression is not excluded.
 
 `measure.sh` now keeps the history of a failed run.
+
+## The rebuilt media path beside 69fb68a
+
+Real processes at `30c6c70`, on an idle virtual machine with 32 AMD EPYC vCPUs (steal under 0.1%). For each seed: `storm_small` with 69fb68a, then with
+the new code, each alone; then `storm_cellular` and `storm_stalls` on 16 vCPUs while the LTE trace and `handoff.minute` ran on the other 16;
+then `site_isolation` alone. All 18 runs with a report are valid (generator lag at most 24 ms), and none refused a press for load. `30c6c70` precedes
+four changes to repair and failover (`49d19db`, `39a90a8`, `f910640`, `8f12fc8`), which therefore have no real run on an idle machine.
+
+Rates are per million, and times in ms. The bounds are those of missed bursts and of lost frames. Idle is packets per minute.
+
+| Workload | Seed | Violations | Missed of expected pairs | Admitted rate | Lost frame rate | Bounds | Ear p99 | Grant p99 | Release; emergency p50 | Relay share | Catch-up p99 | Planned gap | CPU ns | RSS MB | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `storm_small`, 69fb68a | 11 | 0 | 18 of 80,942 | | 2 | | 353 | 163 | 552; 715 | 0.60 | | 157 | 8,194 | 62 | 81 |
+| | 12 | 0 | 11 of 89,362 | | 3 | | 361 | 170 | 551; 717 | 0.61 | | 163 | 7,995 | 60 | 84 |
+| | 13 | 0 | 4 of 87,750 | | 2 | | 357 | 170 | 551; 719 | 0.62 | | 159 | 7,383 | 61 | 85 |
+| `storm_small` | 11 | 0 | 14 of 81,469 | 37 | 3 | | 349 | 162 | 478; 610 | 0.62 | | 191 | 9,205 | 91 | 94 |
+| | 12 | 0 | 14 of 89,585 | 156 | 7 | | 362 | 184 | 477; 620 | 0.63 | | 191 | 9,241 | 89 | 117 |
+| | 13 | 0 | 7 of 86,645 | 12 | 2 | | 353 | 160 | 477; 612 | 0.64 | | 191 | 9,131 | 88 | 98 |
+| `storm_stalls` | 11 | 0 | 29 of 81,769 | 220 | 9 | | 495 | 308 | 482; 617 | 0.56 | | 0 | 9,231 | 88 | 93 |
+| | 12 | 0 | 85 of 89,259 | 952 | 29 | | 396 | 253 | 479; 648 | 0.57 | | 0 | 9,626 | 89 | 104 |
+| | 13 | 0 | 24 of 86,683 | 208 | 6 | | 433 | 280 | 478; 612 | 0.58 | | 0 | 9,146 | 89 | 101 |
+| `storm_cellular` | 11 | 2 P3, 1 P4 | 171 of 81,406 | 1,966 | 69 | 270; 8 | 422 | 219 | 480; 601 | 0.49 | 1,148 | 480 | 9,083 | 86 | 94 |
+| | 12 | 1 P3 | 149 of 87,447 | 1,704 | 48 | 114; 3 | 421 | 213 | 476; 620 | 0.46 | 1,145 | 215 | 9,399 | 88 | 192 |
+| | 13 | 3 P3, 1 P4 | 155 of 87,951 | 1,762 | 59 | 91; 4 | 413 | 205 | 476; 620 | 0.49 | 1,263 | 400 | 8,916 | 86 | 95 |
+| LTE trace | 11 | 439 P3 | 2,179 of 15,103 | 144,276 | 22,462 | 99,583; 17,170 | 476 | 734 | 469; 581 | | 1,619 | | 12,328 | 78 | 87 |
+| | 12 | 326 P3 | 1,937 of 15,526 | 124,758 | 17,682 | 84,568; 13,329 | 550 | 863 | 466; 565 | | 1,743 | | 12,133 | 79 | 91 |
+| | 13 | 509 P3 | 2,257 of 16,400 | 137,622 | 23,829 | 101,463; 18,387 | 806 | 650 | 468; 575 | | 1,721 | | 11,656 | 76 | 99 |
+| `site_isolation` | 11 | 0 | 7 of 7,509 | 932 | 28 | | 404 | 211 | 635 | | | | 27,892 | 61 | 0 |
+| | 12 | 0 | 6 of 7,490 | 801 | 77 | | 653 | 455 | 634 | | | | 27,309 | 62 | 62 |
+| | 13 | 0 | 8 of 7,127 | 1,122 | 55 | | 379 | 195 | 652 | | | | 24,800 | 61 | 480 |
+
+Handsets are hardly ever idle in `site_isolation`, so its last column means nothing. Pooled frame rates are means of the runs' rates.
+
+| `storm_small` | 69fb68a | `30c6c70` | Change |
+|---|---|---|---|
+| Missed bursts | 33 of 258,054 | 35 of 257,699 | None |
+| Release to grant p50 | 551 | 477 | 13% less |
+| Emergency to grant p50 | 717 | 614 | 14% less; the target is 560 |
+| Longest gap in a planned change | 157 to 163 | 191 | Closer to the promise of 200 |
+| Server CPU per listener-frame | 7.86 µs | 9.19 µs | **17% more.** Recording alone adds 5 to 6% to a smaller storm |
+| Server packets per listener-frame | 0.510 | 0.526 | 3% more |
+| Largest RSS | 61 MB | 90 MB | **47% more** |
+| Packets per minute of an idle handset | 83 | 103 | **24% more**; the limit was 20% |
+
+The targets for CPU and idle packets are missed, and neither rise is traced. This workload has lossy links; CPU on clean links was not compared on an idle
+machine. The idle rise appears only under load and faults: `smoke.json` on the same links with 60 s of silence, simulated with seeds 11 to 13, gives 68.2
+packets per minute for both versions. Its servers handle 18% more packets and 8% more bytes.
+
+The largest misses of single bursts:
+
+- `storm_stalls`, seed 12: 69 listeners missed a burst granted 1.1 s after the stalls began; the sampled one lost frames 0 to 4. That is half of the pooled misses.
+- `storm_small`, seed 12: 11 listeners missed a burst granted 0.1 s after the controller kill; the sampled one lost frames 0 to 9.
+- LTE, seed 11: seven `late_frame` violations; the sampled one played at 402 ms. The simulator has none on these seeds.
+
+### Simulated with the same seeds, at `e1bef24`
+
+| Workload | Seeds 11; 12; 13 |
+|---|---|
+| LTE trace | 1,801; 1,837; 2,169 missed pairs: 12.35% against a bound of 9.43%, or 1.31 times. Lost frames 1.20 times the bound. 261; 135; 130 P3 |
+| `site_isolation` | 3; 3; 86 missed of 22,305 pairs, no violation. In seed 13, 80 listeners missed one burst; the sampled one lost 6 frames, 1.3 s after the cut |
+| Its server packets against `site_isolation.no_fault` | Whole run: 18; 22; 18% more. Seconds 5 to 11, as the difference to a run of 5 s: 12; 16; 7% more |
+| `handoff.minute` | No lost frame, no gap above 60 ms, no violation |
+
+So both workloads that meet their targets on the ten pooled seeds miss them on these three. Ten seeds do not settle a rate that single bursts dominate.
+
+### Runs without a usable result
+
+- `handoff.minute` ended without a report in all three runs on the idle machine, and its error messages were not kept. The cause is unknown. A candidate is
+  a `floor_end` recorded before its grant, which `bccebcc` fixed later.
+- On a shared machine with load averages of 50 to 80, at `e1bef24` and seed 11: `handoff.minute` completed but was invalid (generator lag p99 89 ms; 0.19%
+  missed, gaps of up to 514 ms). `site_isolation` was invalid with and without its fault (49% and 87% missed). The LTE trace was valid, with 15.2% missed
+  against a bound of 9.7% and 484 P3 violations. Real runs of the silent cluster gave 77 packets per minute against 78 for 69fb68a; a second pair was invalid.
