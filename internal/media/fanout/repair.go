@@ -19,6 +19,8 @@ const (
 	// standbyLead is how long before its last useful instant a standby is first asked. That one NACK must
 	// suffice despite jitter, and the frames may expire earlier on the standby's path.
 	standbyLead = repair.FinalPhase + 28*time.Millisecond
+	// sourceRoundCount is how many rounds the source gets to fill a hole before the other parents are asked.
+	sourceRoundCount = 2
 	// alternativeInterval separates the NACKs to a parent that has not been delivering the burst.
 	alternativeInterval = 20 * time.Millisecond
 	// probeSilence is how long a burst may make no progress before the parents are probed.
@@ -105,8 +107,8 @@ func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
 
 // sendDueNack follows the schedule of one parent, and returns when its next NACK is due.
 //
-// A parent that has been delivering the burst is asked at once. The others are asked only at their last
-// useful instant, and less often: they are needed only if the source has failed or the talker has left it.
+// A parent that has been delivering the burst is asked at once. The others are asked later and less often:
+// they are needed only if the source has failed or lacks the frames, or the talker has left it.
 func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) clock.Time {
 	roundTrip, condition := target.RoundTrip(), r.config.Link.Condition()
 	if missing.hasSuccessor && condition == path.Congested {
@@ -130,6 +132,12 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		dueAt = min(dueAt.Add(-roundTime), missing.overdueAt.Add(maxPostponement))
 	case isStandby:
 		dueAt = lastUsefulAt.Add(-standbyLead)
+	}
+	if target.nextNack == 0 && missing.hasSuccessor {
+		// The source delivers later frames but not these, so it may lack them too. On a fast link, the
+		// player skips the gap before the last useful instant.
+		sourceRoundTime := max(r.repairTime+answerAllowance, minRoundTime)
+		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*sourceRoundTime))
 	}
 	if now < dueAt {
 		return dueAt
