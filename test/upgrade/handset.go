@@ -69,10 +69,10 @@ func runHandset(ctx context.Context, servers []string, path string) {
 		OnFrame: func(frame client.Frame) {
 			sequence, err := strconv.Atoi(strings.TrimSpace(string(frame.Payload)))
 			exitOnError(err)
-			writeRecord(record{Type: "played", Handset: name, Group: group, Token: uint64(frame.Token), Sequence: sequence})
+			writeRecord(record{Type: "played", Handset: name, Group: group, Token: frame.Token, Sequence: sequence})
 		},
 		OnEvent: func(event client.Event) {
-			writeRecord(record{Type: string(event.Type), Handset: name, Group: group, Token: uint64(event.Token), Detail: string(event.Reason)})
+			writeRecord(record{Type: string(event.Type), Handset: name, Group: group, Token: event.Token, Detail: string(event.Reason)})
 			if event.Type == client.EventGranted || event.Type == client.EventRefused || event.Type == client.EventFloorEnded {
 				decisions <- event
 			}
@@ -109,7 +109,7 @@ func runTalker(handset *client.Handset, name, group string, decisions <-chan cli
 			return
 		}
 		if decision := <-decisions; decision.Type == client.EventGranted {
-			sendBurst(handset, record{Type: "sent", Handset: name, Group: group, Token: uint64(decision.Token)})
+			sendBurst(handset, record{Type: "sent", Handset: name, Group: group, Token: decision.Token})
 			<-decisions // EventFloorEnded.
 		}
 	}

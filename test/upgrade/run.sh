@@ -51,6 +51,8 @@ start_cluster "$old"
 names=(small-{old,new}-{0..3} medium-{old,new}-{0..9} large-{old,new}-{0..59})
 { echo name,groups; for name in "${names[@]}" small-spare; do echo "$name,${name%%-*}"; done; } >roster.csv
 "$old" roster import roster.csv
+# A group uses relays from 1,000 members; these need not exist as handsets.
+if [[ -n ${RELAYS:-} ]]; then "$old" member add large absent-{1..900} >/dev/null; fi
 mkdir credentials state
 for name in "${names[@]}"; do "$old" enroll "$(get_code "$name")" "credentials/$name" >/dev/null; done
 "$old" backup old.backup
