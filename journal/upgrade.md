@@ -42,8 +42,9 @@ the gaps include. A gap is the time between two played frames of a burst.
 | 5% loss, with the change below, 4 runs | 418,119 / 1,162,242 / 403,692 | 0 / 1 / 2 | 14 / 110 / 57 | 144 / 253 / 286 |
 
 No run had an overlap or a refusal. The first run had 38 / 99 / 39 grants and 5 / 17 / 6 pre-emptions, of both versions.
-All 12 relays of each version forwarded frames. Step 4 succeeded in every run, and the example played 50 of 50 frames
-each time; the first run did not include the replacement of the key.
+All 12 relays of each version forwarded frames. Step 4 succeeded in the four runs of the first three rows, and the example
+played 50 of 50 frames each time; the first run did not include the replacement of the key. A timeout of 200 s ended
+the four runs of the last row during step 4, after the comparison of members and the enrollment had succeeded.
 
 ## A whole site skipped a batch
 
