@@ -38,7 +38,7 @@ Both runs add and drain 1 server in 30, kill a controller and isolate a site.
 
 ## The full run, later
 
-With one core per site and stubbed cryptography, the run takes 17 minutes and 46 GB (a2865a1; the figures are in `docs/full-scale.md`).
+With one core per site and stubbed cryptography, the run takes 17 minutes and 46 GB (a2865a1; the figures are in `full-scale.md`).
 It had no violation. Entry servers now get frames and verdicts from a fan-out server once a large group is announced, and the busiest server
 fell from 19.5 to 2.5 times the mean, although the two workloads differ in their standing load. One server still handled 52,182 packets in
 one second. The report does not say which or when. Over the whole run the busiest was the incident's controller, which the workload kills and restarts.

@@ -64,6 +64,117 @@ Beside c0c632f, `join_surge.1s` was invalid once in three runs for each commit, 
 
 The series cost about 700 core-hours.
 
+## Figures of the third series
+
+These describe the first media path, without recording, alarms or admission control, and an earlier checker.
+Reports: `benchmarks/results/full-scale/third-series`.
+
+Every run met the target for missed bursts, and five of six met those for delay.
+**No run was free of violations of the audio promises P3 and P4.** P1, P2 and P5 held in all of these runs.
+
+### Method
+
+Each host was a virtual machine with 3 vCPUs and 12 GiB: 108 for servers and 101 or 102 for handsets. Delay and loss were
+emulated in the programs. Packets also crossed a user-space tunnel, which added about 2 ms per round trip and used more
+CPU than the servers. Processors differed between hosts, and other tenants took CPU time from them (steal). The hosts were the
+210 of 250 with the least steal in earlier runs. Their clocks agreed within 12 to 26 ms, which the checker tolerates.
+
+### Results
+
+All six runs are valid. Times are in ms.
+
+| Run | Commit, seed | Worst host's steal | P3, P4 violations | Missed bursts | Press to grant p99 | Press to ear p99 | Busiest server over the mean |
+|---|---|---|---|---|---|---|---|
+| Target | | | 0, 0 | 0.1%, aiming for 0.01% | 200 | 400 | 3 |
+| 1 | `b74d454`, 3 | 25% | 0, **2** | 0.018% | 192 | 378 | 1.9 |
+| 2 | `425486e`, 3 | 42% | **19, 12** | 0.061% | **213** | **400.2** | 1.9 |
+| 3 | `425486e`, 4 | 30% | 0, **84** | 0.047% | 196 | 381 | 1.9 |
+| 4 | `425486e`, 5 | 28% | **2**, 0 | 0.032% | 196 | 389 | 2.0 |
+| Power loss | `425486e`, 3 | 27% | 0, **1** | 0.028% | 195 | 381 | 1.9 |
+| 5 | `810addf`, 4 | 42% | 0, **2** | 0.024% | 195 | 380 | 1.9 |
+
+A run has 1.3 million (listener, burst) pairs. A P4 violation here is one listener's gap of 201 to 343 ms during an addition or a drain.
+A P3 violation is a listener who lost 1.0 to 1.9 s while a site was cut off. The power-loss run also cut the power of two server hosts
+for 4 s at 90 s, and destroyed two at 114 s.
+
+The bottleneck is a server whose host stalls. The gaps of runs 2 and 3 recur in the same groups, and 83 of the 84 in run 3 begin
+within 0.2 s. Only in run 5 did talkers [avoid such a server](../docs/media.md#choosing-paths). Up to 0.014% of the pairs lost only the end of
+a burst, which happens when the workload kills a talking relay. Join-to-audio p99 was 365 to 461 ms; the target is 350 ms.
+
+### Cost and other sizes
+
+| Workload | Target | Result |
+|---|---|---|
+| `storm`, runs 1 to 5 | 100 MB per server | At most 63 MB |
+| The same, with 40,000 idle handsets | 2% of a core per server | 1.70 to **2.05%** |
+| The same, under load | 30 server cores | 27.5 to 28.6 cores of process CPU time, spread over 324 vCPUs |
+| `storm_60_servers`, pinned to 30 cores on 30 hosts | The load on 30 cores, with the promises kept | **Collapsed**: 71% missed bursts, an invalid run. The servers used 14.4 cores, and each host's tunnel carried 43,000 packets/s |
+| A tenth of the load on 3 servers, pinned to 3 cores of one host, without a tunnel | The same, scaled | No violation, 0.019% missed bursts, 0.96 cores used; 40 s with a site cut off |
+| `restart_all` | All handsets back within 60 s | 8 s. **Four listeners** lost 1.0 to 2.2 s of a burst between 5 and 11 s after the restart |
+
+The load therefore needs less than 30 cores of CPU time, and about 10 if it is concentrated on few servers as in the tenth. A whole
+storm on 30 cores is **not shown**. The tunnel is the probable limit of the pinned run, since its servers used only half of their cores.
+
+### Ten times the scale
+
+| | Simulated, without frames | Real processes |
+|---|---|---|
+| Workload | `control_plane_10x` | `storm_1000_servers`, on 120 server and 105 generator hosts |
+| Size | 1,000 servers, 5 sites, 400,000 handsets, 60,000 groups, 8,000 requests/s | 1,000 servers, 5 sites, 40,000 handsets, 800 requests/s, 2.8 million listener-frames/s |
+| Incident | 20,000 members in 10 s | The same |
+| Violations | None | **12 of P3, 55 of P4** |
+| Missed bursts | | **1.8%**: 0.10% in standing groups, 7.5% in the incident |
+| Press to grant p99 | 170 ms | 194 ms |
+| Busiest server over the mean | 2.5 | **4.2** |
+| Server cost | 2,600 packets/s each | 48 cores; at most 69 MB each; the incident's controller used 9% of a core |
+
+```sh
+ringtalk sim --no-frames --parallel-sites --stub-cryptography --workload workloads/control_plane_10x.json   # 17 minutes, 46 GB
+```
+
+The incident's audio breaks first. Four bursts account for 98% of its misses: in each, thousands of listeners lost a few frames at the
+same moment, during the join surge, a drain, the controller's crash or the isolation. A frame crosses up to four servers and relays, which
+leaves almost no time to repair a delay near the talker. In the simulation, where nodes have unlimited CPU, one server handled 52,000 packets
+in its busiest second, 20 times the mean.
+
+## Fourth series: the rebuilt media path, recording, alarms and admission
+
+The figures are in `docs/full-scale.md`. The series cost about 350 core-hours. Every set-up succeeded, with 74 to 88 s of lead.
+Seed 4 is the only run with instruments: eight metrics scrapes of one server per host, and an 8 s CPU profile of five servers.
+
+### Lookups that ask every server
+
+In all three runs at `e5541dd` the servers' packet rate was steady at 1.4 million per second, climbed from about 52 s, and stayed at 2 million or more. The
+handsets' rate did not change. Sessions per server rose from 1,050 to 1,490. Profiles of two servers at 70 s had nearly a fifth of their CPU time in recording lookups, although no handset
+fetches anything in this workload. Nearly all `overloaded` refusals came after that rise, most of them when the site was cut off or returned.
+
+| Guess | Test | Result |
+|---|---|---|
+| The bursts of killed talkers | Counted them in the history of seed 3 | 23 bursts in groups of at most 41: too few |
+| A partial answer makes handsets poll again | Logged each broadcast in a simulation with 30 servers and 1,500 handsets | None of the 230 was partial. All concerned ten bursts that had ended, were incomplete and were over 30 s old |
+| Ranges that moved, since 52 s is the addition plus 30 s | Printed those bursts | They precede the addition. The time was a coincidence |
+| Holds without a frame | Looked up five of them in the history | Each was a queued press that was cancelled just as it was granted |
+
+Such a handset never learns that it held the floor, so it uploads nothing and the burst never becomes final. Every member keeps polling it,
+and after `relocationAge` each poll asks all servers. The limit of 16 broadcasts bounds their concurrency, not their rate. With 30 servers the cost is a tenth, and went unnoticed.
+
+The patched run added `&& (info.PresentFrameCount > 0 || info.StartedAtMs == 0)` to `isOldAndIncomplete` in `recording/lookup.go`. That alone took the
+simulation from 230 broadcasts to none. At full scale the rate stayed at 1.4 million; that run also has the commits up to `e1bef24`, and three generator hosts fewer.
+The patch does not end the polling, nor the broadcasts for a killed talker's burst.
+
+### Open
+
+- **Gaps of single listeners.** Of the 53 gaps above 10 frames in the patched run, 44 are multiples of four frames. They are spread over
+  the generator hosts, and start 2 s into the load. We guessed that the repair schedule sends too few packets to outlast a long loss burst. Eight simulations without faults
+  (9 servers, 277,000 pairs) had no such gap, which does not support that. `55c51d0` changed repair after these runs.
+- **Memory.** The mean RSS grew steadily from 71 to about 95 MB in 110 s, against 50 to 52 MB before. No run was long enough to show where it ends.
+- **Audit archive.** Servers logged `cannot write the audit archive` (too many pending requests) 23 to 53 times per run. The lines that we read date from the creation of the 6,000 groups.
+
+### A fault of the generator
+
+A grant and its pre-emption within one loop iteration were recorded 2 to 3 µs out of order, and `merge` refused the history. Two records of seed 3 and one of seed 4
+were moved to their grant's time before merging. `bccebcc` fixed the recorder.
+
 ## Simulator seeds in the first series
 
 100,080 seeds at `30738cc`: 17 failed. 99,000 other seeds at `166a693`: 9 failed, and one more in a batch that had not finished.
