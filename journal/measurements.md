@@ -155,6 +155,8 @@ The largest misses of single bursts:
 | `handoff.minute` | No lost frame, no gap above 60 ms, no violation |
 
 So both workloads that meet their targets on the ten pooled seeds miss them on these three. Ten seeds do not settle a rate that single bursts dominate.
+`site_isolation` with seeds 14 to 17 missed 2, 6, 4 and 3 of 29,464 pairs, so the seven seeds pool to 0.21%. Seed 13 misses 7 pairs up to `ca0be01` and 86 to 88 from
+`49d19db` on, always in the same burst. Whether that commit causes the loss or only changes the random choices is not traced.
 
 ### Runs without a usable result
 
