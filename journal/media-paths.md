@@ -69,12 +69,28 @@ Emergency: 577 ms; 645, 611 and 613 without the report, the shortening and the e
   `TestQueuesAtAllServersDoNotDoubleTheTraffic`. Reverted.
 - The full schedule under congestion made real, saturated servers worse.
 
+## Collapse of busy servers
+
+Three real servers on one core each collapsed in two of three runs at 260 presses/s on a loaded host. In the run with a trace of the collector, the losses began with a
+collection of 389 ms. A profile showed handshakes and subscriptions. `workloads/busy_stalls.json` reproduces it in the simulator.
+A delay made talkers repeat every 12 ms to two servers and listeners probe three; unanswered probes then started bootstrap dials.
+
+| Code, three seeds | P3 violations | Lost frames | Admitted bursts missed |
+|---|---|---|---|
+| Fewer probes in the congested condition | 579 | 61,158 | 12.1% |
+| Single attempts, 100 ms apart, in that condition | 669 | 69,006 | 9.1% |
+| Both (kept) | 6 | 4,224 | 5.0% |
+
+On the reduced workloads the slower attempts changed iso from 17 to 25 missed pairs, cell from 21 to 16, and nothing else. A bootstrap dial now skips a
+server that has a live session. Not kept: one path for a congested talker, which would delay a failover by up to a second; no NACKs without proof of a loss;
+a longer memory of congestion. `no_quorum` still occurs at saturation.
+
 ## Open
 
 - lte_trace keeps about 210 P3 violations per run, and storm_cellular 6 violations in nine runs. docs/performance.md has
   the pooled figures. On LTE most follow the trace's longest uplink stall and are a few frames above the limit. On
   cellular links the cases that were traced are relayed listeners: see [relay-nat.md](relay-nat.md).
-- Real servers near their limit lose more than 69fb68a did: see the end of [cores.md](cores.md). Two suspects are the weak
-  repair in the congested condition, and server queues that handsets take for their own link's.
+- Real servers near their limit lose more than 69fb68a did: see the end of [cores.md](cores.md). The change above has no valid
+  measurement on a quiet machine. A server allocates about 30 MB/s under that load, so collections remain the trigger.
 - The code did not shrink: `fanout`, `path` and `repair` have about 1,900 lines, and `fanout` had 1,715.
 - `fanout` still holds both subscriptions and frame buffers, and its name describes what `forwarder` does.

@@ -43,7 +43,7 @@ func (p *Pool) dialBootstrap() {
 		return
 	}
 	p.refreshBootstrapAddresses()
-	addresses := p.config.Bootstrap
+	addresses := slices.DeleteFunc(slices.Clone(p.config.Bootstrap), p.hasLiveSession)
 	if len(p.bootstrapDials) >= len(addresses) {
 		return
 	}
@@ -62,6 +62,14 @@ func (p *Pool) dialBootstrap() {
 	if p.remainingDialCount--; p.remainingDialCount > 0 {
 		p.bootstrapTimer.ResetAt(p.nextBootstrap)
 	}
+}
+
+// hasLiveSession reports whether a dial of address would only duplicate a session. That server is probably
+// busy, and a handshake costs it as much as 40 datagrams. If it has restarted, the session repeats its own handshake.
+func (p *Pool) hasLiveSession(address netip.AddrPort) bool {
+	return slices.ContainsFunc(p.entries, func(entry *pooledSession) bool {
+		return entry.session.RemoteAddress() == address && p.isLive(entry)
+	})
 }
 
 // pollBootstrapAddresses dials a new address without waiting for the backoff of PickEntry's caller.

@@ -166,9 +166,7 @@ func (p *Pool) IsAcceptedAfter(instant clock.Time) bool {
 // has answered recently. After attempt 0, or without such a server, it also dials bootstrap addresses.
 func (p *Pool) PickEntry(attempt int) *transport.Session {
 	now := p.env.Scheduler.Now()
-	candidates := slices.DeleteFunc(slices.Clone(p.entries), func(entry *pooledSession) bool {
-		return !entry.session.IsEstablished() || now.Sub(entry.session.LastReceived()) >= SilenceLimit
-	})
+	candidates := slices.DeleteFunc(slices.Clone(p.entries), func(entry *pooledSession) bool { return !p.isLive(entry) })
 	if attempt > 0 || len(candidates) == 0 {
 		p.startBootstrapSeries()
 	}
@@ -184,6 +182,10 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 	})
 	picked.pickedAt = now
 	return picked.session
+}
+
+func (p *Pool) isLive(entry *pooledSession) bool {
+	return entry.session.IsEstablished() && p.env.Scheduler.Since(entry.session.LastReceived()) < SilenceLimit
 }
 
 // getUnansweredPick returns when the session was last picked if an answer is overdue, or else zero.

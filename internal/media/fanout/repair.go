@@ -95,7 +95,9 @@ func (r *Receiver) requestRepair() {
 		}
 	}
 	state.timer.ResetAt(wakeAt)
-	if now.Sub(r.buffer.lastArrival) > probeSilence {
+	// A busy replica delays all of its listeners at once, and their probes would cost it more than their frames.
+	isReplicaBusy := r.config.Link.Condition() == path.Congested && !r.route.GetDelegated()
+	if now.Sub(r.buffer.lastArrival) > probeSilence && !isReplicaBusy {
 		r.ProbeParents()
 	}
 }

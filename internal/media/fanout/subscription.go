@@ -22,8 +22,8 @@ const (
 	retirementDelay = 500 * time.Millisecond
 	// replyAllowance is added to a round trip for a parent that must first consult a replica.
 	replyAllowance = 60 * time.Millisecond
-	// stalledRetryInterval applies while the node's own link may have stalled, so that 2 s of that cause
-	// no failover.
+	// stalledRetryInterval applies while all parents are silent after signs of a queue, so that 2 s of that
+	// cause no failover.
 	stalledRetryInterval = 700 * time.Millisecond
 	maxRetryInterval     = time.Second
 	refusedRetryInterval = 5 * time.Second
@@ -280,7 +280,7 @@ func (s *Subscription) update() {
 
 func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	isRetry := parent.unansweredCount > 0 && parent.minNonce != clock.Never
-	mayBeStalled := s.config.Link.Condition() == path.Queueing && !parent.IsOvertaken()
+	mayBeStalled := s.config.Link.Condition() != path.Lossy && !parent.IsOvertaken()
 	if isRetry && mayBeStalled && now.Sub(parent.sentAt) < stalledRetryInterval {
 		parent.nextSend = now.Add(replyAllowance)
 		return

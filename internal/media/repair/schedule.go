@@ -17,9 +17,10 @@ const (
 	finalCopyCount = 2
 	// Until maxOutageLateness after the last useful instant, each frame still gets an attempt of its own.
 	maxOutageLateness = 300 * time.Millisecond
-	// These separate the attempts from the final phase on, by the condition of the link.
+	// These separate the attempts, by the condition of the link. congestedInterval exceeds the spacing of
+	// a talker's batches, so that a busy server gets no more datagrams than an idle one.
 	finalInterval     = 4 * time.Millisecond
-	congestedInterval = 50 * time.Millisecond
+	congestedInterval = 100 * time.Millisecond
 	queueingInterval  = 500 * time.Millisecond
 )
 
@@ -43,10 +44,10 @@ func Schedule(slack, roundTime time.Duration, condition path.Condition) Attempt 
 	switch {
 	case condition == path.Queueing:
 		attempt = Attempt{CopyCount: 1, Interval: queueingInterval}
-	case slack > FinalPhase:
-		attempt = Attempt{CopyCount: MaxCopyCount, Interval: min(roundTime, slack-FinalPhase)}
 	case condition == path.Congested:
 		attempt = Attempt{CopyCount: 1, Interval: congestedInterval}
+	case slack > FinalPhase:
+		attempt = Attempt{CopyCount: MaxCopyCount, Interval: min(roundTime, slack-FinalPhase)}
 	}
 	lateness := max(-slack, 0)
 	if lateness > 2*wire.FrameDuration {

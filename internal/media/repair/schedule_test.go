@@ -24,7 +24,7 @@ func TestAttemptsWaitForAnswersUntilTheFinalPhase(t *testing.T) {
 }
 
 func TestQueuesGetFewerAttempts(t *testing.T) {
-	require.Equal(t, []int64{100, 20, 16}, listAttempts(100*time.Millisecond, -20*time.Millisecond, path.Congested))
+	require.Equal(t, []int64{100, 0}, listAttempts(100*time.Millisecond, -20*time.Millisecond, path.Congested))
 	require.Equal(t, []int64{100}, listAttempts(100*time.Millisecond, -20*time.Millisecond, path.Queueing))
 	require.EqualValues(t, 1, Schedule(0, roundTime, path.Queueing).CopyCount)
 }

@@ -52,3 +52,22 @@ func TestQueueDuringReconnectionCausesNoLateFrame(t *testing.T) {
 	require.Positive(t, report.ListenerFrames)
 	require.LessOrEqual(t, report.FrameDelay.Max, 400.0)
 }
+
+func TestSlowServersGetNoFurtherHandshakes(t *testing.T) {
+	f := startCluster(t, 3)
+	f.createGroup(false, f.AddHandsets(10, handset.RelayConfig{}))
+	f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	countHandshakes := func() (count uint64) {
+		for _, server := range f.Servers {
+			count += server.Node.Endpoint.Stats().HandshakesCompleted
+		}
+		return count
+	}
+	initialCount := countHandshakes()
+	for _, member := range f.members {
+		member.Downlink.Profile.Delay += 2 * time.Second
+	}
+	f.RunFor(10 * time.Second)
+	require.Equal(t, initialCount, countHandshakes())
+}

@@ -106,3 +106,14 @@ func TestStalledServersDelayGrantsAndRemainTargets(t *testing.T) {
 	require.NoError(t, err)
 	assert.Greater(t, report.PressToGrant.Max, 250.0)
 }
+
+// Repairs and probes after a stall must not keep busy servers saturated. That causes hundreds of violations.
+func TestBusyServersRecoverFromStalls(t *testing.T) {
+	t.Parallel()
+	definition, err := workload.Load("../../../workloads/busy_stalls.json")
+	require.NoError(t, err)
+	report, err := RunWorkload(definition, WorkloadOptions{Acceleration: Acceleration{StubsCryptography: true}})
+	require.NoError(t, err)
+	assert.Positive(t, report.Refusals["overloaded"])
+	assert.Less(t, report.Violations["P3"], 50, report.FormatSummary())
+}
