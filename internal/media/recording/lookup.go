@@ -180,7 +180,10 @@ func (l *lookup) hasHole() bool {
 func (l *lookup) mayBeElsewhere(nowMillis int64) bool {
 	isOldAndIncomplete := func(info *wire.BurstInfo) bool {
 		isOld := nowMillis-getEndMillis(info, info.FrameLimit) > relocationAge.Milliseconds()
-		return info.HasEnded && !info.IsComplete() && info.IsRecorded() && isOld
+		// A press that is cancelled just as it is granted leaves a burst without frames, which all members
+		// poll. If the replicas that saw its grant have no frame, no other server is likely to have one.
+		isEmpty := info.PresentFrameCount == 0 && info.StartedAtMs != 0
+		return info.HasEnded && !info.IsComplete() && info.IsRecorded() && isOld && !isEmpty
 	}
 	lacksNewest := len(l.bursts) > 0 && l.bursts[0].Token < l.lastToken && l.lastToken != math.MaxUint64-1
 	return l.hasHole() || lacksNewest || slices.ContainsFunc(l.bursts, isOldAndIncomplete)
