@@ -90,7 +90,8 @@ a longer memory of congestion. `no_quorum` still occurs at saturation.
 - lte_trace keeps about 210 P3 violations per run, and storm_cellular 6 violations in nine runs. docs/performance.md has
   the pooled figures. On LTE most follow the trace's longest uplink stall and are a few frames above the limit. On
   cellular links the cases that were traced are relayed listeners: see [relay-nat.md](relay-nat.md).
-- Real servers near their limit lose more than 69fb68a did: see the end of [cores.md](cores.md). The change above has no valid
-  measurement on a quiet machine. A server allocates about 30 MB/s under that load, so collections remain the trigger.
+- Real servers near their limit lose more than 69fb68a did: see the end of [cores.md](cores.md). After the change above, one valid run on a shared
+  host did not collapse but missed 4.3% of the admitted bursts; the two valid runs before it missed 1.3% and 33%. A server allocates about 30 MB/s under that load, so collections remain the trigger.
+- `49d19db` makes about 80 listeners of site_isolation seed 13 miss one burst (7 pairs before it). Not traced.
 - The code did not shrink: `fanout`, `path` and `repair` have about 1,900 lines, and `fanout` had 1,715.
 - `fanout` still holds both subscriptions and frame buffers, and its name describes what `forwarder` does.
