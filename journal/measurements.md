@@ -165,3 +165,6 @@ So both workloads that meet their targets on the ten pooled seeds miss them on t
 - On a shared machine with load averages of 50 to 80, at `e1bef24` and seed 11: `handoff.minute` completed but was invalid (generator lag p99 89 ms; 0.19%
   missed, gaps of up to 514 ms). `site_isolation` was invalid with and without its fault (49% and 87% missed). The LTE trace was valid, with 15.2% missed
   against a bound of 9.7% and 484 P3 violations. Real runs of the silent cluster gave 77 packets per minute against 78 for 69fb68a; a second pair was invalid.
+
+`handoff.minute`, seed 11, at `34062d1` on the shared host: valid, no violation, 0 of 203,054 pairs missed. The longest gap was 134 ms during
+planned changes and 110 ms outside them.
