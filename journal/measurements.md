@@ -168,3 +168,15 @@ So both workloads that meet their targets on the ten pooled seeds miss them on t
 
 `handoff.minute`, seed 11, at `34062d1` on the shared host: valid, no violation, 0 of 203,054 pairs missed. The longest gap was 134 ms during
 planned changes and 110 ms outside them.
+
+## Slower repairs under congestion
+
+`storm_small`, real processes, three alternating runs each on a 32-core machine. No run had a violation.
+
+| Commit | Admitted bursts missed | CPU per listener-frame |
+|---|---|---|
+| `61613e9^` | 1.13% (48 s of vCPU wait), 0.0037%, 0.0024% | 12.1, 9.8, 8.7 µs |
+| `61613e9` | 0.026%, 0.0037%, 0.0024% | 10.1, 9.5, 9.2 µs |
+
+Simulated at `8edad10`, seeds 21 and 22: `storm_small` missed 0.0072% and 0, `storm_stalls` 0.0072% and 0.0036%, and `storm_cellular` 0.149% and 0.104%,
+the last with one P3 and one P4 violation.

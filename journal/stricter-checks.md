@@ -96,3 +96,5 @@ Seed 32518 at 1bc26d1 was an error of the checker, which expected a hold to be r
 | A refused request may be queued for another second | Justified: the controller accepts later copies |
 | `cut_access` counts as a failure for as long as it lasts | Justified for the handsets that are cut, whose 1 s still applies. The record does not name them, so it suspends P4 for all |
 | A server failure postpones a revocation | Justified for a server that is cut off or returns. One that stayed down disabled the rule for good, and no longer counts |
+
+Seeds 70000 to 71499 at `8edad10`: seed 71284 fails with P7 `unrecovered_burst`. Not traced.
