@@ -84,3 +84,10 @@ Tried with the released binary and client on three servers, upgraded one at a ti
 release had listed became an alarm when an upgraded server took over its range, and an acknowledged one did not. Presses
 of the old client under an old controller were raised by the one upgraded follower. The old command line could still list and
 acknowledge them.
+
+## An acknowledgement that no server stored
+
+The test of 1,000 alarms timed out once on two cores: a sender never learned of an acknowledgement. A console dropped its action when a server
+reported it, which precedes the sync, so a crash of those servers reopened the alarm everywhere except on that console. The console now sends its
+acknowledgement again, once, to each server that reports the alarm without it. The simulator reproduces that fault. The timeout itself did not recur
+in 96 runs without the fix, so this being its cause is an inference.

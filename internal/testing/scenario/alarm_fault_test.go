@@ -262,3 +262,19 @@ func TestAcknowledgedAlarmIsNotRaisedAgainOnServersThatNoLongerHaveIt(t *testing
 	f.requireOwnState(0, f.members[1], alarm.StateAcknowledged)
 	f.requireOpenOnServers(0, f.Servers, 0)
 }
+
+func TestConsoleRepeatsAcknowledgementThatNoServerStored(t *testing.T) {
+	f := startSmallGroup(t)
+	console := f.addConsole(0)
+	f.members[0].RaiseAlarm("north")
+	f.RunFor(3 * time.Second)
+	f.InjectHandsetFault(workload.ActionKill, f.members[0])
+	fullDisks := f.InjectServerFault(sim.ActionFillDisk, f.Servers...)
+	f.acknowledgeAlarm(console, listAlarms(console)[0])
+	f.requireOpenCount(time.Second, console, 0)
+	crash := f.InjectServerFault(workload.ActionKill, f.Servers...)
+	fullDisks.End()
+	crash.End()
+	f.RunFor(15 * time.Second)
+	f.requireOpenOnServers(0, f.Servers, 0)
+}
