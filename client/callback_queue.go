@@ -3,7 +3,7 @@ package client
 import (
 	"bytes"
 
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 )
 
 const (
@@ -86,7 +86,7 @@ func (q *callbackQueue) deliver(now Time, callback *pendingCallback) (isDropped 
 	frame := callback.frame
 	frame.Delay += queueDelay
 	frame.Lifetime -= queueDelay
-	isTimely := frame.Lifetime > 0 && frame.Delay < fanout.PlayoutDeadline
+	isTimely := frame.Lifetime > 0 && frame.Delay < subscription.PlayoutDeadline
 	if isTimely {
 		q.onFrame(frame)
 	}

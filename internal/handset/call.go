@@ -8,8 +8,8 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
 	"ringtalk/internal/media/playout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -23,9 +23,9 @@ type call struct {
 	name    string
 	group   wire.ID
 
-	buffer        fanout.Buffer
-	receiver      *fanout.Receiver
-	reportedState fanout.State
+	buffer        subscription.Buffer
+	receiver      *subscription.Receiver
+	reportedState subscription.State
 	player        *playout.Player
 	relayLink     relayLink
 
@@ -48,7 +48,7 @@ func (h *Handset) Join(group string) error {
 	switch {
 	case h.isClosed:
 		return ErrClosed
-	case c == nil && len(h.calls) >= fanout.MaxGroupsPerHandset:
+	case c == nil && len(h.calls) >= subscription.MaxGroupsPerHandset:
 		return ErrTooManyGroups
 	case c == nil:
 		c = h.addCall(group)
@@ -60,7 +60,7 @@ func (h *Handset) Join(group string) error {
 		timing = c.receiver
 	}
 	c.player = playout.NewPlayer(h.env.Scheduler, &c.buffer, timing, c)
-	c.leftAt, c.reportedState = 0, fanout.Joining
+	c.leftAt, c.reportedState = 0, subscription.Joining
 	c.leaveTimer.Stop()
 	h.recordings.Join(group)
 	c.handleSubscriptionChange()
@@ -78,7 +78,7 @@ func (h *Handset) addCall(name string) *call {
 	c := &call{handset: h, name: name, group: wire.GroupID(name)}
 	c.leaveTimer = h.env.Scheduler.NewTimer(c.finishLeaving)
 	c.relayLink = relayLink{call: c, timer: h.env.Scheduler.NewTimer(c.relayLink.handleTimer)}
-	c.receiver = fanout.NewReceiver(h.env, fanout.SubscriptionConfig{
+	c.receiver = subscription.NewReceiver(h.env, subscription.SubscriptionConfig{
 		Group: c.group, Connector: h.pool, Link: h.link,
 		CompleteRequest: c.completeSubscribe, OnChange: c.handleSubscriptionChange,
 		Discover: func(attempt int) {
@@ -152,18 +152,18 @@ func (c *call) handleSubscriptionChange() {
 		return
 	}
 	switch c.reportedState = c.receiver.State(); c.reportedState {
-	case fanout.Joined:
+	case subscription.Joined:
 		c.emitEvent(Event{Type: EventJoined})
-	case fanout.Interrupted:
+	case subscription.Interrupted:
 		c.emitEvent(Event{Type: EventInterrupted})
-	case fanout.Refused:
+	case subscription.Refused:
 		c.emitEvent(Event{Type: EventJoinRefused, Reason: convertReason(c.receiver.Refusal())})
 	}
 	c.handset.updateConnection()
 }
 
 // receiveBatch plays a batch whose times have been converted with session.
-func (c *call) receiveBatch(session *transport.Session, batch *wire.FrameBatch, origin fanout.Origin) {
+func (c *call) receiveBatch(session *transport.Session, batch *wire.FrameBatch, origin subscription.Origin) {
 	if c.hasLeft() || string(batch.Talker) == c.handset.name {
 		return
 	}
@@ -182,14 +182,14 @@ func (c *call) StartBurst(burst *wire.FrameBatch) {
 }
 
 // PlayFrame implements playout.Output.
-func (c *call) PlayFrame(token uint64, frame *fanout.Slot) {
+func (c *call) PlayFrame(token uint64, frame *subscription.Slot) {
 	c.handset.stats.FramesPlayed++
 	c.handset.recordings.ObservePlayout(c.group, token)
 	if onFrame := c.handset.config.OnFrame; onFrame != nil {
 		now := c.getTime()
 		onFrame(Frame{
 			Group: c.name, Token: token, Sequence: frame.Sequence, Payload: frame.Payload,
-			Delay: now.Sub(frame.Capture), Lifetime: frame.Expiry.Sub(now), Relayed: frame.Origin == fanout.FromRelay,
+			Delay: now.Sub(frame.Capture), Lifetime: frame.Expiry.Sub(now), Relayed: frame.Origin == subscription.FromRelay,
 		})
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 var (
 	ErrClosed           = errors.New("the handset is closed")
 	ErrNotJoined        = errors.New("the handset has not joined the group")
-	ErrTooManyGroups    = fmt.Errorf("a handset can join at most %d groups", fanout.MaxGroupsPerHandset)
+	ErrTooManyGroups    = fmt.Errorf("a handset can join at most %d groups", subscription.MaxGroupsPerHandset)
 	ErrAlreadyPressed   = errors.New("the handset already has an open request in the group")
 	ErrInvalidPriority  = fmt.Errorf("priority must be between %d and %d", PriorityNormal, PriorityEmergency)
 	ErrNotHolder        = errors.New("the handset does not hold the floor")

@@ -9,7 +9,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/handset/sessionpool"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -59,7 +59,7 @@ func (h *Handset) reportConnection(event Event) {
 	h.emitEvent(event)
 }
 
-func (h *Handset) hasCallInState(state fanout.State) bool {
+func (h *Handset) hasCallInState(state subscription.State) bool {
 	return slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.receiver.State() == state })
 }
 
@@ -68,7 +68,7 @@ func (h *Handset) updateConnection() {
 		return
 	}
 	silenceLimit := sessionpool.SilenceLimit
-	if h.hasCallInState(fanout.Interrupted) && !h.hasCallInState(fanout.Joined) {
+	if h.hasCallInState(subscription.Interrupted) && !h.hasCallInState(subscription.Joined) {
 		silenceLimit = interruptedSilenceLimit
 	}
 	lastReceived := h.pool.LastReceived()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -29,7 +29,7 @@ func (h *Handset) registerHandlers() {
 	transport.HandleProto(h.endpoint, wire.KindRouteChanged, transport.FromServers, func(session *transport.Session, notice *wire.RouteChanged) {
 		group := wire.ParseID(notice.Group)
 		if c := h.findCall(group); c == nil || !c.receiver.RefreshParent(session.Peer().ID) {
-			fanout.Unsubscribe(h.env.Scheduler.Now(), session, group)
+			subscription.Unsubscribe(h.env.Scheduler.Now(), session, group)
 		}
 	})
 	transport.HandleProto(h.endpoint, wire.KindBurstHint, transport.FromServers, func(_ *transport.Session, hint *wire.BurstHint) {
@@ -50,7 +50,7 @@ func (h *Handset) registerHandlers() {
 			c.relayLink.handleOffer(session, offer)
 		}
 	})
-	fanout.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
+	subscription.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
 		if c := h.findCall(ack.Group); c != nil && c.sender != nil {
 			c.sender.handleAck(session.Peer().ID, ack)
 			h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
@@ -79,7 +79,7 @@ func (h *Handset) handleRediscovered(server wire.ID, address netip.AddrPort) {
 func (h *Handset) receiveParentBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	c := h.findCall(batch.Group)
 	if c != nil {
-		c.receiveBatch(session, batch, fanout.FromParent)
+		c.receiveBatch(session, batch, subscription.FromParent)
 	}
 	return c != nil
 }

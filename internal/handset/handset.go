@@ -15,8 +15,8 @@ import (
 	"ringtalk/internal/handset/recordingclient"
 	"ringtalk/internal/handset/registration"
 	"ringtalk/internal/handset/sessionpool"
-	"ringtalk/internal/media/fanout"
 	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -49,7 +49,7 @@ type Handset struct {
 	lastResumedRequest RequestID
 	relay              relayRole
 	connection         connectionMonitor
-	codec              fanout.Codec
+	codec              subscription.Codec
 	// handleFrames processes a batch from a parent, also one inside a relay bundle.
 	handleFrames func(*transport.Session, []byte)
 	stats        Stats
@@ -91,7 +91,7 @@ func (h *Handset) handleProfile(profile registration.Profile) {
 	h.recordings.SetProfileGroups(listGroupNames(profile))
 	h.emitEvent(Event{Type: EventProfileChanged})
 	for _, pending := range h.calls {
-		if pending.receiver.State() == fanout.Refused || pending.receiver.IsJoinOverdue() {
+		if pending.receiver.State() == subscription.Refused || pending.receiver.IsJoinOverdue() {
 			pending.receiver.Refresh()
 		}
 	}

@@ -5,7 +5,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 )
 
 // maxConfirmationAge is the age of an unconfirmed frame at which the talker is told at the latest.
@@ -22,7 +22,7 @@ type liveMonitor struct {
 func (s *burstSender) awaitConfirmation(capture clock.Time) {
 	if !s.live.isLost && !s.live.timer.IsArmed() {
 		roundTrip, _ := s.call.receiver.GetRoundTripRange()
-		s.live.timer.ResetAt(capture.Add(min(fanout.PlayoutDeadline+roundTrip, maxConfirmationAge)))
+		s.live.timer.ResetAt(capture.Add(min(subscription.PlayoutDeadline+roundTrip, maxConfirmationAge)))
 	}
 }
 
@@ -36,7 +36,7 @@ func (s *burstSender) confirmLive(server wire.ID, end uint32) {
 	returnTime := session.MinRoundTripTime()/2 - session.EstimateSendBias()
 	batchStart := min(end, s.batch.FirstSequence)
 	batchStart -= min(batchStart, uint32(s.batch.FramesPerDatagram))
-	if s.call.getTime().Sub(s.estimateCapture(batchStart))-returnTime+listenerAllowance > fanout.PlayoutDeadline {
+	if s.call.getTime().Sub(s.estimateCapture(batchStart))-returnTime+listenerAllowance > subscription.PlayoutDeadline {
 		return
 	}
 	s.setLive(true)

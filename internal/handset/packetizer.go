@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 )
 
 // A server's cost is per datagram, so a talker uses the slack of the deadline for larger batches.
@@ -34,7 +34,7 @@ func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
 		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
 	}
 	transitTime, repairTime := c.receiver.EstimateWorstListener()
-	slack := fanout.PlayoutDeadline - transitTime - repairTime - repairReserve
+	slack := subscription.PlayoutDeadline - transitTime - repairTime - repairReserve
 	frameCount := min(max(1+int(slack/wire.FrameDuration), minFramesPerDatagram), steadyFramesPerDatagram)
 	if sentCount < initialFrameCount {
 		frameCount = min(frameCount, initialFramesPerDatagram)

@@ -8,7 +8,7 @@ import (
 	"ringtalk/internal/base/mutation"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 )
 
 const (
@@ -76,7 +76,7 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 	}
 	// Each hop shortens the lifetime by the uncertainty of its clock offset, which is its least delay.
 	transitTime, _ := c.receiver.EstimateWorstListener()
-	frameLifetime := fanout.PlayoutDeadline + transitTime + expiryMargin
+	frameLifetime := subscription.PlayoutDeadline + transitTime + expiryMargin
 	p := &press{call: c, id: id, phaseStart: c.getTime(), entry: &wire.FloorEntry{
 		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
 		FrameLifetimeMs: uint32(frameLifetime.Milliseconds()),

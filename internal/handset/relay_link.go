@@ -8,7 +8,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -110,7 +110,7 @@ func (l *relayLink) attach() {
 	// The direct path takes about one round trip, if the talker's link is like this one.
 	relayDelay, roundTrip := l.session.RoundTripTime()/2, l.server.RoundTripTime()
 	relayedAge := roundTrip + relayFramesPerDatagram*wire.FrameDuration + relayDelay
-	if relayedAge > maxRelayedAge || relayedAge+roundTrip+relayRepairMargin > fanout.PlayoutDeadline {
+	if relayedAge > maxRelayedAge || relayedAge+roundTrip+relayRepairMargin > subscription.PlayoutDeadline {
 		l.disconnect()
 		return
 	}
@@ -154,7 +154,7 @@ func (l *relayLink) receiveMessage(message []byte) {
 		expected := l.server.GetTagKey().ComputeTag(sha256.Sum256(bundle.Batch))
 		if subtle.ConstantTimeCompare(expected[:], bundle.Tags[0].Tag[:]) == 1 {
 			if batch, err := h.codec.Decode(l.call.getTime(), l.server, bundle.Batch); err == nil && batch.Group == l.call.group {
-				l.call.receiveBatch(l.server, batch, fanout.FromRelay)
+				l.call.receiveBatch(l.server, batch, subscription.FromRelay)
 				return
 			}
 		}
@@ -165,7 +165,7 @@ func (l *relayLink) receiveMessage(message []byte) {
 
 // rateDelivery bypasses a relay that is silent while the server has frames, or that drops or delays
 // too many.
-func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion fanout.Insertion, origin fanout.Origin) {
+func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion subscription.Insertion, origin subscription.Origin) {
 	now, delivered := l.call.getTime(), insertion.NewFromOrigin
 	// The server sends the first batch of a burst and delayed batches directly, whatever the relay does.
 	if !l.isReachable || insertion.StartsBurst || batch.Flags&wire.BatchIsDelayed != 0 {
@@ -175,7 +175,7 @@ func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion fanout.Insert
 	if delivered.IsEmpty() || len(batch.Frames) == 0 {
 		return
 	}
-	if origin == fanout.FromRelay {
+	if origin == subscription.FromRelay {
 		hasGap := l.nextSequence != 0 && delivered.First > l.nextSequence
 		switch {
 		case hasGap || now.Sub(batch.Frames[0].Capture) > maxRelayedAge:

@@ -121,10 +121,10 @@ func (p *Pool) Release(session *transport.Session) {
 	}
 }
 
-// Connect implements fanout.Connector.
+// Connect implements subscription.Connector.
 func (p *Pool) Connect(server wire.ID, address netip.AddrPort) { p.Acquire(server, address) }
 
-// Disconnect implements fanout.Connector.
+// Disconnect implements subscription.Connector.
 func (p *Pool) Disconnect(server wire.ID) { p.Release(p.GetSession(server)) }
 
 func (p *Pool) markUnused(entry *pooledSession) {

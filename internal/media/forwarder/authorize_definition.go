@@ -8,7 +8,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/floor"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 )
 
 // A group's definition travels along the same edges as its frames. The replica that accepts a burst has
@@ -174,7 +174,7 @@ func (t *stream) discardRefutedVerdicts(parent wire.ID, version uint64, asOf *wi
 	}
 	for _, child := range t.subscribers {
 		if child.isAuthorized {
-			child.isAuthorized, child.mode = false, fanout.ModeNone
+			child.isAuthorized, child.mode = false, subscription.ModeNone
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -45,7 +45,7 @@ func (s *Service) handleBurstHint(_ *transport.Session, hint *wire.BurstHint) {
 	}
 	hint.Handsets = nil
 	for _, child := range t.subscribers {
-		if child.mode != fanout.ModeNone && slices.ContainsFunc(handsets, func(handset []byte) bool { return wire.ParseID(handset) == child.id }) {
+		if child.mode != subscription.ModeNone && slices.ContainsFunc(handsets, func(handset []byte) bool { return wire.ParseID(handset) == child.id }) {
 			child.session.SendProto(wire.KindBurstHint, hint)
 		}
 	}

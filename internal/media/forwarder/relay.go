@@ -8,7 +8,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -93,7 +93,7 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 		child.traversal = traversalHistory{address: address}
 	}
 	child.canUseRelays = !child.isServer && request.RelayVersion == wire.RelayVersion
-	isEligible := t.layout.usesRelays && child.canUseRelays && request.Mode == fanout.ModeAll
+	isEligible := t.layout.usesRelays && child.canUseRelays && request.Mode == subscription.ModeAll
 	capacity := 0
 	if isEligible {
 		capacity = int(min(request.RelayCapacity, wire.MaxRelayChildren))
@@ -109,7 +109,7 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 	switch {
 	case !isEligible || capacity > 0 || offered == nil || wire.ParseID(request.Relay) != offered.id:
 		child.leaveRelay()
-	case child.relay == nil && child.mode == fanout.ModeAll && len(offered.children) < offered.relayCapacity:
+	case child.relay == nil && child.mode == subscription.ModeAll && len(offered.children) < offered.relayCapacity:
 		child.relay, offered.children = offered, append(offered.children, child)
 		child.tagKey, child.traversal.offerCount, offered.traversal.isReached = child.session.GetTagKey(), 0, true
 	}
@@ -125,7 +125,7 @@ func (t *stream) offerRelays() {
 	loads := map[*subscriber]int{}
 	for _, child := range t.subscribers {
 		switch {
-		case !child.canUseRelays || child.mode != fanout.ModeAll || child.relay != nil:
+		case !child.canUseRelays || child.mode != subscription.ModeAll || child.relay != nil:
 		case child.relayCapacity > 0:
 			loads[child] += len(child.children)
 			relays = append(relays, child)

@@ -6,7 +6,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -14,7 +14,7 @@ const (
 	// updateInterval bounds the delay of the changes that no observer reports.
 	updateInterval = 2 * time.Second
 	// subscriptionTimeout is three refresh intervals with their jitter.
-	subscriptionTimeout = 4 * fanout.RefreshInterval
+	subscriptionTimeout = 4 * subscription.RefreshInterval
 	// upstreamRetention keeps the frames coming between the joins that one server admits.
 	upstreamRetention = time.Second
 	// streamRetention is how long a stream that has had listeners keeps its counters without any.
@@ -36,12 +36,12 @@ type stream struct {
 
 	subscribers []*subscriber
 	emptySince  clock.Time
-	buffer      fanout.Buffer
+	buffer      subscription.Buffer
 	burst       burstState
 	nacks       nackCounter
 
 	// upstream is the subscription to the replicas or to fan-out servers, or nil if no subscriber needs one.
-	upstream         *fanout.Receiver
+	upstream         *subscription.Receiver
 	upstreamNeededAt clock.Time
 	// requiresReplicas keeps upstream from using fan-out servers.
 	requiresReplicas bool
@@ -111,7 +111,7 @@ func (t *stream) update() {
 		return
 	}
 	if removeAt := t.emptySince.Add(streamRetention); t.joinsAdmitted > 0 && now < removeAt {
-		t.buffer, t.talker = fanout.Buffer{}, nil
+		t.buffer, t.talker = subscription.Buffer{}, nil
 		t.timer.ResetAt(removeAt)
 	} else {
 		t.close()

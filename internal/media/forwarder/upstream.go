@@ -7,11 +7,11 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
-// upstreamConnector implements fanout.Connector for one stream with the overlay's sessions.
+// upstreamConnector implements subscription.Connector for one stream with the overlay's sessions.
 type upstreamConnector struct{ stream *stream }
 
 func (c upstreamConnector) Connect(server wire.ID, _ netip.AddrPort) {
@@ -33,11 +33,11 @@ func (s *Service) registerUpstreamHandlers() {
 			t.upstream.RefreshParent(session.Peer().ID)
 		}
 	})
-	fanout.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
+	subscription.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
 		if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
 			t.upstream.HandleTalkAck(session.Peer().ID, ack)
 			ack.CopyCount = cmp.Or(ack.CopyCount, wire.AckAfterServerDelay)
-			fanout.SendRange(t.talker, wire.KindTalkAck, ack)
+			subscription.SendRange(t.talker, wire.KindTalkAck, ack)
 		}
 	})
 	s.endpoint.OnEstablished(func(session *transport.Session) { s.refreshUpstreamUsers(session.Peer().ID) })
@@ -65,15 +65,15 @@ func (s *Service) findUpstreamUser(group wire.ID) *stream {
 // Replicas do not bridge for each other, since two that did would never stop.
 func (t *stream) needsUpstream(child *subscriber) bool {
 	if child.isServer && !child.isEntry {
-		return child.requestedMode == fanout.ModeAll && t.isSource() && !t.layout.descriptor.HasReplica(child.id)
+		return child.requestedMode == subscription.ModeAll && t.isSource() && !t.layout.descriptor.HasReplica(child.id)
 	}
-	return !t.isSource() || child.requestedMode != fanout.ModeSource
+	return !t.isSource() || child.requestedMode != subscription.ModeSource
 }
 
 // canDeliver reports whether frames of the group reach this server. One that is cut off from the
 // replicas stops answering, so that its listeners use their standby.
 func (t *stream) canDeliver() bool {
-	return t.isSource() || t.upstream != nil && t.upstream.State() == fanout.Joined && t.layout.liveCount > 0
+	return t.isSource() || t.upstream != nil && t.upstream.State() == subscription.Joined && t.layout.liveCount > 0
 }
 
 // updateUpstream starts, redirects or ends the upstream subscription.
@@ -84,7 +84,7 @@ func (t *stream) updateUpstream() {
 	}
 	switch {
 	case t.upstream == nil && isNeeded:
-		t.upstream = fanout.NewReceiver(t.service.env, fanout.SubscriptionConfig{
+		t.upstream = subscription.NewReceiver(t.service.env, subscription.SubscriptionConfig{
 			Group: t.group, Self: t.service.ring.SelfID(), Connector: upstreamConnector{t}, Link: t.service.link,
 			Discover: func(int) { t.subscribeToReplicas() },
 			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) {
@@ -164,7 +164,7 @@ func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.Su
 func (s *Service) receiveUpstreamBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	t := s.findUpstreamUser(batch.Group)
 	if t != nil && t.mayForwardFrom(session.Peer().ID) {
-		t.forwardFrames(t.upstream.HandleBatch(session, batch, fanout.FromParent), fanout.FromParent, batch.Flags)
+		t.forwardFrames(t.upstream.HandleBatch(session, batch, subscription.FromParent), subscription.FromParent, batch.Flags)
 	}
 	return t != nil
 }

@@ -2,7 +2,7 @@ package forwarder
 
 import (
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
@@ -10,14 +10,14 @@ import (
 // once per paging cycle, and any datagram ends that, so this one takes the wait in place of frame 0.
 func (s *Service) wakeListeners(group wire.ID) {
 	if t := s.streams[group]; t != nil {
-		t.sendWakeUps(func(child *subscriber) bool { return child.mode >= fanout.ModeSource })
+		t.sendWakeUps(func(child *subscriber) bool { return child.mode >= subscription.ModeSource })
 	}
 }
 
 // handleWakeUp passes the controller's message to the listeners that depend on this server alone.
 func (s *Service) handleWakeUp(_ *transport.Session, group []byte) {
 	if t := s.streams[wire.ParseID(group)]; t != nil && !t.leadsRange() {
-		t.sendWakeUps(func(child *subscriber) bool { return child.mode == fanout.ModeAll && !child.isServer })
+		t.sendWakeUps(func(child *subscriber) bool { return child.mode == subscription.ModeAll && !child.isServer })
 	}
 }
 

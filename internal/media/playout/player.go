@@ -6,20 +6,20 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 )
 
 const (
 	// maxDelay is the age at which a frame is played even though its predecessor is missing.
-	maxDelay = fanout.PlayoutDeadline - wire.FrameDuration
+	maxDelay = subscription.PlayoutDeadline - wire.FrameDuration
 	// After a stall of this process, the first playable frame is always close to its deadline, where an
 	// unusual error of the estimated capture time would make it late. stalledDeadline then applies.
-	stalledDeadline = fanout.PlayoutDeadline - 15*time.Millisecond
+	stalledDeadline = subscription.PlayoutDeadline - 15*time.Millisecond
 	// maxPause is the longest that a missing frame delays a later one that has arrived. It keeps
 	// the gap below the 200 ms that are promised during planned changes.
 	maxPause = 190 * time.Millisecond
 	// safeDelay is the delay from which any frame that meets its deadline also meets maxPause.
-	safeDelay = fanout.PlayoutDeadline + wire.FrameDuration - maxPause
+	safeDelay = subscription.PlayoutDeadline + wire.FrameDuration - maxPause
 	// maxTargetDelay leaves time before the deadline for a timer that fires late on a busy device.
 	maxTargetDelay = 280 * time.Millisecond
 	// maxHoldDelay is the age until which a frame may wait for a missing successor.
@@ -43,17 +43,17 @@ type Path interface {
 // Output receives what a Player plays. Its methods may call Player.Close.
 type Output interface {
 	StartBurst(burst *wire.FrameBatch)
-	PlayFrame(token uint64, frame *fanout.Slot)
+	PlayFrame(token uint64, frame *subscription.Slot)
 	EndBurst(token uint64)
 }
 
-// Player plays the frames of a fanout.Buffer in order and at most once.
+// Player plays the frames of a subscription.Buffer in order and at most once.
 //
 // A burst starts as soon as jitter permits. Its delay then grows until one retransmission fits
 // without a pause. A missing frame is awaited until its deadline, or for maxPause.
 type Player struct {
 	scheduler *clock.Scheduler
-	buffer    *fanout.Buffer
+	buffer    *subscription.Buffer
 	// path is nil if frames are played as soon as they are in order.
 	path      Path
 	output    Output
@@ -70,7 +70,7 @@ type Player struct {
 
 // NewPlayer returns an idle player. With a nil path it adds no delay, for an output that has its
 // own jitter buffer.
-func NewPlayer(scheduler *clock.Scheduler, buffer *fanout.Buffer, path Path, output Output) *Player {
+func NewPlayer(scheduler *clock.Scheduler, buffer *subscription.Buffer, path Path, output Output) *Player {
 	p := &Player{scheduler: scheduler, buffer: buffer, path: path, output: output, createdAt: scheduler.Now()}
 	// An earlier player of the same buffer may have played what is in it.
 	p.token, p.nextSequence = buffer.Burst().Token, buffer.NextSequence()
@@ -114,7 +114,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 	case !p.isPlaying:
 		p.startBurst(now, frame)
 		return now
-	case now.Sub(frame.Capture) >= stalledDeadline && p.scheduler.HasStalled(fanout.PlayoutDeadline):
+	case now.Sub(frame.Capture) >= stalledDeadline && p.scheduler.HasStalled(subscription.PlayoutDeadline):
 		p.nextSequence = frame.Sequence + 1
 		return now
 	}
@@ -140,7 +140,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 
 // mayPauseTooLong reports whether the successor of frame is missing on a path whose repairs can
 // exceed maxPause. Holding frame back then divides that pause in two.
-func (p *Player) mayPauseTooLong(now clock.Time, frame *fanout.Slot) bool {
+func (p *Player) mayPauseTooLong(now clock.Time, frame *subscription.Slot) bool {
 	if p.path == nil || 3*p.path.RepairTime() < maxPause || p.buffer.HasEnded() && frame.Sequence+1 == p.buffer.NextSequence() {
 		return false
 	}
@@ -149,14 +149,14 @@ func (p *Player) mayPauseTooLong(now clock.Time, frame *fanout.Slot) bool {
 }
 
 // computeHoldEnd returns until when frame may wait for its successor.
-func (p *Player) computeHoldEnd(frame *fanout.Slot) clock.Time {
+func (p *Player) computeHoldEnd(frame *subscription.Slot) clock.Time {
 	if p.pauseEnd == clock.Never {
 		return frame.Capture.Add(safeDelay) // A longer wait would delay the start of the burst.
 	}
 	return min(frame.Capture.Add(maxHoldDelay), max(p.pauseEnd, frame.Capture.Add(safeDelay)))
 }
 
-func (p *Player) startBurst(now clock.Time, first *fanout.Slot) {
+func (p *Player) startBurst(now clock.Time, first *subscription.Slot) {
 	p.isPlaying, p.pauseEnd = true, clock.Never
 	if p.path != nil {
 		p.delay = min(p.path.ArrivalDelay(), maxTargetDelay)
@@ -182,9 +182,9 @@ func (p *Player) adaptDelay(current time.Duration) {
 func (p *Player) computeEndTime(now clock.Time) clock.Time {
 	switch {
 	case !p.buffer.HasEnded():
-		return p.buffer.LastArrival().Add(fanout.BurstTimeout)
+		return p.buffer.LastArrival().Add(subscription.BurstTimeout)
 	case p.nextSequence < p.buffer.NextSequence():
-		return p.buffer.LastArrival().Add(fanout.PlayoutDeadline)
+		return p.buffer.LastArrival().Add(subscription.PlayoutDeadline)
 	}
 	return now
 }

@@ -8,7 +8,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 
 type fixture struct {
 	scheduler       *clock.Scheduler
-	buffer          fanout.Buffer
+	buffer          subscription.Buffer
 	player          *Player
 	sequences       []uint32
 	delays          []time.Duration
@@ -37,7 +37,7 @@ func (f *fixture) ArrivalDelay() time.Duration { return arrivalDelay }
 func (f *fixture) RepairTime() time.Duration   { return repairTime + f.extraRepairTime }
 func (f *fixture) StartBurst(*wire.FrameBatch) {}
 func (f *fixture) EndBurst(uint64)             { f.endCount++ }
-func (f *fixture) PlayFrame(_ uint64, frame *fanout.Slot) {
+func (f *fixture) PlayFrame(_ uint64, frame *subscription.Slot) {
 	f.sequences, f.delays = append(f.sequences, frame.Sequence), append(f.delays, f.scheduler.Since(frame.Capture))
 }
 
@@ -45,7 +45,7 @@ func (f *fixture) scheduleFrame(sequence uint32, age, lifetime time.Duration) {
 	capture := startTime.Add(time.Duration(sequence) * wire.FrameDuration)
 	f.scheduler.NewTimer(func() {
 		batch := &wire.FrameBatch{Token: 1, FirstSequence: sequence, Frames: []wire.Frame{{Capture: capture, Expiry: capture.Add(lifetime)}}}
-		f.buffer.Insert(f.scheduler.Now(), batch, fanout.FromParent)
+		f.buffer.Insert(f.scheduler.Now(), batch, subscription.FromParent)
 		f.player.Advance()
 	}).ResetAt(capture.Add(age))
 }
@@ -88,7 +88,7 @@ func TestRepairAtTheDeadlineEarlyInABurstPausesAtMostMaxPause(t *testing.T) {
 	f := newFixture()
 	f.extraRepairTime = 25 * time.Millisecond
 	f.scheduleFrame(0, 0, time.Second)
-	f.scheduleFrame(1, fanout.PlayoutDeadline-1, time.Second)
+	f.scheduleFrame(1, subscription.PlayoutDeadline-1, time.Second)
 	f.runTimers()
 	require.LessOrEqual(t, f.delays[1]+wire.FrameDuration-f.delays[0], maxPause)
 }
@@ -97,7 +97,7 @@ func TestJumpOfCaptureTimesPausesAtMostMaxPause(t *testing.T) {
 	f := newFixture()
 	expiry := startTime.Add(time.Second)
 	frames := []wire.Frame{{Capture: startTime.Add(-270 * time.Millisecond), Expiry: expiry}, {Capture: startTime, Expiry: expiry}}
-	f.buffer.Insert(startTime, &wire.FrameBatch{Token: 1, Frames: frames}, fanout.FromParent)
+	f.buffer.Insert(startTime, &wire.FrameBatch{Token: 1, Frames: frames}, subscription.FromParent)
 	f.player.Advance()
 	f.runTimers()
 	require.LessOrEqual(t, f.delays[1], maxPause)
@@ -105,7 +105,7 @@ func TestJumpOfCaptureTimesPausesAtMostMaxPause(t *testing.T) {
 
 func TestLateAndExpiredFramesAreSkipped(t *testing.T) {
 	f := newFixture()
-	f.scheduleFrame(0, fanout.PlayoutDeadline, time.Second)
+	f.scheduleFrame(0, subscription.PlayoutDeadline, time.Second)
 	f.scheduleFrame(1, 100*time.Millisecond, 100*time.Millisecond)
 	f.scheduleFrame(2, 0, time.Second)
 	f.runTimers()
@@ -129,6 +129,6 @@ func TestFrameCloseToItsDeadlineIsSkippedAfterAStall(t *testing.T) {
 	for len(f.sequences) == 0 {
 		f.scheduler.Advance(f.scheduler.NextDeadline())
 	}
-	f.scheduler.Advance(startTime.Add(wire.FrameDuration + fanout.PlayoutDeadline - time.Millisecond))
+	f.scheduler.Advance(startTime.Add(wire.FrameDuration + subscription.PlayoutDeadline - time.Millisecond))
 	require.Equal(t, []uint32{0, 2}, f.sequences)
 }

@@ -9,7 +9,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/sim"
 )
@@ -56,8 +56,8 @@ func (f *fixture) injectFrames(raw *rawClient, talker string, token uint64) {
 			Frames: []wire.Frame{{Capture: raw.Now(), Expiry: raw.Now().Add(time.Minute), Payload: []byte("forged")}},
 		}
 		raw.sendToAll(func(session *transport.Session) {
-			session.SendProto(wire.KindSubscribe, &wire.Subscribe{Group: group.Bytes(), Nonce: int64(raw.Now()), Mode: fanout.ModeAll})
-			fanout.SendRange(session, wire.KindNack, wire.FrameRange{Group: group, Token: token, CopyCount: 1})
+			session.SendProto(wire.KindSubscribe, &wire.Subscribe{Group: group.Bytes(), Nonce: int64(raw.Now()), Mode: subscription.ModeAll})
+			subscription.SendRange(session, wire.KindNack, wire.FrameRange{Group: group, Token: token, CopyCount: 1})
 			session.Send(wire.KindTalk, batch.Append(nil))
 		})
 		f.RunFor(wire.FrameDuration)

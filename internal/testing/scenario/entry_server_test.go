@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/simnet"
@@ -96,7 +96,7 @@ func TestEntryServersDeliverOnlyToMembers(t *testing.T) {
 	f.storeGroupAndStartTalking()
 	member, outsider := f.replaceWithRawClient(f.members[2]), f.replaceWithRawClient(f.AddHandsets(1, handset.RelayConfig{})[0])
 	for _, raw := range []*rawClient{member, outsider} {
-		request := &wire.Subscribe{Group: wire.GroupID(f.group.Name).Bytes(), Nonce: int64(raw.Now()), Mode: fanout.ModeAll, IsEntry: true}
+		request := &wire.Subscribe{Group: wire.GroupID(f.group.Name).Bytes(), Nonce: int64(raw.Now()), Mode: subscription.ModeAll, IsEntry: true}
 		raw.sendToAll(func(session *transport.Session) { session.SendProto(wire.KindSubscribe, request) })
 	}
 	f.RunFor(time.Second)

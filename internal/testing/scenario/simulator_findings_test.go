@@ -9,7 +9,7 @@ import (
 
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -221,7 +221,7 @@ func TestListenersOfIsolatedSiteReplaceLostStandby(t *testing.T) {
 	f.InjectServerFault(workload.ActionIsolate, slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return !isInSite(server) })...)
 	f.RunFor(3 * time.Second)
 	f.InjectServerFault(workload.ActionKill, standbys...)
-	f.RunFor(fanout.RefreshInterval + 3*time.Second)
+	f.RunFor(subscription.RefreshInterval + 3*time.Second)
 	require.NoError(t, f.VerifyBurst(f.group))
 }
 
@@ -231,7 +231,7 @@ func TestListenersWithoutStandbyLearnOfReturnedServer(t *testing.T) {
 	// The other two servers share a site.
 	returning := f.Servers[1]
 	outage := f.InjectServerFault(workload.ActionKill, returning)
-	f.RunFor(2 * fanout.RefreshInterval)
+	f.RunFor(2 * subscription.RefreshInterval)
 	outage.End()
 	f.RunFor(3 * time.Second)
 	description := f.describeGroup(returning)

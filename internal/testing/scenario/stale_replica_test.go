@@ -12,7 +12,7 @@ import (
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -97,8 +97,8 @@ func TestRemovedMemberGetsNoFrameByAskingTheStaleReplica(t *testing.T) {
 		group := wire.GroupID(f.group.Name)
 		for range 100 {
 			raw.sendToAll(func(session *transport.Session) {
-				session.SendProto(wire.KindSubscribe, &wire.Subscribe{Group: group.Bytes(), Nonce: int64(raw.Now()), Mode: fanout.ModeAll})
-				fanout.SendRange(session, wire.KindNack, wire.FrameRange{Group: group, Token: holder.Token, CopyCount: 1})
+				session.SendProto(wire.KindSubscribe, &wire.Subscribe{Group: group.Bytes(), Nonce: int64(raw.Now()), Mode: subscription.ModeAll})
+				subscription.SendRange(session, wire.KindNack, wire.FrameRange{Group: group, Token: holder.Token, CopyCount: 1})
 			})
 			f.RunFor(wire.FrameDuration)
 		}
@@ -247,15 +247,15 @@ func TestReplicaThatOnlyReceivesForwardsNothingToRemovedMember(t *testing.T) {
 		})
 		f.RunFor(500 * time.Millisecond)
 	}
-	subscribe(fanout.ModeAll)
+	subscribe(subscription.ModeAll)
 	isolation := f.InjectServerFault(workload.ActionIsolate, stale)
-	subscribe(fanout.ModeSource)
+	subscribe(subscription.ModeSource)
 	f.RunFor(3 * time.Second) // The leader stops appending to a follower that is down.
 	f.changeGroupAtController(directory.GroupChange{RemovedMembers: []string{raw.Name()}})
 	f.RunFor(removalTimeout)
 	f.InjectServerFault(sim.ActionIsolateOutbound, stale)
 	isolation.End()
-	subscribe(fanout.ModeAll)
+	subscribe(subscription.ModeAll)
 	f.startTalking(f.members[0])
 	f.RunFor(5 * time.Second)
 	require.Zero(t, raw.frameCount)

@@ -10,13 +10,13 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/fanout"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
 func (f *fixture) subscribeAt(raw *rawClient, server *sim.Server) {
-	request := &wire.Subscribe{Group: wire.GroupID(f.group.Name).Bytes(), Nonce: int64(raw.Now()), Mode: fanout.ModeAll}
+	request := &wire.Subscribe{Group: wire.GroupID(f.group.Name).Bytes(), Nonce: int64(raw.Now()), Mode: subscription.ModeAll}
 	raw.Call(func() { raw.sessions[slices.Index(f.Servers, server)].SendProto(wire.KindSubscribe, request) })
 }
 

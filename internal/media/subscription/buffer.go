@@ -1,6 +1,6 @@
-// Package fanout is the receiving side of a group's media tree: the subscription to its parents,
+// Package subscription is the receiving side of a group's media tree: the subscription to its parents,
 // the buffer of recent frames, and loss repair. Handsets and fan-out servers share it.
-package fanout
+package subscription
 
 import (
 	"time"

@@ -1,4 +1,4 @@
-package fanout
+package subscription
 
 import (
 	"net/netip"
