@@ -56,6 +56,17 @@ linters:
             - pkg: ringtalk/client
             - pkg: ringtalk/internal/handset
             - pkg: ringtalk/internal/media
+        alarm:
+          files: ["${base-path}/internal/alarm/**", "!$test"]
+          deny:
+            - pkg: ringtalk/internal/testing
+            - pkg: ringtalk/internal/deployment
+            - pkg: ringtalk/internal/server
+            - pkg: ringtalk/internal/gateway
+            - pkg: ringtalk/client
+            - pkg: ringtalk/internal/handset
+            - pkg: ringtalk/internal/media
+            - pkg: ringtalk/internal/floor
         cluster:
           files: ["${base-path}/internal/cluster/**", "!$test"]
           deny:
@@ -67,6 +78,7 @@ linters:
             - pkg: ringtalk/internal/handset
             - pkg: ringtalk/internal/media
             - pkg: ringtalk/internal/floor
+            - pkg: ringtalk/internal/alarm
         network:
           files: ["${base-path}/internal/network/**", "!$test"]
           deny:
@@ -78,6 +90,7 @@ linters:
             - pkg: ringtalk/internal/handset
             - pkg: ringtalk/internal/media
             - pkg: ringtalk/internal/floor
+            - pkg: ringtalk/internal/alarm
             - pkg: ringtalk/internal/cluster
         base:
           files: ["${base-path}/internal/base/**", "!$test"]
@@ -90,6 +103,7 @@ linters:
             - pkg: ringtalk/internal/handset
             - pkg: ringtalk/internal/media
             - pkg: ringtalk/internal/floor
+            - pkg: ringtalk/internal/alarm
             - pkg: ringtalk/internal/cluster
             - pkg: ringtalk/internal/network
     misspell:

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/alarmclient"
 )

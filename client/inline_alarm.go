@@ -1,7 +1,7 @@
 package client
 
 import (
-	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/alarm"
 )
 
 // RaiseAlarm is like Handset.RaiseAlarm, but does not wait for Config.AlarmStore.

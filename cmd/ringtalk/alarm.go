@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/server/admin"
 )
 

@@ -1,7 +1,7 @@
 package handset
 
 import (
-	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/handset/alarmclient"
 )
 

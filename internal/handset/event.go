@@ -4,8 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor/alarm"
 )
 
 // Priority orders floor requests; a higher value wins.

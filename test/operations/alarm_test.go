@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/serverconfig"
 	"ringtalk/internal/testing/clustertest"

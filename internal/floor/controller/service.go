@@ -3,13 +3,13 @@
 package controller
 
 import (
+	"ringtalk/internal/alarm/distributor"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
-	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/network/transport"
 )
 

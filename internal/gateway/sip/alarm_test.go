@@ -7,9 +7,9 @@ import (
 	"github.com/emiago/sipgo/sip"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/server/admin"
 )

@@ -8,8 +8,8 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/gateway/sip/mcptt"
 )
 

@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset/sessionpool"
 	"ringtalk/internal/network/transport"
 )

@@ -9,9 +9,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset/sessionpool"
 	"ringtalk/internal/network/transport"
 )

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strconv"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/server/operations"
 )
 

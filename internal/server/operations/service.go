@@ -6,13 +6,13 @@ package operations
 import (
 	"fmt"
 
+	"ringtalk/internal/alarm/distributor"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/floor/admission"
-	"ringtalk/internal/floor/alarm/distributor"
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
 	"ringtalk/internal/media/recording"

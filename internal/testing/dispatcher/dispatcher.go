@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"ringtalk/internal/floor/alarm"
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/testing/history"
 )

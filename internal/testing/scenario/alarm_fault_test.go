@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/network/transport"

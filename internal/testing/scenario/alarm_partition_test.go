@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/testing/sim"

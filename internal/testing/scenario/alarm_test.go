@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/network/transport"

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/network/transport"
 )
 

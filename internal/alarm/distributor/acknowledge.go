@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/floor/alarm"
 )
 
 // AcknowledgeAlarm acknowledges the presses of an alarm up to sequence, for an authorized dispatcher.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/storage"
-	"ringtalk/internal/floor/alarm"
 )
 
 // loadService returns a Service that has only a table and a store, at the given wall time.

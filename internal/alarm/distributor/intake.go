@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/network/transport"
 )
 

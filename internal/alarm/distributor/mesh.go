@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/network/transport"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/floor/alarm"
 )
 
 // auditChange records what this server itself has added to a record. previous may be nil.

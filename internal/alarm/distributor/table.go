@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/network/transport"
 )
 

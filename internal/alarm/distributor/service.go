@@ -8,13 +8,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
-	"ringtalk/internal/floor/alarm"
 	"ringtalk/internal/network/transport"
 )
 
