@@ -62,11 +62,11 @@ func (q *callbackQueue) pushReplayFrame(frame ReplayFrame) bool {
 
 // pushAudio never blocks, because the loop is the only producer.
 func (q *callbackQueue) pushAudio(callback *pendingCallback) bool {
-	hasRoom := len(q.pending) < maxPendingFrames
-	if hasRoom {
+	hasCapacity := len(q.pending) < maxPendingFrames
+	if hasCapacity {
 		q.pending <- callback
 	}
-	return hasRoom
+	return hasCapacity
 }
 
 // deliver runs one callback. Time spent in the queue counts against leases and frame lifetimes.

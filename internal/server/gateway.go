@@ -32,7 +32,7 @@ func (s *server) mountGateway(adminHandler http.Handler) http.Handler {
 	mount.current.Store(browser.New(mount.config))
 	mount.followState()
 	s.node.Overlay.OnMemberChange(func(wire.ID) { mount.followState() })
-	s.node.SetGatewayCheck(func() bool { return mount.pendingDrains.Load() == 0 })
+	s.node.Operations.SetGatewayCheck(func() bool { return mount.pendingDrains.Load() == 0 })
 	return mount
 }
 

@@ -34,7 +34,7 @@ func (s *server) buildHTTPHandler() http.Handler {
 	mux.Handle("/v1/", adminHandler)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(s.port.Address()))
 	mux.Handle("GET /healthz", s.buildProbe(func() error { return nil }))
-	mux.Handle("GET /readyz", s.buildProbe(s.node.CheckReadiness))
+	mux.Handle("GET /readyz", s.buildProbe(s.node.Operations.CheckReadiness))
 	mux.Handle("GET /metrics", s.buildMetricsHandler())
 	if s.config.Profiling {
 		mux.Handle("GET /debug/pprof/", restrictToLoopback(pprof.Index))
@@ -46,7 +46,7 @@ func (s *server) buildHTTPHandler() http.Handler {
 
 func (s *server) replaceAdminHandler() {
 	s.adminHandler.Store(admin.NewHandler(admin.Config{
-		Directory: s.node.Directory, Operations: s.node.Service, SetIsolation: s.setIsolation, Post: s.port.Post,
+		Directory: s.node.Directory, Operations: s.node.Operations, SetIsolation: s.setIsolation, Post: s.port.Post,
 		Credentials: s.keys.credentials, CertificateLifetime: s.config.CertificateLifetime,
 		Logger: s.logger,
 	}))

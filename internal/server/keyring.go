@@ -135,8 +135,8 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 		if isReplaced = !bytes.Equal(s.node.Endpoint.Credentials().Marshal(), s.keys.credentials.Marshal()); isReplaced {
 			s.node.Endpoint.SetCredentials(s.keys.credentials)
 		}
-		s.node.SetAuthority(s.keys.authority, s.keys.share)
-		s.node.FetchAuthority(func(authority *identity.Authority, _ error) { fetched <- authority })
+		s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
+		s.node.Operations.FetchAuthority(func(authority *identity.Authority, _ error) { fetched <- authority })
 		shareEpoch = s.node.Directory.GetServerRevocationVersion()
 	})
 	if err != nil {

@@ -112,7 +112,7 @@ func sampleOverlay(n *node.Node) []sample {
 func sampleReplicas(n *node.Node) []sample {
 	var withoutMajorityCount, underReplicatedCount int
 	for _, local := range n.Host.ListLocalRanges() {
-		hasMajority, isUnderReplicated := n.AssessRange(local)
+		hasMajority, isUnderReplicated := n.Operations.AssessRange(local)
 		withoutMajorityCount += countIf(!hasMajority)
 		underReplicatedCount += countIf(isUnderReplicated && local.IsLeader())
 	}

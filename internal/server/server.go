@@ -128,7 +128,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 		s.logger.Warn("fault injection is enabled", "site_delay", s.config.FaultInjection.SiteDelay.String())
 		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, s.config.FaultInjection.SiteDelay).setIsolation
 	}
-	s.node.SetAuthority(s.keys.authority, s.keys.share)
+	s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
 	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)
 	s.logRevocation()
 	s.port.Attach(s.node)
@@ -164,8 +164,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 func (s *server) handOver() {
 	start, isHandedOver := time.Now(), false
 	poll := func() {
-		s.node.BeginStop()
-		isHandedOver = s.node.IsHandedOver()
+		s.node.Operations.BeginStop()
+		isHandedOver = s.node.Operations.IsHandedOver()
 	}
 	for s.port.Call(poll) == nil && !isHandedOver && time.Since(start) < handoverTimeout {
 		time.Sleep(handoverPollInterval)

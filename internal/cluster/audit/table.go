@@ -128,7 +128,7 @@ func (t *table) acceptTransfer(transfer Transfer, records []*wire.AuditRecord, n
 
 // scanRecords visits the records of a range of record keys or of an index, until visit returns false
 // or a limit of the page is reached. It returns the last stored key, or nil if none remains.
-func (t *table) scanRecords(bounds storage.Bounds, visit func(Entry) (isSelected, hasRoom bool)) (lastKey []byte, err error) {
+func (t *table) scanRecords(bounds storage.Bounds, visit func(Entry) (isSelected, hasCapacity bool)) (lastKey []byte, err error) {
 	var scanCount, byteCount int
 	scanErr := t.Scan(bounds, func(storedKey, value []byte) bool {
 		key := storedKey[1:]
@@ -140,11 +140,11 @@ func (t *table) scanRecords(bounds storage.Bounds, visit func(Entry) (isSelected
 		if err = cmp.Or(err, proto.Unmarshal(value, record)); err != nil || value == nil {
 			return err == nil
 		}
-		isSelected, hasRoom := visit(describeRecord(key, record))
+		isSelected, hasCapacity := visit(describeRecord(key, record))
 		if scanCount++; isSelected {
 			byteCount += len(value) + entryOverhead
 		}
-		if !hasRoom || scanCount == maxScanCount || byteCount >= maxPageBytes {
+		if !hasCapacity || scanCount == maxScanCount || byteCount >= maxPageBytes {
 			lastKey = bytes.Clone(storedKey)
 		}
 		return lastKey == nil
@@ -178,7 +178,7 @@ func (t *table) readPage(filter Filter) (page Page, err error) {
 		Lower: slices.Concat(prefix, encodeTime(filter.Since.UnixMilli())), Upper: slices.Concat(prefix, upper),
 		IsDescending: true,
 	}
-	lastKey, err := t.scanRecords(bounds, func(entry Entry) (isSelected, hasRoom bool) {
+	lastKey, err := t.scanRecords(bounds, func(entry Entry) (isSelected, hasCapacity bool) {
 		isSelected = entry.Actor == cmp.Or(filter.Actor, entry.Actor) && entry.Target == cmp.Or(filter.Target, entry.Target)
 		if isSelected {
 			page.Entries = append(page.Entries, entry)

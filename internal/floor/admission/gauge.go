@@ -23,7 +23,7 @@ const (
 	maxIterationTime = 25 * time.Millisecond
 	deratingStep     = 0.04
 	maxDerating      = 0.3
-	// headroomDuration is how long a server keeps room for a preferred burst that did not fit.
+	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
 
@@ -73,11 +73,11 @@ func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
 	g.headroomRate, g.headroomUntil = max(g.headroomRate, datagramRate), now.Add(headroomDuration)
 }
 
-func (g *gauge) getRoom() room {
+func (g *gauge) getLoadEstimate() loadEstimate {
 	if g.capacity == 0 {
-		return room{}
+		return loadEstimate{}
 	}
-	return room{
+	return loadEstimate{
 		load:     (max(g.measuredRate-g.bulkRate, 0) + g.freshRate + g.fadingRate) / g.capacity,
 		capacity: g.capacity,
 		startup:  g.freshRate / g.capacity,

@@ -23,7 +23,7 @@ func buildSettledGauge(utilization, datagramRate float64) *gauge {
 func TestClassesAreRefusedInOrder(t *testing.T) {
 	const capacity, cost = 70_000, 200
 	for utilization, firstAdmitted := range map[float64]Class{0.75: ClassOrdinary, 0.85: ClassPreferred, 0.99: ClassEmergency} {
-		own := buildSettledGauge(utilization, utilization*capacity).getRoom()
+		own := buildSettledGauge(utilization, utilization*capacity).getLoadEstimate()
 		for _, class := range []Class{ClassOrdinary, ClassPreferred, ClassEmergency} {
 			require.Equal(t, class >= firstAdmitted, own.canFit(cost, class), "class %d at utilization %v", class, utilization)
 		}
@@ -31,26 +31,26 @@ func TestClassesAreRefusedInOrder(t *testing.T) {
 }
 
 func TestServerThatIsBusyWithoutDatagramsAdmits(t *testing.T) {
-	require.True(t, buildSettledGauge(1, 3000).getRoom().canFit(200, ClassOrdinary))
+	require.True(t, buildSettledGauge(1, 3000).getLoadEstimate().canFit(200, ClassOrdinary))
 }
 
 // 500 datagrams per second that take 5% of the time would suggest a capacity of 10,000.
 func TestIdleServerAdmitsManySimultaneousPresses(t *testing.T) {
 	idle := buildSettledGauge(0.05, 500)
 	idle.freshRate = 80 * 200
-	require.True(t, idle.getRoom().canFit(200, ClassOrdinary))
+	require.True(t, idle.getLoadEstimate().canFit(200, ClassOrdinary))
 }
 
 func TestOrdinaryPressesLeaveRoomForAWaitingPreferredBurst(t *testing.T) {
 	const capacity, largeCost = 100_000, 30_000
 	busy := buildSettledGauge(0.7, 0.7*capacity)
-	require.False(t, busy.getRoom().canFit(largeCost, ClassPreferred))
-	require.True(t, busy.getRoom().canFit(200, ClassOrdinary))
+	require.False(t, busy.getLoadEstimate().canFit(largeCost, ClassPreferred))
+	require.True(t, busy.getLoadEstimate().canFit(200, ClassOrdinary))
 
 	busy.reserveHeadroom(0, largeCost)
-	require.False(t, busy.getRoom().canFit(200, ClassOrdinary))
+	require.False(t, busy.getLoadEstimate().canFit(200, ClassOrdinary))
 	busy.addSample(clock.Time(headroomDuration), machine.Load{Utilization: 0.7}, 0.7*capacity)
-	require.True(t, busy.getRoom().canFit(200, ClassOrdinary))
+	require.True(t, busy.getLoadEstimate().canFit(200, ClassOrdinary))
 }
 
 func TestLongIterationsLowerTheLimitOnlyOfABusyServer(t *testing.T) {
@@ -63,8 +63,8 @@ func TestLongIterationsLowerTheLimitOnlyOfABusyServer(t *testing.T) {
 			}
 		}
 		addSamples(2 * maxIterationTime)
-		require.Equal(t, canFit, delayed.getRoom().canFit(200, ClassOrdinary), "utilization %v", utilization)
+		require.Equal(t, canFit, delayed.getLoadEstimate().canFit(200, ClassOrdinary), "utilization %v", utilization)
 		addSamples(maxIterationTime / 2)
-		require.True(t, delayed.getRoom().canFit(200, ClassOrdinary), "utilization %v", utilization)
+		require.True(t, delayed.getLoadEstimate().canFit(200, ClassOrdinary), "utilization %v", utilization)
 	}
 }

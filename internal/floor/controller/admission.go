@@ -11,8 +11,8 @@ import (
 const (
 	// refusalRetention exceeds the time for which a handset repeats an unanswered press.
 	refusalRetention = 2 * time.Second
-	// roomPollInterval is how often the head of a queue looks for room while it has none.
-	roomPollInterval = 200 * time.Millisecond
+	// capacityPollInterval is how often the head of a queue looks for capacity while it has none.
+	capacityPollInterval = 200 * time.Millisecond
 )
 
 // overloadState connects the floors to admission control.
@@ -30,7 +30,7 @@ func (s *Service) SetAdmission(service *admission.Service) { s.admission = servi
 // forward: the first copy went to another server, and the handset repeats the press if that is lost.
 func (s *Service) isSheddable(request transmission, leader wire.ID) bool {
 	return request.IsRedundant && !request.Acknowledged && !request.Release &&
-		request.Entry.Priority < floor.EmergencyPriority && s.admission.IsCrowded(s.ring.SelfID(), leader)
+		request.Entry.Priority < floor.EmergencyPriority && s.admission.IsNearCapacity(s.ring.SelfID(), leader)
 }
 
 // classifyPress counts an emergency as one even if the member's priority is limited.
@@ -70,6 +70,6 @@ func (a *arbiter) tryStartQueuedBurst(head *wire.FloorEntry) bool {
 	if a.floors.service.admission.TryStartBurst(a.group, wire.HandsetID(head.Handset), class) {
 		return true
 	}
-	a.timer.ResetIfEarlier(a.getTime().Add(roomPollInterval))
+	a.timer.ResetIfEarlier(a.getTime().Add(capacityPollInterval))
 	return false
 }

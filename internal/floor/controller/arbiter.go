@@ -128,8 +128,8 @@ func (a *arbiter) getEarliestHold() clock.Time {
 	return a.nextHoldAt
 }
 
-// isDue reports whether deadline has passed, and otherwise arms the timer for it.
-func (a *arbiter) isDue(deadline clock.Time) bool {
+// checkOrArmDeadline reports whether deadline has passed, and otherwise arms the timer for it.
+func (a *arbiter) checkOrArmDeadline(deadline clock.Time) bool {
 	if a.getTime() >= deadline {
 		return true
 	}
@@ -141,12 +141,12 @@ func (a *arbiter) isDue(deadline clock.Time) bool {
 
 // evaluate takes the leader's actions that depend on time.
 func (a *arbiter) evaluate() {
-	if !a.floors.isLeader() {
+	if !a.floors.syncLeadership() {
 		return
 	}
 	a.notifyHolder()
 	a.removeEndedContacts()
-	if !a.isDue(a.nextProposalAt) {
+	if !a.checkOrArmDeadline(a.nextProposalAt) {
 		return
 	}
 	command := a.selectCommand()
@@ -176,10 +176,10 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 		return a.selectHolderCommand(state)
 	}
 	a.isGrantDue = false
-	if len(state.GetQueue()) > 0 && a.isDue(a.getEarliestHold().Add(-imminentGrantLead)) {
+	if len(state.GetQueue()) > 0 && a.checkOrArmDeadline(a.getEarliestHold().Add(-imminentGrantLead)) {
 		a.reportImminentGrant()
 	}
-	if len(state.GetQueue()) == 0 || !a.isDue(a.getEarliestHold().Add(-grantLeadTime)) {
+	if len(state.GetQueue()) == 0 || !a.checkOrArmDeadline(a.getEarliestHold().Add(-grantLeadTime)) {
 		return nil
 	}
 	_, reason := a.floors.checkPermission(a.group, state.Queue[0])
@@ -216,7 +216,7 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 		leaseDuration /= 3
 	}
 	// The previous leader may have renewed the lease at any time before this epoch.
-	if a.isDue(addWithDrift(max(a.renewedAt, a.grantedAt, a.floors.leaderSince), leaseDuration)) {
+	if a.checkOrArmDeadline(addWithDrift(max(a.renewedAt, a.grantedAt, a.floors.leaderSince), leaseDuration)) {
 		if a.markHoldEnding() {
 			a.floors.service.stats.LeaseExpiries++
 		}
@@ -230,7 +230,7 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 	if reason != wire.Reason_REASON_UNSPECIFIED {
 		return revoke
 	}
-	if a.isDue(a.grantedAt.Add(permission.maxBurst+maxBurstGrace)) && !mutation.IsRemoved(mutation.MaxBurst) {
+	if a.checkOrArmDeadline(a.grantedAt.Add(permission.maxBurst+maxBurstGrace)) && !mutation.IsRemoved(mutation.MaxBurst) {
 		revoke.Reason = wire.Reason_REASON_MAX_BURST
 		return revoke
 	}

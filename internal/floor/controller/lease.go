@@ -123,7 +123,7 @@ func (a *arbiter) notifyHolder() {
 			a.notice = notice{a.heldToken, wire.FloorPhase_FLOOR_PHASE_REVOKED, holder.latest, noticeCount, 0}
 		}
 	}
-	for a.notice.token == a.heldToken && a.notice.remainingCount > 0 && a.isDue(a.notice.nextSend) {
+	for a.notice.token == a.heldToken && a.notice.remainingCount > 0 && a.checkOrArmDeadline(a.notice.nextSend) {
 		a.notice.remainingCount--
 		a.notice.nextSend = a.getTime().Add(noticeInterval * time.Duration(noticeCount-a.notice.remainingCount))
 		if a.notice.phase == wire.FloorPhase_FLOOR_PHASE_GRANTED {

@@ -98,10 +98,10 @@ func (f *rangeFloors) Restore(encoded []byte) error {
 }
 
 // HandleStatusChange implements replica.StateMachine.
-func (f *rangeFloors) HandleStatusChange() { f.isLeader() }
+func (f *rangeFloors) HandleStatusChange() { f.syncLeadership() }
 
-// isLeader reports whether this server is the controller, and starts or ends its epoch if required.
-func (f *rangeFloors) isLeader() bool {
+// syncLeadership starts or ends the epoch if required, and reports whether this server is the controller.
+func (f *rangeFloors) syncLeadership() bool {
 	isLeader := f.replica.IsLeader()
 	if mutation.IsRemoved(mutation.EpochFence) && f.epoch != nil && !isLeader {
 		return true

@@ -51,7 +51,7 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.FloorR
 		s.shortenTurnover(group, session, request)
 	}
 	s.raiseMissingAlarm(group, request.Entry)
-	if floors := s.ranges[s.getRangeID(group)]; floors != nil && floors.isLeader() {
+	if floors := s.ranges[s.getRangeID(group)]; floors != nil && floors.syncLeadership() {
 		floors.handleRequest(group, transmission{request, session})
 	} else {
 		s.forwardRequest(group, transmission{request, session})

@@ -184,9 +184,9 @@ func (c *Client) IsBusy() bool { return c.hasSeenSupport && len(c.uploads) > 0 }
 
 // IsCatchingUp reports whether a transfer is pending, or a burst may soon be reported as missed.
 func (c *Client) IsCatchingUp() bool {
-	isImminent := func(open *span) bool { return open.pollCount <= promptPollCount }
+	isImminent := func(open *tokenRange) bool { return open.pollCount <= promptPollCount }
 	for _, group := range c.groups {
-		if slices.ContainsFunc(group.spans, isImminent) {
+		if slices.ContainsFunc(group.tokenRanges, isImminent) {
 			return true
 		}
 	}

@@ -25,8 +25,8 @@ const (
 	slowJoinDuration = 700 * time.Millisecond
 	// A join within assignmentWindow of a new membership counts from the start of that membership.
 	assignmentWindow = 30 * time.Second
-	// maxSpanCount bounds the unresolved spans of a group. The oldest two are then merged.
-	maxSpanCount = 256
+	// maxTokenRangeCount bounds the unresolved tokenRanges of a group. The oldest two are then merged.
+	maxTokenRangeCount = 256
 	// maxGroupCount bounds the groups that ReportMissedAfter adds before their join.
 	maxGroupCount = 4096
 )
@@ -37,19 +37,19 @@ type listener struct {
 	joinedAt clock.Time
 	// assignedAt is when the group was added to the profile of the running handset, or zero.
 	assignedAt clock.Time
-	// Every token up to latestToken is resolved, is in spans, or precedes the join.
+	// Every token up to latestToken is resolved, is in tokenRanges, or precedes the join.
 	latestToken    uint64
 	hasLatestToken bool
 	// firstToken is the latest token that precedes the join.
 	firstToken uint64
 	// isResumed says that ReportMissedAfter has asked for bursts from before the join.
-	isResumed bool
-	spans     []*span
+	isResumed   bool
+	tokenRanges []*tokenRange
 }
 
-// span has the tokens with afterToken < token <= lastToken whose outcome is open. Only a span of
+// tokenRange has the tokens with afterToken < token <= lastToken whose outcome is open. Only a tokenRange of
 // one token has playout data.
-type span struct {
+type tokenRange struct {
 	group                 *groupState
 	afterToken, lastToken uint64
 	// notBefore, if not zero, excludes the bursts that ended earlier.
@@ -87,7 +87,7 @@ func (c *Client) Leave(group wire.ID) {
 	if state == nil || state.joinedAt == 0 {
 		return
 	}
-	if latest := state.findSpan(state.latestToken); latest != nil && !latest.hasEnd && latest.reason == "" {
+	if latest := state.findTokenRange(state.latestToken); latest != nil && !latest.hasEnd && latest.reason == "" {
 		latest.reason = ReasonOtherGroup
 	}
 	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false
@@ -104,7 +104,7 @@ func (c *Client) ReportMissedAfter(group string, token uint64) {
 	if !state.hasLatestToken {
 		state.latestToken, state.hasLatestToken, state.firstToken = token, true, token
 	} else if token < state.firstToken {
-		state.addSpan(token, state.firstToken).exchange.startRound(0)
+		state.addTokenRange(token, state.firstToken).exchange.startRound(0)
 		state.firstToken = token
 	}
 }
@@ -120,7 +120,7 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 	state.preferServer(server)
 	isInProgressAtJoin := batch.FirstSequence > 0 && now.Sub(state.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
 	state.advanceTo(batch.Token, batch.Token-1)
-	observed := state.findSpan(batch.Token)
+	observed := state.findTokenRange(batch.Token)
 	if observed == nil || observed.hasEnd && batch.EndSequence() <= observed.frameCount {
 		return
 	}
@@ -155,7 +155,7 @@ func (c *Client) ObservePlayout(group wire.ID, token uint64) {
 	c.playouts[0] = playoutCounter{group, token, 1}
 }
 
-// playoutCounter has frames that are not yet in the deliveredCount of their span. It keeps the
+// playoutCounter has frames that are not yet in the deliveredCount of their tokenRange. It keeps the
 // per-frame path within the Client's own memory.
 type playoutCounter struct {
 	group      wire.ID
@@ -167,7 +167,7 @@ func (c *Client) flushPlayouts() {
 	for index := range c.playouts {
 		counter := &c.playouts[index]
 		if state := c.groups[counter.group]; counter.frameCount > 0 && state != nil {
-			if played := state.findSpan(counter.token); played != nil {
+			if played := state.findTokenRange(counter.token); played != nil {
 				played.deliveredCount += counter.frameCount
 			}
 		}
@@ -181,9 +181,9 @@ func (c *Client) ReportUnheard(group string, token uint64, reason Reason) {
 	if state == nil || token == 0 || token > state.latestToken {
 		return
 	}
-	unheard := state.findSpan(token)
+	unheard := state.findTokenRange(token)
 	if unheard == nil {
-		unheard = state.addSpan(token-1, token)
+		unheard = state.addTokenRange(token-1, token)
 		unheard.exchange.startRound(0)
 	}
 	unheard.unheardCount++
@@ -198,7 +198,7 @@ func (c *Client) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
 	if state.joinedAt != 0 && state.hasLatestToken {
 		state.advanceTo(notice.Token, notice.Token)
 	}
-	if noticed := state.findSpan(notice.Token); noticed != nil {
+	if noticed := state.findTokenRange(notice.Token); noticed != nil {
 		noticed.pollCount = 0
 		noticed.exchange.startRound(c.env.AddJitter(unavailableInterval))
 	}
@@ -221,19 +221,19 @@ func (g *groupState) reportMissedSinceAssignment() {
 
 func (g *groupState) observeOwnToken(token uint64) {
 	g.advanceTo(token, token-1)
-	if own := g.findSpan(token); own != nil {
+	if own := g.findTokenRange(token); own != nil {
 		own.remove()
 	}
 }
 
-// advanceTo opens spans for the tokens up to token. If it is the first since the join, the tokens
+// advanceTo opens tokenRanges for the tokens up to token. If it is the first since the join, the tokens
 // up to baseline precede the join.
 func (g *groupState) advanceTo(token, baseline uint64) {
 	if !g.hasLatestToken {
 		resolvedToken := g.latestToken
 		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
 		if baseline > resolvedToken && g.client.env.Scheduler.Since(g.joinedAt) > slowJoinDuration {
-			duringJoin := g.addSpan(resolvedToken, baseline)
+			duringJoin := g.addTokenRange(resolvedToken, baseline)
 			duringJoin.notBefore = g.joinedAt
 			duringJoin.exchange.startRound(0)
 		}
@@ -242,30 +242,30 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 		return
 	}
 	if token-1 > g.latestToken {
-		g.addSpan(g.latestToken, token-1).exchange.startRound(0)
+		g.addTokenRange(g.latestToken, token-1).exchange.startRound(0)
 	}
-	g.addSpan(token-1, token).exchange.startRound(playoutTimeout)
+	g.addTokenRange(token-1, token).exchange.startRound(playoutTimeout)
 	g.latestToken = token
 }
 
-func (g *groupState) addSpan(afterToken, lastToken uint64) *span {
-	if len(g.spans) >= maxSpanCount {
-		first, second := g.spans[0], g.spans[1]
+func (g *groupState) addTokenRange(afterToken, lastToken uint64) *tokenRange {
+	if len(g.tokenRanges) >= maxTokenRangeCount {
+		first, second := g.tokenRanges[0], g.tokenRanges[1]
 		first.remove()
-		*second = span{
+		*second = tokenRange{
 			group: g, exchange: second.exchange,
 			afterToken: min(first.afterToken, second.afterToken), lastToken: max(first.lastToken, second.lastToken),
 		}
 	}
-	added := &span{group: g, afterToken: afterToken, lastToken: lastToken}
+	added := &tokenRange{group: g, afterToken: afterToken, lastToken: lastToken}
 	added.exchange = newExchange(g, added.transmit, added.handleReply)
-	g.spans = append(g.spans, added)
+	g.tokenRanges = append(g.tokenRanges, added)
 	return added
 }
 
-// findSpan returns the span of exactly token, or nil.
-func (g *groupState) findSpan(token uint64) *span {
-	for _, candidate := range slices.Backward(g.spans) {
+// findTokenRange returns the tokenRange of exactly token, or nil.
+func (g *groupState) findTokenRange(token uint64) *tokenRange {
+	for _, candidate := range slices.Backward(g.tokenRanges) {
 		if candidate.lastToken == token && candidate.isSingle() {
 			return candidate
 		}

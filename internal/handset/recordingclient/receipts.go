@@ -131,7 +131,7 @@ func (g *groupState) handleReceiptsReply(*wire.ReceiptsReply) {
 
 // sendLastReceipts sends all receipts without waiting for a reply, and says that the handset is closed.
 func (g *groupState) sendLastReceipts() {
-	for _, open := range slices.Clone(g.spans) {
+	for _, open := range slices.Clone(g.tokenRanges) {
 		if open.isPlayedWhole() {
 			open.resolveAsLive()
 		}

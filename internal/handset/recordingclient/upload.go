@@ -131,8 +131,8 @@ func (u *upload) transmit(session *transport.Session) {
 func (u *upload) sendMissingFrames(session *transport.Session) (datagramCount int) {
 	c := u.group.client
 	limit := c.getWindowSize(c.uploadWindow, c.countSendingUploads())
-	for _, span := range u.missing {
-		sequence, end := max(span.First, u.firstSequence), min(span.End, u.getEndSequence())
+	for _, tokenRange := range u.missing {
+		sequence, end := max(tokenRange.First, u.firstSequence), min(tokenRange.End, u.getEndSequence())
 		for ; sequence < end && datagramCount < limit; datagramCount++ {
 			message := &wire.UploadFrames{Group: u.group.id.Bytes(), Token: u.token, FirstSequence: sequence}
 			for size := 0; sequence < end; sequence++ {

@@ -20,7 +20,7 @@ const (
 )
 
 // announcement says that a group is large and that many handsets may be about to join it. It
-// selects the path of a membership check, and never its verdict.
+// selects the path of a membership check, and never its authorization.
 type announcement struct {
 	memberCount int
 	receivedAt  clock.Time

@@ -20,14 +20,14 @@ const (
 	// minAuthorizeInterval separates the requests of a fan-out server in a large ring, so that a
 	// replica's request rate does not grow with the rate of joins.
 	minAuthorizeInterval = 20 * time.Millisecond
-	// proxyTimeout is how long an entry server waits for any verdict from its fan-out servers.
+	// proxyTimeout is how long an entry server waits for any authorization from its fan-out servers.
 	proxyTimeout = promptAuthorizeCount * authorizeRetryInterval
-	// outdatedVerdictLifetime is how long a handset is served after its server has learned that the
-	// group changed, if no new verdict arrives.
-	outdatedVerdictLifetime = 2500 * time.Millisecond
+	// outdatedAuthorizationLifetime is how long a handset is served after its server has learned that the
+	// group changed, if no new authorization arrives.
+	outdatedAuthorizationLifetime = 2500 * time.Millisecond
 )
 
-// membershipChecks is the state of a stream's requests for verdicts.
+// membershipChecks is the state of a stream's requests for authorizations.
 type membershipChecks struct {
 	proxied         []proxiedCheck
 	nextRequestAt   clock.Time
@@ -39,7 +39,7 @@ type membershipChecks struct {
 	// failedParents holds when each parent was found down, until it reports the version again.
 	failedParents map[wire.ID]clock.Time
 	// hasMissedChange says that the group changed during such a failure, a pause or a silence of the
-	// leader, and that some verdict is still outdated.
+	// leader, and that some authorization is still outdated.
 	hasMissedChange bool
 }
 
@@ -70,14 +70,14 @@ func (t *stream) authorizeHandset(child *subscriber) bool {
 	switch {
 	case !child.needsAuthorization():
 	case t.isSource() && t.service.getSourceTime(t.rangeID) != 0:
-		t.applyVerdict(child, t.service.buildAuthorizeReply(t.group, [][]byte{child.id[:]}))
+		t.applyAuthorization(child, t.service.buildAuthorizeReply(t.group, [][]byte{child.id[:]}))
 	default:
 		t.scheduleAuthorization(child.nextAuthorizeAt)
 	}
 	return child.isAuthorized
 }
 
-func (t *stream) applyVerdict(child *subscriber, reply *wire.AuthorizeReply) {
+func (t *stream) applyAuthorization(child *subscriber, reply *wire.AuthorizeReply) {
 	isChild := func(handset []byte) bool { return wire.ParseID(handset) == child.id }
 	// A replica that is cut off may lack a new group or member, so the join stays pending.
 	isRefusable := child.isAuthorized || !t.layout.mayBeCutOff
@@ -104,14 +104,14 @@ func (c *subscriber) needsAuthorization() bool {
 	return !c.isServer && (!c.isAuthorized || c.outdatedAt != 0)
 }
 
-// expireVerdicts removes the handsets whose verdict has been outdated for outdatedVerdictLifetime.
-// They subscribe again, and then wait for a verdict like any join.
-func (t *stream) expireVerdicts() {
+// expireAuthorizations removes the handsets whose authorization has been outdated for outdatedAuthorizationLifetime.
+// They subscribe again, and then wait for an authorization like any join.
+func (t *stream) expireAuthorizations() {
 	for _, child := range slices.Backward(t.subscribers) {
 		if !child.isAuthorized || child.outdatedAt == 0 {
 			continue
 		}
-		if expiry := child.outdatedAt.Add(outdatedVerdictLifetime); t.getTime() < expiry {
+		if expiry := child.outdatedAt.Add(outdatedAuthorizationLifetime); t.getTime() < expiry {
 			t.scheduleAuthorization(expiry)
 		} else {
 			child.requestRefresh()
@@ -126,7 +126,7 @@ func (t *stream) requestAuthorization() {
 	if t.isSource() || t.upstream == nil {
 		return
 	}
-	t.expireVerdicts()
+	t.expireAuthorizations()
 	t.checkAuthorizationTimeout()
 	if !t.hasUpstreamSession() {
 		t.authorizeTimer.ResetAfter(authorizeRetryInterval)
@@ -161,7 +161,7 @@ func (t *stream) endAuthorizationBackoff() {
 	t.scheduleAuthorization(0)
 }
 
-// checkAuthorizationTimeout moves an entry server to the replicas if its fan-out servers give no verdict.
+// checkAuthorizationTimeout moves an entry server to the replicas if its fan-out servers give no authorization.
 func (t *stream) checkAuthorizationTimeout() {
 	switch {
 	case !t.usesFanoutServers() || !slices.ContainsFunc(t.subscribers, (*subscriber).needsAuthorization):
@@ -205,7 +205,7 @@ func (s *Service) handleAuthorizeReply(session *transport.Session, reply *wire.A
 		return
 	}
 	t.checks.unansweredSince = 0
-	t.discardRefutedVerdicts(session.Peer().ID, reply.Version, reply.AsOf)
+	t.discardRefutedAuthorizations(session.Peer().ID, reply.Version, reply.AsOf)
 	previous := t.definition
 	if !t.adoptDefinition(reply) {
 		return
@@ -216,9 +216,9 @@ func (s *Service) handleAuthorizeReply(session *transport.Session, reply *wire.A
 	t.answerProxiedChecks(reply)
 	for _, child := range slices.Backward(t.subscribers) {
 		if !child.isServer {
-			t.applyVerdict(child, reply)
+			t.applyAuthorization(child, reply)
 		}
 	}
-	t.checks.hasMissedChange = t.checks.hasMissedChange && t.hasOutdatedVerdict()
+	t.checks.hasMissedChange = t.checks.hasMissedChange && t.hasOutdatedAuthorization()
 	t.admitSubscribers()
 }

@@ -52,7 +52,7 @@ func (d definition) supersedes(version uint64, asOf *wire.DirectoryRevision) boo
 }
 
 // adoptVersion stores a report of the group's version, unless it returns false because a newer one is
-// known. A change outdates every verdict, and makes the subscribed servers refresh and so learn it.
+// known. A change outdates every authorization, and makes the subscribed servers refresh and so learn it.
 func (t *stream) adoptVersion(version uint64, asOf *wire.DirectoryRevision) bool {
 	if t.definition.supersedes(version, asOf) {
 		return false
@@ -64,11 +64,11 @@ func (t *stream) adoptVersion(version uint64, asOf *wire.DirectoryRevision) bool
 		return true
 	}
 	t.definition.version, t.definition.asOf = version, asOf
-	t.outdateVerdicts()
+	t.outdateAuthorizations()
 	return true
 }
 
-func (t *stream) outdateVerdicts() {
+func (t *stream) outdateAuthorizations() {
 	for _, child := range t.subscribers {
 		if child.outdatedAt == 0 {
 			child.outdatedAt = t.getTime()
@@ -97,10 +97,10 @@ func (t *stream) readLocalReplica() {
 	if wasSource && !t.isSource() {
 		local := t.service.host.GetRange(t.rangeID)
 		resumedAt := t.service.env.Scheduler.ResumedAt()
-		wasPaused := resumedAt != 0 && t.getTime().Sub(resumedAt) < outdatedVerdictLifetime
+		wasPaused := resumedAt != 0 && t.getTime().Sub(resumedAt) < outdatedAuthorizationLifetime
 		hadSilentLeader := local != nil && !local.HasLeaderContact(maxLeaderSilence)
 		t.checks.hasMissedChange = t.checks.hasMissedChange || wasPaused || hadSilentLeader
-		t.outdateVerdicts() // The replica is behind or gone, and the server may be unable to ask a parent what it lacks.
+		t.outdateAuthorizations() // The replica is behind or gone, and the server may be unable to ask a parent what it lacks.
 	}
 	if t.isSource() && !t.adoptDefinition(t.service.buildAuthorizeReply(t.group, nil)) {
 		t.sourceSince = 0
@@ -126,7 +126,7 @@ func (t *stream) addVersion(child *subscriber, reply *wire.SubscribeReply) {
 func (t *stream) noteGroupVersion(parent wire.ID, reply *wire.SubscribeReply) {
 	wasAbsent := t.isAbsentParent(parent)
 	delete(t.checks.failedParents, parent)
-	t.discardRefutedVerdicts(parent, reply.GetGroupVersion(), reply.AsOf)
+	t.discardRefutedAuthorizations(parent, reply.GetGroupVersion(), reply.AsOf)
 	t.addReporter(parent)
 	t.checks.reportedAt = max(t.checks.reportedAt, clock.Time(reply.Nonce))
 	isKnown := t.definition.hasVersion(reply.GetGroupVersion(), reply.AsOf)
@@ -165,9 +165,9 @@ func (t *stream) refreshServers() {
 	}
 }
 
-// discardRefutedVerdicts makes every handset wait for a verdict if a further parent has a newer
+// discardRefutedAuthorizations makes every handset wait for an authorization if a further parent has a newer
 // version than the provisional one. That change may be of any age.
-func (t *stream) discardRefutedVerdicts(parent wire.ID, version uint64, asOf *wire.DirectoryRevision) {
+func (t *stream) discardRefutedAuthorizations(parent wire.ID, version uint64, asOf *wire.DirectoryRevision) {
 	isNewer := !t.definition.hasVersion(version, asOf) && !t.definition.supersedes(version, asOf)
 	if !isNewer || !t.isProvisional() || slices.Contains(t.checks.reporters, parent) {
 		return
@@ -190,10 +190,10 @@ func (t *stream) noteParentHealth(parent wire.ID) {
 	t.checks.failedParents[parent] = t.getTime()
 }
 
-// isAbsentParent reports whether parent may have known of a change for longer than a verdict outlives one.
+// isAbsentParent reports whether parent may have known of a change for longer than an authorization outlives one.
 func (t *stream) isAbsentParent(parent wire.ID) bool {
 	failedAt := t.checks.failedParents[parent]
-	return failedAt != 0 && t.getTime().Sub(failedAt) > outdatedVerdictLifetime || t.wasPausedSinceReport()
+	return failedAt != 0 && t.getTime().Sub(failedAt) > outdatedAuthorizationLifetime || t.wasPausedSinceReport()
 }
 
 func (t *stream) wasPausedSinceReport() bool {
@@ -207,7 +207,7 @@ func (t *stream) hasSilentLeader() bool {
 	return local != nil && local.IsCurrent() && !local.HasLeaderContact(maxLeaderSilence)
 }
 
-// mayForwardFrom reports whether the verdicts are recent enough for a parent's frames. After a silence
+// mayForwardFrom reports whether the authorizations are recent enough for a parent's frames. After a silence
 // of the leader or of that parent, or while provisional, they may be of any age, so a parent must
 // confirm them first.
 func (t *stream) mayForwardFrom(parent wire.ID) bool {
@@ -216,9 +216,9 @@ func (t *stream) mayForwardFrom(parent wire.ID) bool {
 	if t.isAbsentParent(parent) || needsReport && !slices.Contains(t.checks.reporters, parent) {
 		return false
 	}
-	return !hasSilentLeader && !t.checks.hasMissedChange || !t.hasOutdatedVerdict()
+	return !hasSilentLeader && !t.checks.hasMissedChange || !t.hasOutdatedAuthorization()
 }
 
-func (t *stream) hasOutdatedVerdict() bool {
+func (t *stream) hasOutdatedAuthorization() bool {
 	return slices.ContainsFunc(t.subscribers, func(child *subscriber) bool { return child.isAuthorized && child.outdatedAt != 0 })
 }

@@ -55,7 +55,7 @@ func (t *stream) appendProxiedChecks(handsets [][]byte) (_ [][]byte, isRepeated 
 	return handsets, isRepeated
 }
 
-// answerProxiedChecks passes a replica's verdicts to the entry servers that wait for them.
+// answerProxiedChecks passes a replica's authorizations to the entry servers that wait for them.
 func (t *stream) answerProxiedChecks(reply *wire.AuthorizeReply) {
 	t.checks.proxied = slices.DeleteFunc(t.checks.proxied, func(check proxiedCheck) bool {
 		isChecked := func(handset []byte) bool { return bytes.Equal(handset, check.handset) }

@@ -19,8 +19,8 @@ const (
 	// maxListSize keeps a ListReply within one datagram, in bytes.
 	maxListSize    = transport.MaxUnfragmentedSize - 64
 	maxPollerCount = 256
-	// A server near its limit spends crowdedChunkCost times as much of its budget on each chunk.
-	crowdedChunkCost = 8
+	// A server near its limit spends nearCapacityChunkCost times as much of its budget on each chunk.
+	nearCapacityChunkCost = 8
 )
 
 func (s *Service) handleListRequest(session *transport.Session, request *wire.ListRequest) {
@@ -182,8 +182,8 @@ func (s *Service) sendChunks(session *transport.Session, request *wire.DownloadR
 	indexes := slices.DeleteFunc(request.ChunkIndexes, isBeyondEnd)
 	indexes = indexes[:min(len(indexes), wire.MaxChunksPerRequest)]
 	cost := len(indexes)
-	if s.layers.Admission.IsCrowded(s.layers.Overlay.SelfID()) {
-		cost *= crowdedChunkCost
+	if s.layers.Admission.IsNearCapacity(s.layers.Overlay.SelfID()) {
+		cost *= nearCapacityChunkCost
 	}
 	if !s.chunkBudget.AllowN(time.Unix(0, int64(s.getTime())), cost) {
 		s.stats.DownloadsDelayed++

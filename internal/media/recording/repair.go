@@ -195,14 +195,14 @@ func (s *Service) repairBurst(record *wire.BurstRecord, done func()) {
 	}
 	id := wire.GroupID(record.Info.Group)
 	preferred := []wire.ID{ring.SelfID(), partnerID}
-	s.placeCopies(id, preferred, nil, func(keepers []wire.ID, index int, done func(wire.RecordingRefusal)) {
-		s.offerCopy(keepers, index, record.Info, done)
+	s.placeCopies(id, preferred, nil, func(storageServers []wire.ID, index int, done func(wire.RecordingRefusal)) {
+		s.offerCopy(storageServers, index, record.Info, done)
 	}, finish)
 }
 
-// offerCopy sends the audio only if the keeper lacks it.
-func (s *Service) offerCopy(keepers []wire.ID, index int, info *wire.BurstInfo, done func(wire.RecordingRefusal)) {
-	s.sendCopy(keepers, index, &wire.ArchiveCall_Copy{Info: info}, func(refusal wire.RecordingRefusal) {
+// offerCopy sends the audio only if the storage server lacks it.
+func (s *Service) offerCopy(storageServers []wire.ID, index int, info *wire.BurstInfo, done func(wire.RecordingRefusal)) {
+	s.sendCopy(storageServers, index, &wire.ArchiveCall_Copy{Info: info}, func(refusal wire.RecordingRefusal) {
 		if refusal != notFound {
 			done(refusal)
 			return
@@ -213,7 +213,7 @@ func (s *Service) offerCopy(keepers []wire.ID, index int, info *wire.BurstInfo, 
 				return
 			}
 			s.stats.CopiesRestored++
-			s.sendCopy(keepers, index, &wire.ArchiveCall_Copy{Info: result.Bursts[0], Audio: result.Audio, IsUrgent: true}, done)
+			s.sendCopy(storageServers, index, &wire.ArchiveCall_Copy{Info: result.Bursts[0], Audio: result.Audio, IsUrgent: true}, done)
 		})
 	})
 }

@@ -103,7 +103,7 @@ type Service struct {
 	callTable
 	lookupTable
 	accessTable
-	keeperTable
+	storageServerTable
 	writer      writer
 	repair      repair
 	chunkBudget *rate.Limiter

@@ -22,8 +22,8 @@ const (
 	fullMemory = 3 * time.Second
 )
 
-// keeperTable has what the choice of the servers that keep a burst depends on.
-type keeperTable struct {
+// storageServerTable has what the choice of the servers that keep a burst depends on.
+type storageServerTable struct {
 	fullUntil map[wire.ID]clock.Time
 	// permanentCount is the number of servers that are not leaving, or zero if it must be counted
 	// again. Failed servers count, so an outage never lowers what "stored" means.
@@ -33,9 +33,9 @@ type keeperTable struct {
 
 // storeState is the progress of making a burst durable.
 type storeState struct {
-	isStoring bool
-	isUrgent  bool
-	keepers   []wire.ID
+	isStoring      bool
+	isUrgent       bool
+	storageServers []wire.ID
 	// stored describes the version that is durable in two sites, or is nil.
 	stored *wire.BurstInfo
 	// uploader waits for the outcome, with the request uploadID.
@@ -59,78 +59,78 @@ func (s *Service) countRequiredCopies() int {
 	return min(max(s.permanentCount, 1), copyCount)
 }
 
-// selectKeepers returns up to countRequiredCopies servers in distinct sites: those of preferred, then
+// selectStorageServers returns up to countRequiredCopies servers in distinct sites: those of preferred, then
 // the group's replicas, then others. hasSkippedFull says that a full disk excluded one.
-func (s *Service) selectKeepers(id wire.ID, preferred, excluded []wire.ID) (keepers []wire.ID, hasSkippedFull bool) {
+func (s *Service) selectStorageServers(id wire.ID, preferred, excluded []wire.ID) (storageServers []wire.ID, hasSkippedFull bool) {
 	ring, requiredCount, firstSite := s.layers.Overlay, s.countRequiredCopies(), ""
 	consider := func(server wire.ID) {
 		member, isKnown := ring.GetMember(server)
 		isUsable := isKnown && member.State == overlay.StateActive && ring.IsAlive(server) && !ring.IsDiskStalled(server)
-		isSeparate := !slices.Contains(keepers, server) && (len(keepers) == 0 || !s.hasSeveralSites || member.Site != firstSite)
+		isSeparate := !slices.Contains(storageServers, server) && (len(storageServers) == 0 || !s.hasSeveralSites || member.Site != firstSite)
 		isFull := s.getTime() < s.fullUntil[server]
 		hasSkippedFull = hasSkippedFull || isFull
-		if isUsable && isSeparate && !isFull && !slices.Contains(excluded, server) && len(keepers) < requiredCount {
-			keepers, firstSite = append(keepers, server), member.Site
+		if isUsable && isSeparate && !isFull && !slices.Contains(excluded, server) && len(storageServers) < requiredCount {
+			storageServers, firstSite = append(storageServers, server), member.Site
 		}
 	}
 	for _, server := range slices.Concat(preferred, s.listReplicas(id)) {
 		consider(server)
 	}
 	for _, site := range ring.Sites() {
-		if len(keepers) < requiredCount {
+		if len(storageServers) < requiredCount {
 			for _, spare := range ring.ListSuccessors(id, site, spareCountPerSite) {
 				consider(spare.ID)
 			}
 		}
 	}
-	return keepers, hasSkippedFull
+	return storageServers, hasSkippedFull
 }
 
-// sendCopy passes the refusal of the keeper with the given index to done.
-func (s *Service) sendCopy(keepers []wire.ID, index int, request *wire.ArchiveCall_Copy, done func(wire.RecordingRefusal)) {
-	if len(keepers) == copyCount {
-		request.Partner = keepers[1-index].Bytes()
+// sendCopy passes the refusal of the storage server with the given index to done.
+func (s *Service) sendCopy(storageServers []wire.ID, index int, request *wire.ArchiveCall_Copy, done func(wire.RecordingRefusal)) {
+	if len(storageServers) == copyCount {
+		request.Partner = storageServers[1-index].Bytes()
 	}
-	s.call(keepers[index], &wire.ArchiveCall{Method: &wire.ArchiveCall_Copy_{Copy: request}}, func(result *wire.ArchiveResult) {
+	s.call(storageServers[index], &wire.ArchiveCall{Method: &wire.ArchiveCall_Copy_{Copy: request}}, func(result *wire.ArchiveResult) {
 		if result.Refusal == diskFull {
-			s.fullUntil[keepers[index]] = s.getTime().Add(fullMemory)
+			s.fullUntil[storageServers[index]] = s.getTime().Add(fullMemory)
 		}
 		done(result.Refusal)
 	})
 }
 
-// placeCopies selects keepers and runs send for each, and again with other keepers while one refuses.
+// placeCopies selects storage servers and runs send for each, and again with other storage servers while one refuses.
 // If too few remain, it still sends to the last one.
 func (s *Service) placeCopies(id wire.ID, preferred, excluded []wire.ID, send sendFunc, done func(wire.RecordingRefusal)) {
-	keepers, hasSkippedFull := s.selectKeepers(id, preferred, excluded)
+	storageServers, hasSkippedFull := s.selectStorageServers(id, preferred, excluded)
 	outcome := accepted
-	if len(keepers) < s.countRequiredCopies() {
+	if len(storageServers) < s.countRequiredCopies() {
 		if outcome = unavailable; hasSkippedFull {
 			outcome = diskFull
 		}
 	}
-	remainingCount, hasFailed := len(keepers), false
-	for index, keeper := range keepers {
-		send(keepers, index, func(refusal wire.RecordingRefusal) {
+	remainingCount, hasFailed := len(storageServers), false
+	for index, storageServer := range storageServers {
+		send(storageServers, index, func(refusal wire.RecordingRefusal) {
 			if refusal != accepted {
-				excluded, hasFailed = append(excluded, keeper), true
+				excluded, hasFailed = append(excluded, storageServer), true
 			}
 			switch remainingCount--; {
 			case remainingCount > 0:
 			case hasFailed:
-				s.placeCopies(id, keepers, excluded, send, done)
+				s.placeCopies(id, storageServers, excluded, send, done)
 			default:
 				done(outcome)
 			}
 		})
 	}
-	if len(keepers) == 0 {
+	if len(storageServers) == 0 {
 		done(outcome)
 	}
 }
 
-// sendFunc gives a copy to keepers[index]. done runs later.
-type sendFunc func(keepers []wire.ID, index int, done func(wire.RecordingRefusal))
+// sendFunc gives a copy to storage servers[index]. done runs later.
+type sendFunc func(storageServers []wire.ID, index int, done func(wire.RecordingRefusal))
 
 func (b *burst) isStored() bool { return b.stored != nil && !b.info.Supersedes(b.stored) }
 
@@ -148,9 +148,9 @@ func (b *burst) store() {
 	if s.layers.Host.GetRange(s.getRangeID(b.group.id)) != nil {
 		preferred = append(preferred, s.layers.Overlay.SelfID())
 	}
-	send := func(keepers []wire.ID, index int, done func(wire.RecordingRefusal)) {
-		b.keepers = keepers
-		s.sendCopy(keepers, index, &wire.ArchiveCall_Copy{Info: info, Audio: audio, IsUrgent: b.isUrgent}, done)
+	send := func(storageServers []wire.ID, index int, done func(wire.RecordingRefusal)) {
+		b.storageServers = storageServers
+		s.sendCopy(storageServers, index, &wire.ArchiveCall_Copy{Info: info, Audio: audio, IsUrgent: b.isUrgent}, done)
 	}
 	s.placeCopies(b.group.id, preferred, nil, send, func(refusal wire.RecordingRefusal) {
 		b.isStoring, b.lastUsed = false, s.getTime()
@@ -168,12 +168,12 @@ func (b *burst) store() {
 	})
 }
 
-// hastenStore makes the keepers commit without waiting for other bursts.
-func (b *burst) hastenStore() {
+// requestImmediateCommit makes the storage servers commit without waiting for other bursts.
+func (b *burst) requestImmediateCommit() {
 	if b.isStoring && !b.isUrgent {
-		for index := range b.keepers {
+		for index := range b.storageServers {
 			request := &wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), IsUrgent: true}
-			b.service.sendCopy(b.keepers, index, request, func(wire.RecordingRefusal) {})
+			b.service.sendCopy(b.storageServers, index, request, func(wire.RecordingRefusal) {})
 		}
 	}
 	b.isUrgent = true

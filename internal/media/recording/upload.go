@@ -84,7 +84,7 @@ func (b *burst) continueUpload(session *transport.Session, request *wire.UploadR
 		b.isUploadAdmitted, b.isAnnouncementDue = true, b.info.PresentFrameCount == 0 && !b.wasCompleteElsewhere
 	}
 	if request.IsUrgent {
-		b.hastenStore()
+		b.requestImmediateCommit()
 	}
 	b.uploader, b.uploadID = session, request.Id
 	b.info.FrameCount, b.info.IsFinal = max(b.info.FrameCount, request.EndSequence), b.info.IsFinal || request.IsFinal

@@ -115,8 +115,8 @@ func (b *Buffer) FindPlayable(now clock.Time, sequence uint32) *Slot {
 	return nil
 }
 
-// HasRoom reports whether a frame can be stored without displacing one that is still needed.
-func (b *Buffer) HasRoom(now clock.Time, sequence uint32) bool {
+// HasCapacity reports whether a frame can be stored without displacing one that is still needed.
+func (b *Buffer) HasCapacity(now clock.Time, sequence uint32) bool {
 	if b.slots == nil {
 		return true
 	}
@@ -165,7 +165,7 @@ func (b *Buffer) startBurst(now clock.Time, batch *wire.FrameBatch) {
 }
 
 func (b *Buffer) insertFrame(now clock.Time, sequence uint32, frame *wire.Frame, origin Origin, insertion *Insertion) {
-	if !b.HasRoom(now, sequence) || b.HasEnded() && sequence >= b.nextSequence {
+	if !b.HasCapacity(now, sequence) || b.HasEnded() && sequence >= b.nextSequence {
 		return
 	}
 	if sequence >= b.nextSequence {

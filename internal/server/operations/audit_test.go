@@ -37,7 +37,7 @@ func (f auditFixture) callServer(start func(server *sim.Server, finish func())) 
 func (f auditFixture) listDetails(filter audit.Filter) (details []string) {
 	for filter.Limit = 700; ; {
 		f.callServer(func(server *sim.Server, finish func()) {
-			server.Node.FetchAuditPage(filter, func(page audit.Page, err error) {
+			server.Node.Operations.FetchAuditPage(filter, func(page audit.Page, err error) {
 				require.NoError(f.t, err)
 				for _, entry := range page.Entries {
 					details = append(details, entry.Detail)

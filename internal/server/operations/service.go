@@ -19,8 +19,8 @@ import (
 	"ringtalk/internal/network/transport"
 )
 
-// Components are the layers of one server.
-type Components struct {
+// Layers are the parts of a server that Service reports on and controls.
+type Layers struct {
 	Endpoint   *transport.Endpoint
 	Overlay    *overlay.Overlay
 	Host       *replica.Host
@@ -34,7 +34,7 @@ type Components struct {
 
 // Service executes operator requests. A refusal is a *directory.Error.
 type Service struct {
-	Components
+	Layers
 	env            machine.Environment
 	datagramRate   int
 	areAllUpgraded bool
@@ -47,8 +47,8 @@ type Service struct {
 }
 
 // New returns a Service and registers its message handlers.
-func New(env machine.Environment, components Components) *Service {
-	s := &Service{Components: components, env: env}
+func New(env machine.Environment, layers Layers) *Service {
+	s := &Service{Layers: layers, env: env}
 	s.initializeCalls()
 	s.initializeHandover()
 	s.startRateSampling()

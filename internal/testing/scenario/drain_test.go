@@ -14,7 +14,7 @@ import (
 // setDraining asks the first server to start or cancel the drain of the second, and appends the answer to outcomes.
 func (f *fixture) setDraining(isDraining bool, outcomes *[]error) {
 	f.Servers[0].Call(func() {
-		f.Servers[0].Node.SetDraining(f.Servers[1].Name(), isDraining, func(_ operations.ServerStatus, err error) { *outcomes = append(*outcomes, err) })
+		f.Servers[0].Node.Operations.SetDraining(f.Servers[1].Name(), isDraining, func(_ operations.ServerStatus, err error) { *outcomes = append(*outcomes, err) })
 	})
 }
 

@@ -111,17 +111,17 @@ func (f *recordingFixture) fetchDelivery(token uint64, name string) recording.De
 	return delivery
 }
 
-func (f *recordingFixture) listKeepers(press *sim.Press) []*sim.Server {
-	return f.ListKeepers(f.group.Name, press.Token, press.FrameCount)
+func (f *recordingFixture) listStorageServers(press *sim.Press) []*sim.Server {
+	return f.ListStorageServers(f.group.Name, press.Token, press.FrameCount)
 }
 
 // isInTwoSites reports whether running servers of two sites keep each of presses.
 func (f *recordingFixture) isInTwoSites(presses ...*sim.Press) bool {
 	return !slices.ContainsFunc(presses, func(press *sim.Press) bool {
 		sites := map[string]bool{}
-		for _, keeper := range f.listKeepers(press) {
-			if keeper.IsRunning() {
-				sites[keeper.Site()] = true
+		for _, storageServer := range f.listStorageServers(press) {
+			if storageServer.IsRunning() {
+				sites[storageServer.Site()] = true
 			}
 		}
 		return len(sites) < 2

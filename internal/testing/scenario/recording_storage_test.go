@@ -24,7 +24,7 @@ func TestBurstIsOnTwoDisksWhenItIsConfirmed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startRecordedGroup(t, sim.Config{ServerCount: test.serverCount, SiteCount: test.siteCount})
 			press := f.storeBurst(f.members[0])
-			assert.Len(t, f.listKeepers(press), test.copyCount)
+			assert.Len(t, f.listStorageServers(press), test.copyCount)
 			assert.Equal(t, test.siteCount > 1, f.isInTwoSites(press))
 			f.flushCaches()
 			f.requireDownload(f.members[1], press)
@@ -51,10 +51,10 @@ func TestBurstIsNotConfirmedWhileOnlyOneSiteHasIt(t *testing.T) {
 
 func TestRecordingSurvivesTheLossOfEitherSite(t *testing.T) {
 	for index := range 2 {
-		t.Run(fmt.Sprint("keeper ", index), func(t *testing.T) {
+		t.Run(fmt.Sprint("storageServer ", index), func(t *testing.T) {
 			f := startRecordedGroup(t, sim.Config{ServerCount: 6, HoldDown: 5 * time.Second})
 			press := f.storeBurst(f.members[0])
-			lostSite := f.listKeepers(press)[index].Site()
+			lostSite := f.listStorageServers(press)[index].Site()
 			f.InjectServerFault(workload.ActionKill, slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
 				return server.Site() != lostSite
 			})...)
@@ -69,8 +69,8 @@ func TestLostCopyIsRestored(t *testing.T) {
 		t.Run(string(action), func(t *testing.T) {
 			f := startRecordedGroup(t, sim.Config{ServerCount: 6})
 			press := f.storeBurst(f.members[0])
-			for _, keeper := range f.listKeepers(press) {
-				f.InjectServerFault(action, keeper).EndAfter(time.Second)
+			for _, storageServer := range f.listStorageServers(press) {
+				f.InjectServerFault(action, storageServer).EndAfter(time.Second)
 				require.False(t, f.isInTwoSites(press))
 				f.requireWithin(10*time.Second, func() bool { return f.isInTwoSites(press) && f.AreServersReady() })
 			}
@@ -84,11 +84,11 @@ func TestDamagedCopyIsNeverServedAndIsReplaced(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	press := f.storeBurst(f.members[0])
 	f.flushCaches()
-	for _, keeper := range f.listKeepers(press) {
-		keeper.Recordings.DamageSegments()
+	for _, storageServer := range f.listStorageServers(press) {
+		storageServer.Recordings.DamageSegments()
 		require.False(t, f.isInTwoSites(press))
-		fetched, err := awaitCall(f.fixture, keeper.Call, func(done func(recording.Recording, error)) {
-			keeper.Node.Recordings.Fetch(f.group.Name, press.Token, done)
+		fetched, err := awaitCall(f.fixture, storageServer.Call, func(done func(recording.Recording, error)) {
+			storageServer.Node.Recordings.Fetch(f.group.Name, press.Token, done)
 		})
 		require.NoError(t, err)
 		require.True(t, f.members[1].VerifyRecording(f.group.Name, press.Token, fetched.Frames))
@@ -114,10 +114,10 @@ func TestRecordingsOutliveEveryServerThatStoredThem(t *testing.T) {
 func TestRecordingIsFoundAfterItsRangeHasMoved(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	press := f.storeBurst(f.members[0])
-	keepers := f.listKeepers(press)
-	isKeeper := func(replica *sim.Server) bool { return slices.Contains(keepers, replica) }
-	for index := 0; slices.ContainsFunc(f.ListReplicas(f.group), isKeeper); index++ {
-		require.Less(t, index, 60, "the range does not leave the keepers")
+	storageServers := f.listStorageServers(press)
+	isStorageServer := func(replica *sim.Server) bool { return slices.Contains(storageServers, replica) }
+	for index := 0; slices.ContainsFunc(f.ListReplicas(f.group), isStorageServer); index++ {
+		require.Less(t, index, 60, "the range does not leave the storageServers")
 		f.AddServer(index % 3)
 		f.RunFor(3 * time.Second)
 	}
@@ -134,7 +134,7 @@ func TestPowerLossEverywhereLosesNoBurst(t *testing.T) {
 			f.RunFor(delay)
 			wasConfirmed := len(f.listEvents(talker, handset.EventBurstStored, press.Token)) > 0
 			outage := f.InjectServerFault(sim.ActionPowerLoss, f.Servers...)
-			require.True(t, !wasConfirmed || len(f.listKeepers(press)) == 2)
+			require.True(t, !wasConfirmed || len(f.listStorageServers(press)) == 2)
 			outage.EndAfter(time.Second)
 			f.requireEvent(talker, handset.EventBurstStored, press.Token, 20*time.Second)
 			f.requireDownload(f.members[1], press)
@@ -146,8 +146,8 @@ func TestFullDisksRefuseOnlyNewRecordings(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
 	talker := f.members[0]
 	first := f.storeBurst(talker)
-	for _, keeper := range f.listKeepers(first) {
-		keeper.Recordings.SetFull(true)
+	for _, storageServer := range f.listStorageServers(first) {
+		storageServer.Recordings.SetFull(true)
 	}
 	second := f.storeBurst(talker)
 	assert.True(t, f.isInTwoSites(second))
@@ -157,7 +157,7 @@ func TestFullDisksRefuseOnlyNewRecordings(t *testing.T) {
 	third := f.talk(talker)
 	event := f.requireEvent(talker, handset.EventBurstNotStored, third.Token, 3*time.Second)
 	assert.EqualValues(t, recordingclient.ReasonDiskFull, event.Reason)
-	assert.True(t, f.listKeepers(first)[0].Node.Recordings.Stats().IsDiskFull)
+	assert.True(t, f.listStorageServers(first)[0].Node.Recordings.Stats().IsDiskFull)
 	f.flushCaches()
 	f.requireDownload(f.members[1], first)
 	for _, server := range f.Servers {
@@ -257,7 +257,7 @@ func TestCopiesSpreadWhenTheOverlayGrows(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 1, SiteCount: 1})
 	press := f.storeBurst(f.members[0])
 	f.AddServer(0)
-	f.requireWithin(10*time.Second, func() bool { return len(f.listKeepers(press)) == 2 })
+	f.requireWithin(10*time.Second, func() bool { return len(f.listStorageServers(press)) == 2 })
 	f.RunFor(10 * time.Second)
 	f.AddServer(1)
 	f.requireWithin(10*time.Second, func() bool { return f.isInTwoSites(press) })
@@ -285,9 +285,9 @@ func TestCopyIsRestoredAfterADrainingServerIsWiped(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
 	press := f.storeBurst(f.members[0])
 	f.RunFor(5 * time.Second)
-	draining := f.listKeepers(press)[0]
+	draining := f.listStorageServers(press)[0]
 	f.DrainServer(draining)
-	// By then the other keeper has been told of a new partner, which has no audio yet.
+	// By then the other storage server has been told of a new partner, which has no audio yet.
 	f.RunFor(30 * time.Millisecond)
 	f.InjectServerFault(workload.ActionWipe, draining).EndAfter(time.Second)
 	require.False(t, f.isInTwoSites(press))

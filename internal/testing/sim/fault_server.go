@@ -79,9 +79,9 @@ func (s *Server) replaceDisk(disk *storage.MemoryDisk) (restart func()) {
 // the handover, as a service manager's timeout would.
 func (s *Server) stopGracefully() (restart func()) {
 	stopping := s.Node
-	s.Call(stopping.BeginStop)
+	s.Call(stopping.Operations.BeginStop)
 	s.cluster.pollUntil(func() bool {
-		if s.Node == stopping && stopping.IsHandedOver() {
+		if s.Node == stopping && stopping.Operations.IsHandedOver() {
 			s.stopNode()
 		}
 		return s.Node != stopping || !s.IsRunning()
@@ -150,7 +150,7 @@ func (c *Cluster) DrainServer(server *Server) *Fault {
 		}
 		switch server.Node.Overlay.Self().State {
 		case overlay.StateActive:
-			server.Call(func() { _ = server.Node.BeginDrain() })
+			server.Call(func() { _ = server.Node.Operations.BeginDrain() })
 		case overlay.StateLeft:
 			server.stopNode()
 			server.IsRemoved = true

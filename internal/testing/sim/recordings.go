@@ -9,8 +9,8 @@ import (
 	"ringtalk/internal/media/recording/archive"
 )
 
-// ListKeepers returns the servers, removed ones excluded, whose disks have a burst complete and intact.
-func (c *Cluster) ListKeepers(group string, token uint64, frameCount int) []*Server {
+// ListStorageServers returns the servers, removed ones excluded, whose disks have a burst complete and intact.
+func (c *Cluster) ListStorageServers(group string, token uint64, frameCount int) []*Server {
 	return selectElements(c.Servers, func(server *Server) bool {
 		info, _, err := archive.New(server.Recordings).Read(wire.GroupID(group), token, c.WallClock().UnixMilli())
 		return !server.IsRemoved && err == nil && info.IsComplete() && int(info.FrameCount) == frameCount
@@ -26,14 +26,14 @@ func (s *scenario) verifyRecordings() error {
 	}
 	for _, user := range s.Handsets {
 		for _, stored := range user.storedBursts {
-			var keepers []*Server
+			var storageServers []*Server
 			isRedundant := func() bool {
-				keepers = s.ListKeepers(stored.Group, stored.Token, stored.FrameCount)
-				return len(keepers) >= min(len(permanent), 2) && (hasOtherSite(keepers) || !hasOtherSite(permanent))
+				storageServers = s.ListStorageServers(stored.Group, stored.Token, stored.FrameCount)
+				return len(storageServers) >= min(len(permanent), 2) && (hasOtherSite(storageServers) || !hasOtherSite(permanent))
 			}
 			if !isRedundant() && !s.WaitUntil(isRedundant, progressTimeout) {
 				return fmt.Errorf("P7: token %d of %s was confirmed as stored, but is only on %v",
-					stored.Token, stored.Group, listNames(keepers))
+					stored.Token, stored.Group, listNames(storageServers))
 			}
 		}
 	}

@@ -254,8 +254,8 @@ func (v *DiskVolume) RemoveSegmentsBefore(name string) error {
 	return err
 }
 
-// HasRoom implements Volume.
-func (v *DiskVolume) HasRoom(byteCount int) bool {
+// HasCapacity implements Volume.
+func (v *DiskVolume) HasCapacity(byteCount int) bool {
 	usage, err := v.config.FileSystem.GetDiskUsage(v.config.Directory)
 	reserve := v.config.MinFreeBytes
 	if reserve == 0 {

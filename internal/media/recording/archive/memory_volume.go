@@ -64,7 +64,7 @@ func (v *MemoryVolume) SetStalled(isStalled bool) {
 	}
 }
 
-// SetFull sets the result of HasRoom.
+// SetFull sets the result of HasCapacity.
 func (v *MemoryVolume) SetFull(isFull bool) { v.isFull = isFull }
 
 // DamageSegments replaces all audio by zeros.
@@ -163,5 +163,5 @@ func (v *MemoryVolume) RemoveSegmentsBefore(name string) error {
 	return nil
 }
 
-// HasRoom implements Volume.
-func (v *MemoryVolume) HasRoom(int) bool { return !v.isFull }
+// HasCapacity implements Volume.
+func (v *MemoryVolume) HasCapacity(int) bool { return !v.isFull }

@@ -26,8 +26,8 @@ type Volume interface {
 	ReadSegment(name string, offset int64, size int) ([]byte, error)
 	// RemoveSegmentsBefore removes the segments whose names sort before name.
 	RemoveSegmentsBefore(name string) error
-	// HasRoom reports whether byteCount more bytes leave the space that the ranges need.
-	HasRoom(byteCount int) bool
+	// HasCapacity reports whether byteCount more bytes leave the space that the ranges need.
+	HasCapacity(byteCount int) bool
 }
 
 // Order is the direction of a scan.

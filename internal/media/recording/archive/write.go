@@ -53,7 +53,7 @@ type ReceiptWrite struct {
 // transaction collects the effects of one Write.
 type transaction struct {
 	*Archive
-	hasRoom bool
+	hasCapacity bool
 	// changed has the new records by key, and previous the stored ones that they replace.
 	changed, previous map[string]*wire.BurstRecord
 	// segments has the audio to append. An offset in appended counts from its start.
@@ -69,19 +69,19 @@ func (a *Archive) Write(bursts []BurstWrite, receipts []ReceiptWrite) (outcomes 
 		byteCount += len(write.Audio)
 	}
 	t := &transaction{
-		Archive: a, hasRoom: a.volume.HasRoom(byteCount), segments: map[string][]byte{},
+		Archive: a, hasCapacity: a.volume.HasCapacity(byteCount), segments: map[string][]byte{},
 		changed: map[string]*wire.BurstRecord{}, previous: map[string]*wire.BurstRecord{},
 	}
 	for _, write := range bursts {
 		outcomes = append(outcomes, t.applyBurst(write))
 	}
-	if !t.hasRoom {
+	if !t.hasCapacity {
 		receipts = nil
 	}
 	if err := t.commit(receipts); err != nil {
 		outcomes = slices.Repeat([]error{err}, len(bursts))
 	}
-	return outcomes, !t.hasRoom
+	return outcomes, !t.hasCapacity
 }
 
 func (t *transaction) applyBurst(write BurstWrite) error {
@@ -105,7 +105,7 @@ func (t *transaction) applyBurst(write BurstWrite) error {
 		if isSameVersion && current.AudioSize > 0 && wire.ParseID(current.Partner) != write.Partner {
 			current.Partner, t.changed[string(key)] = write.Partner.Bytes(), current
 		}
-	case !t.hasRoom:
+	case !t.hasCapacity:
 		return ErrFull
 	case write.Info.PresentFrameCount == 0:
 		t.changed[string(key)] = &wire.BurstRecord{Info: write.Info}

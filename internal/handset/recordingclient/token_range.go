@@ -15,9 +15,9 @@ var missedReceiptTypes = map[Reason]wire.ReceiptType{
 	ReasonFramesLost: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST,
 }
 
-func (s *span) isSingle() bool { return s.afterToken+1 == s.lastToken }
+func (s *tokenRange) isSingle() bool { return s.afterToken+1 == s.lastToken }
 
-func (s *span) getPlayedCount() uint32 {
+func (s *tokenRange) getPlayedCount() uint32 {
 	count := s.deliveredCount
 	for _, counter := range s.group.client.playouts {
 		if s.isSingle() && counter.token == s.lastToken && counter.group == s.group.id {
@@ -28,30 +28,30 @@ func (s *span) getPlayedCount() uint32 {
 }
 
 // getPlayoutEnd returns when no more of the burst will be played, unless a further batch arrives.
-func (s *span) getPlayoutEnd() clock.Time {
+func (s *tokenRange) getPlayoutEnd() clock.Time {
 	if s.hasEnd {
 		return min(s.lastCapture, s.lastArrival).Add(playoutTimeout)
 	}
 	return s.lastArrival.Add(playoutTimeout)
 }
 
-func (s *span) isPlaying() bool { return s.group.client.getTime() < s.getPlayoutEnd() }
+func (s *tokenRange) isPlaying() bool { return s.group.client.getTime() < s.getPlayoutEnd() }
 
 // isCertainlyMissed reports whether more frames are unplayed than can be played before the burst's deadline.
-func (s *span) isCertainlyMissed() bool {
+func (s *tokenRange) isCertainlyMissed() bool {
 	playableCount := s.getPlayoutEnd().Sub(s.group.client.getTime())/wire.FrameDuration + 1
 	return s.hasEnd && int64(s.getPlayedCount())+int64(playableCount) < int64(s.frameCount)
 }
 
-func (s *span) isPlayedWhole() bool { return s.hasEnd && s.getPlayedCount() >= s.frameCount }
+func (s *tokenRange) isPlayedWhole() bool { return s.hasEnd && s.getPlayedCount() >= s.frameCount }
 
-func (s *span) remove() {
+func (s *tokenRange) remove() {
 	s.exchange.stop()
-	s.group.spans = slices.DeleteFunc(s.group.spans, func(candidate *span) bool { return candidate == s })
+	s.group.tokenRanges = slices.DeleteFunc(s.group.tokenRanges, func(candidate *tokenRange) bool { return candidate == s })
 }
 
-// transmit queries the span, unless its burst is still playing or has been played whole.
-func (s *span) transmit(session *transport.Session) {
+// transmit queries the tokenRange, unless its burst is still playing or has been played whole.
+func (s *tokenRange) transmit(session *transport.Session) {
 	c := s.group.client
 	switch silence := c.env.Scheduler.Since(s.lastArrival); {
 	case s.isPlaying() && (s.earlyInfo != nil || !s.isCertainlyMissed()):
@@ -76,12 +76,12 @@ func (s *span) transmit(session *transport.Session) {
 	}
 }
 
-func (s *span) resolveAsLive() {
+func (s *tokenRange) resolveAsLive() {
 	s.group.addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_LIVE, Token: s.lastToken})
 	s.remove()
 }
 
-func (s *span) handleReply(reply *wire.ListReply) {
+func (s *tokenRange) handleReply(reply *wire.ListReply) {
 	switch {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		s.exchange.retryElsewhere()
@@ -95,12 +95,12 @@ func (s *span) handleReply(reply *wire.ListReply) {
 	}
 }
 
-// split gives each listed burst its own span, and keeps the tokens that may still exist.
-func (s *span) split(reply *wire.ListReply) {
+// split gives each listed burst its own tokenRange, and keeps the tokens that may still exist.
+func (s *tokenRange) split(reply *wire.ListReply) {
 	g, lastToken := s.group, s.lastToken
 	s.remove()
-	keepTokens := func(afterToken, lastToken uint64) *span {
-		kept := g.addSpan(afterToken, lastToken)
+	keepTokens := func(afterToken, lastToken uint64) *tokenRange {
+		kept := g.addTokenRange(afterToken, lastToken)
 		kept.notBefore, kept.pollCount = s.notBefore, s.pollCount
 		if kept.isSingle() && s.isSingle() {
 			kept.lastArrival, kept.hasStart, kept.reason = s.lastArrival, s.hasStart, s.reason
@@ -118,7 +118,7 @@ func (s *span) split(reply *wire.ListReply) {
 		if reply.IsPartial && previousToken < info.Token-1 {
 			keepTokens(previousToken, info.Token-1).pollLater()
 		}
-		g.addSpan(info.Token-1, info.Token).applyInfo(info)
+		g.addTokenRange(info.Token-1, info.Token).applyInfo(info)
 		previousToken = info.Token
 	}
 	if reply.IsPartial && previousToken < lastToken {
@@ -126,8 +126,8 @@ func (s *span) split(reply *wire.ListReply) {
 	}
 }
 
-// applyInfo resolves a span of one token, or queries it again later.
-func (s *span) applyInfo(info *wire.BurstInfo) {
+// applyInfo resolves a tokenRange of one token, or queries it again later.
+func (s *tokenRange) applyInfo(info *wire.BurstInfo) {
 	c := s.group.client
 	if info.HasEnded && s.endedAt == 0 {
 		s.endedAt = c.getTime()
@@ -150,7 +150,7 @@ func (s *span) applyInfo(info *wire.BurstInfo) {
 	}
 }
 
-func (s *span) pollLater() {
+func (s *tokenRange) pollLater() {
 	delay := s.group.client.env.ComputeBackoff(pollInterval, maxPollInterval, s.pollCount-promptPollCount)
 	// The round continues, since the server answers it again if the burst completes there.
 	if s.pollCount++; s.exchange.id == 0 {
@@ -160,7 +160,7 @@ func (s *span) pollLater() {
 	}
 }
 
-func (s *span) reportMissed(info *wire.BurstInfo) {
+func (s *tokenRange) reportMissed(info *wire.BurstInfo) {
 	reason := s.reason
 	if reason == "" && !s.hasStart && s.getPlayedCount() == 0 {
 		reason = ReasonOffline

@@ -28,7 +28,7 @@ func (f *fixture) cutLinks(server *sim.Server, peers ...*sim.Server) (faults []*
 	return faults
 }
 
-// The server has its first verdict from the stale replica, and then the backlog from another.
+// The server has its first authorization from the stale replica, and then the backlog from another.
 func TestRemovedMemberGetsNoFrameThroughServerThatAskedStaleReplica(t *testing.T) {
 	f := startCluster(t, 9)
 	f.createGroup(false, f.AddHandsets(6, handset.RelayConfig{}))
