@@ -28,6 +28,7 @@ type Options struct {
 // Checker is a history.Sink that indexes records for Check. It is not safe for concurrent use.
 type Checker struct {
 	handsets     map[string]*handsetHistory
+	hosts        map[string]*hostHistory
 	groups       map[string]*groupHistory
 	requests     map[string]*request
 	faults       []*fault
@@ -42,6 +43,7 @@ type Checker struct {
 func New() *Checker {
 	return &Checker{
 		handsets: map[string]*handsetHistory{},
+		hosts:    map[string]*hostHistory{},
 		groups:   map[string]*groupHistory{},
 		requests: map[string]*request{},
 		overload: interval{never, -never},
@@ -67,6 +69,9 @@ func (c *Checker) Check(options Options) (*Report, error) {
 	}
 	for _, handset := range c.handsets {
 		handset.buildIntervals()
+	}
+	for _, host := range c.hosts {
+		host.stalls = mergeIntervals(host.stalls)
 	}
 	run := &analysis{
 		clockError:       history.ConvertDuration(options.ClockError),

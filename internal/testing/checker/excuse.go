@@ -77,7 +77,7 @@ func (a *analysis) listAbsences(hold *request, listener *member) []excuse {
 // listExcuses returns the capture times at which nothing could have delivered a frame of hold,
 // although the talker and the listener are connected.
 func (a *analysis) listExcuses(hold *request, listener *member) []excuse {
-	excuses := a.listLinkExcuses(hold, listener)
+	excuses := append(a.listLinkExcuses(hold, listener), listHostStallExcuses(hold, listener)...)
 	for _, loss := range hold.group.quorumLosses {
 		excuses = append(excuses, excuse{loss.getWindow().extend(history.MaxFrameDelay, 0), excuseQuorumLoss})
 	}

@@ -25,12 +25,25 @@ func (i interval) measureOverlap(other interval) history.Time {
 
 // findFreePeriod returns the first period of the given length from start that overlaps no obstacle.
 func findFreePeriod(obstacles []interval, start, length history.Time) interval {
-	for _, obstacle := range slices.SortedFunc(slices.Values(obstacles), func(a, b interval) int { return cmp.Compare(a.start, b.start) }) {
+	for _, obstacle := range mergeIntervals(obstacles) {
 		if obstacle.overlaps(interval{start, start + length}) {
 			start = obstacle.end
 		}
 	}
 	return interval{start, start + length}
+}
+
+// mergeIntervals returns the union of intervals as disjoint intervals in order.
+func mergeIntervals(intervals []interval) (merged []interval) {
+	compareStarts := func(a, b interval) int { return cmp.Compare(a.start, b.start) }
+	for _, next := range slices.SortedFunc(slices.Values(intervals), compareStarts) {
+		if last := len(merged) - 1; last >= 0 && next.start <= merged[last].end {
+			merged[last].end = max(merged[last].end, next.end)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
 }
 
 func (i interval) overlaps(other interval) bool { return i.start <= other.end && other.start <= i.end }

@@ -17,6 +17,7 @@ func (r *Record) AppendLine(buffer []byte) []byte {
 	line.addString("reason", r.Reason)
 	line.addString("action", r.Action)
 	line.addString("dispatcher", r.Dispatcher)
+	line.addString("host", r.Host)
 	line.addFlag("catch_up", r.CatchUp)
 	line.addFlag("incident", r.Incident)
 	line.addFlag("suspended", r.Suspended)
@@ -46,7 +47,7 @@ func (r *Record) AppendLine(buffer []byte) []byte {
 	case TypeLink:
 		line.addString("site", r.Site)
 		line.addUnsigned("seed", r.Seed)
-	case TypeRestriction:
+	case TypeRestriction, TypeHostStall:
 		line.addOptionalTime("end_t", r.EndTime)
 	case TypeGroupLimits:
 		line.addInteger("max_burst_us", int64(r.MaxBurst))

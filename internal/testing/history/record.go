@@ -44,6 +44,9 @@ const (
 
 	TypeLinkModel Type = "link_model" // Model; only with outages or traces
 	TypeLink      Type = "link"       // Handset, Site, Seed; Time is the start of the link's schedule
+
+	TypeHost      Type = "host"       // Handset, Host; without it, a handset's host has the handset's name
+	TypeHostStall Type = "host_stall" // Host, EndTime
 )
 
 // The fault actions that are planned changes. Every other action is a failure.
@@ -101,6 +104,9 @@ type Record struct {
 	Site  string     `json:"site"`
 	// Seed is the argument of netem.NewRadio.
 	Seed uint64 `json:"seed"`
+
+	// Host names a set of handsets that stall together.
+	Host string `json:"host"`
 
 	FirstSequence uint32 `json:"first_seq"`
 	LastSequence  uint32 `json:"last_seq"`
@@ -169,6 +175,10 @@ func (r *Record) Validate() error {
 		return r.Model.validate()
 	case TypeLink:
 		isValid, requirement = r.Handset != "", "handset"
+	case TypeHost:
+		isValid, requirement = r.Handset != "" && r.Host != "", "handset and host"
+	case TypeHostStall:
+		isValid, requirement = r.Host != "" && r.Time <= r.EndTime, "host and t <= end_t"
 	default:
 		return fmt.Errorf("unknown record type %q", r.Type)
 	}

@@ -117,3 +117,13 @@ func TestBusyServersRecoverFromStalls(t *testing.T) {
 	assert.Positive(t, report.Refusals["overloaded"])
 	assert.Less(t, report.Violations["P3"], 50, report.FormatSummary())
 }
+
+func TestHostStallsCostFramesButAreNoFault(t *testing.T) {
+	definition := parseWorkload(t, 0, "")
+	definition.HostStalls = workload.HostStalls{HandsetFraction: 0.5, StallMean: 200, StallFraction: 0.05}
+	report, err := RunWorkload(definition, WorkloadOptions{})
+	require.NoError(t, err)
+	assert.Positive(t, report.MissedPairs)
+	assert.Greater(t, int64(report.ExcusedFrames["host_stall"]), report.LostFrames/2)
+	assert.Empty(t, report.FaultPeriods)
+}

@@ -54,6 +54,7 @@ func (w *Workload) Validate() error {
 		w.Groups.validate(w.Handsets),
 		w.Talk.validate(),
 		w.Network.validate(),
+		w.HostStalls.validate(),
 	}
 	for index, surge := range w.Talk.Surges {
 		prefix := fmt.Sprintf("talk.surges[%d].", index)
@@ -135,15 +136,30 @@ func (w *Workload) validateFault(fault Fault, prefix string) error {
 func (f Fault) validateStall(prefix string) error {
 	switch {
 	case f.Action == ActionStall:
-		return errors.Join(
-			checkRange(prefix+"stall_ms", f.StallMean, 1, 3_600_000),
-			checkRange(prefix+"stall_fraction", f.StallFraction, 0.0001, 0.99),
-		)
+		return checkStalls(prefix, f.StallMean, f.StallFraction)
 	case f.StallMean != 0 || f.StallFraction != 0:
 		return fmt.Errorf("%saction is %q, but stall_ms and stall_fraction require %q", prefix, f.Action, ActionStall)
 	default:
 		return nil
 	}
+}
+
+func (s HostStalls) validate() error {
+	if s == (HostStalls{}) {
+		return nil
+	}
+	return errors.Join(
+		checkRange("host_stalls.server_fraction", s.ServerFraction, 0, 1),
+		checkRange("host_stalls.handset_fraction", s.HandsetFraction, 0, 1),
+		checkStalls("host_stalls.", s.StallMean, s.StallFraction),
+	)
+}
+
+func checkStalls(prefix string, mean Milliseconds, fraction float64) error {
+	return errors.Join(
+		checkRange(prefix+"stall_ms", mean, 1, 3_600_000),
+		checkRange(prefix+"stall_fraction", fraction, 0.0001, 0.99),
+	)
 }
 
 // validateTotals bounds the products of keys that are each within their range.
