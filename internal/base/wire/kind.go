@@ -1,8 +1,5 @@
 package wire
 
-// ProtocolVersion is the version of the wire format. Every handshake checks it.
-const ProtocolVersion = 1
-
 // Kind is the type of one message inside a session. Each layer owns a block of values, and
 // declares its kinds beside its message formats.
 type Kind uint8

@@ -21,6 +21,8 @@ type testServer struct {
 	*Overlay
 	host   *simnet.Host
 	config Config
+	// protocolVersion applies from the next boot. Zero is the current version.
+	protocolVersion wire.ProtocolVersion
 }
 
 type testRing struct {
@@ -82,7 +84,9 @@ func (r *testRing) startOverlay(server *testServer) {
 	env := server.host.Boot()
 	credentials, err := r.authority.Issue(env.Entropy, r.network.WallClock(), identity.Request{Name: server.config.Name, Kind: identity.KindServer})
 	require.NoError(r.t, err)
-	endpoint := transport.NewEndpoint(env, transport.Config{Credentials: credentials, AcceptInbound: true})
+	endpoint := transport.NewEndpoint(env, transport.Config{
+		Credentials: credentials, AcceptInbound: true, ProtocolVersion: server.protocolVersion,
+	})
 	server.Overlay, err = New(env, endpoint, server.config)
 	require.NoError(r.t, err)
 	server.host.Attach(endpoint)

@@ -90,7 +90,7 @@ func (o *Overlay) completeJoin() {
 	if o.isJoined {
 		return
 	}
-	o.isJoined = true
+	o.isJoined, o.clusterVersion = true, 0
 	o.env.Logger.Info("joined the overlay", "member_count", len(o.ring))
 	// The delay lets replies arrive that peers have addressed to these sessions.
 	o.env.Scheduler.AfterFunc(2*inboundSessionLifetime, func() {

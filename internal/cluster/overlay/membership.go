@@ -37,6 +37,8 @@ type membership struct {
 	notificationTimer    *clock.Timer
 	conflictingVersion   uint64
 	isRefutationRequired bool
+	// clusterVersion caches ClusterVersion. Zero means that it must be computed.
+	clusterVersion wire.ProtocolVersion
 }
 
 func (o *Overlay) initializeMembership() {
@@ -47,7 +49,7 @@ func (o *Overlay) initializeMembership() {
 	// start. If it does not, a peer reports the higher version and refuteIfRequired exceeds it.
 	o.storeMember(o.self, Member{
 		ID: o.self.ID, Name: o.config.Name, Site: o.config.Site, Address: o.config.Address, URL: o.config.URL,
-		BootID: o.env.Random.Uint64() | 1, State: o.config.State,
+		BootID: newBootID(o.env.Random.Uint64(), o.endpoint.ProtocolVersion()), State: o.config.State,
 		Version: uint64(max(1, o.env.WallClock().UnixMilli())),
 	}, false)
 	for _, member := range o.config.Members {
@@ -201,7 +203,7 @@ func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFaile
 	hash := hashMember(member, isReportedFailed)
 	o.digest.replace(getMemberBucket(member.ID), entry.hash, hash)
 	entry.Member, entry.hash, entry.failureReportedAt = member, hash, 0
-	o.areNeighborsStale = true
+	o.areNeighborsStale, o.clusterVersion = true, 0
 	if isReportedFailed {
 		entry.failureReportedAt = o.env.Scheduler.Now()
 		if !slices.Contains(o.unconfirmedFailures, entry) {

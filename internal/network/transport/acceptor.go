@@ -52,6 +52,7 @@ type dialID struct {
 type inboundHandshake struct {
 	remote      remoteIndex
 	initiation  []byte
+	peerVersion wire.ProtocolVersion
 	localIndex  uint32
 	state       *noise.HandshakeState
 	response    []byte
@@ -112,6 +113,7 @@ func (a *acceptor) buildResponse(h *inboundHandshake) (err error) {
 		return err
 	}
 	fields := appendTime(append(binary.BigEndian.AppendUint32(nil, h.localIndex), e.instanceID[:]...), e.now())
+	fields = appendVersionField(fields, min(h.peerVersion, e.ProtocolVersion()))
 	h.response, _, _, err = h.state.WriteMessage(
 		appendPrefix(nil, packetResponse, h.remote.index), append(fields, e.config.Credentials.Certificate.Marshal()...))
 	return err
@@ -179,6 +181,10 @@ func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer
 	e := a.endpoint
 	id := dialID{peer.ID, [dialSecretSize]byte(fields)}
 	handshakeNumber := binary.BigEndian.Uint32(fields[dialSecretSize:])
+	if parseHandshakeVersion(handshakeNumber) != h.peerVersion {
+		e.CountDrop(DropUnauthenticated)
+		return
+	}
 	s := a.sessions[id]
 	if s == nil {
 		s = e.newSession(h.remote.address)
@@ -194,7 +200,7 @@ func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer
 	s.address, s.candidate, s.handshakeNumber = h.remote.address, nil, handshakeNumber
 	s.installKeys(keys)
 	s.beginDatagram()
-	s.completeHandshake(peer)
+	s.completeHandshake(peer, h.peerVersion)
 }
 
 // rejectPeer sends the reason under keys, which authenticates it, and keeps no state.

@@ -47,6 +47,7 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 		return
 	}
 	handshake := &inboundHandshake{remote: remote, initiation: bytes.Clone(datagram[:ephemeralOffset+publicKeySize])}
+	handshake.peerVersion, _ = cutVersionField(datagram[initiationSize:])
 	a.handshakesByRemote[remote] = handshake
 	a.queued = append(a.queued, handshake)
 	a.admissionTimer.ResetIfEarlier(max(a.nextAdmissionAt, e.now()))

@@ -63,6 +63,7 @@ type dialer struct {
 func (e *Endpoint) Dial(address netip.AddrPort, expectedID wire.ID) *Session {
 	s := e.newSession(netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
 	e.readEntropy(s.dialSecret[:])
+	s.handshakeNumber = computeInitialHandshakeNumber(e.ProtocolVersion())
 	s.dialer = &dialer{session: s, expectedID: expectedID}
 	s.dialer.timer = e.env.Scheduler.NewTimer(s.dialer.handleTimeout)
 	s.dialer.restart()
@@ -78,11 +79,11 @@ func (d *dialer) restart() {
 	header := buildVersionedHeader(packetInitiation, d.localIndex, e.config.Credentials.OverlayID)
 	d.state = e.newHandshakeState(true, header)
 	ephemeralKey, _, _, err := d.state.WriteMessage(nil, nil)
-	initiation := make([]byte, initiationSize)
+	initiation := make([]byte, initiationSize, initiationSize+versionFieldSize)
 	copy(initiation, header)
 	copy(initiation[ephemeralOffset:], mustSucceed(ephemeralKey, err))
 	d.firstSentAt = e.now()
-	d.enterPhase(phaseInitiating, initiation)
+	d.enterPhase(phaseInitiating, appendVersionField(initiation, e.ProtocolVersion()))
 }
 
 // requestHandshake schedules a handshake unless one is in progress or scheduled. Handshakes start
@@ -180,7 +181,8 @@ func (d *dialer) handleResponse(message []byte) {
 		d.retryAfter(d.retryInterval)
 		return
 	}
-	peer, err := d.verifyAcceptor(payload[responseFieldsSize:])
+	peerVersion, certificate := cutVersionField(payload[responseFieldsSize:])
+	peer, err := d.verifyAcceptor(certificate)
 	if err != nil {
 		// Anyone on the path can send such a response, so it discards no keys.
 		e.CountDrop(DropUnauthorized)
@@ -200,7 +202,7 @@ func (d *dialer) handleResponse(message []byte) {
 	d.installKeys(e.newSessionKeys(d.localIndex, acceptorIndex, send, receive))
 	d.reset()
 	d.enterPhase(phaseConfirming, confirmation)
-	s.completeHandshake(peer)
+	s.completeHandshake(peer, peerVersion)
 }
 
 func (d *dialer) verifyAcceptor(certificate []byte) (identity.Identity, error) {

@@ -27,6 +27,9 @@ type Config struct {
 	// Authorize is called in every handshake, inbound or dialed, with the verified identity of the
 	// peer. An error rejects the peer, and its text is sent to a dialing peer. Nil accepts all.
 	Authorize func(identity.Identity) error
+	// ProtocolVersion is the version to announce. Zero means wire.CurrentProtocolVersion; only tests of
+	// mixed versions set another.
+	ProtocolVersion wire.ProtocolVersion
 }
 
 // Endpoint holds all sessions of one node. It implements machine.Machine.
@@ -76,6 +79,7 @@ type remoteIndex struct {
 
 // NewEndpoint returns an endpoint without sessions.
 func NewEndpoint(env machine.Environment, config Config) *Endpoint {
+	config.ProtocolVersion = cmp.Or(config.ProtocolVersion, wire.CurrentProtocolVersion)
 	e := &Endpoint{
 		env:             env,
 		config:          config,
@@ -93,7 +97,7 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 	e.Handle(wire.KindPathResponse, FromAnyone, (*Session).handlePathResponse)
 	e.Handle(wire.KindFragment, FromAnyone, (*Session).handleFragment)
 	e.Handle(wire.KindFragmentAck, FromAnyone, (*Session).handleFragmentAck)
-	e.Handle(wire.KindAcceptsProtected, FromServers, (*Session).handleProtectionOffer)
+	e.Handle(wire.KindAcceptsProtected, FromServers, func(*Session, []byte) {})
 	return e
 }
 

@@ -22,15 +22,13 @@ const (
 
 // sessionKeys is the result of one handshake.
 type sessionKeys struct {
-	sendCipher  cipher.AEAD
-	sendCounter uint32
-	remoteIndex uint32
-	// acceptsProtected means that the peer understands all of machine.QueueFlags.
-	acceptsProtected bool
-	localIndex       uint32
-	session          *Session
-	receiveCipher    cipher.AEAD
-	replay           replayWindow
+	sendCipher    cipher.AEAD
+	sendCounter   uint32
+	remoteIndex   uint32
+	localIndex    uint32
+	session       *Session
+	receiveCipher cipher.AEAD
+	replay        replayWindow
 }
 
 func (e *Endpoint) newSessionKeys(localIndex, remoteIndex uint32, send, receive *noise.CipherState) *sessionKeys {

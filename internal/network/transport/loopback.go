@@ -26,6 +26,7 @@ type loopbackMessage struct {
 func (e *Endpoint) LoopbackSession() *Session {
 	if e.loopback.session == nil {
 		e.loopback.session = &Session{endpoint: e, peer: e.config.Credentials.Identity, sendKeys: &sessionKeys{}}
+		e.loopback.session.protocolVersion = e.ProtocolVersion()
 		e.readEntropy(e.loopback.session.dialSecret[:])
 		e.loopback.timer = e.env.Scheduler.NewTimer(e.dispatchLoopbackMessages)
 	}

@@ -99,7 +99,7 @@ func parsePacketType(datagram []byte) packetType {
 // buildVersionedHeader returns the start of an initiation or a refusal. Its layout is the same in
 // every protocol version.
 func buildVersionedHeader(packetType packetType, index uint32, overlayID wire.ID) []byte {
-	return append(append(appendPrefix(nil, packetType, index), wire.ProtocolVersion), overlayID[:]...)
+	return append(append(appendPrefix(nil, packetType, index), wire.HandshakeVersion), overlayID[:]...)
 }
 
 func appendRecord(buffer []byte, kind wire.Kind, payload []byte) []byte {

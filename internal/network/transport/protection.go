@@ -5,19 +5,15 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// A peer of an earlier release discards a datagram with machine.ProtectedFlag or machine.AudioFlag.
-// A server therefore adds a KindAcceptsProtected message to its datagrams with a clock record, and
-// only a peer that has received one under its current keys sets those flags.
-
-// appendProtectionOffer appends that message to an unsealed datagram, if there is room for it.
-func (e *Endpoint) appendProtectionOffer(buffer []byte) []byte {
-	if !e.isServer || len(buffer)+maxRecordHeaderSize > maxUnsealedSize {
+// appendProtectionOffer appends a KindAcceptsProtected message to a server's unsealed datagram, if it fits.
+// A peer of version 1 sets machine.ProtectedFlag and machine.AudioFlag only after it has received one.
+func (s *Session) appendProtectionOffer(buffer []byte) []byte {
+	isRequired := s.endpoint.isServer && s.protocolVersion == wire.ProtocolVersion1
+	if !isRequired || len(buffer)+maxRecordHeaderSize > maxUnsealedSize {
 		return buffer
 	}
 	return appendRecord(buffer, wire.KindAcceptsProtected, nil)
 }
-
-func (s *Session) handleProtectionOffer([]byte) { s.sendKeys.acceptsProtected = true }
 
 // mergeOptions returns the options of a datagram after a message with other is added to it.
 func (o SendOptions) mergeOptions(other SendOptions) SendOptions {
@@ -28,15 +24,14 @@ func (o SendOptions) mergeOptions(other SendOptions) SendOptions {
 	}
 }
 
-// selectFlags returns the flags of a datagram that is sent under keys. Only servers offer
-// protection, so the offer to a server proves that both ends are servers.
-func (e *Endpoint) selectFlags(keys *sessionKeys, options SendOptions) (flags packetType) {
+// selectFlags returns the flags that select the peer's receive queue for a datagram with options.
+func (s *Session) selectFlags(options SendOptions) (flags packetType) {
 	if options.IsDeferrable {
 		flags |= machine.DeferrableFlag
 	}
 	switch {
-	case !keys.acceptsProtected:
-	case options.IsProtected || e.isServer:
+	case !s.isPeerServer:
+	case options.IsProtected || s.endpoint.isServer:
 		flags |= machine.ProtectedFlag
 	case options.isAudio && !options.IsDeferrable:
 		flags |= machine.AudioFlag

@@ -15,7 +15,7 @@ var (
 	// ErrUnauthorized means that Config.Authorize of either side returned an error other than
 	// identity.ErrRevoked.
 	ErrUnauthorized = errors.New("not authorized")
-	// ErrWrongVersion means that the peer uses another wire.ProtocolVersion.
+	// ErrWrongVersion means that the peer uses another wire.HandshakeVersion.
 	ErrWrongVersion = errors.New("wrong protocol version")
 	// ErrUnexpectedPeer means that the node at the dialed address is not the one passed to Dial.
 	ErrUnexpectedPeer = errors.New("unexpected peer")
@@ -49,8 +49,8 @@ func (s *Session) handleReject(payload []byte) {
 // checkCompatibility checks the version and the overlay ID that follow the prefix of an initiation
 // or a refusal.
 func (e *Endpoint) checkCompatibility(fields []byte) error {
-	if version := fields[0]; version != wire.ProtocolVersion {
-		return fmt.Errorf("%w: the peer uses version %d, expected %d", ErrWrongVersion, version, wire.ProtocolVersion)
+	if version := fields[0]; version != wire.HandshakeVersion {
+		return fmt.Errorf("%w: the peer uses version %d, expected %d", ErrWrongVersion, version, wire.HandshakeVersion)
 	}
 	if overlayID, expected := wire.ID(fields[1:]), e.config.Credentials.OverlayID; overlayID != expected {
 		return fmt.Errorf("%w: the peer belongs to overlay %s, expected %s", identity.ErrWrongOverlay, overlayID, expected)

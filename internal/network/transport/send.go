@@ -92,9 +92,9 @@ func (s *Session) transmit(keys *sessionKeys, buffer []byte, options SendOptions
 	}
 	packetType := packetData
 	if s.peerClock.isRecordDue(e.now()) {
-		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(e.appendProtectionOffer(buffer), e.now())
+		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(s.appendProtectionOffer(buffer), e.now())
 	}
-	e.sendEncrypted(s.selectDestination(len(buffer)+authTagSize), keys, packetType|e.selectFlags(keys, options), buffer)
+	e.sendEncrypted(s.selectDestination(len(buffer)+authTagSize), keys, packetType|s.selectFlags(options), buffer)
 	s.checkCounter(keys, keys.sendCounter)
 }
 

@@ -115,7 +115,7 @@ func TestDatagramIsDeferrableOnlyIfAllItsMessagesAre(t *testing.T) {
 	}
 }
 
-func TestProtectionRequiresTheReceiversOffer(t *testing.T) {
+func TestDatagramsToServersSelectTheirQueue(t *testing.T) {
 	const kindAlarm wire.Kind = 144
 	f := newFixture(t, 1)
 	getQueue := func(session *Session, kind wire.Kind, options SendOptions) machine.Queue {
@@ -129,18 +129,21 @@ func TestProtectionRequiresTheReceiversOffer(t *testing.T) {
 	require.Equal(t, machine.QueueProtected, getQueue(session, kindText, protected))
 	require.Equal(t, machine.QueueProtected, getQueue(session, kindAlarm, SendOptions{}))
 	require.Equal(t, machine.QueueAudio, getQueue(session, wire.KindTalk, SendOptions{}))
-	require.Equal(t, machine.QueueOrdinary, getQueue(f.server.session, kindText, protected), "a handset makes no offer")
+	require.Equal(t, machine.QueueOrdinary, getQueue(f.server.session, kindText, protected), "a handset has one queue")
 
 	peer := f.addNode(simnet.HostConfig{Name: "peer"}, identity.KindServer)
 	dialed := peer.Dial(f.server.host.Address(), wire.ID{})
 	f.waitUntil(dialed.IsAccepted)
 	require.Equal(t, machine.QueueProtected, getQueue(dialed, kindText, SendOptions{}))
+}
 
-	// The server returns as a release that makes no offer.
-	f.server.restart()
-	f.server.isServer = false
-	session.Send(kindText, nil)
-	f.RunFor(time.Second)
-	f.requireConnectivity()
-	require.Equal(t, machine.QueueOrdinary, getQueue(session, kindText, protected))
+func TestOnlyPeersOfVersion1ReceiveTheProtectionOffer(t *testing.T) {
+	for _, version := range []wire.ProtocolVersion{wire.ProtocolVersion1, wire.ProtocolVersion2} {
+		f, hasOffer := newFixture(t, 1), false
+		f.handset.config.ProtocolVersion = version
+		f.handset.handlers.positions[wire.KindAcceptsProtected] = 0
+		f.handset.Handle(wire.KindAcceptsProtected, FromServers, func(*Session, []byte) { hasOffer = true })
+		f.connectHandset()
+		require.Equal(t, version == wire.ProtocolVersion1, hasOffer, "version %d", version)
+	}
 }

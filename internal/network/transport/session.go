@@ -25,8 +25,10 @@ type Session struct {
 	// buffer is the datagram under construction, or nil.
 	buffer []byte
 	// options combines those of the messages in buffer.
-	options SendOptions
-	address netip.AddrPort
+	options         SendOptions
+	protocolVersion wire.ProtocolVersion
+	isPeerServer    bool
+	address         netip.AddrPort
 	// candidate is a new address of the peer that is not yet validated, or nil.
 	candidate *candidatePath
 	peerClock peerClock
@@ -140,9 +142,10 @@ func (s *Session) terminate() {
 }
 
 // completeHandshake records a successful handshake and runs the OnEstablished observers.
-func (s *Session) completeHandshake(peer identity.Identity) {
+func (s *Session) completeHandshake(peer identity.Identity, peerVersion wire.ProtocolVersion) {
 	e := s.endpoint
 	s.peer, s.lastReceived = peer, e.now()
+	s.protocolVersion, s.isPeerServer = min(peerVersion, e.ProtocolVersion()), peer.IsServer()
 	s.expiryTimer.ResetAfter(IdleTimeout)
 	e.stats.HandshakesCompleted++
 	for _, observer := range e.establishedObservers {

@@ -1,0 +1,17 @@
+package wire
+
+// HandshakeVersion is the version of the packet layout. Both sides of a handshake must have the same.
+const HandshakeVersion = 1
+
+// ProtocolVersion is the version of all messages and log commands. A session uses the lower of its two
+// sides' versions, and a release supports its own version and the one before.
+type ProtocolVersion uint8
+
+const (
+	// ProtocolVersion1 is the version of a peer that announces none.
+	ProtocolVersion1 ProtocolVersion = 1
+	// ProtocolVersion2 is the first version that is announced.
+	ProtocolVersion2 ProtocolVersion = 2
+	// CurrentProtocolVersion is the highest version of this release.
+	CurrentProtocolVersion = ProtocolVersion2
+)

@@ -1,0 +1,46 @@
+package transport
+
+import "ringtalk/internal/base/wire"
+
+// The handshake negotiates the protocol version in fields that a peer of version 1 ignores:
+//
+//   - The initiation ends with a version field, after its padding.
+//   - The response to such an initiation has a version field before the certificate.
+//   - The high byte of the confirmation's handshake number repeats the dialer's version, less one. That
+//     authenticates the initiation's field, so that its removal cannot lower the session's version.
+const (
+	// versionMarker starts a version field. No certificate starts with it.
+	versionMarker         = 0
+	versionFieldSize      = 2
+	handshakeVersionShift = 24
+)
+
+// ProtocolVersion returns the highest version that this endpoint announces.
+func (e *Endpoint) ProtocolVersion() wire.ProtocolVersion { return e.config.ProtocolVersion }
+
+// ProtocolVersion returns the highest version that both sides support, or zero before the first handshake.
+// It is set before the OnEstablished observers run, and can change when the peer restarts.
+func (s *Session) ProtocolVersion() wire.ProtocolVersion { return s.protocolVersion }
+
+func appendVersionField(buffer []byte, version wire.ProtocolVersion) []byte {
+	if version == wire.ProtocolVersion1 {
+		return buffer
+	}
+	return append(buffer, versionMarker, byte(version))
+}
+
+// cutVersionField removes the version field from the start of fields, if there is one.
+func cutVersionField(fields []byte) (_ wire.ProtocolVersion, rest []byte) {
+	if len(fields) < versionFieldSize || fields[0] != versionMarker {
+		return wire.ProtocolVersion1, fields
+	}
+	return max(wire.ProtocolVersion(fields[1]), wire.ProtocolVersion1), fields[versionFieldSize:]
+}
+
+func computeInitialHandshakeNumber(version wire.ProtocolVersion) uint32 {
+	return uint32(version-wire.ProtocolVersion1) << handshakeVersionShift
+}
+
+func parseHandshakeVersion(handshakeNumber uint32) wire.ProtocolVersion {
+	return wire.ProtocolVersion(handshakeNumber>>handshakeVersionShift) + wire.ProtocolVersion1
+}
