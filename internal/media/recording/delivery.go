@@ -30,8 +30,12 @@ const unknownPhrase = "may or may not have heard the burst: "
 
 // Delivery answers whether one handset heard one burst.
 type Delivery struct {
-	Handset string  `json:"handset"`
-	Outcome Outcome `json:"outcome"`
+	Handset string `json:"handset"`
+	// DisplayName is the handset's display name at the time of the burst. The admin API sets it.
+	DisplayName string  `json:"display_name,omitempty"`
+	Outcome     Outcome `json:"outcome"`
+	// Since is when the handset was closed or left the group, if Outcome follows from that.
+	Since time.Time `json:"since,omitzero"`
 	// IsReplayed is also set if the handset had heard the burst live.
 	IsReplayed bool `json:"is_replayed"`
 	// PlayedFrameCount counts the frames that were played live.

@@ -36,12 +36,14 @@ type Query struct {
 
 // Entry describes a recording.
 type Entry struct {
-	Group     string    `json:"group"`
-	Token     uint64    `json:"token"`
-	Talker    string    `json:"talker"`
-	Priority  int       `json:"priority"`
-	StartedAt time.Time `json:"started_at"`
-	ExpiresAt time.Time `json:"expires_at"`
+	Group  string `json:"group"`
+	Token  uint64 `json:"token"`
+	Talker string `json:"talker"`
+	// TalkerDisplayName is the talker's display name at StartedAt. The admin API sets it.
+	TalkerDisplayName string    `json:"talker_display_name,omitempty"`
+	Priority          int       `json:"priority"`
+	StartedAt         time.Time `json:"started_at"`
+	ExpiresAt         time.Time `json:"expires_at"`
 	// FrameCount includes the missing frames. Unless IsComplete, the talker may have captured more.
 	FrameCount        int  `json:"frame_count"`
 	MissingFrameCount int  `json:"missing_frame_count"`
