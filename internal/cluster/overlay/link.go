@@ -21,6 +21,8 @@ const (
 	inboundSessionLifetime = time.Second
 	// linkIdleTimeout is how long an unwatched link is kept after its last use.
 	linkIdleTimeout = 45 * time.Second
+	// maxRoundTripAllowance bounds EstimateRoundTrip, which a pause can inflate.
+	maxRoundTripAllowance = 300 * time.Millisecond
 )
 
 type heldMessage struct {
@@ -93,6 +95,15 @@ func (o *Overlay) GetSession(id wire.ID) *transport.Session {
 		return link.outbound
 	}
 	return session
+}
+
+// EstimateRoundTrip returns the allowance for one round trip to a server in a timeout. It is zero for this
+// server and for one that is down.
+func (o *Overlay) EstimateRoundTrip(id wire.ID) time.Duration {
+	if id == o.self.ID || !o.IsAlive(id) {
+		return 0
+	}
+	return min(estimateRoundTrip(o.GetSession(id)), maxRoundTripAllowance)
 }
 
 // routeMessage returns an established session to id, or else the link that holds messages for it.

@@ -12,7 +12,7 @@ const backupTimeout = 15 * time.Second
 
 // ExportRange obtains a linearizable, versioned snapshot of a range from any server.
 func (h *Host) ExportRange(rangeID wire.RangeID, done func(snapshot []byte, err error)) {
-	h.startCall(&call{request: newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_EXPORT, 0, nil), timeout: backupTimeout, done: done})
+	h.callLeader(newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_EXPORT, 0, nil), backupTimeout, done)
 }
 
 // ImportRange replaces the state of a range with a result of ExportRange, from any server. The
@@ -25,10 +25,9 @@ func (h *Host) ImportRange(rangeID wire.RangeID, exported []byte, done func(erro
 	}
 	state.configuration.generation = h.computeNextGeneration(state.configuration.generation)
 	state.configuration.importID = h.env.Random.Uint64() | 1
-	h.startCall(&call{
-		request: newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_IMPORT, importModule, state.encode(rangeID, len(h.ranges))),
-		timeout: backupTimeout, done: func(_ []byte, err error) { done(err) },
-	})
+	payload := state.encode(rangeID, len(h.ranges))
+	request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_IMPORT, importModule, payload)
+	h.callLeader(request, backupTimeout, func(_ []byte, err error) { done(err) })
 }
 
 // computeNextGeneration uses the wall clock to exceed generations of which no record survives.

@@ -40,17 +40,15 @@ type RecoveryReport struct {
 // keeps serving until it hears of the new generation.
 func (h *Host) ForceRecovery(rangeID wire.RangeID, isDryRun bool, done func(RecoveryReport, error)) {
 	operation := &forcedRecovery{host: h, rangeID: rangeID, isDryRun: isDryRun, done: done, reports: map[wire.ID]*wire.RangeLogReport{}}
-	h.startCall(&call{
-		request: newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil), timeout: availabilityTimeout,
-		done: func(_ []byte, err error) {
-			if !errors.Is(err, ErrNoQuorum) {
-				done(RecoveryReport{RangeID: rangeID}, cmp.Or(err, ErrRangeAvailable))
-				return
-			}
-			for _, server := range append(h.listPossibleReplicas(rangeID), h.selfID) {
-				operation.inspectServer(server)
-			}
-		},
+	ping := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil)
+	h.callLeader(ping, availabilityTimeout, func(_ []byte, err error) {
+		if !errors.Is(err, ErrNoQuorum) {
+			done(RecoveryReport{RangeID: rangeID}, cmp.Or(err, ErrRangeAvailable))
+			return
+		}
+		for _, server := range append(h.listPossibleReplicas(rangeID), h.selfID) {
+			operation.inspectServer(server)
+		}
 	})
 }
 
@@ -72,14 +70,12 @@ func (f *forcedRecovery) inspectServer(server wire.ID) {
 	}
 	f.inspected = append(f.inspected, server)
 	f.pendingCount++
-	f.host.startCall(&call{
-		request: newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_INSPECT, 0, nil), fixedServer: server, timeout: inspectionTimeout,
-		done: func(result []byte, _ error) {
-			f.recordReport(server, result)
-			if f.pendingCount--; f.pendingCount == 0 {
-				f.orderRebuild()
-			}
-		},
+	request := newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_INSPECT, 0, nil)
+	f.host.callServer(server, request, inspectionTimeout, func(result []byte, _ error) {
+		f.recordReport(server, result)
+		if f.pendingCount--; f.pendingCount == 0 {
+			f.orderRebuild()
+		}
 	})
 }
 
@@ -115,11 +111,9 @@ func (f *forcedRecovery) orderRebuild() {
 	}
 	generation = f.host.computeNextGeneration(generation)
 	order := mustMarshal(&wire.RangeRebuild{Generation: generation, Term: max(term+1, generation)})
-	f.host.startCall(&call{
-		request:     newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_REBUILD, 0, order),
-		fixedServer: cmp.Or(summary.Survivor, f.host.selfID), timeout: RequestTimeout,
-		done: func(_ []byte, err error) { f.done(summary, err) },
-	})
+	request := newRequest(f.rangeID, wire.RangeOperation_RANGE_OPERATION_REBUILD, 0, order)
+	server := cmp.Or(summary.Survivor, f.host.selfID)
+	f.host.callServer(server, request, RequestTimeout, func(_ []byte, err error) { f.done(summary, err) })
 }
 
 func (h *Host) inspectReplica(rangeID wire.RangeID) []byte {

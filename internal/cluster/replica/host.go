@@ -10,6 +10,7 @@ import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/network/transport"
 )
@@ -18,8 +19,6 @@ const (
 	// sweepInterval is how often each replica is compared with the overlay's view. A sweep of
 	// converged replicas sends nothing.
 	sweepInterval = time.Second
-	// maxRoundTripAllowance bounds the round-trip estimate in timeouts, which a pause can inflate.
-	maxRoundTripAllowance = 300 * time.Millisecond
 )
 
 // Config holds the dependencies of a Host that differ between production and simulation.
@@ -49,8 +48,7 @@ type Host struct {
 	removedReplicaIDs map[wire.RangeID]uint64
 	// firstReplicaIDs holds the lowest replica ID of each range that this process has opened.
 	firstReplicaIDs map[wire.RangeID]uint64
-	router          router
-	responses       responseCache
+	calls           *rpc.Table[*wire.RangeRequest, *wire.RangeResponse]
 	background      *backgroundQueue
 	sweepTimer      *clock.Timer
 	startedAt       clock.Time
@@ -66,10 +64,13 @@ func NewHost(env machine.Environment, endpoint *transport.Endpoint, ring *overla
 		ranges:            make([]*Range, ring.RangeCount()),
 		removedReplicaIDs: map[wire.RangeID]uint64{},
 		firstReplicaIDs:   map[wire.RangeID]uint64{},
-		router:            router{calls: map[uint64]*call{}, lastRequestID: env.Random.Uint64()},
 		background:        newBackgroundQueue(env.Scheduler),
-		responses:         responseCache{entries: map[requestKey]*wire.RangeResponse{}},
 	}
+	h.calls = rpc.NewTable(env, endpoint, ring, rpc.Protocol[*wire.RangeRequest, *wire.RangeResponse]{
+		RequestKind: wire.KindRangeRequest, ResponseKind: wire.KindRangeResponse, Serve: h.serveRequest,
+		RequestID:  func(request *wire.RangeRequest) *uint64 { return &request.RequestId },
+		ResponseID: func(response *wire.RangeResponse) *uint64 { return &response.RequestId },
+	})
 	h.sweepTimer = env.Scheduler.NewTimer(h.sweepReplicas)
 	return h
 }
@@ -94,8 +95,6 @@ func (h *Host) Start() error {
 	transport.HandleProto(h.endpoint, wire.KindRangeEnvelope, transport.FromServers, func(session *transport.Session, envelope *wire.RangeEnvelope) {
 		h.handleEnvelope(session.Peer().ID, envelope)
 	})
-	transport.HandleProto(h.endpoint, wire.KindRangeRequest, transport.FromServers, h.handleRequest)
-	transport.HandleProto(h.endpoint, wire.KindRangeResponse, transport.FromServers, h.handleResponse)
 	h.overlay.OnMemberChange(func(server wire.ID) {
 		for r := range h.iterateReplicas {
 			r.handleMemberChange(server)
@@ -204,16 +203,6 @@ func (h *Host) sweepReplicas() {
 			h.overlay.PublishRange(r.Descriptor())
 		}
 	}
-}
-
-func (h *Host) estimateRoundTrip(server wire.ID) time.Duration {
-	if server == h.selfID || !h.overlay.IsAlive(server) {
-		return 0
-	}
-	if session := h.overlay.GetSession(server); session != nil {
-		return min(session.RoundTripTime(), maxRoundTripAllowance)
-	}
-	return 0
 }
 
 // canLead reports whether server is alive, has a working disk and is not about to stop or leave.

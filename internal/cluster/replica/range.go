@@ -166,7 +166,7 @@ func (r *Range) handleMemberChange(server wire.ID) {
 func (r *Range) estimateRoundTrip() time.Duration {
 	var longest time.Duration
 	for _, m := range r.configuration.members {
-		longest = max(longest, r.host.estimateRoundTrip(m.server))
+		longest = max(longest, r.host.overlay.EstimateRoundTrip(m.server))
 	}
 	return longest
 }

@@ -2,41 +2,11 @@ package replica
 
 import (
 	"errors"
-	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
 )
-
-// The responses to completed writes are kept within these limits.
-const (
-	maxCachedResponses   = 4096
-	maxCachedResultBytes = 1 << 20
-)
-
-type requestKey struct {
-	server    wire.ID
-	requestID uint64
-}
-
-// responseCache keeps one leader from executing a retransmitted request twice.
-type responseCache struct {
-	// entries holds nil for a request in progress.
-	entries map[requestKey]*wire.RangeResponse
-	// completed lists the keys that have a response, oldest first.
-	completed   []requestKey
-	resultBytes int
-}
-
-func (c *responseCache) addResponse(key requestKey, response *wire.RangeResponse) {
-	c.entries[key], c.completed = response, append(c.completed, key)
-	c.resultBytes += len(response.Result)
-	for len(c.completed) > maxCachedResponses || c.resultBytes > maxCachedResultBytes {
-		c.resultBytes -= len(c.entries[c.completed[0]].Result)
-		delete(c.entries, c.completed[0])
-		c.completed = c.completed[1:]
-	}
-}
 
 func (h *Host) isValidRequest(request *wire.RangeRequest) bool {
 	needsModule := request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE || request.Operation == wire.RangeOperation_RANGE_OPERATION_FETCH
@@ -44,41 +14,23 @@ func (h *Host) isValidRequest(request *wire.RangeRequest) bool {
 		(!needsModule || h.findModule(request.Module) >= 0)
 }
 
-func (h *Host) handleRequest(session *transport.Session, request *wire.RangeRequest) {
-	key := requestKey{session.Peer().ID, request.RequestId}
-	if cached, isDuplicate := h.responses.entries[key]; isDuplicate {
-		if cached != nil {
-			session.SendProto(wire.KindRangeResponse, cached)
-		}
-		return
-	}
-	h.responses.entries[key] = nil
-	rangeID := wire.RangeID(request.RangeId)
-	isWrite := request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE || request.Operation == wire.RangeOperation_RANGE_OPERATION_IMPORT
+func (h *Host) serveRequest(
+	_ *transport.Session, request *wire.RangeRequest, reply func(*wire.RangeResponse, rpc.ReplyOptions),
+) {
+	isWrite := request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE ||
+		request.Operation == wire.RangeOperation_RANGE_OPERATION_IMPORT
 	h.executeRequest(request, func(result []byte, err error) {
-		delete(h.responses.entries, key)
-		response := &wire.RangeResponse{RequestId: key.requestID}
+		response := &wire.RangeResponse{}
 		switch {
 		case err == nil:
 			response.Outcome, response.Result = wire.RangeOutcome_RANGE_OUTCOME_DONE, result
-			if isWrite {
-				h.responses.addResponse(key, response)
-			} else if len(result) > transport.MaxUnfragmentedSize {
-				h.ignoreRetries(key, time.Duration(len(result))*timeoutPerPayloadByte)
-			}
 		case errors.Is(err, ErrInvalidRequest):
 			response.Outcome = wire.RangeOutcome_RANGE_OUTCOME_INVALID
 		default:
-			response.Leader = h.findLeader(rangeID).Bytes()
+			response.Leader = h.findLeader(wire.RangeID(request.RangeId)).Bytes()
 		}
-		session.SendProto(wire.KindRangeResponse, response)
+		reply(response, rpc.ReplyOptions{IsCached: isWrite && err == nil})
 	})
-}
-
-// ignoreRetries keeps a read from being repeated while the transport still delivers its large response.
-func (h *Host) ignoreRetries(key requestKey, duration time.Duration) {
-	h.responses.entries[key] = nil
-	h.env.Scheduler.AfterFunc(duration, func() { delete(h.responses.entries, key) })
 }
 
 // executeRequest calls respond exactly once.

@@ -51,8 +51,6 @@ type auditCopy struct {
 	cursor        uint64
 	isCursorKnown bool
 	isInProgress  bool
-	// isUnsupported means that the archivist runs a release without an archive.
-	isUnsupported bool
 }
 
 // OpenArchive starts the audit log. It must be called before Host.Start.
@@ -108,11 +106,7 @@ func (s *Service) isArchivistBehind(archivist wire.ID) bool {
 
 // isArchiveHandedOver reports whether a drain may end without the loss of a copy.
 func (s *Service) isArchiveHandedOver() bool {
-	upgraded := slices.DeleteFunc(s.listArchivists(), func(id wire.ID) bool {
-		progress := s.findAuditCopy(id)
-		return progress != nil && progress.isUnsupported
-	})
-	return s.Overlay.IsDiskStalled(s.Overlay.SelfID()) || s.isArchiveCopied(upgraded)
+	return s.Overlay.IsDiskStalled(s.Overlay.SelfID()) || s.isArchiveCopied(s.listArchivists())
 }
 
 func (s *Service) copyArchive() {
@@ -136,7 +130,7 @@ func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
 			return
 		}
 		auditTransferMethod.call(s, archivist, transfer, func(cursor uint64, err error) {
-			if progress.isUnsupported = isUnknownMethod(err); err != nil {
+			if err != nil {
 				progress.isInProgress = false
 				return
 			}

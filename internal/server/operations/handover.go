@@ -156,10 +156,6 @@ func (s *Service) setLocalDraining(isDraining bool, done func(ServerStatus, erro
 // drainAfterProbe determines the liveness of the servers that share a range with this one, and then
 // calls BeginDrain. Heartbeats alone miss a failure for over a second.
 func (s *Service) drainAfterProbe(done func(ServerStatus, error)) {
-	if len(s.drainWaiters) >= maxPendingCalls {
-		done(ServerStatus{}, errTooManyCalls)
-		return
-	}
 	if s.drainWaiters = append(s.drainWaiters, done); s.probeTimer.IsArmed() {
 		return
 	}

@@ -1,36 +1,7 @@
 package operations
 
-import (
-	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/cluster/overlay"
-)
-
-// releaseMethod is unknown to the first release.
+// releaseMethod is what a server of protocol version 1 calls to learn that this one is not older.
 const releaseMethod method[struct{}, struct{}] = "release_2"
 
-// RequireUpgradedServers refuses feature while a reachable server runs the first release, whose
-// replicas would not store it.
-func (s *Service) RequireUpgradedServers(feature string, done func(error)) {
-	if s.areAllUpgraded {
-		done(nil)
-		return
-	}
-	var refusal error
-	members, hasAllAnswered := s.Overlay.Members(), true
-	countDown := newCountdown(len(members), func() {
-		s.areAllUpgraded = hasAllAnswered
-		done(refusal)
-	})
-	for _, member := range members {
-		if member.State == overlay.StateLeft {
-			countDown()
-			continue
-		}
-		releaseMethod.call(s, member.ID, struct{}{}, func(_ struct{}, err error) {
-			if hasAllAnswered = hasAllAnswered && err == nil; isUnknownMethod(err) {
-				refusal = newRefusal(directory.CodeConflict, "%s needs the upgrade of server %s first", feature, member.Name)
-			}
-			countDown()
-		})
-	}
-}
+// RequireUpgradedServers accepts every feature: all supported releases store them.
+func (s *Service) RequireUpgradedServers(_ string, done func(error)) { done(nil) }

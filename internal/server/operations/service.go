@@ -35,10 +35,9 @@ type Layers struct {
 // Service executes operator requests. A refusal is a *directory.Error.
 type Service struct {
 	Layers
-	env            machine.Environment
-	datagramRate   int
-	areAllUpgraded bool
-	callTable
+	env          machine.Environment
+	datagramRate int
+	methodTable
 	handover
 	auditReplication
 	authorityCustody
@@ -49,7 +48,7 @@ type Service struct {
 // New returns a Service and registers its message handlers.
 func New(env machine.Environment, layers Layers) *Service {
 	s := &Service{Layers: layers, env: env}
-	s.initializeCalls()
+	s.initializeMethods()
 	s.initializeHandover()
 	s.startRateSampling()
 	reportMethod.register(s, s.buildReport)
