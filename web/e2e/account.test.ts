@@ -56,7 +56,7 @@ test("signing out applies to every tab of that handset, and to no other", async 
     `${cluster.getUrl()}/#code=${await cluster.addHandset("Truck 3")}`,
   );
   await other.waitForText(".header", "Truck 3");
-  await first.clickButton("Sign out");
+  await first.clickAndConfirm("Sign out");
   await second.waitForText("h1", "Sign in to talk");
   for (const user of [first, second, other]) await user.page.reload();
   for (const user of [first, second]) await user.waitForText("h1", "Sign in to talk");

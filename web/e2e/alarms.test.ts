@@ -41,7 +41,7 @@ test("a tap or a slide raises no alarm; a hold does, with its location, and the 
   await dispatcher.waitForText(".alarm-row", "Tree crews · 47.60620,-122.33210 ±12 m");
   await sender.waitForText(".notice", "Alarm shown on a console");
   await checkLayout(page, "handset-alarm");
-  await sender.clickButton("Withdraw");
+  await sender.clickAndConfirm("Withdraw");
   await sender.waitForText(".notice", "Alarm withdrawn");
   await dispatcher.waitForText(".alarm-row", "Withdrawn");
   await acknowledgeAlarm(dispatcher, "Chipper 1");
@@ -56,7 +56,7 @@ test("14 alarms are ordered, leave the controls usable, and are acknowledged one
     fixture.signIn("Dispatch 2", { role: "dispatcher" }),
     fixture.signIn("Truck 1"),
   ]);
-  // Each page load raises an alarm of its own. These were raised while offline.
+  // Each group has an alarm of its own. These were raised while offline.
   const alarms = Array.from({ length: 13 }, (_, index) => ({
     handset: "Truck 1",
     id: `a${index}`,

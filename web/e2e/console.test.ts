@@ -95,7 +95,7 @@ test("an incident moves the chosen crews without their action, and closing it mo
   await dispatcher.clickButton("Add to incident");
   await dispatcher.waitForText("[aria-label=Incident]", "3 of 5 reached");
 
-  await dispatcher.clickButton("Close incident");
+  await dispatcher.clickAndConfirm("Close incident");
   await member.waitForText(".notice", "Incident Pole fire has ended for you. Talk now goes to Substations.");
   await member.waitForText(".display", "SubstationsFloor is free");
   await tagged.waitForText(".display", "WarehouseFloor is free");

@@ -79,7 +79,10 @@ export class Fixture {
   private async loadPage(context: BrowserContext, url: string): Promise<User> {
     const page = await context.newPage();
     page.on("pageerror", (error) => this.pageErrors.push(error));
-    page.on("dialog", (dialog) => void dialog.accept());
+    page.on("dialog", (dialog) => {
+      this.pageErrors.push(new Error(`a native dialog blocked the page: ${dialog.message()}`));
+      void dialog.accept();
+    });
     await page.goto(url);
     return new User(page);
   }

@@ -36,7 +36,7 @@ test("a console finds any name of a large roster, adds 75 groups at once, and he
   await talker.releaseTalkKey();
 
   await page.getByLabel("Search tiles").fill("0109");
-  await dispatcher.clickButton(`Remove the tile of ${formatGroupName(109)}`);
+  await dispatcher.clickAndConfirm(`Remove the tile of ${formatGroupName(109)}`);
   await dispatcher.waitForText("[aria-label=Groups] h2", "Monitoring 109 groups");
   await page.getByLabel("Search tiles").fill("0000");
   await dispatcher.clickButton(`Select ${formatGroupName(0)}`);

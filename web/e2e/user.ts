@@ -27,6 +27,15 @@ export class User {
     await this.page.getByRole("button", { name, exact: true }).click();
   }
 
+  /** Clicks the button name, and confirms its dialog. */
+  async clickAndConfirm(name: string): Promise<void> {
+    await this.clickButton(name);
+    await this.page
+      .getByRole("dialog")
+      .getByRole("button", { name: /^Yes, / })
+      .click();
+  }
+
   /** Waits until the page has two gateways, and returns the name of the primary one. */
   async findPrimaryServer(): Promise<string> {
     return (await this.page.locator(".connection[data-standby]").getAttribute("data-primary")) ?? "";

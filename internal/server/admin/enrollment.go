@@ -22,6 +22,8 @@ type revocationResponse struct {
 
 func (h *Handler) addEnrollmentRoutes() {
 	h.addEndpoint("POST "+httpapi.EnrollmentPath, func(r *request) (any, error) {
+		// A page enrolls here while its own server is down. The code is the only authority, never a cookie.
+		r.writer.Header().Set("Access-Control-Allow-Origin", "*")
 		return h.handsetLimit.admit(r, withBody(h.enrollHandset))
 	})
 	h.route("POST "+httpapi.RenewalPath, identity.RoleCrew, requireOwnKey(withBody(h.renewCertificate)))

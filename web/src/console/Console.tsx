@@ -14,7 +14,7 @@ const CLUSTER_POLL_INTERVAL_MS = 1500;
 
 /** The dispatcher view. A panel for which the screen has no room becomes a tab. */
 export function Console({ session }: { session: Session }) {
-  const api = useMemo(() => new AdminApi(session.pool), [session]);
+  const api = useMemo(() => new AdminApi(session), [session]);
   const cluster = usePolling(api.fetchCluster, CLUSTER_POLL_INTERVAL_MS);
   const context = { session, api };
   const { selected } = session.membership.selection;
@@ -25,7 +25,7 @@ export function Console({ session }: { session: Session }) {
   return (
     <Workspace
       session={session}
-      alarms={<AlarmPanel session={session} />}
+      alarms={<AlarmPanel {...context} />}
       details={hasDetailsArea && details}
       aside={hasAsideArea && network}
       panels={{

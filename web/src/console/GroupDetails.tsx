@@ -2,6 +2,7 @@ import { Mic } from "lucide-preact";
 import { useState } from "preact/hooks";
 import { Priority, type FloorRequest } from "../core/protocol";
 import type { Session } from "../core/session";
+import { Confirmation } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
 import type { ClusterStatus } from "./admin_api";
@@ -17,8 +18,8 @@ type DetailsProps = ConsoleContext & { group: string; cluster: ClusterStatus | u
 export function GroupDetails(props: DetailsProps) {
   return (
     <>
-      {props.session.membership.isIncident(props.group) && <IncidentSection {...props} />}
       <FloorSection {...props} />
+      {props.session.membership.isIncident(props.group) && <IncidentSection {...props} />}
       <MemberSection {...props} />
     </>
   );
@@ -38,10 +39,8 @@ function IncidentSection({ session, api, group, cluster }: DetailsProps) {
   const incident = usePolling(() => api.fetchIncident(group), POLL_INTERVAL_MS);
   const [isExtending, setExtending] = useState(false);
   const notReached = incident?.not_reached ?? [];
-  const closeIncident = () => {
-    if (!confirm(`Close ${group}? Its members return to their previous groups.`)) return;
-    reportOutcome(api.closeIncident(group).then(() => `Closed ${group}`));
-  };
+  const [isClosing, setClosing] = useState(false);
+  const closeIncident = () => api.closeIncident(group).then(() => reportOutcome(`Closed ${group}`));
   return (
     <section class="section" aria-label="Incident">
       <h2>
@@ -53,13 +52,23 @@ function IncidentSection({ session, api, group, cluster }: DetailsProps) {
         <button class="button" onClick={() => setExtending(true)}>
           Add crews
         </button>
-        <button class="button" onClick={closeIncident}>
+        <button class="button" onClick={() => setClosing(true)}>
           Close incident
         </button>
       </div>
       {notReached.length > 0 && <p class="muted">Not confirmed as able to hear it:</p>}
       {notReached.length > 0 && (
         <HandsetList session={session} label="handsets not reached" names={notReached} />
+      )}
+      {isClosing && (
+        <Confirmation
+          title={`Close ${group}?`}
+          label="Yes, close"
+          onConfirm={closeIncident}
+          onClose={() => setClosing(false)}
+        >
+          <p>Its members return to their previous groups.</p>
+        </Confirmation>
       )}
       {isExtending && (
         <IncidentDialog session={session} api={api} incident={group} onClose={() => setExtending(false)} />

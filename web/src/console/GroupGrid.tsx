@@ -1,7 +1,7 @@
 import { Plus, RotateCcw, Volume2, VolumeX, X, Zap } from "lucide-preact";
 import { useState } from "preact/hooks";
 import { replayLatestRecording } from "../core/recordings";
-import { Dialog } from "../ui/Dialog";
+import { Confirmation, Dialog } from "../ui/Dialog";
 import { GroupCard, useScanToggle } from "../ui/GroupCard";
 import { SearchList } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
@@ -59,11 +59,7 @@ function GroupTile({ session, api, group }: ConsoleContext & { group: string }) 
   const isMonitored = membership.isMonitored(group);
   const isIncident = membership.isIncident(group);
   const queueLength = session.getFloor(group)?.queue?.length ?? 0;
-  const removeTile = () => {
-    if (!confirm(`Remove ${group} from this console? ${session.account.name} will no longer be a member.`))
-      return;
-    reportOutcome(api.removeMember(group, session.account.name));
-  };
+  const [isRemoving, setRemoving] = useState(false);
   return (
     <GroupCard session={session} group={group} class="tile">
       <div class="tile-badges">
@@ -87,10 +83,20 @@ function GroupTile({ session, api, group }: ConsoleContext & { group: string }) 
         >
           {isMonitored ? <Volume2 /> : <VolumeX />}
         </button>
-        <button class="icon-button" title={`Remove the tile of ${group}`} onClick={removeTile}>
+        <button class="icon-button" title={`Remove the tile of ${group}`} onClick={() => setRemoving(true)}>
           <X />
         </button>
       </div>
+      {isRemoving && (
+        <Confirmation
+          title={`Remove ${group} from this console?`}
+          label="Yes, remove"
+          onConfirm={() => api.leaveGroup(group)}
+          onClose={() => setRemoving(false)}
+        >
+          <p>{session.account.name} will no longer be a member.</p>
+        </Confirmation>
+      )}
     </GroupCard>
   );
 }
@@ -101,7 +107,7 @@ function AddGroupsDialog({ session, api, onClose }: ConsoleContext & { onClose: 
   const action = {
     label: "Add",
     isEnabled: groups.length > 0,
-    run: () => api.addMember(groups, session.account.name),
+    run: () => api.joinGroups(groups),
   };
   return (
     <Dialog title="Add groups" action={action} onClose={onClose}>

@@ -23,8 +23,7 @@ export function IncidentDialog({
     setChosen({ ...chosen, [list]: toggleName(chosen[list], choice) });
   const spec = { name: name.trim(), groups: chosen.Groups, tags: chosen.Tags, handsets: chosen.Handsets };
   const submitSpec = async () => {
-    const ownSpec = { ...spec, handsets: [...spec.handsets, session.account.name] };
-    const result = await (incident ? api.extendIncident(spec) : api.openIncident(ownSpec));
+    const result = await (incident ? api.extendIncident(spec) : api.openIncident(spec));
     if (!incident) reportOutcome(`Opened ${result.name}. Select its tile to talk in it.`);
     if (result.warning) session.membership.showNotice(`${result.name} is open, but: ${result.warning}.`);
   };

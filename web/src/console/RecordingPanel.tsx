@@ -8,9 +8,11 @@ import { PARTIAL_HISTORY_TEXT, RecordingRow } from "../ui/History";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
 import { describeError, formatTime } from "../view/text";
+import { parseTimeRange } from "../view/time_range";
 import type { AdminApi, NameKind, NameMatch, RecordingEntry } from "./admin_api";
 import type { ConsoleContext } from "./context";
 import { NamePicker, NameSearch } from "./NamePicker";
+import { TimeField } from "./TimeField";
 
 /** Searches, plays and exports the recordings of all groups. */
 export function RecordingPanel({ session, api }: ConsoleContext) {
@@ -23,7 +25,8 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
   });
   const [searchCount, setSearchCount] = useState(0);
   const [inspected, setInspected] = useState<RecordingInfo>();
-  const filter = { ...fields, from: convertLocalTime(fields.from), to: convertLocalTime(fields.to) };
+  const range = parseTimeRange(fields.from, fields.to);
+  const filter = { ...fields, ...range };
   const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
     const { recordings, next_cursor, unreachable_servers } = await api.searchRecordings(filter, cursor);
     return {
@@ -68,31 +71,33 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
           value={fields.talker}
           onChange={(talker) => setFields({ ...fields, talker })}
         />
-        {(["from", "to"] as const).map((name) => (
-          <label key={name} class="field">
-            {{ from: "From", to: "To" }[name]}
-            <input
-              type="datetime-local"
-              value={fields[name]}
-              onChange={(event) => setFields({ ...fields, [name]: event.currentTarget.value })}
-            />
-          </label>
-        ))}
+        <TimeField label="From" value={fields.from} onChange={(from) => setFields({ ...fields, from })} />
+        <TimeField label="To" value={fields.to} onChange={(to) => setFields({ ...fields, to })} />
         <button class="button" onClick={() => setSearchCount(searchCount + 1)}>
           Refresh
         </button>
-        <button class="button" onClick={() => reportOutcome(api.exportRecordings(filter))}>
+        <button
+          class="button"
+          disabled={"error" in range}
+          onClick={() => reportOutcome(api.exportRecordings(filter))}
+        >
           <Download /> Export all
         </button>
       </div>
-      <SearchList
-        key={JSON.stringify([filter, searchCount])}
-        label="results"
-        source={fetchPage}
-        hasOwnFilters
-        emptyText="No recordings match."
-        renderItem={renderItem}
-      />
+      {"error" in range ? (
+        <p class="error" role="alert">
+          {range.error}
+        </p>
+      ) : (
+        <SearchList
+          key={JSON.stringify([filter, searchCount])}
+          label="results"
+          source={fetchPage}
+          hasOwnFilters
+          emptyText="No recordings match."
+          renderItem={renderItem}
+        />
+      )}
       {inspected && (
         <Dialog
           title={`Who heard ${inspected.talker} in ${inspected.group} at ${formatTime(inspected.startedAt)}?`}
@@ -109,10 +114,6 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
       )}
     </section>
   );
-}
-
-function convertLocalTime(value: string): string {
-  return value && new Date(value).toISOString();
 }
 
 function convertEntry({ started_at, frame_count, is_complete, ...entry }: RecordingEntry): RecordingInfo {

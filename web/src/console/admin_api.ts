@@ -1,7 +1,7 @@
 // The part of the admin API that the console uses. Go encodes an empty list as null.
-import type { ConnectionPool } from "../core/connection_pool";
 import type { Priority } from "../core/protocol";
 import type { RecordedFrames } from "../core/recordings";
+import type { Session } from "../core/session";
 
 /** Keeps a message within the gateway's limit. */
 const MAX_BATCH_SIZE = 200;
@@ -78,8 +78,9 @@ export interface RecordingEntry {
 
 type BurstName = Pick<RecordingEntry, "group" | "token">;
 
+/** A call that changes a membership of the console also applies it to the tiles. */
 export class AdminApi {
-  constructor(private readonly pool: ConnectionPool) {}
+  constructor(private readonly session: Pick<Session, "pool" | "account" | "membership">) {}
 
   fetchCluster = () => this.fetchPath<ClusterStatus>("/v1/status");
   fetchGroup = (group: string) => this.fetchPath<GroupStatus>(`${formatGroupPath(group)}/status`);
@@ -87,18 +88,11 @@ export class AdminApi {
     this.fetchPath<{ matches: NameMatch[]; has_more: boolean; unanswered_range_count: number }>(
       `/v1/search${formatQuery({ kind, text, after })}`,
     );
-  removeMember = (group: string, name: string) =>
-    this.sendChange("POST", formatGroupPath(group), { mode: "update", removed_members: [name] });
   /** token makes sure that a later holder is not revoked by mistake. holder is empty if that hold was over. */
   revokeHolder = (group: string, token: string) =>
     this.sendChange<{ holder: string }>("POST", `${formatGroupPath(group)}/revoke-holder`, { token });
 
-  openIncident = (spec: IncidentSpec) =>
-    this.sendChange<IncidentResult>("POST", "/v1/incidents", { ...spec, must_be_new: true });
-  extendIncident = (spec: IncidentSpec) =>
-    this.sendChange<IncidentResult>("POST", `${formatIncidentPath(spec.name)}/members`, spec);
   fetchIncident = (name: string) => this.fetchPath<IncidentStatus>(formatIncidentPath(name));
-  closeIncident = (name: string) => this.sendChange("DELETE", formatIncidentPath(name));
 
   searchRecordings = (filter: RecordingFilter, cursor: string) =>
     this.fetchPath<{
@@ -115,31 +109,65 @@ export class AdminApi {
   exportRecordings = (filter: RecordingFilter) =>
     this.downloadFile(`/v1/recordings/export${formatQuery(filter)}`);
 
-  /** Makes name a member of groups. The error names each group that failed; the others are added. */
-  async addMember(groups: string[], name: string): Promise<void> {
+  /** The console becomes a member too. */
+  async openIncident(spec: IncidentSpec): Promise<IncidentResult> {
+    const body = { ...spec, handsets: [...spec.handsets, this.session.account.name], must_be_new: true };
+    const result = await this.sendChange<IncidentResult>("POST", "/v1/incidents", body);
+    this.session.membership.applyChange([result.name], "added_to_incident");
+    return result;
+  }
+
+  async extendIncident(spec: IncidentSpec): Promise<IncidentResult> {
+    const result = await this.sendChange<IncidentResult>(
+      "POST",
+      `${formatIncidentPath(spec.name)}/members`,
+      spec,
+    );
+    if (spec.handsets.includes(this.session.account.name))
+      this.session.membership.applyChange([spec.name], "added_to_incident");
+    return result;
+  }
+
+  async closeIncident(name: string): Promise<void> {
+    await this.sendChange("DELETE", formatIncidentPath(name));
+    this.session.membership.applyChange([name], "removed");
+  }
+
+  async leaveGroup(group: string): Promise<void> {
+    const body = { mode: "update", removed_members: [this.session.account.name] };
+    await this.sendChange("POST", formatGroupPath(group), body);
+    this.session.membership.applyChange([group], "removed");
+  }
+
+  /** Makes the console a member of groups. The error names each group that failed; the others are added. */
+  async joinGroups(groups: string[]): Promise<void> {
+    const { name } = this.session.account;
     const failures: string[] = [];
     for (let start = 0; start < groups.length; start += MAX_BATCH_SIZE) {
-      const changes = groups
-        .slice(start, start + MAX_BATCH_SIZE)
-        .map((group) => ({ mode: "update", name: group, members: [{ name }] }));
+      const batch = groups.slice(start, start + MAX_BATCH_SIZE);
+      const changes = batch.map((group) => ({ mode: "update", name: group, members: [{ name }] }));
       const results = await this.sendChange<{ failure?: unknown }[]>("POST", "/v1/group-changes", changes);
-      failures.push(...changes.filter((_, index) => results[index]?.failure).map((change) => change.name));
+      failures.push(...batch.filter((_, index) => results[index]?.failure));
+      this.session.membership.applyChange(
+        batch.filter((group) => !failures.includes(group)),
+        "added",
+      );
     }
     if (failures.length > 0)
       throw new Error(`These groups are unavailable and were not added: ${failures.join(", ")}`);
   }
 
   private fetchPath<Result>(path: string): Promise<Result> {
-    return this.pool.sendCall({ type: "call", method: "GET", path });
+    return this.session.pool.sendCall({ type: "call", method: "GET", path });
   }
 
   private sendChange<Result>(method: string, path: string, body?: unknown): Promise<Result> {
-    return this.pool.sendCall({ type: "call", method, path, body });
+    return this.session.pool.sendCall({ type: "call", method, path, body });
   }
 
   /** A file may be larger than the page's memory, so the gateway streams it from a single-use URL. */
   private async downloadFile(path: string): Promise<void> {
-    const connection = this.pool.selectConnection(false);
+    const connection = this.session.pool.selectConnection(false);
     const href = connection.server.url + ((await connection.sendCall({ type: "download", path })) as string);
     Object.assign(document.createElement("a"), { href, target: "_blank" }).click();
   }

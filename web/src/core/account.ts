@@ -1,10 +1,15 @@
-import type { MissedBurst, Role, Selection, Server } from "./protocol";
+import type { BurstOutcome } from "./burst_outcomes";
+import type { MissedEntry } from "./catch_up";
+import type { TalkGroupChange } from "./membership";
+import type { Role, Selection, Server } from "./protocol";
 import { readStoredValue, watchStoredValue, writeStoredValue } from "./storage";
 
 /** localStorage has one account for each handset name, or null after signing out. v2 is the format's version. */
 const ACCOUNT_KEY_PREFIX = "ringtalk.account.v2.";
 /** The handset name of this tab in sessionStorage, and that of a new tab in localStorage. */
 const NAME_KEY = "ringtalk.name.v2";
+/** The servers that any account knew last. They outlast a sign-out, so that one of them can take the next code. */
+const SERVERS_KEY = "ringtalk.servers.v1";
 /** Version 1 kept a copy of the account in each of the two storages. */
 const VERSION_1_KEY = "ringtalk.account.v1";
 
@@ -22,11 +27,15 @@ export interface Account {
   /** The groups of the latest profile, incidents first. */
   knownGroups?: string[];
   receiveOnlyGroups?: string[];
-  /** Why the talk button moved to another group by itself, or who is missing from a new incident. */
+  /** The groups that were selected before the current one, the latest first. */
+  recentGroups?: string[];
+  talkGroupChange?: TalkGroupChange;
+  /** Says who is missing from an incident that this console opened. */
   groupNotice?: string;
   /** For each monitored group, the token of the latest burst that has been accounted for. */
   lastTokens?: [group: string, token: string][];
-  missedBursts?: MissedBurst[];
+  missedBursts?: MissedEntry[];
+  burstOutcomes?: BurstOutcome[];
 }
 
 /** Stores a newly enrolled account, and makes it that of this tab and of new tabs. */
@@ -46,7 +55,13 @@ export function loadAccount(): Account | undefined {
 
 /** Has no effect once any tab has signed account out, or replaced it. */
 export function saveAccount(account: Account): void {
-  if (isCurrent(account)) writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, account);
+  if (!isCurrent(account)) return;
+  writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, account);
+  if (account.servers.length > 0) writeStoredValue(localStorage, SERVERS_KEY, account.servers);
+}
+
+export function loadKnownServers(): Server[] {
+  return (readStoredValue(localStorage, SERVERS_KEY) as Server[] | undefined) ?? loadAccount()?.servers ?? [];
 }
 
 export function deleteAccount(account: Account): void {

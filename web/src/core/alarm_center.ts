@@ -1,6 +1,7 @@
 import type { Tone } from "../audio/tones";
+import { AlarmBoard } from "./alarm_board";
 import { AlarmLocator } from "./alarm_location";
-import { AlarmBoard, getAlarmKey, OwnAlarms, selectLatestReport } from "./alarms";
+import { getAlarmKey, OwnAlarms, selectLatestReport } from "./alarms";
 import { readClock } from "./clock";
 import type { ConnectionPool } from "./connection_pool";
 import type { Alarm, PageMessage } from "./protocol";
@@ -23,7 +24,10 @@ export class AlarmCenter {
     const broadcast = (message: PageMessage) => pool.broadcast(message);
     this.own = new OwnAlarms(handset, broadcast, () => listener.notifyChange(), signal);
     this.board = new AlarmBoard(broadcast);
-    signal.addEventListener("abort", () => this.locator.stop());
+    signal.addEventListener("abort", () => {
+      this.locator.stop();
+      updateTitle(0);
+    });
   }
 
   /** Whether some gateway is delivering every new alarm to the board. */
@@ -61,10 +65,16 @@ export class AlarmCenter {
     if (this.isBoardCurrent)
       this.board.removeUnlistedAlarms((key) => connections.some(({ alarms }) => alarms.has(key)));
     this.locator.followAlarm(this.own.activeAlarms.length > 0, isButtonDown);
+    updateTitle(this.board.openCount);
     if (this.board.openCount === 0 || isButtonDown || readClock() < this.nextToneAt) return;
     this.nextToneAt = readClock() + ALARM_TONE_INTERVAL_MS;
     this.listener.playTone("emergency");
   }
+}
+
+function updateTitle(openCount: number): void {
+  const title = openCount > 0 ? `(${openCount}) EMERGENCY - Ringtalk` : "Ringtalk";
+  if (document.title !== title) document.title = title;
 }
 
 async function showNotification(alarm: Alarm, openCount: number): Promise<void> {

@@ -1,5 +1,6 @@
 import { beforeEach, expect, test, vi } from "vitest";
-import { AlarmBoard, OwnAlarms, selectLatestReport } from "./alarms";
+import { AlarmBoard } from "./alarm_board";
+import { OwnAlarms, selectLatestReport } from "./alarms";
 import type { Alarm, PageMessage } from "./protocol";
 
 const ALARM: Alarm = {
@@ -30,6 +31,16 @@ test("the acknowledgement of an earlier press does not cover a later one", () =>
   own.raiseAlarm("north");
   own.applyReport({ ...firstPress, state: "acknowledged" });
   expect(loadOwnAlarms().alarms).toMatchObject([{ sequence: 2, state: "not_sent" }]);
+});
+
+test("a press of a tab with an outdated alarm is not covered by the acknowledgement of another tab's press", () => {
+  const own = loadOwnAlarms();
+  own.raiseAlarm("north");
+  const otherPress = { ...ALARM, id: own.alarms[0]?.id ?? "", sequence: 2, raisedAt: "2020-01-01T00:00:00Z" };
+  own.raiseAlarm("north");
+  own.applyReport({ ...otherPress, state: "acknowledged" });
+  expect(own.alarms).toMatchObject([{ sequence: 3, state: "not_sent" }]);
+  expect(messages.at(-1)).toMatchObject({ type: "alarm", alarm: { sequence: 3 } });
 });
 
 test("a press is sent even if the storage is full, or the handset has many open alarms", () => {

@@ -11,7 +11,7 @@ const ACKNOWLEDGED_REPEAT_MS = 30 * 60_000;
 const STATE_ORDER: AlarmState[] = ["not_sent", "stored", "shown", "acknowledged"];
 
 /** Sends message through every gateway. */
-type Broadcast = (message: PageMessage) => void;
+export type Broadcast = (message: PageMessage) => void;
 
 export function getAlarmKey(alarm: Alarm): string {
   return `${alarm.id} ${alarm.handset}`;
@@ -35,8 +35,6 @@ export function selectLatestReport(reports: Alarm[]): Alarm | undefined {
 export class OwnAlarms {
   /** Oldest first. An acknowledged alarm stays until the user dismisses it or raises another. */
   alarms: Alarm[] = [];
-  /** The alarm that this page load raised last. Only that one may be raised again, since tabs share the others. */
-  private latestId: string | undefined;
   private readonly storageKey: string;
 
   constructor(
@@ -67,15 +65,15 @@ export class OwnAlarms {
     return this.alarms.filter(isCurrent).map((alarm) => ({ type: "alarm", alarm }));
   }
 
+  /** A further press in group joins its open alarm, whichever tab or page load raised that. */
   raiseAlarm(group: string): void {
     this.alarms = this.alarms.filter(isOpen);
-    let alarm = this.alarms.find((candidate) => candidate.id === this.latestId && candidate.group === group);
+    let alarm = this.alarms.findLast((candidate) => candidate.group === group);
     if (this.alarms.length >= MAX_OWN_ALARMS) alarm ??= this.alarms.at(-1);
     if (!alarm) {
-      this.latestId = crypto.randomUUID().replaceAll("-", "");
       alarm = {
         handset: this.handset,
-        id: this.latestId,
+        id: crypto.randomUUID().replaceAll("-", ""),
         group,
         sequence: 0,
         pressCount: 0,
@@ -95,8 +93,8 @@ export class OwnAlarms {
     });
   }
 
-  withdrawAlarm(alarm: Alarm): void {
-    this.sendChange(alarm, { isWithdrawn: true });
+  withdrawAlarms(): void {
+    for (const alarm of this.activeAlarms) this.sendChange(alarm, { isWithdrawn: true });
   }
 
   setLocation(location: AlarmLocation): void {
@@ -111,10 +109,17 @@ export class OwnAlarms {
   /** Applies what the servers know. Returns the tone that announces the change, if it has one. */
   applyReport(report: Alarm): Tone | undefined {
     const alarm = this.alarms.find((candidate) => getAlarmKey(candidate) === getAlarmKey(report));
-    if (alarm?.sequence !== report.sequence) return undefined;
+    if (!alarm || report.sequence < alarm.sequence) return undefined;
+    const isOtherPress =
+      report.sequence > alarm.sequence || Date.parse(report.raisedAt) < Date.parse(alarm.raisedAt);
+    if (isOtherPress && alarm.state === "not_sent") {
+      // The stored alarm was outdated, so the sequence was in use. Its acknowledgement must not cover this press.
+      this.sendChange(alarm, { sequence: report.sequence + 1, pressCount: report.pressCount + 1 });
+      return undefined;
+    }
     const previousState = alarm.state;
-    const { state, isWithdrawalStored, acknowledgedBy, acknowledgedAt } = report;
-    Object.assign(alarm, { state, isWithdrawalStored, acknowledgedBy, acknowledgedAt });
+    const { sequence, state, isWithdrawalStored, acknowledgedBy, acknowledgedAt } = report;
+    Object.assign(alarm, { sequence, state, isWithdrawalStored, acknowledgedBy, acknowledgedAt });
     this.saveAlarms();
     if (state === "acknowledged") return previousState === state ? undefined : "acknowledged";
     return previousState === "not_sent" ? "alarmSent" : undefined;
@@ -133,71 +138,5 @@ export class OwnAlarms {
   private saveAlarms(): void {
     writeStoredValue(localStorage, this.storageKey, this.alarms);
     this.onChange();
-  }
-}
-
-/** A console's list of everyone's open alarms. It keeps them while no gateway is reachable. */
-export class AlarmBoard {
-  private readonly alarms = new Map<string, Alarm>();
-  /** The acknowledgements that no server has confirmed, each for the sequence that was displayed. */
-  private readonly acknowledgements = new Map<string, Alarm>();
-
-  constructor(private readonly broadcast: Broadcast) {}
-
-  get openCount(): number {
-    return this.alarms.size;
-  }
-
-  /** Returns the alarms oldest first, so that a new one does not move the others. */
-  listOpenAlarms(): Alarm[] {
-    const getTime = (alarm: Alarm) => Date.parse(alarm.receivedAt ?? alarm.raisedAt);
-    return [...this.alarms.values()].sort((a, b) => getTime(a) - getTime(b) || a.id.localeCompare(b.id));
-  }
-
-  hasAlarmInGroup(group: string): boolean {
-    return [...this.alarms.values()].some((alarm) => alarm.group === group);
-  }
-
-  isAcknowledging(alarm: Alarm): boolean {
-    return this.acknowledgements.get(getAlarmKey(alarm))?.sequence === alarm.sequence;
-  }
-
-  acknowledgeAlarm(alarm: Alarm): void {
-    this.acknowledgements.set(getAlarmKey(alarm), alarm);
-    this.broadcast({ type: "acknowledge_alarm", alarm });
-  }
-
-  markShown(alarm: Alarm): void {
-    this.broadcast({ type: "alarm_shown", alarm });
-  }
-
-  /** Applies what the servers know. Returns whether report is a press that the board did not have. */
-  applyReport(report: Alarm): boolean {
-    const key = getAlarmKey(report);
-    const knownSequence = this.alarms.get(key)?.sequence ?? 0;
-    if (report.sequence < knownSequence) return false;
-    if (isOpen(report)) {
-      this.alarms.set(key, report);
-      // A gateway can acknowledge only an alarm that it has reported.
-      if (this.isAcknowledging(report)) this.acknowledgeAlarm(report);
-      return report.sequence > knownSequence;
-    }
-    this.removeAlarm(key);
-    return false;
-  }
-
-  /**
-   * Removes the acknowledged alarms that the servers no longer list, because another dispatcher acknowledged them
-   * while this console was offline for long.
-   */
-  removeUnlistedAlarms(isListed: (key: string) => boolean): void {
-    for (const [key, { sequence }] of this.acknowledgements) {
-      if (!isListed(key) && this.alarms.get(key)?.sequence === sequence) this.removeAlarm(key);
-    }
-  }
-
-  private removeAlarm(key: string): void {
-    this.alarms.delete(key);
-    this.acknowledgements.delete(key);
   }
 }

@@ -9,6 +9,11 @@ const MIN_PLAYED_FRACTION = 0.99;
 
 type BurstName = Pick<RecordingInfo, "group" | "token">;
 
+/** Why a recording cannot be played, however often that is tried. */
+export type ReplayRefusal = "forbidden" | "not_found" | "undecodable";
+
+export type MissedEntry = MissedBurst & { refusal?: ReplayRefusal; wasReplayed?: boolean };
+
 export function getBurstKey({ group, token }: BurstName): string {
   return `${token} ${group}`;
 }
@@ -27,8 +32,21 @@ export class CatchUp {
   }
 
   /** Newest first. */
-  get missedBursts(): MissedBurst[] {
+  get missedBursts(): MissedEntry[] {
     return this.account.missedBursts ?? [];
+  }
+
+  /** Prefers a complete recording, because an incomplete one stays missed after its replay. */
+  findOldestPlayable(): MissedEntry | undefined {
+    const playable = this.missedBursts.filter((burst) => burst.isAvailable && !burst.refusal);
+    return playable.findLast((burst) => burst.isComplete) ?? playable.findLast((burst) => !burst.wasReplayed);
+  }
+
+  /** Records the result of a replay of burst, if that is a missed one. */
+  markReplay(burst: BurstName, result: Pick<MissedEntry, "refusal" | "wasReplayed">): void {
+    this.account.missedBursts = this.missedBursts.map((missed) =>
+      getBurstKey(missed) === getBurstKey(burst) ? { ...missed, ...result } : missed,
+    );
   }
 
   getPlayedCount(burst: BurstName): number {

@@ -1,14 +1,17 @@
-import { addAccount, type Account } from "./account";
+import { addAccount, loadKnownServers, type Account } from "./account";
 import { createIdentity, parseCertificate, type CertificateResponse } from "./identity";
 
 const CODE_PATTERN = /(?<![0-9A-Z])(?:[0-9A-Z]{4}[\p{Pd}\u2212\s]*){4}[0-9A-Z]{4}(?![0-9A-Z])/u;
 const DASHED_CODE_PATTERN = /(?<![0-9A-Z])(?:[0-9A-Z]{4}\s*[\p{Pd}\u2212]\s*){4}[0-9A-Z]{4}(?![0-9A-Z])/u;
 const REQUEST_TIMEOUT_MS = 20_000;
+const PROBE_TIMEOUT_MS = 8000;
+/** Once a server has answered that it cannot enroll, others are tried for this long. */
+const FAILOVER_TIMEOUT_MS = 8000;
 
 const MALFORMED_TEXT = "That is not an enrollment code. A code has five blocks of four letters and digits.";
 const UNAVAILABLE_TEXT =
   "The servers cannot sign you in right now. Your code still works: try again in a minute.";
-const NO_NETWORK_TEXT = "The server did not answer. Check your signal and try again: your code still works.";
+const NO_NETWORK_TEXT = "No server answered. Check your signal and try again: your code still works.";
 const WRONG_SERVER_TEXT = "This server does not sign in handsets. Ask your dispatcher for a sign-in link.";
 const INVALID_TEXT = "This code is not valid. Check each character, or ask your dispatcher for a new one.";
 
@@ -43,18 +46,42 @@ export async function enrollAccount(text: string): Promise<Account> {
   const id = crypto.randomUUID();
   const { certificate } = await createIdentity(id, code, (publicKey) => postEnrollment(code, publicKey));
   const { name, role } = parseCertificate(certificate);
-  const account = { id, name, role, servers: [] };
+  const account = { id, name, role, servers: loadKnownServers() };
   addAccount(account);
   return account;
 }
 
+/** Tries the page's own server and the known ones, one at a time, until one accepts or refuses the code. */
 async function postEnrollment(code: string, publicKey: string): Promise<CertificateResponse> {
   const body = JSON.stringify({ code, public_key: publicKey });
-  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch("/v1/enrollment", { method: "POST", body, signal }).catch(() => undefined);
-  const content: unknown = await response?.json().catch(() => undefined);
-  if (!response || !content) throw new Error(NO_NETWORK_TEXT);
-  if (response.ok) return content as CertificateResponse;
-  const { reason = "" } = content as { reason?: string };
-  throw new Error(TEXTS_BY_REASON[reason] ?? TEXTS_BY_STATUS[response.status] ?? UNAVAILABLE_TEXT);
+  const urls = new Set([location.origin, ...loadKnownServers().map(({ url }) => url)]);
+  let failureText = NO_NETWORK_TEXT;
+  let deadline = Infinity;
+  while (Date.now() < deadline) {
+    const url = await findReachableServer([...urls]);
+    if (!url) break;
+    urls.delete(url);
+    const startedAt = Date.now();
+    const request = { method: "POST", body, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+    const response = await fetch(`${url}/v1/enrollment`, request).catch(() => undefined);
+    const content: unknown = await response?.json().catch(() => undefined);
+    if (!response || !content) continue;
+    if (response.ok) return content as CertificateResponse;
+    const { reason = "" } = content as { reason?: string };
+    const refusalText = TEXTS_BY_REASON[reason] ?? TEXTS_BY_STATUS[response.status];
+    if (refusalText) throw new Error(refusalText);
+    const issuesCertificates = response.status !== 501 || failureText === UNAVAILABLE_TEXT;
+    failureText = issuesCertificates ? UNAVAILABLE_TEXT : WRONG_SERVER_TEXT;
+    deadline = Math.min(deadline, startedAt + FAILOVER_TIMEOUT_MS);
+  }
+  throw new Error(failureText);
+}
+
+/** Returns the one of urls that answers first. A code never leaves an HTTPS page unencrypted. */
+async function findReachableServer(urls: string[]): Promise<string | undefined> {
+  const candidates = urls.filter((url) => url.startsWith("https:") || location.protocol === "http:");
+  if (candidates.length <= 1) return candidates[0];
+  const request = { mode: "no-cors", signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) } as const;
+  const probes = candidates.map((url) => fetch(`${url}/healthz`, request).then(() => url));
+  return Promise.any(probes).catch(() => undefined);
 }

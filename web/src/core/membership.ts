@@ -1,9 +1,22 @@
 import type { Tone } from "../audio/tones";
 import type { Account } from "./account";
+import { readClock } from "./clock";
 import type { Profile, Selection } from "./protocol";
 
 /** Equals client.MaxScannedGroups. */
 export const MAX_SCANNED_GROUPS = 200;
+const MAX_RECENT_GROUPS = 8;
+/** Once the handset's record changes again, it has this long to catch up with the groups' records. */
+const PROFILE_CATCH_UP_MS = 30_000;
+
+/** Why the talk button left previousGroup without the user's action. */
+export interface TalkGroupChange {
+  previousGroup: string;
+  cause: "incident_opened" | "incident_ended" | "removed";
+}
+
+/** A membership of this handset that the page has changed through the admin API. */
+export type MembershipChange = "added" | "added_to_incident" | "removed";
 
 export interface MembershipListener {
   playTone(tone: Tone): void;
@@ -16,11 +29,19 @@ export class Membership {
   /** False while the groups are those of an earlier page load, as when the handset's record has no majority. */
   isConfirmed = false;
   private profileVersion = "";
+  private profileGroups: string[];
+  /**
+   * The changes that a group's record has confirmed and no profile has shown yet, by group. The handset's
+   * record is in another range, which may have no majority.
+   */
+  private readonly pendingChanges = new Map<string, { change: MembershipChange; expiresAt: number }>();
 
   constructor(
     private readonly account: Account,
     private readonly listener: MembershipListener,
-  ) {}
+  ) {
+    this.profileGroups = this.groups;
+  }
 
   get selection(): Selection {
     return this.account.selection ?? {};
@@ -39,7 +60,7 @@ export class Membership {
   }
 
   isIncident(group: string): boolean {
-    return this.selection.incidents?.some((incident) => incident.group === group) ?? false;
+    return this.isFollowedIncident(group) || this.pendingChanges.get(group)?.change === "added_to_incident";
   }
 
   isScanned(group: string): boolean {
@@ -50,18 +71,27 @@ export class Membership {
   isMonitored(group: string): boolean {
     const isWorkingGroup = this.selection.incidents?.some(({ previous }) => previous === group) ?? false;
     return (
-      group === this.selection.selected || this.isScanned(group) || this.isIncident(group) || isWorkingGroup
+      group === this.selection.selected ||
+      this.isScanned(group) ||
+      this.isFollowedIncident(group) ||
+      isWorkingGroup
     );
   }
 
   selectGroup(group: string): void {
-    this.changeSelection({ selected: group });
+    this.account.talkGroupChange = undefined;
+    this.setSelection({ ...this.selection, selected: group }, true);
   }
 
   toggleScan(group: string): void {
     const others = this.selection.scanned?.filter((name) => name !== group) ?? [];
     const scanned = this.isScanned(group) ? others : [...others, group];
-    this.changeSelection({ scanned });
+    this.setSelection({ ...this.selection, scanned }, true);
+  }
+
+  dismissTalkGroupChange(): void {
+    this.account.talkGroupChange = undefined;
+    this.listener.handleSelectionChange(false);
   }
 
   /** Shows text until it is dismissed, which undefined does. */
@@ -70,33 +100,76 @@ export class Membership {
     this.listener.handleSelectionChange(false);
   }
 
-  /** Adopts a gateway's selection, and corrects it to match the profile. A console monitors each new group. */
   applyProfile({ role, groups, receiveOnly, selection, version }: Profile): void {
     if (version < this.profileVersion) return; // A new primary gateway can be behind the previous one.
+    const hasRecordChanged = this.isConfirmed && version > this.profileVersion;
+    for (const [group, pending] of this.pendingChanges) {
+      if (hasRecordChanged)
+        pending.expiresAt = Math.min(pending.expiresAt, readClock() + PROFILE_CATCH_UP_MS);
+      if (groups.includes(group) === (pending.change !== "removed")) this.pendingChanges.delete(group);
+    }
     this.profileVersion = version;
+    this.profileGroups = groups;
+    this.isConfirmed = true;
     if (role) this.account.role = role;
+    this.account.receiveOnlyGroups = receiveOnly;
+    this.updateGroups(selection);
+  }
+
+  /** Applies a change that the admin API has confirmed, without waiting for the profile. */
+  applyChange(groups: string[], change: MembershipChange): void {
+    for (const group of groups) {
+      const isInProfile = this.isConfirmed && this.profileGroups.includes(group) === (change !== "removed");
+      if (isInProfile) this.pendingChanges.delete(group);
+      else this.pendingChanges.set(group, { change, expiresAt: Infinity });
+    }
+    this.updateGroups(this.selection);
+  }
+
+  /** Drops the changes that the profile will never show, because someone else has reverted them. */
+  expireChanges(): void {
+    const expired = [...this.pendingChanges].filter(([, { expiresAt }]) => readClock() >= expiresAt);
+    for (const [group] of expired) this.pendingChanges.delete(group);
+    if (expired.length > 0) this.updateGroups(this.selection);
+  }
+
+  private isFollowedIncident(group: string): boolean {
+    return this.selection.incidents?.some((incident) => incident.group === group) ?? false;
+  }
+
+  private listGroups(): string[] {
+    const listChanged = (change: MembershipChange) =>
+      [...this.pendingChanges].filter(([, pending]) => pending.change === change).map(([group]) => group);
+    const unchanged = this.profileGroups.filter((group) => !this.pendingChanges.has(group));
+    return [...listChanged("added_to_incident"), ...unchanged, ...listChanged("added")];
+  }
+
+  /** Adopts selection, and corrects it to match the groups. A console monitors each new group. */
+  private updateGroups(selection: Selection): void {
+    const groups = this.listGroups();
     const newGroups = this.isDispatcher ? groups.filter((group) => !this.groups.includes(group)) : [];
     const retainedGroups = selection.scanned?.filter((group) => groups.includes(group)) ?? [];
     const scanned = [...new Set([...retainedGroups, ...newGroups])].slice(0, MAX_SCANNED_GROUPS);
-    const selected = groups.find((group) => group === selection.selected) ?? groups[0];
+    const candidates = [selection.selected ?? "", ...(this.account.recentGroups ?? [])];
+    const selected = candidates.find((group) => groups.includes(group)) ?? groups[0];
     const isCorrect =
       selected === selection.selected &&
       scanned.join() === (selection.scanned ?? []).join() &&
       this.isDispatcher === (selection.mixesAudio ?? false);
     const corrected = { ...selection, selected, scanned, mixesAudio: this.isDispatcher };
     this.announceChange(corrected, groups);
-    Object.assign(this.account, {
-      knownGroups: groups,
-      receiveOnlyGroups: receiveOnly,
-      selection: corrected,
-    });
-    this.isConfirmed = true;
-    this.listener.handleSelectionChange(!isCorrect);
+    this.account.knownGroups = groups;
+    this.setSelection(corrected, !isCorrect);
   }
 
-  private changeSelection(change: Selection): void {
-    this.account.selection = { ...this.selection, ...change };
-    this.listener.handleSelectionChange(true);
+  private setSelection(selection: Selection, isLocal: boolean): void {
+    const previous = this.selection.selected;
+    if (previous !== undefined && previous !== selection.selected) {
+      const recentGroups = new Set([previous, ...(this.account.recentGroups ?? [])]);
+      this.account.recentGroups = [...recentGroups].slice(0, MAX_RECENT_GROUPS);
+    }
+    this.account.selection = selection;
+    this.listener.handleSelectionChange(isLocal);
   }
 
   /** Tells the user about a new incident, and whenever the talk button is about to reach other people. */
@@ -106,9 +179,8 @@ export class Membership {
     const hasNewIncident = next.incidents?.some(({ group }) => !this.isIncident(group)) ?? false;
     if (hasNewIncident || hasMoved) this.listener.playTone(hasNewIncident ? "incident" : "groupChanged");
     if (!hasMoved) return;
-    const lossText = this.isIncident(previous)
-      ? `Incident ${previous} has ended for you.`
-      : `You are no longer in ${previous}.`;
-    this.account.groupNotice = groups.includes(previous) ? "A dispatcher opened an incident." : lossText;
+    const lossCause = this.isIncident(previous) ? "incident_ended" : "removed";
+    const cause = groups.includes(previous) ? "incident_opened" : lossCause;
+    this.account.talkGroupChange = { previousGroup: previous, cause };
   }
 }

@@ -1,13 +1,27 @@
 import { decodeBase64 } from "./bytes";
+import type { ReplayRefusal } from "./catch_up";
 import { CallError } from "./connection";
-import type { Call, RecordingInfo } from "./protocol";
+import type { RecordingInfo } from "./protocol";
 import type { Session } from "./session";
 
 const UNAVAILABLE_TEXT = "The recordings cannot be reached right now. Try again shortly.";
-const TEXTS_BY_STATUS: Record<number, string> = {
-  403: "Only those who were members then, and still are, may hear this.",
-  404: "This recording has expired, or was not stored.",
+const REFUSALS_BY_STATUS: Record<number, ReplayRefusal> = { 403: "forbidden", 404: "not_found" };
+
+export const REFUSAL_TEXTS: Record<ReplayRefusal, string> = {
+  forbidden: "Only those who were members then, and still are, may hear this.",
+  not_found: "This recording has expired, or was not stored.",
+  undecodable: "This recording has no audio that the page can play.",
 };
+
+/** refusal is undefined if a later attempt may succeed. */
+class RecordingError extends Error {
+  constructor(
+    readonly refusal: ReplayRefusal | undefined,
+    cause: unknown,
+  ) {
+    super(refusal ? REFUSAL_TEXTS[refusal] : UNAVAILABLE_TEXT, { cause });
+  }
+}
 
 /** In base64. A missing frame is null. */
 export interface RecordedFrames {
@@ -24,25 +38,50 @@ export interface RecordingPage {
 
 /** Returns the recordings of group before token that this handset may hear, newest first. "0" is the newest. */
 export function listRecordings(session: Session, group: string, token: string): Promise<RecordingPage> {
-  return sendRecordingCall(session, { type: "list_recordings", group, token });
+  return session.pool
+    .sendCall<RecordingPage>({ type: "list_recordings", group, token }, true)
+    .catch(throwRecordingError);
 }
 
 /** Plays recording from download, which by default is fetched with the entitlement of a member. */
-export function replayRecording(
+export async function replayRecording(
   session: Session,
   recording: RecordingInfo,
   download?: Promise<RecordedFrames>,
 ): Promise<void> {
   const { group, token } = recording;
-  download ??= sendRecordingCall(session, { type: "fetch_recording", group, token });
-  const frames = download.then((reply) =>
-    (reply.frames ?? []).map((frame) => (frame ? decodeBase64(frame) : null)),
+  const { catchUp } = session.reception;
+  download ??= session.pool.sendCall({ type: "fetch_recording", group, token }, true);
+  const frames = download.then(
+    (reply) => (reply.frames ?? []).map((frame) => (frame ? decodeBase64(frame) : null)),
+    throwRecordingError,
   );
-  return session.speaker.replay.start(recording, frames, () => {
+  const finishReplay = () => {
     session.pool.broadcast({ type: "replayed", group, token });
     // The rest of an incomplete recording may still be uploaded, so it stays missed.
-    if (recording.isComplete) session.reception.catchUp.dismissBursts([recording]);
-  });
+    if (recording.isComplete) catchUp.dismissBursts([recording]);
+    else catchUp.markReplay(recording, { refusal: undefined, wasReplayed: true });
+  };
+  try {
+    await session.speaker.replay.start(recording, frames, finishReplay);
+  } catch (cause) {
+    const error = cause instanceof RecordingError ? cause : new RecordingError("undecodable", cause);
+    if (error.refusal) catchUp.markReplay(recording, { refusal: error.refusal });
+    throw error;
+  }
+}
+
+/** Plays the oldest missed burst that can be played. Returns a text for the user if it skipped any. */
+export async function replayOldestMissedBurst(session: Session): Promise<string | undefined> {
+  const oldest = session.reception.catchUp.findOldestPlayable();
+  try {
+    if (oldest) await replayRecording(session, oldest);
+    return undefined;
+  } catch (error) {
+    if (!(error instanceof RecordingError && error.refusal)) throw error;
+    await replayOldestMissedBurst(session);
+    return "Skipped what cannot be played. History says why.";
+  }
 }
 
 export async function replayLatestRecording(session: Session, group: string): Promise<void> {
@@ -54,9 +93,9 @@ export async function replayLatestRecording(session: Session, group: string): Pr
   throw new Error(isPartial ? UNAVAILABLE_TEXT : `${group} has no recordings.`);
 }
 
-function sendRecordingCall<Result>(session: Session, call: Call): Promise<Result> {
-  return session.pool.sendCall<Result>(call, true).catch((error: unknown) => {
-    const status = error instanceof CallError ? error.status : undefined;
-    throw new Error(TEXTS_BY_STATUS[status ?? 0] ?? UNAVAILABLE_TEXT, { cause: error });
-  });
+function throwRecordingError(cause: unknown): never {
+  throw new RecordingError(
+    cause instanceof CallError ? REFUSALS_BY_STATUS[cause.status ?? 0] : undefined,
+    cause,
+  );
 }

@@ -3,10 +3,12 @@ import type { Speaker } from "../audio/speaker";
 import type { Tone } from "../audio/tones";
 import { saveAccount, type Account } from "./account";
 import { AlarmCenter } from "./alarm_center";
+import { BurstOutcomes } from "./burst_outcomes";
 import { readClock } from "./clock";
 import type { Connection, ConnectionListener } from "./connection";
 import { ConnectionPool } from "./connection_pool";
 import { DisplayNames } from "./display_names";
+import { FloorWatch } from "./floor_watch";
 import { MissingKeyError, renewIdentityIfDue, signDelegation, type CertificateResponse } from "./identity";
 import { Membership, type MembershipListener } from "./membership";
 import type { Press } from "./press";
@@ -21,8 +23,6 @@ const STARTUP_TIMEOUT_MS = 4000;
 /** Parts of the state change with time alone, so the views are rendered at least this often. */
 const REFRESH_INTERVAL_MS = 250;
 const RENEWAL_CHECK_INTERVAL_MS = 30_000;
-/** Equals maxWatchedFloors of the gateway. */
-const MAX_WATCHED_FLOORS = 256;
 
 /** The state of a signed-in page. src/view derives what is shown from it, after each onChange call. */
 export class Session implements ConnectionListener, MembershipListener {
@@ -32,12 +32,16 @@ export class Session implements ConnectionListener, MembershipListener {
   readonly reception: Reception;
   readonly alarms: AlarmCenter;
   readonly names: DisplayNames;
+  readonly outcomes: BurstOutcomes;
   status: "connecting" | "online" | "offline" = "connecting";
+  /** True from an outage until a press could be granted again. A connection alone does not show that. */
+  isRecovering = false;
   /** Why the servers refuse this page, if they do. */
   rejection: Rejection | undefined;
   onChange: (() => void) | undefined;
   /** Identifies this page load to the floor controllers, through whichever gateway. */
   private readonly instance = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
+  private readonly floors: FloorWatch;
   private readonly ticker = new Worker("/assets/ticker.js");
   private readonly lifetime = new AbortController();
   private readonly startedAt = readClock();
@@ -58,6 +62,8 @@ export class Session implements ConnectionListener, MembershipListener {
     );
     this.names = new DisplayNames(this.pool);
     this.membership = new Membership(account, this);
+    this.floors = new FloorWatch(this.pool, this.membership);
+    this.outcomes = new BurstOutcomes(account);
     this.reception = new Reception(account, this.membership, speaker, (message) =>
       this.pool.broadcast(message),
     );
@@ -86,7 +92,7 @@ export class Session implements ConnectionListener, MembershipListener {
 
   /** Returns undefined if the floor of group is unknown. */
   getFloor(group: string): Floor | undefined {
-    return this.pool.primary?.isUsable ? this.pool.primary.floors.get(group) : undefined;
+    return this.floors.getFloor(group);
   }
 
   /** Requests the floor of the selected group while control, such as a key or a button, is down. */
@@ -211,7 +217,8 @@ export class Session implements ConnectionListener, MembershipListener {
     this.transmitter.bursts.uploadNextBurst(isButtonDown ? undefined : this.pool.findConnection(true));
     this.speaker.replay.advance(isButtonDown);
     if (readClock() < this.nextRefreshAt) return;
-    this.updateWatches();
+    this.membership.expireChanges();
+    this.floors.updateWatches();
     void this.names.fetchRequestedNames();
     this.renewCertificate().catch((error: unknown) =>
       console.warn("Renewing the certificate failed:", error),
@@ -233,31 +240,21 @@ export class Session implements ConnectionListener, MembershipListener {
     if (hasRoleChanged) this.pool.close(); // The next tick dials again, with the new certificate.
   }
 
-  /** A console also watches its muted tiles, as far as the limit permits. */
-  private updateWatches(): void {
-    const { groups, isDispatcher } = this.membership;
-    const monitoredGroups = groups.filter((group) => this.membership.isMonitored(group));
-    const watchedGroups = [...new Set([...monitoredGroups, ...(isDispatcher ? groups : [])])].slice(
-      0,
-      MAX_WATCHED_FLOORS,
-    );
-    const { selected = "" } = this.membership.selection;
-    const standbyGroups = this.pool.isPrimaryCutOff(selected) ? [selected] : [];
-    for (const connection of this.pool.connections) {
-      connection.watchFloors(connection === this.pool.primary ? watchedGroups : standbyGroups);
-    }
-  }
-
   private updateStatus(): void {
     const hasTimedOut =
       this.status === "online" ? readClock() - this.lastOnlineAt > OFFLINE_DELAY_MS : !this.isStarting;
     if (this.pool.connections.some((connection) => connection.isUsable)) {
-      if (this.status === "offline") this.playTone("reconnected");
       this.status = "online";
       this.lastOnlineAt = readClock();
     } else if (hasTimedOut && this.status !== "offline") {
       this.playTone("disconnected");
       this.status = "offline";
+      this.isRecovering = true;
     }
+    const { selected } = this.membership.selection;
+    const hasService = this.status === "online" && (!selected || this.getFloor(selected)?.isAvailable);
+    if (!this.isRecovering || !hasService) return;
+    this.isRecovering = false;
+    this.playTone("reconnected");
   }
 }

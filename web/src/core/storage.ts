@@ -23,3 +23,8 @@ export function watchStoredValue(key: string, onChange: () => void, signal: Abor
   };
   addEventListener("storage", handleEvent, { signal });
 }
+
+/** Asks the browser not to evict the key, the alarms and unstored speech. Resolves to whether it agreed. */
+export async function requestPersistentStorage(): Promise<boolean> {
+  return "storage" in navigator && (await navigator.storage.persist().catch(() => false));
+}

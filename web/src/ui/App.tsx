@@ -4,6 +4,9 @@ import { Console } from "../console/Console";
 import { deleteAccount, loadAccount, watchAccount, type Account } from "../core/account";
 import { deleteIdentity } from "../core/identity";
 import { Session } from "../core/session";
+import { requestPersistentStorage } from "../core/storage";
+import { DialogHost } from "./Dialog";
+import { ErrorBoundary } from "./ErrorBoundary";
 import { Handset } from "./Handset";
 import { Header } from "./Header";
 import { SignIn } from "./SignIn";
@@ -56,18 +59,21 @@ function SignedIn(props: { account: Account; devices: AudioDevices; onSignOut: (
   }, [session]);
   useTalkKeys(session);
   useWakeLock();
-  const confirmSignOut = () => {
-    const hasUnsentAlarm = session.alarms.own.activeAlarms.some(({ state }) => state === "not_sent");
-    const warning = hasUnsentAlarm ? "YOUR ALARM HAS NOT BEEN SENT. " : "";
-    if (confirm(`${warning}Sign out ${account.name}? Signing in again requires a new enrollment code.`))
-      onSignOut();
-  };
+  useEffect(() => void requestPersistentStorage(), []);
+  const dialogHost = useMemo(
+    () => Object.assign(document.createElement("div"), { className: "dialogs" }),
+    [],
+  );
   return (
     <div class="app" onClick={() => session.notifyChange()}>
-      <Header session={session} onSignOut={confirmSignOut} />
-      <ToastProvider>
-        {session.membership.isDispatcher ? <Console session={session} /> : <Handset session={session} />}
-      </ToastProvider>
+      <DialogHost.Provider value={dialogHost}>
+        <ErrorBoundary name="The header">
+          <Header session={session} onSignOut={onSignOut} />
+        </ErrorBoundary>
+        <ToastProvider>
+          {session.membership.isDispatcher ? <Console session={session} /> : <Handset session={session} />}
+        </ToastProvider>
+      </DialogHost.Provider>
     </div>
   );
 }

@@ -2,6 +2,7 @@ import { LogOut, Settings, VolumeX } from "lucide-preact";
 import { useState } from "preact/hooks";
 import type { Session } from "../core/session";
 import { viewConnection } from "../view/page_view";
+import { Confirmation } from "./Dialog";
 import { SettingsDialog } from "./SettingsDialog";
 
 export function Brand() {
@@ -14,7 +15,9 @@ export function Brand() {
 }
 
 export function Header({ session, onSignOut }: { session: Session; onSignOut: () => void }) {
-  const [showsSettings, setShowsSettings] = useState(false);
+  const [dialog, setDialog] = useState<"settings" | "sign_out">();
+  const closeDialog = () => setDialog(undefined);
+  const hasUnsentAlarm = session.alarms.own.activeAlarms.some(({ state }) => state === "not_sent");
   const { primary, connections } = session.pool;
   const standby = connections.find((connection) => connection !== primary && connection.isUsable);
   const { status, label } = viewConnection(session);
@@ -32,14 +35,25 @@ export function Header({ session, onSignOut }: { session: Session; onSignOut: ()
         {standby && <span class="muted">+1</span>}
       </span>
       <strong class="truncate">{session.names.lookUp(session.account.name)}</strong>
-      <button class="icon-button" title="Settings" onClick={() => setShowsSettings(true)}>
+      <button class="icon-button" title="Settings" onClick={() => setDialog("settings")}>
         <Settings />
       </button>
-      <button class="icon-button" title="Sign out" onClick={onSignOut}>
+      <button class="icon-button" title="Sign out" onClick={() => setDialog("sign_out")}>
         <LogOut />
       </button>
       <SoundButton isBlocked={session.speaker.isBlocked} />
-      {showsSettings && <SettingsDialog onClose={() => setShowsSettings(false)} />}
+      {dialog === "settings" && <SettingsDialog onClose={closeDialog} />}
+      {dialog === "sign_out" && (
+        <Confirmation
+          title={`Sign out ${session.account.name}?`}
+          label="Yes, sign out"
+          onConfirm={onSignOut}
+          onClose={closeDialog}
+        >
+          {hasUnsentAlarm && <p class="error">Your alarm has NOT been sent.</p>}
+          <p>Signing in again requires a new enrollment code.</p>
+        </Confirmation>
+      )}
     </header>
   );
 }

@@ -1,11 +1,11 @@
-import { Play, RefreshCw, Square } from "lucide-preact";
+import { Play, Square } from "lucide-preact";
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
-import { getBurstKey } from "../core/catch_up";
-import { FRAME_DURATION_MS, Priority, type MissedBurst, type RecordingInfo } from "../core/protocol";
-import { listRecordings, replayRecording, type RecordedFrames } from "../core/recordings";
+import { getBurstKey, type MissedEntry } from "../core/catch_up";
+import { FRAME_DURATION_MS, Priority, type RecordingInfo } from "../core/protocol";
+import { listRecordings, REFUSAL_TEXTS, replayRecording, type RecordedFrames } from "../core/recordings";
 import type { Session } from "../core/session";
 import { formatTime } from "../view/text";
+import { useRecordingRevision } from "./recording_revision";
 import { SearchList, type PageFetcher } from "./SearchList";
 import { useReportOutcome } from "./Toast";
 
@@ -21,7 +21,7 @@ export const PARTIAL_HISTORY_TEXT = "Some servers did not answer, so recordings 
 export function History({ session }: { session: Session }) {
   const { catchUp } = session.reception;
   const { selected } = session.membership.selection;
-  const [refreshCount, setRefreshCount] = useState(0);
+  const revision = useRecordingRevision(session, selected ?? "");
   const getText = ({ group, talker, startedAt }: RecordingInfo) =>
     `${group} ${session.names.lookUpBoth(talker)} ${formatTime(startedAt)}`;
   const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
@@ -60,14 +60,10 @@ export function History({ session }: { session: Session }) {
       )}
       {selected && (
         <section class="section" aria-label="History">
-          <div class="section-heading">
-            <h2>Recordings of {selected}</h2>
-            <button class="icon-button" title="Refresh" onClick={() => setRefreshCount(refreshCount + 1)}>
-              <RefreshCw />
-            </button>
-          </div>
+          <h2>Recordings of {selected}</h2>
           <SearchList
-            key={`${refreshCount} ${selected}`}
+            key={selected}
+            refresh={{ revision, getKey: getBurstKey }}
             label="recordings"
             source={fetchPage}
             getText={getText}
@@ -82,7 +78,8 @@ export function History({ session }: { session: Session }) {
   );
 }
 
-function describeMiss({ playedFrameCount, reason }: MissedBurst): string {
+function describeMiss({ playedFrameCount, reason, refusal }: MissedEntry): string {
+  if (refusal) return `Missed. ${REFUSAL_TEXTS[refusal]}`;
   return `${playedFrameCount > 0 ? "Partly missed" : "Missed"}: ${MISS_REASON_TEXTS[reason] ?? "cause unknown"}`;
 }
 
@@ -114,7 +111,7 @@ export function RecordingRow({ session, recording, note, fetchFrames, children }
         {note && <small class="warning">{note}</small>}
       </div>
       {recording.priority === Priority.emergency && <span class="badge emergency">Emergency</span>}
-      {!recording.isComplete && (
+      {!(recording.isComplete && recording.isAvailable) && (
         <span class="badge">{recording.isAvailable ? "Incomplete" : "Not recorded"}</span>
       )}
       {children}

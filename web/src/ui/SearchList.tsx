@@ -19,6 +19,12 @@ export interface Page<Item> {
 /** Returns the matches of text from cursor onward. The first page has the empty cursor. */
 export type PageFetcher<Item> = (text: string, cursor: string) => Promise<Page<Item>>;
 
+interface Refresh<Item> {
+  /** Each change fetches the first page again. */
+  revision: unknown;
+  getKey: (item: Item) => string;
+}
+
 interface SearchListProps<Item> {
   /** A plural noun. */
   label: string;
@@ -31,6 +37,10 @@ interface SearchListProps<Item> {
   /** Hides the search box, because the caller's own fields select the items. */
   hasOwnFilters?: boolean;
   emptyText: string;
+  /** Replaces "No match.", where that would claim too much. */
+  noMatchText?: string;
+  /** Keeps a fetched list current, if new items appear at its start. */
+  refresh?: Refresh<Item>;
   class?: string;
 }
 
@@ -39,7 +49,11 @@ export function SearchList<Item>(props: SearchListProps<Item>) {
   const { label, source, getText } = props;
   const [text, setText] = useState("");
   const [limit, setLimit] = useState(PAGE_SIZE);
-  const remote = useRemotePages(Array.isArray(source) ? undefined : source, getText ? "" : text);
+  const remote = useRemotePages(
+    Array.isArray(source) ? undefined : source,
+    getText ? "" : text,
+    props.refresh,
+  );
   const items = Array.isArray(source) ? source : remote.items;
   const matches = getText ? filterItems(items, getText, text) : items;
   const hasHiddenRows = matches.length > limit;
@@ -69,7 +83,7 @@ export function SearchList<Item>(props: SearchListProps<Item>) {
       <div class="search-results" aria-busy={remote.isLoading}>
         <div class={props.class ?? "rows"}>{matches.slice(0, limit).map(props.renderItem)}</div>
         {isFinal && matches.length === 0 && !remote.warning && (
-          <p class="muted">{text ? "No match." : props.emptyText}</p>
+          <p class="muted">{text ? (props.noMatchText ?? "No match.") : props.emptyText}</p>
         )}
         {remote.isLoading && matches.length === 0 && <p class="muted">Loading…</p>}
         {remote.error && (
@@ -101,7 +115,11 @@ interface RemoteState<Item> extends Page<Item> {
   error?: string;
 }
 
-function useRemotePages<Item>(fetchPage: PageFetcher<Item> | undefined, text: string) {
+function useRemotePages<Item>(
+  fetchPage: PageFetcher<Item> | undefined,
+  text: string,
+  refresh?: Refresh<Item>,
+) {
   const [state, setState] = useState<RemoteState<Item>>({ items: [], isLoading: fetchPage !== undefined });
   const latestRequest = useRef(0);
   const appendPage = async (previous: Page<Item>) => {
@@ -122,7 +140,33 @@ function useRemotePages<Item>(fetchPage: PageFetcher<Item> | undefined, text: st
     const timer = setTimeout(() => void appendPage({ items: [] }), text ? TYPING_DELAY_MS : 0);
     return () => clearTimeout(timer);
   }, [text]);
+  const fetchedRevision = useRef(refresh?.revision);
+  useEffect(() => {
+    if (!refresh || state.isLoading || refresh.revision === fetchedRevision.current) return;
+    fetchedRevision.current = refresh.revision;
+    const request = ++latestRequest.current;
+    const updateState = (update: (current: RemoteState<Item>) => RemoteState<Item>) => {
+      if (request === latestRequest.current) setState(update);
+    };
+    fetchPage?.(text, "").then(
+      (page) =>
+        updateState((current) => ({ ...mergeFirstPage(page, current, refresh.getKey), isLoading: false })),
+      () => updateState((current) => ({ ...current, warning: "This list may be out of date." })),
+    );
+  }, [refresh?.revision, state.isLoading]);
   return { ...state, fetchNextPage: () => void appendPage(state) };
+}
+
+/** Returns first and, if known continues where that ends, the rest of known. */
+function mergeFirstPage<Item>(
+  first: Page<Item>,
+  known: Page<Item>,
+  getKey: (item: Item) => string,
+): Page<Item> {
+  const lastKey = first.items.map(getKey).at(-1);
+  const index = known.items.findIndex((item) => getKey(item) === lastKey);
+  if (first.nextCursor === undefined || index < 0) return first;
+  return { ...first, items: [...first.items, ...known.items.slice(index + 1)], nextCursor: known.nextCursor };
 }
 
 /** Also acts when it is scrolled into view. */

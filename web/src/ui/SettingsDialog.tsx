@@ -1,4 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
+import { requestPersistentStorage } from "../core/storage";
 import { identifyKey, loadTalkKey, saveTalkKey } from "../core/talk_key";
 import { Dialog } from "./Dialog";
 
@@ -21,7 +22,24 @@ export function SettingsDialog({ onClose }: { onClose: () => void }) {
           request={() => void Notification.requestPermission()}
         />
       )}
+      <StorageSetting />
     </Dialog>
+  );
+}
+
+function StorageSetting() {
+  const [isPersistent, setPersistent] = useState<boolean>();
+  useEffect(() => void requestPersistentStorage().then(setPersistent), []);
+  return (
+    <div>
+      <strong>Sign-in on this device</strong>
+      {isPersistent && <small>Kept until you sign out</small>}
+      {isPersistent === false && (
+        <small class="warning">
+          The browser may erase it when space is low. Install this page as an app to keep it.
+        </small>
+      )}
+    </div>
   );
 }
 

@@ -73,7 +73,11 @@ function TalkButton({ session }: { session: Session }) {
         (control) => session.transmitter.releaseButton(control),
       )}
     >
-      {press?.phase === "queued" ? <span class="queue-position">{press.position}</span> : icon}
+      {press?.phase === "queued" && view?.state === "waiting" ? (
+        <span class="queue-position">{press.position}</span>
+      ) : (
+        icon
+      )}
       <strong>{view?.prompt ?? idleLabel}</strong>
       {group !== getDisplayedGroup(session) ? (
         <span class="truncate">in {group}</span>

@@ -1,11 +1,14 @@
 // Every place that shows the state of a group takes it from describeGroup, which says only what is known.
 import { Priority, type Floor } from "../core/protocol";
 import type { Session } from "../core/session";
+import { getRejection } from "./page_view";
 import { describeReason } from "./text";
 
 /** What the page knows about one group. */
 export interface GroupFacts {
   isOnline: boolean;
+  /** Whether the servers refuse this handset altogether. */
+  isRefused?: boolean;
   isMonitored: boolean;
   isJoined: boolean;
   refusalReason?: string;
@@ -45,6 +48,17 @@ export function viewGroup(session: Session, group: string): GroupView {
 
 export function describeGroup(facts: GroupFacts): GroupView {
   const { floor, burst, press } = facts;
+  if (press?.phase === "queued" && (!facts.isOnline || floor?.isAvailable === false)) {
+    // The request survives the outage, but its position is unknown and nobody can grant it.
+    const detail = "Your request waits until the servers answer";
+    return {
+      state: "unavailable",
+      text: facts.isOnline ? "No majority" : "Not connected",
+      detail,
+      prompt: "Waiting",
+    };
+  }
+  if (facts.isRefused) return { state: "unavailable", text: "No access" };
   if (press) return describePress(press, burst?.talker);
   if (!facts.isOnline) return { state: "unknown", text: "Unknown", detail: "Not connected" };
   if (burst) {
@@ -124,6 +138,7 @@ function collectFacts(session: Session, group: string): GroupFacts {
   const floor = session.getFloor(group);
   return {
     isOnline: session.status === "online",
+    isRefused: getRejection(session) !== undefined,
     isMonitored: session.membership.isMonitored(group),
     isJoined: session.isJoined(group),
     refusalReason,

@@ -1,4 +1,6 @@
 // What the page says about its connection, its alarms and its latest burst.
+import type { BurstOutcome } from "../core/burst_outcomes";
+import { readClock } from "../core/clock";
 import { Priority, type Alarm, type Rejection } from "../core/protocol";
 import type { Session } from "../core/session";
 import { describeReason, formatTime } from "./text";
@@ -11,6 +13,11 @@ const REJECTION_TEXTS: Record<Rejection, string> = {
   version: "The servers have been updated. Reload this page.",
   other: "The servers do not accept this handset. Ask your dispatcher for a new code.",
 };
+
+const REJECTION_LABELS: Partial<Record<Rejection, string>> = { revoked: "Revoked", expired: "Expired" };
+
+/** A lost permission ends a hold with the same reason as a dispatcher does. The page learns of it within this time. */
+const PERMISSION_DELAY_MS = 2000;
 
 const STORAGE_TEXTS: Record<string, string> = {
   storing: "is being stored",
@@ -30,11 +37,22 @@ export interface ConnectionView {
   action?: "sign_in" | "reload";
 }
 
+/** Returns why no server accepts this page, if that is so. */
+export function getRejection({ status, rejection, pool }: Session): Rejection | undefined {
+  return status === "online" && pool.primary?.isUsable ? undefined : rejection;
+}
+
 export function viewConnection(session: Session): ConnectionView {
-  const { status, rejection, membership } = session;
-  if (status !== "online" && rejection) {
+  const { status, membership } = session;
+  const rejection = getRejection(session);
+  if (rejection) {
     const action = rejection === "version" || rejection === "clock" ? "reload" : "sign_in";
-    return { status: "offline", label: "Refused", problem: REJECTION_TEXTS[rejection], action };
+    return {
+      status: "offline",
+      label: REJECTION_LABELS[rejection] ?? "Refused",
+      problem: REJECTION_TEXTS[rejection],
+      action,
+    };
   }
   if (status === "connecting") return { status, label: "Connecting…" };
   if (status === "offline") {
@@ -45,12 +63,14 @@ export function viewConnection(session: Session): ConnectionView {
       problem: `${cause} Check your signal. The page reconnects by itself.`,
     };
   }
-  if (!membership.isConfirmed && !session.isStarting) {
+  if (!membership.isConfirmed) {
+    if (session.isStarting) return { status: "connecting", label: "Connecting…" };
     const problem = "Some servers are down, so your list of groups may be incomplete or out of date.";
     return { status: "degraded", label: "Limited", problem };
   }
   const isImpaired = (group: string) => session.getFloor(group)?.isAvailable === false;
-  if (membership.groups.some(isImpaired)) return { status: "degraded", label: "Limited" };
+  if (session.isRecovering || membership.groups.some(isImpaired))
+    return { status: "degraded", label: "Limited" };
   return { status, label: session.pool.primary?.server.name ?? "" };
 }
 
@@ -59,6 +79,14 @@ export function describeOwnAlarm(session: Session, alarm: Alarm): string {
     const text = `acknowledged by ${session.names.lookUp(alarm.acknowledgedBy ?? "")} at ${formatTime(alarm.acknowledgedAt ?? "")}`;
     return alarm.isWithdrawn ? `Alarm withdrawn, and ${text}` : `Alarm ${text}`;
   }
+  if (getRejection(session) && !alarm.isWithdrawalStored) {
+    const cause = `this handset is ${viewConnection(session).label.toLowerCase()}`;
+    if (alarm.isWithdrawn) return `Withdrawal NOT SENT: ${cause}. Tell your dispatcher another way`;
+    const result = alarm.state === "not_sent" ? "Alarm NOT SENT" : "Alarm sent, but no answer can reach you";
+    return `${result}: ${cause}. Call for help another way`;
+  }
+  if (alarm.state === "not_sent" && !alarm.isWithdrawn && session.status === "offline")
+    return "Alarm NOT SENT yet. Still trying. If you can, call for help another way";
   if (alarm.isWithdrawn)
     return alarm.isWithdrawalStored ? "Alarm withdrawn" : "Withdrawal not sent yet. Still trying…";
   return {
@@ -68,17 +96,68 @@ export function describeOwnAlarm(session: Session, alarm: Alarm): string {
   }[alarm.state];
 }
 
+/** Says why the talk button moved by itself, in terms of the present groups and press. */
+export function describeTalkGroupChange({ account, membership, transmitter }: Session): string | undefined {
+  if (!account.talkGroupChange) return undefined;
+  const { previousGroup, cause } = account.talkGroupChange;
+  const { selected } = membership.selection;
+  const isMemberAgain = cause !== "incident_opened" && membership.groups.includes(previousGroup);
+  const causeText = isMemberAgain
+    ? `You are in ${previousGroup} again.`
+    : {
+        incident_opened: "A dispatcher opened an incident.",
+        incident_ended: `Incident ${previousGroup} has ended for you.`,
+        removed: `You are no longer in ${previousGroup}.`,
+      }[cause];
+  if (!selected) return `${causeText} You have no group to talk in.`;
+  const { press } = transmitter;
+  return press?.isOpen && press.group !== selected
+    ? `${causeText} This press stays in ${press.group}; the next goes to ${selected}.`
+    : `${causeText} Talk now goes to ${selected}.`;
+}
+
+export function describeBurstOutcome({
+  storage,
+  wasDelayed,
+  isTruncated,
+}: Omit<BurstOutcome, "group" | "token" | "startedAt">): string {
+  const storageText = STORAGE_TEXTS[storage] ?? "is not stored";
+  if (isTruncated) {
+    const liveText = wasDelayed ? "did not all go out live, and " : "";
+    return `The end of your burst is missing: say it again. The start ${liveText}${storageText}`;
+  }
+  return `${wasDelayed ? "Your burst did not all go out live. It" : "Your burst"} ${storageText}`;
+}
+
+/** Explains the reason for which the latest press ended with what else the page knows. */
+function describePressFailure(session: Session, reason: string): string {
+  const { press } = session.transmitter;
+  if (getRejection(session))
+    return `${viewConnection(session).label}: this handset can neither talk nor raise an alarm`;
+  if (!press) return describeReason(reason);
+  if (reason !== "revoked") {
+    const isAlarmOnly = press.priority === Priority.emergency && press.frames.length === 0;
+    const isOffline = reason === "no_quorum" && session.status !== "online";
+    return (
+      (isAlarmOnly ? "Alarm only, without speech. " : "") + describeReason(isOffline ? "offline" : reason)
+    );
+  }
+  const { group, frames } = press;
+  if (!session.membership.groups.includes(group) || session.reception.getReceiver(group).refusalReason)
+    return `Your burst ended: you are no longer in ${group}`;
+  if (session.account.receiveOnlyGroups?.includes(group)) return describeReason("receive_only");
+  const isCauseKnown = readClock() - (frames.at(-1)?.capturedAt ?? Infinity) > PERMISSION_DELAY_MS;
+  return isCauseKnown && session.isJoined(group) ? "A dispatcher revoked the floor" : describeReason(reason);
+}
+
 /** Returns the line under an idle floor: a recent refusal, or else the latest burst, own or heard. */
 export function describeLatestActivity(
   session: Session,
   group: string,
 ): { text: string; isWarning: boolean } {
-  const { recentFailure, press } = session.transmitter;
+  const { recentFailure } = session.transmitter;
   const ownBurst = session.transmitter.bursts.latest;
-  if (recentFailure) {
-    const prefix = press?.priority === Priority.emergency ? "Alarm only, without speech. " : "";
-    return { text: prefix + describeReason(recentFailure), isWarning: true };
-  }
+  if (recentFailure) return { text: describePressFailure(session, recentFailure), isWarning: true };
   const heard = session.reception.getReceiver(group).burst;
   if (heard?.talker) {
     return {
@@ -88,10 +167,9 @@ export function describeLatestActivity(
   }
   if (ownBurst?.press.group !== group) return { text: "", isWarning: false };
   const { storage, wasDelayed } = ownBurst;
-  const subject = wasDelayed ? "Your burst did not all go out live. It" : "Your burst";
   const isStorageExpected = ["storing", "stored", "recording_off"].includes(storage);
   return {
-    text: `${subject} ${STORAGE_TEXTS[storage] ?? "is not stored"}`,
+    text: describeBurstOutcome({ storage, wasDelayed, isTruncated: false }),
     isWarning: wasDelayed || !isStorageExpected,
   };
 }

@@ -3,9 +3,9 @@ import { CallError } from "../core/connection";
 /** What the user reads for each enumerated reason. */
 const REASON_TEXTS: Record<string, string> = {
   preempted: "Pre-empted by an emergency",
-  revoked: "A dispatcher revoked the floor",
+  revoked: "The floor was revoked",
   max_burst: "Talk time limit reached",
-  lease_expired: "Connection lost while talking",
+  lease_expired: "Connection lost while talking. The microphone is off",
   no_quorum: "No majority of this group's servers is reachable",
   queue_full: "The queue is full",
   receive_only: "You can only listen in this group",

@@ -1,0 +1,88 @@
+import { getAlarmKey, isOpen, type Broadcast } from "./alarms";
+import type { Alarm } from "./protocol";
+
+/** A console's list of everyone's open alarms. It keeps them while no gateway is reachable. */
+export class AlarmBoard {
+  /** In the order in which their latest presses reached this page. The last ones are pinned. */
+  private readonly alarms = new Map<string, Alarm>();
+  /** The acknowledgements that no server has confirmed, each for the sequence that was displayed. */
+  private readonly acknowledgements = new Map<string, Alarm>();
+
+  constructor(private readonly broadcast: Broadcast) {}
+
+  get openCount(): number {
+    return this.alarms.size;
+  }
+
+  /** Returns the alarms oldest first, so that a new one does not move the others. */
+  listOpenAlarms(): Alarm[] {
+    const getTime = (alarm: Alarm) => Date.parse(alarm.receivedAt ?? alarm.raisedAt);
+    return [...this.alarms.values()].sort((a, b) => getTime(a) - getTime(b) || a.id.localeCompare(b.id));
+  }
+
+  /** Returns the count alarms that arrived last, which stay on the screen, and the others. Each is oldest first. */
+  splitOpenAlarms(count: number): { pinned: Alarm[]; others: Alarm[] } {
+    const pinned = new Set([...this.alarms.values()].slice(-count));
+    const alarms = this.listOpenAlarms();
+    return {
+      pinned: alarms.filter((alarm) => pinned.has(alarm)),
+      others: alarms.filter((alarm) => !pinned.has(alarm)),
+    };
+  }
+
+  /** Treats alarm as the one that arrived last, if it is still open. */
+  pinAlarm(alarm: Alarm): void {
+    const key = getAlarmKey(alarm);
+    const current = this.alarms.get(key);
+    if (current && this.alarms.delete(key)) this.alarms.set(key, current);
+  }
+
+  hasAlarmInGroup(group: string): boolean {
+    return [...this.alarms.values()].some((alarm) => alarm.group === group);
+  }
+
+  isAcknowledging(alarm: Alarm): boolean {
+    return this.acknowledgements.get(getAlarmKey(alarm))?.sequence === alarm.sequence;
+  }
+
+  acknowledgeAlarm(alarm: Alarm): void {
+    this.acknowledgements.set(getAlarmKey(alarm), alarm);
+    this.broadcast({ type: "acknowledge_alarm", alarm });
+  }
+
+  /** Call it only while the row of alarm is on the screen. */
+  markShown(alarm: Alarm): void {
+    this.broadcast({ type: "alarm_shown", alarm });
+  }
+
+  /** Applies what the servers know. Returns whether report is a press that the board did not have. */
+  applyReport(report: Alarm): boolean {
+    const key = getAlarmKey(report);
+    const knownSequence = this.alarms.get(key)?.sequence ?? 0;
+    if (report.sequence < knownSequence) return false;
+    if (isOpen(report)) {
+      this.alarms.set(key, report);
+      if (report.sequence > knownSequence) this.pinAlarm(report);
+      // A gateway can acknowledge only an alarm that it has reported.
+      if (this.isAcknowledging(report)) this.acknowledgeAlarm(report);
+      return report.sequence > knownSequence;
+    }
+    this.removeAlarm(key);
+    return false;
+  }
+
+  /**
+   * Removes the acknowledged alarms that the servers no longer list, because another dispatcher acknowledged them
+   * while this console was offline for long.
+   */
+  removeUnlistedAlarms(isListed: (key: string) => boolean): void {
+    for (const [key, { sequence }] of this.acknowledgements) {
+      if (!isListed(key) && this.alarms.get(key)?.sequence === sequence) this.removeAlarm(key);
+    }
+  }
+
+  private removeAlarm(key: string): void {
+    this.alarms.delete(key);
+    this.acknowledgements.delete(key);
+  }
+}

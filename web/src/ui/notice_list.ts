@@ -1,0 +1,137 @@
+// Each notice is derived from the present state whenever it is rendered, so none can become outdated.
+import { ArrowRightLeft, History, Mic, RefreshCw, Siren, WifiOff, Zap, type LucideIcon } from "lucide-preact";
+import { isOpen } from "../core/alarms";
+import type { BurstOutcome } from "../core/burst_outcomes";
+import { getBurstKey } from "../core/catch_up";
+import type { Alarm } from "../core/protocol";
+import { replayOldestMissedBurst } from "../core/recordings";
+import type { Session } from "../core/session";
+import {
+  describeBurstOutcome,
+  describeOwnAlarm,
+  describeTalkGroupChange,
+  viewConnection,
+} from "../view/page_view";
+import { formatCount, formatTime } from "../view/text";
+import { isUpdateInstalled } from "./installation";
+
+const RELOAD_ACTION = { label: "Reload", run: () => location.reload() };
+const SIGN_IN_ACTION = { label: "Enter a code", run: () => void (location.hash = "code=") };
+
+/** Stays on the screen until its cause is over or the user has dealt with it. */
+export interface Notice {
+  id: string;
+  kind: "danger" | "warning" | "success";
+  Icon: LucideIcon;
+  text: string;
+  detail?: string;
+  action?: { label: string; run: () => void };
+}
+
+interface NoticeHandlers {
+  reportOutcome: (action: Promise<unknown>) => void;
+  confirmWithdrawal: () => void;
+}
+
+/** Returns the most urgent first. */
+export function listNotices(session: Session, handlers: NoticeHandlers): Notice[] {
+  const { own } = session.alarms;
+  const activeAlarms = own.activeAlarms.toReversed();
+  const otherAlarms = own.alarms.filter((alarm) => !activeAlarms.includes(alarm)).toReversed();
+  return [
+    ...activeAlarms.map((alarm) => buildAlarmNotice(session, alarm, handlers)),
+    buildConnectionNotice(session),
+    buildAlarmWatchNotice(session),
+    ...otherAlarms.map((alarm) => buildAlarmNotice(session, alarm, handlers)),
+    buildTalkGroupNotice(session),
+    ...session.outcomes.unseen.toReversed().map((outcome) => buildOutcomeNotice(session, outcome)),
+    buildIncidentNotice(session),
+    buildReplayNotice(session) ?? buildMissedNotice(session, handlers),
+    buildUpdateNotice(session),
+  ]
+    .filter((notice) => notice !== undefined)
+    .sort((a, b) => Number(b.kind === "danger") - Number(a.kind === "danger"));
+}
+
+function buildAlarmNotice(session: Session, alarm: Alarm, { confirmWithdrawal }: NoticeHandlers): Notice {
+  const dismiss = { label: "OK", run: () => session.alarms.own.dismissAlarm(alarm) };
+  const openKind = alarm.isWithdrawalStored ? "warning" : "danger";
+  const openAction = alarm.isWithdrawn ? undefined : { label: "Withdraw", run: confirmWithdrawal };
+  return {
+    id: alarm.id,
+    kind: isOpen(alarm) ? openKind : "success",
+    Icon: Siren,
+    text: describeOwnAlarm(session, alarm),
+    detail: `Raised at ${formatTime(alarm.raisedAt)}, ${alarm.location ? "with your location" : "without a location"}`,
+    action: isOpen(alarm) ? openAction : dismiss,
+  };
+}
+
+function buildConnectionNotice(session: Session): Notice | undefined {
+  const { status, problem, action } = viewConnection(session);
+  if (!problem) return undefined;
+  return {
+    id: "connection",
+    kind: status === "offline" ? "danger" : "warning",
+    Icon: WifiOff,
+    text: problem,
+    action: action && { reload: RELOAD_ACTION, sign_in: SIGN_IN_ACTION }[action],
+  };
+}
+
+function buildAlarmWatchNotice({ membership, alarms, isStarting }: Session): Notice | undefined {
+  if (!membership.isDispatcher || alarms.isBoardCurrent || isStarting) return undefined;
+  const text = "Alarms are unknown: this console is not receiving new ones.";
+  return { id: "alarm watch", kind: "danger", Icon: Siren, text };
+}
+
+function buildTalkGroupNotice(session: Session): Notice | undefined {
+  const text = describeTalkGroupChange(session);
+  const action = { label: "OK", run: () => session.membership.dismissTalkGroupChange() };
+  return text ? { id: "talk group", kind: "warning", Icon: ArrowRightLeft, text, action } : undefined;
+}
+
+function buildOutcomeNotice({ outcomes }: Session, outcome: BurstOutcome): Notice {
+  return {
+    id: getBurstKey(outcome),
+    kind: "warning",
+    Icon: Mic,
+    text: describeBurstOutcome(outcome),
+    detail: `${outcome.group} at ${formatTime(outcome.startedAt)}`,
+    action: { label: "OK", run: () => outcomes.dismissOutcome(outcome) },
+  };
+}
+
+function buildIncidentNotice({ account, membership }: Session): Notice | undefined {
+  const text = account.groupNotice;
+  const action = { label: "OK", run: () => membership.showNotice(undefined) };
+  return text ? { id: "incident", kind: "warning", Icon: Zap, text, action } : undefined;
+}
+
+function buildReplayNotice({ speaker }: Session): Notice | undefined {
+  const phase = speaker.replay.current?.phase;
+  if (!phase || phase === "playing") return undefined;
+  const text =
+    phase === "loading" ? "Loading the recording…" : "The recording waits while there is live audio.";
+  return { id: "replay", kind: "warning", Icon: History, text };
+}
+
+function buildMissedNotice(session: Session, { reportOutcome }: NoticeHandlers): Notice | undefined {
+  const { catchUp } = session.reception;
+  if (catchUp.missedBursts.length === 0) return undefined;
+  const play = { label: "Play oldest", run: () => reportOutcome(replayOldestMissedBurst(session)) };
+  return {
+    id: "missed",
+    kind: "warning",
+    Icon: History,
+    text: `You missed ${formatCount(catchUp.missedBursts.length, "burst")}.`,
+    detail: "History lists them.",
+    action: catchUp.findOldestPlayable() && !session.speaker.replay.current ? play : undefined,
+  };
+}
+
+function buildUpdateNotice(session: Session): Notice | undefined {
+  if (!isUpdateInstalled() || viewConnection(session).action) return undefined;
+  const text = "A new version of this page is ready.";
+  return { id: "update", kind: "warning", Icon: RefreshCw, text, action: RELOAD_ACTION };
+}
