@@ -60,6 +60,13 @@ func (r *Receiver) Close() {
 	r.Subscription.Close()
 }
 
+// SetPassive makes every parent a standby, which sends only the start of each burst, and suspends repair.
+// When that ends, the parents send the frames that can still play.
+func (r *Receiver) SetPassive(isPassive bool) {
+	r.isPassive = isPassive
+	r.timer.ResetAfter(0)
+}
+
 // SetRelayDelay says how much later frames arrive because they pass through a relay.
 func (r *Receiver) SetRelayDelay(delay time.Duration) { r.relayDelay = delay }
 
@@ -154,7 +161,7 @@ func (r *Receiver) observeArrival(now clock.Time, batch *wire.FrameBatch, batchS
 // activateStandby runs when sender has delivered new frames. If it is a standby and the primary is
 // silent, it delivers until the primary has confirmed its subscription again.
 func (r *Receiver) activateStandby(now clock.Time, sender *parent) {
-	if sender.requestedMode != ModeStandby {
+	if sender.requestedMode != ModeStandby || r.isPassive {
 		return
 	}
 	primary := r.getPrimary()
@@ -169,7 +176,7 @@ func (r *Receiver) activateStandby(now clock.Time, sender *parent) {
 func (r *Receiver) HandleBurstHint(hint *wire.BurstHint) {
 	now, replica := r.env.Scheduler.Now(), r.findParent(wire.ParseID(hint.Replica))
 	isStalled := hint.Token == r.buffer.burst.Token && !r.buffer.HasEnded() && now.Sub(r.buffer.lastArrival) > maxDeliveryInterval
-	if replica != nil && replica.isResponsive() && (hint.Token > r.buffer.burst.Token || isStalled) {
+	if replica != nil && !r.isPassive && replica.isResponsive() && (hint.Token > r.buffer.burst.Token || isStalled) {
 		replica.unansweredCount = maxUnansweredCount + 1
 		r.RefreshParent(replica.Peer())
 	}

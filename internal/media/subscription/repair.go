@@ -76,7 +76,7 @@ func (r *Receiver) requestRepair() {
 		*state = repairState{timer: state.timer, token: r.buffer.burst.Token}
 	}
 	missing, isMissing := r.findGap(now)
-	if !isMissing {
+	if !isMissing || r.isPassive {
 		state.timer.Stop()
 		return
 	}

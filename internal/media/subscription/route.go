@@ -148,6 +148,9 @@ func (s *Subscription) adoptRoute(route *wire.Route) {
 
 // selectMode returns the mode that the route requires of an assigned parent.
 func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
+	if s.isPassive {
+		return ModeStandby
+	}
 	isPrimary := assigned == s.getPrimary()
 	if s.route.Delegated {
 		if isPrimary {

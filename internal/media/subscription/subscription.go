@@ -78,6 +78,7 @@ type Subscription struct {
 	lastNonce      clock.Time
 	refreshPhase   time.Duration
 	nextProbe      clock.Time
+	isPassive      bool
 	// candidates is the buffer of listCandidates.
 	candidates []path.Candidate
 
