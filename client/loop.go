@@ -73,6 +73,14 @@ func (l *Loop) Call(operation func() error) (err error) {
 	return err
 }
 
+// Post is like Call, but does not wait for operation. Operations run in order.
+func (l *Loop) Post(operation func()) error {
+	if l.events.Post(operation) != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
 // NewTimer returns a stopped timer. Call it on the loop's goroutine.
 func (l *Loop) NewTimer(callback func()) *Timer {
 	return &Timer{l.events.Scheduler().NewTimer(callback)}

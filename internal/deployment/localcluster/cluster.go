@@ -45,6 +45,8 @@ type Config struct {
 	SiteCount int
 	// RangeCount of zero means the default of deployment.Spec.
 	RangeCount int
+	// UsesTLS serves HTTPS on loopback too.
+	UsesTLS bool
 	// Options applies to every server. Isolate requires Options.FaultInjection.
 	Options serverconfig.Options
 }
@@ -185,6 +187,9 @@ func (c *Cluster) completeSpec(spec deployment.ServerSpec) (deployment.ServerSpe
 			return spec, err
 		}
 		spec.Address, c.portReservations = address, append(c.portReservations, reservation)
+	}
+	if c.config.UsesTLS {
+		spec.URL = cmp.Or(spec.URL, "https://"+spec.Address)
 	}
 	return spec, nil
 }

@@ -22,9 +22,9 @@ const (
 	maxWatchedFloors = 256
 )
 
-// floorState is what a page is told about a group's floor. Received frames cannot tell it whether
+// FloorState is what a page is told about a group's floor. Received frames cannot tell it whether
 // the group has a majority, or whether a silent talker holds the floor.
-type floorState struct {
+type FloorState struct {
 	Group string `json:"group"`
 	// IsAvailable is false if no controller answered. The other fields are then unknown.
 	IsAvailable bool           `json:"isAvailable"`
@@ -38,8 +38,8 @@ type floorRequest struct {
 	Priority uint32 `json:"priority"`
 }
 
-func describeFloor(group string, description *wire.FloorDescription) floorState {
-	state := floorState{Group: group, IsAvailable: description != nil, Token: description.GetToken()}
+func describeFloor(group string, description *wire.FloorDescription) FloorState {
+	state := FloorState{Group: group, IsAvailable: description != nil, Token: description.GetToken()}
 	if holder := description.GetHolder(); holder != nil {
 		state.Holder = &floorRequest{holder.Handset, holder.Priority}
 	}
@@ -60,7 +60,7 @@ type floorMonitor struct {
 type floorWatch struct {
 	pages map[*page]bool
 	// latest is nil until the first read has ended.
-	latest *floorState
+	latest *FloorState
 	stop   context.CancelFunc
 }
 
@@ -113,7 +113,7 @@ func (m *floorMonitor) pollFloor(ctx context.Context, group string, watch *floor
 	}
 }
 
-func (m *floorMonitor) publishState(watch *floorWatch, state floorState) {
+func (m *floorMonitor) publishState(watch *floorWatch, state FloorState) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if reflect.DeepEqual(watch.latest, &state) {
@@ -125,7 +125,7 @@ func (m *floorMonitor) publishState(watch *floorWatch, state floorState) {
 	}
 }
 
-func (p *page) sendFloor(state floorState) {
+func (p *page) sendFloor(state FloorState) {
 	p.sendMessage(gatewayMessage{"type": "floor", "floor": state})
 }
 

@@ -148,8 +148,8 @@ func (p *page) sendMessage(message gatewayMessage) {
 	p.queueMessage(queuedMessage{websocket.MessageText, content})
 }
 
-func (p *page) sendFrame(frame frame) {
-	p.queueMessage(queuedMessage{websocket.MessageBinary, frame.encode()})
+func (p *page) sendFrame(frame Frame) {
+	p.queueMessage(queuedMessage{websocket.MessageBinary, frame.Append(nil)})
 }
 
 func (p *page) queueMessage(message queuedMessage) {

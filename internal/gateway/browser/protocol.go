@@ -17,6 +17,13 @@ const (
 	frameHeaderSize = 21
 )
 
+// The modes of a connection, which the page selects.
+const (
+	ModeStandby   = "standby"   // The gateway only announces the start of each burst.
+	ModeListening = "listening" // It sends the frames.
+	ModePrimary   = "primary"   // It also finds the bursts that the page has missed.
+)
+
 // pageMessage is a control message from a page. Type selects which embedded struct is set.
 type pageMessage struct {
 	Type string `json:"type"`
@@ -84,8 +91,8 @@ func parsePageMessage(content []byte) (pageMessage, error) {
 // gatewayMessage is a control message to a page, with a "type" key.
 type gatewayMessage map[string]any
 
-// eventFields is a client.Event whose lease is an absolute time.
-type eventFields struct {
+// EventFields is a client.Event whose lease is an absolute time.
+type EventFields struct {
 	Type        client.EventType `json:"type"`
 	Group       string           `json:"group"`
 	Token       uint64           `json:"token,string"`
@@ -103,8 +110,8 @@ type eventFields struct {
 }
 
 // describeEvent converts event, whose Lease counts from occurredAt.
-func describeEvent(event client.Event, occurredAt client.Time) eventFields {
-	fields := eventFields{
+func describeEvent(event client.Event, occurredAt client.Time) EventFields {
+	fields := EventFields{
 		Type: event.Type, Group: event.Group, Token: event.Token, Request: event.Request,
 		Position: event.Position, Reason: event.Reason, Talker: event.Talker, Priority: event.Priority,
 		FrameCount: event.FrameCount, Alarm: event.Alarm,
@@ -126,36 +133,36 @@ func describeEvent(event client.Event, occurredAt client.Time) eventFields {
 
 func convertToMillis(instant client.Time) int64 { return time.Duration(instant).Milliseconds() }
 
-// frame is one Opus packet, in either direction.
-type frame struct {
-	group    string
-	token    uint64
-	sequence uint32
-	// timeMillis is the capture time of a frame from the page, and the expiry of a frame to it.
-	timeMillis int64
-	payload    []byte
+// Frame is one Opus packet, in either direction.
+type Frame struct {
+	Group    string
+	Token    uint64
+	Sequence uint32
+	// TimeMillis is the capture time of a frame from the page, and the expiry of a frame to it.
+	TimeMillis int64
+	Payload    []byte
 }
 
-func (f frame) encode() []byte {
-	message := make([]byte, 0, frameHeaderSize+len(f.group)+len(f.payload))
-	message = binary.BigEndian.AppendUint64(message, f.token)
-	message = binary.BigEndian.AppendUint32(message, f.sequence)
-	message = binary.BigEndian.AppendUint64(message, uint64(f.timeMillis))
-	message = append(message, byte(len(f.group)))
-	return append(append(message, f.group...), f.payload...)
+// Append appends the binary message of f to message.
+func (f Frame) Append(message []byte) []byte {
+	message = binary.BigEndian.AppendUint64(message, f.Token)
+	message = binary.BigEndian.AppendUint32(message, f.Sequence)
+	message = binary.BigEndian.AppendUint64(message, uint64(f.TimeMillis))
+	message = append(message, byte(len(f.Group)))
+	return append(append(message, f.Group...), f.Payload...)
 }
 
-// parseFrame returns a frame whose payload aliases message.
-func parseFrame(message []byte) (frame, error) {
+// ParseFrame returns a frame whose payload aliases message.
+func ParseFrame(message []byte) (Frame, error) {
 	if len(message) < frameHeaderSize || len(message) < frameHeaderSize+int(message[frameHeaderSize-1]) {
-		return frame{}, fmt.Errorf("frame message of %d bytes is truncated", len(message))
+		return Frame{}, fmt.Errorf("frame message of %d bytes is truncated", len(message))
 	}
 	payloadOffset := frameHeaderSize + int(message[frameHeaderSize-1])
-	return frame{
-		token:      binary.BigEndian.Uint64(message),
-		sequence:   binary.BigEndian.Uint32(message[8:]),
-		timeMillis: int64(binary.BigEndian.Uint64(message[12:])),
-		group:      string(message[frameHeaderSize:payloadOffset]),
-		payload:    message[payloadOffset:],
+	return Frame{
+		Token:      binary.BigEndian.Uint64(message),
+		Sequence:   binary.BigEndian.Uint32(message[8:]),
+		TimeMillis: int64(binary.BigEndian.Uint64(message[12:])),
+		Group:      string(message[frameHeaderSize:payloadOffset]),
+		Payload:    message[payloadOffset:],
 	}, nil
 }

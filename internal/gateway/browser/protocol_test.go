@@ -10,11 +10,11 @@ import (
 )
 
 func FuzzParseFrame(f *testing.F) {
-	f.Add(frame{group: "north", token: 1 << 62, sequence: 7, timeMillis: -5, payload: []byte{0xf8}}.encode())
-	f.Add(frame{group: "north"}.encode()[:frameHeaderSize+1])
+	f.Add(Frame{Group: "north", Token: 1 << 62, Sequence: 7, TimeMillis: -5, Payload: []byte{0xf8}}.Append(nil))
+	f.Add(Frame{Group: "north"}.Append(nil)[:frameHeaderSize+1])
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if parsed, err := parseFrame(message); err == nil {
-			require.Equal(t, message, parsed.encode())
+		if parsed, err := ParseFrame(message); err == nil {
+			require.Equal(t, message, parsed.Append(nil))
 		}
 	})
 }

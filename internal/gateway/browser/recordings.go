@@ -54,7 +54,7 @@ func (s *session) listRecordings(ctx context.Context, group string, beforeToken 
 
 func (s *session) fetchRecording(ctx context.Context, group string, token uint64) (any, error) {
 	recording, err := s.handset.FetchRecording(ctx, group, token)
-	return map[string]any{"frames": recording.Frames}, explainRecordingError(err)
+	return map[string]any{"frames": recording.Frames, "isComplete": recording.IsComplete}, explainRecordingError(err)
 }
 
 // explainRecordingError gives err the status by which the page selects its text.

@@ -111,11 +111,11 @@ func (s *session) reportProfileLocked() {
 }
 
 func (s *session) reportFrame(received client.Frame) {
-	s.page.sendFrame(frame{
-		group:      received.Group,
-		token:      received.Token,
-		sequence:   received.Sequence,
-		timeMillis: convertToMillis(s.handset.CallbackTime().Add(received.Lifetime)),
-		payload:    received.Payload,
+	s.page.sendFrame(Frame{
+		Group:      received.Group,
+		Token:      received.Token,
+		Sequence:   received.Sequence,
+		TimeMillis: convertToMillis(s.handset.CallbackTime().Add(received.Lifetime)),
+		Payload:    received.Payload,
 	})
 }

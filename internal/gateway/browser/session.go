@@ -130,19 +130,19 @@ func (s *session) setSelection(fields selectionFields) error {
 func (s *session) openPress(press pressFields) {
 	s.handset.Abandon(press.Group)
 	if err := s.handset.Resume(press.Group, press.Request, press.Priority, press.NextSequence); err != nil {
-		s.page.sendMessage(gatewayMessage{"type": "event", "event": eventFields{
+		s.page.sendMessage(gatewayMessage{"type": "event", "event": EventFields{
 			Type: client.EventRefused, Group: press.Group, Request: press.Request, Reason: client.ReasonOffline,
 		}})
 	}
 }
 
 func (s *session) transmitFrame(message []byte) error {
-	frame, err := parseFrame(message)
+	frame, err := ParseFrame(message)
 	if err != nil {
 		return err
 	}
-	capturedAt := client.Time(0).Add(time.Duration(frame.timeMillis) * time.Millisecond)
-	err = s.handset.SendFrameCapturedAt(frame.group, frame.payload, client.Now().Sub(capturedAt))
+	capturedAt := client.Time(0).Add(time.Duration(frame.TimeMillis) * time.Millisecond)
+	err = s.handset.SendFrameCapturedAt(frame.Group, frame.Payload, client.Now().Sub(capturedAt))
 	if errors.Is(err, client.ErrNotHolder) {
 		return nil // The frame was in transit when the hold ended.
 	}

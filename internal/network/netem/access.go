@@ -49,7 +49,7 @@ func (a *Access) StartSchedule(start time.Duration) {
 // Send returns the outcome of a datagram of size bytes that the handset sends over link at now, and
 // the source that destination sees.
 func (a *Access) Send(link *Link, now time.Duration, destination netip.AddrPort, size int) (Delivery, Binding) {
-	delivery := a.transmit(Uplink, link, now, size)
+	delivery := a.Transmit(Uplink, link, now, size)
 	if delivery.Count == 0 {
 		return delivery, 0
 	}
@@ -61,10 +61,11 @@ func (a *Access) Receive(link *Link, now time.Duration, source netip.AddrPort, b
 	if !a.NAT.AcceptsInbound(source, binding, now) {
 		return Delivery{}
 	}
-	return a.transmit(Downlink, link, now, size)
+	return a.Transmit(Downlink, link, now, size)
 }
 
-func (a *Access) transmit(direction Direction, link *Link, now time.Duration, size int) Delivery {
+// Transmit is like Send and Receive for a packet that the NAT lets pass.
+func (a *Access) Transmit(direction Direction, link *Link, now time.Duration, size int) Delivery {
 	wait, isDelivered := a.radio.Transmit(direction, now-a.scheduleStart, size)
 	if !isDelivered {
 		return Delivery{}

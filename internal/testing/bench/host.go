@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -121,6 +122,10 @@ func (h *host) startGenerator(config generator.Config) (err error) {
 	config.IssueDispatcher = func(name string) (*client.Credentials, error) {
 		return h.cluster.IssueHandset(name, identity.RoleDispatcher)
 	}
+	for _, founder := range h.cluster.Deployment.Founders {
+		config.ServerURLs = append(config.ServerURLs, founder.GetURL())
+	}
+	config.TLS = h.cluster.HTTPClient.Transport.(*http.Transport).TLSClientConfig
 	h.logf("connecting %d handsets on %d event loops", len(config.Handsets), config.LoopCount)
 	h.generator, err = generator.New(config)
 	return err

@@ -66,6 +66,7 @@ func (h *host) setUpLocalRun(ctx context.Context) error {
 	h.logf("workload %s: starting %d servers in %d sites", settings.Name, settings.Servers, settings.Sites)
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Directory: h.getOverlayDirectory(), Binary: h.options.Binary, CoreCount: settings.ServerCores,
+		UsesTLS:     settings.PageFraction > 0,
 		ServerCount: settings.Servers, SiteCount: settings.Sites, RangeCount: settings.Ranges, Options: buildServerOptions(settings),
 	})
 	if err != nil {

@@ -39,9 +39,11 @@ type Server struct {
 
 // Handset is one simulated handset.
 type Handset struct {
-	Name        string
-	Site        int
-	CanRelay    bool
+	Name     string
+	Site     int
+	CanRelay bool
+	// IsPage selects an emulated browser page. It relays nothing, but takes part in the churn if CanRelay.
+	IsPage      bool
 	Memberships []Membership
 	// StartAt is BeforeStart for an initial handset.
 	StartAt  time.Duration
@@ -128,8 +130,9 @@ func (p *Plan) planHandsets() {
 	for index := range p.Workload.Handsets {
 		p.addHandset(index%p.Workload.Sites, BeforeStart)
 	}
-	for _, index := range p.newRandom(relayStream).Perm(len(p.Handsets))[:p.Workload.countRelays()] {
-		p.Handsets[index].CanRelay = true
+	udpCount := int(math.Round((1 - p.Workload.PageFraction) * float64(len(p.Handsets))))
+	for rank, index := range p.newRandom(relayStream).Perm(len(p.Handsets)) {
+		p.Handsets[index].CanRelay, p.Handsets[index].IsPage = rank < p.Workload.countRelays(), rank >= udpCount
 	}
 }
 

@@ -53,7 +53,7 @@ func (p *Plan) planChurn() {
 func (p *Plan) replaceRelay(departing int, at time.Duration) (replacement int) {
 	p.Handsets[departing].DepartAt = at
 	replacement = p.addHandset(p.Handsets[departing].Site, at)
-	p.Handsets[replacement].CanRelay = true
+	p.Handsets[replacement].CanRelay, p.Handsets[replacement].IsPage = true, p.Handsets[departing].IsPage
 	for _, membership := range p.Handsets[departing].Memberships {
 		p.addMembership(Membership{Handset: replacement, Group: membership.Group, JoinAt: max(at, membership.JoinAt)})
 	}

@@ -41,6 +41,7 @@ func (w *Workload) Validate() error {
 		checkRange("sites", w.Sites, 1, 100),
 		checkRange("handsets", w.Handsets, 1, maxHandsetCount),
 		checkRange("relay_fraction", w.RelayFraction, 0, 1),
+		checkRange("page_fraction", w.PageFraction, 0, 1),
 		checkRange("idle_s", w.IdleDuration, 0.1, 3600),
 		checkRange("finish_s", w.FinishDuration, 0, 3600),
 		checkRange("ranges", w.Ranges, 0, 65536),

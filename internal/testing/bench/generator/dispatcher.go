@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"ringtalk/client"
-	"ringtalk/internal/handset/testhook"
 	"ringtalk/internal/testing/dispatcher"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
@@ -44,14 +43,14 @@ func (s *shard) startDispatcher(site int) error {
 			user.HandleChanges(h.readArrivalTime())
 		}
 	}
-	added, parts, err := testhook.AddHandset(s.loop, clientConfig, h.buildPortConfig(0))
+	started, err := h.startUDPDevice(clientConfig)
 	if err != nil {
 		return err
 	}
-	h.instance = added.(*client.InlineHandset)
+	h.instance = started
 	h.instance.Invoke(func() {
 		user.Recorder.RecordDispatcher(h.readTime())
-		user.Console, err = parts.Core.WatchAlarms()
+		user.Console, err = started.parts.Core.WatchAlarms()
 	})
 	return err
 }

@@ -4,6 +4,7 @@ package generator
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net/netip"
 	"sync"
@@ -41,6 +42,9 @@ type Config struct {
 	HostAddress netip.Addr
 	// ListServers returns the addresses from which a starting handset gets its bootstrap list.
 	ListServers func() []netip.AddrPort
+	// ServerURLs is like ListServers for pages, which verify the servers with TLS.
+	ServerURLs []string
+	TLS        *tls.Config
 	// FindSite returns the site of a server or of another host's handset, or -1.
 	FindSite         func(netip.AddrPort) int
 	IssueCredentials func(handsetName string) (*client.Credentials, error)

@@ -5,7 +5,6 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/handset/testhook"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
@@ -25,9 +24,9 @@ const (
 // simulatedHandset is one user and device. It belongs to the loop of its shard.
 type simulatedHandset struct {
 	state handsetState
-	// instance and its parts are replaced at each start.
-	instance    *client.InlineHandset
-	parts       testhook.Parts
+	// instance is replaced at each start. udp is the same device, or nil for a page.
+	instance    device
+	udp         *udpDevice
 	shard       *shard
 	recorder    *history.Recorder
 	memberships []*membership
@@ -64,17 +63,15 @@ func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
 // start boots the handset and joins the groups that its user has asked for.
 func (h *simulatedHandset) start() {
 	h.link.resetNAT()
-	added, parts, err := testhook.AddHandset(h.shard.loop, h.buildConfig(), h.buildPortConfig(0))
+	instance, err := h.startDevice()
 	if err != nil {
 		h.shard.recordFailure(fmt.Errorf("start %s: %w", h.plan.Name, err))
 		return
 	}
-	instance := added.(*client.InlineHandset)
 	if h.instance != nil {
 		h.recorder.RecordOnline(h.shard.generator.convertTime(instance.Now()))
 	}
-	h.instance, h.parts, h.state = instance, parts, stateOnline
-	h.registerAddress(instance.Address())
+	h.instance, h.state = instance, stateOnline
 	h.joinRequestedGroups()
 }
 
@@ -90,8 +87,8 @@ func (h *simulatedHandset) buildConfig() client.Config {
 		OnEvent:           h.handleEvent,
 		OnFrame:           h.handleFrame,
 	}
-	for offset := range min(bootstrapCount, len(servers)) {
-		config.Servers = append(config.Servers, servers[(h.index+offset)%len(servers)].String())
+	for _, server := range selectBootstrap(servers, h.index) {
+		config.Servers = append(config.Servers, server.String())
 	}
 	if h.plan.CanRelay {
 		config.Relay.UplinkBitsPerSecond = settings.RelayUplinkKbps * 1000

@@ -26,7 +26,7 @@ func (h *simulatedHandset) drain() {
 func (h *simulatedHandset) discardInstance() {
 	network := h.shard.generator.config.Plan.Workload.Network
 	maxLinkDelay := network.HandsetDelay + network.HandsetJitter + network.SiteDelay
-	h.parts.Port.Pause()
+	h.instance.SetPaused(true)
 	h.shard.loop.NewTimer(h.instance.Abort).ResetAfter(maxLinkDelay.Duration() + client.FrameDuration)
 }
 
@@ -54,7 +54,7 @@ func (h *simulatedHandset) pause() {
 	h.invoke(func() {
 		h.recorder.RecordSuspend(h.readTime())
 		h.state = statePaused
-		h.parts.Port.Pause()
+		h.instance.SetPaused(true)
 	})
 }
 
@@ -62,7 +62,7 @@ func (h *simulatedHandset) resume() {
 	if h.state == statePaused {
 		h.recorder.RecordOnline(h.shard.generator.convertTime(client.Now()))
 		h.state = stateOnline
-		h.parts.Port.Resume()
+		h.instance.SetPaused(false)
 		h.joinRequestedGroups()
 	}
 }

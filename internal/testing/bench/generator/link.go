@@ -91,12 +91,12 @@ func (g *Generator) StartLinkSchedules(start clock.Time) {
 
 // roam moves the handset to a new source address.
 func (h *simulatedHandset) roam() {
-	if h.state == stateOnline {
+	if h.state == stateOnline && h.udp != nil {
 		h.link.resetNAT()
-		h.shard.recordFailure(h.parts.Port.Rebind(h.shard.generator.allocateAddress()))
-		h.instance.Invoke(h.instance.NotifyNetworkChange)
-		h.registerAddress(h.instance.Address())
+		h.shard.recordFailure(h.udp.parts.Port.Rebind(h.shard.generator.allocateAddress()))
+		h.registerAddress(h.udp.Address())
 	}
+	h.invoke(func() { h.instance.NotifyNetworkChange() })
 }
 
 // buildPortConfig allocates an address for a binding of the handset's NAT.
@@ -123,7 +123,7 @@ func (h *simulatedHandset) impairOutbound(destination netip.AddrPort, size int) 
 	}
 	delivery, binding := link.access.Send(link.uplink, time.Duration(client.Now()), destination, size)
 	if binding != 0 && link.aliases[binding] == nil {
-		alias, err := h.parts.Port.OpenAlias(h.buildPortConfig(binding))
+		alias, err := h.udp.parts.Port.OpenAlias(h.buildPortConfig(binding))
 		if err != nil {
 			h.shard.recordFailure(fmt.Errorf("open a NAT binding of %s: %w", h.plan.Name, err))
 			return netem.Delivery{}, nil

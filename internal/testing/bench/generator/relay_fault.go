@@ -29,7 +29,13 @@ func (h *simulatedHandset) impairRelay(action workload.Action) {
 			forward(message)
 		}
 	}
-	h.invoke(func() { h.parts.Core.SetRelayFilter(filter) })
+	h.invoke(func() { h.setRelayFilter(filter) })
 }
 
-func (h *simulatedHandset) restoreRelay() { h.parts.Core.SetRelayFilter(nil) }
+func (h *simulatedHandset) restoreRelay() { h.setRelayFilter(nil) }
+
+func (h *simulatedHandset) setRelayFilter(filter func(message []byte, forward func([]byte))) {
+	if h.udp != nil { // A page relays nothing.
+		h.udp.parts.Core.SetRelayFilter(filter)
+	}
+}

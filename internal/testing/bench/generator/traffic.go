@@ -51,8 +51,8 @@ func (h *simulatedHandset) measureTraffic() {
 		h.shard.idleTraffic.Add(IdleTraffic{Seconds: 1, Datagrams: meter.datagramCount})
 	}
 	meter.datagramCount = 0
-	if h.plan.CanRelay {
-		total := h.instance.Stats().RelayBytesSent
+	if h.plan.CanRelay && h.udp != nil {
+		total := h.udp.Stats().RelayBytesSent
 		meter.peakRelayRate, meter.relayedBytes = max(meter.peakRelayRate, total-meter.relayedBytes), total
 	}
 }

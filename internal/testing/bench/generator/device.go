@@ -1,0 +1,92 @@
+package generator
+
+import (
+	"net/netip"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/browser"
+	"ringtalk/internal/handset/testhook"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/bench/page"
+)
+
+// device is one run of a handset's program: a client.InlineHandset or a page.Page.
+type device interface {
+	Invoke(operation func())
+	Now() client.Time
+	NewTimer(callback func()) *client.Timer
+	Join(group string) error
+	Press(group string, priority client.Priority) (client.RequestID, error)
+	SendFrame(group string, payload []byte) error
+	Release(group string)
+	FetchRecording(group string, token uint64, done func(client.Recording, error)) (cancel func())
+	IsCatchingUp() bool
+	NotifyNetworkChange()
+	SetPaused(isPaused bool)
+	Close(done func())
+	Abort()
+}
+
+type udpDevice struct {
+	*client.InlineHandset
+	parts testhook.Parts
+}
+
+func (d *udpDevice) SetPaused(isPaused bool) {
+	if isPaused {
+		d.parts.Port.Pause()
+	} else {
+		d.parts.Port.Resume()
+	}
+}
+
+func (h *simulatedHandset) startUDPDevice(config client.Config) (*udpDevice, error) {
+	added, parts, err := testhook.AddHandset(h.shard.loop, config, h.buildPortConfig(0))
+	if err != nil {
+		return nil, err
+	}
+	h.registerAddress(parts.Port.Address())
+	return &udpDevice{added.(*client.InlineHandset), parts}, nil
+}
+
+func (h *simulatedHandset) startDevice() (_ device, err error) {
+	if !h.plan.IsPage {
+		h.udp, err = h.startUDPDevice(h.buildConfig())
+		return h.udp, err
+	}
+	config := &h.shard.generator.config
+	var servers []browser.Server
+	for _, url := range selectBootstrap(config.ServerURLs, h.index) {
+		servers = append(servers, browser.Server{URL: url})
+	}
+	return page.Start(page.Config{
+		Loop: h.shard.loop, Credentials: h.credentials, Servers: servers, TLS: config.TLS, AlarmSequence: h.alarmCount,
+		Transmit: h.transmitTCPPacket, OnEvent: h.handleEvent, OnFrame: h.handleFrame,
+	}), nil
+}
+
+// selectBootstrap returns the servers that the handset with handsetIndex is configured with.
+func selectBootstrap[Server any](servers []Server, handsetIndex int) (selected []Server) {
+	for offset := range min(bootstrapCount, len(servers)) {
+		selected = append(selected, servers[(handsetIndex+offset)%len(servers)])
+	}
+	return selected
+}
+
+// transmitTCPPacket is page.Config.Transmit. A retransmission can meet an outage, but no per-packet loss.
+func (h *simulatedHandset) transmitTCPPacket(
+	direction netem.Direction, server netip.AddrPort, size int, isRetransmission bool,
+) netem.Delivery {
+	link := h.link.uplink
+	if direction == netem.Downlink {
+		link = h.link.downlink
+	}
+	if isRetransmission {
+		link = &netem.Link{Profile: netem.Profile{Delay: link.Profile.Delay + link.Profile.Jitter/2}}
+	}
+	if h.link.access == nil {
+		return h.finishDelivery(link.Transmit(), server)
+	}
+	return h.finishDelivery(h.link.access.Transmit(direction, link, time.Duration(client.Now()), size), server)
+}

@@ -1,0 +1,244 @@
+package page
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/gateway/browser"
+)
+
+// The constants of web/src/core/connection.ts and clock.ts.
+const (
+	protocolVersion         = 3
+	previousProtocolVersion = 2
+	responseTimeout         = 200 * time.Millisecond
+	closeTimeout            = 3 * time.Second
+	connectTimeout          = 5 * time.Second
+	clockResolution         = 2 * time.Millisecond
+	// driftDivisor is the inverse of the bound on the relative rate error of two clocks.
+	driftDivisor = 2500
+)
+
+// gatewayMessage has the fields of a gateway's control messages that the page uses.
+type gatewayMessage struct {
+	Type, Group, Error string
+	ID, Version        int
+	// SentAt is the reading of client.Now that a ping carried, in microseconds.
+	SentAt  float64
+	Now     int64
+	IsBusy  bool
+	Request []byte
+	Servers []browser.Server
+	Event   browser.EventFields
+	Floor   browser.FloorState
+	Body    json.RawMessage
+}
+
+// connection is one WebSocket to one gateway.
+type connection struct {
+	page     *Page
+	server   browser.Server
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// socket and its links are nil until it is open, and version is zero until the hello.
+	socket           *websocket.Conn
+	uplink, downlink *tcpLink
+	version          int
+	mode             string
+	watchedCount     int
+	calls            []func(gatewayMessage)
+
+	isAttached, isResponsive, isDraining, isBusy bool
+	joinedGroups, activeGroups                   map[string]bool
+	// activityAt is when the gateway last sent anything of each group's bursts, and receivedAt anything at all.
+	activityAt                      map[string]client.Time
+	receivedAt, pingedAt, healthyAt client.Time
+	isAwaitingPong                  bool
+	unansweredTime, roundTripTime   time.Duration
+	// The gateway's clock minus the local one was between minOffset and maxOffset at measuredAt.
+	minOffset, maxOffset time.Duration
+	measuredAt           client.Time
+}
+
+func dialGateway(page *Page, server browser.Server, query string) *connection {
+	c := &connection{
+		page: page, server: server, mode: browser.ModeStandby, isResponsive: true, isAwaitingPong: true,
+		joinedGroups: map[string]bool{}, activeGroups: map[string]bool{}, activityAt: map[string]client.Time{},
+		pingedAt: client.Now(), healthyAt: client.Now(),
+	}
+	c.lifetime, c.cancel = context.WithCancel(page.lifetime)
+	go c.runSocket(server.URL + "/browser/socket" + query)
+	return c
+}
+
+func (c *connection) close() {
+	c.cancel()
+	c.page.updateRoutes()
+}
+
+func (c *connection) isClosed() bool { return c.lifetime.Err() != nil }
+
+// isUsable is false for a nil connection.
+func (c *connection) isUsable() bool {
+	return c != nil && c.isAttached && c.isResponsive && !c.isClosed()
+}
+
+func (c *connection) sendData(messageType websocket.MessageType, content []byte) {
+	if c.version != 0 && !c.isClosed() {
+		// The reader notices a failure.
+		c.uplink.send(client.Now(), len(content), func() { _ = c.socket.Write(context.Background(), messageType, content) })
+	}
+}
+
+func (c *connection) send(fields message) {
+	content, _ := json.Marshal(fields) // The values always encode.
+	c.sendData(websocket.MessageText, content)
+}
+
+func (c *connection) sendCall(call message, handleReply func(gatewayMessage)) {
+	call["id"], c.calls = len(c.calls), append(c.calls, handleReply)
+	c.send(call)
+}
+
+func (c *connection) checkLiveness(now client.Time, elapsedTime, pingInterval time.Duration) {
+	if c.isAwaitingPong {
+		c.unansweredTime += elapsedTime
+		c.isResponsive = c.unansweredTime <= responseTimeout+2*c.roundTripTime
+		if c.unansweredTime > connectTimeout || c.unansweredTime > closeTimeout && c.roundTripTime > 0 {
+			c.close()
+		}
+	}
+	if now.Sub(c.pingedAt) >= pingInterval {
+		c.pingedAt, c.isAwaitingPong = now, true
+		c.send(message{"type": "ping", "sentAt": now / 1000})
+	}
+}
+
+func (c *connection) receiveMessages(messages []receivedMessage) {
+	c.receivedAt = client.Now()
+	for _, received := range messages {
+		var parsed gatewayMessage
+		switch {
+		case c.isClosed():
+		case received.isBinary:
+			c.receiveFrame(received.content)
+		case json.Unmarshal(received.content, &parsed) == nil:
+			c.applyMessage(parsed)
+			c.page.updateRoutes()
+		}
+	}
+}
+
+func (c *connection) receiveFrame(content []byte) {
+	frame, err := browser.ParseFrame(content)
+	if g := c.page.findGroup(frame.Group); g != nil && err == nil {
+		c.activityAt[g.name] = c.receivedAt
+		g.acceptFrame(frame, c.convertToLocal(frame.TimeMillis))
+	}
+}
+
+func (c *connection) applyMessage(received gatewayMessage) {
+	switch received.Type {
+	case "delegation_request":
+		c.sendDelegation(received)
+	case "pong":
+		c.applyPong(client.Time(received.SentAt)*1000, convertMillis(received.Now))
+	case "reply":
+		c.calls[received.ID](received)
+	case "servers":
+		c.server.Site = received.Servers[0].Site
+		c.page.addServers(received.Servers)
+	case "draining":
+		c.isDraining = true
+	case "busy":
+		c.isBusy = received.IsBusy
+	case "announcement":
+		c.activityAt[received.Group] = c.receivedAt
+	case "floor":
+		c.page.findGroup(received.Floor.Group).handleFloor(c, received.Floor)
+	case "event":
+		c.applyEvent(received.Event)
+	}
+}
+
+func (c *connection) sendDelegation(request gatewayMessage) {
+	page, credentials := c.page, (*identity.Credentials)(c.page.config.Credentials)
+	delegation := message{
+		"certificate": credentials.Certificate.Marshal(), "authorityKeys": credentials.AuthorityKeys,
+		"signature": credentials.Sign(request.Request),
+	}
+	if c.version != 0 {
+		c.send(message{"type": "delegation", "delegation": delegation})
+		return
+	}
+	c.version = min(cmp.Or(request.Version, previousProtocolVersion), protocolVersion)
+	c.send(message{
+		"type": "hello", "version": c.version, "sentAt": client.Now() / 1000, "delegation": delegation,
+		"instance": formatToken(page.instance), "selection": page.buildSelection(), "lastTokens": page.listLastTokens(),
+	})
+	if page.alarm.ID != "" && page.alarm.State != client.AlarmAcknowledged {
+		c.send(message{"type": "alarm", "alarm": page.alarm})
+	}
+}
+
+func (c *connection) applyEvent(event browser.EventFields) {
+	switch event.Type {
+	case client.EventConnected, client.EventDisconnected:
+		c.isAttached = event.Type == client.EventConnected
+	case client.EventJoined:
+		c.joinedGroups[event.Group] = true
+	case client.EventInterrupted, client.EventJoinRefused:
+		delete(c.joinedGroups, event.Group)
+	case client.EventBurstStarted:
+		c.activeGroups[event.Group], c.activityAt[event.Group] = true, c.receivedAt
+	case client.EventBurstEnded:
+		delete(c.activeGroups, event.Group)
+	case client.EventAlarmChanged:
+		if event.Alarm.ID == c.page.alarm.ID {
+			c.page.alarm.State = event.Alarm.State
+		}
+	case client.EventBurstStored, client.EventBurstNotStored:
+		c.page.handleStorageOutcome(event)
+	}
+	if g := c.page.findGroup(event.Group); g != nil {
+		g.handleEvent(c, event)
+	}
+}
+
+func (c *connection) applyPong(sentAt, gatewayTime client.Time) {
+	now := client.Now()
+	roundTripTime, drift := now.Sub(sentAt), c.computeDrift(now)
+	margin := clockResolution + roundTripTime/driftDivisor
+	minOffset, maxOffset := gatewayTime.Sub(now)-margin, gatewayTime.Sub(sentAt)+margin
+	if c.roundTripTime > 0 {
+		minOffset, maxOffset = max(minOffset, c.minOffset-drift), min(maxOffset, c.maxOffset+drift)
+		roundTripTime = c.roundTripTime + (roundTripTime-c.roundTripTime)/4
+	}
+	c.minOffset, c.maxOffset, c.measuredAt, c.roundTripTime = minOffset, maxOffset, now, roundTripTime
+	c.isAwaitingPong, c.unansweredTime, c.isResponsive = false, 0, true
+}
+
+func convertMillis(millis int64) client.Time {
+	return client.Time(time.Duration(millis) * time.Millisecond)
+}
+
+func (c *connection) computeDrift(localTime client.Time) time.Duration {
+	return localTime.Sub(c.measuredAt).Abs() / driftDivisor
+}
+
+// convertToLocal returns the earliest local time at which the gateway's clock can read gatewayMillis.
+func (c *connection) convertToLocal(gatewayMillis int64) client.Time {
+	localTime := convertMillis(gatewayMillis).Add(-c.maxOffset)
+	return localTime.Add(-c.computeDrift(localTime))
+}
+
+// convertToGateway returns the lowest reading that the gateway's clock can have at localTime, in milliseconds.
+func (c *connection) convertToGateway(localTime client.Time) int64 {
+	return time.Duration(localTime.Add(c.minOffset - c.computeDrift(localTime))).Milliseconds()
+}

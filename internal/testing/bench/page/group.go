@@ -1,0 +1,159 @@
+package page
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/browser"
+)
+
+// The constants of web/src/audio/mixer.ts and web/src/core/reception.ts.
+const (
+	jitterBufferDelay = 4 * client.FrameDuration
+	expiryMargin      = client.FrameDuration
+	burstSettleDelay  = 600 * time.Millisecond
+)
+
+// group merges what the gateways deliver for one group, and is its jitter buffer.
+type group struct {
+	page     *Page
+	name     string
+	isJoined bool
+	// press is the latest one, or nil.
+	press *press
+	// floorAvailability says for each gateway that has reported the floor whether it reaches the controller.
+	floorAvailability map[*connection]bool
+	// lastToken is the latest burst that a new gateway need not report as missed.
+	lastToken    uint64
+	hasLastToken bool
+	playedCounts map[uint64]int
+
+	highestToken uint64
+	nextSequence uint32
+	// nextStart is when frame nextSequence starts to play, or zero before the first frame of a burst.
+	nextStart client.Time
+	queue     []scheduledFrame
+	timer     *client.Timer
+}
+
+type scheduledFrame struct {
+	client.Frame
+	start, expiry client.Time
+}
+
+func newGroup(page *Page, name string) *group {
+	g := &group{page: page, name: name, floorAvailability: map[*connection]bool{}, playedCounts: map[uint64]int{}}
+	g.timer = page.NewTimer(g.playDueFrames)
+	return g
+}
+
+// findSelectedGroup returns a group with an open press, or else the first one, or nil.
+func (p *Page) findSelectedGroup() *group {
+	if len(p.groups) == 0 {
+		return nil
+	}
+	return p.groups[max(slices.IndexFunc(p.groups, func(g *group) bool { return g.press.isOpen() }), 0)]
+}
+
+// isCutOff reports whether c has said that it cannot reach the controller. It is false for a nil group.
+func (g *group) isCutOff(c *connection) bool {
+	if g == nil {
+		return false
+	}
+	isAvailable, isReported := g.floorAvailability[c]
+	return isReported && !isAvailable
+}
+
+func (g *group) emitEvent(event client.Event) {
+	event.Group = g.name
+	g.page.config.OnEvent(event)
+}
+
+func (g *group) updateJoinState() {
+	isJoined := slices.ContainsFunc(g.page.connections, func(c *connection) bool { return c.joinedGroups[g.name] })
+	if isJoined == g.isJoined {
+		return
+	}
+	if g.isJoined = isJoined; isJoined {
+		g.emitEvent(client.Event{Type: client.EventJoined})
+	} else {
+		g.emitEvent(client.Event{Type: client.EventInterrupted})
+	}
+}
+
+func (g *group) handleFloor(c *connection, floor browser.FloorState) {
+	if g.floorAvailability[c] = floor.IsAvailable; g.hasLastToken || !floor.IsAvailable {
+		return
+	}
+	if g.hasLastToken, g.lastToken = true, floor.Token; floor.Holder != nil {
+		g.lastToken--
+	}
+}
+
+func (g *group) handleEvent(c *connection, event browser.EventFields) {
+	switch {
+	case event.Type == client.EventBurstStarted:
+		g.raiseFence(event.Token)
+	case event.Type == client.EventBurstEnded && c == g.page.primary:
+		g.page.NewTimer(func() { g.reportPlayout(event.Token) }).ResetAfter(burstSettleDelay)
+	case event.Type == client.EventBurstMissed:
+		g.reportPlayout(event.Token)
+		isOwn := event.Talker == g.page.config.Credentials.Name
+		if !isOwn && g.playedCounts[event.Token] < event.FrameCount {
+			recording := &client.RecordingInfo{IsComplete: event.Recording.IsComplete}
+			g.emitEvent(client.Event{Type: event.Type, Token: event.Token, Recording: recording})
+		}
+	case g.press != nil:
+		g.press.handleEvent(c, event)
+	}
+}
+
+func (g *group) reportPlayout(token uint64) {
+	g.lastToken, g.hasLastToken = max(g.lastToken, token), true
+	if primary := g.page.primary; primary != nil && primary.version == protocolVersion {
+		primary.send(message{"type": "played", "group": g.name, "token": formatToken(token), "frameCount": g.playedCounts[token]})
+	}
+}
+
+func (g *group) raiseFence(token uint64) {
+	if token > g.highestToken {
+		g.highestToken, g.nextSequence, g.nextStart = token, 0, 0
+	}
+}
+
+// acceptFrame schedules frame, unless it is a duplicate, is superseded or cannot end before expiry.
+func (g *group) acceptFrame(frame browser.Frame, expiry client.Time) {
+	now := client.Now()
+	g.raiseFence(frame.Token)
+	if frame.Token < g.highestToken || frame.Sequence < g.nextSequence || now >= expiry {
+		return
+	}
+	start := g.nextStart.Add(time.Duration(frame.Sequence-g.nextSequence) * client.FrameDuration)
+	latestStart := expiry.Add(-client.FrameDuration)
+	if g.nextStart == 0 || start < now || start > latestStart {
+		start = max(now, g.nextStart, min(now.Add(jitterBufferDelay), latestStart.Add(-expiryMargin)))
+	}
+	if g.nextSequence = frame.Sequence + 1; start > latestStart {
+		return
+	}
+	played := client.Frame{Group: g.name, Token: frame.Token, Sequence: frame.Sequence, Payload: frame.Payload}
+	g.nextStart, g.queue = start.Add(client.FrameDuration), append(g.queue, scheduledFrame{played, start, expiry})
+	if len(g.queue) == 1 {
+		g.timer.ResetAt(start)
+	}
+}
+
+func (g *group) playDueFrames() {
+	for ; len(g.queue) > 0; g.queue = g.queue[1:] {
+		next, now := g.queue[0], client.Now()
+		if next.start > now {
+			g.timer.ResetAt(next.start)
+			return
+		}
+		if now < next.expiry {
+			g.playedCounts[next.Token]++
+			g.page.config.OnFrame(next.Frame)
+		}
+	}
+}

@@ -1,0 +1,252 @@
+package page
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/browser"
+)
+
+// The constants of web/src/core/connection_pool.ts and standby.ts.
+const (
+	connectionCount   = 2
+	idlePingInterval  = 4 * time.Second
+	pressPingInterval = 80 * time.Millisecond
+	maxTickInterval   = 100 * time.Millisecond
+	degradedTimeout   = 5 * time.Second
+	redialWindow      = 30 * time.Second
+	maxKnownServers   = 32
+	minBackoff        = 50 * time.Millisecond
+	maxBackoff        = 3 * time.Second
+	maxSilence        = 120 * time.Millisecond
+	announcementGrace = 40 * time.Millisecond
+	listeningDuration = 500 * time.Millisecond
+	// previousPingInterval is the idle ping interval of the page that belongs to a gateway of previousProtocolVersion.
+	previousPingInterval = time.Second
+)
+
+// pool keeps connections to two gateways, and decides which of them carry presses and audio.
+type pool struct {
+	page        *Page
+	connections []*connection
+	primary     *connection
+	servers     []browser.Server
+	dialedAt    map[string]client.Time
+	backoff     time.Duration
+	// lateAt is when the primary connection was last late.
+	tickedAt, nextDialAt, lateAt client.Time
+}
+
+func (p *pool) broadcast(fields message) {
+	for _, c := range p.connections {
+		c.send(fields)
+	}
+}
+
+func (p *pool) carriesPress(c *connection) bool {
+	return slices.ContainsFunc(p.page.groups, func(g *group) bool { return g.press != nil && g.press.routes[c] != nil })
+}
+
+func (p *pool) maintainConnections() {
+	now := client.Now()
+	elapsedTime := min(now.Sub(p.tickedAt), maxTickInterval)
+	p.tickedAt = now
+	var availableCount, usableCount int
+	var surplus *connection
+	for _, c := range p.connections {
+		p.checkConnection(c, now, elapsedTime)
+		if c.isClosed() || c.isLeaving() || !c.isResponsive && c.isAttached {
+			continue
+		}
+		if availableCount++; c.isUsable() {
+			usableCount++
+		}
+		if c != p.primary && !p.carriesPress(c) {
+			surplus = c
+		}
+	}
+	p.connections = slices.DeleteFunc(p.connections, (*connection).isClosed)
+	if availableCount < connectionCount {
+		p.dialServer(now)
+	} else if usableCount == availableCount {
+		if p.backoff = minBackoff; availableCount > connectionCount && surplus != nil {
+			surplus.close()
+		}
+	}
+}
+
+func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.Duration) {
+	carriesPress, pingInterval := p.carriesPress(c), idlePingInterval
+	if carriesPress || c == p.primary && p.isPrimaryLate(now) {
+		pingInterval = pressPingInterval
+	} else if c.version == previousProtocolVersion {
+		pingInterval = previousPingInterval
+	}
+	c.checkLiveness(now, elapsedTime, pingInterval)
+	if c.isAttached && !slices.ContainsFunc(p.connections, c.lacksGroupOf) {
+		c.healthyAt = now
+	}
+	isReplaced := c.isLeaving() && slices.ContainsFunc(p.connections, func(other *connection) bool {
+		return other.isUsable() && !other.isLeaving() && !other.lacksGroupOf(c)
+	}) && now.Sub(p.lateAt) >= listeningDuration && c != p.primary
+	if !carriesPress && (isReplaced || now.Sub(c.healthyAt) > degradedTimeout) {
+		c.close()
+	}
+}
+
+func (c *connection) isLeaving() bool { return c.isDraining || c.isBusy }
+
+func (c *connection) lacksGroupOf(other *connection) bool {
+	return c != other && slices.ContainsFunc(c.page.groups, func(g *group) bool {
+		return other.joinedGroups[g.name] && !c.joinedGroups[g.name]
+	})
+}
+
+// choosePrimary changes the primary connection only if another one serves the selected group strictly better.
+func (p *pool) choosePrimary() {
+	previous, selected := p.primary, p.page.findSelectedGroup()
+	if p.primary != nil && p.primary.isClosed() {
+		p.primary = nil
+	}
+	for _, c := range p.connections {
+		difference := c.computeRank(selected) - p.primary.computeRank(selected)
+		if difference > 0 || difference == 0 && selected.isCutOff(p.primary) && selected.floorAvailability[c] {
+			p.primary = c
+		}
+	}
+	if previous != nil && previous != p.primary {
+		p.lateAt = client.Now()
+	}
+}
+
+// computeRank accepts nil for c and for selected.
+func (c *connection) computeRank(selected *group) (rank int) {
+	if !c.isUsable() {
+		return 0
+	}
+	if selected != nil && c.joinedGroups[selected.name] {
+		rank = 2
+	}
+	if c.isLeaving() {
+		return rank + 1
+	}
+	return rank + 2
+}
+
+// isPrimaryLate reports whether the primary connection is silent during a burst, or lacks one that another has.
+func (p *pool) isPrimaryLate(now client.Time) bool {
+	if len(p.primary.activeGroups) > 0 && now.Sub(p.primary.receivedAt) > maxSilence && p.primary.version == protocolVersion {
+		return true
+	}
+	for _, c := range p.connections {
+		if c == p.primary || now.Sub(c.receivedAt) > listeningDuration {
+			continue
+		}
+		for name, activityAt := range c.activityAt {
+			age := now.Sub(activityAt)
+			if age >= announcementGrace && age < listeningDuration && activityAt.Sub(p.primary.activityAt[name]) > maxSilence {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (p *pool) assignModes() {
+	now, selected := client.Now(), p.page.findSelectedGroup()
+	if p.primary != nil && p.isPrimaryLate(now) {
+		p.lateAt = now
+	}
+	for _, c := range p.connections {
+		switch {
+		case c == p.primary:
+			c.setMode(browser.ModePrimary)
+		case now.Sub(p.lateAt) < listeningDuration:
+			c.setMode(browser.ModeListening)
+		default:
+			c.setMode(browser.ModeStandby)
+		}
+		c.watchFloors(c == p.primary || selected.isCutOff(p.primary))
+	}
+}
+
+func (c *connection) setMode(mode string) {
+	if c.mode == mode || c.version < protocolVersion {
+		return
+	}
+	if c.mode = mode; mode == browser.ModeStandby {
+		clear(c.activeGroups)
+	}
+	c.send(message{"type": "mode", "mode": mode, "lastTokens": c.page.listLastTokens()})
+}
+
+func (c *connection) watchFloors(isWatching bool) {
+	watchedCount := 0
+	if isWatching {
+		watchedCount = len(c.page.groups)
+	}
+	if !c.isAttached || watchedCount == c.watchedCount {
+		return
+	}
+	c.watchedCount = watchedCount
+	for _, g := range c.page.groups[watchedCount:] {
+		delete(g.floorAvailability, c)
+	}
+	c.send(message{"type": "watch", "groups": c.page.buildSelection().Scanned[:watchedCount]})
+}
+
+// findBulkConnection returns a usable connection, if possible not the primary one, or nil.
+func (p *pool) findBulkConnection() (found *connection) {
+	for _, c := range p.connections {
+		if c.isUsable() && (found == nil || found == p.primary) {
+			found = c
+		}
+	}
+	return found
+}
+
+func (p *pool) addServers(listed []browser.Server) {
+	unlisted := slices.DeleteFunc(slices.Clone(p.servers[1:]), func(known browser.Server) bool {
+		return slices.ContainsFunc(listed, func(server browser.Server) bool { return server.URL == known.URL })
+	})
+	p.servers = slices.Concat(p.servers[:1], listed, unlisted)
+	p.servers = p.servers[:min(len(p.servers), maxKnownServers)]
+}
+
+// dialServer prefers a server that was not dialed within redialWindow, and among those one in an unused site.
+func (p *pool) dialServer(now client.Time) {
+	if now < p.nextDialAt || len(p.connections) >= 2*connectionCount {
+		return
+	}
+	isSpare, windowStart := slices.ContainsFunc(p.connections, (*connection).isUsable), now.Add(-redialWindow)
+	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
+	candidates, siteCounts := slices.Clone(p.servers), map[string]int{}
+	for _, c := range p.connections {
+		candidates = slices.DeleteFunc(candidates, func(server browser.Server) bool { return server.URL == c.server.URL })
+		siteCounts[c.server.Site] = 1
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	server := slices.MinFunc(candidates, func(a, b browser.Server) int {
+		return cmp.Or(cmp.Compare(getDialTime(a), getDialTime(b)), siteCounts[a.Site]-siteCounts[b.Site])
+	})
+	query := ""
+	if isSpare {
+		query = "?spare"
+	}
+	p.connections, p.dialedAt[server.URL] = append(p.connections, dialGateway(p.page, server, query)), now
+	p.nextDialAt = now.Add(p.backoff/2 + rand.N(p.backoff))
+	p.backoff = min(p.backoff*3/2, maxBackoff)
+}
+
+// NotifyNetworkChange drops the connections, which do not survive a new address, and dials at once.
+func (p *pool) NotifyNetworkChange() {
+	for _, c := range p.connections {
+		c.cancel()
+	}
+	p.nextDialAt, p.backoff = 0, minBackoff
+}

@@ -1,0 +1,219 @@
+package page
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/browser"
+)
+
+// The constants of web/src/core/press.ts and own_bursts.ts.
+const (
+	answerTimeout = 1900 * time.Millisecond
+	resendWindow  = 300 * time.Millisecond
+	uploadDelay   = 3 * time.Second
+)
+
+type pressPhase uint8
+
+const (
+	phaseRequesting pressPhase = iota
+	phaseQueued
+	phaseHolding
+	phaseReleasing // The hold is over for the user, but no gateway has confirmed the release.
+	phaseEnded
+)
+
+// press enforces the lease on the local clock, and can move between gateways.
+type press struct {
+	group                   *group
+	request                 client.RequestID
+	priority                client.Priority
+	phase                   pressPhase
+	token                   uint64
+	phaseStart, leaseExpiry client.Time
+	payloads                [][]byte
+	captureTimes            []client.Time
+	// routes has target and, until that answers, its predecessors.
+	routes                  map[*connection]*route
+	target, uploadedThrough *connection
+}
+
+type route struct {
+	isGranted    bool
+	nextSequence int
+}
+
+func newPress(g *group, request client.RequestID, priority client.Priority) *press {
+	return &press{group: g, request: request, priority: priority, phaseStart: client.Now(), routes: map[*connection]*route{}}
+}
+
+// isOpen is false for a nil press.
+func (p *press) isOpen() bool { return p != nil && p.phase <= phaseHolding }
+
+// moveTo opens the press on c, which may be nil, under the same request ID.
+func (p *press) moveTo(c *connection) {
+	if p.checkDeadlines(); p.phase == phaseEnded || c == nil || c == p.target {
+		return
+	}
+	if p.target = c; p.routes[c] == nil {
+		p.openRoute(c)
+	}
+	p.sendPendingData()
+}
+
+func (p *press) openRoute(c *connection) {
+	nextSequence, _ := slices.BinarySearch(p.captureTimes, client.Now().Add(-resendWindow))
+	p.routes[c] = &route{nextSequence: nextSequence}
+	c.send(message{
+		"type": "press", "group": p.group.name, "request": p.request, "priority": p.priority, "nextSequence": nextSequence,
+	})
+}
+
+func (p *press) closeRoute(c *connection, messageType string) {
+	c.send(message{"type": messageType, "group": p.group.name})
+	delete(p.routes, c)
+}
+
+func (p *press) sendFrame(payload []byte) error {
+	if p.checkDeadlines(); p.phase != phaseHolding {
+		return client.ErrNotHolder
+	}
+	p.payloads, p.captureTimes = append(p.payloads, bytes.Clone(payload)), append(p.captureTimes, client.Now())
+	if len(p.payloads) == 1 {
+		p.group.page.unstoredBursts = append(p.group.page.unstoredBursts, p)
+	}
+	p.sendPendingData()
+	return nil
+}
+
+// sendPendingData sends the frames that each granted route lacks, and then any release.
+func (p *press) sendPendingData() {
+	for c, r := range p.routes {
+		for ; r.isGranted && r.nextSequence < len(p.payloads); r.nextSequence++ {
+			c.sendData(websocket.MessageBinary, browser.Frame{
+				Group: p.group.name, Token: p.token, Sequence: uint32(r.nextSequence),
+				TimeMillis: c.convertToGateway(p.captureTimes[r.nextSequence]), Payload: p.payloads[r.nextSequence],
+			}.Append(nil))
+		}
+		if p.phase == phaseReleasing && c == p.target && r.nextSequence == len(p.payloads) {
+			c.send(message{"type": "release", "group": p.group.name})
+		}
+	}
+}
+
+func (p *press) release() {
+	if p.isOpen() {
+		p.finish(phaseReleasing, client.ReasonReleased)
+		p.sendPendingData()
+	}
+}
+
+func (p *press) end(reason client.Reason) {
+	p.finish(phaseEnded, reason)
+	for c := range p.routes {
+		p.closeRoute(c, "release")
+	}
+}
+
+// finish enters a phase after the hold, and reports the outcome of a press that was open.
+func (p *press) finish(phase pressPhase, reason client.Reason) {
+	previous := p.phase
+	p.phase, p.phaseStart = phase, client.Now()
+	switch {
+	case previous == phaseHolding:
+		p.group.emitEvent(client.Event{Type: client.EventFloorEnded, Reason: reason, FrameCount: len(p.payloads)})
+	case previous < phaseHolding && reason == client.ReasonReleased:
+		p.group.emitEvent(client.Event{Type: client.EventRefused, Reason: client.ReasonCancelled})
+	case previous < phaseHolding:
+		p.group.emitEvent(client.Event{Type: client.EventRefused, Reason: reason})
+	}
+}
+
+func (p *press) checkDeadlines() {
+	switch {
+	case p.phase == phaseEnded:
+	case p.token != 0 && client.Now() >= p.leaseExpiry:
+		p.end(client.ReasonLeaseExpired)
+	case (p.phase == phaseRequesting || p.phase == phaseReleasing) && client.Now().Sub(p.phaseStart) >= answerTimeout:
+		p.end(client.ReasonNoQuorum)
+	}
+}
+
+func (p *press) handleEvent(c *connection, event browser.EventFields) {
+	if p.checkDeadlines(); p.routes[c] == nil || event.Request != p.request {
+		return
+	}
+	if event.LeaseExpiry != 0 {
+		p.leaseExpiry = max(p.leaseExpiry, c.convertToLocal(event.LeaseExpiry))
+		p.group.emitEvent(client.Event{Type: client.EventLeaseRenewed, Lease: p.leaseExpiry.Sub(client.Now())})
+	}
+	switch {
+	case event.Type == client.EventGranted:
+		p.routes[c].isGranted = true
+		p.handleGrant(event.Token)
+	case event.Type == client.EventQueued && p.phase == phaseRequesting:
+		p.phase = phaseQueued
+		p.group.emitEvent(client.Event{Type: client.EventQueued})
+	case event.Type == client.EventRefused || event.Type == client.EventFloorEnded:
+		p.handleEnd(c, event.Reason)
+		return
+	}
+	for previous := range p.routes {
+		if c == p.target && previous != c {
+			p.closeRoute(previous, "abandon")
+		}
+	}
+}
+
+func (p *press) handleEnd(c *connection, reason client.Reason) {
+	switch {
+	case c != p.target:
+		p.closeRoute(c, "abandon")
+	case reason == client.ReasonNoQuorum && (p.phase == phaseQueued || p.phase == phaseHolding):
+		p.openRoute(c)
+	default:
+		p.end(reason)
+	}
+}
+
+func (p *press) handleGrant(token uint64) {
+	lease := p.leaseExpiry.Sub(client.Now())
+	if lease <= 0 || p.token != 0 && token != p.token {
+		p.end(client.ReasonLeaseExpired)
+		return
+	}
+	p.token = token
+	p.sendPendingData()
+	if p.phase < phaseHolding {
+		p.phase = phaseHolding
+		p.group.raiseFence(token)
+		p.group.emitEvent(client.Event{Type: client.EventGranted, Token: token, Lease: lease})
+	}
+}
+
+// handleStorageOutcome forgets a burst unless the page's own copy can improve the outcome.
+func (p *Page) handleStorageOutcome(event browser.EventFields) {
+	p.unstoredBursts = slices.DeleteFunc(p.unstoredBursts, func(burst *press) bool {
+		isPartial := event.Type == client.EventBurstStored && event.FrameCount < len(burst.payloads)
+		canImprove := isPartial || event.Reason == client.ReasonIncomplete || event.Reason == client.ReasonOffline
+		return burst.group.name == event.Group && burst.token == event.Token && !canImprove
+	})
+}
+
+func (p *Page) uploadNextBurst() {
+	for _, burst := range p.unstoredBursts {
+		if burst.isOpen() || burst.uploadedThrough.isUsable() || client.Now().Sub(burst.phaseStart) < uploadDelay {
+			continue
+		}
+		if c := p.findBulkConnection(); c != nil {
+			burst.uploadedThrough = c
+			c.send(message{"type": "upload", "group": burst.group.name, "token": formatToken(burst.token), "frames": burst.payloads})
+		}
+		return
+	}
+}
