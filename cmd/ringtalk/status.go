@@ -41,6 +41,10 @@ func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
 	}
 	fmt.Fprintf(w, "\n%d ranges: %d in handoff, %d under-replicated, %d without a majority\n",
 		status.RangeCount, len(status.Handoffs), len(status.UnderReplicated), len(status.WithoutMajority))
+	if status.UnlistedRangeCount > 0 {
+		fmt.Fprintf(w, "At least %d groups have no majority: no replica reported the groups of %d of those ranges\n",
+			len(status.GroupsWithoutMajority), status.UnlistedRangeCount)
+	}
 	printSection(w, "Groups without a majority", status.GroupsWithoutMajority, strings.Clone)
 	printSection(w, "Ranges without a majority", status.WithoutMajority, formatRange)
 	printSection(w, "Under-replicated ranges", status.UnderReplicated, formatRange)

@@ -99,6 +99,7 @@ func (s *server) watchRevocations() *stateFile {
 	service := s.node.Directory
 	file := s.openStateFile("revocations", service.RestoreRevocations, service.ExportRevocations)
 	service.OnRevocationChange(func() { file.scheduleSave(revocationSaveDelay) })
+	service.OfferDefaultRetention(s.config.RecordingRetention)
 	return file
 }
 

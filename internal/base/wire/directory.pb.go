@@ -78,7 +78,7 @@ func (x GroupChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupChange_Mode.Descriptor instead.
 func (GroupChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{5, 0}
+	return file_directory_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type HandsetChange_Mode int32
@@ -136,18 +136,20 @@ func (x HandsetChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandsetChange_Mode.Descriptor instead.
 func (HandsetChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{6, 0}
+	return file_directory_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type MemberRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	ReceiveOnly   bool                   `protobuf:"varint,2,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
-	MaxPriority   uint32                 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`   // 0 selects the default.
-	IsSelfAdded   bool                   `protobuf:"varint,4,opt,name=is_self_added,json=isSelfAdded,proto3" json:"is_self_added,omitempty"` // The member added itself, as a dispatcher does to monitor a group.
-	VersionAge    uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`     // In a stored group: its version minus the version that added the member.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ReceiveOnly      bool                   `protobuf:"varint,2,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
+	MaxPriority      uint32                 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`                  // 0 selects the default.
+	IsSelfAdded      bool                   `protobuf:"varint,4,opt,name=is_self_added,json=isSelfAdded,proto3" json:"is_self_added,omitempty"`                // The member added itself, as a dispatcher does to monitor a group.
+	KeepsReceiveOnly bool                   `protobuf:"varint,5,opt,name=keeps_receive_only,json=keepsReceiveOnly,proto3" json:"keeps_receive_only,omitempty"` // In a change: an existing member keeps its value.
+	Selection        *MemberSelection       `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`                                          // Absent for a member that was added by name.
+	VersionAge       uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`                    // In a stored group: its version minus the version that added the member.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -208,6 +210,20 @@ func (x *MemberRecord) GetIsSelfAdded() bool {
 	return false
 }
 
+func (x *MemberRecord) GetKeepsReceiveOnly() bool {
+	if x != nil {
+		return x.KeepsReceiveOnly
+	}
+	return false
+}
+
+func (x *MemberRecord) GetSelection() *MemberSelection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
 func (x *MemberRecord) GetVersionAge() uint64 {
 	if x != nil {
 		return x.VersionAge
@@ -215,25 +231,151 @@ func (x *MemberRecord) GetVersionAge() uint64 {
 	return 0
 }
 
-type GroupRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	IsIncident    bool                   `protobuf:"varint,3,opt,name=is_incident,json=isIncident,proto3" json:"is_incident,omitempty"`
-	MaxBurstMs    uint32                 `protobuf:"varint,4,opt,name=max_burst_ms,json=maxBurstMs,proto3" json:"max_burst_ms,omitempty"`
-	QueueLimit    uint32                 `protobuf:"varint,5,opt,name=queue_limit,json=queueLimit,proto3" json:"queue_limit,omitempty"`
-	CreatedAtMs   int64                  `protobuf:"varint,6,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
-	CreatedBy     string                 `protobuf:"bytes,7,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
-	Members       []*MemberRecord        `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
-	MemberCount   uint32                 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`     // Also set when a query omits the members.
-	RetentionS    *int64                 `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"` // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
+// The groups and tags that brought a handset into an incident.
+type MemberSelection struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Version       uint64                   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Of the incident's range, when the selection was stored.
+	Groups        []*MemberSelection_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Tags          []string                 `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *MemberSelection) Reset() {
+	*x = MemberSelection{}
+	mi := &file_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberSelection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberSelection) ProtoMessage() {}
+
+func (x *MemberSelection) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberSelection.ProtoReflect.Descriptor instead.
+func (*MemberSelection) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberSelection) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MemberSelection) GetGroups() []*MemberSelection_Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *MemberSelection) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+type FormerMember struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	AddedVersion   uint64                 `protobuf:"varint,2,opt,name=added_version,json=addedVersion,proto3" json:"added_version,omitempty"`
+	RemovedVersion uint64                 `protobuf:"varint,3,opt,name=removed_version,json=removedVersion,proto3" json:"removed_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FormerMember) Reset() {
+	*x = FormerMember{}
+	mi := &file_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerMember) ProtoMessage() {}
+
+func (x *FormerMember) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerMember.ProtoReflect.Descriptor instead.
+func (*FormerMember) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FormerMember) GetAddedVersion() uint64 {
+	if x != nil {
+		return x.AddedVersion
+	}
+	return 0
+}
+
+func (x *FormerMember) GetRemovedVersion() uint64 {
+	if x != nil {
+		return x.RemovedVersion
+	}
+	return 0
+}
+
+type GroupRecord struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	IsIncident      bool                   `protobuf:"varint,3,opt,name=is_incident,json=isIncident,proto3" json:"is_incident,omitempty"`
+	MaxBurstMs      uint32                 `protobuf:"varint,4,opt,name=max_burst_ms,json=maxBurstMs,proto3" json:"max_burst_ms,omitempty"`
+	QueueLimit      uint32                 `protobuf:"varint,5,opt,name=queue_limit,json=queueLimit,proto3" json:"queue_limit,omitempty"`
+	CreatedAtMs     int64                  `protobuf:"varint,6,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	CreatedBy       string                 `protobuf:"bytes,7,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
+	Members         []*MemberRecord        `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
+	MemberCount     uint32                 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`             // Also set when a query omits the members.
+	ExcludedMembers []string               `protobuf:"bytes,10,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"` // Were removed from an incident by name. Sorted.
+	// The next three are only in snapshots.
+	RemovalVersion    uint64          `protobuf:"varint,11,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"` // Of the creation or the latest removal of a member. 0 means version.
+	FormerMembers     []*FormerMember `protobuf:"bytes,12,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
+	LongestRetentionS int64           `protobuf:"varint,13,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"`
+	RetentionS        *int64          `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"` // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_directory_proto_msgTypes[1]
+	mi := &file_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +387,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[1]
+	mi := &file_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +400,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{1}
+	return file_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupRecord) GetName() string {
@@ -324,6 +466,34 @@ func (x *GroupRecord) GetMemberCount() uint32 {
 	return 0
 }
 
+func (x *GroupRecord) GetExcludedMembers() []string {
+	if x != nil {
+		return x.ExcludedMembers
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetRemovalVersion() uint64 {
+	if x != nil {
+		return x.RemovalVersion
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetFormerMembers() []*FormerMember {
+	if x != nil {
+		return x.FormerMembers
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetLongestRetentionS() int64 {
+	if x != nil {
+		return x.LongestRetentionS
+	}
+	return 0
+}
+
 func (x *GroupRecord) GetRetentionS() int64 {
 	if x != nil && x.RetentionS != nil {
 		return *x.RetentionS
@@ -339,13 +509,14 @@ type Assignment struct {
 	ReceiveOnly        bool                   `protobuf:"varint,3,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
 	IncidentOpenedAtMs int64                  `protobuf:"varint,4,opt,name=incident_opened_at_ms,json=incidentOpenedAtMs,proto3" json:"incident_opened_at_ms,omitempty"` // 0 for a standing group.
 	RemovedAtMs        int64                  `protobuf:"varint,5,opt,name=removed_at_ms,json=removedAtMs,proto3" json:"removed_at_ms,omitempty"`                        // Not 0 in the tombstone of a former membership.
+	Selection          *MemberSelection       `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_directory_proto_msgTypes[2]
+	mi := &file_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +528,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[2]
+	mi := &file_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +541,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{2}
+	return file_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Assignment) GetGroup() string {
@@ -408,6 +579,13 @@ func (x *Assignment) GetRemovedAtMs() int64 {
 	return 0
 }
 
+func (x *Assignment) GetSelection() *MemberSelection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
 type HandsetRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -424,19 +602,20 @@ type HandsetRecord struct {
 	LastIssuedAtS   int64                  `protobuf:"varint,12,opt,name=last_issued_at_s,json=lastIssuedAtS,proto3" json:"last_issued_at_s,omitempty"` // No certificate of this handset has a later issue date.
 	MinIssuedAtS    int64                  `protobuf:"varint,13,opt,name=min_issued_at_s,json=minIssuedAtS,proto3" json:"min_issued_at_s,omitempty"`    // Certificates with an earlier issue date are revoked.
 	// The version of the last change of the code, the role, the expiry or the valid certificates.
-	AccessVersion   uint64 `protobuf:"varint,14,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
-	ExpiresAtMs     int64  `protobuf:"varint,15,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // When access ends, or 0.
-	RevokedAtMs     int64  `protobuf:"varint,16,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"` // When earlier certificates last lost their validity or their privileges.
-	DisplayName     string `protobuf:"bytes,17,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
-	DeletionVersion uint64 `protobuf:"varint,18,opt,name=deletion_version,json=deletionVersion,proto3" json:"deletion_version,omitempty"` // Of the last deletion, after which the name may be another person's.
-	EnrolledAtS     int64  `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"`           // The issue date of the current device's earliest known certificate.
+	AccessVersion   uint64        `protobuf:"varint,14,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
+	ExpiresAtMs     int64         `protobuf:"varint,15,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // When access ends, or 0.
+	RevokedAtMs     int64         `protobuf:"varint,16,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"` // When earlier certificates last lost their validity or their privileges.
+	DisplayName     string        `protobuf:"bytes,17,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
+	DeletionVersion uint64        `protobuf:"varint,18,opt,name=deletion_version,json=deletionVersion,proto3" json:"deletion_version,omitempty"` // Of the last deletion, after which the name may be another person's.
+	FormerNames     []*FormerName `protobuf:"bytes,19,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`              // Oldest first.
+	EnrolledAtS     int64         `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"`           // The issue date of the current device's earliest known certificate.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HandsetRecord) Reset() {
 	*x = HandsetRecord{}
-	mi := &file_directory_proto_msgTypes[3]
+	mi := &file_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +627,7 @@ func (x *HandsetRecord) String() string {
 func (*HandsetRecord) ProtoMessage() {}
 
 func (x *HandsetRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[3]
+	mi := &file_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +640,7 @@ func (x *HandsetRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetRecord.ProtoReflect.Descriptor instead.
 func (*HandsetRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{3}
+	return file_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HandsetRecord) GetName() string {
@@ -590,6 +769,13 @@ func (x *HandsetRecord) GetDeletionVersion() uint64 {
 	return 0
 }
 
+func (x *HandsetRecord) GetFormerNames() []*FormerName {
+	if x != nil {
+		return x.FormerNames
+	}
+	return nil
+}
+
 func (x *HandsetRecord) GetEnrolledAtS() int64 {
 	if x != nil {
 		return x.EnrolledAtS
@@ -597,23 +783,129 @@ func (x *HandsetRecord) GetEnrolledAtS() int64 {
 	return 0
 }
 
-// Overrides what a handset's certificates say. The highest version wins.
-type Revocation struct {
+type FormerName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handset       string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"` // For a server, its name after a prefix that no handset's name can have.
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	MinIssuedAtS  int64                  `protobuf:"varint,3,opt,name=min_issued_at_s,json=minIssuedAtS,proto3" json:"min_issued_at_s,omitempty"` // Certificates with an earlier issue date are revoked.
-	Role          string                 `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`                                          // If not empty, replaces the role in the remaining certificates.
-	ListVersion   uint64                 `protobuf:"varint,5,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`        // The version of the revocation list that introduced this entry, or 0.
-	ExpiresAtMs   int64                  `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`      // As in HandsetRecord.
-	RevokedAtMs   int64                  `protobuf:"varint,7,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"`      // As in HandsetRecord.
+	DisplayName   string                 `protobuf:"bytes,1,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
+	ReplacedAtMs  int64                  `protobuf:"varint,2,opt,name=replaced_at_ms,json=replacedAtMs,proto3" json:"replaced_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *FormerName) Reset() {
+	*x = FormerName{}
+	mi := &file_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerName) ProtoMessage() {}
+
+func (x *FormerName) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
+func (*FormerName) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FormerName) GetDisplayName() string {
+	if x != nil {
+		return x.DisplayName
+	}
+	return ""
+}
+
+func (x *FormerName) GetReplacedAtMs() int64 {
+	if x != nil {
+		return x.ReplacedAtMs
+	}
+	return 0
+}
+
+// The retention of the groups without their own, as in GroupRecord.
+type DefaultRetention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CurrentS      int64                  `protobuf:"varint,1,opt,name=current_s,json=currentS,proto3" json:"current_s,omitempty"`
+	LongestS      int64                  `protobuf:"varint,2,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"` // Of all earlier values.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DefaultRetention) Reset() {
+	*x = DefaultRetention{}
+	mi := &file_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DefaultRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DefaultRetention) ProtoMessage() {}
+
+func (x *DefaultRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DefaultRetention.ProtoReflect.Descriptor instead.
+func (*DefaultRetention) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DefaultRetention) GetCurrentS() int64 {
+	if x != nil {
+		return x.CurrentS
+	}
+	return 0
+}
+
+func (x *DefaultRetention) GetLongestS() int64 {
+	if x != nil {
+		return x.LongestS
+	}
+	return 0
+}
+
+// Overrides what a handset's certificates say. The highest version wins.
+type Revocation struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Handset          string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"` // For a server, its name after a prefix that no handset's name can have.
+	Version          uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	MinIssuedAtS     int64                  `protobuf:"varint,3,opt,name=min_issued_at_s,json=minIssuedAtS,proto3" json:"min_issued_at_s,omitempty"`        // Certificates with an earlier issue date are revoked.
+	Role             string                 `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`                                                 // If not empty, replaces the role in the remaining certificates.
+	ListVersion      uint64                 `protobuf:"varint,5,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`               // The version of the revocation list that introduced this entry, or 0.
+	ExpiresAtMs      int64                  `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`             // As in HandsetRecord.
+	RevokedAtMs      int64                  `protobuf:"varint,7,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"`             // As in HandsetRecord.
+	DefaultRetention *DefaultRetention      `protobuf:"bytes,8,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"` // Only in the entry that distributes this setting.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_directory_proto_msgTypes[4]
+	mi := &file_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +917,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[4]
+	mi := &file_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +930,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{4}
+	return file_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revocation) GetHandset() string {
@@ -690,18 +982,26 @@ func (x *Revocation) GetRevokedAtMs() int64 {
 	return 0
 }
 
+func (x *Revocation) GetDefaultRetention() *DefaultRetention {
+	if x != nil {
+		return x.DefaultRetention
+	}
+	return nil
+}
+
 type GroupChange struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Mode           GroupChange_Mode       `protobuf:"varint,1,opt,name=mode,proto3,enum=ringtalk.GroupChange_Mode" json:"mode,omitempty"`
-	Group          *GroupRecord           `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	RemovedMembers []string               `protobuf:"bytes,3,rep,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Mode            GroupChange_Mode       `protobuf:"varint,1,opt,name=mode,proto3,enum=ringtalk.GroupChange_Mode" json:"mode,omitempty"`
+	Group           *GroupRecord           `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	RemovedMembers  []string               `protobuf:"bytes,3,rep,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
+	RejoinedMembers map[string]uint64      `protobuf:"bytes,4,rep,name=rejoined_members,json=rejoinedMembers,proto3" json:"rejoined_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The version that added each again, in a history that was lost.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_directory_proto_msgTypes[5]
+	mi := &file_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +1013,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[5]
+	mi := &file_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +1026,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{5}
+	return file_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupChange) GetMode() GroupChange_Mode {
@@ -750,6 +1050,13 @@ func (x *GroupChange) GetRemovedMembers() []string {
 	return nil
 }
 
+func (x *GroupChange) GetRejoinedMembers() map[string]uint64 {
+	if x != nil {
+		return x.RejoinedMembers
+	}
+	return nil
+}
+
 type HandsetChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Mode            HandsetChange_Mode     `protobuf:"varint,1,opt,name=mode,proto3,enum=ringtalk.HandsetChange_Mode" json:"mode,omitempty"`
@@ -767,7 +1074,7 @@ type HandsetChange struct {
 
 func (x *HandsetChange) Reset() {
 	*x = HandsetChange{}
-	mi := &file_directory_proto_msgTypes[6]
+	mi := &file_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1086,7 @@ func (x *HandsetChange) String() string {
 func (*HandsetChange) ProtoMessage() {}
 
 func (x *HandsetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[6]
+	mi := &file_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1099,7 @@ func (x *HandsetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetChange.ProtoReflect.Descriptor instead.
 func (*HandsetChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{6}
+	return file_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HandsetChange) GetMode() HandsetChange_Mode {
@@ -868,7 +1175,7 @@ type AssignmentChange struct {
 
 func (x *AssignmentChange) Reset() {
 	*x = AssignmentChange{}
-	mi := &file_directory_proto_msgTypes[7]
+	mi := &file_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1187,7 @@ func (x *AssignmentChange) String() string {
 func (*AssignmentChange) ProtoMessage() {}
 
 func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[7]
+	mi := &file_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1200,7 @@ func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentChange.ProtoReflect.Descriptor instead.
 func (*AssignmentChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{7}
+	return file_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AssignmentChange) GetHandset() string {
@@ -910,6 +1217,75 @@ func (x *AssignmentChange) GetAssignment() *Assignment {
 	return nil
 }
 
+// Tells an incident that a member has left every group and tag of its selection.
+type SelectionLapse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Incident         string                 `protobuf:"bytes,1,opt,name=incident,proto3" json:"incident,omitempty"`
+	Handset          string                 `protobuf:"bytes,2,opt,name=handset,proto3" json:"handset,omitempty"`
+	SelectionVersion uint64                 `protobuf:"varint,3,opt,name=selection_version,json=selectionVersion,proto3" json:"selection_version,omitempty"`
+	Version          uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // Of the handset's range.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SelectionLapse) Reset() {
+	*x = SelectionLapse{}
+	mi := &file_directory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SelectionLapse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SelectionLapse) ProtoMessage() {}
+
+func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SelectionLapse.ProtoReflect.Descriptor instead.
+func (*SelectionLapse) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SelectionLapse) GetIncident() string {
+	if x != nil {
+		return x.Incident
+	}
+	return ""
+}
+
+func (x *SelectionLapse) GetHandset() string {
+	if x != nil {
+		return x.Handset
+	}
+	return ""
+}
+
+func (x *SelectionLapse) GetSelectionVersion() uint64 {
+	if x != nil {
+		return x.SelectionVersion
+	}
+	return 0
+}
+
+func (x *SelectionLapse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type CodeRedemption struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CodeHash      []byte                 `protobuf:"bytes,1,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
@@ -920,7 +1296,7 @@ type CodeRedemption struct {
 
 func (x *CodeRedemption) Reset() {
 	*x = CodeRedemption{}
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1308,7 @@ func (x *CodeRedemption) String() string {
 func (*CodeRedemption) ProtoMessage() {}
 
 func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[8]
+	mi := &file_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1321,7 @@ func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeRedemption.ProtoReflect.Descriptor instead.
 func (*CodeRedemption) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{8}
+	return file_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CodeRedemption) GetCodeHash() []byte {
@@ -974,7 +1350,7 @@ type CertificateRenewal struct {
 
 func (x *CertificateRenewal) Reset() {
 	*x = CertificateRenewal{}
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1362,7 @@ func (x *CertificateRenewal) String() string {
 func (*CertificateRenewal) ProtoMessage() {}
 
 func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1375,7 @@ func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRenewal.ProtoReflect.Descriptor instead.
 func (*CertificateRenewal) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9}
+	return file_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CertificateRenewal) GetHandset() string {
@@ -1040,6 +1416,7 @@ type DirectoryChange struct {
 	//	*DirectoryChange_Revocation
 	//	*DirectoryChange_Redemption
 	//	*DirectoryChange_Renewal
+	//	*DirectoryChange_Lapse
 	Change        isDirectoryChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1047,7 +1424,7 @@ type DirectoryChange struct {
 
 func (x *DirectoryChange) Reset() {
 	*x = DirectoryChange{}
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1436,7 @@ func (x *DirectoryChange) String() string {
 func (*DirectoryChange) ProtoMessage() {}
 
 func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1449,7 @@ func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChange.ProtoReflect.Descriptor instead.
 func (*DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10}
+	return file_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DirectoryChange) GetChange() isDirectoryChange_Change {
@@ -1136,6 +1513,15 @@ func (x *DirectoryChange) GetRenewal() *CertificateRenewal {
 	return nil
 }
 
+func (x *DirectoryChange) GetLapse() *SelectionLapse {
+	if x != nil {
+		if x, ok := x.Change.(*DirectoryChange_Lapse); ok {
+			return x.Lapse
+		}
+	}
+	return nil
+}
+
 type isDirectoryChange_Change interface {
 	isDirectoryChange_Change()
 }
@@ -1164,6 +1550,10 @@ type DirectoryChange_Renewal struct {
 	Renewal *CertificateRenewal `protobuf:"bytes,6,opt,name=renewal,proto3,oneof"`
 }
 
+type DirectoryChange_Lapse struct {
+	Lapse *SelectionLapse `protobuf:"bytes,7,opt,name=lapse,proto3,oneof"`
+}
+
 func (*DirectoryChange_Group) isDirectoryChange_Change() {}
 
 func (*DirectoryChange_Handset) isDirectoryChange_Change() {}
@@ -1176,6 +1566,8 @@ func (*DirectoryChange_Redemption) isDirectoryChange_Change() {}
 
 func (*DirectoryChange_Renewal) isDirectoryChange_Change() {}
 
+func (*DirectoryChange_Lapse) isDirectoryChange_Change() {}
+
 // Removes the outbox entries for one range up to a version.
 type OutboxReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1187,7 +1579,7 @@ type OutboxReceipt struct {
 
 func (x *OutboxReceipt) Reset() {
 	*x = OutboxReceipt{}
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1591,7 @@ func (x *OutboxReceipt) String() string {
 func (*OutboxReceipt) ProtoMessage() {}
 
 func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1604,7 @@ func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxReceipt.ProtoReflect.Descriptor instead.
 func (*OutboxReceipt) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11}
+	return file_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutboxReceipt) GetDestination() uint32 {
@@ -1240,14 +1632,15 @@ type DirectoryCommand struct {
 	// Servers that know only minor version 0 apply the command too, and ignore the fields that they lack.
 	MinorVersion uint32 `protobuf:"varint,7,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
 	// Applied before the changes, to the records that lost them in a restore or a forced recovery.
-	KnownRevocations []*Revocation `protobuf:"bytes,8,rep,name=known_revocations,json=knownRevocations,proto3" json:"known_revocations,omitempty"`
+	KnownRevocations []*Revocation     `protobuf:"bytes,8,rep,name=known_revocations,json=knownRevocations,proto3" json:"known_revocations,omitempty"`
+	DefaultRetention *DefaultRetention `protobuf:"bytes,9,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"` // As the proposer knows it.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DirectoryCommand) Reset() {
 	*x = DirectoryCommand{}
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1652,7 @@ func (x *DirectoryCommand) String() string {
 func (*DirectoryCommand) ProtoMessage() {}
 
 func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1665,7 @@ func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCommand.ProtoReflect.Descriptor instead.
 func (*DirectoryCommand) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12}
+	return file_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DirectoryCommand) GetFormatVersion() uint32 {
@@ -1331,6 +1724,13 @@ func (x *DirectoryCommand) GetKnownRevocations() []*Revocation {
 	return nil
 }
 
+func (x *DirectoryCommand) GetDefaultRetention() *DefaultRetention {
+	if x != nil {
+		return x.DefaultRetention
+	}
+	return nil
+}
+
 type ChangeFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // In DirectoryCommand.changes.
@@ -1343,7 +1743,7 @@ type ChangeFailure struct {
 
 func (x *ChangeFailure) Reset() {
 	*x = ChangeFailure{}
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1755,7 @@ func (x *ChangeFailure) String() string {
 func (*ChangeFailure) ProtoMessage() {}
 
 func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1768,7 @@ func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFailure.ProtoReflect.Descriptor instead.
 func (*ChangeFailure) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{13}
+	return file_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeFailure) GetIndex() uint32 {
@@ -1411,7 +1811,7 @@ type CertificateApproval struct {
 
 func (x *CertificateApproval) Reset() {
 	*x = CertificateApproval{}
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1823,7 @@ func (x *CertificateApproval) String() string {
 func (*CertificateApproval) ProtoMessage() {}
 
 func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1836,7 @@ func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateApproval.ProtoReflect.Descriptor instead.
 func (*CertificateApproval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{14}
+	return file_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CertificateApproval) GetHandset() string {
@@ -1473,7 +1873,7 @@ type DirectoryResult struct {
 
 func (x *DirectoryResult) Reset() {
 	*x = DirectoryResult{}
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1885,7 @@ func (x *DirectoryResult) String() string {
 func (*DirectoryResult) ProtoMessage() {}
 
 func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1898,7 @@ func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResult.ProtoReflect.Descriptor instead.
 func (*DirectoryResult) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{15}
+	return file_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DirectoryResult) GetOperationId() uint64 {
@@ -1544,13 +1944,14 @@ type AuditRecord struct {
 	Target        string                 `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
 	Detail        string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"` // Orders and distinguishes the records of one range within a millisecond.
+	Members       *MemberChanges         `protobuf:"bytes,7,opt,name=members,proto3" json:"members,omitempty"`    // What detail says about members. Absent before minor version 2.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1963,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1976,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{16}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditRecord) GetTimeMs() int64 {
@@ -1620,6 +2021,73 @@ func (x *AuditRecord) GetSequence() uint64 {
 	return 0
 }
 
+func (x *AuditRecord) GetMembers() *MemberChanges {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type MemberChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Added         []*MemberRecord        `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	Modified      []*MemberRecord        `protobuf:"bytes,2,rep,name=modified,proto3" json:"modified,omitempty"`
+	Removed       []*MemberRecord        `protobuf:"bytes,3,rep,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberChanges) Reset() {
+	*x = MemberChanges{}
+	mi := &file_directory_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberChanges) ProtoMessage() {}
+
+func (x *MemberChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberChanges.ProtoReflect.Descriptor instead.
+func (*MemberChanges) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *MemberChanges) GetAdded() []*MemberRecord {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *MemberChanges) GetModified() []*MemberRecord {
+	if x != nil {
+		return x.Modified
+	}
+	return nil
+}
+
+func (x *MemberChanges) GetRemoved() []*MemberRecord {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 type DirectoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Query:
@@ -1637,7 +2105,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +2117,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +2130,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryQuery) GetQuery() isDirectoryQuery_Query {
@@ -1780,7 +2248,7 @@ type DirectoryAnswer struct {
 
 func (x *DirectoryAnswer) Reset() {
 	*x = DirectoryAnswer{}
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2260,7 @@ func (x *DirectoryAnswer) String() string {
 func (*DirectoryAnswer) ProtoMessage() {}
 
 func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2273,7 @@ func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAnswer.ProtoReflect.Descriptor instead.
 func (*DirectoryAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{18}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
@@ -1851,16 +2319,17 @@ func (x *DirectoryAnswer) GetSearch() *SearchAnswer {
 }
 
 type RecordingAccessQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Handsets      [][]byte               `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Group            []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Handsets         [][]byte               `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
+	MembersAtVersion uint64                 `protobuf:"varint,3,opt,name=members_at_version,json=membersAtVersion,proto3" json:"members_at_version,omitempty"` // If not 0, asks for the members at this version of the group.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecordingAccessQuery) Reset() {
 	*x = RecordingAccessQuery{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2341,7 @@ func (x *RecordingAccessQuery) String() string {
 func (*RecordingAccessQuery) ProtoMessage() {}
 
 func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2354,7 @@ func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
 func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordingAccessQuery) GetGroup() []byte {
@@ -1902,17 +2371,30 @@ func (x *RecordingAccessQuery) GetHandsets() [][]byte {
 	return nil
 }
 
+func (x *RecordingAccessQuery) GetMembersAtVersion() uint64 {
+	if x != nil {
+		return x.MembersAtVersion
+	}
+	return 0
+}
+
+// Describes the latest incarnation of a group.
 type RecordingAccessAnswer struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	MemberVersions []uint64               `protobuf:"varint,1,rep,packed,name=member_versions,json=memberVersions,proto3" json:"member_versions,omitempty"` // Per handset: the version that added it, or 0.
-	RetentionS     int64                  `protobuf:"varint,2,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
+	state          protoimpl.MessageState   `protogen:"open.v1"`
+	MemberVersions []uint64                 `protobuf:"varint,1,rep,packed,name=member_versions,json=memberVersions,proto3" json:"member_versions,omitempty"` // Per handset: the version that added it, or 0.
+	RetentionS     int64                    `protobuf:"varint,2,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
+	LastVersion    uint64                   `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"` // 0 unless the incarnation is closed or deleted.
+	Earlier        []*RecordingAccessAnswer `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`                             // The other incarnations, oldest first.
+	Members        []string                 `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`                             // At members_at_version.
+	IsUnknownGroup bool                     `protobuf:"varint,6,opt,name=is_unknown_group,json=isUnknownGroup,proto3" json:"is_unknown_group,omitempty"`
+	CreatedAtMs    int64                    `protobuf:"varint,7,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecordingAccessAnswer) Reset() {
 	*x = RecordingAccessAnswer{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2406,7 @@ func (x *RecordingAccessAnswer) String() string {
 func (*RecordingAccessAnswer) ProtoMessage() {}
 
 func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2419,7 @@ func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
 func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
@@ -1954,6 +2436,41 @@ func (x *RecordingAccessAnswer) GetRetentionS() int64 {
 	return 0
 }
 
+func (x *RecordingAccessAnswer) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *RecordingAccessAnswer) GetEarlier() []*RecordingAccessAnswer {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *RecordingAccessAnswer) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *RecordingAccessAnswer) GetIsUnknownGroup() bool {
+	if x != nil {
+		return x.IsUnknownGroup
+	}
+	return false
+}
+
+func (x *RecordingAccessAnswer) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
+}
+
 type DirectorySnapshot struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion      uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -1966,6 +2483,8 @@ type DirectorySnapshot struct {
 	Audit              []*AuditRecord         `protobuf:"bytes,8,rep,name=audit,proto3" json:"audit,omitempty"` // Only the latest, which may not be archived yet.
 	Results            []*DirectoryResult     `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
 	MinorVersion       uint32                 `protobuf:"varint,10,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
+	IsUpgraded         bool                   `protobuf:"varint,11,opt,name=is_upgraded,json=isUpgraded,proto3" json:"is_upgraded,omitempty"` // A command of minor version 2 has been applied.
+	DeletedGroups      []*GroupRecord         `protobuf:"bytes,12,rep,name=deleted_groups,json=deletedGroups,proto3" json:"deleted_groups,omitempty"`
 	ClosedIncidents    []*GroupRecord         `protobuf:"bytes,25,rep,name=closed_incidents,json=closedIncidents,proto3" json:"closed_incidents,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1973,7 +2492,7 @@ type DirectorySnapshot struct {
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2504,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2517,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -2071,6 +2590,20 @@ func (x *DirectorySnapshot) GetMinorVersion() uint32 {
 	return 0
 }
 
+func (x *DirectorySnapshot) GetIsUpgraded() bool {
+	if x != nil {
+		return x.IsUpgraded
+	}
+	return false
+}
+
+func (x *DirectorySnapshot) GetDeletedGroups() []*GroupRecord {
+	if x != nil {
+		return x.DeletedGroups
+	}
+	return nil
+}
+
 func (x *DirectorySnapshot) GetClosedIncidents() []*GroupRecord {
 	if x != nil {
 		return x.ClosedIncidents
@@ -2089,7 +2622,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2634,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2647,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -2142,7 +2675,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2687,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2700,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -2194,7 +2727,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2739,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2752,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -2247,7 +2780,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2792,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2805,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -2308,7 +2841,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2853,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2866,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -2371,7 +2904,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2916,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2929,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -2444,7 +2977,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2989,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +3002,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -2496,7 +3029,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +3041,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +3054,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -2549,7 +3082,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +3094,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +3107,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -2598,18 +3131,71 @@ func (x *RevocationList) GetBaseVersion() uint64 {
 	return 0
 }
 
-type DirectoryQuery_Groups struct {
+type MemberSelection_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // Empty selects all.
-	WithMembers   bool                   `protobuf:"varint,2,opt,name=with_members,json=withMembers,proto3" json:"with_members,omitempty"`
-	Members       []string               `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"` // If not empty, selects the groups of these handsets, with only them as members.
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // At which the handset was a member.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *MemberSelection_Group) Reset() {
+	*x = MemberSelection_Group{}
+	mi := &file_directory_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberSelection_Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberSelection_Group) ProtoMessage() {}
+
+func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberSelection_Group.ProtoReflect.Descriptor instead.
+func (*MemberSelection_Group) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *MemberSelection_Group) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberSelection_Group) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type DirectoryQuery_Groups struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Names            []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // Empty selects all.
+	WithMembers      bool                   `protobuf:"varint,2,opt,name=with_members,json=withMembers,proto3" json:"with_members,omitempty"`
+	Members          []string               `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"` // If not empty, selects the groups of these handsets, with only them as members.
+	SelectsIncidents bool                   `protobuf:"varint,4,opt,name=selects_incidents,json=selectsIncidents,proto3" json:"selects_incidents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +3207,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +3220,7 @@ func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Groups.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Groups) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17, 0}
+	return file_directory_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *DirectoryQuery_Groups) GetNames() []string {
@@ -2658,17 +3244,25 @@ func (x *DirectoryQuery_Groups) GetMembers() []string {
 	return nil
 }
 
+func (x *DirectoryQuery_Groups) GetSelectsIncidents() bool {
+	if x != nil {
+		return x.SelectsIncidents
+	}
+	return false
+}
+
 type DirectoryQuery_Handsets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // Empty selects all.
 	Tags          []string               `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`   // If not empty, a handset must have one of them.
+	WithDeleted   bool                   `protobuf:"varint,3,opt,name=with_deleted,json=withDeleted,proto3" json:"with_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +3274,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +3287,7 @@ func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Handsets.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Handsets) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17, 1}
+	return file_directory_proto_rawDescGZIP(), []int{23, 1}
 }
 
 func (x *DirectoryQuery_Handsets) GetNames() []string {
@@ -2710,18 +3304,38 @@ func (x *DirectoryQuery_Handsets) GetTags() []string {
 	return nil
 }
 
+func (x *DirectoryQuery_Handsets) GetWithDeleted() bool {
+	if x != nil {
+		return x.WithDeleted
+	}
+	return false
+}
+
 var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\xad\x01\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\x94\x02\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
 	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x12\"\n" +
-	"\ris_self_added\x18\x04 \x01(\bR\visSelfAdded\x12\x1f\n" +
+	"\ris_self_added\x18\x04 \x01(\bR\visSelfAdded\x12,\n" +
+	"\x12keeps_receive_only\x18\x05 \x01(\bR\x10keepsReceiveOnly\x127\n" +
+	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
-	"versionAge\"\xed\x02\n" +
+	"versionAge\"\xaf\x01\n" +
+	"\x0fMemberSelection\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1f.ringtalk.MemberSelection.GroupR\x06groups\x12\x12\n" +
+	"\x04tags\x18\x03 \x03(\tR\x04tags\x1a5\n" +
+	"\x05Group\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +
+	"\fFormerMember\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\radded_version\x18\x02 \x01(\x04R\faddedVersion\x12'\n" +
+	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xb0\x04\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -2735,17 +3349,23 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"created_by\x18\a \x01(\tR\tcreatedBy\x120\n" +
 	"\amembers\x18\b \x03(\v2\x16.ringtalk.MemberRecordR\amembers\x12!\n" +
-	"\fmember_count\x18\t \x01(\rR\vmemberCount\x12$\n" +
+	"\fmember_count\x18\t \x01(\rR\vmemberCount\x12)\n" +
+	"\x10excluded_members\x18\n" +
+	" \x03(\tR\x0fexcludedMembers\x12'\n" +
+	"\x0fremoval_version\x18\v \x01(\x04R\x0eremovalVersion\x12=\n" +
+	"\x0eformer_members\x18\f \x03(\v2\x16.ringtalk.FormerMemberR\rformerMembers\x12.\n" +
+	"\x13longest_retention_s\x18\r \x01(\x03R\x11longestRetentionS\x12$\n" +
 	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
 	"retentionS\x88\x01\x01B\x0e\n" +
-	"\f_retention_s\"\xb6\x01\n" +
+	"\f_retention_s\"\xef\x01\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\freceive_only\x18\x03 \x01(\bR\vreceiveOnly\x121\n" +
 	"\x15incident_opened_at_ms\x18\x04 \x01(\x03R\x12incidentOpenedAtMs\x12\"\n" +
-	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\"\xb2\x05\n" +
+	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\x127\n" +
+	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\"\xeb\x05\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2768,8 +3388,16 @@ const file_directory_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x0f \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rrevoked_at_ms\x18\x10 \x01(\x03R\vrevokedAtMs\x12!\n" +
 	"\fdisplay_name\x18\x11 \x01(\tR\vdisplayName\x12)\n" +
-	"\x10deletion_version\x18\x12 \x01(\x04R\x0fdeletionVersion\x12\"\n" +
-	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\"\xe6\x01\n" +
+	"\x10deletion_version\x18\x12 \x01(\x04R\x0fdeletionVersion\x127\n" +
+	"\fformer_names\x18\x13 \x03(\v2\x14.ringtalk.FormerNameR\vformerNames\x12\"\n" +
+	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\"U\n" +
+	"\n" +
+	"FormerName\x12!\n" +
+	"\fdisplay_name\x18\x01 \x01(\tR\vdisplayName\x12$\n" +
+	"\x0ereplaced_at_ms\x18\x02 \x01(\x03R\freplacedAtMs\"L\n" +
+	"\x10DefaultRetention\x12\x1b\n" +
+	"\tcurrent_s\x18\x01 \x01(\x03R\bcurrentS\x12\x1b\n" +
+	"\tlongest_s\x18\x02 \x01(\x03R\blongestS\"\xaf\x02\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
@@ -2778,11 +3406,16 @@ const file_directory_proto_rawDesc = "" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12!\n" +
 	"\flist_version\x18\x05 \x01(\x04R\vlistVersion\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\"\n" +
-	"\rrevoked_at_ms\x18\a \x01(\x03R\vrevokedAtMs\"\x86\x02\n" +
+	"\rrevoked_at_ms\x18\a \x01(\x03R\vrevokedAtMs\x12G\n" +
+	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\"\xa1\x03\n" +
 	"\vGroupChange\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.ringtalk.GroupChange.ModeR\x04mode\x12+\n" +
 	"\x05group\x18\x02 \x01(\v2\x15.ringtalk.GroupRecordR\x05group\x12'\n" +
-	"\x0fremoved_members\x18\x03 \x03(\tR\x0eremovedMembers\"q\n" +
+	"\x0fremoved_members\x18\x03 \x03(\tR\x0eremovedMembers\x12U\n" +
+	"\x10rejoined_members\x18\x04 \x03(\v2*.ringtalk.GroupChange.RejoinedMembersEntryR\x0frejoinedMembers\x1aB\n" +
+	"\x14RejoinedMembersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMODE_CREATE\x10\x01\x12\x10\n" +
@@ -2815,7 +3448,12 @@ const file_directory_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x124\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x14.ringtalk.AssignmentR\n" +
-	"assignment\"H\n" +
+	"assignment\"\x8d\x01\n" +
+	"\x0eSelectionLapse\x12\x1a\n" +
+	"\bincident\x18\x01 \x01(\tR\bincident\x12\x18\n" +
+	"\ahandset\x18\x02 \x01(\tR\ahandset\x12+\n" +
+	"\x11selection_version\x18\x03 \x01(\x04R\x10selectionVersion\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"H\n" +
 	"\x0eCodeRedemption\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\fR\akeyHash\"\x8b\x01\n" +
@@ -2823,7 +3461,7 @@ const file_directory_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x1e\n" +
 	"\vissued_at_s\x18\x02 \x01(\x03R\tissuedAtS\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12'\n" +
-	"\x0frevokes_earlier\x18\x04 \x01(\bR\x0erevokesEarlier\"\xeb\x02\n" +
+	"\x0frevokes_earlier\x18\x04 \x01(\bR\x0erevokesEarlier\"\x9d\x03\n" +
 	"\x0fDirectoryChange\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x15.ringtalk.GroupChangeH\x00R\x05group\x123\n" +
 	"\ahandset\x18\x02 \x01(\v2\x17.ringtalk.HandsetChangeH\x00R\ahandset\x12<\n" +
@@ -2836,11 +3474,12 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"redemption\x18\x05 \x01(\v2\x18.ringtalk.CodeRedemptionH\x00R\n" +
 	"redemption\x128\n" +
-	"\arenewal\x18\x06 \x01(\v2\x1c.ringtalk.CertificateRenewalH\x00R\arenewalB\b\n" +
+	"\arenewal\x18\x06 \x01(\v2\x1c.ringtalk.CertificateRenewalH\x00R\arenewal\x120\n" +
+	"\x05lapse\x18\a \x01(\v2\x18.ringtalk.SelectionLapseH\x00R\x05lapseB\b\n" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdd\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa6\x03\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -2849,7 +3488,8 @@ const file_directory_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x03(\v2\x19.ringtalk.DirectoryChangeR\achanges\x123\n" +
 	"\breceipts\x18\x06 \x03(\v2\x17.ringtalk.OutboxReceiptR\breceipts\x12#\n" +
 	"\rminor_version\x18\a \x01(\rR\fminorVersion\x12A\n" +
-	"\x11known_revocations\x18\b \x03(\v2\x14.ringtalk.RevocationR\x10knownRevocations\"k\n" +
+	"\x11known_revocations\x18\b \x03(\v2\x14.ringtalk.RevocationR\x10knownRevocations\x12G\n" +
+	"\x11default_retention\x18\t \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\"k\n" +
 	"\rChangeFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
@@ -2864,14 +3504,19 @@ const file_directory_proto_rawDesc = "" +
 	"\bfailures\x18\x02 \x03(\v2\x17.ringtalk.ChangeFailureR\bfailures\x129\n" +
 	"\bapproval\x18\x03 \x01(\v2\x1d.ringtalk.CertificateApprovalR\bapproval\x126\n" +
 	"\vrevocations\x18\x04 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xa0\x01\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xd3\x01\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xed\x03\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x121\n" +
+	"\amembers\x18\a \x01(\v2\x17.ringtalk.MemberChangesR\amembers\"\xa3\x01\n" +
+	"\rMemberChanges\x12,\n" +
+	"\x05added\x18\x01 \x03(\v2\x16.ringtalk.MemberRecordR\x05added\x122\n" +
+	"\bmodified\x18\x02 \x03(\v2\x16.ringtalk.MemberRecordR\bmodified\x120\n" +
+	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xbe\x04\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x12\x1d\n" +
@@ -2880,14 +3525,16 @@ const file_directory_proto_rawDesc = "" +
 	"revocation\x18\x05 \x01(\tH\x00R\n" +
 	"revocation\x12K\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x12/\n" +
-	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a[\n" +
+	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a\x88\x01\n" +
 	"\x06Groups\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\fwith_members\x18\x02 \x01(\bR\vwithMembers\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\x1a4\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\x12+\n" +
+	"\x11selects_incidents\x18\x04 \x01(\bR\x10selectsIncidents\x1aW\n" +
 	"\bHandsets\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
-	"\x04tags\x18\x02 \x03(\tR\x04tagsB\a\n" +
+	"\x04tags\x18\x02 \x03(\tR\x04tags\x12!\n" +
+	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeletedB\a\n" +
 	"\x05queryJ\x04\b\x03\x10\x04\"\xcf\x02\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
@@ -2897,14 +3544,20 @@ const file_directory_proto_rawDesc = "" +
 	"generation\x126\n" +
 	"\vrevocations\x18\x05 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
-	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06searchJ\x04\b\x03\x10\x04\"H\n" +
+	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06searchJ\x04\b\x03\x10\x04\"v\n" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
-	"\bhandsets\x18\x02 \x03(\fR\bhandsets\"a\n" +
+	"\bhandsets\x18\x02 \x03(\fR\bhandsets\x12,\n" +
+	"\x12members_at_version\x18\x03 \x01(\x04R\x10membersAtVersion\"\xa7\x02\n" +
 	"\x15RecordingAccessAnswer\x12'\n" +
 	"\x0fmember_versions\x18\x01 \x03(\x04R\x0ememberVersions\x12\x1f\n" +
 	"\vretention_s\x18\x02 \x01(\x03R\n" +
-	"retentionS\"\x9d\x04\n" +
+	"retentionS\x12!\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x129\n" +
+	"\aearlier\x18\x04 \x03(\v2\x1f.ringtalk.RecordingAccessAnswerR\aearlier\x12\x18\n" +
+	"\amembers\x18\x05 \x03(\tR\amembers\x12(\n" +
+	"\x10is_unknown_group\x18\x06 \x01(\bR\x0eisUnknownGroup\x12\"\n" +
+	"\rcreated_at_ms\x18\a \x01(\x03R\vcreatedAtMs\"\xfc\x04\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -2916,7 +3569,10 @@ const file_directory_proto_rawDesc = "" +
 	"\x05audit\x18\b \x03(\v2\x15.ringtalk.AuditRecordR\x05audit\x123\n" +
 	"\aresults\x18\t \x03(\v2\x19.ringtalk.DirectoryResultR\aresults\x12#\n" +
 	"\rminor_version\x18\n" +
-	" \x01(\rR\fminorVersion\x12@\n" +
+	" \x01(\rR\fminorVersion\x12\x1f\n" +
+	"\vis_upgraded\x18\v \x01(\bR\n" +
+	"isUpgraded\x12<\n" +
+	"\x0edeleted_groups\x18\f \x03(\v2\x15.ringtalk.GroupRecordR\rdeletedGroups\x12@\n" +
 	"\x10closed_incidents\x18\x19 \x03(\v2\x15.ringtalk.GroupRecordR\x0fclosedIncidents\"M\n" +
 	"\x11DirectoryRevision\x12\x1e\n" +
 	"\n" +
@@ -2973,94 +3629,117 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
 	(*MemberRecord)(nil),            // 2: ringtalk.MemberRecord
-	(*GroupRecord)(nil),             // 3: ringtalk.GroupRecord
-	(*Assignment)(nil),              // 4: ringtalk.Assignment
-	(*HandsetRecord)(nil),           // 5: ringtalk.HandsetRecord
-	(*Revocation)(nil),              // 6: ringtalk.Revocation
-	(*GroupChange)(nil),             // 7: ringtalk.GroupChange
-	(*HandsetChange)(nil),           // 8: ringtalk.HandsetChange
-	(*AssignmentChange)(nil),        // 9: ringtalk.AssignmentChange
-	(*CodeRedemption)(nil),          // 10: ringtalk.CodeRedemption
-	(*CertificateRenewal)(nil),      // 11: ringtalk.CertificateRenewal
-	(*DirectoryChange)(nil),         // 12: ringtalk.DirectoryChange
-	(*OutboxReceipt)(nil),           // 13: ringtalk.OutboxReceipt
-	(*DirectoryCommand)(nil),        // 14: ringtalk.DirectoryCommand
-	(*ChangeFailure)(nil),           // 15: ringtalk.ChangeFailure
-	(*CertificateApproval)(nil),     // 16: ringtalk.CertificateApproval
-	(*DirectoryResult)(nil),         // 17: ringtalk.DirectoryResult
-	(*AuditRecord)(nil),             // 18: ringtalk.AuditRecord
-	(*DirectoryQuery)(nil),          // 19: ringtalk.DirectoryQuery
-	(*DirectoryAnswer)(nil),         // 20: ringtalk.DirectoryAnswer
-	(*RecordingAccessQuery)(nil),    // 21: ringtalk.RecordingAccessQuery
-	(*RecordingAccessAnswer)(nil),   // 22: ringtalk.RecordingAccessAnswer
-	(*DirectorySnapshot)(nil),       // 23: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 24: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 25: ringtalk.RegistrationRequest
-	(*RegistrarAddress)(nil),        // 26: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 27: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 28: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 29: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 30: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 31: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 32: ringtalk.RevocationList
-	(*DirectoryQuery_Groups)(nil),   // 33: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 34: ringtalk.DirectoryQuery.Handsets
-	(*SearchQuery)(nil),             // 35: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 36: ringtalk.SearchAnswer
+	(*MemberSelection)(nil),         // 3: ringtalk.MemberSelection
+	(*FormerMember)(nil),            // 4: ringtalk.FormerMember
+	(*GroupRecord)(nil),             // 5: ringtalk.GroupRecord
+	(*Assignment)(nil),              // 6: ringtalk.Assignment
+	(*HandsetRecord)(nil),           // 7: ringtalk.HandsetRecord
+	(*FormerName)(nil),              // 8: ringtalk.FormerName
+	(*DefaultRetention)(nil),        // 9: ringtalk.DefaultRetention
+	(*Revocation)(nil),              // 10: ringtalk.Revocation
+	(*GroupChange)(nil),             // 11: ringtalk.GroupChange
+	(*HandsetChange)(nil),           // 12: ringtalk.HandsetChange
+	(*AssignmentChange)(nil),        // 13: ringtalk.AssignmentChange
+	(*SelectionLapse)(nil),          // 14: ringtalk.SelectionLapse
+	(*CodeRedemption)(nil),          // 15: ringtalk.CodeRedemption
+	(*CertificateRenewal)(nil),      // 16: ringtalk.CertificateRenewal
+	(*DirectoryChange)(nil),         // 17: ringtalk.DirectoryChange
+	(*OutboxReceipt)(nil),           // 18: ringtalk.OutboxReceipt
+	(*DirectoryCommand)(nil),        // 19: ringtalk.DirectoryCommand
+	(*ChangeFailure)(nil),           // 20: ringtalk.ChangeFailure
+	(*CertificateApproval)(nil),     // 21: ringtalk.CertificateApproval
+	(*DirectoryResult)(nil),         // 22: ringtalk.DirectoryResult
+	(*AuditRecord)(nil),             // 23: ringtalk.AuditRecord
+	(*MemberChanges)(nil),           // 24: ringtalk.MemberChanges
+	(*DirectoryQuery)(nil),          // 25: ringtalk.DirectoryQuery
+	(*DirectoryAnswer)(nil),         // 26: ringtalk.DirectoryAnswer
+	(*RecordingAccessQuery)(nil),    // 27: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 28: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 29: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 30: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 31: ringtalk.RegistrationRequest
+	(*RegistrarAddress)(nil),        // 32: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 33: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 34: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 35: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 36: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 37: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 38: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 39: ringtalk.MemberSelection.Group
+	nil,                             // 40: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 41: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 42: ringtalk.DirectoryQuery.Handsets
+	(*SearchQuery)(nil),             // 43: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 44: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
-	2,  // 0: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
-	4,  // 1: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	0,  // 2: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	3,  // 3: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	1,  // 4: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	4,  // 5: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	7,  // 6: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	8,  // 7: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	9,  // 8: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	6,  // 9: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	10, // 10: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	11, // 11: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	12, // 12: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	13, // 13: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	6,  // 14: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	15, // 15: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	16, // 16: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	6,  // 17: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	33, // 18: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	34, // 19: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	21, // 20: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	35, // 21: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	3,  // 22: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	5,  // 23: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	6,  // 24: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	22, // 25: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	36, // 26: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	3,  // 27: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	5,  // 28: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	6,  // 29: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	12, // 30: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	18, // 31: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	17, // 32: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	3,  // 33: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	24, // 34: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	24, // 35: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	4,  // 36: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	26, // 37: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	27, // 38: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	24, // 39: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	24, // 40: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 41: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
+	39, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	2,  // 2: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
+	4,  // 3: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
+	3,  // 4: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
+	6,  // 5: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
+	8,  // 6: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	9,  // 7: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	0,  // 8: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 9: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	40, // 10: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 11: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 12: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	11, // 13: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	12, // 14: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	13, // 15: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 16: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	15, // 17: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	16, // 18: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	14, // 19: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	17, // 20: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	18, // 21: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 22: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 23: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	20, // 24: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	21, // 25: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 26: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	24, // 27: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 28: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 29: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 30: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	41, // 31: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	42, // 32: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	27, // 33: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	43, // 34: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 35: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 36: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 37: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	28, // 38: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	44, // 39: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	28, // 40: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 41: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 42: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 43: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	17, // 44: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	23, // 45: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	22, // 46: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 47: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	5,  // 48: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	30, // 49: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	30, // 50: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 51: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	32, // 52: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	33, // 53: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	30, // 54: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	30, // 55: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 56: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -3069,17 +3748,18 @@ func file_directory_proto_init() {
 		return
 	}
 	file_search_proto_init()
-	file_directory_proto_msgTypes[1].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[6].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[10].OneofWrappers = []any{
+	file_directory_proto_msgTypes[3].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[10].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[15].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
 		(*DirectoryChange_Assignment)(nil),
 		(*DirectoryChange_Revocation)(nil),
 		(*DirectoryChange_Redemption)(nil),
 		(*DirectoryChange_Renewal)(nil),
+		(*DirectoryChange_Lapse)(nil),
 	}
-	file_directory_proto_msgTypes[17].OneofWrappers = []any{
+	file_directory_proto_msgTypes[23].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
@@ -3093,7 +3773,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,8 @@ type Entry struct {
 	Action string    `json:"action"`
 	Target string    `json:"target"`
 	Detail string    `json:"detail,omitempty"`
+	// Members is what Detail says about a group's members, for programs. Earlier releases did not store it.
+	Members *wire.MemberChanges `json:"members,omitempty"`
 }
 
 // Filter selects entries. A zero field selects all.
@@ -85,6 +87,7 @@ func describeRecord(key []byte, record *wire.AuditRecord) Entry {
 	return Entry{
 		ID: formatID(key), Time: time.UnixMilli(record.TimeMs).UTC(),
 		Actor: record.Actor, Action: record.Action, Target: record.Target, Detail: record.Detail,
+		Members: record.Members,
 	}
 }
 
@@ -94,6 +97,7 @@ func (e Entry) Encode() *wire.AuditRecord {
 	record := &wire.AuditRecord{
 		TimeMs: e.Time.UnixMilli(),
 		Actor:  repair(e.Actor), Action: repair(e.Action), Target: repair(e.Target), Detail: repair(e.Detail),
+		Members: e.Members,
 	}
 	if key := e.ID.decodeKey(); key != nil {
 		record.Sequence = binary.BigEndian.Uint64(key[8:])

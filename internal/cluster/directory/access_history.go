@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"ringtalk/internal/base/wire"
 )
@@ -21,6 +20,8 @@ type groupHistory struct {
 	// deletions has the second of every deletion: an entry of the first release has no exact version.
 	deletions map[uint64]bool
 	members   map[string]membershipChange
+	// addedVersions has the latest addition of each member.
+	addedVersions map[string]uint64
 }
 
 // membershipChange is the latest known change of one member. Its spec is unset for a removal.
@@ -35,6 +36,8 @@ type AccessCorrection struct {
 	Group      string       `json:"group"`
 	Removed    []string     `json:"removed,omitempty"`
 	Restricted []MemberSpec `json:"restricted,omitempty"`
+	// Rejoined is GroupChange.RejoinedMembers.
+	Rejoined map[string]uint64 `json:"rejoined,omitempty"`
 	// IsClosed means that the group is an incident that had been closed.
 	IsClosed bool `json:"is_closed,omitempty"`
 	// IsUndeleted means that a deleted standing group is back. That is what a restore is for, so it stays.
@@ -46,7 +49,9 @@ func (h *AccessHistory) getOrAddGroup(name string) *groupHistory {
 		h.groups = map[string]*groupHistory{}
 	}
 	if h.groups[name] == nil {
-		h.groups[name] = &groupHistory{deletions: map[uint64]bool{}, members: map[string]membershipChange{}}
+		h.groups[name] = &groupHistory{
+			deletions: map[uint64]bool{}, members: map[string]membershipChange{}, addedVersions: map[string]uint64{},
+		}
 	}
 	return h.groups[name]
 }
@@ -69,18 +74,18 @@ func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
 	if isAction("create") {
 		group.createdVersion = max(group.createdVersion, version)
 	}
-	// This inverts describeMembers. No name contains a comma or a semicolon.
-	for detail := range strings.SplitSeq(entry.Detail, "; ") {
-		verb, list, _ := strings.Cut(detail, " ")
-		for text := range strings.SplitSeq(list, ", ") {
-			switch verb {
-			case "removed":
-				group.addChange(text, membershipChange{version: version, isRemoval: true})
-			case "added", "modified":
-				spec := parseMember(text)
-				group.addChange(spec.Name, membershipChange{version: version, spec: spec})
-			}
-		}
+	changes := entry.Members
+	if changes == nil {
+		changes = migrateAuditDetail(entry.Detail)
+	}
+	for _, member := range changes.Removed {
+		group.addChange(member.Name, membershipChange{version: version, isRemoval: true})
+	}
+	for _, member := range slices.Concat(changes.Added, changes.Modified) {
+		group.addChange(member.Name, membershipChange{version: version, spec: describeMember(member)})
+	}
+	for _, member := range changes.Added {
+		group.addedVersions[member.Name] = max(group.addedVersions[member.Name], version)
 	}
 }
 
@@ -100,19 +105,6 @@ func (g *groupHistory) addChange(handset string, change membershipChange) {
 	}
 }
 
-// parseMember inverts formatMember.
-func parseMember(text string) MemberSpec {
-	if name, isReceiveOnly := strings.CutSuffix(text, receiveOnlySuffix); isReceiveOnly {
-		return MemberSpec{Name: name, ReceiveOnly: true, MaxPriority: DefaultMaxPriority}
-	}
-	for priority := 1; priority < DefaultMaxPriority; priority++ {
-		if name, isLimited := strings.CutSuffix(text, formatPrioritySuffix(priority)); isLimited {
-			return MemberSpec{Name: name, MaxPriority: priority}
-		}
-	}
-	return MemberSpec{Name: text, MaxPriority: DefaultMaxPriority}
-}
-
 // ListGroupsByRange returns the names of the groups that have a history.
 func (h *AccessHistory) ListGroupsByRange(rangeCount int) map[wire.RangeID][]string {
 	byRange := map[wire.RangeID][]string{}
@@ -123,9 +115,9 @@ func (h *AccessHistory) ListGroupsByRange(rangeCount int) map[wire.RangeID][]str
 	return byRange
 }
 
-// PlanCorrection compares group with the changes that are later than its version. A correction
+// planCorrection compares group with the changes that are later than its version. A correction
 // never adds a member or a permission.
-func (h *AccessHistory) PlanCorrection(group GroupInfo) (correction AccessCorrection) {
+func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrection) {
 	history := h.groups[group.Name]
 	if history == nil {
 		return correction
@@ -134,35 +126,58 @@ func (h *AccessHistory) PlanCorrection(group GroupInfo) (correction AccessCorrec
 	correction = AccessCorrection{
 		Group: group.Name, IsClosed: isDeleted && group.IsIncident, IsUndeleted: isDeleted && !group.IsIncident,
 	}
-	if correction.IsClosed {
-		return correction
-	}
 	for _, member := range group.Members {
 		change := history.members[member.Name]
 		switch {
 		case max(change.version, history.createdVersion) <= group.Version:
+			continue
 		// A group that was deleted and created again has only the members that were added since.
 		case change.isRemoval || change.version < history.createdVersion:
 			correction.Removed = append(correction.Removed, member.Name)
+			continue
 		case change.spec.ReceiveOnly && !member.ReceiveOnly || change.spec.MaxPriority < member.MaxPriority:
 			correction.Restricted = append(correction.Restricted, MemberSpec{
 				Name: member.Name, ReceiveOnly: member.ReceiveOnly || change.spec.ReceiveOnly,
 				MaxPriority: min(member.MaxPriority, change.spec.MaxPriority),
 			})
 		}
+		if addedVersion := history.addedVersions[member.Name]; addedVersion > group.Version {
+			if correction.Rejoined == nil {
+				correction.Rejoined = map[string]uint64{}
+			}
+			correction.Rejoined[member.Name] = addedVersion
+		}
 	}
 	return correction
 }
 
-// NeedsChange reports whether the group grants access that had ended.
-func (c AccessCorrection) NeedsChange() bool {
-	return c.IsClosed || len(c.Removed)+len(c.Restricted) > 0
+// buildChanges returns the changes that apply the correction, if the group grants access that had ended. An
+// incident loses members before it closes, because those that it has then keep its recordings.
+func (c AccessCorrection) buildChanges() (changes []GroupChange) {
+	if len(c.Removed)+len(c.Restricted)+len(c.Rejoined) > 0 {
+		changes = append(changes, GroupChange{
+			Mode: ModeUpdate, Name: c.Group,
+			Members: c.Restricted, RemovedMembers: c.Removed, RejoinedMembers: c.Rejoined,
+		})
+	}
+	if c.IsClosed {
+		changes = append(changes, GroupChange{Mode: ModeDelete, Name: c.Group, IsIncident: true})
+	}
+	return changes
 }
 
-// BuildChange returns the change that applies the correction.
-func (c AccessCorrection) BuildChange() GroupChange {
-	if c.IsClosed {
-		return GroupChange{Mode: ModeDelete, Name: c.Group, IsIncident: true}
+// CorrectGroup plans the correction of a rolled-back group and passes its changes to apply. The result is empty
+// if there is nothing to report.
+func (h *AccessHistory) CorrectGroup(group GroupInfo, apply func(GroupChange) error) ([]AccessCorrection, error) {
+	correction := h.planCorrection(group)
+	changes := correction.buildChanges()
+	for _, change := range changes {
+		if err := apply(change); err != nil {
+			return nil, err
+		}
 	}
-	return GroupChange{Mode: ModeUpdate, Name: c.Group, Members: c.Restricted, RemovedMembers: c.Removed}
+	if len(changes) == 0 && !correction.IsUndeleted {
+		return nil, nil
+	}
+	return []AccessCorrection{correction}, nil
 }

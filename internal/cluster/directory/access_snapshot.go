@@ -9,7 +9,7 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// CorrectSnapshot applies PlanCorrection to an exported range before its import, on behalf of actor. A
+// CorrectSnapshot applies CorrectGroup to an exported range before its import, on behalf of actor. A
 // correction after the import would let a removed member hear a burst that is still in progress.
 func (h *AccessHistory) CorrectSnapshot(exported []byte, actor string, now time.Time) ([]byte, []AccessCorrection, error) {
 	snapshot := &wire.RangeSnapshot{}
@@ -25,6 +25,8 @@ func (h *AccessHistory) CorrectSnapshot(exported []byte, actor string, now time.
 			return nil, nil, err
 		}
 		t := &transaction{state: restored, timeMillis: now.UnixMilli(), actor: actor, minorVersion: minorVersion}
+		// The overlay's retention is unknown here, so no history may be discarded.
+		t.defaultRetention = &wire.DefaultRetention{LongestS: int64(maxRetention / time.Second)}
 		corrections, err := t.correctGroups(h)
 		if isAssignmentChanged := t.correctAssignments(h); len(corrections) > 0 || isAssignmentChanged {
 			module.State = restored.encodeSnapshot()
@@ -40,16 +42,17 @@ func (t *transaction) correctGroups(history *AccessHistory) (corrections []Acces
 		if history.groups[group.Name] == nil {
 			continue
 		}
-		correction := history.PlanCorrection(describeGroup(group.encode(true)))
-		if correction.NeedsChange() {
+		corrected, err := history.CorrectGroup(describeGroup(group.encode(true)), func(change GroupChange) error {
 			t.advanceVersion()
-			if err := t.changeGroup(correction.BuildChange().encode().GetGroup()); err != nil {
-				return nil, err
+			if refusal := t.changeGroup(change.encode().GetGroup()); refusal != nil {
+				return refusal
 			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		if correction.NeedsChange() || correction.IsUndeleted {
-			corrections = append(corrections, correction)
-		}
+		corrections = append(corrections, corrected...)
 	}
 	// The tail is not shortened: in a backup of the first release it is the whole audit log.
 	t.audit = append(t.audit, t.auditRecords...)
@@ -61,16 +64,15 @@ func (t *transaction) correctGroups(history *AccessHistory) (corrections []Acces
 func (t *transaction) correctAssignments(history *AccessHistory) (isChanged bool) {
 	for _, record := range t.handsets {
 		for _, assignment := range listMemberships(record) {
-			correction := history.PlanCorrection(GroupInfo{
+			correction := history.planCorrection(GroupInfo{
 				Name: assignment.Group, Version: assignment.Version, IsIncident: assignment.IncidentOpenedAtMs != 0,
 				Members: []MemberSpec{{Name: record.Name, ReceiveOnly: assignment.ReceiveOnly}},
 			})
-			if len(correction.Restricted) > 0 {
-				assignment.ReceiveOnly = true
-			} else if correction.NeedsChange() {
-				assignment.RemovedAtMs = t.timeMillis
+			if correction.IsClosed || len(correction.Removed) > 0 {
+				assignment.RemovedAtMs, isChanged = t.timeMillis, true
+			} else if len(correction.Restricted) > 0 {
+				assignment.ReceiveOnly, isChanged = true, true
 			}
-			isChanged = isChanged || correction.NeedsChange()
 		}
 	}
 	return isChanged

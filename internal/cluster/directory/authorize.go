@@ -80,12 +80,18 @@ func (s *Service) RevokeServer(name string, done func(validFrom time.Time)) {
 		Handset: serverEntryPrefix + name, Version: max(previous.GetVersion()+1, uint64(now.UnixMicro())),
 		MinIssuedAtS: max(previous.GetMinIssuedAtS(), now.Unix()) + 1, RevokedAtMs: now.UnixMilli(),
 	}
-	list := &wire.RevocationList{Revocations: []*wire.Revocation{revocation}}
+	entries := []*wire.Revocation{revocation}
+	s.announceRevocations(entries)
+	s.storeRevocations(entries, func(error) { done(time.Unix(revocation.MinIssuedAtS, 0)) })
+}
+
+// announceRevocations gives entries to this server and to every reachable one.
+func (s *Service) announceRevocations(entries []*wire.Revocation) {
+	list := &wire.RevocationList{Revocations: entries}
 	s.revocations.adoptList(list)
 	for _, server := range s.listOtherServers() {
 		s.overlay.SendProto(server.ID, wire.KindRevocationList, list)
 	}
-	s.storeRevocations(list.Revocations, func(error) { done(time.Unix(revocation.MinIssuedAtS, 0)) })
 }
 
 // RevokeServersBefore makes this server refuse all server certificates that were issued before validFrom.

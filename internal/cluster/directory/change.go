@@ -31,7 +31,10 @@ const (
 type MemberSpec struct {
 	Name        string `json:"name"`
 	ReceiveOnly bool   `json:"receive_only,omitempty"`
-	// MaxPriority is the highest priority that the member may request, 1 to 3. Zero means 3.
+	// KeepsReceiveOnly makes a change leave ReceiveOnly as it is. In JSON, the change omits receive_only.
+	KeepsReceiveOnly bool `json:"-"`
+	// MaxPriority is the highest priority that the member may request, 1 to 3. Zero keeps it, and means 3 for a
+	// new member.
 	MaxPriority int `json:"max_priority,omitempty"`
 	// IsSelfAdded reports that the member added itself, as a dispatcher does to monitor a group. A
 	// roster import keeps such a membership. The field is ignored in a change.
@@ -49,13 +52,19 @@ type GroupChange struct {
 	// replaced group.
 	MaxBurstMillis int `json:"max_burst_ms,omitempty"`
 	QueueLimit     int `json:"queue_limit,omitempty"`
-	// Retention applies to the group's later recordings. Nil keeps it.
+	// Retention applies to the group's later recordings, and extends the stored ones. Nil keeps it.
 	Retention *Retention `json:"retention,omitempty"`
-	// Members are added, or have their permissions replaced. They need no handset record.
-	Members        []MemberSpec `json:"members,omitempty"`
-	RemovedMembers []string     `json:"removed_members,omitempty"`
+	// Members are added, or have their permissions changed. They need no handset record.
+	Members        MemberChanges `json:"members,omitempty"`
+	RemovedMembers []string      `json:"removed_members,omitempty"`
 	// IsImport means that the members come from a roster, so that none counts as self-added.
 	IsImport bool `json:"is_import,omitempty"`
+	// RejoinedMembers has the members that were removed and added again in a history that a restore or a recovery
+	// lost, with the version of the addition. They lose access to the earlier bursts.
+	RejoinedMembers map[string]uint64 `json:"rejoined_members,omitempty"`
+
+	// selections has the members that groups or tags bring into an incident.
+	selections map[string]*wire.MemberSelection
 }
 
 // HandsetChange creates, modifies, revokes or deletes one handset.
@@ -118,7 +127,10 @@ var handsetModes = map[Mode]wire.HandsetChange_Mode{
 }
 
 func (m MemberSpec) encode() *wire.MemberRecord {
-	return &wire.MemberRecord{Name: m.Name, ReceiveOnly: m.ReceiveOnly, MaxPriority: uint32(m.MaxPriority)}
+	return &wire.MemberRecord{
+		Name: m.Name, MaxPriority: uint32(m.MaxPriority),
+		ReceiveOnly: m.ReceiveOnly, KeepsReceiveOnly: m.KeepsReceiveOnly,
+	}
 }
 
 func (c GroupChange) encode() *wire.DirectoryChange {
@@ -132,7 +144,8 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 			RetentionS: (*int64)(c.Retention),
 			Members:    convertAll(c.Members, MemberSpec.encode),
 		},
-		RemovedMembers: c.RemovedMembers,
+		RemovedMembers:  c.RemovedMembers,
+		RejoinedMembers: c.RejoinedMembers,
 	}}}
 }
 
@@ -140,6 +153,7 @@ func (c GroupChange) encodeForActor(actor string) *wire.DirectoryChange {
 	encoded := c.encode()
 	for _, member := range encoded.GetGroup().Group.Members {
 		member.IsSelfAdded = member.Name == actor && !c.IsImport
+		member.KeepsReceiveOnly, member.Selection = member.KeepsReceiveOnly && !c.IsImport, c.selections[member.Name]
 	}
 	return encoded
 }

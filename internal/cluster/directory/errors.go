@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // ErrorCode classifies a refused request. The values are stored and appear in the HTTP API.
@@ -50,6 +51,12 @@ func newAccessError(reason Reason, format string, arguments ...any) *Error {
 
 func newStandingGroupError(name string) *Error {
 	return newError(CodeConflict, "group %q is a standing group, not an incident", name)
+}
+
+// NewShorteningError refuses a dispatcher's change that would keep a group's bursts for less than minimum.
+func NewShorteningError(group string, minimum time.Duration) error {
+	return newError(CodeForbidden, "only an operator can set the retention of %q below %s or turn recording off",
+		group, NewRetention(minimum))
 }
 
 // IsRefusal reports whether err is an *Error.

@@ -2,8 +2,7 @@ package directory
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,22 +28,44 @@ func (s *Service) FetchHandset(name string, done func(HandsetInfo, error)) {
 // FetchDisplayNames maps each of the handsets that has a display name to it. It omits those whose
 // range does not answer.
 func (s *Service) FetchDisplayNames(handsets []string, done func(map[string]string)) {
-	namesByRange, displayNames := map[wire.RangeID][]string{}, map[string]string{}
-	for _, name := range handsets {
-		rangeID := s.findRange(wire.HandsetID(name))
-		namesByRange[rangeID] = append(namesByRange[rangeID], name)
-	}
-	visitConcurrently(slices.Sorted(maps.Keys(namesByRange)), func(rangeID wire.RangeID, finishRange func()) {
-		query := newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: namesByRange[rangeID]})
-		s.fetchAnswer(rangeID, query, func(answer *wire.DirectoryAnswer, _ error) {
-			for _, record := range answer.Handsets {
-				if record.DisplayName != "" {
-					displayNames[record.Name] = record.DisplayName
-				}
+	s.fetchHandsetsByName(handsets, func(records map[string]*wire.HandsetRecord, _ map[string]error) {
+		displayNames := map[string]string{}
+		for name, record := range records {
+			if record.DisplayName != "" {
+				displayNames[name] = record.DisplayName
 			}
-			finishRange()
-		})
-	}, func() { done(displayNames) })
+		}
+		done(displayNames)
+	})
+}
+
+// NameHistory has the present and former display names of some handsets.
+type NameHistory struct {
+	records map[string]*wire.HandsetRecord
+}
+
+// GetDisplayName returns the display name that handset had at instant. It is empty if there was none, or if the
+// handset's range did not answer.
+func (h NameHistory) GetDisplayName(handset string, instant time.Time) string {
+	record := h.records[handset]
+	for _, former := range record.GetFormerNames() {
+		if instant.UnixMilli() < former.ReplacedAtMs {
+			return former.DisplayName
+		}
+	}
+	return record.GetDisplayName()
+}
+
+// FetchNameHistory reads the display names of handsets, deleted ones included.
+func (s *Service) FetchNameHistory(handsets []string, done func(NameHistory)) {
+	history := NameHistory{records: map[string]*wire.HandsetRecord{}}
+	s.fetchByName(handsets, wire.HandsetID, func(names []string) *wire.DirectoryQuery {
+		return newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: names, WithDeleted: true})
+	}, func(answer *wire.DirectoryAnswer) {
+		for _, record := range answer.Handsets {
+			history.records[record.Name] = record
+		}
+	}, func(map[string]error) { done(history) })
 }
 
 // ListHandsets reads the handsets that have one of the tags, or all if there are no tags, in no
@@ -101,7 +122,8 @@ func (s *Service) fetchEncodedAnswer(rangeID wire.RangeID, query *wire.Directory
 // isScan reports whether the cost of query grows with the range or with a group.
 func isScan(query *wire.DirectoryQuery) bool {
 	groups, handsets := query.GetGroups(), query.GetHandsets()
-	return query.GetSearch() != nil || handsets != nil && len(handsets.Names) == 0 ||
+	return query.GetSearch() != nil || query.GetRecordingAccess().GetMembersAtVersion() != 0 ||
+		handsets != nil && len(handsets.Names) == 0 ||
 		groups != nil && (len(groups.Names) == 0 || groups.WithMembers)
 }
 

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,15 @@ type Group struct {
 	members         map[wire.ID]Member
 	// memberVersions has the version that added each member.
 	memberVersions map[wire.ID]uint64
+	// removalVersion is that of the creation or of the latest removal of a member. Zero means Version.
+	removalVersion uint64
+	// formerMembers is ordered by removal, and covers the bursts that may still be stored.
+	formerMembers    []*wire.FormerMember
+	longestRetention Retention
+	// selections has the members of an incident that were not added by name.
+	selections map[wire.ID]*wire.MemberSelection
+	// isExcluded has the handsets that were removed from an incident by name.
+	isExcluded map[string]bool
 }
 
 // MemberCount returns the number of members, connected or not.
@@ -54,27 +64,37 @@ func decodeMember(record *wire.MemberRecord) Member {
 	}
 }
 
-func decodeMembers(records []*wire.MemberRecord) map[wire.ID]Member {
-	members := make(map[wire.ID]Member, len(records))
-	for _, record := range records {
-		members[wire.HandsetID(record.Name)] = decodeMember(record)
-	}
-	return members
-}
-
 func decodeGroup(record *wire.GroupRecord) *Group {
-	return &Group{
-		Name:            record.Name,
-		Version:         record.Version,
-		IsIncident:      record.IsIncident,
-		MaxBurst:        time.Duration(record.MaxBurstMs) * time.Millisecond,
-		QueueLimit:      int(record.QueueLimit),
-		createdAtMillis: record.CreatedAtMs,
-		createdBy:       record.CreatedBy,
-		members:         decodeMembers(record.Members),
-		memberVersions:  decodeMemberVersions(record),
-		Retention:       Retention(record.GetRetentionS()),
+	group := &Group{
+		Name:             record.Name,
+		Version:          record.Version,
+		IsIncident:       record.IsIncident,
+		MaxBurst:         time.Duration(record.MaxBurstMs) * time.Millisecond,
+		QueueLimit:       int(record.QueueLimit),
+		createdAtMillis:  record.CreatedAtMs,
+		createdBy:        record.CreatedBy,
+		members:          make(map[wire.ID]Member, len(record.Members)),
+		memberVersions:   make(map[wire.ID]uint64, len(record.Members)),
+		Retention:        Retention(record.GetRetentionS()),
+		removalVersion:   record.RemovalVersion,
+		formerMembers:    record.FormerMembers,
+		longestRetention: Retention(max(record.LongestRetentionS, record.GetRetentionS())),
 	}
+	if group.IsIncident {
+		group.selections, group.isExcluded = map[wire.ID]*wire.MemberSelection{}, map[string]bool{}
+	}
+	for _, member := range record.Members {
+		// A member of a snapshot without ages was a member at the group's version.
+		id, addedVersion := wire.HandsetID(member.Name), record.Version-min(member.VersionAge, record.Version)
+		group.members[id], group.memberVersions[id] = decodeMember(member), addedVersion
+		if group.IsIncident && member.Selection != nil {
+			group.selections[id] = member.Selection
+		}
+	}
+	for _, name := range record.ExcludedMembers {
+		group.exclude(name)
+	}
+	return group
 }
 
 func (g *Group) encode(withMembers bool) *wire.GroupRecord {
@@ -92,13 +112,22 @@ func (g *Group) encode(withMembers bool) *wire.GroupRecord {
 	if !withMembers {
 		return record
 	}
+	record.ExcludedMembers = slices.Sorted(maps.Keys(g.isExcluded))
 	record.Members = make([]*wire.MemberRecord, 0, len(g.members))
 	for id, member := range g.members {
 		record.Members = append(record.Members, &wire.MemberRecord{
 			Name: member.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
-			IsSelfAdded: member.isSelfAdded, VersionAge: g.Version - g.memberVersions[id],
+			IsSelfAdded: member.isSelfAdded, VersionAge: g.Version - g.memberVersions[id], Selection: g.selections[id],
 		})
 	}
 	slices.SortFunc(record.Members, func(a, b *wire.MemberRecord) int { return strings.Compare(a.Name, b.Name) })
+	return record
+}
+
+// encodeWithHistory returns the form in a snapshot.
+func (g *Group) encodeWithHistory() *wire.GroupRecord {
+	record := g.encode(true)
+	record.RemovalVersion, record.FormerMembers = g.removalVersion, g.formerMembers
+	record.LongestRetentionS = int64(g.longestRetention)
 	return record
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"ringtalk/internal/base/wire"
 )
 
 // incidentNameCount is how many names an incident can take: its own, then NAME~2, NAME~3 and so on.
@@ -21,6 +23,10 @@ type IncidentSpec struct {
 	Handsets []string `json:"handsets,omitempty"`
 	// MustBeNew refuses the name even if it is the caller who has an incident open under it.
 	MustBeNew bool `json:"must_be_new,omitempty"`
+	// Retention of nil selects the longest of the groups, and never shortens that of an open incident.
+	Retention *Retention `json:"retention,omitempty"`
+	// MayShortenRetention permits a Retention below that. It is set for an operator.
+	MayShortenRetention bool `json:"-"`
 }
 
 // IncidentChange is the outcome of opening an incident or adding to it.
@@ -31,6 +37,8 @@ type IncidentChange struct {
 	WasOpen bool `json:"was_open,omitempty"`
 	// Warning says what ranges without a majority kept from the selection.
 	Warning string `json:"warning,omitempty"`
+	// Excluded lists the selected handsets that were not added, because they had been removed by name.
+	Excluded []string `json:"excluded,omitempty"`
 }
 
 // IncidentInfo describes an incident and which of its members have been reached.
@@ -39,6 +47,7 @@ type IncidentInfo struct {
 	OpenedAt    time.Time `json:"opened_at"`
 	OpenedBy    string    `json:"opened_by"`
 	MemberCount int       `json:"member_count"`
+	Retention   Retention `json:"retention"`
 	// ReachedCount counts the members that are subscribed to the incident's audio.
 	ReachedCount int `json:"reached_count"`
 	// NotReached lists the other members, sorted. They are told when they connect.
@@ -103,15 +112,19 @@ func (s *Service) changeIncident(
 			return
 		}
 		change := GroupChange{Mode: ModeCreate, Name: location.freeName, IsIncident: true}
+		result := IncidentChange{Name: location.freeName, WasOpen: location.open != nil, Warning: selection.getWarning()}
 		if location.open != nil {
+			result.Name, result.Excluded = location.open.Name, selection.listExcluded(location.open.ExcludedMembers)
 			change.Mode, change.Name = ModeUpdate, location.open.Name
 			selection.keepPermissions(location.open.Members)
 		}
-		change.Members = selection.listMembers()
-		s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) {
-			result := IncidentChange{Name: change.Name, WasOpen: location.open != nil, Warning: selection.getWarning()}
-			done(result, FindError(outcomes))
-		})
+		var err error
+		if change.Retention, err = selection.chooseRetention(location.open); err != nil {
+			done(IncidentChange{}, err)
+			return
+		}
+		change.Members, change.selections = selection.listMembers(), selection.sources
+		s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) { done(result, FindError(outcomes)) })
 	})
 }
 
@@ -181,7 +194,33 @@ func (s *Service) FetchIncident(name string, done func(IncidentInfo, error)) {
 			done(IncidentInfo{
 				IncidentChange: IncidentChange{Name: group.Name}, OpenedAt: group.CreatedAt, OpenedBy: group.CreatedBy,
 				MemberCount: group.MemberCount, ReachedCount: group.MemberCount - len(notReached), NotReached: notReached,
+				Retention: group.Retention,
 			}, nil)
 		})
+	})
+}
+
+// IncidentList has the open incidents, sorted by name and without their members.
+type IncidentList struct {
+	Incidents []GroupInfo `json:"incidents"`
+	// UnansweredRangeCount counts the ranges whose incidents are missing.
+	UnansweredRangeCount int `json:"unanswered_range_count"`
+}
+
+// ListIncidents reads the open incidents of the ranges that have a majority.
+func (s *Service) ListIncidents(done func(IncidentList)) {
+	query := newGroupQuery(&wire.DirectoryQuery_Groups{SelectsIncidents: true})
+	list := IncidentList{Incidents: []GroupInfo{}}
+	s.fetchAvailableRanges(query, func(answer *wire.DirectoryAnswer) {
+		for _, record := range answer.Groups {
+			// A leader of the previous release also returns standing groups.
+			if record.IsIncident {
+				list.Incidents = append(list.Incidents, describeGroup(record))
+			}
+		}
+	}, func(unansweredCount int) {
+		list.UnansweredRangeCount = unansweredCount
+		slices.SortFunc(list.Incidents, func(a, b GroupInfo) int { return cmp.Compare(a.Name, b.Name) })
+		done(list)
 	})
 }

@@ -100,16 +100,27 @@ func (s *Service) fetchHandsetsByName(
 
 // searchHandsets visits the handsets that have one of the tags, or all if there are no tags.
 func (s *Service) searchHandsets(tags []string, visit func(*wire.HandsetRecord), done func(isComplete bool)) {
-	query, isComplete := newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}), true
+	s.fetchAvailableRanges(newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}), func(answer *wire.DirectoryAnswer) {
+		for _, record := range answer.Handsets {
+			visit(record)
+		}
+	}, func(unansweredCount int) { done(unansweredCount == 0) })
+}
+
+// fetchAvailableRanges passes the answer of each range to collect. That of a range without a majority is empty.
+func (s *Service) fetchAvailableRanges(
+	query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(unansweredCount int),
+) {
+	unansweredCount := 0
 	visitWithLimit(maxAwaitedSearchRanges, s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
 		s.fetchUnlessMajorityIsDown(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
-			isComplete = isComplete && err == nil
-			for _, record := range answer.Handsets {
-				visit(record)
+			if err != nil {
+				unansweredCount++
 			}
+			collect(answer)
 			finishRange()
 		})
-	}, func() { done(isComplete) })
+	}, func() { done(unansweredCount) })
 }
 
 // runConcurrently starts the asynchronous steps, and calls done after the last has finished.

@@ -18,6 +18,12 @@ type incidentSelection struct {
 	service *Service
 	spec    IncidentSpec
 	members map[string]MemberSpec
+	// sources has the groups and tags of the members that are not selected by name.
+	sources map[string]*wire.MemberSelection
+	// inheritedNames were added by name to a selected incident.
+	inheritedNames []string
+	// retentions has those of the selected groups. A tag and a group that cannot be read count as the default.
+	retentions []Retention
 	// individuals has the records of the handsets that are selected by tag or name.
 	individuals map[string]*wire.HandsetRecord
 	// refusal is the first definite error. warnings describe what could not be read.
@@ -28,11 +34,43 @@ type incidentSelection struct {
 func newIncidentSelection(service *Service, spec IncidentSpec) *incidentSelection {
 	return &incidentSelection{
 		service: service, spec: spec, members: map[string]MemberSpec{}, individuals: map[string]*wire.HandsetRecord{},
+		sources: map[string]*wire.MemberSelection{},
 	}
 }
 
 func (s *incidentSelection) selectMembers(done func()) {
-	runConcurrently([]func(func()){s.selectGroups, s.selectTags, s.selectNames}, func() { s.addIndividuals(done) })
+	runConcurrently([]func(func()){s.selectGroups, s.selectTags, s.selectNames}, func() {
+		for _, name := range slices.Concat(s.spec.Handsets, s.inheritedNames) {
+			delete(s.sources, name)
+		}
+		s.addIndividuals(done)
+	})
+}
+
+func (s *incidentSelection) addSources(handset string, added *wire.MemberSelection) {
+	s.sources[handset] = mergeSelections(s.sources[handset], added, 0)
+}
+
+func newGroupSelection(group string, version uint64) *wire.MemberSelection {
+	return &wire.MemberSelection{Groups: []*wire.MemberSelection_Group{{Name: group, Version: version}}}
+}
+
+// selectGroup adds the members of group. Those of another incident keep what brought them into that, so that they
+// stay when it closes.
+func (s *incidentSelection) selectGroup(group GroupInfo) {
+	s.retentions = append(s.retentions, group.Retention)
+	source := newGroupSelection(group.Name, group.Version)
+	for _, member := range group.Members {
+		s.grantPermissions(member)
+		switch inherited := group.selections[member.Name]; {
+		case !group.IsIncident:
+			s.addSources(member.Name, source)
+		case inherited != nil:
+			s.addSources(member.Name, inherited)
+		default:
+			s.inheritedNames = append(s.inheritedNames, member.Name)
+		}
+	}
 }
 
 func (s *incidentSelection) refuse(code ErrorCode, format string, arguments ...any) {
@@ -66,9 +104,7 @@ func (s *incidentSelection) selectGroups(done func()) {
 			if !exists && errs[name] == nil {
 				s.refuse(CodeNotFound, "group %q does not exist", name)
 			}
-			for _, member := range group.Members {
-				s.grantPermissions(member)
-			}
+			s.selectGroup(group)
 		}
 		if len(errs) == 0 {
 			done()
@@ -80,6 +116,7 @@ func (s *incidentSelection) selectGroups(done func()) {
 			for _, assignment := range listMemberships(record) {
 				if errs[assignment.Group] != nil {
 					s.grantAssignment(record.Name, assignment)
+					s.addSources(record.Name, cmp.Or(assignment.Selection, newGroupSelection(assignment.Group, assignment.Version)))
 				}
 			}
 		}, func(bool) { done() })
@@ -92,11 +129,14 @@ func (s *incidentSelection) selectTags(done func()) {
 		done()
 		return
 	}
+	s.retentions = append(s.retentions, RetentionDefault)
+	isUnselected := func(tag string) bool { return !slices.Contains(s.spec.Tags, tag) }
 	unusedTags := slices.Clone(s.spec.Tags)
 	s.service.searchHandsets(s.spec.Tags, func(record *wire.HandsetRecord) {
 		unusedTags = slices.DeleteFunc(unusedTags, func(tag string) bool { return slices.Contains(record.Tags, tag) })
 		if !record.IsRevoked {
 			s.individuals[record.Name] = record
+			s.addSources(record.Name, &wire.MemberSelection{Tags: slices.DeleteFunc(record.Tags, isUnselected)})
 		}
 	}, func(isComplete bool) {
 		if !isComplete {
@@ -188,6 +228,31 @@ func (s *incidentSelection) keepPermissions(current []MemberSpec) {
 		if _, isSelected := s.members[member.Name]; isSelected {
 			s.grantPermissions(member)
 		}
+	}
+}
+
+// listExcluded returns those of excluded that a group or a tag selects.
+func (s *incidentSelection) listExcluded(excluded []string) []string {
+	return slices.DeleteFunc(excluded, func(name string) bool { return s.sources[name] == nil })
+}
+
+// chooseRetention returns the incident's retention, or nil to keep that of open, which is nil for a new one.
+func (s *incidentSelection) chooseRetention(open *GroupInfo) (*Retention, error) {
+	retentions := s.retentions
+	if open != nil {
+		retentions = slices.Insert(retentions, 0, open.Retention)
+	} else if len(retentions) == 0 {
+		retentions = []Retention{RetentionDefault}
+	}
+	resolve := s.service.ResolveRetention
+	longest := slices.MaxFunc(retentions, func(a, b Retention) int { return cmp.Compare(resolve(a), resolve(b)) })
+	switch requested := s.spec.Retention; {
+	case requested == nil && (open == nil || longest != open.Retention):
+		return &longest, nil
+	case requested != nil && !s.spec.MayShortenRetention && resolve(*requested) < resolve(longest):
+		return nil, NewShorteningError(s.spec.Name, resolve(longest))
+	default:
+		return requested, nil
 	}
 }
 

@@ -20,6 +20,11 @@ type GroupInfo struct {
 	MemberCount    int       `json:"member_count"`
 	// Members is sorted by name. Listings omit it unless it is requested.
 	Members []MemberSpec `json:"members,omitempty"`
+	// ExcludedMembers were removed from an incident by name, and return only by name. It is sorted.
+	ExcludedMembers []string `json:"excluded_members,omitempty"`
+
+	// selections has the members that groups or tags brought into an incident.
+	selections map[string]*wire.MemberSelection
 }
 
 // HandsetState says whether a handset can connect.
@@ -54,17 +59,26 @@ type HandsetInfo struct {
 }
 
 func describeGroup(record *wire.GroupRecord) GroupInfo {
+	var selections map[string]*wire.MemberSelection
+	if record.IsIncident {
+		selections = map[string]*wire.MemberSelection{}
+		for _, member := range record.Members {
+			selections[member.Name] = member.Selection
+		}
+	}
 	return GroupInfo{
-		Name:           record.Name,
-		Version:        record.Version,
-		IsIncident:     record.IsIncident,
-		MaxBurstMillis: int(record.MaxBurstMs),
-		QueueLimit:     int(record.QueueLimit),
-		Retention:      Retention(record.GetRetentionS()),
-		CreatedAt:      time.UnixMilli(record.CreatedAtMs).UTC(),
-		CreatedBy:      record.CreatedBy,
-		MemberCount:    int(record.MemberCount),
-		Members:        convertAll(record.Members, describeMember),
+		Name:            record.Name,
+		Version:         record.Version,
+		IsIncident:      record.IsIncident,
+		MaxBurstMillis:  int(record.MaxBurstMs),
+		QueueLimit:      int(record.QueueLimit),
+		Retention:       Retention(record.GetRetentionS()),
+		CreatedAt:       time.UnixMilli(record.CreatedAtMs).UTC(),
+		CreatedBy:       record.CreatedBy,
+		MemberCount:     int(record.MemberCount),
+		Members:         convertAll(record.Members, describeMember),
+		ExcludedMembers: record.ExcludedMembers,
+		selections:      selections,
 	}
 }
 

@@ -24,20 +24,24 @@ type outboxQueue struct {
 	deliveredVersion uint64
 }
 
-// outboxEntry is a revocation, or an assignment of handset. Entries share immutable assignments.
+// outboxEntry is a revocation, a lapse, or an assignment of handset. Entries share immutable assignments.
 type outboxEntry struct {
 	handset    string
 	assignment *wire.Assignment
 	revocation *wire.Revocation
+	lapse      *wire.SelectionLapse
 }
 
 func (e outboxEntry) getVersion() uint64 {
-	return max(e.assignment.GetVersion(), e.revocation.GetVersion())
+	return max(e.assignment.GetVersion(), e.revocation.GetVersion(), e.lapse.GetVersion())
 }
 
 func (e outboxEntry) encode() *wire.DirectoryChange {
 	if e.revocation != nil {
 		return wrapRevocation(e.revocation)
+	}
+	if e.lapse != nil {
+		return &wire.DirectoryChange{Change: &wire.DirectoryChange_Lapse{Lapse: e.lapse}}
 	}
 	change := &wire.AssignmentChange{Handset: e.handset, Assignment: e.assignment}
 	return &wire.DirectoryChange{Change: &wire.DirectoryChange_Assignment{Assignment: change}}
@@ -56,6 +60,8 @@ func (o outbox) add(destination wire.RangeID, entry outboxEntry) {
 func (o outbox) restoreEntry(change *wire.DirectoryChange, rangeCount int) {
 	if assigned := change.GetAssignment(); assigned != nil {
 		o.add(wire.HandsetID(assigned.Handset).Range(rangeCount), outboxEntry{handset: assigned.Handset, assignment: assigned.Assignment})
+	} else if lapse := change.GetLapse(); lapse != nil {
+		o.add(wire.GroupID(lapse.Incident).Range(rangeCount), outboxEntry{lapse: lapse})
 	} else {
 		o.add(revocationRange, outboxEntry{revocation: change.GetRevocation()})
 	}

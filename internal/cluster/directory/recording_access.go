@@ -1,18 +1,19 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
 )
 
-// maxClosedIncidents is how many closed incidents a range remembers, so that their members can
-// still fetch the recordings.
-const maxClosedIncidents = 32
-
-var errAccessUnsupported = errors.New("the range's leader runs a release without recordings")
+var (
+	errAccessUnsupported = errors.New("the range's leader did not answer the query for recording access")
+	errMembersUnknown    = errors.New("the group's range has no record of its members at that version")
+)
 
 // FetchRecordingAccess reads a group's retention and, for each of handsets, the version of the group
 // since which it is a member, or zero. A closed incident has the members that it had at its close.
@@ -41,53 +42,119 @@ func (s *Service) FetchEnrollmentTime(handset string, done func(time.Time, error
 	})
 }
 
+// versionInterval is the versions of a group from first to last, inclusively.
+type versionInterval struct{ first, last uint64 }
+
+// Entitlement is the versions of a group whose bursts a handset may fetch: those since it was last added to the
+// group, and likewise in each closed incident of that name of which it was a member at the close.
+type Entitlement []versionInterval
+
+// Contains reports whether the handset may fetch a burst that was granted at groupVersion.
+func (e Entitlement) Contains(groupVersion uint64) bool {
+	return slices.ContainsFunc(e, func(interval versionInterval) bool {
+		return interval.first <= groupVersion && groupVersion <= interval.last
+	})
+}
+
+// RecordingAccess says who may fetch the bursts of all incarnations of a group, and how long they are kept.
+type RecordingAccess struct {
+	// IsUnknownGroup means that no group has the name, or had it within its retention.
+	IsUnknownGroup bool
+	// Entitlements has an element for each handset of the request.
+	Entitlements []Entitlement
+	// retentions has an element for each incarnation, oldest first.
+	retentions []incarnationRetention
+}
+
+type incarnationRetention struct {
+	versionInterval
+	retention time.Duration
+}
+
+// GetRetention returns the present retention of the incarnation that had groupVersion, or else of the one before.
+// It is zero if recording is off or the group is unknown.
+func (a RecordingAccess) GetRetention(groupVersion uint64) (retention time.Duration) {
+	for index, incarnation := range a.retentions {
+		if index == 0 || incarnation.first <= groupVersion {
+			retention = incarnation.retention
+		}
+		if groupVersion <= incarnation.last {
+			break
+		}
+	}
+	return retention
+}
+
+// FetchAccessHistory reads the retention of a group's bursts, and which of them each of handsets may fetch.
+func (s *Service) FetchAccessHistory(group wire.ID, handsets []wire.ID, done func(RecordingAccess, error)) {
+	query := &wire.RecordingAccessQuery{Group: group.Bytes(), Handsets: convertAll(handsets, wire.ID.Bytes)}
+	s.fetchAccessAnswer(query, func(answer *wire.RecordingAccessAnswer, err error) {
+		access := RecordingAccess{Entitlements: make([]Entitlement, len(handsets))}
+		if access.IsUnknownGroup = answer.GetIsUnknownGroup(); err != nil || access.IsUnknownGroup {
+			done(access, err)
+			return
+		}
+		for _, incarnation := range append(answer.Earlier, answer) {
+			last := cmp.Or(incarnation.LastVersion, math.MaxUint64)
+			retention := s.ResolveRetention(Retention(incarnation.RetentionS))
+			lifetime := versionInterval{uint64(incarnation.CreatedAtMs) * 1000, last}
+			access.retentions = append(access.retentions, incarnationRetention{lifetime, retention})
+			for index, first := range incarnation.MemberVersions {
+				if first != 0 && index < len(handsets) {
+					access.Entitlements[index] = append(access.Entitlements[index], versionInterval{first, last})
+				}
+			}
+		}
+		done(access, nil)
+	})
+}
+
+// FetchMembersAt reads the sorted names of those that were members of a group at groupVersion.
+func (s *Service) FetchMembersAt(group wire.ID, groupVersion uint64, done func(names []string, err error)) {
+	query := &wire.RecordingAccessQuery{Group: group.Bytes(), MembersAtVersion: groupVersion}
+	s.fetchAccessAnswer(query, func(answer *wire.RecordingAccessAnswer, err error) {
+		if err == nil && len(answer.Members) == 0 {
+			err = errMembersUnknown
+		}
+		done(answer.GetMembers(), err)
+	})
+}
+
+func (s *Service) fetchAccessAnswer(query *wire.RecordingAccessQuery, done func(*wire.RecordingAccessAnswer, error)) {
+	wrapped := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_RecordingAccess{RecordingAccess: query}}
+	s.fetchAnswer(s.findRange(wire.ParseID(query.Group)), wrapped, func(answer *wire.DirectoryAnswer, err error) {
+		if err == nil && answer.RecordingAccess == nil {
+			err = errAccessUnsupported
+		}
+		done(answer.RecordingAccess, err)
+	})
+}
+
 func (s *state) answerRecordingAccess(query *wire.RecordingAccessQuery) *wire.RecordingAccessAnswer {
 	groupID := wire.ParseID(query.Group)
-	group := s.groups[groupID]
-	if index := s.findClosedIncident(groupID); group == nil && index >= 0 {
-		group = s.closedIncidents[index]
-	}
-	answer := &wire.RecordingAccessAnswer{MemberVersions: make([]uint64, len(query.Handsets))}
-	if group == nil {
-		return answer
-	}
-	answer.RetentionS = int64(group.Retention)
-	for index, handset := range query.Handsets {
-		if _, isMember := group.GetMember(wire.ParseID(handset)); isMember {
-			answer.MemberVersions[index] = group.memberVersions[wire.ParseID(handset)]
+	var answers []*wire.RecordingAccessAnswer
+	var members []string
+	for _, group := range s.listIncarnations(groupID) {
+		answer := &wire.RecordingAccessAnswer{RetentionS: int64(group.Retention), CreatedAtMs: group.createdAtMillis}
+		isOpen := group == s.groups[groupID]
+		if !isOpen {
+			answer.LastVersion = group.Version
 		}
-	}
-	return answer
-}
-
-func (s *state) findClosedIncident(groupID wire.ID) int {
-	return slices.IndexFunc(s.closedIncidents, func(closed *Group) bool { return wire.GroupID(closed.Name) == groupID })
-}
-
-// trackRecordingAccess runs before edit is applied to group.
-func (t *transaction) trackRecordingAccess(group *Group, change *wire.GroupChange, edit memberEdit) {
-	if index := t.findClosedIncident(wire.GroupID(group.Name)); index >= 0 {
-		t.closedIncidents = slices.Delete(t.closedIncidents, index, index+1)
-	}
-	if change.Mode == wire.GroupChange_MODE_DELETE && group.IsIncident {
-		t.closedIncidents = appendBounded(t.closedIncidents, decodeGroup(group.encode(true)), maxClosedIncidents)
-	}
-	for _, member := range edit.stored {
-		if _, isMember := group.members[member.id]; !isMember {
-			group.memberVersions[member.id] = t.version
+		answer.MemberVersions = make([]uint64, len(query.Handsets))
+		for index, handset := range query.Handsets {
+			if isOpen || group.IsIncident {
+				answer.MemberVersions[index] = group.memberVersions[wire.ParseID(handset)]
+			}
 		}
+		if version := query.MembersAtVersion; version != 0 && len(members) == 0 && (isOpen || version <= group.Version) {
+			members = group.listMembersAt(version)
+		}
+		answers = append(answers, answer)
 	}
-	for _, member := range edit.removed {
-		delete(group.memberVersions, member.id)
+	if len(answers) == 0 {
+		return &wire.RecordingAccessAnswer{MemberVersions: make([]uint64, len(query.Handsets)), IsUnknownGroup: true}
 	}
-}
-
-// decodeMemberVersions takes the group's version for a member of an older snapshot, which was a
-// member at that version.
-func decodeMemberVersions(record *wire.GroupRecord) map[wire.ID]uint64 {
-	versions := make(map[wire.ID]uint64, len(record.Members))
-	for _, member := range record.Members {
-		versions[wire.HandsetID(member.Name)] = record.Version - min(member.VersionAge, record.Version)
-	}
-	return versions
+	latest := answers[len(answers)-1]
+	latest.Earlier, latest.Members = answers[:len(answers)-1], members
+	return latest
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -22,6 +23,11 @@ const (
 	minRetention = time.Minute
 	maxRetention = 36_500 * day
 )
+
+// NewRetention converts a duration, of which zero means that recording is off.
+func NewRetention(duration time.Duration) Retention {
+	return cmp.Or(Retention(duration/time.Second), RetentionOff)
+}
 
 // Resolve returns r as a duration, which is zero if recording is off. RetentionDefault yields fallback.
 func (r Retention) Resolve(fallback time.Duration) time.Duration {
@@ -77,5 +83,6 @@ func (g *Group) applyRetention(seconds *int64) (details []string) {
 		return nil
 	}
 	g.Retention = Retention(*seconds)
+	g.longestRetention = max(g.longestRetention, g.Retention)
 	return []string{"retention " + g.Retention.String()}
 }

@@ -10,6 +10,7 @@
 package directory
 
 import (
+	"cmp"
 	"time"
 
 	"ringtalk/internal/base/machine"
@@ -66,6 +67,26 @@ func (s *Service) GetGroup(groupID wire.ID) *Group {
 		return local.groups[groupID]
 	}
 	return nil
+}
+
+// GroupRevision orders the states of one group, across deletions, restores and forced recoveries.
+type GroupRevision struct{ Generation, Version uint64 }
+
+// Compare returns a negative number if r is older than other, zero if they are equal, and otherwise a positive one.
+func (r GroupRevision) Compare(other GroupRevision) int {
+	return cmp.Or(cmp.Compare(r.Generation, other.Generation), cmp.Compare(r.Version, other.Version))
+}
+
+// GetGroupRevisions returns the revision of the group that GetGroup returns, and that of its latest removal of a
+// member, or zero values. Replicas that have applied the same entries return the same. A creation and a new
+// generation count as removals, and so does every change until all servers are upgraded.
+func (s *Service) GetGroupRevisions(groupID wire.ID) (current, removal GroupRevision) {
+	group := s.GetGroup(groupID)
+	if group == nil {
+		return current, removal
+	}
+	current = GroupRevision{s.shards[s.findRange(groupID)].replica.Generation(), group.Version}
+	return current, GroupRevision{current.Generation, cmp.Or(group.removalVersion, group.Version)}
 }
 
 // ListLocalGroups returns the groups of the local replica of a range, in ring order. It needs no

@@ -13,6 +13,8 @@ type shard struct {
 	*state
 	service *Service
 	replica *replica.Range
+	// generation is that of the last Restore.
+	generation uint64
 	// isProposingReceipts is set while a proposal of outbox receipts is pending.
 	isProposingReceipts bool
 }
@@ -46,6 +48,12 @@ func (s *shard) Restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
+	// Only an import starts a generation in the entry that is being applied. A generation is a Unix time.
+	descriptor := s.replica.Descriptor()
+	if descriptor.Generation > s.generation && descriptor.ConfigIndex == s.replica.AppliedIndex() {
+		restored.keepLaterHistory(s.state, int64(descriptor.Generation+1)*1000)
+	}
+	s.generation = descriptor.Generation
 	restored.keepLaterAccess(s.state)
 	affectedGroups := s.groups
 	maps.Copy(affectedGroups, restored.groups)

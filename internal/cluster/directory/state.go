@@ -12,8 +12,10 @@ import (
 const (
 	// formatVersion is the version of the stored commands and snapshots.
 	formatVersion = 1
-	// minorVersion rises with additions that servers of the same formatVersion can ignore.
-	minorVersion = 1
+	// minorVersion rises with additions that servers of the same formatVersion can ignore. Version 2 changes how
+	// commands apply, so commands have previousMinorVersion until every server knows it.
+	minorVersion         = 2
+	previousMinorVersion = 1
 	// A range keeps results in order to detect a repeated command: the last minRememberedResults, and up to
 	// maxRememberedResults while their commands may still be retried.
 	minRememberedResults = 256
@@ -26,6 +28,8 @@ type state struct {
 	rangeCount int
 	// isRecovered means that a restore or a forced recovery may have removed changes from the history.
 	isRecovered bool
+	// isUpgraded is set by the first command of minorVersion, whose rules apply from then on.
+	isUpgraded bool
 	// version rises with each change, and is at least the command's time in microseconds, so
 	// that it also rises across a restore from a backup.
 	version  uint64
@@ -39,13 +43,15 @@ type state struct {
 	outbox             outbox
 	audit              []*wire.AuditRecord
 	results            []*wire.DirectoryResult
-	closedIncidents    []*Group
+	// closedGroups has the closed and deleted incarnations of each name that may have recordings, oldest first.
+	closedGroups map[wire.ID][]*Group
 }
 
 func newState(rangeCount int) *state {
 	return &state{
 		rangeCount:     rangeCount,
 		groups:         map[wire.ID]*Group{},
+		closedGroups:   map[wire.ID][]*Group{},
 		handsets:       map[wire.ID]*wire.HandsetRecord{},
 		handsetsByCode: map[string]*wire.HandsetRecord{},
 		revocations:    map[wire.ID]*wire.Revocation{},
@@ -56,13 +62,14 @@ func newState(rangeCount int) *state {
 // transaction is the application of one command: its inputs, its result and what it changed.
 type transaction struct {
 	*state
-	timeMillis      int64
-	actor           string
-	minorVersion    uint32
-	auditRecords    []*wire.AuditRecord
-	result          *wire.DirectoryResult
-	changedGroups   []wire.ID
-	changedProfiles map[wire.ID]struct{}
+	timeMillis       int64
+	actor            string
+	minorVersion     uint32
+	defaultRetention *wire.DefaultRetention
+	auditRecords     []*wire.AuditRecord
+	result           *wire.DirectoryResult
+	changedGroups    []wire.ID
+	changedProfiles  map[wire.ID]struct{}
 }
 
 // apply executes an encoded DirectoryCommand. Each of its changes succeeds or fails by itself.
@@ -81,6 +88,7 @@ func (s *state) apply(encoded []byte) *transaction {
 		return t
 	}
 	t.timeMillis, t.actor, t.minorVersion = max(command.TimeMs, 1), command.Actor, command.MinorVersion
+	t.defaultRetention, s.isUpgraded = command.DefaultRetention, s.isUpgraded || command.MinorVersion >= minorVersion
 	for _, revocation := range command.KnownRevocations {
 		t.reconcileHandset(revocation)
 	}
@@ -124,6 +132,8 @@ func (t *transaction) applyChange(change *wire.DirectoryChange) *Error {
 		return t.redeemCode(change.Redemption)
 	case *wire.DirectoryChange_Renewal:
 		return t.renewCertificate(change.Renewal)
+	case *wire.DirectoryChange_Lapse:
+		return t.removeLapsedMember(change.Lapse)
 	case *wire.DirectoryChange_Assignment:
 		t.storeAssignment(change.Assignment)
 		return nil

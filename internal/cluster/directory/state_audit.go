@@ -34,12 +34,15 @@ func (t *transaction) recordAudit(action, target string, details ...string) {
 }
 
 // recordGroupAudit adds one record for each part of members. The first also has the settings.
-func (t *transaction) recordGroupAudit(group *Group, action string, settings []string, members [][]string) {
+func (t *transaction) recordGroupAudit(group *Group, action string, settings []string, members []*wire.MemberChanges) {
 	if len(members) == 0 {
-		members = [][]string{nil}
+		members = []*wire.MemberChanges{{}}
 	}
-	for _, details := range members {
-		t.recordAudit(nameGroupAction(group, action), group.Name, slices.Concat(settings, details)...)
+	for _, changes := range members {
+		t.recordAudit(nameGroupAction(group, action), group.Name, slices.Concat(settings, describeMembers(changes))...)
+		if t.isUpgraded {
+			t.auditRecords[len(t.auditRecords)-1].Members = changes
+		}
 		settings = nil
 	}
 }
@@ -71,28 +74,79 @@ func formatPrioritySuffix(priority int) string {
 	return fmt.Sprintf(" (maximum priority %d)", priority)
 }
 
-func formatMember(member Member) string {
+func formatMember(member *wire.MemberRecord) string {
 	switch {
 	case member.ReceiveOnly:
 		return member.Name + receiveOnlySuffix
-	case member.MaxPriority != DefaultMaxPriority:
+	case member.MaxPriority != 0:
 		return member.Name + formatPrioritySuffix(int(member.MaxPriority))
 	}
 	return member.Name
 }
 
-// describeMembers returns the audit details of the changed members, in parts of one record each.
-func describeMembers(added, modified, removed []string) (parts [][]string) {
-	describe := func(verb string, names []string) {
-		for index, chunk := range slices.Collect(slices.Chunk(names, maxAuditNames)) {
+// encodeForAudit omits the default priority.
+func (m Member) encodeForAudit() *wire.MemberRecord {
+	record := &wire.MemberRecord{Name: m.Name, ReceiveOnly: m.ReceiveOnly}
+	if m.MaxPriority != DefaultMaxPriority {
+		record.MaxPriority = uint32(m.MaxPriority)
+	}
+	return record
+}
+
+// memberVerbs names the lists of listMemberFields in an audit record's detail.
+var memberVerbs = []string{"added", "modified", "removed"}
+
+func listMemberFields(changes *wire.MemberChanges) []*[]*wire.MemberRecord {
+	return []*[]*wire.MemberRecord{&changes.Added, &changes.Modified, &changes.Removed}
+}
+
+// splitMemberChanges returns the changed members in parts of one audit record each.
+func splitMemberChanges(added, modified, removed []Member) (parts []*wire.MemberChanges) {
+	for fieldIndex, members := range [][]Member{added, modified, removed} {
+		for index, chunk := range slices.Collect(slices.Chunk(members, maxAuditNames)) {
 			if len(parts) == 0 || index > 0 {
-				parts = append(parts, nil)
+				parts = append(parts, &wire.MemberChanges{})
 			}
-			parts[len(parts)-1] = append(parts[len(parts)-1], verb+" "+strings.Join(chunk, ", "))
+			*listMemberFields(parts[len(parts)-1])[fieldIndex] = convertAll(chunk, Member.encodeForAudit)
 		}
 	}
-	describe("added", added)
-	describe("modified", modified)
-	describe("removed", removed)
 	return parts
+}
+
+func describeMembers(changes *wire.MemberChanges) (details []string) {
+	for index, members := range listMemberFields(changes) {
+		if len(*members) > 0 {
+			details = append(details, memberVerbs[index]+" "+strings.Join(convertAll(*members, formatMember), ", "))
+		}
+	}
+	return details
+}
+
+// migrateAuditDetail inverts describeMembers for a record that was stored before minor version 2. No name
+// contains a comma or a semicolon.
+func migrateAuditDetail(detail string) *wire.MemberChanges {
+	changes := &wire.MemberChanges{}
+	for part := range strings.SplitSeq(detail, "; ") {
+		verb, list, _ := strings.Cut(part, " ")
+		switch texts := strings.Split(list, ", "); verb {
+		case "added":
+			changes.Added = convertAll(texts, parseMember)
+		case "modified":
+			changes.Modified = convertAll(texts, parseMember)
+		case "removed":
+			changes.Removed = convertAll(NewMembers(texts...), MemberSpec.encode)
+		}
+	}
+	return changes
+}
+
+// parseMember inverts formatMember.
+func parseMember(text string) *wire.MemberRecord {
+	for priority := 1; priority < DefaultMaxPriority; priority++ {
+		if name, isLimited := strings.CutSuffix(text, formatPrioritySuffix(priority)); isLimited {
+			return &wire.MemberRecord{Name: name, MaxPriority: uint32(priority)}
+		}
+	}
+	name, isReceiveOnly := strings.CutSuffix(text, receiveOnlySuffix)
+	return &wire.MemberRecord{Name: name, ReceiveOnly: isReceiveOnly}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/wire"
 )
 
@@ -15,11 +17,15 @@ type memberEdit struct{ stored, removed []identifiedMember }
 type identifiedMember struct {
 	id wire.ID
 	Member
+	selection *wire.MemberSelection
 }
 
 func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	groupID := wire.GroupID(change.Group.GetName())
 	group, isPresent := t.groups[groupID]
+	if !isPresent && t.isUpgraded && isRetentionChange(change) && len(t.closedGroups[groupID]) > 0 {
+		return t.changeClosedRetention(change.Group)
+	}
 	if err := checkGroupPrecondition(change, group); err != nil {
 		return err
 	}
@@ -30,15 +36,20 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 			Name: change.Group.Name, IsIncident: change.Group.IsIncident, CreatedAtMs: t.timeMillis, CreatedBy: t.actor,
 		})
 	}
-	edit := planMemberEdit(group, change)
+	edit := t.planMemberEdit(group, change)
 	if count := edit.countResultingMembers(group); count > MaxGroupSize {
 		return newError(CodeInvalid, "group %q would have %d members, the limit is %d", group.Name, count, MaxGroupSize)
 	}
 	if err := t.outbox.checkCapacity(len(edit.stored) + len(edit.removed)); err != nil {
 		return err
 	}
-	t.trackRecordingAccess(group, change, edit)
-	settings := slices.Concat(group.applySettings(change), group.applyRetention(change.Group.RetentionS))
+	t.trackIncarnations(group, change)
+	t.trackMemberships(group, edit)
+	t.trackSelections(group, edit)
+	settings := slices.Concat(
+		group.applySettings(change), group.applyRetention(change.Group.RetentionS),
+		t.applyRejoins(group, change.RejoinedMembers),
+	)
 	members := group.applyMemberEdit(edit)
 	t.sendAssignments(group, edit)
 	if change.Mode == wire.GroupChange_MODE_DELETE {
@@ -87,40 +98,60 @@ func (g *Group) applySettings(change *wire.GroupChange) (details []string) {
 	return details
 }
 
-func planMemberEdit(group *Group, change *wire.GroupChange) (edit memberEdit) {
+func (t *transaction) planMemberEdit(group *Group, change *wire.GroupChange) (edit memberEdit) {
 	records := change.Group.Members
 	if change.Mode == wire.GroupChange_MODE_DELETE {
 		records = nil
 	}
 	isPlanned := make(map[wire.ID]bool, len(records))
-	appendOnce := func(members []identifiedMember, member Member) []identifiedMember {
-		if id := wire.HandsetID(member.Name); !isPlanned[id] {
-			isPlanned[id] = true
-			members = append(members, identifiedMember{id, member})
+	appendOnce := func(members []identifiedMember, member identifiedMember) []identifiedMember {
+		if !isPlanned[member.id] {
+			isPlanned[member.id] = true
+			members = append(members, member)
 		}
 		return members
 	}
 	for _, name := range change.RemovedMembers {
-		edit.removed = appendOnce(edit.removed, Member{Name: name})
+		edit.removed = appendOnce(edit.removed, identifiedMember{id: wire.HandsetID(name), Member: Member{Name: name}})
 	}
 	edit.stored = make([]identifiedMember, 0, len(records))
 	for _, record := range records {
-		member := decodeMember(record)
-		// A member that someone else added does not become self-added by repeating that.
-		if member.isSelfAdded {
-			previous, isMember := group.members[wire.HandsetID(member.Name)]
-			member.isSelfAdded = !isMember || previous.isSelfAdded
+		if record.Selection == nil || !group.isExcluded[record.Name] {
+			edit.stored = appendOnce(edit.stored, t.planMember(group, change.Mode, record))
 		}
-		edit.stored = appendOnce(edit.stored, member)
 	}
 	if change.Mode == wire.GroupChange_MODE_REPLACE || change.Mode == wire.GroupChange_MODE_DELETE {
 		for _, id := range wire.SortedIDs(group.members) {
-			if !isPlanned[id] {
-				edit.removed = append(edit.removed, identifiedMember{id, group.members[id]})
-			}
+			edit.removed = appendOnce(edit.removed, identifiedMember{id: id, Member: group.members[id]})
 		}
 	}
 	return edit
+}
+
+// planMember merges one member of a change with what the group has of it.
+func (t *transaction) planMember(group *Group, mode wire.GroupChange_Mode, record *wire.MemberRecord) identifiedMember {
+	member := identifiedMember{id: wire.HandsetID(record.Name), Member: decodeMember(record)}
+	previous, isMember := group.members[member.id]
+	// A member that someone else added does not become self-added by repeating that.
+	member.isSelfAdded = member.isSelfAdded && (!isMember || previous.isSelfAdded)
+	if !t.isUpgraded {
+		return member
+	}
+	if isMember && mode != wire.GroupChange_MODE_REPLACE {
+		member.MaxPriority = cmp.Or(uint8(record.MaxPriority), previous.MaxPriority)
+		if record.KeepsReceiveOnly {
+			member.ReceiveOnly = previous.ReceiveOnly
+		}
+	}
+	// Restricting a selected member does not count as adding it by name.
+	isRestricted := member.ReceiveOnly && !previous.ReceiveOnly || member.MaxPriority < previous.MaxPriority
+	switch known := group.selections[member.id]; {
+	case record.Selection != nil && (!isMember || known != nil):
+		member.selection = mergeSelections(known, record.Selection, t.version)
+	case isRestricted:
+		member.selection = known
+	}
+	return member
 }
 
 func (e memberEdit) countResultingMembers(group *Group) int {
@@ -135,27 +166,27 @@ func (e memberEdit) countResultingMembers(group *Group) int {
 	return count
 }
 
-// applyMemberEdit changes the members and returns audit details.
-func (g *Group) applyMemberEdit(edit memberEdit) (details [][]string) {
+// applyMemberEdit changes the members and returns those that it changed, in parts of one audit record each.
+func (g *Group) applyMemberEdit(edit memberEdit) []*wire.MemberChanges {
 	if len(g.members) == 0 {
 		g.members = make(map[wire.ID]Member, len(edit.stored))
 	}
-	var added, modified, removed []string
+	var added, modified, removed []Member
 	for _, member := range edit.stored {
 		if previous, isMember := g.members[member.id]; !isMember {
-			added = append(added, formatMember(member.Member))
+			added = append(added, member.Member)
 		} else if previous != member.Member {
-			modified = append(modified, formatMember(member.Member))
+			modified = append(modified, member.Member)
 		}
 		g.members[member.id] = member.Member
 	}
 	for _, member := range edit.removed {
 		if _, isMember := g.members[member.id]; isMember {
-			removed = append(removed, member.Name)
+			removed = append(removed, Member{Name: member.Name})
 		}
 		delete(g.members, member.id)
 	}
-	return describeMembers(added, modified, removed)
+	return splitMemberChanges(added, modified, removed)
 }
 
 // sendAssignments queues an assignment even for an unchanged member, so that repeating a change
@@ -171,7 +202,12 @@ func (t *transaction) sendAssignments(group *Group, edit memberEdit) {
 	}
 	tombstone := &wire.Assignment{Group: group.Name, Version: t.version, RemovedAtMs: t.timeMillis}
 	for _, member := range edit.stored {
-		t.outbox.add(member.id.Range(t.rangeCount), outboxEntry{handset: member.Name, assignment: byReceiveOnly[member.ReceiveOnly]})
+		assignment := byReceiveOnly[member.ReceiveOnly]
+		if member.selection != nil {
+			assignment = proto.CloneOf(assignment)
+			assignment.Selection = member.selection
+		}
+		t.outbox.add(member.id.Range(t.rangeCount), outboxEntry{handset: member.Name, assignment: assignment})
 	}
 	for _, member := range edit.removed {
 		t.outbox.add(member.id.Range(t.rangeCount), outboxEntry{handset: member.Name, assignment: tombstone})

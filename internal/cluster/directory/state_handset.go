@@ -40,7 +40,8 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 		t.revokeHandset(record)
 		t.recordAudit("handset.revoke", record.Name)
 	case wire.HandsetChange_MODE_DELETE:
-		record.IsDefined, record.Role, record.Tags, record.DisplayName, record.ExpiresAtMs = false, "", nil, "", 0
+		t.setDisplayName(record, "")
+		record.IsDefined, record.Role, record.Tags, record.ExpiresAtMs = false, "", nil, 0
 		record.DeletionVersion = t.version
 		t.revokeHandset(record)
 		t.recordAudit("handset.delete", record.Name)
@@ -53,11 +54,12 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 func (t *transaction) defineHandset(record *wire.HandsetRecord, change *wire.HandsetChange) {
 	details := t.changePrivileges(record, change)
 	if change.DisplayName != nil && *change.DisplayName != record.DisplayName {
-		record.DisplayName = *change.DisplayName
+		t.setDisplayName(record, *change.DisplayName)
 		details = append(details, fmt.Sprintf("display name %q", record.DisplayName))
 	}
 	if change.ReplacesTags && !slices.Equal(record.Tags, change.Tags) {
 		record.Tags = change.Tags
+		t.sendLapses(record)
 		details = append(details, "tags ["+strings.Join(change.Tags, ", ")+"]")
 	}
 	if len(change.CodeHash) > 0 {
@@ -71,6 +73,15 @@ func (t *transaction) defineHandset(record *wire.HandsetRecord, change *wire.Han
 	} else if len(details) > 0 {
 		t.recordAudit("handset.update", record.Name, details...)
 	}
+}
+
+// setDisplayName keeps the replaced name, which the handset's earlier bursts carry.
+func (t *transaction) setDisplayName(record *wire.HandsetRecord, displayName string) {
+	if t.isUpgraded && record.IsDefined {
+		replaced := &wire.FormerName{DisplayName: record.DisplayName, ReplacedAtMs: t.timeMillis}
+		record.FormerNames = append(record.FormerNames, replaced)
+	}
+	record.DisplayName = displayName
 }
 
 // changePrivileges applies the role and the expiry of change, and returns audit details.
@@ -165,10 +176,13 @@ func (t *transaction) storeAssignment(change *wire.AssignmentChange) {
 	}
 	record.Assignments = slices.DeleteFunc(record.Assignments, func(existing *wire.Assignment) bool {
 		isExpired := existing.RemovedAtMs != 0 && t.timeMillis-existing.RemovedAtMs > tombstoneLifetime.Milliseconds()
-		return isExpired || existing.Group == assignment.Group
+		return isExpired && !isSelectionSource(record, existing.Group) || existing.Group == assignment.Group
 	})
 	index, _ := slices.BinarySearchFunc(record.Assignments, assignment.Group, compareAssignment)
 	record.Assignments = slices.Insert(record.Assignments, index, assignment)
+	if assignment.RemovedAtMs != 0 || assignment.Selection != nil {
+		t.sendLapses(record)
+	}
 	t.touchProfile(record)
 }
 

@@ -48,8 +48,9 @@ func (s *state) selectGroups(query *wire.DirectoryQuery_Groups) []*wire.GroupRec
 	if len(query.Members) > 0 {
 		return s.selectMemberships(query.Members)
 	}
-	return convertAll(selectByName(s.groups, query.Names, wire.GroupID),
-		func(group *Group) *wire.GroupRecord { return group.encode(query.WithMembers) })
+	groups := slices.DeleteFunc(selectByName(s.groups, query.Names, wire.GroupID),
+		func(group *Group) bool { return query.SelectsIncidents && !group.IsIncident })
+	return convertAll(groups, func(group *Group) *wire.GroupRecord { return group.encode(query.WithMembers) })
 }
 
 // selectMemberships returns the groups that have one of the handsets, with no other members.
@@ -75,6 +76,6 @@ func (s *state) selectHandsets(query *wire.DirectoryQuery_Handsets) []*wire.Hand
 		if len(query.Tags) > 0 {
 			return !slices.ContainsFunc(record.Tags, isSelectedTag)
 		}
-		return !record.IsDefined && len(listMemberships(record)) == 0
+		return !query.WithDeleted && !record.IsDefined && len(listMemberships(record)) == 0
 	})
 }

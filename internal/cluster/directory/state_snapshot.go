@@ -15,13 +15,20 @@ func (s *state) encodeSnapshot() []byte {
 		FormatVersion:      formatVersion,
 		MinorVersion:       minorVersion,
 		Version:            s.version,
-		Groups:             s.selectGroups(&wire.DirectoryQuery_Groups{WithMembers: true}),
+		Groups:             convertAll(listByID(s.groups), (*Group).encodeWithHistory),
 		Handsets:           listByID(s.handsets),
 		Revocations:        listByID(s.revocations),
 		RevocationsVersion: s.revocationsVersion,
 		Audit:              s.audit,
 		Results:            s.results,
-		ClosedIncidents:    convertAll(s.closedIncidents, func(closed *Group) *wire.GroupRecord { return closed.encode(true) }),
+		IsUpgraded:         s.isUpgraded,
+	}
+	for _, closed := range slices.Concat(listByID(s.closedGroups)...) {
+		if closed.IsIncident {
+			snapshot.ClosedIncidents = append(snapshot.ClosedIncidents, closed.encodeWithHistory())
+		} else {
+			snapshot.DeletedGroups = append(snapshot.DeletedGroups, closed.encodeWithHistory())
+		}
 	}
 	for _, destination := range slices.Sorted(maps.Keys(s.outbox)) {
 		snapshot.Outbox = s.outbox[destination].appendEntries(snapshot.Outbox, 0)
@@ -40,12 +47,12 @@ func decodeSnapshot(encoded []byte, rangeCount int) (*state, error) {
 	}
 	s := newState(rangeCount)
 	s.version, s.revocationsVersion = snapshot.Version, snapshot.RevocationsVersion
-	s.audit, s.results = snapshot.Audit, snapshot.Results
+	s.audit, s.results, s.isUpgraded = snapshot.Audit, snapshot.Results, snapshot.IsUpgraded
 	for _, record := range snapshot.Groups {
 		s.groups[wire.GroupID(record.Name)] = decodeGroup(record)
 	}
-	for _, record := range snapshot.ClosedIncidents {
-		s.closedIncidents = append(s.closedIncidents, decodeGroup(record))
+	for _, record := range slices.Concat(snapshot.ClosedIncidents, snapshot.DeletedGroups) {
+		s.addClosedGroup(decodeGroup(record))
 	}
 	for _, record := range snapshot.Handsets {
 		s.handsets[wire.HandsetID(record.Name)] = record

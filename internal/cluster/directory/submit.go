@@ -87,14 +87,9 @@ func (s *Service) removeFromAllGroups(actor string, handsets []string, done func
 		for _, group := range answer.Groups {
 			removal := GroupChange{Mode: ModeUpdate, Name: group.Name}
 			for _, member := range group.Members {
-				// A leader of the first release returns every member.
-				if _, isDeleted := slices.BinarySearch(handsets, member.Name); isDeleted {
-					removal.RemovedMembers, wasMember[member.Name] = append(removal.RemovedMembers, member.Name), true
-				}
+				removal.RemovedMembers, wasMember[member.Name] = append(removal.RemovedMembers, member.Name), true
 			}
-			if len(removal.RemovedMembers) > 0 {
-				removals = append(removals, removal)
-			}
+			removals = append(removals, removal)
 		}
 	}, func(searchErr error) {
 		s.ChangeGroups(actor, removals, func(outcomes []Outcome) {
@@ -195,7 +190,11 @@ func (s *Service) storeRevocations(revocations []*wire.Revocation, done func(err
 }
 
 func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {
-	command.FormatVersion, command.MinorVersion, command.TimeMs = formatVersion, minorVersion, s.env.WallClock().UnixMilli()
+	command.FormatVersion, command.MinorVersion = formatVersion, previousMinorVersion
+	if s.overlay.ClusterVersion() >= wire.ProtocolVersion2 {
+		command.MinorVersion = minorVersion
+	}
+	command.TimeMs, command.DefaultRetention = s.env.WallClock().UnixMilli(), s.getDefaultRetention()
 	return marshal(command)
 }
 

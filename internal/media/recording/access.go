@@ -79,7 +79,7 @@ func (s *Service) fetchAccess(g *group) {
 	s.layers.Directory.FetchRecordingAccess(g.id, handsets, func(versions []uint64, retention directory.Retention, err error) {
 		g.isFetchingAccess, s.accessWaiterCount = false, s.accessWaiterCount-count
 		if err == nil {
-			g.retention, g.retentionReadAt = retention.Resolve(s.retention), s.getTime()
+			g.retention, g.retentionReadAt = s.layers.Directory.ResolveRetention(retention), s.getTime()
 		}
 		if g.verdicts == nil {
 			g.verdicts = map[wire.ID]verdict{}

@@ -82,7 +82,7 @@ func (s *Service) describeGrant(state *wire.FloorState) *wire.BurstInfo {
 		Group: definition.Name, Token: state.Token, Talker: state.Grantee.Handset, Priority: state.Grantee.Priority,
 		GroupVersion: definition.Version, FrameLimit: countFrames(definition.MaxBurst),
 		// Until describeUndatedHold adds the time, this is the retention.
-		ExpiresAtMs: definition.Retention.Resolve(s.retention).Milliseconds(),
+		ExpiresAtMs: s.layers.Directory.ResolveRetention(definition.Retention).Milliseconds(),
 	}
 }
 

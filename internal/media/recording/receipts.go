@@ -51,7 +51,7 @@ func (s *Service) findRetention(id, handset wire.ID, done func(time.Duration)) {
 	if definition := s.layers.Directory.GetGroup(id); definition != nil {
 		if _, isMember := definition.GetMember(handset); isMember {
 			s.useGroup(id)
-			done(definition.Retention.Resolve(s.retention))
+			done(s.layers.Directory.ResolveRetention(definition.Retention))
 			return
 		}
 	}

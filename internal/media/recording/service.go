@@ -25,9 +25,6 @@ import (
 	"ringtalk/internal/network/transport"
 )
 
-// DefaultRetention applies unless the overlay or the group has its own.
-const DefaultRetention = 24 * time.Hour
-
 const (
 	sweepInterval = 4 * time.Second
 	// A burst stays in memory for cacheDuration after its last use, so that catching up reads no disk.
@@ -54,9 +51,9 @@ const (
 
 // Config describes one server's recording.
 type Config struct {
-	Volume archive.Volume
-	// Retention applies to the groups without their own. directory.RetentionDefault means DefaultRetention.
+	// Retention is unused: the directory has the overlay's.
 	Retention directory.Retention
+	Volume    archive.Volume
 }
 
 // Layers are the parts of the server that recording observes and uses.
@@ -88,11 +85,10 @@ type Stats struct {
 
 // Service is the recording of one server.
 type Service struct {
-	layers    Layers
-	env       machine.Environment
-	volume    archive.Volume
-	archive   *archive.Archive
-	retention time.Duration
+	layers  Layers
+	env     machine.Environment
+	volume  archive.Volume
+	archive *archive.Archive
 
 	groups       map[wire.ID]*group
 	currentSince map[wire.RangeID]clock.Time
@@ -129,7 +125,7 @@ type group struct {
 func New(env machine.Environment, layers Layers, config Config) *Service {
 	s := &Service{
 		layers: layers, env: env, volume: config.Volume, archive: archive.New(config.Volume),
-		retention: config.Retention.Resolve(DefaultRetention), groups: map[wire.ID]*group{},
+		groups:       map[wire.ID]*group{},
 		currentSince: map[wire.RangeID]clock.Time{},
 		chunkBudget:  rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), receiptCounts: map[wire.ID]int{},
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -36,7 +37,7 @@ type AccessCorrector struct {
 	groupsByRange        map[wire.RangeID][]string
 
 	mutex       sync.Mutex
-	corrections []directory.AccessCorrection
+	corrections map[string]directory.AccessCorrection
 	// rolledBackVersions has the version of each group before its first correction.
 	rolledBackVersions map[string]uint64
 }
@@ -50,7 +51,7 @@ var errNotRead = errors.New("not read")
 func (c *Client) NewAccessCorrector(rangeCount int, since time.Time) *AccessCorrector {
 	return &AccessCorrector{
 		client: c, rangeCount: rangeCount, since: since, auditErr: errNotRead, handsetErr: errNotRead,
-		rolledBackVersions: map[string]uint64{},
+		corrections: map[string]directory.AccessCorrection{}, rolledBackVersions: map[string]uint64{},
 	}
 }
 
@@ -86,7 +87,13 @@ func (a *AccessCorrector) CorrectSnapshot(snapshot []byte, now time.Time) ([]byt
 func (a *AccessCorrector) addCorrections(corrections ...directory.AccessCorrection) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.corrections = append(a.corrections, corrections...)
+	for _, correction := range corrections {
+		// A repeated correction of a group finds only the members that the first has left.
+		earlier := a.corrections[correction.Group]
+		correction.Removed = slices.Concat(earlier.Removed, correction.Removed)
+		correction.Restricted = slices.Concat(earlier.Restricted, correction.Restricted)
+		a.corrections[correction.Group] = correction
+	}
 }
 
 // CorrectRange must directly follow the range's recovery, while its first grants still wait.
@@ -107,29 +114,23 @@ func (a *AccessCorrector) correctGroup(ctx context.Context, name string) error {
 		return err
 	}
 	a.mutex.Lock()
-	firstVersion, isRepeated := a.rolledBackVersions[name]
-	group.Version = cmp.Or(firstVersion, group.Version)
+	group.Version = cmp.Or(a.rolledBackVersions[name], group.Version)
 	a.rolledBackVersions[name] = group.Version
 	a.mutex.Unlock()
 
-	correction := a.history.PlanCorrection(group)
-	if correction.NeedsChange() {
-		if err := a.client.ChangeGroup(ctx, correction.BuildChange()); err != nil {
-			return err
-		}
-	}
-	if correction.IsUndeleted = correction.IsUndeleted && !isRepeated; correction.NeedsChange() || correction.IsUndeleted {
-		a.addCorrections(correction)
-	}
-	return nil
+	corrections, err := a.history.CorrectGroup(group, func(change directory.GroupChange) error {
+		return a.client.ChangeGroup(ctx, change)
+	})
+	a.addCorrections(corrections...)
+	return err
 }
 
 // GetReport must follow the last correction.
 func (a *AccessCorrector) GetReport() AccessReport {
-	slices.SortStableFunc(a.corrections, func(left, right directory.AccessCorrection) int {
-		return cmp.Compare(left.Group, right.Group)
-	})
-	report := AccessReport{Corrections: a.corrections}
+	var report AccessReport
+	for _, group := range slices.Sorted(maps.Keys(a.corrections)) {
+		report.Corrections = append(report.Corrections, a.corrections[group])
+	}
 	if a.auditErr != nil {
 		report.UnreadSources = append(report.UnreadSources, "the audit log: "+a.auditErr.Error())
 	}

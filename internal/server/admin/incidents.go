@@ -27,6 +27,9 @@ func (h *Handler) addIncidentRoutes() {
 		spec.Name = r.PathValue("name")
 		return h.changeIncident(r, spec, h.config.Directory.ExtendIncident)
 	}))
+	h.route("GET "+incidentsPath, role, func(r *request) (any, error) {
+		return awaitValue(r, h.config.Directory.ListIncidents)
+	})
 	h.route("GET "+incidentPath, role, func(r *request) (any, error) { return h.fetchIncident(r, r.PathValue("name")) })
 	h.routeWrite("DELETE "+incidentPath, role, func(r *request) (any, error) {
 		return noContent{}, awaitError(r, func(done func(error)) {
@@ -46,6 +49,7 @@ func (h *Handler) changeIncident(
 	if wait < 0 || wait > maxIncidentWait {
 		return nil, httpapi.NewError(http.StatusBadRequest, "wait is %s, expected 0s to %s", wait, maxIncidentWait)
 	}
+	spec.MayShortenRetention = r.caller.Role >= identity.RoleOperator
 	change, err := await(r, func(done func(directory.IncidentChange, error)) { apply(r.caller.Name, spec, done) })
 	if err != nil {
 		return nil, err
@@ -78,6 +82,11 @@ func (c *Client) ExtendIncident(
 ) (directory.IncidentInfo, error) {
 	path := joinPath(incidentsPath, spec.Name) + "/members?" + url.Values{"wait": {wait.String()}}.Encode()
 	return callForResult[directory.IncidentInfo](ctx, c, http.MethodPost, path, spec)
+}
+
+// ListIncidents returns the open incidents of the ranges that have a majority.
+func (c *Client) ListIncidents(ctx context.Context) (directory.IncidentList, error) {
+	return callForResult[directory.IncidentList](ctx, c, http.MethodGet, incidentsPath, nil)
 }
 
 // GetIncident returns an incident and the members that are not reached.

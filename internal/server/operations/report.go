@@ -35,6 +35,7 @@ func (s *Service) buildReport(includesRanges bool) (report, error) {
 			result.Available = append(result.Available, local.ID())
 			continue
 		}
+		result.UnavailableGroups[local.ID()] = []string{}
 		for _, group := range s.Directory.ListLocalGroups(local.ID()) {
 			result.UnavailableGroups[local.ID()] = append(result.UnavailableGroups[local.ID()], group.Name)
 		}

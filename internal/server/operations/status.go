@@ -29,7 +29,9 @@ func (s *Service) FetchStatus(done func(ClusterStatus)) {
 // rangeEvidence is what the reports say about one range.
 type rangeEvidence struct {
 	isAvailable, isInHandoff bool
-	groups                   []string
+	// isListed means that a replica has reported its groups, which may be none.
+	isListed bool
+	groups   []string
 }
 
 func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]report) ClusterStatus {
@@ -55,6 +57,9 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 		if !known.isAvailable || 2*healthyCount <= len(description.Voters) {
 			status.WithoutMajority = append(status.WithoutMajority, description)
 			status.GroupsWithoutMajority = append(status.GroupsWithoutMajority, known.groups...)
+			if !known.isListed {
+				status.UnlistedRangeCount++
+			}
 			continue
 		}
 		if healthyCount < overlay.ReplicaCount {
@@ -85,6 +90,7 @@ func (r report) addEvidence(evidence []rangeEvidence) {
 		getEvidence(id).isInHandoff = true
 	}
 	for id, groups := range r.UnavailableGroups {
+		getEvidence(id).isListed = true
 		getEvidence(id).groups = append(getEvidence(id).groups, groups...)
 	}
 }

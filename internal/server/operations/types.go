@@ -26,6 +26,9 @@ type ClusterStatus struct {
 	WithoutMajority []RangeStatus `json:"without_majority"`
 	// GroupsWithoutMajority names the groups of those ranges, as far as a replica is reachable.
 	GroupsWithoutMajority []string `json:"groups_without_majority"`
+	// UnlistedRangeCount counts the ranges of WithoutMajority whose groups no replica has reported. Unless it is
+	// zero, more groups than those of GroupsWithoutMajority may be affected.
+	UnlistedRangeCount int `json:"unlisted_range_count"`
 }
 
 // ServerStatus describes one server. The fields after IsReachable are set only if it is true.

@@ -211,7 +211,7 @@ func TestRetentionIsFixedWhenABurstIsStored(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Recordings, 1)
 	assert.Equal(t, kept.Token, page.Recordings[0].Token)
-	assert.Equal(t, recording.DefaultRetention, page.Recordings[0].ExpiresAt.Sub(page.Recordings[0].StartedAt))
+	assert.Equal(t, 24*time.Hour, page.Recordings[0].ExpiresAt.Sub(page.Recordings[0].StartedAt))
 }
 
 func TestSearchPagesThroughEachBurstOnce(t *testing.T) {

@@ -1,0 +1,166 @@
+package directory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"ringtalk/internal/base/wire"
+)
+
+// historyMargin is how long a group's history outlasts its bursts. It covers long holds and clock errors.
+const historyMargin = day
+
+// hasOutlivedBursts reports whether every burst that group had at version has expired.
+func (t *transaction) hasOutlivedBursts(group *Group, version uint64) bool {
+	longestDefault := max(resolveDefault(t.defaultRetention), Retention(t.defaultRetention.GetLongestS()).Resolve(0))
+	lifetime := max(group.longestRetention.Resolve(0), longestDefault) + historyMargin
+	return int64(version/1000)+lifetime.Milliseconds() < t.timeMillis
+}
+
+func (s *state) addClosedGroup(closed *Group) {
+	id := wire.GroupID(closed.Name)
+	s.closedGroups[id] = append(s.closedGroups[id], closed)
+	slices.SortFunc(s.closedGroups[id], func(a, b *Group) int { return cmp.Compare(a.Version, b.Version) })
+}
+
+// listIncarnations returns the groups that have had an ID, oldest first.
+func (s *state) listIncarnations(groupID wire.ID) []*Group {
+	if open := s.groups[groupID]; open != nil {
+		return append(slices.Clip(s.closedGroups[groupID]), open)
+	}
+	return s.closedGroups[groupID]
+}
+
+// trackIncarnations updates the closed groups. It runs before change is applied to group.
+func (t *transaction) trackIncarnations(group *Group, change *wire.GroupChange) {
+	if !t.isUpgraded {
+		// The previous release would give the members of an earlier incarnation the bursts of a later one.
+		delete(t.closedGroups, wire.GroupID(group.Name))
+	}
+	if isRetentionChange(change) {
+		t.extendClosedRetention(change.Group)
+	}
+	if change.Mode != wire.GroupChange_MODE_DELETE || !t.isUpgraded && !group.IsIncident {
+		return
+	}
+	closed := decodeGroup(group.encodeWithHistory())
+	closed.Version, closed.formerMembers = t.version, slices.Clone(closed.formerMembers)
+	t.addClosedGroup(closed)
+	isObsolete := func(closed *Group) bool { return t.isUpgraded && t.hasOutlivedBursts(closed, closed.Version) }
+	for id, incarnations := range t.closedGroups {
+		if t.closedGroups[id] = slices.DeleteFunc(incarnations, isObsolete); len(t.closedGroups[id]) == 0 {
+			delete(t.closedGroups, id)
+		}
+	}
+}
+
+// isRetentionChange reports whether change sets the retention of an existing group, and none of its members.
+func isRetentionChange(change *wire.GroupChange) bool {
+	hasMembers := len(change.Group.GetMembers())+len(change.RemovedMembers) > 0
+	hasRetention := change.Group != nil && change.Group.RetentionS != nil
+	return change.Mode == wire.GroupChange_MODE_UPDATE && hasRetention && !hasMembers
+}
+
+// extendClosedRetention gives the retention of settings to the closed incarnations that have a shorter one.
+func (t *transaction) extendClosedRetention(settings *wire.GroupRecord) {
+	fallback := resolveDefault(t.defaultRetention)
+	for _, closed := range t.closedGroups[wire.GroupID(settings.Name)] {
+		if Retention(*settings.RetentionS).Resolve(fallback) > closed.Retention.Resolve(fallback) {
+			t.recordGroupAudit(closed, "update", append(closed.applyRetention(settings.RetentionS), "closed"), nil)
+		}
+	}
+}
+
+// changeClosedRetention applies settings to a name whose groups are all closed or deleted.
+func (t *transaction) changeClosedRetention(settings *wire.GroupRecord) *Error {
+	incarnations, fallback := t.closedGroups[wire.GroupID(settings.Name)], resolveDefault(t.defaultRetention)
+	current := incarnations[len(incarnations)-1].Retention.Resolve(fallback)
+	if Retention(*settings.RetentionS).Resolve(fallback) < current || settings.MaxBurstMs+settings.QueueLimit > 0 {
+		return newError(CodeInvalid, "group %q is closed or deleted; only its retention of %s can be raised",
+			settings.Name, NewRetention(current))
+	}
+	t.extendClosedRetention(settings)
+	return nil
+}
+
+// trackMemberships records when memberships start and end. It runs before edit is applied to group.
+func (t *transaction) trackMemberships(group *Group, edit memberEdit) {
+	if t.isUpgraded {
+		group.removalVersion = cmp.Or(group.removalVersion, group.Version, t.version)
+	}
+	for _, member := range edit.stored {
+		if _, isMember := group.members[member.id]; !isMember {
+			group.memberVersions[member.id] = t.version
+		}
+	}
+	for _, member := range edit.removed {
+		if _, isMember := group.members[member.id]; isMember {
+			t.endMembership(group, member.id, t.version)
+		}
+		delete(group.memberVersions, member.id)
+	}
+	for len(group.formerMembers) > 0 && t.hasOutlivedBursts(group, group.formerMembers[0].RemovedVersion) {
+		group.formerMembers = group.formerMembers[1:]
+	}
+}
+
+func (t *transaction) endMembership(group *Group, handsetID wire.ID, removedVersion uint64) {
+	if t.isUpgraded {
+		former := &wire.FormerMember{Name: group.members[handsetID].Name, RemovedVersion: removedVersion}
+		former.AddedVersion = group.memberVersions[handsetID]
+		group.removalVersion, group.formerMembers = t.version, append(group.formerMembers, former)
+	}
+}
+
+// applyRejoins moves the start of memberships forward to the given versions, and returns audit details.
+func (t *transaction) applyRejoins(group *Group, addedVersions map[string]uint64) (details []string) {
+	var names []string
+	for _, name := range slices.Sorted(maps.Keys(addedVersions)) {
+		id, addedVersion := wire.HandsetID(name), min(addedVersions[name], t.version)
+		if knownVersion, isMember := group.memberVersions[id]; isMember && addedVersion > knownVersion {
+			t.endMembership(group, id, addedVersion)
+			group.memberVersions[id], names = addedVersion, append(names, name)
+		}
+	}
+	if len(names) > 0 {
+		details = append(details, "rejoined "+strings.Join(names, ", "))
+	}
+	return details
+}
+
+// listMembersAt returns the sorted names of those that were members at version.
+func (g *Group) listMembersAt(version uint64) (names []string) {
+	for id, member := range g.members {
+		if g.memberVersions[id] <= version {
+			names = append(names, member.Name)
+		}
+	}
+	for _, former := range g.formerMembers {
+		if former.AddedVersion <= version && version < former.RemovedVersion {
+			names = append(names, former.Name)
+		}
+	}
+	return sortUnique(names)
+}
+
+// keepLaterHistory adds to an imported state what previous knows about the bursts that were stored after the
+// backup: closed groups and display names. importedAtMillis is when the backup's names apply again.
+func (s *state) keepLaterHistory(previous *state, importedAtMillis int64) {
+	s.isUpgraded = s.isUpgraded || previous.isUpgraded
+	for id, incarnations := range previous.closedGroups {
+		for _, closed := range incarnations {
+			isSame := func(known *Group) bool { return known.Version == closed.Version }
+			if s.isUpgraded && !slices.ContainsFunc(s.closedGroups[id], isSame) {
+				s.addClosedGroup(closed)
+			}
+		}
+	}
+	for id, later := range previous.handsets {
+		if restored := s.handsets[id]; restored != nil && len(later.FormerNames) > len(restored.FormerNames) {
+			replaced := &wire.FormerName{DisplayName: later.DisplayName, ReplacedAtMs: importedAtMillis}
+			restored.FormerNames = append(slices.Clip(later.FormerNames), replaced)
+		}
+	}
+}
