@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs workloads/capacity.json, changed by a jq filter, with each server pinned to CORE_COUNT cores and
-# the generator on the others. Prints the load of the run's last 10 s and what was missed.
+# the generator on the others. Prints the load after the first 10 s and what was missed.
+# The exit status is that of ringtalk bench: 1 for a violation, 2 for an invalid run.
 # Usage, in a directory with ./ringtalk of any release: benchmarks/capacity.sh CORE_COUNT [JQ_FILTER]
 set -euo pipefail
 
@@ -21,10 +22,13 @@ for server_id in $(pgrep -P "$bench_id"); do
   first_core=$((first_core + core_count))
 done
 taskset -apc "$first_core-$(($(nproc) - 1))" "$bench_id" >/dev/null
-wait "$bench_id" || true
+exit_status=0
+wait "$bench_id" || exit_status=$?
+[[ -s $directory/report.json ]] || { cat "$directory/log" >&2; exit 2; }
 
 grep -E '^(violations|requests|packets|generator|press to grant|ringtalk)' "$directory/log"
-jq -r '"missed \(.missed_burst_rate), of admitted bursts \(.admitted_missed_burst_rate)"' "$directory/report.json"
-grep ' s: .* listener-frames/s' "$directory/log" | tail -10 |
-  sed -E 's|.* ([0-9]+) listener-frames/s.* servers ([0-9.]+) cores.*|\1 \2|' |
-  awk '{frames += $1; cores += $2} END {printf "%.2f server cores, %d listener-frames/s\n", cores / NR, frames / NR}'
+jq -r 'def average(figure): [.timeline[10:][] | figure] | (add // 0) / ([length, 1] | max);
+  "missed \(.missed_burst_rate), of admitted bursts \(.admitted_missed_burst_rate)",
+  "\(average(.server_cpu_s) * 100 | round / 100) server cores, \(average(.listener_frames) | round) listener-frames/s"
+  ' "$directory/report.json"
+exit "$exit_status"

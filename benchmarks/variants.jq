@@ -36,6 +36,8 @@ def apply_variant($name):
   elif $name == "storm_small.long_idle" then .idle_s = 12 | .finish_s = 10
   elif $name == "storm_small.servers_3" then concentrate_load
   elif $name == "steady.lte" then use_lte_trace
+  elif $name == "steady.lte_with_loss" then
+    use_lte_trace | .network += {handset_loss_percent: 0.5, handset_loss_burst: 2}
   elif $name == "steady.short" then shorten_run
   elif $name == "steady.small" then reduce_ring
   elif $name == "steady.one_frame" then reduce_ring | .frames_per_datagram = 1

@@ -10,22 +10,28 @@ import (
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/serverconfig"
 )
 
-// faultInjector impairs the datagrams to and from other servers. It belongs to the event loop.
+// faultInjector impairs the datagrams to and from other servers, and limits the rate of all datagrams.
+// It belongs to the event loop.
 type faultInjector struct {
 	memberByAddress map[netip.AddrPort]*overlay.Member
 	site            string
 	isolation       admin.Isolation
 	directLink      netem.Link
 	interSiteLink   netem.Link
+	packetLimit     netem.PacketLimit
 }
 
-func installFaultInjector(port *eventloop.Port, ring *overlay.Overlay, siteDelay time.Duration) *faultInjector {
+func installFaultInjector(
+	port *eventloop.Port, ring *overlay.Overlay, config serverconfig.FaultInjection,
+) *faultInjector {
 	injector := &faultInjector{
 		memberByAddress: map[netip.AddrPort]*overlay.Member{},
 		site:            ring.Self().Site,
-		interSiteLink:   netem.Link{Profile: netem.Profile{Delay: siteDelay}},
+		interSiteLink:   netem.Link{Profile: netem.Profile{Delay: config.SiteDelay}},
+		packetLimit:     netem.PacketLimit{PacketsPerSecond: config.LinkPacketsPerSecond},
 	}
 	recordMember := func(id wire.ID) {
 		member, _ := ring.GetMember(id)
@@ -49,12 +55,18 @@ func installFaultInjector(port *eventloop.Port, ring *overlay.Overlay, siteDelay
 func (f *faultInjector) setIsolation(isolation admin.Isolation) { f.isolation = isolation }
 
 func (f *faultInjector) transmit(peer netip.AddrPort, linkToOtherSite *netem.Link) netem.Delivery {
+	wait, isWithinLimit := time.Duration(0), true
+	if f.packetLimit.PacketsPerSecond > 0 { // Reading the clock for each datagram would distort other benchmarks.
+		wait, isWithinLimit = f.packetLimit.Transmit(time.Duration(eventloop.Now()))
+	}
 	switch member := f.memberByAddress[peer]; {
+	case !isWithinLimit:
+		return netem.Delivery{}
 	case member != nil && f.isolation.IsIsolated && !slices.Contains(f.isolation.Reachable, member.Name):
 		return netem.Delivery{}
 	case member != nil && member.Site != f.site:
-		return linkToOtherSite.Transmit()
+		return linkToOtherSite.Transmit().AddDelay(wait)
 	default:
-		return f.directLink.Transmit()
+		return f.directLink.Transmit().AddDelay(wait)
 	}
 }

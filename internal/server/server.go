@@ -126,7 +126,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	}
 	if s.config.FaultInjection != nil {
 		s.logger.Warn("fault injection is enabled", "site_delay", s.config.FaultInjection.SiteDelay.String())
-		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, s.config.FaultInjection.SiteDelay).setIsolation
+		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, *s.config.FaultInjection).setIsolation
 	}
 	s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
 	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)

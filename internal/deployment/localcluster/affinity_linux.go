@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os/exec"
 	"runtime"
-	"unsafe"
+	"slices"
 
-	"golang.org/x/sys/unix"
+	"ringtalk/internal/base/affinity"
 )
 
 // startPinned starts command on coreCount of this process's cores, beginning at offset and wrapping
@@ -19,24 +19,15 @@ func startPinned(command *exec.Cmd, offset, coreCount int) error {
 	// A child inherits the affinity of the thread that starts it, before it creates threads of its own.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var allowed, selected unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return fmt.Errorf("read the CPU affinity: %w", err)
-	}
-	var cores []int
-	for core := range int(8 * unsafe.Sizeof(allowed)) {
-		if allowed.IsSet(core) {
-			cores = append(cores, core)
-		}
+	cores, err := affinity.ListCores()
+	if err != nil {
+		return err
 	}
 	if coreCount > len(cores) {
 		return fmt.Errorf("cannot pin a server to %d cores: this host has %d", coreCount, len(cores))
 	}
-	for index := range coreCount {
-		selected.Set(cores[(offset+index)%len(cores)])
+	if err := affinity.PinThread(slices.Repeat(cores, 2)[offset%len(cores):][:coreCount]...); err != nil {
+		return err
 	}
-	if err := unix.SchedSetaffinity(0, &selected); err != nil {
-		return fmt.Errorf("set the CPU affinity: %w", err)
-	}
-	return errors.Join(command.Start(), unix.SchedSetaffinity(0, &allowed))
+	return errors.Join(command.Start(), affinity.PinThread(cores...))
 }

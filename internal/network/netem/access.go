@@ -26,6 +26,7 @@ type Access struct {
 	radio *Radio
 	// scheduleStart is the time zero of radio.
 	scheduleStart time.Duration
+	heldUntil     time.Duration
 }
 
 // NewAccess returns an access network whose schedule has not started.
@@ -45,6 +46,9 @@ func (a *Access) StartSchedule(start time.Duration) {
 	a.radio.lastActivity += shift
 	a.scheduleStart = start
 }
+
+// HoldUntil keeps the datagrams of both directions until end.
+func (a *Access) HoldUntil(end time.Duration) { a.heldUntil = max(a.heldUntil, end) }
 
 // Send returns the outcome of a datagram of size bytes that the handset sends over link at now, and
 // the source that destination sees.
@@ -66,9 +70,10 @@ func (a *Access) Receive(link *Link, now time.Duration, source netip.AddrPort, b
 
 // Transmit is like Send and Receive for a packet that the NAT lets pass.
 func (a *Access) Transmit(direction Direction, link *Link, now time.Duration, size int) Delivery {
-	wait, isDelivered := a.radio.Transmit(direction, now-a.scheduleStart, size)
+	holdTime := max(a.heldUntil-now, 0)
+	wait, isDelivered := a.radio.Transmit(direction, now+holdTime-a.scheduleStart, size)
 	if !isDelivered {
 		return Delivery{}
 	}
-	return link.Transmit().AddDelay(wait)
+	return link.Transmit().AddDelay(holdTime + wait)
 }

@@ -19,12 +19,14 @@ type Schedule struct {
 	OutageFraction float64
 	// Traces is indexed by Direction. A direction without a trace has no limit.
 	Traces [2]Trace
+	// HasHolds means that Access.HoldUntil may be called.
+	HasHolds bool
 }
 
-// IsLimited reports whether the schedule has outages or a trace.
+// IsLimited reports whether the schedule has outages, holds or a trace.
 func (s Schedule) IsLimited() bool {
 	hasOutages := s.OutageMean > 0 && s.OutageFraction > 0
-	return hasOutages || s.Traces[Uplink] != nil || s.Traces[Downlink] != nil
+	return hasOutages || s.HasHolds || s.Traces[Uplink] != nil || s.Traces[Downlink] != nil
 }
 
 // DRX describes discontinuous reception. The zero value is a radio that is always awake.

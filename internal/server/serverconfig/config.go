@@ -85,6 +85,8 @@ type Options struct {
 type FaultInjection struct {
 	// SiteDelay is added to each datagram sent to a server in another site.
 	SiteDelay time.Duration `yaml:"site_delay"`
+	// LinkPacketsPerSecond emulates a link with that limit on datagrams, sent plus received. Zero means none.
+	LinkPacketsPerSecond int `yaml:"link_packets_per_second,omitempty"`
 }
 
 // Load reads and validates the file at path, and resolves its relative paths.

@@ -49,6 +49,8 @@ func (c Config) Validate() error {
 	}
 	if faults := c.FaultInjection; faults != nil {
 		problems = append(problems, checkValue(faults.SiteDelay >= 0 && faults.SiteDelay <= time.Second, "fault_injection.site_delay", faults.SiteDelay, "0s to 1s"))
+		problems = append(problems, checkValue(faults.LinkPacketsPerSecond >= 0,
+			"fault_injection.link_packets_per_second", faults.LinkPacketsPerSecond, "0 or more"))
 	}
 	return errors.Join(problems...)
 }

@@ -63,7 +63,7 @@ func RunHost(ctx context.Context, options HostOptions) error {
 // computeRunID hashes what all hosts must agree on.
 func (o HostOptions) computeRunID() uint64 {
 	hash := fnv.New64a()
-	traces := o.Workload.Network.BuildAccessProfile().Schedule.Traces
+	traces := o.Workload.BuildAccessProfile().Schedule.Traces
 	_ = json.NewEncoder(hash).Encode([]any{o.Workload, traces, o.Layout, o.StartTime.UnixNano()}) // These types always encode.
 	return hash.Sum64()
 }

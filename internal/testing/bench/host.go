@@ -85,8 +85,10 @@ func (h *host) isCoordinator() bool { return h.result.HostIndex == 0 }
 
 func buildServerOptions(settings *workload.Workload) serverconfig.Options {
 	return serverconfig.Options{
-		Profiling:      true,
-		FaultInjection: &serverconfig.FaultInjection{SiteDelay: settings.Network.SiteDelay.Duration()},
+		Profiling: true,
+		FaultInjection: &serverconfig.FaultInjection{
+			SiteDelay: settings.Network.SiteDelay.Duration(), LinkPacketsPerSecond: settings.ServerLinkPacketsPerSecond,
+		},
 	}
 }
 

@@ -231,3 +231,14 @@ func TestRunAgainstAnExistingCluster(t *testing.T) {
 	require.NoError(t, err)
 	requireSafeRun(t, report)
 }
+
+func TestStalledLinksAndServerLinkLimit(t *testing.T) {
+	t.Parallel()
+	report, counts := runWorkload(t, `"server_link_packets_per_s": 5000,
+		"faults": [{"at_s": 2, "action": "stall_link", "count": 5, "duration_s": 2}]`)
+	requireSafeRun(t, report)
+	require.Equal(t, 1, counts["stall_link"])
+	require.Equal(t, 5, report.Faults[0].TargetCount)
+	require.Positive(t, report.LostFrameBound)
+	require.GreaterOrEqual(t, report.LostFrameRate, report.LostFrameBound*0.9)
+}

@@ -84,6 +84,7 @@ func (c *Checker) Check(options Options) (*Report, error) {
 		report:           newReport(),
 		presses:          interval{never, -never},
 	}
+	run.faults.addLinkHolds()
 	for _, name := range slices.Sorted(maps.Keys(c.groups)) {
 		run.checkGroup(c.groups[name])
 	}

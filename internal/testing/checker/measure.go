@@ -58,6 +58,7 @@ func (a *analysis) measureMissedPress(request *request) {
 	for _, listener := range request.group.sortedMembers {
 		if listener.handset != request.handset && listener.isExpectedToHear(interval{request.pressTime, request.pressTime}) {
 			request.tallies.addCount(counterExpectedPairs, 1)
+			countHeldPair(counterHeldPairs, request, listener)
 			if isForced {
 				request.tallies.addCount(counterBoundMissedPairs, 1)
 			}
@@ -125,6 +126,7 @@ func (r *request) isMissedWith(gaps []gap) bool {
 func (a *analysis) measurePair(hold *request, listener *member, runs []playRun, gaps []gap) {
 	lostCount := countLostFrames(gaps)
 	hold.tallies.addCount(counterExpectedPairs, 1)
+	countHeldPair(counterHeldPairs, hold, listener)
 	hold.tallies.addCount(counterExpectedFrames, hold.frameCount)
 	hold.tallies.addCount(counterLostFrames, lostCount)
 	a.measureBound(hold, listener)

@@ -49,6 +49,7 @@ func classifyLoss(gaps []gap) string {
 
 func (a *analysis) addMiss(request *request, listener *member, cause string, gaps []gap) {
 	request.tallies.addCount(counterMissedPairs, 1)
+	countHeldPair(counterMissedHeldPairs, request, listener)
 	a.report.MissesByCause[cause]++
 	if request.miss == nil {
 		request.miss = a.describeMiss(request, gaps)

@@ -58,6 +58,8 @@ type Figures struct {
 	MissedPairs     int64   `json:"missed_pairs"`
 	// AdmittedMissedBurstRate covers only granted bursts whose talker was not killed.
 	AdmittedMissedBurstRate float64 `json:"admitted_missed_burst_rate"`
+	// MissedBurstRateOutsideLinkStalls omits the pairs whose talker or listener was under a stall_link fault.
+	MissedBurstRateOutsideLinkStalls float64 `json:"missed_burst_rate_outside_link_stalls"`
 	// MissedBurstBound and LostFrameBound are MissedBurstRate and LostFrameRate for package oracle.
 	MissedBurstBound float64 `json:"missed_burst_bound"`
 	LostFrameBound   float64 `json:"lost_frame_bound"`

@@ -15,6 +15,8 @@ const (
 	counterMissedPairs
 	counterAdmittedPairs
 	counterMissedAdmittedPairs
+	counterHeldPairs
+	counterMissedHeldPairs
 	counterUnrecoveredPairs
 	counterExpectedFrames
 	counterLostFrames
@@ -102,6 +104,8 @@ func (t *tally) computeFigures(duration time.Duration) Figures {
 		GrantsPerSecond:         computeRatio(t.counts[counterGrantsUnderLoad], duration.Seconds()),
 		Refusals:                t.refusals,
 	}
+	figures.MissedBurstRateOutsideLinkStalls = computeRatio(
+		figures.MissedPairs-t.counts[counterMissedHeldPairs], float64(figures.ExpectedPairs-t.counts[counterHeldPairs]))
 	if figures.Refusals == nil {
 		figures.Refusals = map[string]int{}
 	}

@@ -56,6 +56,9 @@ const (
 	ActionRestart = "restart" // A graceful stop and a start.
 )
 
+// ActionStallLink is the fault during which the links of its targets hold their datagrams.
+const ActionStallLink = "stall_link"
+
 // The actions of a restriction. Its period begins when an operator asks for it, and ends when it
 // has certainly been lifted.
 const (

@@ -68,6 +68,8 @@ type Config struct {
 	HandsetAccess netem.AccessProfile
 	// ServerPacketsPerSecond is the argument of simnet.Host.SetCapacity. Default unlimited.
 	ServerPacketsPerSecond int
+	// ServerLinkPacketsPerSecond is each server's simnet.Host.PacketLimit. Default unlimited.
+	ServerLinkPacketsPerSecond int
 	// DiskLatency is the mean duration of a write. Default 2 ms.
 	DiskLatency time.Duration
 	// HoldDown is overlay.Config.HoldDown.

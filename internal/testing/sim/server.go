@@ -54,6 +54,7 @@ func (c *Cluster) createServer(site int) *Server {
 		recordingsCopy: archive.NewMemoryVolume(),
 	}
 	server.SetCapacity(c.config.ServerPacketsPerSecond)
+	server.PacketLimit.PacketsPerSecond = c.config.ServerLinkPacketsPerSecond
 	c.Servers = append(c.Servers, server)
 	return server
 }

@@ -60,3 +60,25 @@ func (r *workloadRun) scheduleHostStalls() {
 		stallHost(index, config.HandsetFraction, handset.Name(), handset.StallHost)
 	}
 }
+
+// StallLinks makes the links of targets hold their datagrams for duration.
+func (c *Cluster) StallLinks(duration time.Duration, targets ...*Handset) {
+	c.BeginFault(workload.ActionStallLink, listNames(targets)).EndAfter(duration)
+	for _, target := range targets {
+		if target.Access == nil {
+			target.Access = netem.NewAccess(netem.AccessProfile{}, 0)
+		}
+		target.Access.HoldUntil(c.Now() + duration)
+	}
+}
+
+func (r *workloadRun) stallLinks(faultIndex int) (names []string) {
+	var targets []*Handset
+	for _, index := range r.plan.SelectStalledMembers(faultIndex) {
+		targets = append(targets, r.handsets[index])
+	}
+	if len(targets) > 0 {
+		r.StallLinks(r.plan.Workload.Faults[faultIndex].Duration.Duration(), targets...)
+	}
+	return listNames(targets)
+}

@@ -10,9 +10,20 @@ import (
 
 // WorkloadReport is the checker's report with the packet counts of the run.
 type WorkloadReport struct {
+	// Valid is always true, because an invalid simulation returns an error instead.
+	Valid bool `json:"valid"`
 	*checker.Report
+	// These figures of Load have the keys of the benchmark's report.
+	ServerPacketsPerListenerFrame float64 `json:"server_packets_per_listener_frame"`
+	BusiestServerRatio            float64 `json:"busiest_server_ratio"`
+
 	Idle Traffic `json:"idle_traffic"`
 	Load Traffic `json:"load_traffic"`
+}
+
+func (r *WorkloadReport) summarizeLoad() {
+	r.Valid, r.BusiestServerRatio = true, r.Load.BusiestServerRatio
+	r.ServerPacketsPerListenerFrame = r.Load.ServerSentPerFrame + r.Load.ServerReceivedPerFrame
 }
 
 // FormatSummary returns the main figures as lines of text.

@@ -22,6 +22,8 @@ func (r *workloadRun) executeFault(index int) {
 			targets = r.addPlannedServers(index)
 		case planned.Action == workload.ActionStall:
 			targets = r.stallServers(index, r.selectServers(planned, busiest, random))
+		case planned.Action == workload.ActionStallLink:
+			targets = r.stallLinks(index)
 		case planned.AffectsHandsets():
 			targets = r.applyToHandsets(planned, r.selectHandsets(planned, busiest, random))
 		default:

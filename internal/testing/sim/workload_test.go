@@ -127,3 +127,25 @@ func TestHostStallsCostFramesButAreNoFault(t *testing.T) {
 	assert.Greater(t, int64(report.ExcusedFrames["host_stall"]), report.LostFrames/2)
 	assert.Empty(t, report.FaultPeriods)
 }
+
+func TestStalledLinksCostOnlyTheirOwnHandsetsAudio(t *testing.T) {
+	definition := parseWorkload(t, 0, `{"at_s": 8, "action": "stall_link", "count": 8, "duration_s": 3}`)
+	definition.CatchUp = true
+	report, err := RunWorkload(definition, WorkloadOptions{})
+	require.NoError(t, err)
+	assert.Zero(t, report.CountViolations(), report.FormatSummary())
+	assert.Positive(t, report.MissedBurstBound)
+	assert.GreaterOrEqual(t, report.MissedBurstRate, report.MissedBurstBound)
+	assert.Zero(t, report.MissedBurstRateOutsideLinkStalls)
+	assert.Zero(t, report.UnrecoveredPairs)
+}
+
+func TestServerLinkLimitDelaysFrames(t *testing.T) {
+	definition := parseWorkload(t, 0, "")
+	unlimited, err := RunWorkload(definition, WorkloadOptions{})
+	require.NoError(t, err)
+	definition.ServerLinkPacketsPerSecond = int(unlimited.Load.PeakServerPacketRate)
+	limited, err := RunWorkload(definition, WorkloadOptions{})
+	require.NoError(t, err)
+	assert.Greater(t, limited.FrameDelay.P50, unlimited.FrameDelay.P50)
+}

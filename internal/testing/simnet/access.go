@@ -29,11 +29,17 @@ func (h *Host) passUplink(destination netip.AddrPort, size int) (netem.Delivery,
 	return delivery, netip.AddrPortFrom(h.address.Addr(), h.address.Port()+uint16(binding))
 }
 
-// passAccess handles a datagram that has reached the host's NAT.
+// passAccess handles a datagram that has reached the host's PacketLimit and NAT.
 func (h *Host) passAccess(arrival *event) {
-	if arrival.destination.Addr() == h.address.Addr() {
+	now := h.shard.now
+	wait, isWithinLimit := h.PacketLimit.Transmit(now)
+	switch {
+	case !isWithinLimit || arrival.destination.Addr() != h.address.Addr():
+	case h.Access == nil:
+		h.scheduleArrivals(h.Downlink.Transmit(), arrival.source, h.address, arrival.datagram, now+wait)
+	default:
 		binding := netem.Binding(arrival.destination.Port() - h.address.Port())
-		delivery := h.Access.Receive(h.Downlink, h.shard.now, arrival.source, binding, len(arrival.datagram))
-		h.scheduleArrivals(delivery, arrival.source, h.address, arrival.datagram, h.shard.now)
+		delivery := h.Access.Receive(h.Downlink, now, arrival.source, binding, len(arrival.datagram))
+		h.scheduleArrivals(delivery, arrival.source, h.address, arrival.datagram, now+wait)
 	}
 }

@@ -34,6 +34,8 @@ type Host struct {
 	Uplink, Downlink *netem.Link
 	// Access, if not nil, adds a radio and a NAT to the links. Its times are true times.
 	Access *netem.Access
+	// PacketLimit applies to both directions, outside the host's sockets. A test may change its rate.
+	PacketLimit netem.PacketLimit
 
 	network  *Network
 	shard    *shard

@@ -76,7 +76,11 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 	local := source.shard
 	local.fingerprint = (local.fingerprint ^ uint64(local.now) ^ uint64(source.index)<<40 ^ uint64(len(datagram))<<20) * fnvPrime
 
-	delay := n.BaseDelay + source.chargeDatagram()
+	limitWait, isWithinLimit := source.PacketLimit.Transmit(local.now)
+	delay := n.BaseDelay + max(source.chargeDatagram(), limitWait)
+	if !isWithinLimit {
+		return
+	}
 	destination := n.findDestination(address)
 	if destination == nil || n.blockCounts[route{source, destination}] > 0 {
 		if source.Access != nil {
@@ -106,11 +110,11 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 
 // passDownlink schedules the arrivals of a datagram that reaches the host's link at linkTime.
 func (h *Host) passDownlink(source, destination netip.AddrPort, datagram []byte, linkTime time.Duration) {
-	if h.Access == nil {
+	if h.Access == nil && h.PacketLimit.PacketsPerSecond == 0 {
 		h.scheduleArrivals(h.Downlink.Transmit(), source, destination, datagram, linkTime)
 		return
 	}
-	// An Access has state, so it must see the datagrams in the order of their linkTime.
+	// Both have state, so they must see the datagrams in the order of their linkTime.
 	arrival := h.shard.copyDatagram(source, destination, datagram)
 	arrival.isAtAccess = true
 	h.shard.queue.push(queueEntry{time: linkTime, host: h, event: arrival})

@@ -21,6 +21,7 @@ const (
 	ActionWipe        Action = "wipe"
 	ActionRollback    Action = "rollback"
 	ActionStall       Action = "stall"
+	ActionStallLink   Action = "stall_link"
 	ActionRoam        Action = "roam"
 	ActionRelayDrop   Action = "relay_drop"
 	ActionRelayDelay  Action = "relay_delay"
@@ -61,6 +62,7 @@ var (
 		ActionWipe:        serverTargets,
 		ActionRollback:    serverTargets,
 		ActionStall:       serverTargets,
+		ActionStallLink:   {TargetHandset, TargetRandom},
 		ActionAdd:         {TargetRandom, TargetSite},
 		ActionRoam:        handsetTargets,
 		ActionRelayDrop:   {TargetRelay},
@@ -103,8 +105,24 @@ func (p *Plan) NewStalls(faultIndex int, server string) *netem.Outages {
 	return netem.NewOutages(fault.StallMean.Duration(), fault.StallFraction, seed)
 }
 
+// SelectStalledMembers returns the indices of the handsets that a fault with ActionStallLink targets.
+func (p *Plan) SelectStalledMembers(faultIndex int) (handsets []int) {
+	fault := p.Workload.Faults[faultIndex]
+	start := fault.At.Duration()
+	members := p.Groups[p.FindBusiestGroup(start)].Members
+	for _, index := range p.NewFaultRandom(faultIndex).Perm(len(members)) {
+		member := members[index]
+		if len(handsets) < fault.Count && member.JoinAt < start && p.Handsets[member.Handset].DepartAt > start {
+			handsets = append(handsets, member.Handset)
+		}
+	}
+	return handsets
+}
+
 // IsPlanned reports whether the fault is a planned change rather than a failure.
 func (f Fault) IsPlanned() bool { return f.Action == ActionAdd || f.Action == ActionDrain }
 
 // AffectsHandsets reports whether the targets are handsets rather than servers.
-func (f Fault) AffectsHandsets() bool { return slices.Contains(handsetTargets, f.Target) }
+func (f Fault) AffectsHandsets() bool {
+	return f.Action == ActionStallLink || slices.Contains(handsetTargets, f.Target)
+}

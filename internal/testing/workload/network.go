@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -67,11 +68,13 @@ func (n Network) BuildHandsetProfile() netem.Profile {
 	return profile
 }
 
-// BuildAccessProfile returns the impairments that add to those of BuildHandsetProfile.
-func (n Network) BuildAccessProfile() netem.AccessProfile {
+// BuildAccessProfile returns the impairments that add to those of Network.BuildHandsetProfile.
+func (w *Workload) BuildAccessProfile() netem.AccessProfile {
+	n := w.Network
 	return netem.AccessProfile{
 		Schedule: netem.Schedule{
 			OutageMean: n.HandsetOutage.Duration(), OutageFraction: n.HandsetLossPercent / 100, Traces: n.HandsetTrace.traces,
+			HasHolds: slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Action == ActionStallLink }),
 		},
 		DRX: netem.DRX{Inactivity: n.DRX.Inactivity.Duration(), Cycle: n.DRX.Cycle.Duration()},
 		NAT: netem.NATProfile{

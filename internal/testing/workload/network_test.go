@@ -34,7 +34,7 @@ func TestLoadReadsTracesBesideTheWorkload(t *testing.T) {
 	} {
 		workload, err := loadWithTrace(t, []byte(content))
 		require.NoError(t, err, name)
-		assert.Equal(t, [2]netem.Trace{{1, 7}, {1, 7}}, workload.Network.BuildAccessProfile().Schedule.Traces, name)
+		assert.Equal(t, [2]netem.Trace{{1, 7}, {1, 7}}, workload.BuildAccessProfile().Schedule.Traces, name)
 	}
 	_, err = loadWithTrace(t, compressed.Bytes()[:compressed.Len()-4])
 	assert.ErrorContains(t, err, "unexpected EOF")
@@ -45,10 +45,10 @@ func TestLoadReadsTracesBesideTheWorkload(t *testing.T) {
 func TestOutagesReplaceLossInPackets(t *testing.T) {
 	network := Network{HandsetLossPercent: 2, HandsetLossBurst: 3}
 	assert.Equal(t, netem.Profile{LossPercent: 2, LossBurst: 3}, network.BuildHandsetProfile())
-	assert.True(t, network.BuildAccessProfile().IsZero())
+	assert.True(t, (&Workload{Network: network}).BuildAccessProfile().IsZero())
 	network.HandsetOutage = 40
 	assert.Zero(t, network.BuildHandsetProfile())
-	assert.Equal(t, netem.Schedule{OutageMean: 40 * time.Millisecond, OutageFraction: 0.02}, network.BuildAccessProfile().Schedule)
+	assert.Equal(t, netem.Schedule{OutageMean: 40 * time.Millisecond, OutageFraction: 0.02}, (&Workload{Network: network}).BuildAccessProfile().Schedule)
 }
 
 func TestSurgesMultiplyThePressRate(t *testing.T) {

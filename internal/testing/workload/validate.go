@@ -50,6 +50,7 @@ func (w *Workload) Validate() error {
 		checkRange("relay_churn.percent_per_min", w.RelayChurn.PercentPerMinute, 0, 6000),
 		checkRange("relay_churn.silent_fraction", w.RelayChurn.SilentFraction, 0, 1),
 		checkRange("server_packets_per_s", w.ServerPacketsPerSecond, 0, 1_000_000_000),
+		checkRange("server_link_packets_per_s", w.ServerLinkPacketsPerSecond, 0, 1_000_000_000),
 		checkRange("server_cores", w.ServerCores, 0, 1024),
 		checkRange("length of talk.surges", len(w.Talk.Surges), 0, maxSurgeCount),
 		w.Groups.validate(w.Handsets),
@@ -140,6 +141,8 @@ func (f Fault) validateStall(prefix string) error {
 		return checkStalls(prefix, f.StallMean, f.StallFraction)
 	case f.StallMean != 0 || f.StallFraction != 0:
 		return fmt.Errorf("%saction is %q, but stall_ms and stall_fraction require %q", prefix, f.Action, ActionStall)
+	case f.Action == ActionStallLink:
+		return checkRange(prefix+"duration_s", f.Duration, 0.001, maxDuration)
 	default:
 		return nil
 	}

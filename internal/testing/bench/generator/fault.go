@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringtalk/client"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
@@ -77,7 +78,7 @@ func (g *Generator) injectFault(ctx context.Context, fault *handsetFault, target
 	g.config.Logf("%s", fault.Describe(record.Targets))
 	endAt := g.clock.ReadPlanTime() + fault.Duration.Duration()
 	isTemporary := fault.Duration > 0 && endAt <= g.config.Plan.Workload.GetFinishDeadline()
-	apply, revert := selectOperations(fault.Action, isTemporary)
+	apply, revert := selectOperations(fault.Fault, isTemporary)
 	g.applyToHandsets(targets, apply)
 	if revert != nil && isTemporary && g.clock.SleepUntil(ctx, endAt) {
 		g.applyToHandsets(targets, revert)
@@ -86,8 +87,11 @@ func (g *Generator) injectFault(ctx context.Context, fault *handsetFault, target
 	g.config.History.Add(&record)
 }
 
-func selectOperations(action workload.Action, isTemporary bool) (apply, revert func(*simulatedHandset)) {
-	switch {
+func selectOperations(fault workload.Fault, isTemporary bool) (apply, revert func(*simulatedHandset)) {
+	switch action := fault.Action; {
+	case action == workload.ActionStallLink:
+		end := time.Duration(client.Now()) + fault.Duration.Duration()
+		return func(h *simulatedHandset) { h.link.access.HoldUntil(end) }, func(*simulatedHandset) {}
 	case action == workload.ActionPause && isTemporary:
 		return (*simulatedHandset).pause, (*simulatedHandset).resume
 	case action == workload.ActionKill, action == workload.ActionPause: // No peer can tell an endless pause from a kill.

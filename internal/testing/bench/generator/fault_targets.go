@@ -18,6 +18,9 @@ const talkerAnnouncementDelay = 150 * time.Millisecond
 // selectTargets draws this host's share of a fault's online handsets. Among relays it prefers
 // those that have forwarded frames.
 func (g *Generator) selectTargets(fault *handsetFault) []*simulatedHandset {
+	if fault.Action == workload.ActionStallLink {
+		return g.selectStalledMembers(fault)
+	}
 	var preferred, others []*simulatedHandset
 	g.callShards(func(s *shard) {
 		for _, handset := range s.handsets {
@@ -38,6 +41,15 @@ func (g *Generator) selectTargets(fault *handsetFault) []*simulatedHandset {
 	}
 	candidates := slices.Concat(preferred, others)
 	return candidates[:min(share, len(candidates))]
+}
+
+func (g *Generator) selectStalledMembers(fault *handsetFault) (targets []*simulatedHandset) {
+	for _, index := range g.config.Plan.SelectStalledMembers(fault.index) {
+		if local := g.handsets[index]; local != nil {
+			targets = append(targets, local)
+		}
+	}
+	return targets
 }
 
 // talkerSelector selects the first talkers of a group that capture a frame after a start time.

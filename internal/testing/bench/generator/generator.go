@@ -118,6 +118,7 @@ func (g *Generator) Run(ctx context.Context, loadStart clock.Time) Report {
 		s.startLagProbe(client.Time(loadStart))
 		s.startTrafficMeters(client.Time(loadStart))
 	})
+	stopIdleProbes := startIdleProbes(ctx)
 	var faultGroup sync.WaitGroup
 	for _, fault := range g.faults {
 		faultGroup.Go(func() { g.runFault(ctx, fault) })
@@ -126,6 +127,7 @@ func (g *Generator) Run(ctx context.Context, loadStart clock.Time) Report {
 	faultGroup.Wait()
 	g.finishPresses(ctx)
 	g.finishCatchUp(ctx)
+	g.recordHostStalls(stopIdleProbes())
 	return g.collectReport()
 }
 

@@ -48,7 +48,7 @@ type handsetLink struct {
 func newHandsetLink(settings *workload.Workload, index int, name string) *handsetLink {
 	profile, seed := settings.Network.BuildHandsetProfile(), uint64(settings.Seed)<<32+2*uint64(index)
 	link := &handsetLink{downlink: netem.NewLink(profile, seed), uplink: netem.NewLink(profile, seed+1)}
-	if access := settings.Network.BuildAccessProfile(); !access.IsZero() {
+	if access := settings.BuildAccessProfile(); !access.IsZero() {
 		link.access = netem.NewAccess(access, workload.DeriveLinkSeed(settings.Seed, name))
 		link.aliases = map[netem.Binding]*eventloop.Port{}
 		link.access.NAT.OnExpiry = link.closeAlias
@@ -72,7 +72,7 @@ func (l *handsetLink) resetNAT() {
 // StartLinkSchedules starts the handsets' outages and traces at start, and records them in the history.
 func (g *Generator) StartLinkSchedules(start clock.Time) {
 	settings, historyStart := g.config.Plan.Workload, g.convertTime(client.Time(start))
-	profile := settings.Network.BuildAccessProfile()
+	profile := settings.BuildAccessProfile()
 	if !profile.Schedule.IsLimited() {
 		return
 	}

@@ -32,6 +32,7 @@ type shard struct {
 	idleTraffic    IdleTraffic
 	frameDelays    Histogram
 	lags           Histogram
+	stalls         stallList
 	// failure is the first error of a handset.
 	failure error
 }
@@ -83,7 +84,11 @@ func (s *shard) startSchedule(origin client.Time, steps []step) {
 // startLagProbe samples how late the loop runs its timers. The deadlines are fixed, so a stall
 // yields a sample for each interval that it covers.
 func (s *shard) startLagProbe(start client.Time) {
-	s.startTicker(start, lagProbeInterval, func(deadline client.Time) { s.lags.AddSample(client.Now().Sub(deadline)) })
+	s.startTicker(start, lagProbeInterval, func(deadline client.Time) {
+		now := client.Now()
+		s.lags.AddSample(now.Sub(deadline))
+		s.stalls.recordWakeUp(deadline, now)
+	})
 }
 
 func (s *shard) startTicker(deadline client.Time, interval time.Duration, callback func(deadline client.Time)) {

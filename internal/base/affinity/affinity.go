@@ -1,0 +1,2 @@
+// Package affinity pins threads to cores. The caller must lock its goroutine to its thread.
+package affinity

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package affinity
+
+import "errors"
+
+// ListCores returns one core, since this system pins no thread.
+func ListCores() ([]int, error) { return []int{0}, nil }
+
+// PinThread returns an error.
+func PinThread(...int) error { return errors.New("pinning a thread to cores requires Linux") }
