@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"net"
 	"net/netip"
+	"net/url"
 	"slices"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 const (
 	resolutionTimeout     = 5 * time.Second
 	resolutionConcurrency = 32
+	maxNamedAddressCount  = 4
 	// memberSaveDelay keeps membership churn from competing with the replicas for fsync.
 	memberSaveDelay = 5 * time.Second
 )
@@ -42,8 +45,9 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 			return err
 		})
 	}
-	config.Bootstrap, config.Members = make([]netip.AddrPort, len(s.config.Bootstrap)), make([]overlay.Member, len(stored))
-	for index, hostPort := range s.config.Bootstrap {
+	bootstrap := slices.Concat(s.config.Bootstrap, listNamedAddresses(stored))
+	config.Bootstrap, config.Members = make([]netip.AddrPort, len(bootstrap)), make([]overlay.Member, len(stored))
+	for index, hostPort := range bootstrap {
 		resolveInto(&config.Bootstrap[index], hostPort)
 	}
 	for index, member := range stored {
@@ -63,10 +67,28 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 		s.logger.Warn("the address of another server does not resolve", "error", err)
 	}
 	config.Bootstrap = slices.DeleteFunc(config.Bootstrap, func(address netip.AddrPort) bool { return !address.IsValid() })
+	slices.SortFunc(config.Bootstrap, netip.AddrPort.Compare)
+	config.Bootstrap = slices.Compact(config.Bootstrap)
 	if len(config.Bootstrap) == 0 && len(s.config.Bootstrap) > 0 && len(stored) <= 1 {
 		return config, group.Wait()
 	}
 	return config, nil
+}
+
+// listNamedAddresses returns further bootstrap addresses: the UDP ports of the first members, at the host names
+// of their URLs. They find a ring whose addresses have all changed after its bootstrap servers have left.
+func listNamedAddresses(members []datadirectory.Member) (addresses []string) {
+	for _, member := range members {
+		parsed, urlErr := url.Parse(member.URL)
+		_, port, addressErr := net.SplitHostPort(member.Address)
+		if urlErr != nil || addressErr != nil || member.State == overlay.StateLeft || member.IsFailed {
+			continue
+		}
+		if host := parsed.Hostname(); host != "" && net.ParseIP(host) == nil && len(addresses) < maxNamedAddressCount {
+			addresses = append(addresses, net.JoinHostPort(host, port))
+		}
+	}
+	return addresses
 }
 
 // watchMembers stores the membership table, so that a restart does not depend on the bootstrap

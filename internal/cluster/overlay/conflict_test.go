@@ -123,3 +123,30 @@ func TestProcessRevertedToBeforeItsRestartIsRefused(t *testing.T) {
 	ring.network.RunFor(time.Second)
 	require.ErrorIs(t, server.conflict, ErrOutdatedProcess)
 }
+
+func TestServersFindEachOtherAfterAllAddressesChange(t *testing.T) {
+	// With a delay, the second pair first finds itself, and must not remain a ring of its own.
+	for _, delay := range []time.Duration{0, 5 * time.Second} {
+		ring := startRing(t, newTestNetwork(), 4, 4)
+		var addresses []netip.AddrPort
+		for _, server := range ring.servers {
+			server.config.Members = server.ListMembersToStore()
+			server.host.Crash()
+			server.host.ChangeAddress()
+			addresses = append(addresses, server.host.Address())
+		}
+		for index, server := range ring.servers {
+			if index == 2 {
+				ring.network.RunFor(delay)
+			}
+			server.config.Bootstrap = addresses
+			ring.bootServer(server)
+		}
+		ring.waitForAgreement(5 * time.Second)
+		ring.network.RunFor(5 * time.Second)
+		for _, server := range ring.servers {
+			ring.requireKnownProcess(server)
+			require.Equal(t, make([]*transport.Session, 3), server.bootstrapSessions)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -17,7 +18,9 @@ const (
 type joinState struct {
 	isJoined          bool
 	hasInitialMembers bool
+	// bootstrapSessions has one element per address of Config.Bootstrap, which is nil while it is not dialed.
 	bootstrapSessions []*transport.Session
+	nextBootstrapAt   clock.Time
 	// joinSession carried the latest join request.
 	joinSession       *transport.Session
 	nextJoinAt        clock.Time
@@ -42,13 +45,32 @@ func (o *Overlay) initializeJoin() {
 	o.hasInitialMembers = slices.ContainsFunc(o.ring, func(entry *memberEntry) bool {
 		return entry != o.self && entry.State != StateLeft
 	})
-	for _, address := range o.config.Bootstrap {
-		if address != o.self.Address {
-			o.bootstrapSessions = append(o.bootstrapSessions, o.endpoint.Dial(address, wire.ID{}))
-		}
-	}
+	isOwn := func(address netip.AddrPort) bool { return address == o.self.Address }
+	o.config.Bootstrap = slices.DeleteFunc(slices.Clone(o.config.Bootstrap), isOwn)
+	o.bootstrapSessions = make([]*transport.Session, len(o.config.Bootstrap))
 	o.isJoined = !o.hasInitialMembers && len(o.bootstrapSessions) == 0
 	o.nextJoinWarningAt = o.env.Scheduler.Now().Add(joinWarningInterval)
+}
+
+// maintainBootstrapSessions dials the bootstrap addresses until this server has joined. Afterwards it dials
+// those that belong to no live member for as long as any peer is down, because that peer may have moved there.
+func (o *Overlay) maintainBootstrapSessions() {
+	if o.env.Scheduler.Now() < o.nextBootstrapAt {
+		return
+	}
+	o.nextBootstrapAt = o.env.Scheduler.Now().Add(heartbeatInterval)
+	isAnyDown := slices.ContainsFunc(o.linkList, func(link *link) bool { return link.isDown })
+	for index, address := range o.config.Bootstrap {
+		isOwner := func(entry *memberEntry) bool { return entry.Address == address && o.IsAlive(entry.ID) }
+		isRequired := !o.isJoined || isAnyDown && !slices.ContainsFunc(o.ring, isOwner)
+		switch session := o.bootstrapSessions[index]; {
+		case isRequired && (session == nil || session.IsClosed()):
+			o.bootstrapSessions[index] = o.endpoint.Dial(address, wire.ID{})
+		case !isRequired && session != nil:
+			session.Close()
+			o.bootstrapSessions[index] = nil
+		}
+	}
 }
 
 // continueJoin repeats the join request on a random established session. Without one it dials a
@@ -92,13 +114,8 @@ func (o *Overlay) completeJoin() {
 	}
 	o.isJoined, o.clusterVersion = true, 0
 	o.env.Logger.Info("joined the overlay", "member_count", len(o.ring))
-	// The delay lets replies arrive that peers have addressed to these sessions.
-	o.env.Scheduler.AfterFunc(2*inboundSessionLifetime, func() {
-		for _, session := range o.bootstrapSessions {
-			session.Close()
-		}
-		o.bootstrapSessions = nil
-	})
+	// The delay lets replies arrive that peers have addressed to the bootstrap sessions.
+	o.nextBootstrapAt = o.env.Scheduler.Now().Add(2 * inboundSessionLifetime)
 	o.queueMember(o.self)
 	o.queueNotification(o.self.ID)
 }

@@ -122,6 +122,7 @@ func (o *Overlay) handleTick() {
 	o.lateAnswerCount *= lateAnswerDecay
 	o.refuteIfRequired()
 	o.confirmFailures()
+	o.maintainBootstrapSessions()
 	o.continueJoin()
 	o.selectNeighbors()
 	o.maintainLinks()
