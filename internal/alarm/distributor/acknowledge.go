@@ -11,22 +11,34 @@ import (
 )
 
 // AcknowledgeAlarm acknowledges the presses of an alarm up to sequence, for an authorized dispatcher.
-// It is idempotent. The result is still open if the alarm has a later press.
-func (s *Service) AcknowledgeAlarm(dispatcher identity.Identity, key alarm.Key, sequence uint64) (alarm.Info, error) {
+// It is idempotent, and succeeds once the acknowledgement is stored. The result is still open if the
+// alarm has a later press.
+func (s *Service) AcknowledgeAlarm(
+	dispatcher identity.Identity, key alarm.Key, sequence uint64, done func(alarm.Info, error),
+) {
 	known := s.table.entries[key]
 	if sequence == 0 || sequence > known.getRecord().GetPress().GetSequence() {
 		message := fmt.Sprintf("handset %q has no alarm %q with sequence %d", key.Handset, key.ID, sequence)
-		return alarm.Info{}, &directory.Error{Code: directory.CodeNotFound, Message: message}
+		done(alarm.Info{}, &directory.Error{Code: directory.CodeNotFound, Message: message})
+		return
 	}
-	if alarm.FindAcknowledgement(known.record, sequence) == nil {
-		acknowledgement := &wire.AlarmAcknowledgement{
-			Dispatcher: dispatcher.Name, Sequence: sequence, TimeMs: s.getWallMillis(),
-			IssuedAtMs: dispatcher.IssuedAt.UnixMilli(),
-		}
-		s.stats.Acknowledgements++
-		s.amendRecord(known, &wire.AlarmRecord{Acknowledgements: []*wire.AlarmAcknowledgement{acknowledgement}})
+	records := s.appendAcknowledged(nil, known.record, dispatcher, sequence)
+	s.commitRecords(records, func(err error) { done(alarm.Describe(known.record), err) })
+}
+
+// appendAcknowledged appends record with an acknowledgement of sequence, unless it already has one.
+func (s *Service) appendAcknowledged(
+	records []*wire.AlarmRecord, record *wire.AlarmRecord, dispatcher identity.Identity, sequence uint64,
+) []*wire.AlarmRecord {
+	if alarm.FindAcknowledgement(record, sequence) != nil {
+		return records
 	}
-	return alarm.Describe(known.record), nil
+	s.stats.Acknowledgements++
+	acknowledged, _ := alarm.Merge(record, &wire.AlarmRecord{Acknowledgements: []*wire.AlarmAcknowledgement{{
+		Dispatcher: dispatcher.Name, Sequence: sequence, TimeMs: s.getWallMillis(),
+		IssuedAtMs: dispatcher.IssuedAt.UnixMilli(),
+	}}})
+	return append(records, acknowledged)
 }
 
 // amendRecord merges the fields of amendment into the record of target.
@@ -53,16 +65,19 @@ func (s *Service) ViewGroup(dispatcher, group string) []string {
 }
 
 // AcknowledgeGroup acknowledges the group's presses that ViewGroup has returned to dispatcher. It
-// returns the number of alarms that remain open.
-func (s *Service) AcknowledgeGroup(dispatcher identity.Identity, group string) (remainingCount int) {
+// reports the number of alarms that remain open.
+func (s *Service) AcknowledgeGroup(
+	dispatcher identity.Identity, group string, done func(remainingCount int, err error),
+) {
+	var records []*wire.AlarmRecord
 	for _, open := range s.listOpenInGroup(group) {
 		for _, view := range open.record.Views {
 			if view.Dispatcher == dispatcher.Name {
-				_, _ = s.AcknowledgeAlarm(dispatcher, alarm.GetKey(open.record), view.Sequence) // The press exists.
+				records = s.appendAcknowledged(records, open.record, dispatcher, view.Sequence)
 			}
 		}
 	}
-	return len(s.listOpenInGroup(group))
+	s.commitRecords(records, func(err error) { done(len(s.listOpenInGroup(group)), err) })
 }
 
 // listOpenInGroup returns the open alarms of the named group, ordered by key.

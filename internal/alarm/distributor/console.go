@@ -92,17 +92,19 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 	session.SendProto(wire.KindAlarmWatchStatus, status)
 }
 
-// handleAction ignores a press that has not reached this server. The console repeats the action.
+// handleAction ignores a press that has not reached this server. The console repeats the action
+// until its feed shows the effect.
 func (t *consoleTable) handleAction(session *transport.Session, action *wire.AlarmAction) {
 	s, key := t.service, alarm.Key{Handset: action.Handset, ID: action.Id}
 	target := s.table.entries[key]
 	if !t.isDispatcher(session) || target == nil || action.Sequence > target.record.Press.Sequence {
 		return
 	}
-	if action.IsAcknowledgement {
-		_, _ = s.AcknowledgeAlarm(session.Peer(), key, action.Sequence) // Only sequence 0 is refused.
-	} else {
+	if !action.IsAcknowledgement {
 		s.amendRecord(target, &wire.AlarmRecord{ShownSequence: action.Sequence})
+	} else if !target.isAcknowledging {
+		target.isAcknowledging = true
+		s.AcknowledgeAlarm(session.Peer(), key, action.Sequence, func(alarm.Info, error) { target.isAcknowledging = false })
 	}
 	// The feed omits an alarm that was acknowledged long before the console's subscription.
 	if s.isAcknowledgedBefore(target.record, backlogAge) {

@@ -73,19 +73,18 @@ func (s *Service) takeChangeToken(handset string) bool {
 	return true
 }
 
-// ImportAlarms adds the open alarms of a backup, or none if one is malformed.
-func (s *Service) ImportAlarms(alarms []alarm.Info) error {
+// ImportAlarms stores and adds the open alarms of a backup, or none if one is malformed.
+func (s *Service) ImportAlarms(alarms []alarm.Info, done func(error)) {
+	records := make([]*wire.AlarmRecord, len(alarms))
 	for index, info := range alarms {
 		if err := cmp.Or(identity.ValidateName(info.Handset), alarm.Validate(info.EncodeReport())); err != nil {
-			return &directory.Error{Code: directory.CodeInvalid, Message: fmt.Sprintf("alarm at index %d: %v", index, err)}
+			done(&directory.Error{Code: directory.CodeInvalid, Message: fmt.Sprintf("alarm at index %d: %v", index, err)})
+			return
 		}
+		records[index] = alarm.ExtractReport(info.Handset, info.EncodeReport())
+		records[index].Press.ReceivedAtMs = min(max(info.ReceivedAt.UnixMilli(), 1), s.getWallMillis())
 	}
-	for _, info := range alarms {
-		record := alarm.ExtractReport(info.Handset, info.EncodeReport())
-		record.Press.ReceivedAtMs = min(max(info.ReceivedAt.UnixMilli(), 1), s.getWallMillis())
-		s.mergeRecord(record, wire.ID{})
-	}
-	return nil
+	s.commitRecords(records, done)
 }
 
 // sendStatus tells the alarm's handset, if it reported to this server.

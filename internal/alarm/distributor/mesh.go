@@ -23,7 +23,6 @@ const (
 	// selectionDelay lets a series of membership changes share one selection of hubs.
 	selectionDelay = 20 * time.Millisecond
 	// After silentRetryCount timeouts, about 500 ms within a site, a server no longer counts as a hub.
-	// It has failed, or runs a release without alarms.
 	silentRetryCount = 5
 )
 

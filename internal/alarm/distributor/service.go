@@ -14,6 +14,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/network/transport"
 )
@@ -49,10 +50,11 @@ type Service struct {
 	// bucketsFullAt says when each handset that has recently changed an alarm has its whole changeBurst again.
 	bucketsFullAt map[string]clock.Time
 
-	table    table
-	store    *store
-	mesh     *mesh
-	consoles *consoleTable
+	table      table
+	store      *store
+	mesh       *mesh
+	consoles   *consoleTable
+	storeCalls *rpc.Table[*wire.AlarmUpdate, *wire.AlarmReceipt]
 }
 
 // New loads the alarms from disk, which belongs to the Service alone, and registers the handlers.
@@ -68,6 +70,7 @@ func New(
 	if err := s.store.loadRecords(); err != nil {
 		return nil, err
 	}
+	s.initializeStoreCalls()
 	groups.OnRevocationChange(s.applyRevocations)
 	transport.HandleProto(endpoint, wire.KindAlarmReport, transport.FromHandsets, s.handleReport)
 	endpoint.Handle(wire.KindAlarmQuery, transport.FromHandsets, s.handleQuery)
@@ -90,6 +93,9 @@ func (s *Service) Stats() Stats {
 	}
 	return stats
 }
+
+// StoreFault returns why this server cannot store alarms, or nil.
+func (s *Service) StoreFault() error { return s.store.disk.Fault() }
 
 // ListAlarms returns the open alarms, and optionally the retained acknowledged ones, oldest first.
 func (s *Service) ListAlarms(includesAcknowledged bool) []alarm.Info {
@@ -129,7 +135,9 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 	if proto.Equal(merged, update) {
 		changed.source = source
 	}
-	s.store.scheduleWrite(alarm.GetKey(merged), source.IsZero())
+	if !proto.Equal(changed.stored, merged) {
+		s.store.scheduleWrite(alarm.GetKey(merged), source.IsZero())
+	}
 	s.mesh.notifyChange(changed)
 	s.consoles.notifyChange()
 	s.sendStatus(changed)

@@ -22,9 +22,11 @@ const (
 	// copyWriteDelay lets the records from other servers share one fsync.
 	copyWriteDelay  = 500 * time.Millisecond
 	writeRetryDelay = time.Second
+	// commitTimeout is how long a commit waits for this server's disk.
+	commitTimeout = 500 * time.Millisecond
 )
 
-// store writes the table to disk. Nothing but the state "stored" waits for it.
+// store writes the table to disk. Only commits and the state "stored" wait for it.
 type store struct {
 	service *Service
 	disk    storage.Disk
@@ -34,6 +36,15 @@ type store struct {
 	timer     *clock.Timer
 	isWriting bool
 	isFailing bool
+	// commits wait for the next write.
+	commits []*commit
+}
+
+// commit has records that enter the table only after they are written.
+type commit struct {
+	records []*wire.AlarmRecord
+	timer   *clock.Timer
+	done    func(isStored bool)
 }
 
 func newStore(service *Service, disk storage.Disk) *store {
@@ -65,6 +76,21 @@ func (s *store) scheduleWrite(key alarm.Key, isUrgent bool) {
 	}
 }
 
+// commitRecords calls done once, within commitTimeout. A write that ends later still merges records.
+func (s *store) commitRecords(records []*wire.AlarmRecord, done func(isStored bool)) {
+	if s.disk.Fault() != nil {
+		done(false)
+		return
+	}
+	added := &commit{records: records, done: done}
+	added.timer = s.service.env.Scheduler.AfterFunc(commitTimeout, func() {
+		s.commits = slices.DeleteFunc(s.commits, func(waiting *commit) bool { return waiting == added })
+		done(false)
+	})
+	s.commits = append(s.commits, added)
+	s.requireWriteAfter(0)
+}
+
 func (s *store) requireWriteAfter(delay time.Duration) {
 	s.dueAt = min(s.dueAt, s.service.env.Scheduler.Now().Add(delay))
 	if !s.isWriting {
@@ -73,33 +99,48 @@ func (s *store) requireWriteAfter(delay time.Duration) {
 }
 
 func (s *store) startWrite() {
-	keys := slices.SortedFunc(maps.Keys(s.dirty), alarm.Key.Compare)
-	records, batch := make([]*wire.AlarmRecord, len(keys)), &storage.Batch{Sync: true}
-	for index, key := range keys {
+	// A nil record is a deletion.
+	records, commits := map[alarm.Key]*wire.AlarmRecord{}, s.commits
+	for key := range s.dirty {
+		records[key] = s.service.table.entries[key].getRecord()
+	}
+	for _, pending := range commits {
+		for _, record := range pending.records {
+			key := alarm.GetKey(record)
+			records[key], _ = alarm.Merge(cmp.Or(records[key], s.service.table.entries[key].getRecord()), record)
+		}
+	}
+	keys, batch := slices.SortedFunc(maps.Keys(records), alarm.Key.Compare), &storage.Batch{Sync: true}
+	for _, key := range keys {
 		encodedKey := fmt.Appendf([]byte{formatVersion}, "%s\x00%s", key.Handset, key.ID)
-		if records[index] = s.service.table.entries[key].getRecord(); records[index] == nil {
+		if records[key] == nil {
 			batch.Delete(encodedKey)
 			continue
 		}
-		value, _ := proto.Marshal(records[index]) // Its strings are valid UTF-8.
+		value, _ := proto.Marshal(records[key]) // Its strings are valid UTF-8.
 		batch.Put(encodedKey, value)
 	}
 	clear(s.dirty)
-	s.isWriting, s.dueAt = true, clock.Never
-	s.disk.Write(batch, func(err error) { s.finishWrite(keys, records, err) })
+	s.isWriting, s.dueAt, s.commits = true, clock.Never, nil
+	s.disk.Write(batch, func(err error) {
+		s.finishWrite(keys, records, err)
+		for _, finished := range commits {
+			s.finishCommit(finished, err == nil)
+		}
+	})
 }
 
-func (s *store) finishWrite(keys []alarm.Key, records []*wire.AlarmRecord, err error) {
+func (s *store) finishWrite(keys []alarm.Key, records map[alarm.Key]*wire.AlarmRecord, err error) {
 	if err != nil && !s.isFailing {
 		s.service.env.Logger.Error("cannot store alarms; they are still passed on", "error", err)
 	}
 	s.isWriting, s.isFailing = false, err != nil
-	for index, key := range keys {
+	for _, key := range keys {
 		if err != nil {
 			s.dirty[key] = struct{}{}
 		} else if written := s.service.table.entries[key]; written != nil {
 			wasStored := written.isStored()
-			if written.stored = records[index]; !wasStored {
+			if written.stored = records[key]; !wasStored {
 				s.service.sendStatus(written)
 			}
 		}
@@ -107,8 +148,20 @@ func (s *store) finishWrite(keys []alarm.Key, records []*wire.AlarmRecord, err e
 	if err != nil {
 		s.service.stats.DiskErrors++
 		s.requireWriteAfter(writeRetryDelay)
-	} else if len(s.dirty) > 0 {
+	} else if len(s.dirty)+len(s.commits) > 0 {
 		s.requireWriteAfter(copyWriteDelay)
+	}
+}
+
+func (s *store) finishCommit(finished *commit, isStored bool) {
+	if isStored {
+		for _, record := range finished.records {
+			s.service.mergeRecord(record, wire.ID{})
+		}
+	}
+	if finished.timer.IsArmed() {
+		finished.timer.Stop()
+		finished.done(isStored)
 	}
 }
 

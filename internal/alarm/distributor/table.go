@@ -31,6 +31,8 @@ type entry struct {
 	stored *wire.AlarmRecord
 	// reporter is the session on which the alarm's handset last reported it, or nil.
 	reporter *transport.Session
+	// isAcknowledging is set while a console's acknowledgement is being stored.
+	isAcknowledging bool
 }
 
 // getRecord returns nil for a nil entry.

@@ -5,12 +5,14 @@ const firstAlarmKind Kind = 144
 
 // Alarm messages.
 const (
-	KindAlarmReport      = firstAlarmKind + iota // AlarmRecord, from the handset that raised it
-	KindAlarmStatus                              // AlarmStatus
-	KindAlarmUpdate                              // AlarmUpdate
-	KindAlarmReceipt                             // AlarmReceipt
-	KindAlarmWatch                               // AlarmWatch
-	KindAlarmWatchStatus                         // AlarmWatchStatus
-	KindAlarmAction                              // AlarmAction
-	KindAlarmQuery                               // The ID of one of the sender's own alarms, which is not created if unknown
+	KindAlarmReport       = firstAlarmKind + iota // AlarmRecord, from the handset that raised it
+	KindAlarmStatus                               // AlarmStatus
+	KindAlarmUpdate                               // AlarmUpdate
+	KindAlarmReceipt                              // AlarmReceipt
+	KindAlarmWatch                                // AlarmWatch
+	KindAlarmWatchStatus                          // AlarmWatchStatus
+	KindAlarmAction                               // AlarmAction
+	KindAlarmQuery                                // The ID of one of the sender's own alarms, which is not created if unknown
+	KindAlarmStoreRequest                         // AlarmUpdate, with records that the sender could not store
+	KindAlarmStoreResult                          // AlarmReceipt, without a run_id if the records are not stored
 )

@@ -56,6 +56,9 @@ func (t Transfer) CountBytes() (byteCount int) {
 	return byteCount
 }
 
+// Describe returns record as an archive would return it.
+func Describe(record *wire.AuditRecord) Entry { return describeRecord(computeKey(record), record) }
+
 func joinKey(prefix byte, parts ...[]byte) []byte {
 	return slices.Concat([]byte{prefix}, slices.Concat(parts...))
 }

@@ -19,6 +19,8 @@ type Disk interface {
 	// store provably holds every synchronous write that completed on it. A restored copy, and any
 	// store for which there is no proof, has a new lineage.
 	Lineage() uint64
+	// Fault returns why the store takes no writes, or nil. It does not block.
+	Fault() error
 }
 
 // Batch is a list of changes that are applied in order and atomically. The zero value is empty.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -27,6 +28,15 @@ type guardedFS struct {
 	logger *slog.Logger
 	// isServing is false while the store opens and loads, so that startup returns its errors.
 	isServing atomic.Bool
+	// failure is the error that has halted the store, and exhaustion one that is being retried.
+	failure, exhaustion atomic.Pointer[error]
+}
+
+func (f *guardedFS) getFault() error {
+	if fault := cmp.Or(f.failure.Load(), f.exhaustion.Load()); fault != nil {
+		return *fault
+	}
+	return nil
 }
 
 // haltOnError does not return if err is an error and the store is serving.
@@ -34,6 +44,7 @@ func (f *guardedFS) haltOnError(err error) error {
 	if err == nil || !f.isServing.Load() {
 		return err
 	}
+	f.failure.Store(new(err))
 	f.logger.Error("the store has failed; repair the disk and restart the server", "error", err)
 	select {}
 }
@@ -43,8 +54,12 @@ func (f *guardedFS) retryWhileExhausted(attempt func() error) error {
 		err := attempt()
 		isExhausted := slices.ContainsFunc(exhaustionErrors, func(target error) bool { return errors.Is(err, target) })
 		if !isExhausted || !f.isServing.Load() {
+			if attemptCount > 0 {
+				f.exhaustion.Store(nil)
+			}
 			return f.haltOnError(err)
 		}
+		f.exhaustion.Store(new(err))
 		if attemptCount == 0 {
 			f.logger.Error("the disk is full or a limit is reached; writes resume when that ends", "error", err)
 		}

@@ -49,6 +49,7 @@ func writeUntilFailure(t *testing.T, fileSystem vfs.FS, isArmed *atomic.Bool) (k
 			require.NoError(t, err)
 			keys = append(keys, fmt.Sprintf("key-%02d", index))
 		case <-failures:
+			require.Error(t, disk.Fault())
 			return keys, true
 		case <-time.After(time.Minute):
 			t.Fatalf("write %d neither completed nor failed", index)

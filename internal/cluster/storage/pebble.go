@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,6 +39,8 @@ type PebbleDisk struct {
 	// requests has capacity for the one outstanding Write.
 	requests chan writeRequest
 	closed   chan error
+	// commitStartedAt is nil unless a Commit is in progress.
+	commitStartedAt atomic.Pointer[time.Time]
 }
 
 // OpenPebble opens the store in directory, and creates it if necessary. post must run its argument
@@ -112,6 +115,8 @@ func (d *PebbleDisk) Load(visit func(key, value []byte) error) error {
 
 // Commit implements Disk.
 func (d *PebbleDisk) Commit(batch *Batch) error {
+	d.commitStartedAt.Store(new(time.Now()))
+	defer d.commitStartedAt.Store(nil)
 	pebbleBatch := d.database.NewBatch()
 	defer pebbleBatch.Close()
 	for _, change := range batch.operations {

@@ -36,16 +36,6 @@ func (s *Service) RevokeHolder(group wire.ID, token uint64, done func(holder str
 	})
 }
 
-// ClearEmergencies clears the list of emergencies that a controller without alarms keeps for the group.
-// After a failure the list stays visible, so none is reported.
-func (s *Service) ClearEmergencies(group wire.ID) {
-	s.FetchFloor(group, func(description *wire.FloorDescription, _ error) {
-		if !description.HasAlarms && len(description.Emergencies) > 0 {
-			s.storeCommand(group, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_ACKNOWLEDGE_EMERGENCIES}, func(error) {})
-		}
-	})
-}
-
 func (s *Service) storeCommand(group wire.ID, command *wire.FloorCommand, done func(error)) {
 	command.Group = group.Bytes()
 	s.host.Store(s.getRangeID(group), wire.ModuleFloor, mustMarshal(command), func(_ []byte, err error) { done(err) })

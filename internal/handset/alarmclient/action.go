@@ -9,7 +9,6 @@ import (
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/network/transport"
 )
 
 const (
@@ -42,8 +41,6 @@ type actionQueue struct {
 	// pending is in order of creation, and byKey has the same actions.
 	pending []*pendingAction
 	byKey   map[actionKey]*pendingAction
-	// applied has this console's latest acknowledgement of each alarm that a server has reported.
-	applied map[alarm.Key]*wire.AlarmAction
 	timer   *clock.Timer
 }
 
@@ -97,11 +94,7 @@ func (c *Console) sendActions() {
 		if !c.isApplied(action) {
 			return false
 		}
-		key := getActionKey(action.AlarmAction)
-		delete(c.actions.byKey, key)
-		if key.isAcknowledgement {
-			c.actions.applied[key.Key] = action.AlarmAction
-		}
+		delete(c.actions.byKey, getActionKey(action.AlarmAction))
 		return true
 	})
 	for _, action := range c.actions.pending {
@@ -113,21 +106,5 @@ func (c *Console) sendActions() {
 			sentCount++
 		}
 		c.actions.timer.ResetIfEarlier(max(action.dueAt, now.Add(retryMargin)))
-	}
-}
-
-// repeatLostAcknowledgement sends this console's acknowledgement to a server whose record lacks it. Servers
-// report an acknowledgement before they have stored it, so a crash of all that have it reopens the alarm.
-func (c *Console) repeatLostAcknowledgement(session *transport.Session, reported *wire.AlarmRecord) {
-	key := alarm.GetKey(reported)
-	action := c.actions.applied[key]
-	if pending := c.actions.byKey[actionKey{key, true}]; pending != nil {
-		action = pending.AlarmAction
-	}
-	if action == nil || alarm.FindAcknowledgement(reported, action.Sequence) != nil {
-		return
-	}
-	if alarm.FindAcknowledgement(c.records[key], action.Sequence) != nil { // Otherwise it is void or still pending.
-		session.SendProto(wire.KindAlarmAction, action)
 	}
 }

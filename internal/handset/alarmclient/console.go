@@ -54,9 +54,7 @@ func NewConsole(env machine.Environment, endpoint *transport.Endpoint, pool *ses
 		records: map[alarm.Key]*wire.AlarmRecord{}, changed: map[alarm.Key]struct{}{},
 	}
 	c.timer = env.Scheduler.AfterFunc(0, c.refreshSubscriptions)
-	c.actions = actionQueue{
-		byKey: map[actionKey]*pendingAction{}, applied: map[alarm.Key]*wire.AlarmAction{}, timer: env.Scheduler.NewTimer(c.sendActions),
-	}
+	c.actions = actionQueue{byKey: map[actionKey]*pendingAction{}, timer: env.Scheduler.NewTimer(c.sendActions)}
 	transport.HandleProto(endpoint, wire.KindAlarmUpdate, transport.FromServers, c.handleUpdate)
 	transport.HandleProto(endpoint, wire.KindAlarmWatchStatus, transport.FromServers, c.handleStatus)
 	endpoint.OnEstablished(func(session *transport.Session) {
@@ -95,7 +93,6 @@ func (c *Console) removeAcknowledged() {
 		maps.DeleteFunc(c.records, func(_ alarm.Key, record *wire.AlarmRecord) bool {
 			return !alarm.IsOpen(record) && alarm.GetAcknowledgementTime(record) <= times[len(times)/2]
 		})
-		maps.DeleteFunc(c.actions.applied, func(key alarm.Key, _ *wire.AlarmAction) bool { return c.records[key] == nil })
 	}
 }
 
@@ -127,7 +124,6 @@ func (c *Console) handleUpdate(session *transport.Session, update *wire.AlarmUpd
 		key := alarm.GetKey(record)
 		known := c.records[key]
 		c.records[key], _ = alarm.Merge(known, record)
-		c.repeatLostAcknowledgement(session, record)
 		if known == nil || !alarm.Describe(known).Equal(alarm.Describe(c.records[key])) {
 			c.changed[key] = struct{}{}
 			c.notifyChange()

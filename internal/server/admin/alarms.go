@@ -4,12 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/server/operations"
 )
 
@@ -43,34 +41,29 @@ func (h *Handler) addAlarmRoutes() {
 	})
 	h.route("POST "+acknowledgeAlarmPath, role, withBody(func(r *request, seen AlarmReference) (any, error) {
 		return await(r, func(done func(alarm.Info, error)) {
-			done(h.config.Operations.Alarms.AcknowledgeAlarm(r.caller, alarm.Key{Handset: seen.Handset, ID: seen.ID}, seen.Sequence))
+			key := alarm.Key{Handset: seen.Handset, ID: seen.ID}
+			h.config.Operations.Alarms.AcknowledgeAlarm(r.caller, key, seen.Sequence, done)
 		})
 	}))
 	h.route("POST "+importAlarmsPath, identity.RoleOperator, withBody(func(r *request, alarms []alarm.Info) (any, error) {
-		return noContent{}, awaitError(r, func(done func(error)) { done(h.config.Operations.Alarms.ImportAlarms(alarms)) })
+		return noContent{}, awaitError(r, func(done func(error)) { h.config.Operations.Alarms.ImportAlarms(alarms, done) })
 	}))
 	h.route("POST "+groupsPath+"/{name}/acknowledge-emergency", role, h.acknowledgeGroup)
 }
 
-// addGroupAlarms completes status.Emergencies, and records that the caller has seen them.
+// addGroupAlarms sets status.Emergencies, and records that the caller has seen them.
 func (h *Handler) addGroupAlarms(r *request, status *operations.GroupStatus) {
-	for _, handset := range h.config.Operations.Alarms.ViewGroup(r.caller.Name, r.PathValue("name")) {
-		if !slices.Contains(status.Emergencies, handset) {
-			status.Emergencies = append(status.Emergencies, handset)
-		}
-	}
+	status.Emergencies = append([]string{}, h.config.Operations.Alarms.ViewGroup(r.caller.Name, r.PathValue("name"))...)
 }
 
 // acknowledgeGroup needs neither the group nor a majority if the group has an alarm.
 func (h *Handler) acknowledgeGroup(r *request) (any, error) {
 	name, layers, hadAlarm := r.PathValue("name"), h.config.Operations, false
-	result, err := awaitValue(r, func(done func(GroupAcknowledgement)) {
+	result, err := await(r, func(done func(GroupAcknowledgement, error)) {
 		hadAlarm = len(layers.Alarms.ListGroupHandsets(name)) > 0
-		remainingCount := layers.Alarms.AcknowledgeGroup(r.caller, name)
-		if remainingCount == 0 {
-			layers.Controller.ClearEmergencies(wire.GroupID(name))
-		}
-		done(GroupAcknowledgement{RemainingCount: remainingCount})
+		layers.Alarms.AcknowledgeGroup(r.caller, name, func(remainingCount int, err error) {
+			done(GroupAcknowledgement{RemainingCount: remainingCount}, err)
+		})
 	})
 	if err == nil && !hadAlarm {
 		_, err = h.getGroup(r)

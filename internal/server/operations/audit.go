@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 )
 
@@ -42,6 +44,7 @@ type auditReplication struct {
 	Archive        *audit.Archive
 	auditCopies    map[wire.ID]*auditCopy
 	auditCopyTimer *clock.Timer
+	auditBypass    *auditBypass
 }
 
 // auditCopy is the progress of copying the local archive to one run of an archivist.
@@ -51,6 +54,8 @@ type auditCopy struct {
 	cursor        uint64
 	isCursorKnown bool
 	isInProgress  bool
+	// isRefused means that the archivist answers, but its audit store has a fault.
+	isRefused bool
 }
 
 // OpenArchive starts the audit log. It must be called before Host.Start.
@@ -63,10 +68,11 @@ func (s *Service) OpenArchive(config audit.Config) (err error) {
 	if err != nil {
 		return err
 	}
-	s.Directory.OnAudit(s.Archive.Append)
+	s.auditBypass = newAuditBypass(s, config.Table.Fault)
+	s.Directory.OnAudit(s.auditBypass.appendRecord)
 	s.Directory.SetAuditReader(s.FetchAuditPage)
-	auditTransferMethod.registerAsync(s, s.Archive.AcceptTransfer)
-	auditPageMethod.registerAsync(s, func(query auditQuery, done func(audit.Page, error)) {
+	registerArchiveMethod(s, auditTransferMethod, s.Archive.AcceptTransfer)
+	registerArchiveMethod(s, auditPageMethod, func(query auditQuery, done func(audit.Page, error)) {
 		if len(query.Archivists) > 0 && s.isArchiveCopied(query.Archivists) {
 			done(audit.Page{}, nil)
 			return
@@ -106,7 +112,18 @@ func (s *Service) isArchivistBehind(archivist wire.ID) bool {
 
 // isArchiveHandedOver reports whether a drain may end without the loss of a copy.
 func (s *Service) isArchiveHandedOver() bool {
-	return s.Overlay.IsDiskStalled(s.Overlay.SelfID()) || s.isArchiveCopied(s.listArchivists())
+	if s.Overlay.IsDiskStalled(s.Overlay.SelfID()) {
+		return true
+	}
+	if s.auditBypass.getFault() != nil {
+		return len(s.auditBypass.recent) == 0
+	}
+	archivists := s.listArchivists()
+	working := slices.DeleteFunc(slices.Clone(archivists), func(id wire.ID) bool {
+		progress := s.findAuditCopy(id)
+		return progress != nil && progress.isRefused
+	})
+	return s.isArchiveCopied(archivists) || len(working) > 0 && s.isArchiveCopied(working)
 }
 
 func (s *Service) copyArchive() {
@@ -130,7 +147,7 @@ func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
 			return
 		}
 		auditTransferMethod.call(s, archivist, transfer, func(cursor uint64, err error) {
-			if err != nil {
+			if _, progress.isRefused = errors.AsType[*directory.Error](err); err != nil {
 				progress.isInProgress = false
 				return
 			}

@@ -42,9 +42,6 @@ func (s *Service) fillFloor(status *GroupStatus, done func()) {
 			return
 		}
 		status.HasMajority, status.Epoch, status.Token = true, floor.Epoch, floor.Token
-		if !floor.HasAlarms {
-			status.Emergencies = append(status.Emergencies, floor.Emergencies...)
-		}
 		if floor.Holder != nil {
 			status.Holder = new(describeRequest(floor.Holder))
 		}

@@ -107,7 +107,7 @@ func TestAlarmReachesConsoleDespiteCrashOfHubs(t *testing.T) {
 	}
 }
 
-func TestAlarmBypassesHubsOfReleaseWithoutAlarms(t *testing.T) {
+func TestAlarmBypassesHubsThatAnswerOnlyPings(t *testing.T) {
 	f := startRingWithHubs(t)
 	console := f.addConsole(0)
 	origin, hubs := f.selectOriginAndHubs()
@@ -263,18 +263,49 @@ func TestAcknowledgedAlarmIsNotRaisedAgainOnServersThatNoLongerHaveIt(t *testing
 	f.requireOpenOnServers(0, f.Servers, 0)
 }
 
-func TestConsoleRepeatsAcknowledgementThatNoServerStored(t *testing.T) {
+func TestAlarmStaysOpenUntilItsAcknowledgementIsStored(t *testing.T) {
 	f := startSmallGroup(t)
 	console := f.addConsole(0)
 	f.members[0].RaiseAlarm("north")
 	f.RunFor(3 * time.Second)
-	f.InjectHandsetFault(workload.ActionKill, f.members[0])
 	fullDisks := f.InjectServerFault(sim.ActionFillDisk, f.Servers...)
 	f.acknowledgeAlarm(console, listAlarms(console)[0])
-	f.requireOpenCount(time.Second, console, 0)
+	f.RunFor(3 * time.Second)
+	f.requireOpenCount(0, console, 1)
+	f.requireOwnState(0, f.members[0], alarm.StateShown)
+	f.InjectHandsetFault(workload.ActionKill, f.members[0])
 	crash := f.InjectServerFault(workload.ActionKill, f.Servers...)
 	fullDisks.End()
 	crash.End()
 	f.RunFor(15 * time.Second)
 	f.requireOpenOnServers(0, f.Servers, 0)
+	f.requireOpenCount(0, console, 0)
+}
+
+func TestSuccessfulAcknowledgementSurvivesCrashOfEveryServer(t *testing.T) {
+	for _, faultyCount := range []int{0, 1, 2} {
+		for _, action := range []workload.Action{sim.ActionFillDisk, sim.ActionStallDisk} {
+			t.Run(fmt.Sprint(action, faultyCount), func(t *testing.T) {
+				f := startCluster(t, 3)
+				server, isAcknowledged := f.Servers[0], false
+				raiseAtServer(server)
+				console := f.addConsole(0)
+				open := listAlarms(console)[0]
+				fault := f.InjectServerFault(action, f.Servers[:faultyCount]...)
+				server.Call(func() {
+					key := alarm.Key{Handset: open.Handset, ID: open.ID}
+					server.Node.Alarms.AcknowledgeAlarm(console.Credentials.Identity, key, 1, func(info alarm.Info, err error) {
+						require.NoError(t, err)
+						isAcknowledged = info.State == alarm.StateAcknowledged
+					})
+				})
+				require.True(t, f.RunUntil(func() bool { return isAcknowledged }, time.Second))
+				crash := f.InjectServerFault(workload.ActionKill, f.Servers...)
+				fault.End()
+				crash.End()
+				f.RunFor(5 * time.Second)
+				f.requireOpenOnServers(0, f.Servers, 0)
+			})
+		}
+	}
 }

@@ -186,7 +186,15 @@ func TestGroupAcknowledgementCoversOnlyWhatCallerViewed(t *testing.T) {
 	other := f.Servers[1]
 	other.Call(func() { other.Node.Alarms.ViewGroup("another dispatcher", "north") })
 	for range 2 {
-		other.Call(func() { require.Equal(t, 1, other.Node.Alarms.AcknowledgeGroup(console.Credentials.Identity, "north")) })
+		remainingCount := 0
+		other.Call(func() {
+			other.Node.Alarms.AcknowledgeGroup(console.Credentials.Identity, "north", func(count int, err error) {
+				require.NoError(t, err)
+				remainingCount = count
+			})
+		})
+		f.RunFor(100 * time.Millisecond)
+		require.Equal(t, 1, remainingCount)
 	}
 	f.requireOwnState(time.Second, f.members[0], alarm.StateAcknowledged)
 	f.requireOwnState(0, f.members[1], alarm.StateShown)
