@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"ringtalk/internal/server/admin"
@@ -10,13 +12,16 @@ import (
 
 // printAccessReport says which access stays ended after a restore or a recovery, and which may have returned.
 func printAccessReport(w io.Writer, report admin.AccessReport) {
-	var removed, restricted, closed, undeleted []string
+	var removed, restricted, rejoined, closed, undeleted []string
 	for _, correction := range report.Corrections {
 		for _, name := range correction.Removed {
 			removed = append(removed, name+" from "+correction.Group)
 		}
 		for _, member := range correction.Restricted {
 			restricted = append(restricted, member.Name+" in "+correction.Group)
+		}
+		for _, name := range slices.Sorted(maps.Keys(correction.Rejoined)) {
+			rejoined = append(rejoined, name+" in "+correction.Group)
 		}
 		if correction.IsClosed {
 			closed = append(closed, correction.Group)
@@ -27,6 +32,7 @@ func printAccessReport(w io.Writer, report admin.AccessReport) {
 	}
 	printSection(w, "Members that stay removed ('ringtalk member add' undoes that)", removed, strings.Clone)
 	printSection(w, "Members that stay receive-only or limited in priority", restricted, strings.Clone)
+	printSection(w, "Members that were removed and added again, and cannot fetch earlier bursts", rejoined, strings.Clone)
 	printSection(w, "Incidents that stay closed", closed, strings.Clone)
 	printSection(w, "Deleted groups that are back, and that their members hear again", undeleted, strings.Clone)
 	printSection(w, "WARNING: removals that only these sources know are UNDONE", report.UnreadSources, strings.Clone)

@@ -21,6 +21,7 @@ var enrollmentCodePattern = regexp.MustCompile(`([0-9A-Z]{4}-){4}[0-9A-Z]{4}`)
 // operatorShell runs the executable against a new cluster, in a temporary working directory.
 type operatorShell struct {
 	t                 *testing.T
+	cluster           *localcluster.Cluster
 	binary, directory string
 	urls, environment []string
 }
@@ -28,7 +29,9 @@ type operatorShell struct {
 func startOperatorShell(t *testing.T) *operatorShell {
 	t.Helper()
 	cluster := clustertest.Start(t, localcluster.Config{})
-	s := &operatorShell{t: t, binary: clustertest.BuildBinary(t), directory: t.TempDir(), urls: cluster.ListURLs()}
+	s := &operatorShell{
+		t: t, cluster: cluster, binary: clustertest.BuildBinary(t), directory: t.TempDir(), urls: cluster.ListURLs(),
+	}
 	s.environment = []string{"RINGTALK_URL=" + strings.Join(cluster.ListURLs(), ","), "RINGTALK_CREDENTIALS=operator.pem"}
 	require.NoError(t, cluster.Operator.Save(filepath.Join(s.directory, "operator.pem")))
 	return s

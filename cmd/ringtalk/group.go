@@ -28,19 +28,29 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 	change := directory.GroupChange{Mode: mode}
 	var maxBurst time.Duration
 	command := newAdminCommand(template, func(s *adminSession, args []string) error {
-		change.Name, change.Members, change.MaxBurstMillis = args[0], directory.NewMembers(args[1:]...), int(maxBurst.Milliseconds())
+		maxBurst = maxBurst.Truncate(time.Millisecond)
+		if err := checkNonzeroFlags(s.command, "max-burst", "queue-limit"); err != nil {
+			return err
+		}
+		change.Name, change.Members = args[0], directory.NewMembers(args[1:]...)
+		change.MaxBurstMillis = int(maxBurst.Milliseconds())
 		return s.confirmChange(s.client.ChangeGroup(s.ctx, change), "group", change.Name, outcome)
 	})
 	command.Flags().DurationVar(&maxBurst, "max-burst", 0, fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))
 	command.Flags().IntVar(&change.QueueLimit, "queue-limit", 0, fmt.Sprintf("most queued floor requests (initially %d)", directory.DefaultQueueLimit))
-	command.Flags().Func("retention", "how long recordings are kept: off, default, or a duration such as 36h or 90d", func(text string) error {
-		change.Retention = new(directory.Retention)
-		return change.Retention.UnmarshalText([]byte(text))
-	})
+	addRetentionFlag(command, &change.Retention)
 	if mode == directory.ModeUpdate {
 		command.MarkFlagsOneRequired("max-burst", "queue-limit", "retention")
 	}
 	return command
+}
+
+func addRetentionFlag(command *cobra.Command, retention **directory.Retention) {
+	const usage = "how long recordings are kept, stored ones too: off, default, or a `duration` such as 36h or 90d"
+	command.Flags().Func("retention", usage, func(text string) error {
+		*retention = new(directory.Retention)
+		return (*retention).UnmarshalText([]byte(text))
+	})
 }
 
 func deleteGroup(s *adminSession, args []string) error {
@@ -53,10 +63,11 @@ func listGroups(s *adminSession, _ []string) error {
 		return err
 	}
 	return s.printResult(groups, func(w io.Writer) {
-		fmt.Fprintln(w, "GROUP\tMEMBERS\tMAX BURST\tQUEUE LIMIT\tINCIDENT")
+		fmt.Fprintln(w, "GROUP\tMEMBERS\tMAX BURST\tQUEUE LIMIT\tINCIDENT\tRETENTION")
 		for _, group := range groups {
 			maxBurst := time.Duration(group.MaxBurstMillis) * time.Millisecond
-			fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%t\n", group.Name, group.MemberCount, maxBurst, group.QueueLimit, group.IsIncident)
+			fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%t\t%s\n",
+				group.Name, group.MemberCount, maxBurst, group.QueueLimit, group.IsIncident, group.Retention)
 		}
 	})
 }

@@ -32,6 +32,9 @@ func init() {
 
 func newHandsetChangeCommand(change directory.HandsetChange, template cobra.Command) *cobra.Command {
 	command := newAdminCommand(template, func(s *adminSession, args []string) error {
+		if err := checkNonzeroFlags(s.command, "role"); err != nil {
+			return err
+		}
 		change.Name = args[0]
 		return changeHandset(s, change, "updated")
 	})

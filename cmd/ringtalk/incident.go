@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,6 +48,7 @@ func newIncidentChangeCommand(
 	command.Flags().StringSliceVar(&spec.Tags, "tag", nil, "select the handsets with one of these tags")
 	command.Flags().StringSliceVar(&spec.Handsets, "handset", nil, "select these handsets")
 	command.Flags().DurationVar(&wait, "wait", 3*time.Second, "longest wait for the members to join")
+	addRetentionFlag(command, &spec.Retention)
 	command.MarkFlagsOneRequired("group", "tag", "handset")
 	return command
 }
@@ -68,6 +68,9 @@ func printIncident(s *adminSession, incident directory.IncidentInfo) error {
 		}
 		fmt.Fprintf(w, "incident %q, opened by %s at %s: %d of %d members reached\n",
 			incident.Name, incident.OpenedBy, incident.OpenedAt.Format(time.RFC3339), incident.ReachedCount, incident.MemberCount)
+		for _, name := range incident.Excluded {
+			fmt.Fprintln(w, "not added, because it was removed by name (--handset adds it):", name)
+		}
 		for _, name := range incident.NotReached {
 			fmt.Fprintln(w, "not reached:", name)
 		}
@@ -79,15 +82,18 @@ func closeIncident(s *adminSession, args []string) error {
 }
 
 func listIncidents(s *adminSession, _ []string) error {
-	groups, err := s.client.ListGroups(s.ctx)
+	list, err := s.client.ListIncidents(s.ctx)
 	if err != nil {
 		return err
 	}
-	incidents := slices.DeleteFunc(groups, func(group directory.GroupInfo) bool { return !group.IsIncident })
-	return s.printResult(incidents, func(w io.Writer) {
+	err = s.printResult(list.Incidents, func(w io.Writer) {
 		fmt.Fprintln(w, "INCIDENT\tMEMBERS\tOPENED AT\tOPENED BY")
-		for _, group := range incidents {
+		for _, group := range list.Incidents {
 			fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", group.Name, group.MemberCount, group.CreatedAt.Format(time.RFC3339), group.CreatedBy)
 		}
 	})
+	if list.UnansweredRangeCount > 0 {
+		return fmt.Errorf("the list may be incomplete: %d ranges did not answer", list.UnansweredRangeCount)
+	}
+	return err
 }

@@ -27,7 +27,10 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal the default action applies again, so a second one ends the process.
 	context.AfterFunc(ctx, stop)
-	err := rootCommand.ExecuteContext(ctx)
+	err := checkRepeatedFlags(rootCommand, os.Args[1:])
+	if err == nil {
+		err = rootCommand.ExecuteContext(ctx)
+	}
 	if err == nil {
 		return
 	}

@@ -22,16 +22,25 @@ func init() {
 
 func newMemberAddCommand() *cobra.Command {
 	var member directory.MemberSpec
-	template := cobra.Command{Use: "add GROUP HANDSET...", Short: "Add members, or replace their permissions", Args: cobra.MinimumNArgs(2)}
+	template := cobra.Command{
+		Use: "add GROUP HANDSET...", Short: "Add members, or change the permissions that the flags name",
+		Args: cobra.MinimumNArgs(2),
+	}
 	command := newAdminCommand(template, func(s *adminSession, args []string) error {
+		if err := checkNonzeroFlags(s.command, "max-priority"); err != nil {
+			return err
+		}
+		member.KeepsReceiveOnly = !s.command.Flags().Changed("receive-only")
 		change := directory.GroupChange{Mode: directory.ModeUpdate, Name: args[0]}
 		for _, member.Name = range args[1:] {
 			change.Members = append(change.Members, member)
 		}
 		return s.confirmChange(s.client.ChangeGroup(s.ctx, change), "group", change.Name, "updated")
 	})
-	command.Flags().BoolVar(&member.ReceiveOnly, "receive-only", false, "let the members listen but not talk")
-	command.Flags().IntVar(&member.MaxPriority, "max-priority", directory.DefaultMaxPriority, "highest priority: 1 normal, 2 high, 3 emergency")
+	command.Flags().BoolVar(&member.ReceiveOnly, "receive-only", false,
+		"let the members listen but not talk; --receive-only=false lets them talk again")
+	command.Flags().IntVar(&member.MaxPriority, "max-priority", 0,
+		"highest priority: 1 normal, 2 high, 3 emergency (initially 3)")
 	return command
 }
 

@@ -47,6 +47,7 @@ func newMutualAidStartCommand() *cobra.Command {
 			return fmt.Errorf("mutual aid needs an expiry date; pass for example --expires %s",
 				time.Now().AddDate(0, 0, 14).Format(time.DateOnly))
 		}
+		flags.unlisted.ContractorTag = aid.Tag
 		if err := flags.importFile(s, args[1]); err != nil || flags.isDryRun {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -18,6 +17,7 @@ type rosterImport struct {
 	codesPath, encoding     string
 	mapping                 roster.Mapping
 	isDryRun, reissuesCodes bool
+	unlisted                roster.UnlistedPolicy
 	// completeRows may change the rows before they are compared with the directory.
 	completeRows func([]roster.Row, roster.Snapshot) error
 }
@@ -39,6 +39,8 @@ func (f *rosterImport) addTo(command *cobra.Command) {
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "show what would change; with --json, every change")
 	flags.StringVar(&f.codesPath, "codes", "", "`file` to which enrollment codes are appended (default FILE with the ending -codes.csv)")
 	flags.BoolVar(&f.reissuesCodes, "reissue-codes", false, "issue a new code for each pending handset that has none in the codes file")
+	flags.BoolVar(&f.unlisted.Revokes, "revoke-unlisted", false,
+		"revoke the handsets that have no row, except operators and the contractors of other files")
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
 	flags.Func("column", "`COLUMN=HEADING` reads a column from another heading; repeat it to join headings, and omit HEADING to ignore the column", f.mapping.Add)
 }
@@ -71,7 +73,7 @@ func (f *rosterImport) importFile(s *adminSession, path string) error {
 }
 
 func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.CodeFile) (roster.Plan, error) {
-	content, err := os.ReadFile(path)
+	content, err := roster.ReadFile(path)
 	if err != nil {
 		return roster.Plan{}, err
 	}
@@ -93,7 +95,12 @@ func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.Code
 	if err != nil {
 		return roster.Plan{}, err
 	}
-	return roster.BuildPlan(parsed.Rows, current, func(handset string) bool { return f.reissuesCodes && storedCodes[handset].Text == "" })
+	needsCode := func(handset string) bool { return f.reissuesCodes && storedCodes[handset].Text == "" }
+	plan, err := roster.BuildPlan(parsed.Rows, current, needsCode)
+	if f.unlisted.Importer = s.config.Credentials.Name; err == nil {
+		err = plan.AddUnlisted(parsed.Rows, current, f.unlisted)
+	}
+	return plan, err
 }
 
 func printImportSummary(w io.Writer, plan roster.Plan) {
@@ -105,6 +112,9 @@ func printImportSummary(w io.Writer, plan roster.Plan) {
 	for _, removal := range plan.Removals {
 		fmt.Fprintf(w, "removed from\t%s\n", removal)
 	}
+	printSection(w, fmt.Sprintf("%d handsets have no row and are revoked", len(plan.Revoked)), plan.Revoked, strings.Clone)
+	title := fmt.Sprintf("%d handsets have no row and keep their access (see --revoke-unlisted)", len(plan.Unlisted))
+	printSection(w, title, plan.Unlisted, strings.Clone)
 }
 
 func exportRoster(s *adminSession, _ []string) error {

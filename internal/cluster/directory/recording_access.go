@@ -60,6 +60,8 @@ func (e Entitlement) Contains(groupVersion uint64) bool {
 type RecordingAccess struct {
 	// IsUnknownGroup means that no group has the name, or had it within its retention.
 	IsUnknownGroup bool
+	// IsOpen means that the latest incarnation is neither closed nor deleted.
+	IsOpen bool
 	// Entitlements has an element for each handset of the request.
 	Entitlements []Entitlement
 	// retentions has an element for each incarnation, oldest first.
@@ -94,6 +96,7 @@ func (s *Service) FetchAccessHistory(group wire.ID, handsets []wire.ID, done fun
 			done(access, err)
 			return
 		}
+		access.IsOpen = answer.LastVersion == 0
 		for _, incarnation := range append(answer.Earlier, answer) {
 			last := cmp.Or(incarnation.LastVersion, math.MaxUint64)
 			retention := s.ResolveRetention(Retention(incarnation.RetentionS))

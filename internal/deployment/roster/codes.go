@@ -25,7 +25,7 @@ type Code struct{ Text, ExpiresAt string }
 // ReadCodes returns the latest code of each handset in the file, which need not exist. It refuses
 // a file in another format, to which codes must not be appended.
 func (f CodeFile) ReadCodes() (map[string]Code, error) {
-	content, err := os.ReadFile(f.Path)
+	content, err := ReadFile(f.Path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read enrollment codes: %w", err)
 	}

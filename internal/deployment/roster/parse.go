@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/cluster/directory"
 )
 
@@ -44,7 +45,7 @@ func Parse(content []byte, encodingName string, mapping Mapping) (Roster, error)
 }
 
 func (t table) readRows() (rows []Row, failures []error) {
-	linesByName := map[string]int{}
+	linesByName, listedNameCount := map[string]int{}, 0
 	for {
 		cells, err := t.reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -65,6 +66,11 @@ func (t table) readRows() (rows []Row, failures []error) {
 			failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
 		}
 		rows = append(rows, row)
+		listedNameCount += len(row.Groups) + len(row.ReceiveOnlyGroups) + len(row.Tags)
+		if len(rows) > maxRowCount || listedNameCount > maxListedNameCount {
+			return nil, []error{fmt.Errorf("line %d: a file may have at most %d rows, and %d memberships and tags; split it",
+				row.Line, maxRowCount, maxListedNameCount)}
+		}
 	}
 }
 
@@ -105,15 +111,16 @@ func ParseExpiry(text string, location *time.Location) (time.Time, error) {
 		return parsed.UTC().Truncate(time.Millisecond), nil
 	}
 	for _, layout := range []string{"2006-1-2", "2006-1-2 15:04", "2006-1-2 15:04:05", "2 Jan 2006", "Jan 2, 2006"} {
-		parsed, err := time.ParseInLocation(layout, strings.NewReplacer("/", "-", "T", " ").Replace(text), location)
+		parsed, err := time.Parse(layout, strings.NewReplacer("/", "-", "T", " ").Replace(text))
 		if err != nil {
 			continue
 		}
 		// A spreadsheet writes a date as its midnight.
 		if hour, minute, second := parsed.Clock(); hour+minute+second == 0 {
-			parsed = parsed.AddDate(0, 0, 1)
+			return clock.FindStartOfDay(parsed.AddDate(0, 0, 1), location).UTC(), nil
 		}
-		return parsed.UTC().Truncate(time.Millisecond), nil
+		parsed, err = clock.ResolveLocalTime(parsed, location)
+		return parsed.UTC().Truncate(time.Millisecond), err
 	}
 	return time.Time{}, fmt.Errorf("expiry %q is not of the form YYYY-MM-DD, YYYY-MM-DD HH:MM or RFC 3339", text)
 }

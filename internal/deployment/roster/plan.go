@@ -19,6 +19,10 @@ type Plan struct {
 	Groups   []directory.GroupChange   `json:"groups"`
 	// Removals names each membership, tag, role and expiry date that a handset loses, sorted.
 	Removals []string `json:"removals"`
+	// Unlisted names the handsets that have no row and keep their access, and Revoked those that lose it. Both
+	// are sorted.
+	Unlisted []string `json:"unlisted"`
+	Revoked  []string `json:"revoked"`
 }
 
 // Summary counts the changes of a Plan.
@@ -26,6 +30,8 @@ type Summary struct {
 	Rows                int `json:"rows"`
 	HandsetsCreated     int `json:"handsets_created"`
 	HandsetsUpdated     int `json:"handsets_updated"`
+	HandsetsUnlisted    int `json:"handsets_unlisted"`
+	HandsetsRevoked     int `json:"handsets_revoked"`
 	CodesIssued         int `json:"codes_issued"`
 	GroupsCreated       int `json:"groups_created"`
 	MembershipsAdded    int `json:"memberships_added"`

@@ -82,9 +82,8 @@ func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func
 		}
 		readCount += len(entries)
 		c.ReportProgress("read", readCount, filter.Limit, "audit entries")
-		// A server of the first release assigns no IDs and has no further pages.
 		filter.Before = entries[len(entries)-1].ID
-		if err := visit(entries); err != nil || len(entries) < pageSize || pageSize == remainingCount || filter.Before == "" {
+		if err := visit(entries); err != nil || len(entries) < pageSize || pageSize == remainingCount {
 			return err
 		}
 		remainingCount = max(remainingCount-pageSize, 0)

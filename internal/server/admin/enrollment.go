@@ -56,9 +56,6 @@ func (h *Handler) renewCertificate(r *request, body httpapi.CertificateRequest) 
 }
 
 func (h *Handler) revokeOwnCertificates(r *request) (any, error) {
-	if err := h.requireUpgradedServers(r, "the revocation of an operator's earlier certificates"); err != nil {
-		return nil, err
-	}
 	approval, err := await(r, func(done func(directory.Approval, error)) {
 		h.config.Directory.ApproveRenewal(r.caller, true, done)
 	})

@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -79,6 +80,7 @@ func NewHandler(config Config) *Handler {
 	h.addRangeRoutes()
 	h.addFloorRoutes()
 	h.addRecordingRoutes()
+	h.addRetentionRoutes()
 	h.addAlarmRoutes()
 	return h
 }
@@ -148,7 +150,7 @@ func (l requestLimit) admit(r *request, serve serveFunc) (any, error) {
 	default:
 		return nil, httpapi.NewError(http.StatusTooManyRequests, "%d requests are in progress; retry later", cap(l.slots))
 	}
-	if err := r.readBody(l.maxBodySize); err != nil {
+	if err := cmp.Or(r.readBody(l.maxBodySize), r.checkRepeatedParameters()); err != nil {
 		return nil, err
 	}
 	return serve(r)

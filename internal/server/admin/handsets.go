@@ -79,25 +79,14 @@ func (h *Handler) changeHandset(r *request, change directory.HandsetChange) (any
 
 // changeHandsets refuses a change with which the calling operator would lock itself out.
 func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) ([]ChangeResult, error) {
-	usesNewFields := false
 	for _, change := range changes {
 		isDemotion := change.Role != "" && change.Role != identity.RoleOperator.String()
 		endsAccess := change.Mode == directory.ModeRevoke || change.Mode == directory.ModeDelete || change.ExpiresAt != nil && !change.ExpiresAt.IsZero()
 		if change.Name == r.caller.Name && (isDemotion || endsAccess) {
 			return nil, httpapi.NewError(http.StatusConflict, "operator %q cannot revoke, delete or demote itself, or set its own expiry; another operator can", change.Name)
 		}
-		usesNewFields = usesNewFields || change.DisplayName != nil || change.ExpiresAt != nil
-	}
-	if usesNewFields {
-		if err := h.requireUpgradedServers(r, "a display name or an expiry date"); err != nil {
-			return nil, err
-		}
 	}
 	return applyChanges(r, h.config.Directory.ChangeHandsets, changes)
-}
-
-func (h *Handler) requireUpgradedServers(r *request, feature string) error {
-	return awaitError(r, func(done func(error)) { h.config.Operations.RequireUpgradedServers(feature, done) })
 }
 
 func (h *Handler) listDisplayNames(r *request) (any, error) {

@@ -38,6 +38,11 @@ func (h *Handler) changeGroups(r *request, changes []directory.GroupChange) ([]C
 	if err := checkBatchSize(len(changes)); err != nil {
 		return nil, err
 	}
+	for _, change := range changes {
+		if err := h.checkRetention(r, change); err != nil {
+			return nil, err
+		}
+	}
 	results := []ChangeResult{}
 	for _, batch := range BatchGroupChanges(changes) {
 		if countMembers(batch[0]) > maxBatchMembers {

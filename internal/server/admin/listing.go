@@ -1,9 +1,7 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -73,19 +71,9 @@ func fetchListing[Item any](ctx context.Context, c *Client, path string, query u
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	items := sortByName(append([]Item{}, slices.Concat(pages...)...), getName)
-	return slices.CompactFunc(items, func(a, b Item) bool { return getName(a) == getName(b) }), nil
+	return sortByName(append([]Item{}, slices.Concat(pages...)...), getName), nil
 }
 
-// fetchPage also accepts the whole listing, with which a server of the first release answers for any page.
-func fetchPage[Item any](ctx context.Context, c *Client, path string, query url.Values, index int) (fetched page[Item], err error) {
-	response, err := callForResult[json.RawMessage](ctx, c, http.MethodGet, fmt.Sprint(path, "?page=", index, "&", query.Encode()), nil)
-	switch {
-	case err != nil:
-	case bytes.HasPrefix(response, []byte("[")):
-		err = json.Unmarshal(response, &fetched.Items)
-	default:
-		err = json.Unmarshal(response, &fetched)
-	}
-	return fetched, err
+func fetchPage[Item any](ctx context.Context, c *Client, path string, query url.Values, index int) (page[Item], error) {
+	return callForResult[page[Item]](ctx, c, http.MethodGet, fmt.Sprint(path, "?page=", index, "&", query.Encode()), nil)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/identity"
@@ -77,6 +78,18 @@ func withBody[Body any](serve func(*request, Body) (any, error)) serveFunc {
 		}
 		return serve(r, body)
 	}
+}
+
+// listParameters names the query parameters that may be repeated.
+var listParameters = []string{"group", "name", "tag", "talker"}
+
+func (r *request) checkRepeatedParameters() error {
+	for name, values := range r.URL.Query() {
+		if len(values) > 1 && !slices.Contains(listParameters, name) {
+			return httpapi.NewError(http.StatusBadRequest, "query parameter %.40q has %d values, expected 1", name, len(values))
+		}
+	}
+	return nil
 }
 
 // parseParameter converts a query parameter. An absent parameter yields the zero value.

@@ -2,6 +2,3 @@ package operations
 
 // releaseMethod is what a server of protocol version 1 calls to learn that this one is not older.
 const releaseMethod method[struct{}, struct{}] = "release_2"
-
-// RequireUpgradedServers accepts every feature: all supported releases store them.
-func (s *Service) RequireUpgradedServers(_ string, done func(error)) { done(nil) }
