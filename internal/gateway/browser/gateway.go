@@ -29,7 +29,7 @@ const (
 	drainTimeout = 3 * time.Second
 
 	contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; " +
-		"connect-src 'self' ws: wss:; frame-ancestors 'none'"
+		"connect-src 'self' http: https: ws: wss:; frame-ancestors 'none'"
 )
 
 // Server is a server that a page can attach to.

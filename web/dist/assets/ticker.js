@@ -1,1 +1,1 @@
-setInterval(()=>postMessage(null),50);
+setInterval(()=>postMessage(null),20);

@@ -17,7 +17,7 @@ export interface DecodedFrame {
   samples: Float32Array;
 }
 
-export type DroppedFrame = Pick<DecodedFrame, "group" | "token">;
+export type PlayedFrame = Pick<DecodedFrame, "group" | "token">;
 
 interface Stream {
   token: bigint;
@@ -31,15 +31,21 @@ interface Stream {
 /** The jitter buffers of all groups. It runs on the audio thread, and checks expiry at each render quantum. */
 export class Mixer {
   private readonly streams = new Map<string, Stream>();
+  private readonly playedFrames: PlayedFrame[] = [];
 
-  /** Schedules frame at or after the sample index currentIndex, or returns false if it cannot end in time. */
-  addFrame(frame: DecodedFrame, currentIndex: number): boolean {
+  /** Returns the frames whose last sample has been rendered since the previous call. */
+  takePlayedFrames(): PlayedFrame[] {
+    return this.playedFrames.splice(0);
+  }
+
+  /** Schedules frame at or after the sample index currentIndex, unless it cannot end in time. */
+  addFrame(frame: DecodedFrame, currentIndex: number): void {
     let stream = this.streams.get(frame.group);
     if (!stream || frame.token > stream.token) {
       stream = { token: frame.token, nextSequence: frame.sequence, nextIndex: -Infinity, queue: [] };
       this.streams.set(frame.group, stream);
     }
-    if (frame.token < stream.token) return false;
+    if (frame.token < stream.token) return;
     const latestIndex = frame.expiryIndex - frame.samples.length;
     let startIndex = stream.nextIndex + (frame.sequence - stream.nextSequence) * FRAME_SAMPLES;
     if (startIndex < currentIndex || startIndex > latestIndex) {
@@ -50,10 +56,9 @@ export class Mixer {
       startIndex = Math.max(currentIndex, stream.nextIndex, preferredIndex);
     }
     stream.nextSequence = frame.sequence + 1;
-    if (startIndex > latestIndex) return false;
+    if (startIndex > latestIndex) return;
     stream.nextIndex = startIndex + frame.samples.length;
     stream.queue.push({ ...frame, startIndex });
-    return true;
   }
 
   /** Adds the samples from currentIndex onward to output. wallTime is Date.now(). */
@@ -63,9 +68,10 @@ export class Mixer {
       stream.queue = stream.queue.filter(
         (frame) => frame.startIndex + frame.samples.length > currentIndex && wallTime < frame.expiryWallTime,
       );
-      for (const { startIndex, samples, gain } of stream.queue) {
+      for (const { group, token, startIndex, samples, gain } of stream.queue) {
         const offset = startIndex - currentIndex;
         const endIndex = Math.min(output.length, offset + samples.length);
+        if (endIndex === offset + samples.length) this.playedFrames.push({ group, token });
         for (let index = Math.max(0, offset); index < endIndex; index++) {
           output[index] = (output[index] ?? 0) + gain * (samples[index - offset] ?? 0);
         }

@@ -2,7 +2,7 @@ import { readClock } from "../core/clock";
 import type { Frame } from "../core/protocol";
 import { createOpusDecoder, decodePacket } from "./codec";
 import { SAMPLE_RATE } from "./format";
-import type { DecodedFrame, DroppedFrame } from "./mixer";
+import type { DecodedFrame, PlayedFrame } from "./mixer";
 import { ReplayPlayer } from "./replay";
 import { synthesizeTone, type Tone } from "./tones";
 
@@ -11,8 +11,8 @@ export class Speaker {
   /** Carries the voice output, for level meters. */
   readonly analyser: AnalyserNode;
   readonly replay: ReplayPlayer;
-  /** Called for a frame that was passed to playFrame, but expired in the jitter buffer. */
-  onFrameDropped: ((frame: DroppedFrame) => void) | undefined;
+  /** Called for a frame shortly after the audio thread has handed it to the device. */
+  onFramePlayed: ((frame: PlayedFrame) => void) | undefined;
   private readonly playout: AudioWorkletNode;
   private readonly decoders = new Map<string, ReturnType<typeof createOpusDecoder>>();
 
@@ -20,7 +20,8 @@ export class Speaker {
     this.analyser = new AnalyserNode(context, { fftSize: 512 });
     this.replay = new ReplayPlayer(this.analyser);
     this.playout = new AudioWorkletNode(context, "playout", { numberOfInputs: 0, outputChannelCount: [1] });
-    this.playout.port.onmessage = ({ data }: MessageEvent<DroppedFrame>) => this.onFrameDropped?.(data);
+    this.playout.port.onmessage = ({ data }: MessageEvent<PlayedFrame[]>) =>
+      data.forEach((frame) => this.onFramePlayed?.(frame));
     this.playout.connect(this.analyser).connect(context.destination);
   }
 

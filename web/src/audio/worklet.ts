@@ -1,6 +1,6 @@
 // The processors that run on the audio thread.
 import { FRAME_SAMPLES, type CapturedSamples } from "./format";
-import { Mixer, type DecodedFrame, type DroppedFrame } from "./mixer";
+import { Mixer, type DecodedFrame } from "./mixer";
 
 // TypeScript's DOM library does not declare AudioWorkletGlobalScope.
 declare const currentFrame: number;
@@ -8,6 +8,8 @@ declare class AudioWorkletProcessor {
   readonly port: MessagePort;
 }
 declare function registerProcessor(name: string, processor: new () => AudioWorkletProcessor): void;
+
+const REPORT_INTERVAL_SAMPLES = 4 * FRAME_SAMPLES;
 
 /** Cuts its input into frames. A boolean message starts or stops it. */
 class CaptureProcessor extends AudioWorkletProcessor {
@@ -35,20 +37,24 @@ class CaptureProcessor extends AudioWorkletProcessor {
   }
 }
 
+/** Plays the DecodedFrame messages, and answers with arrays of the frames that it has played. */
 class PlayoutProcessor extends AudioWorkletProcessor {
   private readonly mixer = new Mixer();
+  private nextReportIndex = 0;
 
   constructor() {
     super();
-    this.port.onmessage = ({ data: frame }: MessageEvent<DecodedFrame>) => {
-      if (this.mixer.addFrame(frame, currentFrame)) return;
-      this.port.postMessage({ group: frame.group, token: frame.token } satisfies DroppedFrame);
-    };
+    this.port.onmessage = ({ data: frame }: MessageEvent<DecodedFrame>) =>
+      this.mixer.addFrame(frame, currentFrame);
   }
 
   process(_inputs: Float32Array[][], outputs: Float32Array[][]): boolean {
     const output = outputs[0]?.[0];
     if (output) this.mixer.render(output, currentFrame, Date.now());
+    if (currentFrame < this.nextReportIndex) return true;
+    this.nextReportIndex = currentFrame + REPORT_INTERVAL_SAMPLES;
+    const playedFrames = this.mixer.takePlayedFrames();
+    if (playedFrames.length > 0) this.port.postMessage(playedFrames);
     return true;
   }
 }

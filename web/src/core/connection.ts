@@ -1,6 +1,13 @@
 import { getAlarmKey } from "./alarms";
 import { ClockOffset, readClock } from "./clock";
-import { decodeFrame, encodeFrame, formatMessage, parseMessage, PROTOCOL_VERSION } from "./protocol";
+import {
+  decodeFrame,
+  encodeFrame,
+  formatMessage,
+  parseMessage,
+  PREVIOUS_PROTOCOL_VERSION,
+  PROTOCOL_VERSION,
+} from "./protocol";
 import type {
   Alarm,
   Call,
@@ -8,6 +15,7 @@ import type {
   Floor,
   Frame,
   Hello,
+  Mode,
   Reply,
   GatewayMessage,
   HandsetEvent,
@@ -23,6 +31,7 @@ const CLOSE_TIMEOUT_MS = 3000;
 /** TCP, TLS, the upgrade and the hello take four round trips, which is long on a satellite link. */
 const CONNECT_TIMEOUT_MS = 5000;
 const MAX_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
+const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
 
 export interface ConnectionListener {
   /** Resolves to undefined if the page refuses request. */
@@ -52,19 +61,27 @@ export class Connection {
   /** The gateway's latest report of each watched floor, by group, and of each alarm, by getAlarmKey. */
   readonly floors = new Map<string, Floor>();
   readonly alarms = new Map<string, Alarm>();
+  /** The groups in which the gateway is delivering a burst. */
+  readonly activeGroups = new Set<string>();
+  /** When the gateway last sent anything of each group's bursts. */
+  readonly activityAt = new Map<string, number>();
+  receivedAt = readClock();
+  mode: Mode = "standby";
   isAlarmWatchCurrent = false;
   /** Whether the gateway's handset has a session with a server. */
   isAttached = false;
   isResponsive = true;
   /** Smoothed, in milliseconds. Zero until the first pong. */
   roundTripTime = 0;
-  isDraining = false;
   isClosed = false;
   private readonly socket: WebSocket;
   private readonly pendingCalls = new Map<number, (reply: Reply) => void>();
   private unreadProfile: Profile | undefined;
   private watchedGroups: string[] = [];
   private isWatchingAlarms = false;
+  private isDraining = false;
+  private isBusy = false;
+  private version = PREVIOUS_PROTOCOL_VERSION;
   private hasSentHello = false;
   private lastCallId = 0;
   private selectionRevision = 0;
@@ -72,11 +89,15 @@ export class Connection {
   /** The age of the oldest unanswered ping, or undefined if there is none. */
   private unansweredTime: number | undefined = 0;
 
+  /** isSpare says that the page has another gateway, and lets a busy one refuse it. */
   constructor(
     public server: Server,
     private readonly listener: ConnectionListener,
+    isSpare: boolean,
   ) {
-    this.socket = new WebSocket(`${server.url.replace(/^http/, "ws")}/browser/socket`);
+    this.socket = new WebSocket(
+      `${server.url.replace(/^http/, "ws")}/browser/socket${isSpare ? "?spare" : ""}`,
+    );
     this.socket.binaryType = "arraybuffer";
     this.socket.onmessage = (event: MessageEvent<string | ArrayBuffer>) => this.receiveData(event.data);
     this.socket.onclose = () => this.close();
@@ -84,6 +105,24 @@ export class Connection {
 
   get isUsable(): boolean {
     return this.isAttached && this.isResponsive && !this.isClosed;
+  }
+
+  /** Whether the gateway has asked the page to move to another one. */
+  get isLeaving(): boolean {
+    return this.isDraining || this.isBusy;
+  }
+
+  get supportsModes(): boolean {
+    return this.version === PROTOCOL_VERSION;
+  }
+
+  setMode(mode: Mode): void {
+    if (mode === this.mode || !this.hasSentHello) return;
+    this.mode = mode;
+    if (!this.supportsModes) return;
+    if (mode === "standby") this.activeGroups.clear();
+    const lastTokens = mode === "primary" ? this.listener.getHello().lastTokens : undefined;
+    this.send({ type: "mode", mode, lastTokens });
   }
 
   send(message: PageMessage): void {
@@ -163,14 +202,16 @@ export class Connection {
   }
 
   private receiveData(data: string | ArrayBuffer): void {
+    this.receivedAt = readClock();
     if (typeof data !== "string") {
       const frame = decodeFrame(data);
+      this.activityAt.set(frame.group, this.receivedAt);
       this.listener.handleFrame(frame, this.offset.convertToLocal(frame.time));
       return;
     }
     const message = parseMessage(data);
     this.applyMessage(message);
-    if (message.type !== "pong" && message.type !== "reply") this.listener.handleMessage(this, message);
+    if (!INTERNAL_MESSAGE_TYPES.includes(message.type)) this.listener.handleMessage(this, message);
   }
 
   private applyMessage(message: GatewayMessage): void {
@@ -190,7 +231,7 @@ export class Connection {
         if (message.revision === this.selectionRevision) this.unreadProfile = message;
         break;
       case "delegation_request":
-        void this.answerDelegationRequest(message.request);
+        void this.answerDelegationRequest(message.request, message.version);
         break;
       case "floor":
         if (this.watchedGroups.includes(message.floor.group))
@@ -203,13 +244,19 @@ export class Connection {
       case "draining":
         this.isDraining = true;
         break;
+      case "busy":
+        this.isBusy = message.isBusy;
+        break;
+      case "announcement":
+        this.activityAt.set(message.group, this.receivedAt);
+        break;
       case "event":
         this.applyEvent(message.event);
     }
   }
 
   /** The gateway's first message is such a request, and the hello answers it. */
-  private async answerDelegationRequest(request: string): Promise<void> {
+  private async answerDelegationRequest(request: string, version = PREVIOUS_PROTOCOL_VERSION): Promise<void> {
     const delegation = await this.listener.signDelegation(request);
     if (!delegation) {
       this.close();
@@ -217,9 +264,10 @@ export class Connection {
       this.send({ type: "delegation", delegation });
     } else {
       this.hasSentHello = true;
+      this.version = Math.min(version, PROTOCOL_VERSION);
       this.send({
         type: "hello",
-        version: PROTOCOL_VERSION,
+        version: this.version,
         sentAt: readClock(),
         delegation,
         ...this.listener.getHello(),
@@ -240,6 +288,11 @@ export class Connection {
     // A new gateway reports "not_sent" until its own copy is confirmed, which says nothing about earlier copies.
     if (alarm && alarm.state !== "not_sent") this.alarms.set(getAlarmKey(alarm), alarm);
     if (type === "connected" || type === "disconnected") this.isAttached = type === "connected";
+    if (type === "burst_started") {
+      this.activeGroups.add(group);
+      this.activityAt.set(group, this.receivedAt);
+    }
+    if (type === "burst_ended" || type === "left") this.activeGroups.delete(group);
     if (type === "joined") this.joinedGroups.add(group);
     if (["left", "interrupted", "join_refused"].includes(type)) this.joinedGroups.delete(group);
   }

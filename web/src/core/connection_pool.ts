@@ -1,11 +1,14 @@
 import { readClock } from "./clock";
 import { CallError, Connection, type ConnectionListener } from "./connection";
 import type { Call, PageMessage, Server } from "./protocol";
+import { StandbyPolicy } from "./standby";
 
-/** The page listens through this many gateways at once, so that the failure of one loses no frame. */
+/** A primary gateway, and a standby that takes over before the frames of a failed one expire. */
 const CONNECTION_COUNT = 2;
-const IDLE_PING_INTERVAL_MS = 1000;
-const PRESS_PING_INTERVAL_MS = 80;
+/** Pings are most of an idle page's cost. A gateway of the previous release needs one every 5 s. */
+const IDLE_PING_INTERVAL_MS = 4000;
+/** Applies to a connection that carries a press, and to a primary one whose audio is late. */
+const URGENT_PING_INTERVAL_MS = 80;
 /** A longer interval between ticks means that the page stalled, which must not count against a gateway. */
 const MAX_TICK_INTERVAL_MS = 100;
 /** A gateway is replaced when it has been detached, or has lacked a group that another receives, for this long. */
@@ -23,6 +26,7 @@ export class ConnectionPool {
   primary: Connection | undefined;
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly lastDialedAt = new Map<string, number>();
+  private readonly standbyPolicy = new StandbyPolicy();
   private lastTickAt = readClock();
   private nextDialAt = 0;
   private backoff = MIN_BACKOFF_MS;
@@ -40,16 +44,20 @@ export class ConnectionPool {
     this.lastTickAt = now;
     for (const connection of this.connections) {
       const isBusy = carriesPress(connection);
-      connection.checkLiveness(elapsedTime, isBusy ? PRESS_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS);
+      const isLate = connection === this.primary && this.standbyPolicy.isPrimaryLate;
+      connection.checkLiveness(
+        elapsedTime,
+        isBusy || isLate ? URGENT_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS,
+      );
       if (connection.server.url === this.origin.url) this.origin = connection.server;
       if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
       const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
-      if (!isBusy && (isDegraded || this.isDrained(connection))) connection.close();
+      if (!isBusy && (isDegraded || this.isReplaced(connection))) connection.close();
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
     // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
     const isAvailable = (connection: Connection) =>
-      !connection.isDraining && (connection.isResponsive || !connection.isAttached);
+      !connection.isLeaving && (connection.isResponsive || !connection.isAttached);
     const available = this.connections.filter(isAvailable);
     if (available.length < CONNECTION_COUNT) {
       this.dialServer(now);
@@ -60,8 +68,17 @@ export class ConnectionPool {
     }
   }
 
+  /** Chooses the primary connection for group, and tells each gateway whether to send audio. */
+  assignModes(group: string): void {
+    this.choosePrimary(group);
+    const { primary, connections } = this;
+    const standbyMode = this.standbyPolicy.selectStandbyMode(primary, connections, readClock());
+    for (const connection of connections)
+      connection.setMode(connection === primary ? "primary" : standbyMode);
+  }
+
   /** Changes the primary connection only if another one serves group strictly better. */
-  choosePrimary(group: string): void {
+  private choosePrimary(group: string): void {
     if (this.primary?.isClosed) this.primary = undefined;
     for (const connection of this.connections) {
       if (rankConnection(connection, group) > rankConnection(this.primary, group)) this.primary = connection;
@@ -84,8 +101,9 @@ export class ConnectionPool {
     return (this.servers = [...servers, ...unlisted].slice(0, MAX_KNOWN_SERVERS));
   }
 
-  /** Dials without waiting for the backoff that the previous network caused. */
+  /** Tests the connections, and dials without waiting for the backoff that the previous network caused. */
   handleNetworkChange(): void {
+    for (const connection of this.connections) connection.checkLiveness(0, 0);
     this.nextDialAt = 0;
     this.backoff = MIN_BACKOFF_MS;
   }
@@ -119,10 +137,10 @@ export class ConnectionPool {
     return connection.isAttached && this.connections.every((other) => hasAllGroups(connection, other));
   }
 
-  private isDrained(connection: Connection): boolean {
+  private isReplaced(connection: Connection): boolean {
     const canReplace = (other: Connection) =>
-      other.isUsable && !other.isDraining && hasAllGroups(other, connection);
-    return connection.isDraining && this.connections.some(canReplace);
+      other.isUsable && !other.isLeaving && hasAllGroups(other, connection);
+    return connection.isLeaving && connection.mode === "standby" && this.connections.some(canReplace);
   }
 
   /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site. */
@@ -140,7 +158,7 @@ export class ConnectionPool {
         (a, b) => getDialTime(a) - getDialTime(b) || Number(isUsed(a, "site")) - Number(isUsed(b, "site")),
       );
     if (!server) return;
-    const connection = new Connection(server, this.listener);
+    const connection = new Connection(server, this.listener, this.findConnection(false) !== undefined);
     this.connections.push(connection);
     this.lastHealthyAt.set(connection, now);
     this.lastDialedAt.set(server.url, now);
@@ -155,5 +173,5 @@ function hasAllGroups(connection: Connection, other: Connection): boolean {
 
 function rankConnection(connection: Connection | undefined, group: string): number {
   if (!connection?.isUsable) return 0;
-  return 1 + (connection.joinedGroups.has(group) ? 2 : 0) + (connection.isDraining ? 0 : 1);
+  return 1 + (connection.joinedGroups.has(group) ? 2 : 0) + (connection.isLeaving ? 0 : 1);
 }

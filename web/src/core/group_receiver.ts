@@ -8,6 +8,8 @@ export class Burst {
   talker = "";
   isEmergency = false;
   isActive = false;
+  /** Whether a gateway has reported its end, so that frameCount is not cut short by a lost connection. */
+  hasEnded = false;
   /** One more than the highest sequence that arrived, in time or not. */
   frameCount = 0;
   /** Whether frames arrived in time, but another group or a replay had precedence. */

@@ -1,3 +1,5 @@
+import type { BurstOutcome } from "./burst_outcomes";
+import type { BurstChunk, BurstStore } from "./burst_store";
 import { encodeBase64 } from "./bytes";
 import { readClock } from "./clock";
 import type { Press, PressConnection } from "./press";
@@ -10,55 +12,118 @@ const CONFIRMATION_TIMEOUT_MS = 10_000;
 const MAX_PENDING_BURSTS = 100;
 /** Three minutes, which keeps the message within the gateway's limit. Of a longer burst, the end is uploaded. */
 const MAX_UPLOADED_FRAMES = 9000;
+/** A crash of the page loses at most this many frames that no gateway has. */
+const FRAMES_PER_CHUNK = 10;
 /** The outcomes that the page's own copy can improve. */
-const PENDING_STATES = ["storing", "unknown", "incomplete", "offline"];
+const PENDING_STATES = ["storing", "unknown", "incomplete", "offline", "storage_failed"];
 
-export interface OwnBurst {
-  press: Press;
-  /** Whether some of it did not go out live. */
-  wasDelayed: boolean;
-  /** "storing" until a gateway reports "stored" or the reason why it is not; "unknown" if none does in time. */
-  storage: string;
+export interface OwnBurst extends BurstChunk, BurstOutcome {
+  /** Undefined for a burst of an earlier page load. */
+  press?: Press;
+  lastCapturedAt: number;
+  savedFrameCount: number;
   uploadedThrough?: PressConnection;
 }
 
 /** Keeps the page's bursts until they are stored, and uploads those whose frames did not all reach a gateway. */
 export class OwnBursts {
+  /** The latest burst of this page load. */
   latest: OwnBurst | undefined;
+  /** Called at each change of any burst. */
+  onOutcome: ((outcome: BurstOutcome) => void) | undefined;
   private pending: OwnBurst[] = [];
+  private store: BurstStore | undefined;
 
-  addBurst(press: Press): void {
-    this.latest = { press, wasDelayed: false, storage: "storing" };
-    this.pending = [...this.pending, this.latest].slice(-MAX_PENDING_BURSTS);
+  /** Makes the bursts survive a reload, and continues with those of earlier page loads. */
+  attachStore(store: BurstStore): void {
+    this.store = store;
+    store.restoreBursts((restored) => this.trackBurst(restored));
+  }
+
+  /** Adds the frame that press has just accepted. */
+  addFrame(press: Press, payload: Uint8Array, capturedAt: number): void {
+    if (this.latest?.press !== press) {
+      const { group, token, ticket } = press;
+      const name = { group, token: String(token), ticket, startedAt: new Date().toISOString() };
+      this.latest = this.trackBurst({ ...name, wasDelayed: false, isTruncated: false, payloads: [] }, press);
+    }
+    const burst = this.latest;
+    burst.lastCapturedAt = capturedAt;
+    if (burst.payloads.push(payload) - burst.savedFrameCount >= FRAMES_PER_CHUNK) this.saveBurst(burst);
+  }
+
+  /** Records that some of the speech of press is not going out live. */
+  markDelayed(press: Press): void {
+    if (this.latest?.press === press && !this.latest.wasDelayed)
+      this.changeBurst(this.latest, { wasDelayed: true });
+  }
+
+  /** Records that press captures no more. Unless the user ended it, the user was still talking. */
+  endCapture(press: Press): void {
+    if (this.latest?.press === press)
+      this.changeBurst(this.latest, { isTruncated: press.reason !== undefined });
   }
 
   handleEvent({ type, group, token, frameCount = 0, reason = "unknown" }: HandsetEvent): void {
-    const burst = this.pending.find(({ press }) => press.group === group && String(press.token) === token);
+    const burst = this.pending.find((candidate) => candidate.group === group && candidate.token === token);
     if (!burst) return;
     if (type === "burst_stored")
-      burst.storage = frameCount >= burst.press.frames.length ? "stored" : "incomplete";
+      this.changeBurst(burst, { storage: frameCount >= burst.payloads.length ? "stored" : "incomplete" });
     // The report for a short burst arrives after its end, when the press no longer follows it.
-    if (type === "live_lost" && !burst.press.isOpen) burst.wasDelayed = true;
-    if (type === "burst_not_stored") burst.storage = reason;
-    if (!PENDING_STATES.includes(burst.storage))
-      this.pending = this.pending.filter((other) => other !== burst);
+    if (type === "live_lost" && !burst.press?.isOpen) this.changeBurst(burst, { wasDelayed: true });
+    if (type === "burst_not_stored") this.changeBurst(burst, { storage: reason });
   }
 
   /** Uploads at most one burst. connection is undefined while there is none, or while the user is talking. */
   uploadNextBurst(connection: PressConnection | undefined): void {
-    const computeAge = ({ press }: OwnBurst) => readClock() - (press.frames.at(-1)?.capturedAt ?? 0);
+    const computeAge = ({ lastCapturedAt }: OwnBurst) => readClock() - lastCapturedAt;
     for (const burst of this.pending) {
       if (burst.storage === "storing" && computeAge(burst) > CONFIRMATION_TIMEOUT_MS)
-        burst.storage = "unknown";
+        this.changeBurst(burst, { storage: "unknown" });
     }
     const burst = this.pending.find(
       (candidate) => !candidate.uploadedThrough?.isUsable && computeAge(candidate) > UPLOAD_DELAY_MS,
     );
     if (!burst || !connection || burst.uploadedThrough === connection) return;
     burst.uploadedThrough = connection;
-    const { group, token, frames } = burst.press;
-    const nextSequence = Math.max(0, frames.length - MAX_UPLOADED_FRAMES);
-    const payloads = frames.slice(nextSequence).map(({ payload }) => encodeBase64(payload));
-    connection.send({ type: "upload", group, token: String(token), nextSequence, frames: payloads });
+    const { group, token, ticket, payloads } = burst;
+    const nextSequence = Math.max(0, payloads.length - MAX_UPLOADED_FRAMES);
+    const frames = payloads.slice(nextSequence).map(encodeBase64);
+    connection.send({ type: "upload", group, token, ticket, nextSequence, frames });
+  }
+
+  private trackBurst(chunk: BurstChunk, press?: Press): OwnBurst {
+    const savedFrameCount = chunk.payloads.length;
+    const burst = { ...chunk, press, savedFrameCount, storage: "storing", lastCapturedAt: readClock() };
+    const [oldest] = this.pending;
+    if (this.pending.push(burst) > MAX_PENDING_BURSTS && oldest)
+      this.changeBurst(oldest, { storage: "discarded" });
+    this.reportOutcome(burst);
+    return burst;
+  }
+
+  private changeBurst(burst: OwnBurst, change: Partial<BurstOutcome>): void {
+    this.reportOutcome(Object.assign(burst, change));
+    if (PENDING_STATES.includes(burst.storage)) {
+      this.saveBurst(burst);
+    } else {
+      this.pending = this.pending.filter((other) => other !== burst);
+      this.store?.deleteBurst(burst);
+    }
+  }
+
+  private reportOutcome({ group, token, startedAt, storage, wasDelayed, isTruncated }: OwnBurst): void {
+    this.onOutcome?.({ group, token, startedAt, storage, wasDelayed, isTruncated });
+  }
+
+  private saveBurst(burst: OwnBurst): void {
+    const { group, token, ticket, startedAt, wasDelayed, savedFrameCount } = burst;
+    const isTruncated = burst.isTruncated || (burst.press?.isOpen ?? false);
+    const payloads = burst.payloads.slice(savedFrameCount);
+    this.store?.saveChunk(
+      { group, token, ticket, startedAt, wasDelayed, isTruncated, payloads },
+      savedFrameCount,
+    );
+    burst.savedFrameCount = burst.payloads.length;
   }
 }

@@ -38,6 +38,8 @@ export class Press {
   reason: string | undefined;
   /** Zero until granted. */
   token = 0n;
+  /** Proves the hold in a later upload. */
+  ticket: string | undefined;
   /** All frames of the hold, by sequence. */
   readonly frames: CapturedFrame[] = [];
   /** The group may limit the member to less than the requested priority. */
@@ -112,7 +114,7 @@ export class Press {
     if (this.token !== 0n && now >= this.leaseExpiry) this.end("lease_expired");
     const awaitsAnswer = this.phase === "requesting" || this.phase === "releasing";
     if (awaitsAnswer && now - this.phaseStartedAt >= ANSWER_TIMEOUT_MS) {
-      this.end(this.target ? "no_quorum" : "offline");
+      this.end(this.target?.isUsable ? "no_quorum" : "offline");
     }
   }
 
@@ -129,6 +131,7 @@ export class Press {
     }
     if (event.type === "granted") {
       route.isGranted = true;
+      this.ticket ??= event.ticket;
       this.grantedPriority = event.priority;
       this.handleGrant(BigInt(event.token));
     } else if (event.type === "queued") {

@@ -1,7 +1,9 @@
 // Messages between a page and a gateway. The Go side is internal/gateway/browser/protocol.go.
 // Times are in milliseconds. Tokens are decimal strings in JSON because they exceed 2^53.
 
-export const PROTOCOL_VERSION = 2;
+export const PROTOCOL_VERSION = 3;
+/** That of the previous release, whose gateways name no version, have no modes and always send audio. */
+export const PREVIOUS_PROTOCOL_VERSION = 2;
 export const FRAME_DURATION_MS = 20;
 
 export const Priority = { normal: 1, high: 2, emergency: 3 } as const;
@@ -16,6 +18,12 @@ export interface Selection {
   ignoresIncidents?: boolean;
   incidents?: { group: string; previous?: string }[];
 }
+
+/**
+ * A "standby" gateway only announces the start of each burst. A "listening" one sends the frames, and the
+ * "primary" one also finds the bursts that the page has missed.
+ */
+export type Mode = "standby" | "listening" | "primary";
 
 export type Role = "crew" | "dispatcher" | "operator";
 
@@ -121,6 +129,8 @@ export interface HandsetEvent {
   /** On the gateway's clock. */
   leaseExpiry?: number;
   frameCount?: number;
+  /** Of a grant, in base64. An upload presents it. */
+  ticket?: string;
   rejection?: Rejection;
   alarm?: Alarm;
   recording?: RecordingInfo;
@@ -144,7 +154,10 @@ export type GatewayMessage =
   | { type: "servers"; servers: Server[] }
   | { type: "event"; event: HandsetEvent }
   | ({ type: "profile" } & Profile)
-  | { type: "delegation_request"; request: string }
+  | { type: "delegation_request"; request: string; version?: number }
+  | { type: "announcement"; group: string }
+  | { type: "keepalive" }
+  | { type: "busy"; isBusy: boolean }
   | { type: "floor"; floor: Floor }
   | { type: "alarms"; alarms: Alarm[]; isCurrent: boolean }
   | ({ type: "reply"; id: number } & Reply)
@@ -183,6 +196,7 @@ export type PageMessage =
   | ({ type: "hello"; version: number; sentAt: number; delegation: Delegation } & Hello)
   | { type: "delegation"; delegation: Delegation }
   | { type: "ping"; sentAt: number }
+  | ({ type: "mode"; mode: Mode } & Pick<Hello, "lastTokens">)
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
   | { type: "release" | "abandon"; group: string }
@@ -190,7 +204,8 @@ export type PageMessage =
   | { type: "watch"; groups: string[] }
   | { type: "alarm" | "alarm_shown" | "acknowledge_alarm"; alarm: Alarm }
   | { type: "unheard"; group: string; token: string; reason: string }
-  | { type: "upload"; group: string; token: string; nextSequence: number; frames: string[] }
+  | { type: "played"; group: string; token: string; frameCount: number }
+  | { type: "upload"; group: string; token: string; ticket?: string; nextSequence: number; frames: string[] }
   | { type: "replayed"; group: string; token: string }
   | (Call & { id: number });
 

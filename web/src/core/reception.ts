@@ -2,45 +2,49 @@ import type { Speaker } from "../audio/speaker";
 import type { Account } from "./account";
 import { CatchUp } from "./catch_up";
 import { readClock } from "./clock";
+import type { Connection } from "./connection";
 import { GroupReceiver, type Burst } from "./group_receiver";
 import type { Membership } from "./membership";
-import type { Floor, Frame, HandsetEvent, PageMessage } from "./protocol";
+import { PlayoutReports } from "./playout_reports";
+import type { Floor, Frame, HandsetEvent, RecordingInfo } from "./protocol";
 
 /** The volume of a console's unselected groups, relative to the selected one. */
 const UNSELECTED_GAIN = 0.4;
-/** Covers the other gateway's copy of a burst's last frames, and the jitter buffer. */
-const BURST_SETTLE_MS = 500;
 
 /** Decides which received frames reach the speaker, and accounts for those that do not. */
 export class Reception {
   readonly catchUp: CatchUp;
   /** The group of the latest frame that was played. */
   lastHeardGroup: string | undefined;
+  private readonly reports: PlayoutReports;
   private readonly receivers = new Map<string, GroupReceiver>();
 
   constructor(
-    account: Account,
+    private readonly account: Account,
     private readonly membership: Membership,
     private readonly speaker: Speaker,
-    private readonly broadcast: (message: PageMessage) => void,
   ) {
     this.catchUp = new CatchUp(account);
-    speaker.onFrameDropped = ({ group, token }) =>
-      this.catchUp.countPlayedFrames({ group, token: String(token) }, -1);
+    this.reports = new PlayoutReports(this.catchUp);
+    speaker.onFramePlayed = ({ group, token }) =>
+      this.catchUp.countPlayedFrames({ group, token: String(token) }, 1);
   }
 
   getReceiver(group: string): GroupReceiver {
     const receiver =
-      this.receivers.get(group) ?? new GroupReceiver((burst) => this.settleBurst(group, burst));
+      this.receivers.get(group) ??
+      new GroupReceiver((burst) => this.reports.scheduleReport(group, String(burst.token), burst));
     this.receivers.set(group, receiver);
     return receiver;
   }
 
-  /** Ends the bursts of the groups that no gateway receives any more. */
-  endInterruptedBursts(isJoined: (group: string) => boolean): void {
+  /** Ends the bursts that none of connections delivers any more, and sends the reports that are due. */
+  handleTick(connections: Connection[], primary: Connection | undefined): void {
     for (const [group, receiver] of this.receivers) {
-      if (receiver.activeBurst && !isJoined(group)) receiver.endBurst();
+      if (receiver.activeBurst && !connections.some(({ activeGroups }) => activeGroups.has(group)))
+        receiver.endBurst();
     }
+    this.reports.sendDueReports(primary, (group) => this.membership.isMonitored(group));
   }
 
   /** expiry is a local time. isTalking says whether the microphone is open. */
@@ -52,7 +56,6 @@ export class Reception {
     if (gain === 0 || this.speaker.isBlocked) return;
     this.lastHeardGroup = frame.group;
     burst.lastPlayedAt = readClock();
-    this.catchUp.countPlayedFrames({ group: frame.group, token: String(frame.token) }, 1);
     this.speaker.playFrame(frame, expiry, gain);
   }
 
@@ -67,12 +70,11 @@ export class Reception {
         if (receiver.startBurst(event)?.isEmergency) this.speaker.playTone("emergency");
         break;
       case "burst_ended":
+        if (receiver.burst?.token === BigInt(event.token)) receiver.burst.hasEnded = true;
         receiver.endBurst(BigInt(event.token));
-        if (this.membership.isMonitored(event.group))
-          this.catchUp.advanceLastToken(event.group, BigInt(event.token));
         break;
       case "burst_missed":
-        if (event.recording) this.catchUp.applyReport(event.recording, event.reason ?? "");
+        if (event.recording) this.handleMissedBurst(event.recording, event.reason ?? "");
     }
   }
 
@@ -91,14 +93,10 @@ export class Reception {
     return isTalking ? 0 : 1;
   }
 
-  /** Tells the gateways if they delivered frames that the page did not play. A "burst_missed" event follows. */
-  private settleBurst(group: string, burst: Burst): void {
-    const name = { group, token: String(burst.token) };
-    setTimeout(() => {
-      // The faster gateway may have reported a miss of frames that the other one delivered afterwards.
-      this.catchUp.removeHeardBursts();
-      if (burst.frameCount === 0 || this.catchUp.isHeard(name, burst.frameCount)) return;
-      this.broadcast({ type: "unheard", ...name, reason: burst.wasMuted ? "other_group" : "frames_lost" });
-    }, BURST_SETTLE_MS);
+  private handleMissedBurst(recording: RecordingInfo, reason: string): void {
+    this.catchUp.applyReport(recording, reason);
+    // An earlier page load may have played a burst that precedes this one.
+    if (recording.talker !== this.account.name && Date.parse(recording.startedAt) > performance.timeOrigin)
+      this.reports.scheduleFirstReport(recording);
   }
 }

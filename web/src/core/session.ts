@@ -4,6 +4,7 @@ import type { Tone } from "../audio/tones";
 import { saveAccount, type Account } from "./account";
 import { AlarmCenter } from "./alarm_center";
 import { BurstOutcomes } from "./burst_outcomes";
+import { BurstStore } from "./burst_store";
 import { readClock } from "./clock";
 import type { Connection, ConnectionListener } from "./connection";
 import { ConnectionPool } from "./connection_pool";
@@ -64,16 +65,17 @@ export class Session implements ConnectionListener, MembershipListener {
     this.membership = new Membership(account, this);
     this.floors = new FloorWatch(this.pool, this.membership);
     this.outcomes = new BurstOutcomes(account);
-    this.reception = new Reception(account, this.membership, speaker, (message) =>
-      this.pool.broadcast(message),
-    );
+    this.reception = new Reception(account, this.membership, speaker);
     this.alarms = new AlarmCenter(account.name, this.pool, this, signal);
     this.transmitter = new Transmitter(
       microphone,
       (tone) => this.playTone(tone),
       (press) => this.handlePressChange(press),
     );
-    addEventListener("online", () => this.pool.handleNetworkChange(), { signal });
+    this.transmitter.bursts.onOutcome = (outcome) => this.outcomes.applyOutcome(outcome);
+    this.transmitter.bursts.attachStore(new BurstStore(account.id, signal));
+    for (const type of ["online", "offline"])
+      addEventListener(type, () => this.pool.handleNetworkChange(), { signal });
     addEventListener("resize", () => this.notifyChange(), { signal });
     addEventListener("pagehide", () => saveAccount(account), { signal });
     this.ticker.onmessage = () => this.handleTick();
@@ -198,7 +200,7 @@ export class Session implements ConnectionListener, MembershipListener {
 
   private updatePrimary(): void {
     const press = this.transmitter.press;
-    this.pool.choosePrimary((press?.isOpen ? press.group : this.membership.selection.selected) ?? "");
+    this.pool.assignModes((press?.isOpen ? press.group : this.membership.selection.selected) ?? "");
     if (!this.pool.primary) return;
     press?.moveTo(this.pool.primary);
     // Only the primary's profile counts, because a standby that is cut off has an outdated one.
@@ -212,7 +214,7 @@ export class Session implements ConnectionListener, MembershipListener {
     this.updatePrimary();
     this.transmitter.checkDeadlines();
     this.updateStatus();
-    this.reception.endInterruptedBursts((group) => this.isJoined(group));
+    this.reception.handleTick(this.status === "online" ? this.pool.connections : [], this.pool.primary);
     this.alarms.handleTick(isButtonDown, this.membership.isDispatcher);
     this.transmitter.bursts.uploadNextBurst(isButtonDown ? undefined : this.pool.findConnection(true));
     this.speaker.replay.advance(isButtonDown);

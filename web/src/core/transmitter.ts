@@ -70,7 +70,6 @@ export class Transmitter {
 
   checkDeadlines(): void {
     const { press } = this;
-    const burst = this.bursts.latest;
     const now = readClock();
     press?.checkDeadlines();
     if (press?.phase !== "holding") return;
@@ -81,7 +80,7 @@ export class Transmitter {
     if (press.hasTimelyRoute) this.lastReachableAt = now;
     const isLive = !press.isReportedLate && now - this.lastReachableAt <= MAX_UNREACHABLE_MS;
     if (this.isLive && !isLive) this.playTone("notLive");
-    if (!isLive && burst?.press === press) burst.wasDelayed = true;
+    if (!isLive) this.bursts.markDelayed(press);
     this.isLive = isLive;
   }
 
@@ -92,9 +91,9 @@ export class Transmitter {
     this.microphone.startCapture((payload, capturedAt) => {
       this.lastCaptureAt = capturedAt;
       press.sendFrame(payload, capturedAt);
-      if (press.frames.length !== 1) return;
-      this.bursts.addBurst(press);
-      this.onChange(press);
+      if (press.phase !== "holding") return;
+      this.bursts.addFrame(press, payload, capturedAt);
+      if (press.frames.length === 1) this.onChange(press);
     });
   }
 
@@ -104,7 +103,10 @@ export class Transmitter {
       this.lastCaptureAt = this.lastReachableAt = readClock();
       this.isLive = true;
     }
-    if (!press.isOpen) this.microphone.stopCapture();
+    if (!press.isOpen) {
+      this.microphone.stopCapture();
+      this.bursts.endCapture(press);
+    }
     if (press.reason) {
       this.failedAt = readClock();
       this.playTone(press.token === 0n ? "refused" : "revoked");

@@ -165,11 +165,11 @@ export function describeLatestActivity(
       isWarning: false,
     };
   }
-  if (ownBurst?.press.group !== group) return { text: "", isWarning: false };
-  const { storage, wasDelayed } = ownBurst;
+  if (ownBurst?.group !== group) return { text: "", isWarning: false };
+  const { storage, wasDelayed, isTruncated } = ownBurst;
   const isStorageExpected = ["storing", "stored", "recording_off"].includes(storage);
   return {
-    text: describeBurstOutcome({ storage, wasDelayed, isTruncated: false }),
-    isWarning: wasDelayed || !isStorageExpected,
+    text: describeBurstOutcome(ownBurst),
+    isWarning: wasDelayed || isTruncated || !isStorageExpected,
   };
 }

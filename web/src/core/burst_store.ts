@@ -1,0 +1,90 @@
+import { createStore, delMany, getMany, keys, set } from "idb-keyval";
+
+/** Consecutive frames of one of the page's own bursts, with what was known of the burst when they were saved. */
+export interface BurstChunk {
+  group: string;
+  token: string;
+  /** The grant's proof of the burst, in base64. A gateway of the previous release gives none. */
+  ticket?: string;
+  /** In RFC 3339. */
+  startedAt: string;
+  wasDelayed: boolean;
+  /** Whether the end of the speech is missing if no later chunk exists. */
+  isTruncated: boolean;
+  payloads: Uint8Array[];
+}
+
+type BurstName = Pick<BurstChunk, "group" | "token">;
+type ChunkKey = [burstKey: string, firstSequence: number];
+
+/**
+ * Keeps an account's unstored bursts in IndexedDB. A tab holds a lock for each burst that it is responsible for,
+ * so that another tab restores it only after that one has closed.
+ */
+export class BurstStore {
+  private readonly store = createStore("ringtalk.bursts.v1", "chunks");
+  private readonly releaseLocks = new Map<string, () => void>();
+
+  constructor(
+    private readonly accountId: string,
+    private readonly signal: AbortSignal,
+  ) {
+    signal.addEventListener("abort", () => this.releaseLocks.forEach((releaseLock) => releaseLock()));
+  }
+
+  /** A later chunk with the same firstSequence replaces an earlier one. */
+  saveChunk(chunk: BurstChunk, firstSequence: number): void {
+    const burstKey = this.getBurstKey(chunk);
+    if (!this.releaseLocks.has(burstKey)) this.holdLock(burstKey, () => Promise.resolve());
+    set([burstKey, firstSequence] satisfies ChunkKey, chunk, this.store).catch(logFailure);
+  }
+
+  deleteBurst(burst: BurstName): void {
+    const burstKey = this.getBurstKey(burst);
+    this.listChunkKeys(burstKey)
+      .then((chunkKeys) => delMany(chunkKeys, this.store))
+      .finally(() => {
+        this.releaseLocks.get(burstKey)?.();
+        this.releaseLocks.delete(burstKey);
+      })
+      .catch(logFailure);
+  }
+
+  /** Passes each burst that an earlier page load left to onBurst, as one chunk. */
+  restoreBursts(onBurst: (burst: BurstChunk) => void): void {
+    const restoreBurst = async (burstKey: string) => {
+      const chunks = await getMany<BurstChunk>(await this.listChunkKeys(burstKey), this.store);
+      const last = chunks.at(-1);
+      if (last && !this.signal.aborted)
+        onBurst({ ...last, payloads: chunks.flatMap((chunk) => chunk?.payloads ?? []) });
+    };
+    keys<ChunkKey>(this.store)
+      .then((chunkKeys) => {
+        for (const [burstKey] of chunkKeys) {
+          if (burstKey.startsWith(this.accountId) && !this.releaseLocks.has(burstKey))
+            this.holdLock(burstKey, () => restoreBurst(burstKey));
+        }
+      })
+      .catch(logFailure);
+  }
+
+  private getBurstKey({ group, token }: BurstName): string {
+    return `${this.accountId} ${token} ${group}`;
+  }
+
+  private async listChunkKeys(burstKey: string): Promise<ChunkKey[]> {
+    return (await keys<ChunkKey>(this.store)).filter(([candidate]) => candidate === burstKey);
+  }
+
+  private holdLock(burstKey: string, onAcquired: () => Promise<void>): void {
+    const released = new Promise<void>((resolve) => this.releaseLocks.set(burstKey, resolve));
+    navigator.locks
+      .request(`ringtalk.burst.${burstKey}`, () => onAcquired().then(() => released))
+      .catch(logFailure);
+  }
+}
+
+/** A full or blocked storage must not stop a call, so the burst is then kept in memory only. */
+function logFailure(error: unknown): void {
+  console.warn("Keeping an unstored burst in IndexedDB failed:", error);
+}

@@ -1,0 +1,74 @@
+import { getBurstKey, type CatchUp } from "./catch_up";
+import { readClock } from "./clock";
+import type { Connection } from "./connection";
+import type { Burst } from "./group_receiver";
+
+/** Covers the other gateway's copy of a burst's last frames, the jitter buffer and the audio thread's count. */
+const SETTLE_DELAY_MS = 600;
+/** A gateway can take this long to pass a report on, so a new primary gateway gets the reports of this period. */
+const REPEAT_WINDOW_MS = 30_000;
+const MAX_REPORTS = 2000;
+
+interface Report {
+  group: string;
+  token: string;
+  /** Undefined if nothing of the burst arrived. */
+  burst: Burst | undefined;
+  dueAt: number;
+  sentThrough?: ReportConnection;
+}
+
+type ReportConnection = Pick<Connection, "isUsable" | "supportsModes" | "send">;
+
+/** Tells the servers how much of each burst the audio thread has played. A gateway cannot know that. */
+export class PlayoutReports {
+  private readonly reports = new Map<string, Report>();
+
+  constructor(private readonly catchUp: CatchUp) {}
+
+  scheduleReport(group: string, token: string, burst?: Burst): void {
+    const key = getBurstKey({ group, token });
+    this.reports.set(key, { group, token, burst, dueAt: readClock() + SETTLE_DELAY_MS });
+    const [oldestKey = ""] = this.reports.keys();
+    if (this.reports.size > MAX_REPORTS) this.reports.delete(oldestKey);
+  }
+
+  /** Has no effect on a burst that already has a report, which may be what made a gateway name it. */
+  scheduleFirstReport(name: Pick<Report, "group" | "token">): void {
+    if (!this.reports.has(getBurstKey(name))) this.scheduleReport(name.group, name.token);
+  }
+
+  /** A "burst_missed" event follows the report of a burst that was not played whole. */
+  sendDueReports(primary: ReportConnection | undefined, isMonitored: (group: string) => boolean): void {
+    const now = readClock();
+    for (const [key, report] of this.reports) {
+      if (!primary?.isUsable || now < report.dueAt || report.burst?.isActive) continue;
+      if (report.sentThrough !== primary) {
+        this.sendReport(
+          Object.assign(report, { dueAt: now, sentThrough: primary }),
+          isMonitored(report.group),
+        );
+      } else if (now - report.dueAt > REPEAT_WINDOW_MS) {
+        this.reports.delete(key);
+      }
+    }
+  }
+
+  private sendReport(
+    { group, token, burst, sentThrough: connection }: Required<Report>,
+    isMonitored: boolean,
+  ): void {
+    const name = { group, token };
+    if (burst && this.catchUp.isHeard(name, burst.frameCount)) {
+      // One gateway may have reported a miss of frames that the other one delivered.
+      this.catchUp.removeHeardBursts();
+      if (burst.hasEnded && isMonitored) this.catchUp.advanceLastToken(group, burst.token);
+    } else if (burst?.frameCount) {
+      connection.send({ type: "unheard", ...name, reason: burst.wasMuted ? "other_group" : "frames_lost" });
+    }
+    // The count of a burst that was replayed or dismissed is no longer known.
+    const frameCount = this.catchUp.getPlayedCount(name);
+    if (connection.supportsModes && Number.isFinite(frameCount))
+      connection.send({ type: "played", ...name, frameCount });
+  }
+}
