@@ -20,6 +20,9 @@ const (
 	DefaultRetention = 365 * 24 * time.Hour
 	// MaxPendingJobs bounds the calls of Config.Execute that have not finished.
 	MaxPendingJobs = 256
+	// maxJobsBeforeTransfer keeps the transfers of a thousand servers from crowding out this server's own records
+	// and its readers. A refused transfer is repeated.
+	maxJobsBeforeTransfer = MaxPendingJobs / 4
 
 	// flushDelay lets records share an fsync.
 	flushDelay      = 50 * time.Millisecond
@@ -143,6 +146,10 @@ func (a *Archive) ReadTransfer(after uint64, done func(Transfer, error)) {
 // AcceptTransfer stores another archive's records, and returns the arrival number up to which this
 // archive has all of them. A transfer whose Through is zero only asks for that number.
 func (a *Archive) AcceptTransfer(transfer Transfer, done func(cursor uint64, err error)) {
+	if a.pendingJobCount >= maxJobsBeforeTransfer {
+		done(0, errBusy)
+		return
+	}
 	now, records := a.env.WallClock(), a.selectRetained(encodeEntries(transfer.Entries))
 	runJob(a, func() (uint64, error) { return a.table.acceptTransfer(transfer, records, now) }, done)
 }

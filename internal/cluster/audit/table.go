@@ -52,6 +52,7 @@ type Transfer struct {
 func (t Transfer) CountBytes() (byteCount int) {
 	for _, entry := range t.Entries {
 		byteCount += len(entry.Actor) + len(entry.Action) + len(entry.Target) + len(entry.Detail) + entryOverhead
+		byteCount += proto.Size(entry.Members)
 	}
 	return byteCount
 }

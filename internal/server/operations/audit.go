@@ -29,6 +29,8 @@ const (
 	// auditByteInterval paces the bytes that all servers together send to one archivist, so that
 	// filling a new one leaves its event loop to the calls.
 	auditByteInterval = 200 * time.Nanosecond
+	// auditSyncBytes is what a transfer's fsync counts as in that pace.
+	auditSyncBytes = 16 << 10
 )
 
 var errNoArchivist = fmt.Errorf("the audit log is on the replicas of range %d, and none of them answers", archivistRange)
@@ -155,7 +157,8 @@ func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
 			if progress.cursor, progress.isCursorKnown = cursor, true; cursor > s.Archive.LastArrival() {
 				progress.cursor = 0
 			}
-			s.env.Scheduler.AfterFunc(auditByteInterval*time.Duration(transfer.CountBytes()*s.Overlay.CountMembers()), func() {
+			byteCount := (transfer.CountBytes() + auditSyncBytes) * s.Overlay.CountMembers()
+			s.env.Scheduler.AfterFunc(auditByteInterval*time.Duration(byteCount), func() {
 				progress.isInProgress = false
 				s.continueAuditCopy(archivist, progress)
 			})

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"ringtalk/internal/cluster/directory"
@@ -11,20 +10,16 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
-const (
-	groupsPerRequest = 500
-	putGroupsTimeout = 10 * time.Second
-)
+// putBatchTimeout bounds one attempt at one request. All groups take hundreds of consecutive requests.
+const putBatchTimeout = 10 * time.Second
 
 // provisionGroups creates the standing groups. The first is created last, so that its existence
 // tells other hosts that all exist.
 func (h *host) provisionGroups(ctx context.Context) error {
 	groups := h.plan.Groups[:h.plan.Workload.Groups.Count]
 	h.logf("creating %d groups", len(groups))
-	for batch := range slices.Chunk(groups[1:], groupsPerRequest) {
-		if err := h.putGroups(ctx, batch...); err != nil {
-			return err
-		}
+	if err := h.putGroups(ctx, groups[1:]...); err != nil {
+		return err
 	}
 	return h.putGroups(ctx, groups[0])
 }
@@ -56,11 +51,13 @@ func (h *host) putGroups(ctx context.Context, groups ...workload.Group) error {
 		}
 		changes = append(changes, change)
 	}
-	err := h.admin.Call(ctx, putGroupsTimeout, func(ctx context.Context, client *admin.Client) error {
-		return client.PutGroups(ctx, changes)
-	})
-	if err != nil {
-		return fmt.Errorf("create %s: %w", groups[0].Name, err)
+	for _, batch := range admin.BatchGroupChanges(changes) {
+		err := h.admin.Call(ctx, putBatchTimeout, func(ctx context.Context, client *admin.Client) error {
+			return client.PutGroups(ctx, batch)
+		})
+		if err != nil {
+			return fmt.Errorf("create %s: %w", batch[0].Name, err)
+		}
 	}
 	return nil
 }
