@@ -86,6 +86,32 @@ func TestUplinkOrdersPacketsAcrossSequenceWrap(t *testing.T) {
 	require.True(t, uplink.IsEmpty())
 }
 
+func TestUplinkRestoresSuppressedSilence(t *testing.T) {
+	for name, test := range map[string]struct{ pauseTicks, skippedFrames, expectedSilence int }{
+		"long pause":                {100, 100, 100},
+		"short pause":               {3, 3, 3},
+		"jitter":                    {3, 0, 0},
+		"timestamp jump in no time": {0, 1000, 0},
+	} {
+		for _, codec := range []*Codec{Opus, PCMU} {
+			uplink, frameCount := NewUplink(Session{Codec: codec}), 0
+			for sequence := range 20 {
+				packet, position := createPacket(0, sequence, slices.Repeat([]byte{0xf8}, narrowbandFrameSamples)...), sequence
+				if sequence >= 10 {
+					position += test.skippedFrames
+				}
+				for tick := 0; sequence == 10 && tick < test.pauseTicks; tick++ {
+					frameCount += len(uplink.PopFrames())
+				}
+				packet.Timestamp = uint32(position * codec.clockRate / framesPerSecond)
+				uplink.PushPacket(packet)
+				frameCount += len(uplink.PopFrames())
+			}
+			require.Equal(t, 20+test.expectedSilence, frameCount, "%s, %s", name, codec.Name)
+		}
+	}
+}
+
 func TestUplinkQueueIsBounded(t *testing.T) {
 	uplink := NewUplink(opusSession)
 	for sequence := range 1000 {

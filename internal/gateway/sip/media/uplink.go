@@ -17,15 +17,18 @@ const (
 	maxGapTicks = 2
 	// maxMisorder is how far behind a late packet can be. Further behind, the sender has restarted.
 	maxMisorder = 100
+	// maxJitterTicks is how many ticks without audio are put down to the network. A longer pause is silence.
+	maxJitterTicks = 7
 )
 
 type queuedPacket struct {
-	sequence uint16
-	payload  []byte
+	sequence  uint16
+	timestamp uint32
+	payload   []byte
 }
 
 // Uplink turns the RTP packets of one talk burst into frames. It reorders, drops duplicates,
-// transcodes, and paces the output.
+// transcodes, paces the output, and restores the silence that the caller suppresses.
 type Uplink struct {
 	codec       *Codec
 	payloadType uint8
@@ -38,6 +41,13 @@ type Uplink struct {
 	packets      []queuedPacket
 	// samples holds decoded audio that has not been encoded yet.
 	samples []int16
+
+	// pauseTicks counts the ticks since the latest frame for which no silence has been sent.
+	pauseTicks int
+	// nextTimestamp follows the latest audio packet, if hasAudio.
+	nextTimestamp uint32
+	hasAudio      bool
+	isSuppressing bool
 }
 
 // NewUplink returns an empty uplink for the session's codec.
@@ -58,7 +68,7 @@ func (u *Uplink) PushPacket(packet *rtp.Packet) {
 	if isDuplicate || int16(packet.SequenceNumber-u.nextSequence) < 0 {
 		return
 	}
-	queued := queuedPacket{sequence: packet.SequenceNumber}
+	queued := queuedPacket{sequence: packet.SequenceNumber, timestamp: packet.Timestamp}
 	if packet.PayloadType == u.payloadType {
 		queued.payload = bytes.Clone(packet.Payload)
 	}
@@ -72,6 +82,7 @@ func (u *Uplink) PopFrames() (frames [][]byte) {
 	if len(u.packets) > catchUpBacklog {
 		limit = 2
 	}
+	silenceCount := u.countSkippedFrames()
 	for len(frames) < limit {
 		frame := u.popFrame()
 		if frame == nil {
@@ -79,7 +90,24 @@ func (u *Uplink) PopFrames() (frames [][]byte) {
 		}
 		frames = append(frames, frame)
 	}
-	return frames
+	if len(frames) > 0 {
+		silenceCount, u.isSuppressing = min(silenceCount, u.pauseTicks), false
+	} else if u.pauseTicks++; u.hasAudio && (u.isSuppressing || u.pauseTicks > maxJitterTicks) {
+		silenceCount, u.isSuppressing = min(u.pauseTicks, maxJitterTicks+1), true
+	} else {
+		return nil
+	}
+	u.pauseTicks = 0
+	return append(slices.Repeat([][]byte{opusSilence}, silenceCount), frames...)
+}
+
+// countSkippedFrames returns the frames between the latest audio and the next, by their RTP timestamps.
+func (u *Uplink) countSkippedFrames() int {
+	index := slices.IndexFunc(u.packets, func(queued queuedPacket) bool { return len(queued.payload) > 0 })
+	if index < 0 || !u.hasAudio {
+		return 0
+	}
+	return max(0, int(int32(u.packets[index].timestamp-u.nextTimestamp))/(u.codec.clockRate/framesPerSecond))
 }
 
 // IsEmpty reports whether no packet and less than one frame of audio are queued.
@@ -90,15 +118,18 @@ func (u *Uplink) IsEmpty() bool {
 func (u *Uplink) popFrame() []byte {
 	frameSamples := u.transcoder.countFrameSamples()
 	for len(u.samples) < frameSamples {
-		payload, isAvailable := u.popPayload()
+		packet, isAvailable := u.popPacket()
 		switch {
 		case !isAvailable:
 			return nil
-		case u.codec == Opus && isNativeFrame(payload):
+		case u.codec == Opus && isNativeFrame(packet.payload):
 			u.samples = nil
-			return payload
-		case len(payload) > 0:
-			u.samples = append(u.samples, u.transcoder.decodePayload(u.codec, payload)...)
+			u.recordAudio(packet, frameSamples)
+			return packet.payload
+		case len(packet.payload) > 0:
+			decoded := u.transcoder.decodePayload(u.codec, packet.payload)
+			u.samples = append(u.samples, decoded...)
+			u.recordAudio(packet, len(decoded))
 		}
 	}
 	frame := u.transcoder.encodeFrame(Opus, u.samples[:frameSamples])
@@ -106,15 +137,20 @@ func (u *Uplink) popFrame() []byte {
 	return frame
 }
 
-func (u *Uplink) popPayload() (payload []byte, isAvailable bool) {
+func (u *Uplink) recordAudio(packet queuedPacket, sampleCount int) {
+	duration := sampleCount * u.codec.clockRate / u.transcoder.bandwidth.SampleRate()
+	u.hasAudio, u.nextTimestamp = true, packet.timestamp+uint32(duration)
+}
+
+func (u *Uplink) popPacket() (_ queuedPacket, isAvailable bool) {
 	if len(u.packets) == 0 {
-		return nil, false
+		return queuedPacket{}, false
 	}
 	oldest := u.packets[0]
 	if oldest.sequence != u.nextSequence && u.gapTicks < maxGapTicks && len(u.packets) <= maxGapTicks {
 		u.gapTicks++
-		return nil, false
+		return queuedPacket{}, false
 	}
 	u.packets, u.nextSequence, u.gapTicks = u.packets[1:], oldest.sequence+1, 0
-	return oldest.payload, true
+	return oldest, true
 }
