@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
+	"path/filepath"
 
 	"ringtalk/internal/base/identity"
 )
@@ -16,11 +17,16 @@ type Credentials struct {
 	PrivateKey *ecdh.PrivateKey
 	// AuthorityKeys are the trusted CA keys: one, or two during a rotation.
 	AuthorityKeys []ed25519.PublicKey
+	// Path is the file that LoadCredentials read, or empty. A Handset saves a renewed certificate there.
+	Path string
 }
 
 // LoadCredentials reads the credentials file that enrollment or Save wrote to path.
 func LoadCredentials(path string) (*Credentials, error) {
 	credentials, err := identity.LoadCredentials(path)
+	if err == nil {
+		credentials.Path, err = filepath.Abs(path)
+	}
 	return (*Credentials)(credentials), err
 }
 

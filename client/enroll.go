@@ -64,6 +64,10 @@ func (c EnrollmentConfig) requestCredentials(ctx context.Context, path string, c
 	if err != nil {
 		return nil, err
 	}
+	return combineCredentials(response, privateKey)
+}
+
+func combineCredentials(response httpapi.CertificateResponse, privateKey *ecdh.PrivateKey) (*Credentials, error) {
 	certificate, err := identity.ParseCertificate(response.Certificate)
 	if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func (l *Loop) Connect(config Config) (*Handset, error) {
 }
 
 func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
-	if config.Renewal != nil {
+	if config.applyDefaultRenewal(); config.Renewal != nil {
 		if err := config.Renewal.validate(); err != nil {
 			return nil, errors.Join(err, share.Close(nil))
 		}

@@ -11,6 +11,9 @@ const (
 	EventAlarmsChanged EventType = "alarms_changed" // The console's TakeChanges has news.
 )
 
+// EventAlarmStoreFailed reports in Err that Config.SavedAlarms is damaged.
+const EventAlarmStoreFailed EventType = "alarm_store_failed"
+
 func (h *Handset) startAlarms() {
 	var err error
 	h.alarms, err = alarmclient.NewSender(h.env, h.endpoint, h.pool, alarmclient.SenderConfig{
@@ -18,7 +21,8 @@ func (h *Handset) startAlarms() {
 		OnChange: func(changed alarm.Info) { h.emitEvent(Event{Type: EventAlarmChanged, Alarm: &changed}) },
 	})
 	if err != nil {
-		h.env.Logger.Error("ignoring the saved alarms", "error", err)
+		h.env.Logger.Error("saved alarms are lost", "error", err)
+		h.emitEvent(Event{Type: EventAlarmStoreFailed, Err: err})
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 )
 
 func (s *server) buildHTTPHandler() http.Handler {
+	s.node.Operations.CertificateLifetime = s.config.CertificateLifetime
 	adminHandler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.adminHandler.Load().ServeHTTP(w, r) })
 	mux := http.NewServeMux()
 	mux.Handle("/", s.mountGateway(adminHandler))
@@ -47,8 +48,8 @@ func (s *server) buildHTTPHandler() http.Handler {
 func (s *server) replaceAdminHandler() {
 	s.adminHandler.Store(admin.NewHandler(admin.Config{
 		Directory: s.node.Directory, Operations: s.node.Operations, SetIsolation: s.setIsolation, Post: s.port.Post,
-		Credentials: s.keys.credentials, CertificateLifetime: s.config.CertificateLifetime,
-		Logger: s.logger,
+		Credentials: s.keys.credentials,
+		Logger:      s.logger,
 	}))
 }
 

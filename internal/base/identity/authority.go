@@ -72,7 +72,7 @@ func (a *Authority) Issue(entropy io.Reader, now time.Time, request Request) (*C
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{certificate, privateKey, a.PublicKeys()}, nil
+	return &Credentials{Certificate: certificate, PrivateKey: privateKey, AuthorityKeys: a.PublicKeys()}, nil
 }
 
 // Certify signs a certificate for a node that keeps its private key to itself.

@@ -51,6 +51,8 @@ type Credentials struct {
 	PrivateKey *ecdh.PrivateKey
 	// AuthorityKeys are the trusted CA keys: one, or two during a rotation.
 	AuthorityKeys []ed25519.PublicKey
+	// Path is client.Credentials.Path.
+	Path string
 }
 
 // NewCredentials combines the parts, and checks that certificate is for privateKey and is signed
@@ -67,7 +69,7 @@ func NewCredentials(certificate Certificate, privateKey *ecdh.PrivateKey, author
 	if err := certificate.verifyIssuer(authorityKeys); err != nil {
 		return nil, err
 	}
-	return &Credentials{certificate, privateKey, authorityKeys}, nil
+	return &Credentials{Certificate: certificate, PrivateKey: privateKey, AuthorityKeys: authorityKeys}, nil
 }
 
 // VerifyPeer checks that peer belongs to the same overlay, is signed by a trusted key and has not

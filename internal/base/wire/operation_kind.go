@@ -5,3 +5,10 @@ const (
 	KindOperationRequest Kind = firstOperationKind + iota
 	KindOperationReply
 )
+
+// Kinds by which a handset renews its certificate inside its session, which proves its current key.
+const (
+	KindRenewalRequest  = firstOperationKind + 8 + iota // The public key to certify
+	KindRenewalResponse                                 // httpapi.CertificateResponse, as JSON
+	KindRenewalRefusal                                  // The reason, as text
+)

@@ -32,7 +32,8 @@ type Config struct {
 	// Servers and Site are as in client.Config.
 	Servers []string `yaml:"servers"`
 	Site    string   `yaml:"site"`
-	// RenewalURLs lists HTTP base URLs of servers, at which certificates are renewed.
+	// RenewalURLs lists HTTP base URLs of servers, at which certificates are renewed with a new key.
+	// Without it they are renewed through Servers, with the same key.
 	RenewalURLs []string `yaml:"renewal_urls"`
 	// TLSAuthorityFile has the CAs to trust at RenewalURLs. The default is $RINGTALK_TLS_CA, or else the system's CAs.
 	TLSAuthorityFile string    `yaml:"tls_ca_file"`

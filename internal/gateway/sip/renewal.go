@@ -9,21 +9,26 @@ import (
 	"ringtalk/internal/network/httpapi"
 )
 
-// maxRenewalCheckInterval is also the longest time between two attempts to renew.
-const maxRenewalCheckInterval = 10 * time.Minute
+const (
+	// maxRenewalCheckInterval is also the longest time between two attempts to renew.
+	maxRenewalCheckInterval = 10 * time.Minute
+	// renewalConnectionTime is how long an account without calls stays connected in order to renew.
+	renewalConnectionTime = 10 * time.Second
+	// renewalGroup is the key of the listener that keeps it connected. No group has that name.
+	renewalGroup = "\x00renewal"
+)
 
-// configureRenewal gives each account its renewal settings, if the configuration has renewal_urls.
+// configureRenewal gives each account its renewal settings.
 func (g *Gateway) configureRenewal() (err error) {
 	enrollment := client.EnrollmentConfig{URLs: g.config.RenewalURLs}
-	if len(enrollment.URLs) == 0 {
-		return nil
-	}
-	if _, err := httpapi.NewCaller(httpapi.CallerConfig{URLs: enrollment.URLs}); err != nil {
-		return fmt.Errorf("renewal_urls: %w", err)
-	}
-	if g.config.TLSAuthorityFile != "" {
-		if enrollment.HTTPClient, err = httpapi.LoadHTTPSClient(g.config.TLSAuthorityFile); err != nil {
-			return fmt.Errorf("tls_ca_file: %w", err)
+	if len(enrollment.URLs) > 0 {
+		if _, err := httpapi.NewCaller(httpapi.CallerConfig{URLs: enrollment.URLs}); err != nil {
+			return fmt.Errorf("renewal_urls: %w", err)
+		}
+		if g.config.TLSAuthorityFile != "" {
+			if enrollment.HTTPClient, err = httpapi.LoadHTTPSClient(g.config.TLSAuthorityFile); err != nil {
+				return fmt.Errorf("tls_ca_file: %w", err)
+			}
 		}
 	}
 	for _, account := range g.handsets {
@@ -37,10 +42,10 @@ func (g *Gateway) configureRenewal() (err error) {
 
 // renewWhileIdle keeps the certificate valid between calls, until ctx ends. A connected handset renews its own.
 func (s *sharedHandset) renewWhileIdle(ctx context.Context) {
-	for s.renewal != nil {
+	for {
 		checkInterval, err := s.renewIfDue(ctx)
 		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("certificate renewal failed; check renewal_urls and tls_ca_file", "error", err)
+			s.logger.Warn("certificate renewal failed", "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -57,15 +62,20 @@ func (s *sharedHandset) renewIfDue(ctx context.Context) (checkInterval time.Dura
 	}
 	lifetime := max(current.ExpiresAt.Sub(current.IssuedAt), time.Second)
 	checkInterval = min(lifetime/20, maxRenewalCheckInterval)
-	s.mutex.Lock()
-	isConnected := s.connection != nil
-	s.mutex.Unlock()
-	if isConnected || time.Since(current.IssuedAt) < lifetime/2 {
+	// A handset renews at a random time up to two thirds of the lifetime.
+	if time.Since(current.IssuedAt) < lifetime/3*2 {
 		return checkInterval, nil
 	}
-	renewed, err := client.Renew(ctx, s.renewal.EnrollmentConfig, current)
-	if err != nil {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	listener := &groupListener{group: renewalGroup, onEvent: func(client.Event) {}, cancel: cancel}
+	if _, err := s.attachListener(listener); err != nil {
 		return checkInterval, err
 	}
-	return checkInterval, s.renewal.Save(renewed)
+	defer s.detachListener(listener)
+	select {
+	case <-ctx.Done():
+	case <-time.After(renewalConnectionTime):
+	}
+	return checkInterval, nil
 }

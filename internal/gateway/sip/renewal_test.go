@@ -43,7 +43,11 @@ func runDocumentedSetup(t *testing.T, cluster *localcluster.Cluster, url string)
 	return filepath.Join(directory, "console.credentials")
 }
 
-func TestDocumentedAccountIsRenewedOverHTTPSWithoutCalls(t *testing.T) {
+func TestDocumentedAccountIsRenewedOverHTTPSWithoutCalls(t *testing.T) { testRenewal(t, true) }
+
+func TestDocumentedAccountIsRenewedByDefault(t *testing.T) { testRenewal(t, false) }
+
+func testRenewal(t *testing.T, usesHTTPS bool) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{Options: serverconfig.Options{CertificateLifetime: 10 * time.Second}})
 	address, reservation, err := localcluster.ReserveAddress()
@@ -55,11 +59,14 @@ func TestDocumentedAccountIsRenewedOverHTTPSWithoutCalls(t *testing.T) {
 	enrolled, err := client.LoadCredentials(path)
 	require.NoError(t, err)
 
-	gateway, err := Listen(Config{
+	config := Config{
 		Listen: netip.MustParseAddrPort("127.0.0.1:0"), Servers: cluster.ListAddressStrings(),
-		RenewalURLs: []string{server.URL}, TLSAuthorityFile: cluster.Deployment.GetTLSAuthorityPath(),
 		Accounts: []Account{{CredentialsFile: path, Password: testPassword}},
-	}, slog.Default())
+	}
+	if usesHTTPS {
+		config.RenewalURLs, config.TLSAuthorityFile = []string{server.URL}, cluster.Deployment.GetTLSAuthorityPath()
+	}
+	gateway, err := Listen(config, slog.Default())
 	require.NoError(t, err)
 	runGateway(t, gateway)
 	require.Eventually(t, func() bool {

@@ -35,8 +35,7 @@ type sharedHandset struct {
 	credentialsFile string
 	config          *Config
 	logger          *slog.Logger
-	// renewal is nil without Config.RenewalURLs.
-	renewal *client.RenewalConfig
+	renewal         *client.RenewalConfig
 
 	// mutex also protects the listeners of every connection.
 	mutex      sync.Mutex

@@ -25,7 +25,7 @@ const (
 // SenderConfig connects a Sender to its handset.
 type SenderConfig struct {
 	Handset string
-	// Saved is the latest argument of Save in the previous run, or empty.
+	// Saved is the latest argument of Save in the previous run, or nil.
 	Saved []byte
 	// Save receives the state to keep across restarts, whenever it changes. It must not block, and may be nil.
 	Save func(state []byte)
@@ -66,20 +66,27 @@ func NewSender(
 	return s, s.restoreAlarms()
 }
 
+// restoreAlarms keeps the readable alarms of a damaged state.
 func (s *Sender) restoreAlarms() error {
-	var saved wire.SavedAlarms
-	if err := proto.Unmarshal(s.config.Saved, &saved); err != nil {
-		return fmt.Errorf("parse the saved alarms: %w", err)
+	if s.config.Saved == nil {
+		return nil
 	}
-	if saved.FormatVersion > savedFormatVersion {
-		return fmt.Errorf("the saved alarms have format version %d, expected %d", saved.FormatVersion, savedFormatVersion)
+	var saved wire.SavedAlarms
+	failure := proto.Unmarshal(s.config.Saved, &saved)
+	if saved.FormatVersion != savedFormatVersion {
+		return fmt.Errorf("the saved alarms are damaged, or of a later release: format version %d, expected %d",
+			saved.FormatVersion, savedFormatVersion)
 	}
 	s.lastSequence = saved.LastSequence
 	for _, record := range saved.Records {
 		if err := alarm.Validate(record); err != nil {
-			return fmt.Errorf("parse the saved alarms: %w", err)
+			failure = err
+		} else {
+			s.addAlarm(originSaved).applyReport(record)
 		}
-		s.addAlarm(originSaved).applyReport(record)
+	}
+	if failure != nil {
+		return fmt.Errorf("the saved alarms are damaged: %w", failure)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"net/http"
 	"time"
@@ -69,28 +68,19 @@ func (c *Client) RevokeOwnCertificates(ctx context.Context) (validFrom time.Time
 	return response.ValidFrom, err
 }
 
-// issueCertificate checks everything that can fail before it asks for approval, which may use up
-// an enrollment code.
 func (h *Handler) issueCertificate(r *request, publicKey []byte, approve func(done func(directory.Approval, error))) (any, error) {
 	if expectedSize := len(identity.PublicKey{}); len(publicKey) != expectedSize {
 		return nil, httpapi.NewError(http.StatusBadRequest, "public_key has %d bytes, expected %d", len(publicKey), expectedSize)
 	}
-	authority, err := await(r, h.config.Operations.FetchAuthority)
+	issued, err := await(r, func(done func(httpapi.CertificateResponse, error)) {
+		h.config.Operations.IssueCertificate(identity.PublicKey(publicKey), approve, done)
+	})
 	if errors.Is(err, operations.ErrNoAuthority) {
 		return nil, httpapi.NewError(http.StatusNotImplemented, "%s: %v", h.config.Credentials.Name, err)
 	} else if err != nil {
 		return nil, err
 	}
-	approval, err := await(r, approve)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := authority.Certify(rand.Reader, approval.IssuedAt, identity.Request{
-		Name: approval.Handset, Kind: identity.KindHandset, Role: approval.Role, Lifetime: h.config.CertificateLifetime,
-	}, identity.PublicKey(publicKey))
-	if err != nil {
-		return nil, err
-	}
+	certificate, err := identity.ParseCertificate(issued.Certificate)
 	r.caller = certificate.Identity
-	return httpapi.CertificateResponse{Certificate: certificate.Marshal(), AuthorityKeys: authority.PublicKeys()}, nil
+	return issued, err
 }

@@ -39,9 +39,7 @@ type Config struct {
 	Post func(func()) error
 	// Credentials are the server's. They say which certificates to trust.
 	Credentials *identity.Credentials
-	// CertificateLifetime is the validity of handset certificates. Zero means identity.DefaultLifetime.
-	CertificateLifetime time.Duration
-	Logger              *slog.Logger
+	Logger      *slog.Logger
 }
 
 // Handler serves the paths under /v1/.

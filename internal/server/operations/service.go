@@ -41,6 +41,7 @@ type Service struct {
 	handover
 	auditReplication
 	authorityCustody
+	certificateIssuer
 	// statusWaiters share the round of calls in progress. The HTTP API bounds their number.
 	statusWaiters []func(ClusterStatus)
 }
@@ -56,6 +57,8 @@ func New(env machine.Environment, layers Layers) *Service {
 	releaseMethod.register(s, func(struct{}) (struct{}, error) { return struct{}{}, nil })
 	shareMethod.registerWithCaller(s, s.supplyShare)
 	drainMethod.registerAsync(s, s.setLocalDraining)
+	s.renewingHandsets = map[wire.ID]bool{}
+	s.Endpoint.Handle(wire.KindRenewalRequest, transport.FromHandsets, s.handleRenewal)
 	return s
 }
 

@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/server/serverconfig"
+	"ringtalk/internal/testing/clustertest"
+)
+
+func TestDefaultHandsetOutlivesItsFirstCertificate(t *testing.T) {
+	t.Setenv("STATE_DIRECTORY", t.TempDir())
+	options := serverconfig.Options{CertificateLifetime: 8 * time.Second}
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1, Options: options})
+	enroll := func(name string) *client.Credentials {
+		outcomes, err := cluster.Servers()[0].Admin.ChangeHandsets(t.Context(), []directory.HandsetChange{{Name: name, IssueCode: true}})
+		require.NoError(t, err)
+		credentials, err := client.Enroll(t.Context(), client.EnrollmentConfig{URLs: cluster.ListURLs()}, outcomes[0].EnrollmentCode)
+		require.NoError(t, err)
+		return credentials
+	}
+	connect := func(credentials *client.Credentials) *testHandset {
+		handset := &testHandset{events: make(chan client.Event, 10_000)}
+		var err error
+		handset.Handset, err = client.Connect(client.Config{
+			Credentials: credentials, Servers: cluster.ListAddressStrings(),
+			OnEvent: func(event client.Event) { handset.events <- event },
+		})
+		require.NoError(t, err)
+		t.Cleanup(handset.Close)
+		go func() { _ = handset.Run(t.Context()) }()
+		handset.waitForEvent(t, client.EventConnected)
+		return handset
+	}
+	path, inMemory := filepath.Join(t.TempDir(), "credentials"), enroll("in-memory")
+	require.NoError(t, enroll("in-file").Save(path))
+	inFile, err := client.LoadCredentials(path)
+	require.NoError(t, err)
+	handsets := []*testHandset{connect(inMemory), connect(inFile)}
+	time.Sleep(time.Until(inFile.ExpiresAt))
+	for _, handset := range handsets {
+		handset.Close()
+	}
+
+	reloaded, err := client.LoadCredentials(path)
+	require.NoError(t, err)
+	require.True(t, reloaded.ExpiresAt.After(inFile.ExpiresAt))
+	connect(reloaded)
+	connect(inMemory)
+}
+
+func TestDamagedAlarmFileIsReported(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
+	for _, content := range []string{"", "not a protocol buffer", "\x08\x01\x1a\x7f"} {
+		path := filepath.Join(t.TempDir(), "alarms")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		sender := connectHandset(t.Context(), t, cluster, "alice", client.Config{AlarmStore: client.AlarmFile(path)})
+		require.ErrorContains(t, sender.waitForEvent(t, client.EventAlarmStoreFailed).Err, "damaged")
+		sender.Close()
+	}
+}
