@@ -386,9 +386,12 @@ type SubscribeReply struct {
 	// As in AuthorizeReply, for group_version.
 	AsOf *DirectoryRevision `protobuf:"bytes,45,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// The latest token whose hold has ended. Absent if the parent does not record or does not know it yet.
-	EndedToken    *uint64 `protobuf:"varint,25,opt,name=ended_token,json=endedToken,proto3,oneof" json:"ended_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndedToken *uint64 `protobuf:"varint,25,opt,name=ended_token,json=endedToken,proto3,oneof" json:"ended_token,omitempty"`
+	// As in GroupLocation. Valid with ended_token.
+	AmendmentCount uint64 `protobuf:"varint,26,opt,name=amendment_count,json=amendmentCount,proto3" json:"amendment_count,omitempty"`
+	AmendedToken   uint64 `protobuf:"varint,27,opt,name=amended_token,json=amendedToken,proto3" json:"amended_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubscribeReply) Reset() {
@@ -522,6 +525,20 @@ func (x *SubscribeReply) GetAsOf() *DirectoryRevision {
 func (x *SubscribeReply) GetEndedToken() uint64 {
 	if x != nil && x.EndedToken != nil {
 		return *x.EndedToken
+	}
+	return 0
+}
+
+func (x *SubscribeReply) GetAmendmentCount() uint64 {
+	if x != nil {
+		return x.AmendmentCount
+	}
+	return 0
+}
+
+func (x *SubscribeReply) GetAmendedToken() uint64 {
+	if x != nil {
+		return x.AmendedToken
 	}
 	return 0
 }
@@ -1049,7 +1066,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xd8\x04\n" +
+	"usesRelays\"\xa6\x05\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1070,7 +1087,9 @@ const file_subscription_proto_rawDesc = "" +
 	"\x14wall_clock_offset_ns\x18\r \x01(\x03R\x11wallClockOffsetNs\x120\n" +
 	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\x12$\n" +
 	"\vended_token\x18\x19 \x01(\x04H\x01R\n" +
-	"endedToken\x88\x01\x01B\x10\n" +
+	"endedToken\x88\x01\x01\x12'\n" +
+	"\x0famendment_count\x18\x1a \x01(\x04R\x0eamendmentCount\x12#\n" +
+	"\ramended_token\x18\x1b \x01(\x04R\famendedTokenB\x10\n" +
 	"\x0e_group_versionB\x0e\n" +
 	"\f_ended_token\"$\n" +
 	"\fRouteChanged\x12\x14\n" +

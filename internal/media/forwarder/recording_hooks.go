@@ -10,17 +10,17 @@ import (
 type Observer interface {
 	// HandleTalk receives each batch that the local replica has authorized. It does not retain batch.
 	HandleTalk(batch *wire.FrameBatch)
-	// HandleEndedToken receives SubscribeReply.EndedToken of a parent.
-	HandleEndedToken(group wire.ID, token *uint64)
-	// GetEndedToken returns the value of SubscribeReply.EndedToken.
-	GetEndedToken(group wire.ID) *uint64
+	// HandleParentReply receives each SubscribeReply of a parent. It does not retain reply.
+	HandleParentReply(group wire.ID, reply *wire.SubscribeReply)
+	// CompleteReply sets the fields of reply that describe the group's recordings.
+	CompleteReply(group wire.ID, reply *wire.SubscribeReply)
 }
 
 type absentObserver struct{}
 
-func (absentObserver) HandleTalk(*wire.FrameBatch)       {}
-func (absentObserver) HandleEndedToken(wire.ID, *uint64) {}
-func (absentObserver) GetEndedToken(wire.ID) *uint64     { return nil }
+func (absentObserver) HandleTalk(*wire.FrameBatch)                     {}
+func (absentObserver) HandleParentReply(wire.ID, *wire.SubscribeReply) {}
+func (absentObserver) CompleteReply(wire.ID, *wire.SubscribeReply)     {}
 
 // SetObserver sets the only observer.
 func (s *Service) SetObserver(observer Observer) { s.observer = observer }

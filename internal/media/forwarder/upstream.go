@@ -151,7 +151,7 @@ func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.Su
 	if t == nil {
 		return
 	}
-	s.observer.HandleEndedToken(t.group, reply.EndedToken)
+	s.observer.HandleParentReply(t.group, reply)
 	if t.usesFanoutServers() {
 		reply.Route = nil // It names the replicas.
 	}

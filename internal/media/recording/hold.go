@@ -248,3 +248,13 @@ func (s *Service) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
 		s.layers.Forwarder.SendToSubscribers(b.group.id, wire.KindBurstNotice, notice)
 	}
 }
+
+// HandleParentReply implements forwarder.Observer.
+func (s *Service) HandleParentReply(id wire.ID, reply *wire.SubscribeReply) {
+	s.HandleEndedToken(id, reply.EndedToken)
+}
+
+// CompleteReply implements forwarder.Observer.
+func (s *Service) CompleteReply(id wire.ID, reply *wire.SubscribeReply) {
+	reply.EndedToken = s.GetEndedToken(id)
+}
