@@ -71,6 +71,8 @@ func TestIncidentFollowsRemovalsFromItsSources(t *testing.T) {
 	s.runCommand(0, "roster import crews.csv")
 	s.runCommand(0, "incident open storm --group north,south --tag line --handset named --wait 0s")
 	s.runCommand(0, "member add storm muted --receive-only")
+	s.runCommand(0, "incident add storm --group north --wait 0s")
+	assert.Regexp(t, "muted +true", s.runCommand(0, "member list storm"))
 	s.runCommand(0, "member remove north both muted named")
 	s.writeRoster(unchangedRows + "imported,,\ntagged,,\n")
 	s.runCommand(0, "roster import crews.csv")

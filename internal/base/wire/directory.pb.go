@@ -147,6 +147,7 @@ type MemberRecord struct {
 	IsSelfAdded      bool                   `protobuf:"varint,4,opt,name=is_self_added,json=isSelfAdded,proto3" json:"is_self_added,omitempty"`                // The member added itself, as a dispatcher does to monitor a group.
 	KeepsReceiveOnly bool                   `protobuf:"varint,5,opt,name=keeps_receive_only,json=keepsReceiveOnly,proto3" json:"keeps_receive_only,omitempty"` // In a change: an existing member keeps its value.
 	Selection        *MemberSelection       `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`                                          // Absent for a member that was added by name.
+	IsRestricted     bool                   `protobuf:"varint,7,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`               // Its permissions in an incident were lowered by name.
 	VersionAge       uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`                    // In a stored group: its version minus the version that added the member.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -222,6 +223,13 @@ func (x *MemberRecord) GetSelection() *MemberSelection {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *MemberRecord) GetIsRestricted() bool {
+	if x != nil {
+		return x.IsRestricted
+	}
+	return false
 }
 
 func (x *MemberRecord) GetVersionAge() uint64 {
@@ -3315,14 +3323,15 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\x94\x02\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\xb9\x02\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
 	"\fmax_priority\x18\x03 \x01(\rR\vmaxPriority\x12\"\n" +
 	"\ris_self_added\x18\x04 \x01(\bR\visSelfAdded\x12,\n" +
 	"\x12keeps_receive_only\x18\x05 \x01(\bR\x10keepsReceiveOnly\x127\n" +
-	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12\x1f\n" +
+	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12#\n" +
+	"\ris_restricted\x18\a \x01(\bR\fisRestricted\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
 	"versionAge\"\xaf\x01\n" +
 	"\x0fMemberSelection\x12\x18\n" +

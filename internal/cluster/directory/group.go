@@ -17,6 +17,8 @@ type Member struct {
 	// MaxPriority is the highest priority that the member may request, 1 to 3.
 	MaxPriority uint8
 	isSelfAdded bool
+	// isRestricted means that its permissions in an incident were lowered by name, so no selection raises them.
+	isRestricted bool
 }
 
 // Group is a replica's current definition of a group. It changes in place, and callers must not
@@ -57,10 +59,11 @@ func (g *Group) GetMember(handsetID wire.ID) (Member, bool) {
 
 func decodeMember(record *wire.MemberRecord) Member {
 	return Member{
-		Name:        record.Name,
-		ReceiveOnly: record.ReceiveOnly,
-		MaxPriority: cmp.Or(uint8(record.MaxPriority), DefaultMaxPriority),
-		isSelfAdded: record.IsSelfAdded,
+		Name:         record.Name,
+		ReceiveOnly:  record.ReceiveOnly,
+		MaxPriority:  cmp.Or(uint8(record.MaxPriority), DefaultMaxPriority),
+		isSelfAdded:  record.IsSelfAdded,
+		isRestricted: record.IsRestricted,
 	}
 }
 
@@ -117,7 +120,8 @@ func (g *Group) encode(withMembers bool) *wire.GroupRecord {
 	for id, member := range g.members {
 		record.Members = append(record.Members, &wire.MemberRecord{
 			Name: member.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
-			IsSelfAdded: member.isSelfAdded, VersionAge: g.Version - g.memberVersions[id], Selection: g.selections[id],
+			IsSelfAdded: member.isSelfAdded, IsRestricted: member.isRestricted,
+			VersionAge: g.Version - g.memberVersions[id], Selection: g.selections[id],
 		})
 	}
 	slices.SortFunc(record.Members, func(a, b *wire.MemberRecord) int { return strings.Compare(a.Name, b.Name) })

@@ -117,7 +117,7 @@ func (t *transaction) planMemberEdit(group *Group, change *wire.GroupChange) (ed
 	edit.stored = make([]identifiedMember, 0, len(records))
 	for _, record := range records {
 		if record.Selection == nil || !group.isExcluded[record.Name] {
-			edit.stored = appendOnce(edit.stored, t.planMember(group, change.Mode, record))
+			edit.stored = appendOnce(edit.stored, t.planMember(group, change, record))
 		}
 	}
 	if change.Mode == wire.GroupChange_MODE_REPLACE || change.Mode == wire.GroupChange_MODE_DELETE {
@@ -129,7 +129,7 @@ func (t *transaction) planMemberEdit(group *Group, change *wire.GroupChange) (ed
 }
 
 // planMember merges one member of a change with what the group has of it.
-func (t *transaction) planMember(group *Group, mode wire.GroupChange_Mode, record *wire.MemberRecord) identifiedMember {
+func (t *transaction) planMember(group *Group, change *wire.GroupChange, record *wire.MemberRecord) identifiedMember {
 	member := identifiedMember{id: wire.HandsetID(record.Name), Member: decodeMember(record)}
 	previous, isMember := group.members[member.id]
 	// A member that someone else added does not become self-added by repeating that.
@@ -137,19 +137,14 @@ func (t *transaction) planMember(group *Group, mode wire.GroupChange_Mode, recor
 	if !t.isUpgraded {
 		return member
 	}
-	if isMember && mode != wire.GroupChange_MODE_REPLACE {
+	if isMember && change.Mode != wire.GroupChange_MODE_REPLACE {
 		member.MaxPriority = cmp.Or(uint8(record.MaxPriority), previous.MaxPriority)
 		if record.KeepsReceiveOnly {
 			member.ReceiveOnly = previous.ReceiveOnly
 		}
 	}
-	// Restricting a selected member does not count as adding it by name.
-	isRestricted := member.ReceiveOnly && !previous.ReceiveOnly || member.MaxPriority < previous.MaxPriority
-	switch known := group.selections[member.id]; {
-	case record.Selection != nil && (!isMember || known != nil):
-		member.selection = mergeSelections(known, record.Selection, t.version)
-	case isRestricted:
-		member.selection = known
+	if group.IsIncident {
+		t.planIncidentMember(group, &member, record.Selection, change.Group.IsIncident)
 	}
 	return member
 }

@@ -152,7 +152,8 @@ func (s *state) keepLaterHistory(previous *state, importedAtMillis int64) {
 	for id, incarnations := range previous.closedGroups {
 		for _, closed := range incarnations {
 			isSame := func(known *Group) bool { return known.Version == closed.Version }
-			if s.isUpgraded && !slices.ContainsFunc(s.closedGroups[id], isSame) {
+			if s.isUpgraded {
+				s.closedGroups[id] = slices.DeleteFunc(s.closedGroups[id], isSame)
 				s.addClosedGroup(closed)
 			}
 		}

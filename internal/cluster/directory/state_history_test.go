@@ -23,8 +23,8 @@ func (f *stateFixture) changeGroup(t *testing.T, change GroupChange) uint64 {
 	return f.version
 }
 
-func (f *stateFixture) listMembersAt(group string, version uint64) []string {
-	query := &wire.RecordingAccessQuery{Group: wire.GroupID(group).Bytes(), MembersAtVersion: version}
+func (f *stateFixture) listStormMembersAt(version uint64) []string {
+	query := &wire.RecordingAccessQuery{Group: wire.GroupID("storm").Bytes(), MembersAtVersion: version}
 	return f.answerRecordingAccess(query).Members
 }
 
@@ -60,10 +60,10 @@ func TestHistoryLastsAsLongAsTheBursts(t *testing.T) {
 		}
 	}
 	closeDailyIncidents(90)
-	assert.Equal(t, []string{"alice", "bob"}, f.listMembersAt("storm", openedVersion))
-	assert.Equal(t, []string{"alice"}, f.listMembersAt("storm", removalVersion))
+	assert.Equal(t, []string{"alice", "bob"}, f.listStormMembersAt(openedVersion))
+	assert.Equal(t, []string{"alice"}, f.listStormMembersAt(removalVersion))
 	closeDailyIncidents(2)
-	assert.Empty(t, f.listMembersAt("storm", openedVersion))
+	assert.Empty(t, f.listStormMembersAt(openedVersion))
 	assert.Len(t, f.closedGroups[wire.GroupID("storm")], 3)
 }
 
@@ -88,7 +88,7 @@ func TestLapseIgnoresOutdatedTombstonesAndSelections(t *testing.T) {
 	require.NotNil(t, lapse.GetLapse())
 	selectAlice(f.changeGroup(t, GroupChange{Name: "north", Members: NewMembers("alice")}))
 	f.applyChanges(lapse)
-	assert.Equal(t, []string{"alice"}, f.listMembersAt("storm", f.version))
+	assert.Equal(t, []string{"alice"}, f.listStormMembersAt(f.version))
 }
 
 func TestRestoredReplicaKeepsAnIdenticalHistory(t *testing.T) {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 
 	"ringtalk/internal/base/wire"
@@ -25,6 +26,28 @@ func mergeSelections(known, added *wire.MemberSelection, version uint64) *wire.M
 		}
 	}
 	return merged
+}
+
+// planIncidentMember completes member for a change that selects it with added or, if that is nil, by name.
+// hasDerivedPermissions means that they come from the member's groups, so that lower ones are no restriction.
+func (t *transaction) planIncidentMember(
+	incident *Group, member *identifiedMember, added *wire.MemberSelection, hasDerivedPermissions bool,
+) {
+	previous, isMember := incident.members[member.id]
+	known := incident.selections[member.id]
+	isLowered := member.ReceiveOnly && !previous.ReceiveOnly ||
+		member.MaxPriority < cmp.Or(previous.MaxPriority, DefaultMaxPriority)
+	switch {
+	case added != nil && (!isMember || known != nil):
+		member.selection = mergeSelections(known, added, t.version)
+	case isLowered:
+		// Restricting a selected member does not count as adding it by name.
+		member.selection = known
+	}
+	member.isRestricted = previous.isRestricted || isLowered && !hasDerivedPermissions
+	if added != nil && previous.isRestricted {
+		member.Member = previous
+	}
 }
 
 // exclude keeps groups and tags from selecting a handset for an incident.
