@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The disk of {{ $labels.instance }} is stalled or full.
+      - alert: RingtalkStoreFailed
+        expr: ringtalk_store_failed == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The {{ $labels.store }} store of {{ $labels.instance }} takes no writes. `ringtalk status` gives the reason.
       - alert: RingtalkServerDown
         expr: up{job="ringtalk"} == 0
         for: 1m
@@ -73,6 +79,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Server {{ $labels.instance }} cannot store bursts in two sites, or its recordings' disk reports errors.
+      - alert: RingtalkRecordingRepairPending
+        expr: ringtalk_recording_repairs_pending > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Some recordings of {{ $labels.instance }} may have had no second copy for 30 minutes.
       - alert: RingtalkCertificateExpiring
         expr: >-
           ringtalk_certificate_expiry_timestamp_seconds - time() < 30 * 86400

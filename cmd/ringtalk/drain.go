@@ -4,19 +4,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
 )
 
 func init() {
 	var isCancel, isForced bool
 	drainCommand := newAdminCommand(cobra.Command{
-		Use:   "drain SERVER...",
+		Use:   "drain SERVER|HOST...",
 		Short: "Remove running servers from the overlay, and wait until their shutdown is safe",
 		Long: "Hand over the servers' controllers, replicas and subscribers without interrupting a call. A drain is refused if a\n" +
 			"range would lose its majority. It continues if this command is interrupted. A restart needs only SIGTERM, no drain.",
@@ -29,7 +33,8 @@ func init() {
 	})
 	drainCommand.Flags().BoolVar(&isCancel, "cancel", false, "return draining or drained servers to service")
 	removeCommand := newAdminCommand(cobra.Command{
-		Use: "remove-server SERVER...", Short: "Remove lost or drained servers, revoke their keys and replace their replicas now", Args: cobra.MinimumNArgs(1),
+		Use:   "remove-server SERVER|HOST...",
+		Short: "Remove lost or drained servers, revoke their keys and replace their replicas now", Args: cobra.MinimumNArgs(1),
 	}, func(s *adminSession, names []string) error {
 		return changeServers(s, names, "is removed, and its keys are revoked", func(name string) error {
 			_, err := s.client.RemoveServer(s.ctx, name, isForced)
@@ -50,8 +55,32 @@ func drainServer(s *adminSession, name string) error {
 	})
 }
 
+// expandHostNames replaces the name of a host that has several servers with the names of those.
+func expandHostNames(s *adminSession, names []string) (expanded []string) {
+	listServers := sync.OnceValue(func() []string {
+		status, _ := s.client.GetStatus(s.ctx) // After an error the name stays, and its change reports the failure.
+		for _, server := range status.Servers {
+			status.LeftServers = append(status.LeftServers, server.Name)
+		}
+		return slices.Sorted(slices.Values(status.LeftServers))
+	})
+	for _, name := range names {
+		var servers []string
+		if _, err := s.client.GetServerStatus(s.ctx, name); httpapi.GetStatus(err) == http.StatusNotFound {
+			isElsewhere := func(server string) bool { return overlay.ParseHostName(server) != name }
+			servers = slices.DeleteFunc(slices.Clone(listServers()), isElsewhere)
+		}
+		if name == "" || len(servers) == 0 {
+			servers = []string{name}
+		}
+		expanded = append(expanded, servers...)
+	}
+	return expanded
+}
+
 // changeServers runs change for all servers at once, and prints outcome for each that succeeded.
 func changeServers(s *adminSession, names []string, outcome string, change func(name string) error) error {
+	names = expandHostNames(s, names)
 	failures := make([]error, len(names))
 	var group sync.WaitGroup
 	for index, name := range names {

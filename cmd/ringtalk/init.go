@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"ringtalk/internal/deployment"
 	"ringtalk/internal/server/serverconfig"
@@ -27,7 +29,7 @@ func newInitCommand() *cobra.Command {
 	var faults serverconfig.FaultInjection
 	var authorityPath string
 	command := flags.addTo(&cobra.Command{
-		Use:     "init [NAME,SITE,HOST:PORT[,URL]]...",
+		Use:     "init [NAME,SITE,HOST:PORT[-LAST_PORT][,URL]]...",
 		Short:   "Create an overlay: its CA, an operator and a directory for each founding server",
 		Example: "  ringtalk init north-1,north,n1.example.org:7400 south-1,south,s1.example.org:7400 west-1,west,w1.example.org:7400",
 		RunE: func(command *cobra.Command, args []string) (err error) {
@@ -73,7 +75,7 @@ func newEnrollServerCommand() *cobra.Command {
 	var flags serverListFlags
 	var bootstrap []string
 	command := flags.addTo(&cobra.Command{
-		Use:   "enroll-server [NAME,SITE,HOST:PORT[,URL]]...",
+		Use:   "enroll-server [NAME,SITE,HOST:PORT[-LAST_PORT][,URL]]...",
 		Short: "Create the directories of servers that join a running overlay",
 		RunE: func(command *cobra.Command, args []string) error {
 			servers, err := flags.parseServers(args)
@@ -114,6 +116,9 @@ func (f *serverListFlags) addTo(command *cobra.Command) *cobra.Command {
 func (f *serverListFlags) parseServers(args []string) ([]deployment.ServerSpec, error) {
 	if f.listPath != "" {
 		content, err := os.ReadFile(f.listPath)
+		if err == nil {
+			content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -46,15 +47,27 @@ func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
 			len(status.GroupsWithoutMajority), status.UnlistedRangeCount)
 	}
 	printSection(w, "Groups without a majority", status.GroupsWithoutMajority, strings.Clone)
+	printSection(w, "Failed stores", listStoreFaults(status.Servers), strings.Clone)
 	printSection(w, "Ranges without a majority", status.WithoutMajority, formatRange)
 	printSection(w, "Under-replicated ranges", status.UnderReplicated, formatRange)
 	printSection(w, "Handoffs", status.Handoffs, formatRange)
+}
+
+func listStoreFaults(servers []operations.ServerStatus) (faults []string) {
+	for _, server := range servers {
+		for _, store := range slices.Sorted(maps.Keys(server.StoreFaults)) {
+			faults = append(faults, fmt.Sprintf("%s, %s: %s", server.Name, store, server.StoreFaults[store]))
+		}
+	}
+	return faults
 }
 
 func formatHealth(server operations.ServerStatus) string {
 	switch {
 	case server.IsDiskStalled:
 		return "disk stalled"
+	case len(server.StoreFaults) > 0:
+		return "store failed"
 	case server.IsFailed:
 		return "failed"
 	case !server.IsReachable:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/bits"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -114,7 +115,8 @@ func (d *Deployment) enrollFounders() error {
 	var members []overlay.Member
 	var storedMembers []datadirectory.Member
 	for _, founder := range d.Founders {
-		members = append(members, overlay.Member{Name: founder.Name, Site: founder.Site})
+		address, _ := netip.ParseAddrPort(founder.Address) // A host name is resolved only by the servers.
+		members = append(members, overlay.Member{Name: founder.Name, Site: founder.Site, Address: address})
 		storedMembers = append(storedMembers, datadirectory.Member{Name: founder.Name, Site: founder.Site, Address: founder.Address})
 	}
 	placements := overlay.PlaceRanges(members, d.RangeCount)

@@ -4,13 +4,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"net"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/httpapi"
 )
+
+const maxServersPerHost = 256
 
 // ServerSpec describes one server to enroll.
 type ServerSpec struct {
@@ -42,7 +48,7 @@ func (s ServerSpec) getHost() string {
 }
 
 // ParseServerList parses one "NAME SITE HOST:PORT [URL]" per line. Commas also separate fields,
-// and '#' starts a comment.
+// and '#' starts a comment. A PORT of the form FIRST-LAST yields one server per port.
 func ParseServerList(text string) ([]ServerSpec, error) {
 	var specs []ServerSpec
 	for index, line := range strings.Split(text, "\n") {
@@ -52,7 +58,11 @@ func ParseServerList(text string) ([]ServerSpec, error) {
 		case 0:
 		case 3, 4:
 			fields = append(fields, "")
-			specs = append(specs, ServerSpec{Name: fields[0], Site: fields[1], Address: fields[2], URL: fields[3]})
+			expanded, err := ServerSpec{Name: fields[0], Site: fields[1], Address: fields[2], URL: fields[3]}.expandPorts()
+			if err != nil {
+				return nil, fmt.Errorf("line %d: %w", index+1, err)
+			}
+			specs = append(specs, expanded...)
 		default:
 			return nil, fmt.Errorf("line %d is %q, expected NAME SITE HOST:PORT [URL]", index+1, line)
 		}
@@ -61,6 +71,35 @@ func ParseServerList(text string) ([]ServerSpec, error) {
 		return nil, errors.New("no server is given; expected at least one NAME,SITE,HOST:PORT")
 	}
 	return specs, nil
+}
+
+// expandPorts returns s, or one server per port if s.Address has a range. The ports of URL count up likewise.
+func (s ServerSpec) expandPorts() (servers []ServerSpec, _ error) {
+	host, ports, _ := net.SplitHostPort(s.Address)
+	firstText, lastText, isRange := strings.Cut(ports, "-")
+	if !isRange {
+		return []ServerSpec{s}, nil
+	}
+	first, firstErr := strconv.Atoi(firstText)
+	last, lastErr := strconv.Atoi(lastText)
+	if firstErr != nil || lastErr != nil || last < first || last-first >= maxServersPerHost || last > math.MaxUint16 {
+		return nil, fmt.Errorf("the ports of %s are %q, expected FIRST-LAST with at most %d ports",
+			s.Name, ports, maxServersPerHost)
+	}
+	separatorIndex := strings.LastIndexByte(s.URL, ':') + 1
+	firstURLPort, err := strconv.Atoi(s.URL[separatorIndex:])
+	if s.URL != "" && err != nil {
+		return nil, fmt.Errorf("the URL of %s is %q, expected one that ends with the first server's port", s.Name, s.URL)
+	}
+	for port := first; port <= last; port++ {
+		server := s
+		server.Name, server.Address = overlay.FormatServerName(s.Name, port), net.JoinHostPort(host, strconv.Itoa(port))
+		if s.URL != "" {
+			server.URL = s.URL[:separatorIndex] + strconv.Itoa(firstURLPort+port-first)
+		}
+		servers = append(servers, server)
+	}
+	return servers, nil
 }
 
 // RestrictAuthority gives the whole CA key to the named servers, and nothing to the others. "none" names no server.

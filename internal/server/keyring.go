@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"golang.org/x/sys/unix"
+
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
@@ -31,10 +33,20 @@ type keyring struct {
 	tlsCertificate atomic.Pointer[tls.Certificate]
 }
 
-// CheckFiles verifies that the key files of config are usable, without changing them.
+// CheckFiles verifies that the key files and directories of config are usable, without changing them.
 func CheckFiles(config serverconfig.Config) error {
 	keys := &keyring{config: config}
-	return errors.Join(keys.reloadCredentials(time.Now()), keys.reloadTLSCertificate())
+	return errors.Join(keys.reloadCredentials(time.Now()), keys.reloadTLSCertificate(),
+		checkWritable("data_directory", config.DataDirectory),
+		checkWritable("recording_directory", config.RecordingDirectory))
+}
+
+// checkWritable accepts a directory that does not exist, because it may belong to another host.
+func checkWritable(key, directory string) error {
+	if err := unix.Access(directory, unix.W_OK|unix.X_OK); err != nil && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("%s %s is not writable: %w", key, directory, err)
+	}
+	return nil
 }
 
 func loadKeyring(config serverconfig.Config) (*keyring, error) {

@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/server/node"
+	"ringtalk/internal/server/operations"
 )
 
 const maxConcurrentScrapes = 8
@@ -51,6 +52,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	_ = c.server.port.Call(func() {
 		for _, read := range []func(*node.Node) []sample{
 			sampleTransport, sampleOverlay, sampleReplicas, sampleCalls, sampleRecordings, sampleAlarms, sampleAdmission,
+			sampleStores,
 		} {
 			samples = append(samples, read(c.server.node)...)
 		}
@@ -133,6 +135,16 @@ func sampleReplicas(n *node.Node) []sample {
 		newSample("disk_syncs_total", stats.DiskSyncs, "Synchronous writes."),
 		newSample("disk_errors_total", stats.DiskErrors, "Failed writes."),
 	}
+}
+
+func sampleStores(n *node.Node) (samples []sample) {
+	faults := n.Operations.ListStoreFaults()
+	for _, name := range operations.StoreNames {
+		failed := newSample("store_failed", countIf(faults[name] != ""), "1 if the store takes no writes.")
+		failed.labels = prometheus.Labels{"store": name}
+		samples = append(samples, failed)
+	}
+	return samples
 }
 
 func sampleCalls(n *node.Node) []sample {

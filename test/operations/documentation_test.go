@@ -38,7 +38,7 @@ func newRunbook(t *testing.T) *runbook {
 	page, err := os.ReadFile("../../docs/operations.md")
 	require.NoError(t, err)
 	book := &runbook{t: t, binary: clustertest.BuildBinary(t), directory: t.TempDir(), isExecuted: map[string]bool{}}
-	var replacements []string
+	replacements := []string{"n3.example.org", "localhost"} // Its servers are never started.
 	for _, host := range []string{"n1", "n2", "s1", "w1"} {
 		address, reservation, err := localcluster.ReserveAddress()
 		require.NoError(t, err)
@@ -122,6 +122,7 @@ func TestCommandsOfOperationsPage(t *testing.T) {
 	assert.IsIncreasing(t, append(tokens, talker.acquireToken()))
 	talker.Close()
 	runDuringBurst(t, book.cluster, book.renewCertificates)
+	book.expectSuccess("ringtalk enroll-server north-3,north,n3.example.org:7400-7407", "Enrolled north-3.port7407")
 	for line, isExecuted := range book.isExecuted {
 		assert.True(t, isExecuted, "no step executes %q", line)
 	}

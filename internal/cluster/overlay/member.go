@@ -50,11 +50,6 @@ type Member struct {
 	IsFailed bool
 }
 
-// SharesHost reports whether both servers run on one host: they have the same site and IP address.
-func (m *Member) SharesHost(other *Member) bool {
-	return m.Site == other.Site && m.Address.IsValid() && m.Address.Addr() == other.Address.Addr()
-}
-
 // isPlaceable reports whether the member should hold replicas.
 func (m *Member) isPlaceable() bool {
 	return m.State != StateDraining && m.State != StateLeft && !m.IsFailed

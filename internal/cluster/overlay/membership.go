@@ -197,7 +197,7 @@ func (o *Overlay) insertMember(id wire.ID) *memberEntry {
 }
 
 func (o *Overlay) storeMember(entry *memberEntry, member Member, isReportedFailed bool) {
-	if entry.isPlaceable() != member.isPlaceable() || entry.Site != member.Site {
+	if entry.isPlaceable() != member.isPlaceable() || entry.Site != member.Site || entry.Address != member.Address {
 		o.invalidatePlacement()
 	}
 	hash := hashMember(member, isReportedFailed)

@@ -76,7 +76,9 @@ type Overlay struct {
 	conflictState
 	descriptors []RangeDescriptor
 	placements  map[wire.RangeID][]wire.ID
-	digest      digest
+	// separatesHosts is the rule by which placements was computed.
+	separatesHosts bool
+	digest         digest
 }
 
 // New returns an overlay that starts to join at the next Advance of the scheduler.

@@ -76,20 +76,27 @@ func (r ring) findSuccessors(position uint64, count int, isEligible func(*member
 	return successors
 }
 
-// placeRange returns the responsible peer of the range and its successors, in distinct sites for
-// as long as an unused site remains.
-func (r ring) placeRange(rangeID wire.RangeID, rangeCount int) []wire.ID {
+// placeRange returns the responsible peer of the range and its successors: in distinct sites for as long as
+// an unused site remains, then on distinct hosts if separatesHosts, and never two with one host name.
+func (r ring) placeRange(rangeID wire.RangeID, rangeCount int, separatesHosts bool) []wire.ID {
 	position := uint64(rangeID) * (^uint64(0) / uint64(rangeCount))
-	servers, sites := make([]wire.ID, 0, ReplicaCount), make([]string, 0, ReplicaCount)
-	isInUnusedSite := func(entry *memberEntry) bool { return entry.isPlaceable() && !slices.Contains(sites, entry.Site) }
-	isUnused := func(entry *memberEntry) bool { return entry.isPlaceable() && !slices.Contains(servers, entry.ID) }
-	for _, isEligible := range []func(*memberEntry) bool{isInUnusedSite, isUnused} {
+	servers, placed := make([]wire.ID, 0, ReplicaCount), make([]*Member, 0, ReplicaCount)
+	for _, sharesDomain := range []func(a, b *Member) bool{
+		func(a, b *Member) bool { return a.Site == b.Site },
+		func(a, b *Member) bool { return separatesHosts && a.SharesHost(b) },
+		func(_, _ *Member) bool { return false },
+	} {
+		isEligible := func(entry *memberEntry) bool {
+			return entry.isPlaceable() && !slices.ContainsFunc(placed, func(other *Member) bool {
+				return other.ID == entry.ID || sharesDomain(other, &entry.Member) || other.sharesHostName(&entry.Member)
+			})
+		}
 		for len(servers) < ReplicaCount {
 			next := r.findSuccessors(position, 1, isEligible)
 			if len(next) == 0 {
 				break
 			}
-			servers, sites = append(servers, next[0].ID), append(sites, next[0].Site)
+			servers, placed = append(servers, next[0].ID), append(placed, &next[0].Member)
 		}
 	}
 	return slices.Clip(servers)
@@ -100,16 +107,21 @@ func (r ring) placeRange(rangeID wire.RangeID, rangeCount int) []wire.ID {
 // moves nothing. It has fewer than ReplicaCount elements only if too few servers are eligible.
 // The caller must not modify the result.
 func (o *Overlay) PlaceRange(rangeID wire.RangeID) []wire.ID {
+	// All servers must agree on the placement, and those of version 1 do not know about hosts.
+	if separatesHosts := o.ClusterVersion() >= wire.ProtocolVersion2; separatesHosts != o.separatesHosts {
+		o.separatesHosts = separatesHosts
+		o.invalidatePlacement()
+	}
 	servers, isCached := o.placements[rangeID]
 	if !isCached && int(rangeID) < o.config.RangeCount {
-		servers = o.ring.placeRange(rangeID, o.config.RangeCount)
+		servers = o.ring.placeRange(rangeID, o.config.RangeCount, o.separatesHosts)
 		o.placements[rangeID] = servers
 	}
 	return servers
 }
 
 // PlaceRanges returns PlaceRange of every range for an overlay of exactly members, of which it
-// reads Name, Site, State and IsFailed. Overlay initialization uses it for the first replicas.
+// reads Name, Site, Address, State and IsFailed. Overlay initialization uses it for the first replicas.
 func PlaceRanges(members []Member, rangeCount int) [][]wire.ID {
 	var founders ring
 	for _, member := range members {
@@ -118,7 +130,7 @@ func PlaceRanges(members []Member, rangeCount int) [][]wire.ID {
 	}
 	placements := make([][]wire.ID, rangeCount)
 	for index := range placements {
-		placements[index] = founders.placeRange(wire.RangeID(index), rangeCount)
+		placements[index] = founders.placeRange(wire.RangeID(index), rangeCount, true)
 	}
 	return placements
 }

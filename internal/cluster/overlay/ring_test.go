@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -64,6 +65,32 @@ func TestPlacementUsesDistinctServersAndSites(t *testing.T) {
 	}
 }
 
+func TestPlacementUsesDistinctHosts(t *testing.T) {
+	for _, hasHostNames := range []bool{false, true} {
+		for _, shape := range []struct{ hostCount, siteCount int }{{2, 2}, {3, 1}, {3, 2}, {6, 3}} {
+			var members []Member
+			hostsByID := map[wire.ID]int{}
+			for index := range 4 * shape.hostCount {
+				host, port := index/4, 7400+index%4
+				member := Member{Name: FormatServerName(fmt.Sprint("host-", host), port), Site: fmt.Sprint(host % shape.siteCount)}
+				if !hasHostNames {
+					member.Name = fmt.Sprint("server-", index)
+					member.Address = netip.MustParseAddrPort(fmt.Sprintf("10.0.0.%d:%d", host, port))
+				}
+				members, hostsByID[wire.ServerID(member.Name)] = append(members, member), host
+			}
+			for _, placement := range PlaceRanges(members, 64) {
+				hosts := map[int]bool{}
+				for _, id := range placement {
+					hosts[hostsByID[id]] = true
+				}
+				require.Len(t, hosts, min(ReplicaCount, shape.hostCount))
+				require.Len(t, placement, map[bool]int{true: len(hosts), false: ReplicaCount}[hasHostNames])
+			}
+		}
+	}
+}
+
 func TestPlacementIsEven(t *testing.T) {
 	for serverCount, maxRatio := range map[int]float64{30: 1.2, 300: 1.6, 1000: 2.4} {
 		replicaCounts := map[wire.ID]int{}
@@ -94,6 +121,6 @@ func BenchmarkPlaceRange(b *testing.B) {
 		members = append(members, &memberEntry{Member: member})
 	}
 	for index := 0; b.Loop(); index++ {
-		members.placeRange(wire.RangeID(index%4096), 4096)
+		members.placeRange(wire.RangeID(index%4096), 4096, true)
 	}
 }

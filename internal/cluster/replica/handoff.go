@@ -162,8 +162,9 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	}
 	dropVoters(overlay.ReplicaCount, r.isLost)
 	dropVoters(overlay.ReplicaCount, func(m member) bool { return !r.canAcknowledge(m) })
-	// When two handoffs overlap, each learner must replace the voter of its own site.
-	dropVoters(overlay.ReplicaCount, func(m member) bool { return r.sharesSite(m, voters) })
+	// When two handoffs overlap, each learner must replace the voter of its own host or site.
+	dropVoters(overlay.ReplicaCount, func(m member) bool { return r.sharesDomain(m, voters, (*overlay.Member).SharesHost) })
+	dropVoters(overlay.ReplicaCount, func(m member) bool { return r.sharesDomain(m, voters, sharesSite) })
 	dropVoters(overlay.ReplicaCount, r.isLeaving)
 	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
 	if r.isShortageConfirmed(placement) && isPlacementCovered && len(placement) > 0 {
@@ -202,13 +203,16 @@ func (r *Range) hasReplicaOn(members []member, server wire.ID) bool {
 	return slices.ContainsFunc(members, func(m member) bool { return m.server == server && !r.isLost(m) })
 }
 
-func (r *Range) sharesSite(m member, voters []member) bool {
+// sharesDomain reports whether isShared holds for the server of m and that of another of voters.
+func (r *Range) sharesDomain(m member, voters []member, isShared func(a, b *overlay.Member) bool) bool {
 	record, _ := r.host.overlay.GetMember(m.server)
 	return slices.ContainsFunc(voters, func(other member) bool {
 		otherRecord, _ := r.host.overlay.GetMember(other.server)
-		return other.id != m.id && otherRecord.Site == record.Site
+		return other.id != m.id && isShared(&record, &otherRecord)
 	})
 }
+
+func sharesSite(a, b *overlay.Member) bool { return a.Site == b.Site }
 
 func (r *Range) isLeaving(m member) bool {
 	record, _ := r.host.overlay.GetMember(m.server)

@@ -120,6 +120,9 @@ func (h *Host) GetRange(rangeID wire.RangeID) *Range {
 // ListLocalRanges returns the local replicas, ordered by range ID.
 func (h *Host) ListLocalRanges() []*Range { return slices.Collect(h.iterateReplicas) }
 
+// StoreFault returns why the replicas' store takes no writes, or nil.
+func (h *Host) StoreFault() error { return h.disk.Fault() }
+
 func (h *Host) isValidRange(rangeID wire.RangeID) bool { return int(rangeID) < len(h.ranges) }
 
 func (h *Host) iterateReplicas(yield func(*Range) bool) {

@@ -68,7 +68,8 @@ func (s *Service) describeSelf() ServerStatus {
 	transportStats, replicaStats, forwarderStats := s.Endpoint.Stats(), s.Host.Stats(), s.Forwarder.Stats()
 	status := describeMember(s.Overlay.Self())
 	status.IsReachable, status.IsReady = true, s.CheckReadiness() == nil
-	status.IsDiskStalled = replicaStats.IsDiskStalled
+	status.IsDiskStalled, status.StoreFaults = replicaStats.IsDiskStalled, s.ListStoreFaults()
+	status.ProtocolVersion = s.Endpoint.ProtocolVersion()
 	status.IsDrained = s.Overlay.Self().State == overlay.StateLeft && s.IsHandedOver()
 	status.ReplicaCount, status.LeaderCount = replicaStats.ReplicaCount, replicaStats.LeaderCount
 	status.SessionCount, status.SubscriptionCount = transportStats.SessionCount, forwarderStats.SubscriberCount

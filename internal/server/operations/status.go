@@ -49,6 +49,11 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 		}
 		status.Servers, status.Sites = append(status.Servers, server), append(status.Sites, member.Site)
 	}
+	for _, member := range s.Overlay.Members() {
+		if member.State == overlay.StateLeft {
+			status.LeftServers = append(status.LeftServers, member.Name)
+		}
+	}
 	isUnhealthy := func(id wire.ID) bool { return !reports[id].Server.IsReachable || reports[id].Server.IsDiskStalled }
 	for index, known := range evidence {
 		description := s.describeRange(wire.RangeID(index), isUnhealthy)

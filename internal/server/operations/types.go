@@ -18,6 +18,8 @@ type ClusterStatus struct {
 	Sites      []string  `json:"sites"`
 	// Servers is ordered by Node-ID, and omits the servers that have left.
 	Servers []ServerStatus `json:"servers"`
+	// LeftServers names the servers that have been drained or removed.
+	LeftServers []string `json:"left_servers,omitempty"`
 	// Handoffs lists the ranges that are moving, or are not where the ring places them.
 	Handoffs []RangeStatus `json:"handoffs"`
 	// UnderReplicated lists the ranges that have a majority but fewer than three healthy voters.
@@ -47,6 +49,10 @@ type ServerStatus struct {
 
 	IsReady       bool `json:"is_ready"`
 	IsDiskStalled bool `json:"is_disk_stalled"`
+	// StoreFaults maps each of StoreNames that takes no writes to the reason.
+	StoreFaults map[string]string `json:"store_faults,omitempty"`
+	// ProtocolVersion is absent for a server of version 1.
+	ProtocolVersion wire.ProtocolVersion `json:"protocol_version,omitempty"`
 	// IsDrained means that a drain has finished and shutdown is safe.
 	IsDrained    bool `json:"is_drained"`
 	ReplicaCount int  `json:"replica_count"`

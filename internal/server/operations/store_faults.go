@@ -1,0 +1,15 @@
+package operations
+
+// StoreNames are the keys of ServerStatus.StoreFaults.
+var StoreNames = []string{"ranges", "alarms", "audit"}
+
+// ListStoreFaults returns the reason for each store that takes no writes.
+func (s *Service) ListStoreFaults() map[string]string {
+	faults := map[string]string{}
+	for index, fault := range []error{s.Host.StoreFault(), s.Alarms.StoreFault(), s.auditBypass.getFault()} {
+		if fault != nil {
+			faults[StoreNames[index]] = fault.Error()
+		}
+	}
+	return faults
+}
