@@ -36,6 +36,8 @@ type Config struct {
 	// Selection is the initial Selection of a Handset. With the zero value, it joins and selects
 	// each incident that a dispatcher assigns it to. An InlineHandset has no Selection.
 	Selection Selection
+	// Reception is the initial value for Handset.SetReception.
+	Reception Reception
 	// Instance identifies one run of a gateway's user; see Handset.Resume. Zero selects a random value.
 	Instance uint64
 	// ImmediatePlayout delivers frames in order as soon as possible, for an application that has
@@ -51,6 +53,8 @@ type Config struct {
 	// method of the handset. Either may be nil.
 	OnEvent func(Event)
 	OnFrame func(Frame)
+	// FrameSink, if not nil, gets the frames of a Handset in place of OnFrame.
+	FrameSink FrameSink
 	// OnReplayFrame is like OnFrame for the frames of Handset.Replay, which are never live audio.
 	OnReplayFrame func(ReplayFrame)
 	// AlarmStore keeps unacknowledged alarms, which the next run repeats. Nil selects a file in

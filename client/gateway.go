@@ -39,3 +39,81 @@ func (h *Handset) SetCredentials(credentials *Credentials) {
 func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Duration) error {
 	return h.callInline(func() error { return h.inline.SendFrameCapturedAt(group, payload, age) })
 }
+
+// PostFrame is like SendFrameCapturedAt, but does not wait for the loop, and retains payload. onError runs on the
+// loop's goroutine, so it must not block or use the handset.
+func (h *Handset) PostFrame(group string, payload []byte, capturedAt Time, onError func(error)) error {
+	return h.loop.loop.Post(func() {
+		h.inline.Invoke(func() {
+			if err := h.inline.SendFrameCapturedAt(group, payload, h.inline.Now().Sub(capturedAt)); err != nil {
+				onError(err)
+			}
+		})
+	})
+}
+
+// Reception says how much a handset receives for a user who has several gateways.
+type Reception uint8
+
+// The values of Reception.
+const (
+	// ReceptionFull is that of an ordinary handset.
+	ReceptionFull Reception = iota
+	// ReceptionAudio receives the frames, and leaves missed bursts to another gateway.
+	ReceptionAudio
+	// ReceptionStandby receives only the first frames of each burst. When it ends, the servers send the frames
+	// that can still play.
+	ReceptionStandby
+)
+
+// SetReception changes how much the handset receives.
+func (h *Handset) SetReception(reception Reception) {
+	h.runOnLoop(func() { h.inline.setReception(reception) })
+}
+
+func (h *InlineHandset) setReception(reception Reception) {
+	h.core.SetPassive(reception == ReceptionStandby)
+}
+
+// FrameSink receives frames on the loop's goroutine, without a queue or a copy. Its methods must not block or
+// use the handset. The frames can precede the callback for their EventBurstStarted.
+type FrameSink interface {
+	// ExpectBurst says that the floor of group is about to be granted.
+	ExpectBurst(group string)
+	// WriteFrame gets a frame whose Delay and Lifetime count from now.
+	WriteFrame(now Time, frame Frame)
+	// Flush follows the frames that arrived together. Unless repeatAfter is zero or further frames arrive, it is
+	// called again after that time.
+	Flush() (repeatAfter time.Duration)
+}
+
+type frameOutput struct {
+	sink       FrameSink
+	flushTimer *Timer
+}
+
+// newFrameOutput returns nil for a nil sink.
+func newFrameOutput(inline *InlineHandset, sink FrameSink) *frameOutput {
+	if sink == nil {
+		return nil
+	}
+	inline.core.OnWakeUp(sink.ExpectBurst)
+	output := &frameOutput{sink: sink}
+	output.flushTimer = inline.NewTimer(func() {
+		if repeatAfter := sink.Flush(); repeatAfter > 0 {
+			output.flushTimer.ResetAfter(repeatAfter)
+		}
+	})
+	return output
+}
+
+func (o *frameOutput) writeFrame(now Time, frame Frame) {
+	o.sink.WriteFrame(now, frame)
+	o.flushTimer.timer.ResetIfEarlier(0)
+}
+
+// BusyTime returns for how long the loop has been busy, or zero once it has stopped. Any other goroutine may use it.
+func (l *Loop) BusyTime() (busyTime time.Duration) {
+	_ = l.events.Call(func() { busyTime = l.events.BusyTime() })
+	return busyTime
+}

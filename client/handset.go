@@ -12,9 +12,10 @@ type Handset struct {
 	loop      *loopShare
 	inline    *InlineHandset
 	callbacks *callbackQueue
-	// scanner, replayer and hasOverflowed belong to the loop's goroutine.
+	// scanner, replayer, frameOutput and hasOverflowed belong to the loop's goroutine.
 	scanner       *scanner
 	replayer      replayer
+	frameOutput   *frameOutput
 	hasOverflowed bool
 
 	closeOnce  sync.Once
@@ -52,7 +53,11 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 			return err
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
-		h.inline.Invoke(func() { err = h.scanner.setSelection(config.Selection) })
+		h.inline.Invoke(func() {
+			h.frameOutput = newFrameOutput(h.inline, config.FrameSink)
+			h.inline.setReception(config.Reception)
+			err = h.scanner.setSelection(config.Selection)
+		})
 		return err
 	})
 	if err != nil {
@@ -172,7 +177,9 @@ func (h *Handset) queueEvent(event Event) {
 
 func (h *Handset) queueFrame(frame Frame) {
 	h.replayer.lastLiveFrame = h.inline.Now()
-	if !h.callbacks.pushFrame(h.inline.Now(), frame) {
+	if h.frameOutput != nil {
+		h.frameOutput.writeFrame(h.inline.Now(), frame)
+	} else if !h.callbacks.pushFrame(h.inline.Now(), frame) {
 		h.inline.ReportUnheard(frame.Group, frame.Token, ReasonFramesLost)
 	}
 }

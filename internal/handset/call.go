@@ -87,6 +87,7 @@ func (h *Handset) addCall(name string) *call {
 			}
 		},
 	}, &c.buffer)
+	c.receiver.SetPassive(h.isPassive)
 	h.calls = append(h.calls, c)
 	return c
 }

@@ -14,7 +14,7 @@ func (h *Handset) registerHandlers() {
 	h.endpoint.OnEstablished(h.handleEstablished)
 	h.handleFrames = h.codec.NewFramesHandler(h.env.Scheduler, h.endpoint, h.receiveParentBatch)
 	h.endpoint.Handle(wire.KindFrames, transport.FromServers, h.handleFrames)
-	h.endpoint.Handle(wire.KindWakeUp, transport.FromServers, func(*transport.Session, []byte) {}) // Its arrival is its effect.
+	h.endpoint.Handle(wire.KindWakeUp, transport.FromServers, h.handleWakeUp)
 	h.endpoint.Handle(wire.KindRelayBundle, transport.FromServers, h.handleRelayBundle)
 	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
 	transport.HandleProto(h.endpoint, wire.KindRelayIntroduction, transport.FromServers, h.handleRelayIntroduction)

@@ -51,10 +51,12 @@ type Handset struct {
 	connection         connectionMonitor
 	codec              subscription.Codec
 	// handleFrames processes a batch from a parent, also one inside a relay bundle.
-	handleFrames func(*transport.Session, []byte)
-	stats        Stats
-	isClosed     bool
-	closedAt     clock.Time
+	handleFrames   func(*transport.Session, []byte)
+	stats          Stats
+	wakeUpObserver func(group string)
+	isPassive      bool
+	isClosed       bool
+	closedAt       clock.Time
 
 	// Events wait here until the protocol code has returned, so that callbacks see a consistent state.
 	pendingEvents []Event

@@ -26,6 +26,8 @@ const (
 	releaseTimeout = time.Minute
 	// expiryMargin covers clock drift, and samples that were slower than the least delay.
 	expiryMargin = 10 * time.Millisecond
+	// resumedEndTimeout is how long a resumed hold that the controller has ended waits for the frames in transit.
+	resumedEndTimeout = 500 * time.Millisecond
 	// maxPressCount bounds the presses per group whose release is unconfirmed. A newer request
 	// ends all older ones at the controller.
 	maxPressCount = 4
@@ -63,6 +65,8 @@ type press struct {
 	wasForgotten bool
 	// isResumed marks the press of a user behind a gateway; see Handset.Resume.
 	isResumed bool
+	// isEndReported says that a resumed hold has had its EventFloorEnded, and still takes the frames in transit.
+	isEndReported bool
 
 	exchange exchange
 }
@@ -96,7 +100,9 @@ func (p *press) remove() {
 
 func (p *press) emitEvent(event Event) {
 	event.Request, event.Token, event.Priority = p.id, p.token, Priority(p.entry.Priority)
-	p.call.emitEvent(event)
+	if !p.isEndReported {
+		p.call.emitEvent(event)
+	}
 }
 
 // update ends the press if its time is up, and transmits the request if that is due.
@@ -197,6 +203,8 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 	case wire.FloorPhase_FLOOR_PHASE_REVOKED, wire.FloorPhase_FLOOR_PHASE_ENDED:
 		if p.phase < phaseHolding && status.Reason == wire.Reason_REASON_PREEMPTED && !p.isResumed {
 			p.declineGrant(status.Token)
+		} else if p.isResumed && p.phase == phaseHolding && status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED {
+			p.stopRemoteUser(convertReason(status.Reason))
 		} else if p.isOpen() {
 			p.end(convertReason(status.Reason))
 		}
@@ -204,6 +212,14 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 			p.remove()
 		}
 	}
+}
+
+// stopRemoteUser reports the end of a resumed hold. Its burst ends with Handset.Release, because the user
+// talks until the event reaches it.
+func (p *press) stopRemoteUser(reason Reason) {
+	p.emitEvent(Event{Type: EventFloorEnded, Reason: reason, FrameCount: p.call.sender.finish(false)})
+	p.isEndReported, p.maxBurstEnd = true, min(p.maxBurstEnd, p.call.getTime().Add(resumedEndTimeout))
+	p.timer.ResetIfEarlier(p.maxBurstEnd)
 }
 
 // isOutdatedRefusal reports whether status refuses an earlier copy of a request that has been accepted since.

@@ -5,9 +5,14 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/gateway/browser"
+	"ringtalk/internal/server/node"
 )
 
 // gatewayMount drains the browser gateway when the server leaves the active state, and starts a
@@ -15,7 +20,6 @@ import (
 type gatewayMount struct {
 	server     *server
 	config     browser.Config
-	current    atomic.Pointer[browser.Gateway]
 	isDraining bool
 	// pendingDrains counts the calls of Gateway.Drain in progress.
 	pendingDrains atomic.Int32
@@ -25,67 +29,94 @@ func (s *server) mountGateway(adminHandler http.Handler) http.Handler {
 	mount := &gatewayMount{
 		server: s,
 		config: browser.Config{
-			Site: s.config.Site, ListServers: s.listGatewayServers, AdminHandler: adminHandler,
-			FetchFloor: s.fetchGatewayFloor, Logger: s.logger,
+			Site: s.config.Site, CallNode: s.port.Call, Node: gatewayNode{s.node}, Alarms: s.node.Alarms,
+			Acceptor: s.sockets, AdminHandler: adminHandler, Logger: s.logger,
 		},
 	}
-	mount.current.Store(browser.New(mount.config))
+	s.gateway.Store(browser.New(mount.config))
 	mount.followState()
-	s.node.Overlay.OnMemberChange(func(wire.ID) { mount.followState() })
+	s.node.Overlay.OnMemberChange(func(wire.ID) {
+		mount.followState()
+		s.gateway.Load().NotifyServerChange()
+	})
 	s.node.Operations.SetGatewayCheck(func() bool { return mount.pendingDrains.Load() == 0 })
 	return mount
 }
 
 func (m *gatewayMount) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	m.current.Load().ServeHTTP(w, r)
+	m.server.gateway.Load().ServeHTTP(w, r)
 }
 
 func (m *gatewayMount) followState() {
 	isActive := m.server.node.Overlay.Self().State == overlay.StateActive
 	switch {
 	case isActive && m.isDraining:
-		m.current.Store(browser.New(m.config))
+		m.server.gateway.Store(browser.New(m.config))
 	case !isActive && !m.isDraining:
 		m.pendingDrains.Add(1)
 		go func(gateway *browser.Gateway) {
 			defer m.pendingDrains.Add(-1)
 			gateway.Drain(context.Background())
-		}(m.current.Load())
+		}(m.server.gateway.Load())
 	}
 	m.isDraining = !isActive
 }
 
-// fetchGatewayFloor is a browser.FloorFetcher.
-func (s *server) fetchGatewayFloor(group string, done func(*wire.FloorDescription)) {
-	err := s.port.Post(func() {
-		s.node.Controller.FetchFloor(wire.GroupID(group), func(description *wire.FloorDescription, err error) {
-			if err != nil {
-				description = nil
-			}
-			done(description)
-		})
-	})
-	if err != nil {
-		done(nil)
-	}
+// gatewayNode implements browser.Node.
+type gatewayNode struct{ *node.Node }
+
+func (n gatewayNode) FetchFloor(group string, done func(*wire.FloorDescription, error)) {
+	n.Controller.FetchFloor(wire.GroupID(group), done)
 }
 
-// listGatewayServers returns this server, followed by the other servers in service.
-func (s *server) listGatewayServers() (servers []browser.Server) {
+func (n gatewayNode) GetCredentials() *identity.Credentials { return n.Endpoint.Credentials() }
+
+func (n gatewayNode) IsDispatcher(peer identity.Identity) bool {
+	return n.Directory.Authorize(peer) == nil && n.Directory.GetRole(peer) >= identity.RoleDispatcher
+}
+
+func (n gatewayNode) ListServers() []browser.Server {
 	convert := func(member overlay.Member) browser.Server {
 		return browser.Server{Name: member.Name, Site: member.Site, URL: member.URL, Address: member.Address}
 	}
-	err := s.port.Call(func() {
-		ring := s.node.Overlay
-		servers = append(servers, convert(ring.Self()))
-		for _, member := range ring.Members() {
-			if member.ID != ring.SelfID() && member.URL != "" && member.State == overlay.StateActive && ring.IsAlive(member.ID) {
-				servers = append(servers, convert(member))
-			}
+	ring := n.Overlay
+	servers := []browser.Server{convert(ring.Self())}
+	for _, member := range ring.Members() {
+		if member.ID != ring.SelfID() && member.URL != "" && member.State == overlay.StateActive && ring.IsAlive(member.ID) {
+			servers = append(servers, convert(member))
 		}
-	})
-	if err != nil {
-		return []browser.Server{{Site: s.config.Site, URL: s.config.HTTP.URL}}
 	}
 	return servers
+}
+
+// buildEnvironment returns the environment of the node, whose load includes that of the gateway.
+func (s *server) buildEnvironment() machine.Environment {
+	env := s.port.Environment()
+	sampleNodeLoad := env.SampleLoad
+	env.SampleLoad = func() machine.Load {
+		load := sampleNodeLoad()
+		load.Utilization = max(load.Utilization, s.gateway.Load().Utilization())
+		return load
+	}
+	return env
+}
+
+func (s *server) sampleGateway() []sample {
+	stats := s.sockets.Stats()
+	samples := []sample{
+		newSample("websocket_limit", stats.Limit, "Most WebSockets of pages and tunnels that this server accepts."),
+		newSample("gateway_utilization_ratio", s.gateway.Load().Utilization(),
+			"Share of the time for which the busiest event loop of the browser gateway is busy."),
+	}
+	for kind, count := range stats.OpenCounts {
+		open := newSample("websockets", count, "Open WebSockets.")
+		open.labels = prometheus.Labels{"kind": string(kind)}
+		samples = append(samples, open)
+	}
+	for refusal, count := range stats.RefusalCounts {
+		refusals := newSample("websocket_refusals_total", count, "WebSockets that were sent to another server.")
+		refusals.labels = prometheus.Labels{"kind": string(refusal.Kind), "reason": string(refusal.Reason)}
+		samples = append(samples, refusals)
+	}
+	return samples
 }

@@ -11,10 +11,9 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/network/tunnel"
+	"ringtalk/internal/network/wsconn"
 	"ringtalk/internal/server/admin"
 )
 
@@ -30,10 +29,11 @@ const (
 func (s *server) buildHTTPHandler() http.Handler {
 	s.node.Operations.CertificateLifetime = s.config.CertificateLifetime
 	adminHandler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.adminHandler.Load().ServeHTTP(w, r) })
+	s.sockets = wsconn.NewAcceptor(computeSocketLimit())
 	mux := http.NewServeMux()
 	mux.Handle("/", s.mountGateway(adminHandler))
 	mux.Handle("/v1/", adminHandler)
-	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(s.port.Address()))
+	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(s.port.Address(), s.sockets))
 	mux.Handle("GET /healthz", s.buildProbe(func() error { return nil }))
 	mux.Handle("GET /readyz", s.buildProbe(s.node.Operations.CheckReadiness))
 	mux.Handle("GET /metrics", s.buildMetricsHandler())
@@ -81,7 +81,7 @@ func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler h
 		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo),
 	}
-	listener = netutil.LimitListener(listener, maxHTTPConnections)
+	listener = wsconn.NewListener(listener, maxHTTPConnections)
 	if s.config.HTTP.UsesTLS() {
 		listener = tls.NewListener(listener, &tls.Config{
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.keys.tlsCertificate.Load(), nil },

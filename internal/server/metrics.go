@@ -47,7 +47,7 @@ type nodeCollector struct{ server *server }
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
-	var samples []sample
+	samples := c.server.sampleGateway()
 	// After the loop has stopped, the node's metrics are absent.
 	_ = c.server.port.Call(func() {
 		for _, read := range []func(*node.Node) []sample{

@@ -18,9 +18,11 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/gateway/browser"
 	"ringtalk/internal/media/recording"
 	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/network/eventloop"
+	"ringtalk/internal/network/wsconn"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/datadirectory"
 	"ringtalk/internal/server/node"
@@ -45,6 +47,8 @@ type server struct {
 	alarmDisk    *storage.PebbleDisk
 	setIsolation func(admin.Isolation)
 	recordings   *archive.DiskVolume
+	sockets      *wsconn.Acceptor
+	gateway      atomic.Pointer[browser.Gateway]
 	adminHandler atomic.Pointer[admin.Handler]
 }
 
@@ -118,7 +122,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	if s.port, err = s.loop.Listen(portConfig); err != nil {
 		return fmt.Errorf("listen on UDP port %d: %w", address.Port(), err)
 	}
-	if s.node, err = node.New(s.port.Environment(), node.Config{
+	if s.node, err = node.New(s.buildEnvironment(), node.Config{
 		Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig, Audit: s.archive,
 		AlarmDisk: s.alarmDisk, Recording: recording.Config{Volume: s.recordings, Retention: s.config.RecordingRetention},
 	}); err != nil {

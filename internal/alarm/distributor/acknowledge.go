@@ -17,7 +17,7 @@ func (s *Service) AcknowledgeAlarm(
 	dispatcher identity.Identity, key alarm.Key, sequence uint64, done func(alarm.Info, error),
 ) {
 	known := s.table.entries[key]
-	if sequence == 0 || sequence > known.getRecord().GetPress().GetSequence() {
+	if !s.HasPress(key, sequence) {
 		message := fmt.Sprintf("handset %q has no alarm %q with sequence %d", key.Handset, key.ID, sequence)
 		done(alarm.Info{}, &directory.Error{Code: directory.CodeNotFound, Message: message})
 		return

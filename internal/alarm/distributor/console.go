@@ -19,8 +19,9 @@ const watchLifetime = 15 * time.Second
 type consoleTable struct {
 	service *Service
 	// list is in order of arrival.
-	list        []*console
-	expiryTimer *clock.Timer
+	list          []*console
+	expiryTimer   *clock.Timer
+	localWatchers []*func()
 }
 
 type console struct {
@@ -66,6 +67,9 @@ func (t *consoleTable) notifyChange() {
 	for _, known := range t.list {
 		known.feed.scheduleChanges(0)
 	}
+	for _, onChange := range t.localWatchers {
+		(*onChange)()
+	}
 }
 
 func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.AlarmWatch) {
@@ -97,11 +101,11 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 func (t *consoleTable) handleAction(session *transport.Session, action *wire.AlarmAction) {
 	s, key := t.service, alarm.Key{Handset: action.Handset, ID: action.Id}
 	target := s.table.entries[key]
-	if !t.isDispatcher(session) || target == nil || action.Sequence > target.record.Press.Sequence {
+	if !t.isDispatcher(session) || !s.HasPress(key, action.Sequence) {
 		return
 	}
 	if !action.IsAcknowledgement {
-		s.amendRecord(target, &wire.AlarmRecord{ShownSequence: action.Sequence})
+		s.MarkShown(key, action.Sequence)
 	} else if !target.isAcknowledging {
 		target.isAcknowledging = true
 		s.AcknowledgeAlarm(session.Peer(), key, action.Sequence, func(alarm.Info, error) { target.isAcknowledging = false })

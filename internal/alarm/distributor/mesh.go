@@ -168,7 +168,7 @@ func (m *mesh) isForwarding() bool {
 }
 
 func (m *mesh) getSubscription() wire.AlarmUpdate_Subscription {
-	if len(m.service.consoles.list) > 0 || m.isForwarding() {
+	if m.service.consoles.countWatchers() > 0 || m.isForwarding() {
 		return wire.AlarmUpdate_SUBSCRIPTION_IMMEDIATE
 	}
 	return wire.AlarmUpdate_SUBSCRIPTION_BATCHED
@@ -190,7 +190,7 @@ func (m *mesh) sendKeepalives() {
 		}
 	}
 	interval := keepaliveInterval
-	if len(m.service.consoles.list) > 0 {
+	if m.service.consoles.countWatchers() > 0 {
 		interval = consoleKeepaliveInterval
 	}
 	m.keepaliveTimer.ResetAfter(m.service.env.AddJitter(interval))

@@ -81,7 +81,7 @@ func New(
 // Stats returns the gauges and counters.
 func (s *Service) Stats() Stats {
 	stats := s.stats
-	stats.OpenCount, stats.ConsoleCount, stats.IsHub = len(s.table.open), len(s.consoles.list), s.mesh.isHub
+	stats.OpenCount, stats.ConsoleCount, stats.IsHub = len(s.table.open), s.consoles.countWatchers(), s.mesh.isHub
 	for _, open := range s.table.open {
 		press := open.record.Press
 		if open.record.ShownSequence < press.Sequence {

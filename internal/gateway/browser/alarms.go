@@ -1,32 +1,230 @@
 package browser
 
 import (
-	"errors"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
 
 	"ringtalk/client"
+	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/identity"
 )
 
-// handleAlarmMessage passes on the page's own alarm, or a console's reaction to another's. A refusal
-// must not disconnect the page, which would repeat the message; the page shows that it had no effect.
-func (s *session) handleAlarmMessage(messageType string, alarm client.Alarm) {
-	var err error
-	switch messageType {
-	case "alarm":
-		err = s.handset.ResumeAlarm(alarm)
-	case "alarm_shown":
-		err = s.handset.MarkAlarmShown(alarm)
-	case "acknowledge_alarm":
-		err = s.handset.AcknowledgeAlarm(alarm)
-	}
-	// The page tells both of its gateways, and repeats it when this one reports the alarm.
-	if err != nil && !errors.Is(err, client.ErrUnknownAlarm) {
-		s.page.gateway.config.Logger.Warn("refused a page's alarm message", "type", messageType, "alarm", alarm.ID, "error", err)
+const (
+	// Rounds are at least minAlarmInterval apart, so that a surge takes few messages. Each round checks the
+	// consoles' roles and repeats failed actions, so they are at most maxAlarmInterval apart.
+	minAlarmInterval = 20 * time.Millisecond
+	maxAlarmInterval = time.Second
+	// maxAlarmsPerRound bounds the time for which a round occupies the server's event loop.
+	maxAlarmsPerRound = 1024
+	maxPendingActions = 65536
+)
+
+// alarmBoard serves all consoles of a gateway from the server's own list of alarms, and encodes each change once.
+// It is safe for concurrent use.
+type alarmBoard struct {
+	config *Config
+	// wakeUps has an element if a round is due.
+	wakeUps chan struct{}
+
+	mutex     sync.Mutex
+	consoles  map[*session]*console
+	actions   map[alarmAction]identity.Identity
+	isRunning bool
+}
+
+// console is a page that watches the alarms. Its fields other than dispatcher belong to alarmBoard.run.
+type console struct {
+	session *session
+	// dispatcher is nil unless the latest round has found that the page may watch.
+	dispatcher atomic.Pointer[identity.Identity]
+	// sentIndex is that of the latest change that the page has.
+	sentIndex uint64
+	isCurrent bool
+}
+
+type alarmAction struct {
+	key               alarm.Key
+	sequence          uint64
+	isAcknowledgement bool
+}
+
+// alarmUpdate has the changes after one index.
+type alarmUpdate struct {
+	alarms    []alarm.Info
+	lastIndex uint64
+	encoded   []byte
+}
+
+func (b *alarmBoard) requestRound() {
+	select {
+	case b.wakeUps <- struct{}{}:
+	default:
 	}
 }
 
-func (s *session) reportAlarms() {
-	changes := s.handset.TakeAlarmChanges()
-	s.page.sendMessage(gatewayMessage{
-		"type": "alarms", "alarms": append([]client.Alarm{}, changes.Alarms...), "isCurrent": changes.Status == client.WatchCurrent,
+func (b *alarmBoard) addConsole(s *session) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.consoles[s] == nil {
+		b.consoles[s] = &console{session: s}
+		b.requestRound()
+	}
+	if !b.isRunning {
+		b.isRunning = true
+		go b.run()
+	}
+}
+
+func (b *alarmBoard) removeConsole(s *session) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delete(b.consoles, s)
+}
+
+// addAction ignores a page that does not watch yet. A page repeats an acknowledgement when it is sent the alarm.
+func (b *alarmBoard) addAction(s *session, action alarmAction) {
+	b.mutex.Lock()
+	watcher := b.consoles[s]
+	b.mutex.Unlock()
+	if watcher == nil {
+		return
+	}
+	if dispatcher := watcher.dispatcher.Load(); dispatcher != nil {
+		b.queueAction(action, *dispatcher)
+		b.requestRound()
+	}
+}
+
+func (b *alarmBoard) queueAction(action alarmAction, dispatcher identity.Identity) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.actions) < maxPendingActions {
+		b.actions[action] = dispatcher
+	}
+}
+
+// takeWork returns the consoles and some of the actions. If there is neither, run must end.
+func (b *alarmBoard) takeWork() ([]*console, map[alarmAction]identity.Identity) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	actions := map[alarmAction]identity.Identity{}
+	for action, dispatcher := range b.actions {
+		if len(actions) == maxAlarmsPerRound {
+			b.requestRound()
+			break
+		}
+		actions[action] = dispatcher
+		delete(b.actions, action)
+	}
+	b.isRunning = len(b.consoles)+len(actions) > 0
+	return slices.Collect(maps.Values(b.consoles)), actions
+}
+
+func (b *alarmBoard) run() {
+	config := b.config
+	var stopWatching func()
+	if config.CallNode(func() { stopWatching = config.Alarms.WatchChanges(b.requestRound) }) != nil {
+		return
+	}
+	for consoles, actions := b.takeWork(); len(consoles)+len(actions) > 0; consoles, actions = b.takeWork() {
+		if b.runRound(consoles, actions) != nil {
+			return
+		}
+		time.Sleep(minAlarmInterval)
+		select {
+		case <-b.wakeUps:
+		case <-time.After(maxAlarmInterval):
+		}
+	}
+	_ = config.CallNode(stopWatching) // An error means that the server has stopped.
+}
+
+func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]identity.Identity) error {
+	config, updates := b.config, map[uint64]*alarmUpdate{}
+	err := config.CallNode(func() {
+		for action, dispatcher := range actions {
+			b.applyAction(action, dispatcher)
+		}
+		for _, watcher := range consoles {
+			if watcher.authorize(config.Node) && updates[watcher.sentIndex] == nil {
+				alarms, lastIndex := config.Alarms.ListChanges(watcher.sentIndex, maxAlarmsPerRound)
+				updates[watcher.sentIndex] = &alarmUpdate{alarms: alarms, lastIndex: lastIndex}
+			}
+		}
 	})
+	for _, watcher := range consoles {
+		if update := updates[watcher.sentIndex]; watcher.dispatcher.Load() != nil && update != nil {
+			watcher.sendUpdate(update)
+			if !update.isLast() {
+				b.requestRound()
+			}
+		} else if watcher.isCurrent {
+			watcher.isCurrent = false
+			watcher.session.page.sendMessage(gatewayMessage{"type": "alarms", "alarms": []client.Alarm{}, "isCurrent": false})
+		}
+	}
+	return err
+}
+
+// applyAction runs on the server's event loop.
+func (b *alarmBoard) applyAction(action alarmAction, dispatcher identity.Identity) {
+	config := b.config
+	switch {
+	case !config.Node.IsDispatcher(dispatcher) || !config.Alarms.HasPress(action.key, action.sequence):
+	case action.isAcknowledgement:
+		config.Alarms.AcknowledgeAlarm(dispatcher, action.key, action.sequence, func(_ alarm.Info, err error) {
+			if err != nil {
+				time.AfterFunc(maxAlarmInterval, func() { b.queueAction(action, dispatcher) })
+			}
+		})
+	default:
+		config.Alarms.MarkShown(action.key, action.sequence)
+	}
+}
+
+// authorize runs on the server's event loop, and reports whether the page may watch.
+func (c *console) authorize(node Node) bool {
+	dispatcher := c.session.verifiedIdentity.Load()
+	if dispatcher != nil && (time.Now().After(dispatcher.ExpiresAt) || !node.IsDispatcher(*dispatcher)) {
+		dispatcher = nil
+	}
+	c.dispatcher.Store(dispatcher)
+	return dispatcher != nil
+}
+
+func (u *alarmUpdate) isLast() bool { return len(u.alarms) < maxAlarmsPerRound }
+
+func (c *console) sendUpdate(update *alarmUpdate) {
+	wasCurrent := c.isCurrent
+	if c.sentIndex, c.isCurrent = update.lastIndex, update.isLast(); wasCurrent && len(update.alarms) == 0 {
+		return
+	}
+	if update.encoded == nil {
+		alarms := make([]client.Alarm, 0, len(update.alarms))
+		for _, info := range update.alarms {
+			alarms = append(alarms, describeAlarm(info))
+		}
+		var err error
+		message := gatewayMessage{"type": "alarms", "alarms": alarms, "isCurrent": c.isCurrent}
+		if update.encoded, err = json.Marshal(message); err != nil {
+			c.session.page.disconnect(err)
+			return
+		}
+	}
+	c.session.page.socket.Send(websocket.MessageText, update.encoded)
+}
+
+func describeAlarm(info alarm.Info) client.Alarm {
+	return client.Alarm{
+		Handset: info.Handset, ID: info.ID, Sequence: info.Sequence, PressCount: info.PressCount, Group: info.Group,
+		RaisedAt: info.RaisedAt, ReceivedAt: info.ReceivedAt, Location: (*client.Location)(info.Location),
+		State: client.AlarmState(info.State), IsWithdrawn: info.IsWithdrawn, IsWithdrawalStored: info.IsWithdrawalStored,
+		AcknowledgedBy: info.AcknowledgedBy, AcknowledgedAt: info.AcknowledgedAt,
+	}
 }

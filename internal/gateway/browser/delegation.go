@@ -21,31 +21,30 @@ type delegationFields struct {
 	Signature     []byte              `json:"signature"`
 }
 
-// newDelegationRequest returns the message that asks the page to certify a short-lived key of this
-// gateway. The page's own key never leaves the browser.
-func (p *page) newDelegationRequest() (gatewayMessage, error) {
+// requestDelegation asks the page to certify a short-lived key of this gateway. The page's own key
+// never leaves the browser.
+func (p *page) requestDelegation() error {
 	request, err := identity.NewDelegationRequest(rand.Reader, time.Now())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	p.delegationRequest.Store(request)
-	return gatewayMessage{"type": "delegation_request", "request": request.Message()}, nil
+	p.delegationRequest, p.delegationRequestedAt = request, time.Now()
+	p.sendMessage(gatewayMessage{"type": "delegation_request", "request": request.Message(), "version": protocolVersion})
+	return nil
 }
 
 func (p *page) completeDelegation(fields delegationFields) (*client.Credentials, error) {
-	credentials, err := p.delegationRequest.Load().Complete(fields.Certificate, fields.Signature, fields.AuthorityKeys)
+	credentials, err := p.delegationRequest.Complete(fields.Certificate, fields.Signature, fields.AuthorityKeys)
 	return (*client.Credentials)(credentials), err
 }
 
-// readCredentials returns the credentials that hello delegates or, in version 1, contains.
+// readCredentials returns the credentials that hello delegates.
 func (p *page) readCredentials(hello pageMessage) (*client.Credentials, error) {
 	switch {
 	case hello.Type != "hello":
 		return nil, fmt.Errorf("the first message is %q, expected a hello", hello.Type)
-	case hello.Version == protocolVersion:
+	case hello.Version == protocolVersion, hello.Version == previousProtocolVersion:
 		return p.completeDelegation(hello.Delegation)
-	case hello.Version == 1: // A page that was loaded before a rolling upgrade.
-		return client.ParseCredentials([]byte(hello.Credentials))
 	}
 	return nil, fmt.Errorf("%w %d, expected %d; reload the page", errUnknownVersion, hello.Version, protocolVersion)
 }
@@ -78,5 +77,19 @@ func (s *session) replaceCredentials(fields delegationFields) error {
 	}
 	s.admin.credentials.Store(credentials)
 	s.handset.SetCredentials(credentials)
+	if s.verifiedIdentity.Load() != nil {
+		s.verifyIdentity()
+	}
 	return nil
+}
+
+// verifyIdentity checks the session's credentials against the overlay's authority. The page supplied the
+// authority keys against which they were built.
+func (s *session) verifyIdentity() {
+	config, certificate := &s.page.gateway.config, s.admin.credentials.Load().Certificate
+	var verifier *identity.Credentials
+	err := config.CallNode(func() { verifier = config.Node.GetCredentials() })
+	if err == nil && verifier.VerifyPeer(certificate, time.Now()) == nil {
+		s.verifiedIdentity.Store(&certificate.Identity)
+	}
 }

@@ -1,20 +1,28 @@
 package browser
 
 import (
-	"context"
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"ringtalk/internal/base/wire"
 )
 
 const (
-	// A busy floor is read more often, so that its release shows promptly.
+	// A read costs a round of its range's replicas, so a floor that only crews watch is read every
+	// quietFloorInterval, and busyFloorInterval after a sign of a change that the frames do not show.
+	quietFloorInterval = 8 * time.Second
+	// idleFloorInterval applies to consoles, to an unavailable floor, and for alertDuration after a server's change.
 	idleFloorInterval = time.Second
+	alertDuration     = 3 * time.Second
+	// A held floor is read more often, so that its release shows promptly, unless its burst shows that.
 	busyFloorInterval = 250 * time.Millisecond
+	floorTickInterval = 125 * time.Millisecond
 	// floorAnswerTimeout is how long a controller may be silent before its floor counts as
 	// unavailable. It exceeds an election, and is below the time in which a press is refused.
 	floorAnswerTimeout = 1500 * time.Millisecond
@@ -52,16 +60,31 @@ func describeFloor(group string, description *wire.FloorDescription) FloorState 
 // floorMonitor reads each watched floor once for all pages, and sends them its changes. It is safe
 // for concurrent use.
 type floorMonitor struct {
-	fetchFloor FloorFetcher
-	mutex      sync.Mutex
-	watches    map[string]*floorWatch
+	config  *Config
+	mutex   sync.Mutex
+	watches map[string]*floorWatch
+
+	// signalMutex is separate because event loops must not wait while a floor is sent to thousands of pages.
+	signalMutex sync.Mutex
+	// signals has the latest argument of signalChange for each group since the previous tick.
+	signals    map[string]bool
+	alertUntil time.Time
 }
 
 type floorWatch struct {
-	pages map[*page]bool
-	// latest is nil until the first read has ended.
-	latest *FloorState
-	stop   context.CancelFunc
+	pages        map[*page]bool
+	consoleCount int
+	// isPlaying says that the pages are receiving a burst. Otherwise the floor may have changed at signaledAt.
+	isPlaying  bool
+	signaledAt time.Time
+	// message is the encoding of latest, or nil until the first read has ended.
+	latest  FloorState
+	message []byte
+	// answers gets the result of the read that began at readAt. It is nil between reads.
+	answers chan *wire.FloorDescription
+	readAt  time.Time
+	// phase follows the group's position in the ring, so that reads of one range share their datagrams.
+	phase time.Duration
 }
 
 // replaceWatches makes p watch groups instead of previousGroups.
@@ -73,8 +96,10 @@ func (m *floorMonitor) replaceWatches(p *page, previousGroups, groups []string) 
 	}
 	for _, group := range previousGroups {
 		if watch := m.watches[group]; watch != nil && !slices.Contains(groups, group) {
+			if p.isConsole && watch.pages[p] {
+				watch.consoleCount--
+			}
 			if delete(watch.pages, p); len(watch.pages) == 0 {
-				watch.stop()
 				delete(m.watches, group)
 			}
 		}
@@ -84,49 +109,108 @@ func (m *floorMonitor) replaceWatches(p *page, previousGroups, groups []string) 
 func (m *floorMonitor) addWatch(p *page, group string) {
 	watch := m.watches[group]
 	if watch == nil {
-		ctx, stop := context.WithCancel(context.Background())
-		watch = &floorWatch{pages: map[*page]bool{}, stop: stop}
+		position := time.Duration(wire.GroupID(group).Bytes()[0])
+		watch = &floorWatch{pages: map[*page]bool{}, phase: quietFloorInterval * position / 256}
 		m.watches[group] = watch
-		go m.pollFloor(ctx, group, watch)
 	}
-	if !watch.pages[p] && watch.latest != nil {
-		p.sendFloor(*watch.latest)
+	if watch.pages[p] {
+		return
+	}
+	if watch.message != nil {
+		p.socket.Send(websocket.MessageText, watch.message)
+	}
+	if p.isConsole {
+		watch.consoleCount++
 	}
 	watch.pages[p] = true
 }
 
-func (m *floorMonitor) pollFloor(ctx context.Context, group string, watch *floorWatch) {
-	for ctx.Err() == nil {
-		answers := make(chan *wire.FloorDescription, 1)
-		m.fetchFloor(group, func(description *wire.FloorDescription) { answers <- description })
-		var description *wire.FloorDescription
-		select {
-		case description = <-answers:
-		case <-time.After(floorAnswerTimeout):
-		}
-		m.publishState(watch, describeFloor(group, description))
-		if description.GetHolder() != nil {
-			time.Sleep(busyFloorInterval)
-		} else {
-			time.Sleep(idleFloorInterval)
-		}
-	}
+// signalChange says that a burst has started in group or, unless isPlaying, that its floor may have changed.
+func (m *floorMonitor) signalChange(group string, isPlaying bool) {
+	m.signalMutex.Lock()
+	defer m.signalMutex.Unlock()
+	m.signals[group] = isPlaying
 }
 
-func (m *floorMonitor) publishState(watch *floorWatch, state FloorState) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if reflect.DeepEqual(watch.latest, &state) {
+// NotifyServerChange says that a server has failed, joined or left, so that groups may have lost their majority.
+func (g *Gateway) NotifyServerChange() {
+	g.floors.signalMutex.Lock()
+	defer g.floors.signalMutex.Unlock()
+	g.floors.alertUntil = time.Now().Add(alertDuration)
+}
+
+func (m *floorMonitor) takeSignals() (signals map[string]bool, alertUntil time.Time) {
+	m.signalMutex.Lock()
+	defer m.signalMutex.Unlock()
+	signals, m.signals = m.signals, map[string]bool{}
+	return signals, m.alertUntil
+}
+
+// pollFloors publishes the reads that have ended, and starts those that are due.
+func (m *floorMonitor) pollFloors() {
+	reads := m.advanceWatches(time.Now())
+	if len(reads) == 0 {
 		return
 	}
-	watch.latest = &state
-	for p := range watch.pages {
-		p.sendFloor(state)
-	}
+	// After an error the reads time out.
+	_ = m.config.CallNode(func() {
+		for group, answers := range reads {
+			m.config.Node.FetchFloor(group, func(description *wire.FloorDescription, err error) {
+				if err != nil {
+					description = nil
+				}
+				answers <- description
+			})
+		}
+	})
 }
 
-func (p *page) sendFloor(state FloorState) {
-	p.sendMessage(gatewayMessage{"type": "floor", "floor": state})
+// advanceWatches returns the channel for the answer of each group that is to be read now.
+func (m *floorMonitor) advanceWatches(now time.Time) map[string]chan<- *wire.FloorDescription {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	reads := map[string]chan<- *wire.FloorDescription{}
+	signals, alertUntil := m.takeSignals()
+	for group, watch := range m.watches {
+		if isPlaying, isSignaled := signals[group]; isSignaled {
+			watch.isPlaying, watch.signaledAt = isPlaying, now
+		}
+		switch {
+		case len(watch.answers) > 0:
+			watch.finishRead(describeFloor(group, <-watch.answers))
+		case watch.answers != nil && now.Sub(watch.readAt) >= floorAnswerTimeout:
+			watch.finishRead(describeFloor(group, nil))
+		}
+		if watch.answers == nil && watch.isDue(now, now.Before(alertUntil)) {
+			watch.answers, watch.readAt = make(chan *wire.FloorDescription, 1), now
+			reads[group] = watch.answers
+		}
+	}
+	return reads
+}
+
+func (w *floorWatch) isDue(now time.Time, isAlert bool) bool {
+	interval, signalDueAt := quietFloorInterval, w.signaledAt.Add(busyFloorInterval)
+	switch {
+	case !w.isPlaying && w.readAt.Before(signalDueAt) && now.After(signalDueAt):
+		return true
+	case w.latest.Holder != nil && (!w.isPlaying || w.consoleCount > 0):
+		interval = busyFloorInterval
+	case w.consoleCount > 0 || !w.latest.IsAvailable || isAlert:
+		interval = idleFloorInterval
+	}
+	return !now.Add(w.phase).Truncate(interval).Equal(w.readAt.Add(w.phase).Truncate(interval))
+}
+
+func (w *floorWatch) finishRead(state FloorState) {
+	if w.answers = nil; reflect.DeepEqual(w.latest, state) {
+		return
+	}
+	w.latest = state
+	w.message, _ = json.Marshal(gatewayMessage{"type": "floor", "floor": state}) // Its fields always encode.
+	for p := range w.pages {
+		p.socket.Send(websocket.MessageText, w.message)
+	}
 }
 
 // floorSubscription watches those of a page's requested floors whose group it is a member of. It

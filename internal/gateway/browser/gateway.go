@@ -1,60 +1,59 @@
 // Package browser serves the browser handset and dispatcher console, and runs one client.Handset
 // for each WebSocket that a page opens.
 //
-// A gateway stores nothing. The page holds its key, selection and alarms, listens through two
-// gateways at once, and enforces the lease, the token fence and frame expiry on its own clock.
+// A gateway stores nothing. The page holds its key, selection and alarms, has a second gateway as
+// a standby, and enforces the lease, the token fence and frame expiry on its own clock.
 package browser
 
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net/http"
-	"net/netip"
 	"path"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
-	"golang.org/x/sync/semaphore"
-
-	"ringtalk/client"
+	"ringtalk/internal/alarm/distributor"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/wsconn"
 	"ringtalk/web"
 )
 
 const (
-	// maxPages bounds the WebSockets of one gateway. Each has a UDP socket.
-	maxPages = 1024
 	// drainTimeout is how long Drain waits for pages to move.
-	drainTimeout = 3 * time.Second
+	drainTimeout      = 3 * time.Second
+	drainPollInterval = 20 * time.Millisecond
 
 	contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; " +
 		"connect-src 'self' http: https: ws: wss:; frame-ancestors 'none'"
 )
 
-// Server is a server that a page can attach to.
-type Server struct {
-	Name string `json:"name"`
-	Site string `json:"site"`
-	// URL is "http://host:port" or "https://host:port", as a browser reaches the server.
-	URL string `json:"url"`
-	// Address is the server's UDP address.
-	Address netip.AddrPort `json:"-"`
+// Node is the gateway's own server. Its methods must be called through Config.CallNode.
+type Node interface {
+	// ListServers returns the servers in service, the local one first.
+	ListServers() []Server
+	// FetchFloor reads a group's floor from its controller.
+	FetchFloor(group string, done func(*wire.FloorDescription, error))
+	// GetCredentials returns the server's own, which say whose certificates the overlay trusts.
+	GetCredentials() *identity.Credentials
+	// IsDispatcher reports whether peer is not revoked, and has the role of a dispatcher or operator.
+	IsDispatcher(peer identity.Identity) bool
 }
-
-// FloorFetcher reads a group's floor from its controller, and passes nil to done if that fails. It
-// must be safe for concurrent use.
-type FloorFetcher func(group string, done func(*wire.FloorDescription))
 
 // Config describes a gateway. All fields are required.
 type Config struct {
 	Site string
-	// ListServers returns the servers in service, the local one first. It must be safe for
-	// concurrent use.
-	ListServers func() []Server
+	// CallNode runs operation on the server's event loop, to which Node and Alarms belong, and waits for it.
+	CallNode func(operation func()) error
+	Node     Node
+	Alarms   *distributor.Service
+	Acceptor *wsconn.Acceptor
 	// AdminHandler is the local admin API, which authenticates each request itself.
 	AdminHandler http.Handler
-	FetchFloor   FloorFetcher
 	Logger       *slog.Logger
 }
 
@@ -62,15 +61,21 @@ type Config struct {
 type Gateway struct {
 	config Config
 	routes *http.ServeMux
+	loops  loopPool
 	floors floorMonitor
+	alarms alarmBoard
 	// downloads has a prepared *http.Request of the admin API for each download ID, one per page at most.
 	downloads sync.Map
-	// getLoop returns the event loop of all pages' handsets, and starts it for the first page.
-	getLoop func() (*client.Loop, error)
-	// pageSlots has one unit acquired for each open WebSocket.
-	pageSlots *semaphore.Weighted
-	drainOnce sync.Once
-	draining  chan struct{}
+	servers   atomic.Pointer[[]Server]
+	// utilizationBits is the float64 that Utilization returns.
+	utilizationBits    atomic.Uint64
+	isBusy, isDraining atomic.Bool
+
+	sessionMutex sync.Mutex
+	// sessions has those whose credentials a server has accepted.
+	sessions map[*session]struct{}
+
+	startOnce, drainOnce sync.Once
 	// lifetime ends when Drain returns, which closes the remaining WebSockets.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -78,15 +83,14 @@ type Gateway struct {
 
 // New returns a gateway that accepts pages until Drain is called.
 func New(config Config) *Gateway {
-	g := &Gateway{
-		config:    config,
-		routes:    http.NewServeMux(),
-		floors:    floorMonitor{fetchFloor: config.FetchFloor, watches: map[string]*floorWatch{}},
-		pageSlots: semaphore.NewWeighted(maxPages),
-		draining:  make(chan struct{}),
+	g := &Gateway{config: config, routes: http.NewServeMux(), sessions: map[*session]struct{}{}}
+	g.floors = floorMonitor{config: &g.config, watches: map[string]*floorWatch{}, signals: map[string]bool{}}
+	g.alarms = alarmBoard{
+		config: &g.config, wakeUps: make(chan struct{}, 1),
+		consoles: map[*session]*console{}, actions: map[alarmAction]identity.Identity{},
 	}
+	g.servers.Store(new([]Server))
 	g.lifetime, g.stop = context.WithCancel(context.Background())
-	g.getLoop = sync.OnceValues(g.startLoop)
 	g.routes.HandleFunc("GET /{$}", serveBundle)
 	g.routes.HandleFunc("GET /assets/{name}", serveBundle)
 	g.routes.HandleFunc("GET /service_worker.js", serveBundle)
@@ -107,47 +111,81 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (g *Gateway) Drain(ctx context.Context) {
 	g.drainOnce.Do(func() {
 		defer g.stop()
-		close(g.draining)
+		g.isDraining.Store(true)
+		for _, s := range g.listSessions() {
+			s.reportDrain()
+		}
 		ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 		defer cancel()
-		if err := g.pageSlots.Acquire(ctx, maxPages); err != nil {
+		for ctx.Err() == nil && len(g.listSessions()) > 0 {
+			time.Sleep(drainPollInterval)
+		}
+		if err := ctx.Err(); err != nil {
 			g.config.Logger.Warn("disconnecting browser pages that did not move to another server", "error", err)
 		}
 	})
 }
 
-// startLoop starts a loop that stops when the gateway has drained.
-func (g *Gateway) startLoop() (*client.Loop, error) {
-	loop, err := client.StartLoop(client.LoopConfig{})
-	if err == nil {
-		context.AfterFunc(g.lifetime, func() {
-			// The delay lets the handsets of the disconnected pages leave their groups.
-			time.Sleep(drainTimeout)
-			if err := loop.Close(); err != nil {
-				g.config.Logger.Warn("the event loop of the browser gateway failed", "error", err)
-			}
-		})
+// startTasks starts the periodic work, which a server that has never had a page is spared.
+func (g *Gateway) startTasks() {
+	g.refreshServers()
+	go g.repeatTask(serverListInterval, g.refreshServers)
+	go g.repeatTask(loadSampleInterval, g.sampleLoad)
+	go g.repeatTask(floorTickInterval, g.floors.pollFloors)
+	context.AfterFunc(g.lifetime, func() {
+		// The delay lets the handsets of the disconnected pages leave their groups.
+		time.Sleep(drainTimeout)
+		if err := g.loops.close(); err != nil {
+			g.config.Logger.Warn("an event loop of the browser gateway failed", "error", err)
+		}
+	})
+}
+
+func (g *Gateway) repeatTask(interval time.Duration, task func()) {
+	for time.Sleep(interval); g.lifetime.Err() == nil; time.Sleep(interval) {
+		task()
 	}
-	return loop, err
+}
+
+func (g *Gateway) addSession(s *session) {
+	g.sessionMutex.Lock()
+	defer g.sessionMutex.Unlock()
+	g.sessions[s] = struct{}{}
+}
+
+func (g *Gateway) removeSession(s *session) {
+	g.sessionMutex.Lock()
+	defer g.sessionMutex.Unlock()
+	delete(g.sessions, s)
+}
+
+// listSessions returns the authenticated sessions in random order.
+func (g *Gateway) listSessions() []*session {
+	g.sessionMutex.Lock()
+	defer g.sessionMutex.Unlock()
+	return slices.Collect(maps.Keys(g.sessions))
 }
 
 func serveBundle(w http.ResponseWriter, r *http.Request) {
 	http.ServeFileFS(w, r, web.Bundle, path.Join("dist", r.URL.Path))
 }
 
+// serveSocket accepts a page that has no other gateway up to the limit of sockets, whatever the load, because
+// it may have an alarm to send.
 func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
-	// TryAcquire also fails while Drain waits for all slots.
-	if g.lifetime.Err() != nil || !g.pageSlots.TryAcquire(1) {
-		http.Error(w, "this server is draining or has reached its limit of browser pages", http.StatusServiceUnavailable)
-		return
+	acceptor, isSpare := g.config.Acceptor, r.URL.Query().Has("spare")
+	switch {
+	case g.isDraining.Load():
+		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
+	case isSpare && g.isBusy.Load():
+		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
+	case isSpare && acceptor.IsNearLimit():
+		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)
+	default:
+		if socket, err := acceptor.Accept(w, r, wsconn.KindPage); err == nil {
+			g.startOnce.Do(g.startTasks)
+			// Returning frees the request, and the stack that the TLS handshake has grown.
+			go (&page{gateway: g, socket: socket, remoteAddress: r.RemoteAddr}).serve()
+		}
 	}
-	defer g.pageSlots.Release(1)
-	// Pages that any server of the overlay served connect here. Allowing every origin is safe
-	// because authority comes only from the signature in the hello, never from a cookie.
-	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
-	if err != nil {
-		return
-	}
-	err = newPage(g, socket, r.RemoteAddr).serve(g.lifetime)
-	g.config.Logger.Debug("browser page disconnected", "remote_address", r.RemoteAddr, "cause", err)
 }

@@ -113,10 +113,10 @@ func TestGateway(t *testing.T) {
 		page.sendHello(2, "delegation", dialGateway(t, urls[0]).signDelegation(crew))
 		page.readUntil(`"rejected"`)
 	})
-	t.Run("a page of protocol version 1 still attaches", func(t *testing.T) {
+	t.Run("a page from before the previous release is told to reload", func(t *testing.T) {
 		page := dialGateway(t, urls[0])
 		page.sendHello(1, "credentials", string(crew.Marshal()))
-		page.readUntil(`"joined"`)
+		page.readUntil(`"rejection":"version"`)
 	})
 	t.Run("a download works once and has only the page's authority", func(t *testing.T) {
 		page := attachPage(t, urls[0], crew)

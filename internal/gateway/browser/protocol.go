@@ -12,7 +12,9 @@ import (
 // The page's side of this protocol is web/src/core/protocol.ts. Control messages are JSON text and
 // frames are binary. Times are milliseconds on the gateway's clock, client.Now.
 const (
-	protocolVersion = 2
+	protocolVersion = 3
+	// previousProtocolVersion is that of a page that was loaded before a rolling upgrade. It is always in ModePrimary.
+	previousProtocolVersion = 2
 	// frameHeaderSize covers token (8 bytes), sequence (4), time (8) and group name length (1).
 	frameHeaderSize = 21
 )
@@ -40,6 +42,9 @@ type pageMessage struct {
 	Reason client.Reason `json:"reason"`
 	// Frames belong to "upload". The first has NextSequence.
 	Frames [][]byte `json:"frames"`
+	// FrameCount belongs to "played".
+	FrameCount int    `json:"frameCount"`
+	Mode       string `json:"mode"`
 	helloFields
 	selectionFields
 	pressFields
@@ -49,10 +54,8 @@ type pageMessage struct {
 type helloFields struct {
 	Version  int    `json:"version"`
 	Instance uint64 `json:"instance,string"`
-	// LastTokens has (group, token) pairs.
+	// LastTokens has (group, token) pairs. A "mode" has it too.
 	LastTokens [][2]string `json:"lastTokens"`
-	// Credentials replaces the delegation in version 1.
-	Credentials string `json:"credentials"`
 }
 
 // selectionFields belong to "hello" and "selection".

@@ -1,61 +1,24 @@
 package browser
 
 import (
-	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"ringtalk/client"
 )
 
-const (
-	// authenticationTimeout bounds how long a page can hold a slot with credentials that no server accepts.
-	authenticationTimeout = 10 * time.Second
-	serverListInterval    = 3 * time.Second
-	// maxListedServers bounds the servers that a page or its handset is told about.
-	maxListedServers = 12
-)
+func (s *session) reportDrain() { s.page.sendMessage(gatewayMessage{"type": "draining"}) }
 
-// reportGatewayState periodically sends the server list and a delegation request, and announces a
-// drain, until ctx ends.
-func (s *session) reportGatewayState(ctx context.Context) error {
-	select {
-	case <-s.authenticated:
-	case <-time.After(authenticationTimeout):
-		return fmt.Errorf("no server accepted the credentials within %s", authenticationTimeout)
-	case <-ctx.Done():
+func (s *session) markAuthenticated() {
+	if !s.authenticationTimer.Stop() {
+		return
 	}
-	draining := s.page.gateway.draining
-	delegationTicks := time.Tick(delegationInterval)
-	for ctx.Err() == nil {
-		servers := sampleServers(s.page.gateway.config.ListServers())
-		s.page.sendMessage(gatewayMessage{"type": "servers", "servers": servers})
-		select {
-		case <-time.After(serverListInterval):
-		case <-delegationTicks:
-			request, err := s.page.newDelegationRequest()
-			if err != nil {
-				return err
-			}
-			s.page.sendMessage(request)
-		case <-draining:
-			draining = nil
-			s.page.sendMessage(gatewayMessage{"type": "draining"})
-		case <-ctx.Done():
-		}
+	s.page.socket.SetReadLimit(maxAuthenticatedMessageSize)
+	s.page.gateway.addSession(s)
+	s.reportServers()
+	if s.page.gateway.isDraining.Load() {
+		s.reportDrain()
 	}
-	return nil
-}
-
-// sampleServers returns the local server, servers[0], and others in random order, which spreads
-// the pages' standby connections over the overlay.
-func sampleServers(servers []Server) []Server {
-	servers = slices.Clone(servers)
-	others := servers[min(1, len(servers)):]
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return servers[:min(len(servers), maxListedServers)]
 }
 
 func (s *session) reportEvent(event client.Event) {
@@ -68,15 +31,17 @@ func (s *session) reportEvent(event client.Event) {
 	case client.EventJoined, client.EventJoinRefused, client.EventLeft:
 		s.floors.setJoined(event.Group, event.Type == client.EventJoined)
 	}
-	switch event.Type {
+	switch fields := describeEvent(event, s.handset.CallbackTime()); event.Type {
 	case client.EventProfileChanged:
 		s.reportProfile()
-	case client.EventAlarmsChanged:
-		s.reportAlarms()
+	case client.EventBurstStarted:
+		s.audio.startBurst(fields)
+	case client.EventBurstEnded, client.EventLeft:
+		s.audio.endBurst(fields)
 	case client.EventSelectionChanged:
 		// Its only causes are a profile and the page's command, and both report the selection.
 	default:
-		s.page.sendMessage(gatewayMessage{"type": "event", "event": describeEvent(event, s.handset.CallbackTime())})
+		s.page.sendEvent(fields)
 	}
 }
 
@@ -107,15 +72,5 @@ func (s *session) reportProfileLocked() {
 		"type": "profile", "role": profile.Role, "groups": groups, "receiveOnly": receiveOnly,
 		"selection": selection, "revision": s.selectionRevision,
 		"version": fmt.Sprintf("%016x%016x", profile.Generation, profile.Version),
-	})
-}
-
-func (s *session) reportFrame(received client.Frame) {
-	s.page.sendFrame(Frame{
-		Group:      received.Group,
-		Token:      received.Token,
-		Sequence:   received.Sequence,
-		TimeMillis: convertToMillis(s.handset.CallbackTime().Add(received.Lifetime)),
-		Payload:    received.Payload,
 	})
 }

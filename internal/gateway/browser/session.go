@@ -5,26 +5,36 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ringtalk/client"
+	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/identity"
 )
+
+// authenticationTimeout bounds how long a page can hold a socket with credentials that no server accepts.
+const authenticationTimeout = 10 * time.Second
 
 // session is the handset that a gateway runs for one page. This file executes the page's
 // commands, and report.go informs the page.
 type session struct {
 	page    *page
+	loop    *pageLoop
 	handset *client.Handset
 	admin   *adminProxy
 	calls   errgroup.Group
 	// downloadID is that of the latest prepared download.
 	downloadID string
 	floors     floorSubscription
-	// authenticated is closed when a server has first accepted the page's credentials.
-	authenticated     chan struct{}
-	markAuthenticated func()
+	audio      audioOutput
+	// authenticationTimer disconnects the page. It is stopped when a server first accepts the credentials.
+	authenticationTimer *time.Timer
+	// verifiedIdentity is nil unless the page has asked for the alarms, with credentials of this overlay.
+	verifiedIdentity atomic.Pointer[identity.Identity]
+	isAskedToMove    atomic.Bool
 
 	// selectionMutex makes the handset's selection and selectionRevision change together.
 	selectionMutex    sync.Mutex
@@ -32,48 +42,78 @@ type session struct {
 	hasProfile        bool
 }
 
+var receptionsByMode = map[string]client.Reception{
+	ModeStandby: client.ReceptionStandby, ModeListening: client.ReceptionAudio, ModePrimary: client.ReceptionFull,
+}
+
 func startSession(page *page, credentials *client.Credentials, hello pageMessage) (*session, error) {
-	loop, err := page.gateway.getLoop()
+	gateway := page.gateway
+	loop, err := gateway.loops.acquireLoop()
 	if err != nil {
 		return nil, err
 	}
-	config := page.gateway.config
+	reception := client.ReceptionStandby
+	if hello.Version == previousProtocolVersion {
+		reception = client.ReceptionFull
+	}
 	s := &session{
-		page:          page,
-		admin:         &adminProxy{handler: config.AdminHandler, remoteAddress: page.remoteAddress},
-		floors:        floorSubscription{page: page},
-		authenticated: make(chan struct{}),
+		page:   page,
+		loop:   loop,
+		admin:  &adminProxy{handler: gateway.config.AdminHandler, remoteAddress: page.remoteAddress},
+		floors: floorSubscription{page: page},
+		audio: audioOutput{
+			page: page, isStandby: reception == client.ReceptionStandby, activeGroups: map[string]*activeBurst{},
+		},
 	}
 	s.admin.credentials.Store(credentials)
-	s.calls.SetLimit(maxConcurrentCalls)
-	s.markAuthenticated = sync.OnceFunc(func() {
-		page.socket.SetReadLimit(maxAuthenticatedMessageSize)
-		close(s.authenticated)
-	})
 	var addresses []string
-	for _, server := range sampleServers(config.ListServers()) {
+	for _, server := range gateway.sampleServers() {
 		addresses = append(addresses, server.Address.String())
 	}
 	s.handset, err = loop.Connect(client.Config{
 		Credentials:      credentials,
 		Servers:          addresses,
 		DisableFallback:  true,
-		Site:             config.Site,
+		Site:             gateway.config.Site,
 		Instance:         hello.Instance,
 		ImmediatePlayout: true,
 		Selection:        hello.Selection,
+		Reception:        reception,
+		AlarmStore:       &client.MemoryAlarmStore{},
 		OnEvent:          s.reportEvent,
-		OnFrame:          s.reportFrame,
-		Logger:           config.Logger,
+		FrameSink:        &s.audio,
+		Logger:           gateway.config.Logger,
 	})
 	if err != nil {
+		gateway.loops.releaseLoop(loop)
 		return nil, err
 	}
 	if err := s.reportMissedBursts(hello.LastTokens); err != nil {
-		s.handset.Close()
-		return nil, err
+		page.disconnect(err)
 	}
 	return s, nil
+}
+
+// run serves the page until ctx ends, and releases the session.
+func (s *session) run(ctx context.Context) {
+	page, gateway := s.page, s.page.gateway
+	s.authenticationTimer = time.AfterFunc(authenticationTimeout, func() {
+		page.disconnect(fmt.Errorf("no server accepted the credentials within %s", authenticationTimeout))
+	})
+	var callbacks sync.WaitGroup
+	callbacks.Go(func() { page.disconnect(s.handset.Run(ctx)) })
+	for ctx.Err() == nil {
+		if err := page.receiveMessage(ctx, s); err != nil {
+			page.disconnect(err)
+		}
+	}
+	callbacks.Wait()
+	s.authenticationTimer.Stop()
+	s.floors.close()
+	s.cancelDownload()
+	gateway.alarms.removeConsole(s)
+	gateway.removeSession(s)
+	gateway.loops.releaseLoop(s.loop)
 }
 
 // handleMessage executes one command. An error disconnects the page.
@@ -81,6 +121,11 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	switch message.Type {
 	case "ping":
 		s.page.sendPong(message.SentAt)
+		if time.Since(s.page.delegationRequestedAt) >= delegationInterval {
+			return s.page.requestDelegation()
+		}
+	case "mode":
+		return s.setMode(message.Mode, message.LastTokens)
 	case "selection":
 		return s.setSelection(message.selectionFields)
 	case "watch":
@@ -94,9 +139,14 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	case "delegation":
 		return s.replaceCredentials(message.Delegation)
 	case "watch_alarms":
-		return s.handset.WatchAlarms()
-	case "alarm", "alarm_shown", "acknowledge_alarm":
-		s.handleAlarmMessage(message.Type, message.Alarm)
+		s.verifyIdentity()
+		s.page.gateway.alarms.addConsole(s)
+	case "alarm":
+		s.resumeAlarm(message.Alarm)
+	case "alarm_shown", "acknowledge_alarm":
+		key := alarm.Key{Handset: message.Alarm.Handset, ID: message.Alarm.ID}
+		s.page.gateway.alarms.addAction(s, alarmAction{key, message.Alarm.Sequence, message.Type == "acknowledge_alarm"})
+	case "played":
 	case "unheard":
 		s.handset.ReportUnheard(message.Group, message.Token, message.Reason)
 	case "upload":
@@ -112,6 +162,27 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		return fmt.Errorf("unexpected message type %q", message.Type)
 	}
 	return nil
+}
+
+func (s *session) setMode(mode string, lastTokens [][2]string) error {
+	reception, isKnown := receptionsByMode[mode]
+	if !isKnown {
+		return fmt.Errorf("unexpected mode %q", mode)
+	}
+	s.audio.setStandby(mode == ModeStandby)
+	s.handset.SetReception(reception)
+	if mode != ModePrimary {
+		return nil
+	}
+	return s.reportMissedBursts(lastTokens)
+}
+
+// resumeAlarm passes on the page's own alarm. A refusal must not disconnect the page, which would
+// repeat the message; the page shows that it had no effect.
+func (s *session) resumeAlarm(resumed client.Alarm) {
+	if err := s.handset.ResumeAlarm(resumed); err != nil {
+		s.page.gateway.config.Logger.Warn("refused a page's alarm", "alarm", resumed.ID, "error", err)
+	}
 }
 
 func (s *session) setSelection(fields selectionFields) error {
@@ -141,11 +212,15 @@ func (s *session) transmitFrame(message []byte) error {
 	if err != nil {
 		return err
 	}
-	capturedAt := client.Time(0).Add(time.Duration(frame.TimeMillis) * time.Millisecond)
-	err = s.handset.SendFrameCapturedAt(frame.Group, frame.Payload, client.Now().Sub(capturedAt))
-	if errors.Is(err, client.ErrNotHolder) {
-		return nil // The frame was in transit when the hold ended.
+	if frame.Sequence == 0 {
+		s.page.gateway.floors.signalChange(frame.Group, true)
 	}
-	// After any other error the handset's sequence numbers would differ from the page's.
-	return err
+	capturedAt := client.Time(0).Add(time.Duration(frame.TimeMillis) * time.Millisecond)
+	return s.handset.PostFrame(frame.Group, frame.Payload, capturedAt, func(err error) {
+		// With ErrNotHolder, the frame was in transit when the hold ended. After any other error the
+		// handset's sequence numbers would differ from the page's.
+		if !errors.Is(err, client.ErrNotHolder) {
+			s.page.disconnect(err)
+		}
+	})
 }

@@ -51,6 +51,9 @@ func (l *Loop) Stats() Stats {
 	return stats
 }
 
+// BusyTime returns for how long the loop has been busy since its start.
+func (l *Loop) BusyTime() time.Duration { return l.measureUsage().loopTime }
+
 // usage holds the busy times from the start of a loop to measuredAt.
 type usage struct {
 	measuredAt           clock.Time

@@ -9,21 +9,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/network/wsconn"
 )
 
-func startHandler(t *testing.T) (handler *Handler, socket *net.UDPConn, url string) {
+func startHandler(t *testing.T, limit int) (acceptor *wsconn.Acceptor, socket *net.UDPConn, url string) {
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(20*time.Second)))
-	handler = NewHandler(socket.LocalAddr().(*net.UDPAddr).AddrPort())
-	server := httptest.NewTLSServer(handler)
+	acceptor = wsconn.NewAcceptor(limit)
+	server := httptest.NewUnstartedServer(NewHandler(socket.LocalAddr().(*net.UDPAddr).AddrPort(), acceptor))
+	server.Listener = wsconn.NewListener(server.Listener, 1)
+	server.StartTLS()
 	t.Cleanup(server.Close)
-	return handler, socket, server.URL
+	return acceptor, socket, server.URL
 }
 
 func TestDatagramsPassInBothDirectionsUntilClose(t *testing.T) {
-	handler, socket, url := startHandler(t)
+	acceptor, socket, url := startHandler(t, 1)
 	client, buffer := NewClient(t.Context()), make([]byte, machine.MaxDatagramSize)
 	client.Send(buffer)
 	go func() {
@@ -40,20 +43,20 @@ func TestDatagramsPassInBothDirectionsUntilClose(t *testing.T) {
 	size, err = socket.Read(buffer)
 	require.NoError(t, err)
 	require.Equal(t, "last", string(buffer[:size]))
-	require.Eventually(t, func() bool { return len(handler.slots) == 0 }, 20*time.Second, 10*time.Millisecond)
+	isClosed := func() bool { return acceptor.Stats().OpenCounts[wsconn.KindTunnel] == 0 }
+	require.Eventually(t, isClosed, 20*time.Second, 10*time.Millisecond)
 }
 
 func TestOversizedDatagramEndsTunnel(t *testing.T) {
-	_, _, url := startHandler(t)
+	_, _, url := startHandler(t, 1)
 	client := NewClient(t.Context())
 	client.Send(make([]byte, machine.MaxDatagramSize+1))
 	require.ErrorContains(t, client.Run(url, nil), "StatusMessageTooBig")
 }
 
 func TestTunnelBeyondLimitIsRefused(t *testing.T) {
-	handler, _, url := startHandler(t)
-	for range maxTunnelCount {
-		handler.slots <- struct{}{}
-	}
+	acceptor, _, url := startHandler(t, 0)
 	require.ErrorContains(t, NewClient(t.Context()).Run(url, nil), "503")
+	refusal := wsconn.Refusal{Kind: wsconn.KindTunnel, Reason: wsconn.ReasonLimit}
+	require.EqualValues(t, 1, acceptor.Stats().RefusalCounts[refusal])
 }

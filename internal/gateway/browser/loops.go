@@ -1,0 +1,76 @@
+package browser
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"ringtalk/client"
+	"ringtalk/internal/network/eventloop"
+)
+
+// minPagesPerLoop is how many pages each loop has before a further one starts. Fewer loops wake up less often.
+const minPagesPerLoop = 400
+
+// loopPool spreads the pages' handsets over up to one event loop per core. It is safe for concurrent use.
+type loopPool struct {
+	mutex     sync.Mutex
+	loops     []*pageLoop
+	sampledAt client.Time
+}
+
+type pageLoop struct {
+	*client.Loop
+	pageCount       int
+	sampledBusyTime time.Duration
+}
+
+func (p *loopPool) acquireLoop() (*pageLoop, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	hasCapacity := func(loop *pageLoop) bool { return loop.pageCount < minPagesPerLoop }
+	if len(p.loops) < runtime.GOMAXPROCS(0) && !slices.ContainsFunc(p.loops, hasCapacity) {
+		started, err := client.StartLoop(client.LoopConfig{CoalesceInterval: eventloop.DefaultCoalesceInterval})
+		if err != nil {
+			return nil, err
+		}
+		p.loops = append(p.loops, &pageLoop{Loop: started})
+	}
+	loop := slices.MinFunc(p.loops, func(a, b *pageLoop) int { return a.pageCount - b.pageCount })
+	loop.pageCount++
+	return loop, nil
+}
+
+func (p *loopPool) releaseLoop(loop *pageLoop) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	loop.pageCount--
+}
+
+func (p *loopPool) listLoops() []*pageLoop {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.loops)
+}
+
+// sampleUtilization returns the share of the time since the previous call for which the busiest loop was busy.
+// Only one goroutine may use it.
+func (p *loopPool) sampleUtilization() float64 {
+	var maxBusyTime time.Duration
+	for _, loop := range p.listLoops() {
+		busyTime := loop.BusyTime()
+		maxBusyTime, loop.sampledBusyTime = max(maxBusyTime, busyTime-loop.sampledBusyTime), busyTime
+	}
+	previous := p.sampledAt
+	p.sampledAt = client.Now()
+	return min(maxBusyTime.Seconds()/p.sampledAt.Sub(previous).Seconds(), 1)
+}
+
+func (p *loopPool) close() (err error) {
+	for _, loop := range p.listLoops() {
+		err = errors.Join(err, loop.Close())
+	}
+	return err
+}

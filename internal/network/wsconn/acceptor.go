@@ -1,0 +1,147 @@
+package wsconn
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/coder/websocket"
+)
+
+// Kind says what a WebSocket carries.
+type Kind string
+
+// The kinds of WebSockets.
+const (
+	KindPage   Kind = "page"
+	KindTunnel Kind = "tunnel"
+)
+
+// Reason says why a WebSocket was refused.
+type Reason string
+
+// The reasons for a refusal.
+const (
+	ReasonLimit    Reason = "limit"
+	ReasonLoad     Reason = "load"
+	ReasonDraining Reason = "draining"
+)
+
+// Refusal is the key of Stats.RefusalCounts.
+type Refusal struct {
+	Kind   Kind
+	Reason Reason
+}
+
+// Stats describes the WebSockets of a server.
+type Stats struct {
+	Limit         int
+	OpenCounts    map[Kind]int
+	RefusalCounts map[Refusal]uint64
+}
+
+// Acceptor accepts, limits and counts the WebSockets of one server. It is safe for concurrent use.
+type Acceptor struct {
+	mutex sync.Mutex
+	stats Stats
+}
+
+// NewAcceptor returns an acceptor of at most limit simultaneous WebSockets.
+func NewAcceptor(limit int) *Acceptor {
+	return &Acceptor{stats: Stats{
+		Limit: limit, OpenCounts: map[Kind]int{KindPage: 0, KindTunnel: 0},
+		RefusalCounts: map[Refusal]uint64{
+			{KindPage, ReasonLimit}: 0, {KindPage, ReasonLoad}: 0, {KindPage, ReasonDraining}: 0, {KindTunnel, ReasonLimit}: 0,
+		},
+	}}
+}
+
+// Stats returns the current counts.
+func (a *Acceptor) Stats() Stats {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return Stats{a.stats.Limit, maps.Clone(a.stats.OpenCounts), maps.Clone(a.stats.RefusalCounts)}
+}
+
+// IsNearLimit reports whether at most a tenth of the limit is free.
+func (a *Acceptor) IsNearLimit() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.countFreeSlots() <= a.stats.Limit/10
+}
+
+func (a *Acceptor) countFreeSlots() int {
+	return a.stats.Limit - a.stats.OpenCounts[KindPage] - a.stats.OpenCounts[KindTunnel]
+}
+
+// changeOpenCount returns false, and changes nothing, if the result would exceed the limit.
+func (a *Acceptor) changeOpenCount(kind Kind, change int) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if change > a.countFreeSlots() {
+		return false
+	}
+	a.stats.OpenCounts[kind] += change
+	return true
+}
+
+// Refuse counts a refusal and answers the request, whose sender then tries another server.
+func (a *Acceptor) Refuse(w http.ResponseWriter, kind Kind, reason Reason) {
+	a.mutex.Lock()
+	a.stats.RefusalCounts[Refusal{kind, reason}]++
+	a.mutex.Unlock()
+	w.Header().Set("Connection", "close")
+	message := fmt.Sprintf("this server accepts no further %s (%s); use another server", kind, reason)
+	http.Error(w, message, http.StatusServiceUnavailable)
+}
+
+// Accept upgrades a request that arrived on a listener of NewListener. After an error it has written the response.
+func (a *Acceptor) Accept(w http.ResponseWriter, r *http.Request, kind Kind) (*Socket, error) {
+	if !a.changeOpenCount(kind, 1) {
+		a.Refuse(w, kind, ReasonLimit)
+		return nil, errors.New("the limit of WebSockets is reached")
+	}
+	socket := &Socket{onClose: func() { a.changeOpenCount(kind, -1) }}
+	var options websocket.AcceptOptions
+	if kind == KindPage {
+		// Pages that any server of the overlay served connect here. Allowing every origin is safe
+		// because authority comes only from the signature in the hello, never from a cookie.
+		options.OriginPatterns = []string{"*"}
+	}
+	var err error
+	if socket.reader, err = websocket.Accept(hijacker{w, socket}, r, &options); err != nil {
+		socket.onClose()
+		return nil, err
+	}
+	return socket, nil
+}
+
+// hijacker gives socket the connection that the WebSocket library takes over.
+type hijacker struct {
+	http.ResponseWriter
+	socket *Socket
+}
+
+func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	connection, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	underlying := connection
+	if encrypted, usesTLS := connection.(*tls.Conn); usesTLS {
+		underlying = encrypted.NetConn()
+	}
+	stream, isStream := underlying.(*Stream)
+	if !isStream {
+		return nil, nil, errors.Join(fmt.Errorf("the connection is a %T, expected a Stream", underlying), connection.Close())
+	}
+	stream.SetNonBlocking()
+	stream.releaseSlot()
+	h.socket.connection, h.socket.stream = connection, stream
+	return connection, buffers, nil
+}
