@@ -56,21 +56,10 @@ test("14 alarms are ordered, leave the controls usable, and are acknowledged one
     fixture.signIn("Dispatch 2", { role: "dispatcher" }),
     fixture.signIn("Truck 1"),
   ]);
-  // Each group has an alarm of its own. These were raised while offline.
-  const alarms = Array.from({ length: 13 }, (_, index) => ({
-    handset: "Truck 1",
-    id: `a${index}`,
-    group: `District ${index}`,
-    sequence: 1,
-    pressCount: 1,
-    raisedAt: new Date().toISOString(),
-    state: "not_sent",
-  }));
-  await sender.page.evaluate(
-    (text) => localStorage.setItem("ringtalk.alarms.v1.Truck 1", text),
-    JSON.stringify(alarms),
+  await sender.raiseStoredAlarms(
+    "Truck 1",
+    Array.from({ length: 13 }, (_, index) => `District ${index}`),
   );
-  await sender.page.reload();
   await dispatcher.waitForText(".alarms h2", "13 open alarms");
   const latest = await fixture.signIn("Truck 2");
   await latest.raiseAlarm();

@@ -52,8 +52,7 @@ export class Cluster {
     await this.startServers(...this.urls.keys());
   }
 
-  /** Starts the named servers, and waits until all running servers are ready. */
-  async startServers(...names: string[]): Promise<void> {
+  spawnServers(names: string[]): void {
     for (const name of names) {
       const log = fs.openSync(path.join(this.directory, `${name}.log`), "a");
       const cwd = path.join(this.directory, "overlay", "servers", name);
@@ -63,6 +62,11 @@ export class Cluster {
       );
       fs.closeSync(log);
     }
+  }
+
+  /** Starts the named servers, and waits until all running servers are ready. */
+  async startServers(...names: string[]): Promise<void> {
+    this.spawnServers(names);
     for (const name of this.listServers()) {
       const checkReadiness = () =>
         runProgram("curl", ["--fail", "--silent", `${this.getUrl(name)}/readyz`], {

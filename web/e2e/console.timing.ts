@@ -25,6 +25,11 @@ test("console actions with 40,000 handsets, 6,000 groups and 100 tiles", { timeo
     expect(await page.locator("dialog .warning").count(), `${name} has gaps`).toBe(0);
   };
   const click = (selector: string) => () => page.locator(selector).dispatchEvent("click");
+  const openConfirmation = async (selector: string) => {
+    await click(selector)();
+    await page.locator("dialog .primary:enabled").waitFor();
+    return click("dialog .primary");
+  };
   const fill = (label: string, text: string) => () => page.locator(`input[aria-label="${label}"]`).fill(text);
   const heading = "[aria-label=Groups] h2";
   await dispatcher.waitForText(heading, "Monitoring 100 groups");
@@ -60,7 +65,7 @@ test("console actions with 40,000 handsets, 6,000 groups and 100 tiles", { timeo
     await timeAction("Add a tile", click("dialog .primary"), heading, "Monitoring 101 groups");
     await timeAction(
       "Remove a tile",
-      click(`[title="Remove the tile of ${group}"]`),
+      await openConfirmation(`[title="Remove the tile of ${group}"]`),
       heading,
       "Monitoring 100 groups",
     );
@@ -77,7 +82,12 @@ test("console actions with 40,000 handsets, 6,000 groups and 100 tiles", { timeo
       "[aria-label=Incident] h2",
       "of 401",
     );
-    await timeAction("Close it", click("button:text('Close incident')"), heading, "Monitoring 100 groups");
+    await timeAction(
+      "Close it",
+      await openConfirmation("button:text('Close incident')"),
+      heading,
+      "Monitoring 100 groups",
+    );
     await click("button:has-text('New incident')")();
     await page.locator("dialog .field input").fill(`Large ${incident}`);
     await click(`dialog [aria-label="${formatGroupName(0)}"]`)();
@@ -88,7 +98,12 @@ test("console actions with 40,000 handsets, 6,000 groups and 100 tiles", { timeo
       `Large ${incident}`,
     );
     await click(`[aria-label="Select Large ${incident}"]`)();
-    await timeAction("Close that", click("button:text('Close incident')"), heading, "Monitoring 100 groups");
+    await timeAction(
+      "Close that",
+      await openConfirmation("button:text('Close incident')"),
+      heading,
+      "Monitoring 100 groups",
+    );
   }
   console.info(
     Object.entries(durations)

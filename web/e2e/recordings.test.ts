@@ -1,18 +1,13 @@
 import fs from "node:fs";
 import { expect, test } from "vitest";
-import { checkLayout, Fixture } from "./fixture";
+import { checkLayout, DESKTOP, Fixture } from "./fixture";
 import { computeSimilarity, MIN_SIMILARITY } from "./speech";
 import type { User } from "./user";
 
 const fixture = new Fixture(3);
 const { cluster } = fixture;
-
-async function talkAndStore(talker: User, frameCount: number) {
-  await talker.pressTalkKey();
-  await talker.keepTalking(frameCount);
-  await talker.releaseTalkKey();
-  await talker.waitForText(".display", "Your burst is stored");
-}
+/** A removed member loses its access within this time. */
+const REMOVAL_DELAY_MS = 5000;
 
 async function expectReplayedSpeech(user: User) {
   await expect
@@ -22,10 +17,10 @@ async function expectReplayedSpeech(user: User) {
 
 test("a burst that was missed in a dead zone is listed after a reload, and its replay yields to live audio", async () => {
   const [talker, listener] = await fixture.signInPair("Valley", "Truck 1", "Truck 2");
-  await talkAndStore(talker, 25);
+  await talker.talkAndStore(25);
   await listener.waitForSilence();
   await listener.page.evaluate(() => window.setCoverage(false));
-  await talkAndStore(talker, 200);
+  await talker.talkAndStore(200);
   await listener.page.reload();
   await listener.waitUntilReady();
   await listener.waitForText(".notice", "You missed 1 burst.");
@@ -77,7 +72,7 @@ test("a burst that lost to another group in the scan is listed as missed", async
   await listener.clickButton("Scan Trees");
   await listener.waitForText("[aria-label=Trees]", "Floor is free");
   await selected.pressTalkKey();
-  await talkAndStore(scanned, 50);
+  await scanned.talkAndStore(50);
   await listener.selectTab("History");
   await listener.waitForText("[aria-label=Missed]", "Chipper 1Trees");
   await listener.waitForText("[aria-label=Missed]", "other audio had priority");
@@ -88,8 +83,8 @@ test("a dispatcher searches, plays and exports recordings, and sees who heard on
     fixture.signInPair("Switching", "Truck 5", "Truck 6"),
     fixture.signIn("Dispatch 1", { role: "dispatcher" }),
   ]);
-  await talkAndStore(talker, 150);
-  await talkAndStore(listener, 25);
+  await talker.talkAndStore(150);
+  await listener.talkAndStore(25);
   await dispatcher.selectTab("Recordings");
   await dispatcher.clickButton("Talker");
   await dispatcher.clickButton("Truck 5");
@@ -117,4 +112,60 @@ test("a dispatcher searches, plays and exports recordings, and sees who heard on
   };
   await expect.poll(checkDelivery, { interval: 500 }).toContain("played the whole burst live");
   await checkLayout(dispatcher.page, "console-delivery");
+});
+
+test("Play oldest skips and labels what cannot be played, and an open History lists new bursts", async () => {
+  await cluster.runCommand("group", "create", "Quarry", "Truck 9", "Truck 10");
+  const [talker, listener] = await fixture.signInPair("Ridge", "Truck 9", "Truck 10");
+  await listener.clickButton("Scan Ridge");
+  await listener.waitForText("[aria-label=Ridge]", "Floor is free");
+  await listener.page.evaluate(() => window.setCoverage(false));
+  await talker.talkAndStore(25);
+  await talker.clickButton("Select Ridge");
+  await talker.talkAndStore(100);
+  await listener.page.evaluate(() => window.setCoverage(true));
+  await listener.waitForText(".notice", "You missed 2 bursts.");
+  await cluster.runCommand("member", "remove", "Quarry", "Truck 10");
+  await listener.waitForText(".notice", "Talk now goes to Ridge");
+  await listener.page.waitForTimeout(REMOVAL_DELAY_MS);
+  await listener.selectTab("History");
+  await listener.clickButton("Play oldest");
+  await listener.waitForText(".display", "RidgeRecordingTruck 9");
+  await listener.waitForText("[aria-label=Missed]", "Only those who were members then, and still are");
+  await listener.waitForText(".notice", "You missed 1 burst.");
+  expect(await listener.page.getByRole("button", { name: "Play oldest" }).count()).toBe(0);
+
+  await talker.talkAndStore(25);
+  await expect
+    .poll(() => listener.page.locator("[aria-label=History] .row").count(), { timeout: 8000 })
+    .toBe(2);
+});
+
+test("From and To take a whole day or minute of local time, and anything else gets a message", async () => {
+  await cluster.runCommand("group", "create", "Meters", "Dispatch 2");
+  const code = await cluster.addHandset("Dispatch 2", "--role=dispatcher");
+  const timeZone = "Asia/Kathmandu";
+  const dispatcher = await fixture.openPage(`${cluster.getUrl()}/#code=${code}`, {
+    ...DESKTOP,
+    timezoneId: timeZone,
+  });
+  await dispatcher.waitUntilReady();
+  await dispatcher.talkAndStore(25);
+  await dispatcher.selectTab("Recordings");
+  const { page } = dispatcher;
+  const [from, to] = [page.getByLabel("From", { exact: true }), page.getByLabel("To", { exact: true })];
+  const results = page.locator("[aria-label=Recordings] .card");
+  const [minute = ""] = /\d\d:\d\d/.exec((await results.textContent()) ?? "") ?? [];
+  for (const period of [minute, new Date().toLocaleDateString("sv", { timeZone })]) {
+    await from.clear();
+    await from.pressSequentially("010820270712A");
+    await dispatcher.waitForText("[aria-label=Recordings] .error", "From must be a date, a time or both");
+    expect(await page.getByRole("button", { name: "Export all" }).isDisabled()).toBe(true);
+    await from.fill(period);
+    await to.fill(period);
+    await expect.poll(() => results.count()).toBe(1);
+  }
+  await from.fill("2001-01-01");
+  await to.fill("2001-01-01");
+  await dispatcher.waitForText("[aria-label=Recordings]", "No recordings match.");
 });

@@ -43,3 +43,21 @@ test("a console finds any name of a large roster, adds 75 groups at once, and he
   await page.getByLabel("Search members").fill("02980");
   await dispatcher.waitForText("[aria-label=Members] .chips", formatHandsetName(2980));
 });
+
+test("a dispatcher finds and joins another's large incident, whose controls stay on the screen", async () => {
+  const members = Array.from({ length: 1250 }, (_, index) => `Contractor ${index}`);
+  await cluster.runCommand("group", "create", "Contractors", "Bucket 2", ...members);
+  await cluster.runCommand("incident", "open", "Ice storm", "--group=Contractors", "--wait=0s");
+  const [dispatcher, talker] = await Promise.all([
+    fixture.signIn("Dispatch 2", { role: "dispatcher" }),
+    fixture.signIn("Bucket 2"),
+  ]);
+  await dispatcher.selectTab("Incidents");
+  await dispatcher.clickButton("Join Ice storm");
+  await talker.pressTalkKey();
+  expect(await dispatcher.listAudibleGroups()).toEqual(["Ice storm"]);
+  await dispatcher.waitForText("[aria-label=Incident] .chips", "Contractor 1");
+  await dispatcher.waitUntilOnScreen("button:text-is('Revoke')");
+  await dispatcher.waitUntilOnScreen("button:text-is('Close incident')");
+  await checkLayout(dispatcher.page, "console-large-incident");
+});

@@ -66,6 +66,41 @@ export class User {
     await this.page.mouse.up();
   }
 
+  /** Waits until the first element that matches selector is in the viewport, and neither clipped nor covered. */
+  async waitUntilOnScreen(selector: string): Promise<void> {
+    const isOnScreen = (element: Element) => {
+      const { left, right, top, bottom } = element.getBoundingClientRect();
+      return [top + 2, bottom - 2].every((y) =>
+        element.contains(document.elementFromPoint((left + right) / 2, y)),
+      );
+    };
+    const message = `${selector} at ${JSON.stringify(this.page.viewportSize())}`;
+    await expect.poll(() => this.page.locator(selector).first().evaluate(isOnScreen), { message }).toBe(true);
+  }
+
+  async talkAndStore(frameCount: number): Promise<void> {
+    await this.pressTalkKey();
+    await this.keepTalking(frameCount);
+    await this.releaseTalkKey();
+    await this.waitForText(".display", "Your burst is stored");
+  }
+
+  /** Raises one alarm in each of groups at once, as a page does that returns from a dead zone. */
+  async raiseStoredAlarms(handset: string, groups: string[]): Promise<void> {
+    const press = {
+      handset,
+      sequence: 1,
+      pressCount: 1,
+      raisedAt: new Date().toISOString(),
+      state: "not_sent",
+    };
+    const alarms = groups.map((group) => ({ ...press, group, id: crypto.randomUUID().replaceAll("-", "") }));
+    const entry = [`ringtalk.alarms.v1.${handset}`, JSON.stringify(alarms)] as const;
+    await this.page.goto(new URL("/healthz", this.page.url()).href); // The running page could overwrite the entry.
+    await this.page.evaluate(([key, text]) => localStorage.setItem(key, text), entry);
+    await this.page.goto(new URL("/", this.page.url()).href);
+  }
+
   async selectTab(name: string): Promise<void> {
     await this.page.getByRole("tab", { name }).last().click();
   }

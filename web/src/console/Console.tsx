@@ -3,9 +3,10 @@ import type { Session } from "../core/session";
 import { History } from "../ui/History";
 import { Workspace } from "../ui/Workspace";
 import { AdminApi } from "./admin_api";
-import { AlarmPanel } from "./AlarmPanel";
+import { AlarmPanel, canShowEarlierAlarms, EarlierAlarms } from "./AlarmPanel";
 import { GroupDetails } from "./GroupDetails";
 import { GroupGrid } from "./GroupGrid";
+import { IncidentPanel } from "./IncidentPanel";
 import { usePolling } from "./polling";
 import { RecordingPanel } from "./RecordingPanel";
 import { RingPanel } from "./RingPanel";
@@ -30,7 +31,9 @@ export function Console({ session }: { session: Session }) {
       aside={hasAsideArea && network}
       panels={{
         Groups: <GroupGrid {...context} />,
+        ...(!canShowEarlierAlarms() && { Alarms: <EarlierAlarms {...context} /> }),
         ...(!hasDetailsArea && { Details: details }),
+        Incidents: <IncidentPanel {...context} />,
         History: <History session={session} />,
         Recordings: <RecordingPanel {...context} />,
         ...(!hasAsideArea && { Network: network }),

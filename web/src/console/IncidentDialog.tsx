@@ -2,6 +2,7 @@ import { useState } from "preact/hooks";
 import { Dialog } from "../ui/Dialog";
 import { Tabs } from "../ui/Tabs";
 import { useReportOutcome } from "../ui/Toast";
+import { formatCount } from "../view/text";
 import type { ConsoleContext } from "./context";
 import { ChosenNames, NamePicker, toggleName } from "./NamePicker";
 
@@ -25,7 +26,11 @@ export function IncidentDialog({
   const submitSpec = async () => {
     const result = await (incident ? api.extendIncident(spec) : api.openIncident(spec));
     if (!incident) reportOutcome(`Opened ${result.name}. Select its tile to talk in it.`);
-    if (result.warning) session.membership.showNotice(`${result.name} is open, but: ${result.warning}.`);
+    const exclusion =
+      result.excluded?.length &&
+      `${formatCount(result.excluded.length, "removed member")} can only be added by name`;
+    const warnings = [result.warning, exclusion].filter(Boolean).join("; ");
+    if (warnings) session.membership.showNotice(`Incident ${result.name}: ${warnings}.`);
   };
   const action = {
     label: incident ? "Add to incident" : "Open incident",
@@ -38,6 +43,7 @@ export function IncidentDialog({
         <label class="field">
           Incident name
           <input
+            autofocus
             placeholder="Substation 12 fire"
             value={name}
             onInput={(event) => setName(event.currentTarget.value)}

@@ -35,7 +35,6 @@ function SiteMarker({ cluster, site }: { cluster: ClusterStatus; site: string })
 }
 
 function RangeHealth({ cluster }: { cluster: ClusterStatus }) {
-  const groups = cluster.groups_without_majority ?? [];
   const unavailableCount = cluster.without_majority?.length ?? 0;
   return (
     <>
@@ -50,20 +49,40 @@ function RangeHealth({ cluster }: { cluster: ClusterStatus }) {
           <strong>{unavailableCount}</strong> without a majority
         </li>
       </ul>
-      {groups.length > 0 && (
-        <div class="section" role="alert">
-          <p class="error">{formatCount(groups.length, "group")} without a majority:</p>
-          <SearchList
-            label="groups without a majority"
-            class="chips"
-            source={groups}
-            getText={String}
-            emptyText=""
-            renderItem={(group) => <span key={group}>{group}</span>}
-          />
-        </div>
-      )}
+      <UnavailableGroups cluster={cluster} />
     </>
+  );
+}
+
+function UnavailableGroups({ cluster }: { cluster: ClusterStatus }) {
+  const groups = cluster.groups_without_majority ?? [];
+  const unlistedCount = cluster.unlisted_range_count ?? 0;
+  const isPartial = unlistedCount > 0;
+  if (groups.length === 0 && !isPartial) return null;
+  return (
+    <div class="section" role="alert">
+      {groups.length > 0 && (
+        <p class="error">
+          {isPartial && "At least "}
+          {formatCount(groups.length, "group")} without a majority
+        </p>
+      )}
+      {isPartial && (
+        <p class="warning">
+          In {formatCount(unlistedCount, "range")} no replica answers. Any groups there have no majority, and
+          cannot be listed.
+        </p>
+      )}
+      <SearchList
+        label="groups without a majority"
+        class="chips"
+        source={groups}
+        getText={String}
+        emptyText=""
+        noMatchText={isPartial ? "Not listed. It may be one of the groups that cannot be listed." : undefined}
+        renderItem={(group) => <span key={group}>{group}</span>}
+      />
+    </div>
   );
 }
 

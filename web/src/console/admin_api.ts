@@ -32,6 +32,8 @@ export interface ClusterStatus {
   under_replicated: unknown[] | null;
   without_majority: unknown[] | null;
   groups_without_majority: string[] | null;
+  /** The number of ranges of which no replica answered, and whose groups are therefore not listed. */
+  unlisted_range_count?: number;
 }
 
 export type NameKind = "group" | "tag" | "handset";
@@ -55,6 +57,15 @@ export interface IncidentResult {
   name: string;
   /** Says who could not be selected. */
   warning?: string;
+  /** The handsets that were removed by name, which a group or tag does not add again. */
+  excluded?: string[];
+}
+
+export interface IncidentEntry {
+  name: string;
+  created_by: string;
+  created_at: string;
+  member_count: number;
 }
 
 export interface IncidentStatus {
@@ -92,6 +103,8 @@ export class AdminApi {
   revokeHolder = (group: string, token: string) =>
     this.sendChange<{ holder: string }>("POST", `${formatGroupPath(group)}/revoke-holder`, { token });
 
+  listIncidents = () =>
+    this.fetchPath<{ incidents: IncidentEntry[] | null; unanswered_range_count: number }>("/v1/incidents");
   fetchIncident = (name: string) => this.fetchPath<IncidentStatus>(formatIncidentPath(name));
 
   searchRecordings = (filter: RecordingFilter, cursor: string) =>

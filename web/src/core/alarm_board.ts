@@ -16,8 +16,10 @@ export class AlarmBoard {
 
   /** Returns the alarms oldest first, so that a new one does not move the others. */
   listOpenAlarms(): Alarm[] {
-    const getTime = (alarm: Alarm) => Date.parse(alarm.receivedAt ?? alarm.raisedAt);
-    return [...this.alarms.values()].sort((a, b) => getTime(a) - getTime(b) || a.id.localeCompare(b.id));
+    return [...this.alarms.values()]
+      .map((alarm) => ({ alarm, time: Date.parse(alarm.receivedAt ?? alarm.raisedAt) }))
+      .sort((a, b) => a.time - b.time || a.alarm.id.localeCompare(b.alarm.id))
+      .map(({ alarm }) => alarm);
   }
 
   /** Returns the count alarms that arrived last, which stay on the screen, and the others. Each is oldest first. */

@@ -5,8 +5,8 @@ const CODE_PATTERN = /(?<![0-9A-Z])(?:[0-9A-Z]{4}[\p{Pd}\u2212\s]*){4}[0-9A-Z]{4
 const DASHED_CODE_PATTERN = /(?<![0-9A-Z])(?:[0-9A-Z]{4}\s*[\p{Pd}\u2212]\s*){4}[0-9A-Z]{4}(?![0-9A-Z])/u;
 const REQUEST_TIMEOUT_MS = 20_000;
 const PROBE_TIMEOUT_MS = 8000;
-/** Once a server has answered that it cannot enroll, others are tried for this long. */
-const FAILOVER_TIMEOUT_MS = 8000;
+/** No further server is tried after this long. */
+const FAILOVER_TIMEOUT_MS = 25_000;
 
 const MALFORMED_TEXT = "That is not an enrollment code. A code has five blocks of four letters and digits.";
 const UNAVAILABLE_TEXT =
@@ -56,12 +56,11 @@ async function postEnrollment(code: string, publicKey: string): Promise<Certific
   const body = JSON.stringify({ code, public_key: publicKey });
   const urls = new Set([location.origin, ...loadKnownServers().map(({ url }) => url)]);
   let failureText = NO_NETWORK_TEXT;
-  let deadline = Infinity;
+  const deadline = Date.now() + FAILOVER_TIMEOUT_MS;
   while (Date.now() < deadline) {
     const url = await findReachableServer([...urls]);
     if (!url) break;
     urls.delete(url);
-    const startedAt = Date.now();
     const request = { method: "POST", body, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
     const response = await fetch(`${url}/v1/enrollment`, request).catch(() => undefined);
     const content: unknown = await response?.json().catch(() => undefined);
@@ -72,7 +71,6 @@ async function postEnrollment(code: string, publicKey: string): Promise<Certific
     if (refusalText) throw new Error(refusalText);
     const issuesCertificates = response.status !== 501 || failureText === UNAVAILABLE_TEXT;
     failureText = issuesCertificates ? UNAVAILABLE_TEXT : WRONG_SERVER_TEXT;
-    deadline = Math.min(deadline, startedAt + FAILOVER_TIMEOUT_MS);
   }
   throw new Error(failureText);
 }

@@ -4,6 +4,7 @@ import { replayLatestRecording } from "../core/recordings";
 import type { Session } from "../core/session";
 import { loadTalkKey } from "../core/talk_key";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
+import { getRejection } from "../view/page_view";
 import { useReportOutcome } from "./Toast";
 
 /** A shorter touch of the Emergency button, or one that slides further, is taken for an accident. */
@@ -58,8 +59,10 @@ function TalkButton({ session }: { session: Session }) {
   const view = group === undefined ? undefined : viewGroup(session, group);
   const { press } = session.transmitter;
   const isReceiveOnly = group === undefined || (session.account.receiveOnlyGroups?.includes(group) ?? false);
-  const icon = isReceiveOnly ? <MicOff /> : <Mic />;
-  const idleLabel = isReceiveOnly ? "Listen only" : "Hold to talk";
+  const isRefused = getRejection(session) !== undefined;
+  const icon = isReceiveOnly || isRefused ? <MicOff /> : <Mic />;
+  const memberLabel = isReceiveOnly ? "Listen only" : "Hold to talk";
+  const idleLabel = isRefused ? "No access" : memberLabel;
   return (
     <button
       class="talk-button"

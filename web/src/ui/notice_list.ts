@@ -1,8 +1,6 @@
 // Each notice is derived from the present state whenever it is rendered, so none can become outdated.
 import { ArrowRightLeft, History, Mic, RefreshCw, Siren, WifiOff, Zap, type LucideIcon } from "lucide-preact";
 import { isOpen } from "../core/alarms";
-import type { BurstOutcome } from "../core/burst_outcomes";
-import { getBurstKey } from "../core/catch_up";
 import type { Alarm } from "../core/protocol";
 import { replayOldestMissedBurst } from "../core/recordings";
 import type { Session } from "../core/session";
@@ -44,7 +42,7 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
     buildAlarmWatchNotice(session),
     ...otherAlarms.map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     buildTalkGroupNotice(session),
-    ...session.outcomes.unseen.toReversed().map((outcome) => buildOutcomeNotice(session, outcome)),
+    ...buildOutcomeNotices(session),
     buildIncidentNotice(session),
     buildReplayNotice(session) ?? buildMissedNotice(session, handlers),
     buildUpdateNotice(session),
@@ -91,15 +89,22 @@ function buildTalkGroupNotice(session: Session): Notice | undefined {
   return text ? { id: "talk group", kind: "warning", Icon: ArrowRightLeft, text, action } : undefined;
 }
 
-function buildOutcomeNotice({ outcomes }: Session, outcome: BurstOutcome): Notice {
-  return {
-    id: getBurstKey(outcome),
-    kind: "warning",
-    Icon: Mic,
-    text: describeBurstOutcome(outcome),
-    detail: `${outcome.group} at ${formatTime(outcome.startedAt)}`,
-    action: { label: "OK", run: () => outcomes.dismissOutcome(outcome) },
-  };
+/** Bursts with the same outcome share a notice, since on a slow link every burst has one. */
+function buildOutcomeNotices({ outcomes }: Session): Notice[] {
+  const unseen = outcomes.unseen.toReversed();
+  return [...new Set(unseen.map(describeBurstOutcome))].map((text) => {
+    const bursts = unseen.filter((outcome) => describeBurstOutcome(outcome) === text);
+    const [latest = ""] = bursts.map(({ group, startedAt }) => `${group} at ${formatTime(startedAt)}`);
+    return {
+      id: text,
+      kind: "warning",
+      Icon: Mic,
+      text,
+      detail:
+        bursts.length > 1 ? `${latest}, and ${formatCount(bursts.length - 1, "earlier burst")}` : latest,
+      action: { label: "OK", run: () => bursts.forEach((outcome) => outcomes.dismissOutcome(outcome)) },
+    };
+  });
 }
 
 function buildIncidentNotice({ account, membership }: Session): Notice | undefined {

@@ -6,7 +6,7 @@ const MINUTE_MS = 60_000;
 const MIN_YEAR = 2000;
 const MAX_YEAR = 2200;
 
-/** In RFC 3339, or empty for no limit. to is exclusive. */
+/** In RFC 3339, or empty for no limit. Both are inclusive. */
 export interface TimeRange {
   from: string;
   to: string;
@@ -23,7 +23,10 @@ export function parseTimeRange(
   const to = parsePeriod(toText, from?.start ?? now);
   if (typeof to === "string") return { error: `To ${to}` };
   if (from && to && to.end <= from.start) return { error: "To is before From." };
-  return { from: from?.start.toISOString() ?? "", to: to?.end.toISOString() ?? "" };
+  return {
+    from: from?.start.toISOString() ?? "",
+    to: to ? new Date(to.end.getTime() - 1).toISOString() : "",
+  };
 }
 
 /**

@@ -1,0 +1,44 @@
+# Alarms that cannot be hidden, and notices that cannot become false
+
+This replaces the modal dialogs, the single alarm list and the stored notice texts of the earlier page entries.
+
+## Problem
+
+Used as a dispatcher would use it, the console hid new alarms in five ways: under a modal dialog, behind a native
+`confirm()`, behind old search text, below the list's fold, and after an exception in any panel. In most of them the
+sender read "shown on a console", because mounting a row counted as showing it.
+
+## Alarms
+
+Only the chosen options and the one marked "built" were implemented. The others were rejected by reasoning.
+
+| Option | Result |
+|---|---|
+| Repeat the alarms inside each modal dialog | Two lists to keep true, and Talk stays blocked |
+| Close dialogs and clear the search on each alarm | Discards the incident that is being opened for the previous alarm |
+| Newest first | Every arrival moves every row, so in a surge no button is ever still for the required 0.7 s |
+| Pin the latest, with the scrolling list above the tabs on every screen (built) | At 375x553 with 14 alarms the list showed only its search box, and the tab's content had no height |
+| **Pin the latest one to three; the list is a tab where it does not fit; dialogs replace only the tabs** | Passes hit tests at six screen sizes from 360x640 and 844x340 up |
+
+An `IntersectionObserver` on the sender's name decides "shown". Of 15 simultaneous alarms a 1440x860 console shows
+five, so ten senders truthfully keep "no dispatcher has seen it", and the heading counts them.
+
+## Notices
+
+A stored sentence goes stale: "no longer in north" survived being added again. The account now stores the fact (previous
+group and cause), and the sentence is derived from it and from the present groups and press.
+
+The floor's reason `revoked` covers both a dispatcher's action and a lost permission. Splitting it in the controller
+would be exact, but `docs/floor.md` promises that meaning to Go programs and SIP phones. The page says "the floor was
+revoked", and names a dispatcher only if it is still a member that may talk 2 s later.
+
+## Tiles without a majority
+
+A membership is committed in the group's range and copied to the handset's range later. The console used to wait for the
+copy. It now applies what the admin API confirmed, since joining needs only the group's range. If someone else reverts
+the change, the profile never shows it, so it is dropped 30 s after the profile first advances.
+
+## Dates
+
+`datetime-local` accepts six-digit years, on which `toISOString` threw, reports a partial entry as empty, which searched
+everything, and cannot express a whole day. A text field with one parser has none of these faults.

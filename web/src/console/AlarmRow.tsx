@@ -1,0 +1,94 @@
+import type { RefObject } from "preact";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Alarm, AlarmLocation } from "../core/protocol";
+import { ErrorBoundary } from "../ui/ErrorBoundary";
+import { useSettled } from "../ui/settling";
+import { useReportOutcome } from "../ui/Toast";
+import { formatTime } from "../view/text";
+import type { ConsoleContext } from "./context";
+
+/** An alarm is on the screen if this much of its sender's name is. */
+const MIN_VISIBLE_FRACTION = 0.9;
+
+/** Returns whether the browser has rendered element within the viewport and its scroll containers. */
+function useOnScreen(element: RefObject<Element | null>): boolean {
+  const [isOnScreen, setOnScreen] = useState(false);
+  useLayoutEffect(() => {
+    setOnScreen(false);
+    if (document.hidden || !element.current) return;
+    const observer = new IntersectionObserver(
+      (entries) => setOnScreen((entries.at(-1)?.intersectionRatio ?? 0) >= MIN_VISIBLE_FRACTION),
+      { threshold: MIN_VISIBLE_FRACTION },
+    );
+    observer.observe(element.current);
+    return () => observer.disconnect();
+  }, [document.hidden]);
+  return isOnScreen && !document.hidden;
+}
+
+/** Tells the sender that alarm is shown, once the row is on the screen. */
+export function AlarmRow({ session, api, alarm, index }: ConsoleContext & { alarm: Alarm; index: number }) {
+  const reportOutcome = useReportOutcome();
+  const { membership } = session;
+  const { board } = session.alarms;
+  const { group, sequence, location } = alarm;
+  const isSettled = useSettled(`${index} ${sequence}`);
+  const sender = useRef<HTMLElement>(null);
+  const isOnScreen = useOnScreen(sender);
+  useEffect(() => {
+    if (alarm.state === "stored" && isOnScreen) board.markShown(alarm);
+  }, [sequence, alarm.state, isOnScreen, session.pool.primary]);
+  const isAcknowledging = board.isAcknowledging(alarm);
+  const isMember = membership.groups.includes(group);
+  const listenToGroup = async () => {
+    if (!isMember) await api.joinGroups([group]);
+    membership.selectGroup(group);
+  };
+  return (
+    <div class="row alarm-row" role="alert" data-withdrawn={alarm.isWithdrawn}>
+      <div class="row-text">
+        <strong ref={sender}>{session.names.lookUpBoth(alarm.handset)}</strong>
+        {alarm.isWithdrawn && <span class="badge">Withdrawn</span>}
+        <small>
+          {describeTime(alarm)} · {group || "No group"}
+          {alarm.pressCount > 1 && ` · pressed ${alarm.pressCount} times`} ·{" "}
+          <ErrorBoundary name="The location">
+            {location ? <LocationLink location={location} /> : "no location"}
+          </ErrorBoundary>
+        </small>
+      </div>
+      {group && (
+        <button
+          class="button"
+          title={`${isMember ? "Select" : "Join and select"} ${group}, to hear it and talk in it`}
+          disabled={!isSettled}
+          onClick={() => reportOutcome(listenToGroup())}
+        >
+          Listen
+        </button>
+      )}
+      <button
+        class="button"
+        disabled={!isSettled || isAcknowledging}
+        onClick={() => board.acknowledgeAlarm(alarm)}
+      >
+        {isAcknowledging ? "Acknowledging…" : "Acknowledge"}
+      </button>
+    </div>
+  );
+}
+
+/** An alarm from a dead zone arrives long after it was raised. */
+function describeTime({ raisedAt, receivedAt = raisedAt }: Alarm): string {
+  const isDelayed = Date.parse(receivedAt) - Date.parse(raisedAt) > 10_000;
+  return isDelayed ? `${formatTime(receivedAt)} (raised at ${formatTime(raisedAt)})` : formatTime(receivedAt);
+}
+
+function LocationLink({ location }: { location: AlarmLocation }) {
+  const coordinates = `${location.latitude.toFixed(5)},${location.longitude.toFixed(5)}`;
+  return (
+    <a href={`geo:${coordinates}`} target="_blank" title={`Measured at ${formatTime(location.measuredAt)}`}>
+      {coordinates} ±{Math.round(location.accuracyMeters)} m
+    </a>
+  );
+}
