@@ -69,7 +69,7 @@ export class Cluster {
     this.spawnServers(names);
     for (const name of this.listServers()) {
       const checkReadiness = () =>
-        runProgram("curl", ["--fail", "--silent", `${this.getUrl(name)}/readyz`], {
+        runProgram("curl", ["--fail-with-body", "--silent", `${this.getUrl(name)}/readyz`], {
           env: { ...process.env, CURL_CA_BUNDLE: this.tlsAuthorityPath },
         });
       await vi.waitFor(checkReadiness, { timeout: READY_TIMEOUT_MS, interval: 200 });

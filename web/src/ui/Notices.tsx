@@ -22,8 +22,8 @@ export function Notices({ session }: { session: Session }) {
   return (
     <div class="notices">
       <div class="notice-list">
-        {notices.map((notice, index) => (
-          <NoticeRow key={notice.id} notice={notice} index={index} isHidden={index >= limit && !isExpanded} />
+        {(isExpanded ? notices : notices.slice(0, limit)).map((notice, index) => (
+          <NoticeRow key={notice.id} notice={notice} index={index} />
         ))}
       </div>
       {excessCount > 0 && (
@@ -50,11 +50,11 @@ export function Notices({ session }: { session: Session }) {
   );
 }
 
-function NoticeRow({ notice, index, isHidden }: { notice: Notice; index: number; isHidden: boolean }) {
+function NoticeRow({ notice, index }: { notice: Notice; index: number }) {
   const { kind, Icon, text, detail, action } = notice;
   const isSettled = useSettled(`${index} ${action?.label ?? ""}`);
   return (
-    <div class={`notice ${kind}`} role="alert" hidden={isHidden}>
+    <div class={`notice ${kind}`} role="alert">
       <Icon />
       <span>
         {text}
