@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 
 	"ringtalk/internal/base/identity"
@@ -72,46 +71,11 @@ func getDefaultAlarmFile(credentials *Credentials) AlarmFile {
 	return AlarmFile(filepath.Join(os.TempDir(), fmt.Sprint("ringtalk-", os.Getuid()), name))
 }
 
-// alarmSaver writes the latest state to an AlarmStore without blocking the loop.
-type alarmSaver struct {
-	store       AlarmStore
-	reportError func(error)
-	// pending is the state that no call of flush has taken yet, or nil.
-	pending    atomic.Pointer[[]byte]
-	writeMutex sync.Mutex
-}
-
-func (s *alarmSaver) scheduleSave(state []byte) {
-	if s.pending.Swap(&state) == nil {
-		go s.flush()
-	}
-}
-
-// flush returns once every state that was scheduled before the call has been written.
-func (s *alarmSaver) flush() {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if state := s.pending.Swap(nil); state != nil {
-		if err := s.store.Save(*state); err != nil {
-			s.reportError(fmt.Errorf("save the alarms: %w", err))
-		}
-	}
-}
-
 // newAlarmSaver returns the saver of a handset with config, and the state of its previous run.
-// post runs a function on the handset's goroutine.
-func newAlarmSaver(config Config, post func(func()) error) (saver *alarmSaver, saved []byte) {
-	saver = &alarmSaver{store: config.AlarmStore, reportError: func(err error) {
-		config.Logger.Error("the alarm store failed", "error", err)
-		// The post fails only after Close. The loop itself may be the caller, and must not wait for it.
-		go func() { _ = post(func() { config.OnEvent(Event{Type: EventAlarmStoreFailed, Err: err}) }) }()
-	}}
-	if saver.store == nil {
-		saver.store = getDefaultAlarmFile(config.Credentials)
+func newAlarmSaver(config Config, post func(func()) error) (saver *stateSaver, saved []byte) {
+	if config.AlarmStore == nil {
+		config.AlarmStore = getDefaultAlarmFile(config.Credentials)
 	}
-	saved, err := saver.store.Load()
-	if err != nil {
-		saver.reportError(fmt.Errorf("load the alarms: %w", err))
-	}
-	return saver, saved
+	saver = newStateSaver(config.AlarmStore, "alarms", EventAlarmStoreFailed, config, post)
+	return saver, saver.load()
 }

@@ -47,6 +47,9 @@ type Config struct {
 	// round trip and the stalls in it. It is off because it uses data for bursts that nobody replays.
 	// Turn it on if the application fetches every missed burst. See journal/recording-catch-up.md.
 	PrefetchMissed bool
+	// ReportsPlayout makes frames count as played only by Handset.ReportPlayed. It is off because OnFrame
+	// normally plays them. Turn it on for a gateway, whose user may not receive what OnFrame delivers.
+	ReportsPlayout bool
 	// Relay offers uplink capacity for forwarding frames to other handsets.
 	Relay RelayConfig
 	// OnEvent and OnFrame are called one at a time, in the order of occurrence. They may call any
@@ -60,6 +63,9 @@ type Config struct {
 	// AlarmStore keeps unacknowledged alarms, which the next run repeats. Nil selects a file in
 	// $STATE_DIRECTORY, or else in the directory ringtalk of os.UserConfigDir.
 	AlarmStore AlarmStore
+	// BurstStore keeps the speech that no server has confirmed, which the next run uploads. Nil selects a file
+	// beside that of the alarms, or none if AlarmStore is not an AlarmFile.
+	BurstStore BurstStore
 	// Renewal, if not nil, makes a Handset renew its certificate after half of its lifetime.
 	Renewal *RenewalConfig
 	// Logger receives diagnostics. Nil discards them.
@@ -95,6 +101,7 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 		Instance:          c.Instance,
 		ImmediatePlayout:  c.ImmediatePlayout,
 		PrefetchMissed:    c.PrefetchMissed,
+		ReportsPlayout:    c.ReportsPlayout,
 		Relay:             handset.RelayConfig(c.Relay),
 		OnEvent:           func(event handset.Event) { c.OnEvent(convertEvent(event)) },
 		OnFrame:           func(frame handset.Frame) { c.OnFrame(Frame(frame)) },

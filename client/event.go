@@ -34,6 +34,11 @@ type Event struct {
 	// Recording and PlayedFrameCount are set in EventBurstMissed.
 	Recording        *RecordingInfo
 	PlayedFrameCount int
+	// Ticket is set in EventGranted. Only a gateway needs it, for Handset.UploadBurst.
+	Ticket Ticket
+	// IsTruncated says that the hold ended before the release, so the end of the speech was not captured. It
+	// is set in EventBurstStored and EventBurstNotStored.
+	IsTruncated bool
 }
 
 // EventType says what an Event reports.
@@ -98,5 +103,7 @@ func convertEvent(event handset.Event) Event {
 
 		Recording:        convertRecordingInfo(event.Recording),
 		PlayedFrameCount: event.PlayedFrameCount,
+		Ticket:           Ticket(event.Ticket),
+		IsTruncated:      event.IsTruncated,
 	}
 }

@@ -13,10 +13,10 @@ import (
 // a copy. They must not block. All of its methods belong to that goroutine. Those that it shares
 // with Handset must be called from Invoke or from the handset's callbacks and timers.
 type InlineHandset struct {
-	core       *handset.Handset
-	port       *eventloop.Port
-	scheduler  *clock.Scheduler
-	alarmSaver *alarmSaver
+	core                   *handset.Handset
+	port                   *eventloop.Port
+	scheduler              *clock.Scheduler
+	alarmSaver, burstSaver *stateSaver
 	// fallback is nil with Config.DisableFallback.
 	fallback *fallback
 }
@@ -95,4 +95,5 @@ func (h *InlineHandset) Abort() {
 	if h.fallback != nil {
 		h.fallback.stop()
 	}
+	h.burstSaver.flush()
 }

@@ -104,7 +104,11 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 	}
 	saver, savedAlarms := newAlarmSaver(config, port.Post)
 	coreConfig.SavedAlarms, coreConfig.SaveAlarms = savedAlarms, saver.scheduleSave
-	inline := &InlineHandset{port: port, scheduler: port.Environment().Scheduler, alarmSaver: saver}
+	burstSaver, savedBursts := newBurstSaver(config, saver.store, port.Post)
+	if burstSaver.store != nil {
+		coreConfig.SavedBursts, coreConfig.SaveBursts = savedBursts, burstSaver.scheduleSave
+	}
+	inline := &InlineHandset{port: port, scheduler: port.Environment().Scheduler, alarmSaver: saver, burstSaver: burstSaver}
 	env, attach := port.Environment(), func(core *handset.Handset) { port.Attach(core) }
 	if !config.DisableFallback {
 		inline.fallback, env = newFallback(l.lifetime, config, port)

@@ -19,20 +19,27 @@ const (
 	// EventBurstMissed says that only PlayedFrameCount frames of Recording were played, for Reason. If
 	// Recording is not complete, the event is repeated when it is.
 	EventBurstMissed = EventType(handset.EventBurstMissed)
+	// EventBurstStoreFailed says that Config.BurstStore has failed with Err.
+	EventBurstStoreFailed = EventType(handset.EventBurstStoreFailed)
 	// EventReplayEnded says that Handset.Replay has delivered the last frame.
 	EventReplayEnded EventType = "replay_ended"
 )
 
-// The reasons of EventBurstNotStored. With ReasonOffline, the handset was closed or ran out of
-// memory before the confirmation.
+// The reasons of EventBurstNotStored. With ReasonOffline, the handset ran out of memory before the
+// confirmation, or was closed. Its next run then continues from Config.BurstStore.
 const (
 	ReasonRecordingOff  = Reason(recordingclient.ReasonRecordingOff)  // The group's retention is off.
 	ReasonDiskFull      = Reason(recordingclient.ReasonDiskFull)      // No two sites have room.
 	ReasonIncomplete    = Reason(recordingclient.ReasonIncomplete)    // Frames sent through another gateway are missing.
 	ReasonTooLarge      = Reason(recordingclient.ReasonTooLarge)      // The burst exceeds 32 MiB.
 	ReasonUploadRefused = Reason(recordingclient.ReasonUploadRefused) // No server knows the hold, or the frames exceed it.
-	ReasonUnsupported   = Reason(recordingclient.ReasonUnsupported)   // The servers run a release without recording.
+	ReasonStorageFailed = Reason(recordingclient.ReasonStorageFailed) // No two sites have a working disk.
 )
+
+// ReasonUnsupported is never reported, because every supported server records.
+//
+// Deprecated: Remove the code that handles it.
+const ReasonUnsupported Reason = "unsupported"
 
 // The reasons of EventBurstMissed. With ReasonOffline, the handset was out of contact for all of it.
 const (
@@ -132,6 +139,11 @@ func (h *InlineHandset) ReportUnheard(group string, token uint64, reason Reason)
 	h.core.Recordings().ReportUnheard(group, token, recordingclient.Reason(reason))
 }
 
+// ReportPlayed is like Handset.ReportPlayed.
+func (h *InlineHandset) ReportPlayed(group string, token uint64, frameCount int) {
+	h.core.Recordings().ReportPlayed(group, token, frameCount)
+}
+
 // IsCatchingUp reports whether a transfer of a recording is pending, or EventBurstMissed may follow soon.
 func (h *InlineHandset) IsCatchingUp() bool { return h.core.Recordings().IsCatchingUp() }
 
@@ -168,18 +180,43 @@ func (h *Handset) ReportMissedAfter(group string, token uint64) {
 	h.runOnLoop(func() { h.inline.core.Recordings().ReportMissedAfter(group, token) })
 }
 
-// UploadFrames stores the last frames of a resumed hold that ended while its user was disconnected
-// from the gateway. frames[0] has firstSequence. EventBurstStored or EventBurstNotStored follows.
-func (h *Handset) UploadFrames(group string, token uint64, firstSequence uint32, frames [][]byte) error {
+// ReportPlayed says how many frames of a burst the user has heard live in all. It requires
+// Config.ReportsPlayout. Without it a burst yields EventBurstMissed 2 s after its end, and dispatchers get no report.
+func (h *Handset) ReportPlayed(group string, token uint64, frameCount int) {
+	h.runOnLoop(func() { h.inline.ReportPlayed(group, token, frameCount) })
+}
+
+// Ticket is the opaque, binary proof of a grant.
+type Ticket string
+
+// Upload is the last frames of a resumed hold that ended while its user was disconnected from the gateway.
+type Upload struct {
+	Group string
+	Token uint64
+	// Without Ticket, the upload is refused if no server has a record of the hold.
+	Ticket Ticket
+	// FirstSequence is that of Frames[0].
+	FirstSequence uint32
+	Frames        [][]byte
+}
+
+// UploadBurst stores the frames of upload. EventBurstStored or EventBurstNotStored follows.
+func (h *Handset) UploadBurst(upload Upload) error {
 	return h.callInline(func() error {
-		for _, payload := range frames {
+		for _, payload := range upload.Frames {
 			if len(payload) > wire.MaxFramePayloadSize {
 				return ErrFrameTooLarge
 			}
 		}
-		h.inline.core.Recordings().Upload(group, token, firstSequence%wire.SequenceLimit, frames)
+		firstSequence := upload.FirstSequence % wire.SequenceLimit
+		h.inline.core.Recordings().Upload(upload.Group, upload.Token, []byte(upload.Ticket), firstSequence, upload.Frames)
 		return nil
 	})
+}
+
+// UploadFrames is UploadBurst without a ticket.
+func (h *Handset) UploadFrames(group string, token uint64, firstSequence uint32, frames [][]byte) error {
+	return h.UploadBurst(Upload{Group: group, Token: token, FirstSequence: firstSequence, Frames: frames})
 }
 
 // awaitResult runs start on the loop and waits for its result. It cancels the operation if ctx ends first.

@@ -48,8 +48,9 @@ type Config struct {
 	// jitter buffer, and is off because playback then follows the network's jitter. Turn it on if
 	// the application has its own jitter buffer. See journal/playout.md.
 	ImmediatePlayout bool
-	// PrefetchMissed is client.Config.PrefetchMissed.
+	// PrefetchMissed and ReportsPlayout are those of client.Config.
 	PrefetchMissed bool
+	ReportsPlayout bool
 	// Instance identifies this run of the program to floor controllers. Zero selects a random
 	// value. Handsets that pass a press to each other with Resume share it.
 	Instance uint64
@@ -57,6 +58,9 @@ type Config struct {
 	// SavedAlarms and SaveAlarms are Saved and Save of alarmclient.SenderConfig.
 	SavedAlarms []byte
 	SaveAlarms  func(state []byte)
+	// SavedBursts is the latest argument of SaveBursts, which is Save of recordingclient.Config, in an earlier run.
+	SavedBursts []byte
+	SaveBursts  func(state []byte)
 	// OnEvent and OnFrame may be nil, and may call the methods of the Handset.
 	OnEvent func(Event)
 	OnFrame func(Frame)

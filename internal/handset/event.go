@@ -92,6 +92,10 @@ type Event struct {
 	// Recording and PlayedFrameCount are set in EventBurstMissed.
 	Recording        *wire.BurstInfo
 	PlayedFrameCount int
+	// Ticket defines the burst for its upload, in EventGranted.
+	Ticket []byte
+	// IsTruncated says that capture stopped before the release, in EventBurstStored and EventBurstNotStored.
+	IsTruncated bool
 }
 
 // Frame is 20 ms of audio, delivered at the moment when it must be played.

@@ -146,6 +146,9 @@ func (p *press) end(reason Reason) {
 		// A resumed burst may continue on another gateway unless its user ends it.
 		endsBurst := !p.isResumed || reason != ReasonOffline && reason != ReasonLeaseExpired
 		frameCount := p.call.sender.finish(endsBurst)
+		if endsBurst && reason != ReasonReleased {
+			p.call.handset.recordings.MarkTruncated(p.call.group)
+		}
 		p.call.handset.recordings.EndHold(p.call.group, endsBurst)
 		p.emitEvent(Event{Type: EventFloorEnded, Reason: reason, FrameCount: frameCount})
 	case reason == ReasonReleased:
@@ -276,7 +279,7 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	maxBurst := time.Duration(status.MaxBurstMs) * time.Millisecond
 	p.phase, p.token, p.entry, p.maxBurstEnd = phaseHolding, status.Token, status.Entry, now.Add(maxBurst)
 	p.timer.ResetIfEarlier(p.maxBurstEnd)
-	p.call.handset.recordings.StartHold(p.call.name, p.token, p.firstSequence)
+	p.call.handset.recordings.StartHold(p.call.name, p.token, status.Ticket, p.firstSequence)
 	p.call.startSender(p)
-	p.emitEvent(Event{Type: EventGranted, Lease: leaseEnd.Sub(now), MaxBurst: maxBurst})
+	p.emitEvent(Event{Type: EventGranted, Lease: leaseEnd.Sub(now), MaxBurst: maxBurst, Ticket: status.Ticket})
 }

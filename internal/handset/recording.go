@@ -11,9 +11,12 @@ import (
 // The events about recordings. Each sets Group and Token.
 const (
 	EventBurstStored    EventType = "burst_stored"     // The handset's burst of FrameCount frames is durable in two sites.
-	EventBurstNotStored EventType = "burst_not_stored" // It is not confirmed as stored, for Reason, and never will be.
+	EventBurstNotStored EventType = "burst_not_stored" // It is not confirmed as stored in this run, for Reason.
 	EventBurstMissed    EventType = "burst_missed"     // Only PlayedFrameCount frames of Recording were played, for Reason.
 )
+
+// EventBurstStoreFailed says that the bursts which an earlier run saved are lost, with Err.
+const EventBurstStoreFailed EventType = "burst_store_failed"
 
 // Recordings returns the part of the handset that lists and downloads recordings.
 func (h *Handset) Recordings() *recordingclient.Client { return h.recordings }
@@ -21,9 +24,13 @@ func (h *Handset) Recordings() *recordingclient.Client { return h.recordings }
 func (h *Handset) startRecordingClient() {
 	h.recordings = recordingclient.New(h.env, h.endpoint, recordingclient.Config{
 		Sessions: h.pool, Prefetch: h.config.PrefetchMissed,
-		OnUploadEnded: func(group string, token uint64, frameCount int, reason recordingclient.Reason) {
-			event := Event{Type: EventBurstStored, Group: group, Token: token, FrameCount: frameCount, Reason: Reason(reason)}
-			if reason != "" {
+		ReportsPlayout: h.config.ReportsPlayout, Save: h.config.SaveBursts,
+		OnUploadEnded: func(outcome recordingclient.UploadOutcome) {
+			event := Event{
+				Type: EventBurstStored, Group: outcome.Group, Token: outcome.Token, FrameCount: outcome.FrameCount,
+				Reason: Reason(outcome.Reason), IsTruncated: outcome.IsTruncated,
+			}
+			if outcome.Reason != "" {
 				event.Type = EventBurstNotStored
 			}
 			h.emitEvent(event)
@@ -36,6 +43,9 @@ func (h *Handset) startRecordingClient() {
 			})
 		},
 	})
+	if err := h.recordings.RestoreUploads(h.config.SavedBursts); err != nil {
+		h.emitEvent(Event{Type: EventBurstStoreFailed, Err: err})
+	}
 }
 
 func listGroupNames(profile registration.Profile) (names []string) {

@@ -2,27 +2,18 @@ package server
 
 import (
 	"cmp"
-	"fmt"
-	"os"
 	"path/filepath"
 
 	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/server/node"
 )
 
-func (s *server) openRecordings() (*archive.DiskVolume, error) {
-	directory := cmp.Or(s.config.RecordingDirectory, filepath.Join(s.config.DataDirectory, "recordings"))
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	volume, err := archive.OpenDiskVolume(archive.DiskConfig{
-		Directory: directory, MinFreeBytes: uint64(s.config.RecordingMinFreeMB) << 20, Logger: s.logger,
+func (s *server) newRecordingVolume() *archive.DiskVolume {
+	return archive.NewDiskVolume(archive.DiskConfig{
+		Directory:    cmp.Or(s.config.RecordingDirectory, filepath.Join(s.config.DataDirectory, "recordings")),
+		MinFreeBytes: uint64(s.config.RecordingMinFreeMB) << 20, Logger: s.logger,
 		Post: func(call func()) { _ = s.port.Post(call) }, // It fails only at shutdown.
 	})
-	if err != nil {
-		return nil, fmt.Errorf("%w; if %s is damaged, move it away, and other servers restore its recordings", err, directory)
-	}
-	return volume, nil
 }
 
 func sampleRecordings(n *node.Node) []sample {

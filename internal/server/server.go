@@ -78,9 +78,7 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 		return err
 	}
 	defer s.alarmDisk.Close()
-	if s.recordings, err = s.openRecordings(); err != nil {
-		return err
-	}
+	s.recordings = s.newRecordingVolume()
 	defer s.recordings.Close()
 	overlayConfig, err := s.loadOverlayConfig(ctx)
 	if err != nil {
@@ -124,7 +122,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	}
 	if s.node, err = node.New(s.buildEnvironment(), node.Config{
 		Credentials: s.keys.credentials, Disk: disk, Overlay: overlayConfig, Audit: s.archive,
-		AlarmDisk: s.alarmDisk, Recording: recording.Config{Volume: s.recordings, Retention: s.config.RecordingRetention},
+		AlarmDisk: s.alarmDisk, Recording: recording.Config{Volume: s.recordings},
 	}); err != nil {
 		return err
 	}

@@ -553,6 +553,8 @@ type FloorStatus struct {
 	MaxBurstMs uint32 `protobuf:"varint,9,opt,name=max_burst_ms,json=maxBurstMs,proto3" json:"max_burst_ms,omitempty"`
 	// The refusal is not in the log, and is void if another copy of the request has been acknowledged.
 	RefusesUnacknowledgedCopy bool `protobuf:"varint,10,opt,name=refuses_unacknowledged_copy,json=refusesUnacknowledgedCopy,proto3" json:"refuses_unacknowledged_copy,omitempty"`
+	// In a grant, but not in its renewals: the authenticated definition of the burst, for UploadRequest.
+	Ticket []byte `protobuf:"bytes,11,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With REASON_OVERLOADED: how long the handset must send no further press of this or a lower priority.
 	RetryAfterMs  uint32 `protobuf:"varint,30,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -659,6 +661,13 @@ func (x *FloorStatus) GetRefusesUnacknowledgedCopy() bool {
 	return false
 }
 
+func (x *FloorStatus) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 func (x *FloorStatus) GetRetryAfterMs() uint32 {
 	if x != nil {
 		return x.RetryAfterMs
@@ -676,7 +685,12 @@ type FloorCommand struct {
 	Token      uint64                 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
 	Reason     Reason                 `protobuf:"varint,6,opt,name=reason,proto3,enum=ringtalk.Reason" json:"reason,omitempty"`
 	// The range's generation, which sets the minimum token of a grant.
-	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// With an operation that may grant, from protocol version 2: the controller's Unix time, the group's
+	// retention, and the key of the ticket.
+	GrantedAtMs   int64  `protobuf:"varint,8,opt,name=granted_at_ms,json=grantedAtMs,proto3" json:"granted_at_ms,omitempty"`
+	RetentionS    int64  `protobuf:"varint,9,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
+	TicketKey     []byte `protobuf:"bytes,10,opt,name=ticket_key,json=ticketKey,proto3" json:"ticket_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +774,27 @@ func (x *FloorCommand) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *FloorCommand) GetGrantedAtMs() int64 {
+	if x != nil {
+		return x.GrantedAtMs
+	}
+	return 0
+}
+
+func (x *FloorCommand) GetRetentionS() int64 {
+	if x != nil {
+		return x.RetentionS
+	}
+	return 0
+}
+
+func (x *FloorCommand) GetTicketKey() []byte {
+	if x != nil {
+		return x.TicketKey
+	}
+	return nil
+}
+
 // FloorOutcome records how the latest finished request of a handset instance ended.
 type FloorOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -830,7 +865,11 @@ type FloorState struct {
 	Outcomes []*FloorOutcome `protobuf:"bytes,7,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Handsets with an unacknowledged emergency press that lacks has_alarm. The controller converts
 	// them to alarms.
-	Emergencies   []string `protobuf:"bytes,8,rep,name=emergencies,proto3" json:"emergencies,omitempty"`
+	Emergencies []string `protobuf:"bytes,8,rep,name=emergencies,proto3" json:"emergencies,omitempty"`
+	// The definition of the latest burst. It is outdated unless it has the latest token.
+	Burst *BurstInfo `protobuf:"bytes,9,opt,name=burst,proto3" json:"burst,omitempty"`
+	// The secrets that authenticate the group's tickets, oldest first.
+	TicketKeys    [][]byte `protobuf:"bytes,10,rep,name=ticket_keys,json=ticketKeys,proto3" json:"ticket_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +956,20 @@ func (x *FloorState) GetOutcomes() []*FloorOutcome {
 func (x *FloorState) GetEmergencies() []string {
 	if x != nil {
 		return x.Emergencies
+	}
+	return nil
+}
+
+func (x *FloorState) GetBurst() *BurstInfo {
+	if x != nil {
+		return x.Burst
+	}
+	return nil
+}
+
+func (x *FloorState) GetTicketKeys() [][]byte {
+	if x != nil {
+		return x.TicketKeys
 	}
 	return nil
 }
@@ -1074,7 +1127,7 @@ var File_floor_proto protoreflect.FileDescriptor
 
 const file_floor_proto_rawDesc = "" +
 	"\n" +
-	"\vfloor.proto\x12\bringtalk\"\xc1\x01\n" +
+	"\vfloor.proto\x12\bringtalk\x1a\x0frecording.proto\"\xc1\x01\n" +
 	"\n" +
 	"FloorEntry\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x1a\n" +
@@ -1106,7 +1159,7 @@ const file_floor_proto_rawDesc = "" +
 	"\x0esole_forwarder\x18\f \x01(\fR\rsoleForwarder\x12%\n" +
 	"\x0ereleased_token\x18\r \x01(\x04R\rreleasedToken\x12\"\n" +
 	"\rmax_saving_ms\x18\x0e \x01(\rR\vmaxSavingMs\x12!\n" +
-	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\"\xa1\x03\n" +
+	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\"\xb9\x03\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12*\n" +
@@ -1119,8 +1172,9 @@ const file_floor_proto_rawDesc = "" +
 	"\fmax_burst_ms\x18\t \x01(\rR\n" +
 	"maxBurstMs\x12>\n" +
 	"\x1brefuses_unacknowledged_copy\x18\n" +
-	" \x01(\bR\x19refusesUnacknowledgedCopy\x12$\n" +
-	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"\xee\x03\n" +
+	" \x01(\bR\x19refusesUnacknowledgedCopy\x12\x16\n" +
+	"\x06ticket\x18\v \x01(\fR\x06ticket\x12$\n" +
+	"\x0eretry_after_ms\x18\x1e \x01(\rR\fretryAfterMs\"\xd2\x04\n" +
 	"\fFloorCommand\x12>\n" +
 	"\toperation\x18\x01 \x01(\x0e2 .ringtalk.FloorCommand.OperationR\toperation\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12*\n" +
@@ -1131,7 +1185,13 @@ const file_floor_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\xda\x01\n" +
+	"generation\x12\"\n" +
+	"\rgranted_at_ms\x18\b \x01(\x03R\vgrantedAtMs\x12\x1f\n" +
+	"\vretention_s\x18\t \x01(\x03R\n" +
+	"retentionS\x12\x1d\n" +
+	"\n" +
+	"ticket_key\x18\n" +
+	" \x01(\fR\tticketKey\"\xda\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ENQUEUE\x10\x01\x12\x1f\n" +
@@ -1143,7 +1203,7 @@ const file_floor_proto_rawDesc = "" +
 	"\x11OPERATION_REQUEUE\x10\a\"d\n" +
 	"\fFloorOutcome\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12(\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\xb0\x02\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x10.ringtalk.ReasonR\x06reason\"\xfc\x02\n" +
 	"\n" +
 	"FloorState\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
@@ -1155,7 +1215,11 @@ const file_floor_proto_rawDesc = "" +
 	"revocation\x12*\n" +
 	"\x05queue\x18\x06 \x03(\v2\x14.ringtalk.FloorEntryR\x05queue\x122\n" +
 	"\boutcomes\x18\a \x03(\v2\x16.ringtalk.FloorOutcomeR\boutcomes\x12 \n" +
-	"\vemergencies\x18\b \x03(\tR\vemergencies\"\x84\x01\n" +
+	"\vemergencies\x18\b \x03(\tR\vemergencies\x12)\n" +
+	"\x05burst\x18\t \x01(\v2\x13.ringtalk.BurstInfoR\x05burst\x12\x1f\n" +
+	"\vticket_keys\x18\n" +
+	" \x03(\fR\n" +
+	"ticketKeys\"\x84\x01\n" +
 	"\rFloorSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -1219,6 +1283,7 @@ var file_floor_proto_goTypes = []any{
 	(*FloorState)(nil),          // 9: ringtalk.FloorState
 	(*FloorSnapshot)(nil),       // 10: ringtalk.FloorSnapshot
 	(*FloorDescription)(nil),    // 11: ringtalk.FloorDescription
+	(*BurstInfo)(nil),           // 12: ringtalk.BurstInfo
 }
 var file_floor_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.FloorRequest.entry:type_name -> ringtalk.FloorEntry
@@ -1235,14 +1300,15 @@ var file_floor_proto_depIdxs = []int32{
 	0,  // 11: ringtalk.FloorState.revocation:type_name -> ringtalk.Reason
 	3,  // 12: ringtalk.FloorState.queue:type_name -> ringtalk.FloorEntry
 	8,  // 13: ringtalk.FloorState.outcomes:type_name -> ringtalk.FloorOutcome
-	9,  // 14: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
-	3,  // 15: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
-	3,  // 16: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 14: ringtalk.FloorState.burst:type_name -> ringtalk.BurstInfo
+	9,  // 15: ringtalk.FloorSnapshot.floors:type_name -> ringtalk.FloorState
+	3,  // 16: ringtalk.FloorDescription.holder:type_name -> ringtalk.FloorEntry
+	3,  // 17: ringtalk.FloorDescription.queue:type_name -> ringtalk.FloorEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_floor_proto_init() }
@@ -1250,6 +1316,7 @@ func file_floor_proto_init() {
 	if File_floor_proto != nil {
 		return
 	}
+	file_recording_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -31,4 +31,5 @@ type Module uint8
 const (
 	ModuleDirectory Module = 1
 	ModuleFloor     Module = 2
+	ModuleLocations Module = 3
 )

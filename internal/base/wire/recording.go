@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
+	"time"
 )
 
 // Kinds of the recording messages. Each carries the message of the same name in recording.proto.
@@ -30,6 +32,9 @@ const (
 	MaxChunksPerRequest = 32
 	// MaxReceiptsPerRequest keeps a ReceiptsRequest within one datagram.
 	MaxReceiptsPerRequest = 48
+	// SettleDelay is how long after its hold a burst is settled: complete, incomplete or empty. Listeners
+	// learn of a later change as an amendment.
+	SettleDelay = 3 * time.Second
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -46,17 +51,24 @@ func AppendAudioFrame(audio, payload []byte) []byte {
 	return append(binary.AppendUvarint(audio, uint64(len(payload))+1), payload...)
 }
 
+// CutAudioFrame returns the first frame of audio, which is nil if it is missing, and the following ones.
+func CutAudioFrame(audio []byte) (payload, rest []byte, err error) {
+	value, prefixSize := binary.Uvarint(audio)
+	if prefixSize <= 0 || value > uint64(min(len(audio)-prefixSize, MaxFramePayloadSize))+1 {
+		return nil, nil, ErrMalformedMedia
+	}
+	if rest = audio[prefixSize:]; value == 0 {
+		return nil, rest, nil
+	}
+	return rest[: value-1 : value-1], rest[value-1:], nil
+}
+
 // ParseAudio returns the frames of audio, which they alias. A missing frame is nil.
 func ParseAudio(audio []byte) (frames [][]byte, err error) {
 	for len(audio) > 0 {
-		value, prefixSize := binary.Uvarint(audio)
-		if prefixSize <= 0 || value > uint64(min(len(audio)-prefixSize, MaxFramePayloadSize))+1 {
-			return nil, ErrMalformedMedia
-		}
-		audio = audio[prefixSize:]
 		var payload []byte
-		if value > 0 {
-			payload, audio = audio[:value-1:value-1], audio[value-1:]
+		if payload, audio, err = CutAudioFrame(audio); err != nil {
+			return nil, err
 		}
 		frames = append(frames, payload)
 	}
@@ -90,4 +102,16 @@ func (b *BurstInfo) Supersedes(other *BurstInfo) bool {
 // PadFrames appends the missing frames that follow the last present one of a burst.
 func PadFrames(frames [][]byte, info *BurstInfo) [][]byte {
 	return append(frames, make([][]byte, max(int(info.FrameCount)-len(frames), 0))...)
+}
+
+// Include widens the interval to contain token, unless token is zero.
+func (i *StoreInterval) Include(token uint64) {
+	if token != 0 {
+		i.FirstToken, i.LastToken = min(cmp.Or(i.FirstToken, token), token), max(i.LastToken, token)
+	}
+}
+
+// Contains reports whether Include(token) would have no effect. A nil interval contains nothing.
+func (i *StoreInterval) Contains(token uint64) bool {
+	return i != nil && (token == 0 || i.FirstToken <= token && token <= i.LastToken)
 }

@@ -37,6 +37,7 @@ const (
 	RecordingRefusal_RECORDING_REFUSAL_DISK_FULL     RecordingRefusal = 5
 	RecordingRefusal_RECORDING_REFUSAL_TOO_LARGE     RecordingRefusal = 6
 	RecordingRefusal_RECORDING_REFUSAL_EXCEEDS_HOLD  RecordingRefusal = 7
+	RecordingRefusal_RECORDING_REFUSAL_STORE_FAILED  RecordingRefusal = 8
 )
 
 // Enum value maps for RecordingRefusal.
@@ -50,6 +51,7 @@ var (
 		5: "RECORDING_REFUSAL_DISK_FULL",
 		6: "RECORDING_REFUSAL_TOO_LARGE",
 		7: "RECORDING_REFUSAL_EXCEEDS_HOLD",
+		8: "RECORDING_REFUSAL_STORE_FAILED",
 	}
 	RecordingRefusal_value = map[string]int32{
 		"RECORDING_REFUSAL_UNSPECIFIED":   0,
@@ -60,6 +62,7 @@ var (
 		"RECORDING_REFUSAL_DISK_FULL":     5,
 		"RECORDING_REFUSAL_TOO_LARGE":     6,
 		"RECORDING_REFUSAL_EXCEEDS_HOLD":  7,
+		"RECORDING_REFUSAL_STORE_FAILED":  8,
 	}
 )
 
@@ -160,7 +163,8 @@ func (ReceiptType) EnumDescriptor() ([]byte, []int) {
 	return file_recording_proto_rawDescGZIP(), []int{1}
 }
 
-// BurstInfo is what one server knows of a hold and its frames.
+// BurstInfo is the definition of a burst, which its grant fixes, and what one server has of it: has_ended and
+// the last three fields.
 type BurstInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Group       string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -170,10 +174,10 @@ type BurstInfo struct {
 	StartedAtMs int64                  `protobuf:"varint,5,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
 	// The version of the group's definition at the grant.
 	GroupVersion uint64 `protobuf:"varint,6,opt,name=group_version,json=groupVersion,proto3" json:"group_version,omitempty"`
-	// The most frames that fit into the hold.
+	// The most frames that the talker may upload.
 	FrameLimit uint32 `protobuf:"varint,7,opt,name=frame_limit,json=frameLimit,proto3" json:"frame_limit,omitempty"`
 	HasEnded   bool   `protobuf:"varint,8,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
-	// Zero if the group's recording is off.
+	// Zero if the group's recording is off. It rises with the group's retention, and never falls.
 	ExpiresAtMs int64 `protobuf:"varint,9,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// A lower bound, unless is_final is set.
 	FrameCount uint32 `protobuf:"varint,10,opt,name=frame_count,json=frameCount,proto3" json:"frame_count,omitempty"`
@@ -379,7 +383,9 @@ type UploadRequest struct {
 	// No frame follows. Otherwise the burst may continue on another gateway.
 	IsFinal bool `protobuf:"varint,6,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// The handset is closing, so the commits do not wait for other bursts.
-	IsUrgent      bool `protobuf:"varint,7,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,7,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// FloorStatus.ticket. Without it, some server must still have the burst's definition.
+	Ticket        []byte `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +467,13 @@ func (x *UploadRequest) GetIsUrgent() bool {
 		return x.IsUrgent
 	}
 	return false
+}
+
+func (x *UploadRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type SequenceRange struct {
@@ -929,8 +942,13 @@ type Receipt struct {
 	Token            uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	PlayedFrameCount uint32                 `protobuf:"varint,3,opt,name=played_frame_count,json=playedFrameCount,proto3" json:"played_frame_count,omitempty"`
 	// The time of a state: a handset sends age_ms, and the server stores changed_at_ms.
-	AgeMs         uint64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	ChangedAtMs   int64  `protobuf:"varint,5,opt,name=changed_at_ms,json=changedAtMs,proto3" json:"changed_at_ms,omitempty"`
+	AgeMs       uint64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	ChangedAtMs int64  `protobuf:"varint,5,opt,name=changed_at_ms,json=changedAtMs,proto3" json:"changed_at_ms,omitempty"`
+	// The server sets handset. A receipt from archive format 1 has handset_id instead.
+	Handset   string `protobuf:"bytes,6,opt,name=handset,proto3" json:"handset,omitempty"`
+	HandsetId []byte `protobuf:"bytes,7,opt,name=handset_id,json=handsetId,proto3" json:"handset_id,omitempty"`
+	// The burst may have begun before this run of the handset, so an earlier run may have played more.
+	IsLowerBound  bool `protobuf:"varint,8,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,11 +1018,34 @@ func (x *Receipt) GetChangedAtMs() int64 {
 	return 0
 }
 
+func (x *Receipt) GetHandset() string {
+	if x != nil {
+		return x.Handset
+	}
+	return ""
+}
+
+func (x *Receipt) GetHandsetId() []byte {
+	if x != nil {
+		return x.HandsetId
+	}
+	return nil
+}
+
+func (x *Receipt) GetIsLowerBound() bool {
+	if x != nil {
+		return x.IsLowerBound
+	}
+	return false
+}
+
 type ReceiptsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Group         []byte                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	Receipts      []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Group    []byte                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Receipts []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// The handset's clock at the time from which age_ms counts.
+	SentAt        int64 `protobuf:"varint,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1101,13 @@ func (x *ReceiptsRequest) GetReceipts() []*Receipt {
 	return nil
 }
 
+func (x *ReceiptsRequest) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
 type ReceiptsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1104,11 +1152,13 @@ func (x *ReceiptsReply) GetId() uint64 {
 	return 0
 }
 
-// BurstNotice travels down a group's tree when a burst was stored that did not go out live to its end.
+// BurstNotice says that a burst has changed. It travels down the group's tree.
 type BurstNotice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	// It goes only to the listeners that wait for the burst at the receiving server.
+	IsForWatchers bool `protobuf:"varint,3,opt,name=is_for_watchers,json=isForWatchers,proto3" json:"is_for_watchers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,9 +1207,18 @@ func (x *BurstNotice) GetToken() uint64 {
 	return 0
 }
 
+func (x *BurstNotice) GetIsForWatchers() bool {
+	if x != nil {
+		return x.IsForWatchers
+	}
+	return false
+}
+
 type ArchiveCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Also asks a replica for the servers that store these bursts.
+	Locate *ArchiveCall_Lookup `protobuf:"bytes,11,opt,name=locate,proto3" json:"locate,omitempty"`
 	// Types that are valid to be assigned to Method:
 	//
 	//	*ArchiveCall_Lookup_
@@ -1167,6 +1226,10 @@ type ArchiveCall struct {
 	//	*ArchiveCall_Copy_
 	//	*ArchiveCall_Search_
 	//	*ArchiveCall_Receipts_
+	//	*ArchiveCall_Ticket_
+	//	*ArchiveCall_Digests_
+	//	*ArchiveCall_Reports_
+	//	*ArchiveCall_Extend_
 	Method        isArchiveCall_Method `protobuf_oneof:"method"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1207,6 +1270,13 @@ func (x *ArchiveCall) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *ArchiveCall) GetLocate() *ArchiveCall_Lookup {
+	if x != nil {
+		return x.Locate
+	}
+	return nil
 }
 
 func (x *ArchiveCall) GetMethod() isArchiveCall_Method {
@@ -1261,6 +1331,42 @@ func (x *ArchiveCall) GetReceipts() *ArchiveCall_Receipts {
 	return nil
 }
 
+func (x *ArchiveCall) GetTicket() *ArchiveCall_Ticket {
+	if x != nil {
+		if x, ok := x.Method.(*ArchiveCall_Ticket_); ok {
+			return x.Ticket
+		}
+	}
+	return nil
+}
+
+func (x *ArchiveCall) GetDigests() *ArchiveCall_Digests {
+	if x != nil {
+		if x, ok := x.Method.(*ArchiveCall_Digests_); ok {
+			return x.Digests
+		}
+	}
+	return nil
+}
+
+func (x *ArchiveCall) GetReports() *ArchiveCall_Reports {
+	if x != nil {
+		if x, ok := x.Method.(*ArchiveCall_Reports_); ok {
+			return x.Reports
+		}
+	}
+	return nil
+}
+
+func (x *ArchiveCall) GetExtend() *ArchiveCall_Extend {
+	if x != nil {
+		if x, ok := x.Method.(*ArchiveCall_Extend_); ok {
+			return x.Extend
+		}
+	}
+	return nil
+}
+
 type isArchiveCall_Method interface {
 	isArchiveCall_Method()
 }
@@ -1285,6 +1391,23 @@ type ArchiveCall_Receipts_ struct {
 	Receipts *ArchiveCall_Receipts `protobuf:"bytes,6,opt,name=receipts,proto3,oneof"`
 }
 
+type ArchiveCall_Ticket_ struct {
+	// These need protocol version 2.
+	Ticket *ArchiveCall_Ticket `protobuf:"bytes,7,opt,name=ticket,proto3,oneof"`
+}
+
+type ArchiveCall_Digests_ struct {
+	Digests *ArchiveCall_Digests `protobuf:"bytes,8,opt,name=digests,proto3,oneof"`
+}
+
+type ArchiveCall_Reports_ struct {
+	Reports *ArchiveCall_Reports `protobuf:"bytes,9,opt,name=reports,proto3,oneof"`
+}
+
+type ArchiveCall_Extend_ struct {
+	Extend *ArchiveCall_Extend `protobuf:"bytes,10,opt,name=extend,proto3,oneof"`
+}
+
 func (*ArchiveCall_Lookup_) isArchiveCall_Method() {}
 
 func (*ArchiveCall_Read_) isArchiveCall_Method() {}
@@ -1295,16 +1418,31 @@ func (*ArchiveCall_Search_) isArchiveCall_Method() {}
 
 func (*ArchiveCall_Receipts_) isArchiveCall_Method() {}
 
+func (*ArchiveCall_Ticket_) isArchiveCall_Method() {}
+
+func (*ArchiveCall_Digests_) isArchiveCall_Method() {}
+
+func (*ArchiveCall_Reports_) isArchiveCall_Method() {}
+
+func (*ArchiveCall_Extend_) isArchiveCall_Method() {}
+
 type ArchiveResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Refusal RecordingRefusal       `protobuf:"varint,2,opt,name=refusal,proto3,enum=ringtalk.RecordingRefusal" json:"refusal,omitempty"`
-	// Of Lookup, Read and Search.
+	// Of Lookup, Read, Search and Ticket.
 	Bursts []*BurstInfo `protobuf:"bytes,3,rep,name=bursts,proto3" json:"bursts,omitempty"`
 	// Of Read.
 	Audio []byte `protobuf:"bytes,4,opt,name=audio,proto3" json:"audio,omitempty"`
 	// Of Receipts.
-	Receipts      []*Receipt `protobuf:"bytes,5,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts []*Receipt `protobuf:"bytes,5,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// Of Digests, by the start of each period.
+	Digests map[int64]uint64 `protobuf:"bytes,6,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The answer to locate, if the server has a current replica.
+	IsLocated bool     `protobuf:"varint,7,opt,name=is_located,json=isLocated,proto3" json:"is_located,omitempty"`
+	Stores    [][]byte `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Of a write: the size of the server's recordings divided by the space that they may take.
+	FillRatio     float32 `protobuf:"fixed32,9,opt,name=fill_ratio,json=fillRatio,proto3" json:"fill_ratio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1374,33 +1512,58 @@ func (x *ArchiveResult) GetReceipts() []*Receipt {
 	return nil
 }
 
-// BurstRecord is the index entry of a burst. Without audio_size it only proves the hold.
-type BurstRecord struct {
+func (x *ArchiveResult) GetDigests() map[int64]uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *ArchiveResult) GetIsLocated() bool {
+	if x != nil {
+		return x.IsLocated
+	}
+	return false
+}
+
+func (x *ArchiveResult) GetStores() [][]byte {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *ArchiveResult) GetFillRatio() float32 {
+	if x != nil {
+		return x.FillRatio
+	}
+	return 0
+}
+
+// StoreInterval says that server may have records of a group, and bursts from first_token to last_token.
+type StoreInterval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Info          *BurstInfo             `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Partner       []byte                 `protobuf:"bytes,2,opt,name=partner,proto3" json:"partner,omitempty"`
-	Segment       string                 `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
-	AudioOffset   int64                  `protobuf:"varint,4,opt,name=audio_offset,json=audioOffset,proto3" json:"audio_offset,omitempty"`
-	AudioSize     uint32                 `protobuf:"varint,5,opt,name=audio_size,json=audioSize,proto3" json:"audio_size,omitempty"`
-	AudioChecksum uint32                 `protobuf:"fixed32,6,opt,name=audio_checksum,json=audioChecksum,proto3" json:"audio_checksum,omitempty"`
+	Server        []byte                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	FirstToken    uint64                 `protobuf:"varint,2,opt,name=first_token,json=firstToken,proto3" json:"first_token,omitempty"`
+	LastToken     uint64                 `protobuf:"varint,3,opt,name=last_token,json=lastToken,proto3" json:"last_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BurstRecord) Reset() {
-	*x = BurstRecord{}
+func (x *StoreInterval) Reset() {
+	*x = StoreInterval{}
 	mi := &file_recording_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BurstRecord) String() string {
+func (x *StoreInterval) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BurstRecord) ProtoMessage() {}
+func (*StoreInterval) ProtoMessage() {}
 
-func (x *BurstRecord) ProtoReflect() protoreflect.Message {
+func (x *StoreInterval) ProtoReflect() protoreflect.Message {
 	mi := &file_recording_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1412,51 +1575,499 @@ func (x *BurstRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BurstRecord.ProtoReflect.Descriptor instead.
-func (*BurstRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use StoreInterval.ProtoReflect.Descriptor instead.
+func (*StoreInterval) Descriptor() ([]byte, []int) {
 	return file_recording_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *BurstRecord) GetInfo() *BurstInfo {
+func (x *StoreInterval) GetServer() []byte {
+	if x != nil {
+		return x.Server
+	}
+	return nil
+}
+
+func (x *StoreInterval) GetFirstToken() uint64 {
+	if x != nil {
+		return x.FirstToken
+	}
+	return 0
+}
+
+func (x *StoreInterval) GetLastToken() uint64 {
+	if x != nil {
+		return x.LastToken
+	}
+	return 0
+}
+
+type GroupLocation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Stores []*StoreInterval       `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Counts the changes of bursts that had settled.
+	AmendmentCount uint64 `protobuf:"varint,3,opt,name=amendment_count,json=amendmentCount,proto3" json:"amendment_count,omitempty"`
+	// The burst of the latest one, or zero if any burst may have changed.
+	AmendedToken uint64 `protobuf:"varint,4,opt,name=amended_token,json=amendedToken,proto3" json:"amended_token,omitempty"`
+	// Identifies the version of that burst, so that its two stores count as one amendment.
+	AmendedVersion uint64 `protobuf:"fixed64,5,opt,name=amended_version,json=amendedVersion,proto3" json:"amended_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GroupLocation) Reset() {
+	*x = GroupLocation{}
+	mi := &file_recording_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupLocation) ProtoMessage() {}
+
+func (x *GroupLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupLocation.ProtoReflect.Descriptor instead.
+func (*GroupLocation) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GroupLocation) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *GroupLocation) GetStores() []*StoreInterval {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *GroupLocation) GetAmendmentCount() uint64 {
+	if x != nil {
+		return x.AmendmentCount
+	}
+	return 0
+}
+
+func (x *GroupLocation) GetAmendedToken() uint64 {
+	if x != nil {
+		return x.AmendedToken
+	}
+	return 0
+}
+
+func (x *GroupLocation) GetAmendedVersion() uint64 {
+	if x != nil {
+		return x.AmendedVersion
+	}
+	return 0
+}
+
+// Locations is a snapshot of the index, and also its only command, which adds intervals and amendments.
+type Locations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Groups        []*GroupLocation       `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Locations) Reset() {
+	*x = Locations{}
+	mi := &file_recording_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Locations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Locations) ProtoMessage() {}
+
+func (x *Locations) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Locations.ProtoReflect.Descriptor instead.
+func (*Locations) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Locations) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Locations) GetGroups() []*GroupLocation {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// SavedUpload is a burst that its handset keeps across a restart.
+type SavedUpload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group's name.
+	Group         []byte   `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Token         uint64   `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Ticket        []byte   `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	FirstSequence uint32   `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	Frames        [][]byte `protobuf:"bytes,5,rep,name=frames,proto3" json:"frames,omitempty"`
+	IsFinal       bool     `protobuf:"varint,6,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsTruncated   bool     `protobuf:"varint,7,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedUpload) Reset() {
+	*x = SavedUpload{}
+	mi := &file_recording_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedUpload) ProtoMessage() {}
+
+func (x *SavedUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedUpload.ProtoReflect.Descriptor instead.
+func (*SavedUpload) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SavedUpload) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *SavedUpload) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *SavedUpload) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *SavedUpload) GetFirstSequence() uint32 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *SavedUpload) GetFrames() [][]byte {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
+func (x *SavedUpload) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *SavedUpload) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+type SavedUploads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Uploads       []*SavedUpload         `protobuf:"bytes,2,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedUploads) Reset() {
+	*x = SavedUploads{}
+	mi := &file_recording_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedUploads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedUploads) ProtoMessage() {}
+
+func (x *SavedUploads) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedUploads.ProtoReflect.Descriptor instead.
+func (*SavedUploads) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SavedUploads) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *SavedUploads) GetUploads() []*SavedUpload {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
+// DeliveryReport is a set of receipts: those for one burst, or the states that began in one hour.
+type DeliveryReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// One of these two is set.
+	Token    uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	HourAtMs int64  `protobuf:"varint,3,opt,name=hour_at_ms,json=hourAtMs,proto3" json:"hour_at_ms,omitempty"`
+	// The arrival of the latest receipt, from which the retention counts.
+	ReportedAtMs int64 `protobuf:"varint,4,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	ExpiresAtMs  int64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Encoded Receipt messages, framed like audio.
+	Receipts      []byte `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeliveryReport) Reset() {
+	*x = DeliveryReport{}
+	mi := &file_recording_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryReport) ProtoMessage() {}
+
+func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
+func (*DeliveryReport) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DeliveryReport) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *DeliveryReport) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *DeliveryReport) GetHourAtMs() int64 {
+	if x != nil {
+		return x.HourAtMs
+	}
+	return 0
+}
+
+func (x *DeliveryReport) GetReportedAtMs() int64 {
+	if x != nil {
+		return x.ReportedAtMs
+	}
+	return 0
+}
+
+func (x *DeliveryReport) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *DeliveryReport) GetReceipts() []byte {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// ArchiveRecord is the unit that is stored in two sites: a burst or a report.
+type ArchiveRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Info  *BurstInfo             `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	// The server of the other copy.
+	Partner       []byte          `protobuf:"bytes,2,opt,name=partner,proto3" json:"partner,omitempty"`
+	Segment       string          `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	AudioOffset   int64           `protobuf:"varint,4,opt,name=audio_offset,json=audioOffset,proto3" json:"audio_offset,omitempty"`
+	AudioSize     uint32          `protobuf:"varint,5,opt,name=audio_size,json=audioSize,proto3" json:"audio_size,omitempty"`
+	AudioChecksum uint32          `protobuf:"fixed32,6,opt,name=audio_checksum,json=audioChecksum,proto3" json:"audio_checksum,omitempty"`
+	Report        *DeliveryReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
+	// The record is part of its partner's digests. Not so in archive format 1.
+	IsInDigest    bool `protobuf:"varint,8,opt,name=is_in_digest,json=isInDigest,proto3" json:"is_in_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveRecord) Reset() {
+	*x = ArchiveRecord{}
+	mi := &file_recording_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveRecord) ProtoMessage() {}
+
+func (x *ArchiveRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveRecord.ProtoReflect.Descriptor instead.
+func (*ArchiveRecord) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ArchiveRecord) GetInfo() *BurstInfo {
 	if x != nil {
 		return x.Info
 	}
 	return nil
 }
 
-func (x *BurstRecord) GetPartner() []byte {
+func (x *ArchiveRecord) GetPartner() []byte {
 	if x != nil {
 		return x.Partner
 	}
 	return nil
 }
 
-func (x *BurstRecord) GetSegment() string {
+func (x *ArchiveRecord) GetSegment() string {
 	if x != nil {
 		return x.Segment
 	}
 	return ""
 }
 
-func (x *BurstRecord) GetAudioOffset() int64 {
+func (x *ArchiveRecord) GetAudioOffset() int64 {
 	if x != nil {
 		return x.AudioOffset
 	}
 	return 0
 }
 
-func (x *BurstRecord) GetAudioSize() uint32 {
+func (x *ArchiveRecord) GetAudioSize() uint32 {
 	if x != nil {
 		return x.AudioSize
 	}
 	return 0
 }
 
-func (x *BurstRecord) GetAudioChecksum() uint32 {
+func (x *ArchiveRecord) GetAudioChecksum() uint32 {
 	if x != nil {
 		return x.AudioChecksum
 	}
 	return 0
+}
+
+func (x *ArchiveRecord) GetReport() *DeliveryReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ArchiveRecord) GetIsInDigest() bool {
+	if x != nil {
+		return x.IsInDigest
+	}
+	return false
 }
 
 // The newest bursts with after_token < token <= last_token.
@@ -1471,7 +2082,7 @@ type ArchiveCall_Lookup struct {
 
 func (x *ArchiveCall_Lookup) Reset() {
 	*x = ArchiveCall_Lookup{}
-	mi := &file_recording_proto_msgTypes[16]
+	mi := &file_recording_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +2094,7 @@ func (x *ArchiveCall_Lookup) String() string {
 func (*ArchiveCall_Lookup) ProtoMessage() {}
 
 func (x *ArchiveCall_Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[16]
+	mi := &file_recording_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +2142,7 @@ type ArchiveCall_Read struct {
 
 func (x *ArchiveCall_Read) Reset() {
 	*x = ArchiveCall_Read{}
-	mi := &file_recording_proto_msgTypes[17]
+	mi := &file_recording_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +2154,7 @@ func (x *ArchiveCall_Read) String() string {
 func (*ArchiveCall_Read) ProtoMessage() {}
 
 func (x *ArchiveCall_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[17]
+	mi := &file_recording_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,15 +2190,17 @@ type ArchiveCall_Copy struct {
 	Info  *BurstInfo             `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
 	Audio []byte                 `protobuf:"bytes,2,opt,name=audio,proto3" json:"audio,omitempty"`
 	// The server of the other copy.
-	Partner       []byte `protobuf:"bytes,3,opt,name=partner,proto3" json:"partner,omitempty"`
-	IsUrgent      bool   `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	Partner  []byte `protobuf:"bytes,3,opt,name=partner,proto3" json:"partner,omitempty"`
+	IsUrgent bool   `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// Listeners may already regard the burst as settled.
+	IsAmendment   bool `protobuf:"varint,5,opt,name=is_amendment,json=isAmendment,proto3" json:"is_amendment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveCall_Copy) Reset() {
 	*x = ArchiveCall_Copy{}
-	mi := &file_recording_proto_msgTypes[18]
+	mi := &file_recording_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +2212,7 @@ func (x *ArchiveCall_Copy) String() string {
 func (*ArchiveCall_Copy) ProtoMessage() {}
 
 func (x *ArchiveCall_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[18]
+	mi := &file_recording_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,6 +2256,13 @@ func (x *ArchiveCall_Copy) GetIsUrgent() bool {
 	return false
 }
 
+func (x *ArchiveCall_Copy) GetIsAmendment() bool {
+	if x != nil {
+		return x.IsAmendment
+	}
+	return false
+}
+
 // The newest stored bursts from from_ms on that precede the position before.
 type ArchiveCall_Search struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1657,7 +2277,7 @@ type ArchiveCall_Search struct {
 
 func (x *ArchiveCall_Search) Reset() {
 	*x = ArchiveCall_Search{}
-	mi := &file_recording_proto_msgTypes[19]
+	mi := &file_recording_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +2289,7 @@ func (x *ArchiveCall_Search) String() string {
 func (*ArchiveCall_Search) ProtoMessage() {}
 
 func (x *ArchiveCall_Search) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[19]
+	mi := &file_recording_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +2340,7 @@ func (x *ArchiveCall_Search) GetLimit() uint32 {
 	return 0
 }
 
-// A handset's receipts for a burst, and its states around that time.
+// The receipts for a burst, and the states around that time: of one handset, or without it of all.
 type ArchiveCall_Receipts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1734,7 +2354,7 @@ type ArchiveCall_Receipts struct {
 
 func (x *ArchiveCall_Receipts) Reset() {
 	*x = ArchiveCall_Receipts{}
-	mi := &file_recording_proto_msgTypes[20]
+	mi := &file_recording_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +2366,7 @@ func (x *ArchiveCall_Receipts) String() string {
 func (*ArchiveCall_Receipts) ProtoMessage() {}
 
 func (x *ArchiveCall_Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_recording_proto_msgTypes[20]
+	mi := &file_recording_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,6 +2417,220 @@ func (x *ArchiveCall_Receipts) GetToMs() int64 {
 	return 0
 }
 
+// The definition in a ticket, if it is authentic.
+type ArchiveCall_Ticket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Ticket        []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCall_Ticket) Reset() {
+	*x = ArchiveCall_Ticket{}
+	mi := &file_recording_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCall_Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCall_Ticket) ProtoMessage() {}
+
+func (x *ArchiveCall_Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCall_Ticket.ProtoReflect.Descriptor instead.
+func (*ArchiveCall_Ticket) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{13, 5}
+}
+
+func (x *ArchiveCall_Ticket) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *ArchiveCall_Ticket) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+// The digests of the records that name the caller as their partner: one for each hour of expiry, or
+// one for each second of the hour that starts at hour_at_ms.
+type ArchiveCall_Digests struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	HourAtMs int64                  `protobuf:"varint,1,opt,name=hour_at_ms,json=hourAtMs,proto3" json:"hour_at_ms,omitempty"`
+	// The caller has lost a copy, so the callee must compare the digests too.
+	LacksCopy     bool `protobuf:"varint,2,opt,name=lacks_copy,json=lacksCopy,proto3" json:"lacks_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCall_Digests) Reset() {
+	*x = ArchiveCall_Digests{}
+	mi := &file_recording_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCall_Digests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCall_Digests) ProtoMessage() {}
+
+func (x *ArchiveCall_Digests) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCall_Digests.ProtoReflect.Descriptor instead.
+func (*ArchiveCall_Digests) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{13, 6}
+}
+
+func (x *ArchiveCall_Digests) GetHourAtMs() int64 {
+	if x != nil {
+		return x.HourAtMs
+	}
+	return 0
+}
+
+func (x *ArchiveCall_Digests) GetLacksCopy() bool {
+	if x != nil {
+		return x.LacksCopy
+	}
+	return false
+}
+
+// Makes receipts durable.
+type ArchiveCall_Reports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*DeliveryReport      `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	Partner       []byte                 `protobuf:"bytes,2,opt,name=partner,proto3" json:"partner,omitempty"`
+	IsUrgent      bool                   `protobuf:"varint,3,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCall_Reports) Reset() {
+	*x = ArchiveCall_Reports{}
+	mi := &file_recording_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCall_Reports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCall_Reports) ProtoMessage() {}
+
+func (x *ArchiveCall_Reports) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCall_Reports.ProtoReflect.Descriptor instead.
+func (*ArchiveCall_Reports) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{13, 7}
+}
+
+func (x *ArchiveCall_Reports) GetReports() []*DeliveryReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *ArchiveCall_Reports) GetPartner() []byte {
+	if x != nil {
+		return x.Partner
+	}
+	return nil
+}
+
+func (x *ArchiveCall_Reports) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
+}
+
+// Applies the present retention to the stored records of group, or without it of all groups.
+type ArchiveCall_Extend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCall_Extend) Reset() {
+	*x = ArchiveCall_Extend{}
+	mi := &file_recording_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCall_Extend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCall_Extend) ProtoMessage() {}
+
+func (x *ArchiveCall_Extend) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCall_Extend.ProtoReflect.Descriptor instead.
+func (*ArchiveCall_Extend) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{13, 8}
+}
+
+func (x *ArchiveCall_Extend) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
@@ -1822,7 +2656,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\rR\rfirstSequence\x12\x16\n" +
-	"\x06frames\x18\x04 \x03(\fR\x06frames\"\xcd\x01\n" +
+	"\x06frames\x18\x04 \x03(\fR\x06frames\"\xe5\x01\n" +
 	"\rUploadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x14\n" +
@@ -1830,7 +2664,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x04 \x01(\rR\rfirstSequence\x12!\n" +
 	"\fend_sequence\x18\x05 \x01(\rR\vendSequence\x12\x19\n" +
 	"\bis_final\x18\x06 \x01(\bR\aisFinal\x12\x1b\n" +
-	"\tis_urgent\x18\a \x01(\bR\bisUrgent\"7\n" +
+	"\tis_urgent\x18\a \x01(\bR\bisUrgent\x12\x16\n" +
+	"\x06ticket\x18\b \x01(\fR\x06ticket\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\"\xb3\x01\n" +
@@ -1872,29 +2707,41 @@ const file_recording_proto_rawDesc = "" +
 	"\vchunk_index\x18\x05 \x01(\rR\n" +
 	"chunkIndex\x12\x14\n" +
 	"\x05chunk\x18\x06 \x01(\fR\x05chunk\x12'\n" +
-	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\xb3\x01\n" +
+	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\x92\x02\n" +
 	"\aReceipt\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.ringtalk.ReceiptTypeR\x04type\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
 	"\x12played_frame_count\x18\x03 \x01(\rR\x10playedFrameCount\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\"\n" +
-	"\rchanged_at_ms\x18\x05 \x01(\x03R\vchangedAtMs\"f\n" +
+	"\rchanged_at_ms\x18\x05 \x01(\x03R\vchangedAtMs\x12\x18\n" +
+	"\ahandset\x18\x06 \x01(\tR\ahandset\x12\x1d\n" +
+	"\n" +
+	"handset_id\x18\a \x01(\fR\thandsetId\x12$\n" +
+	"\x0eis_lower_bound\x18\b \x01(\bR\fisLowerBound\"\x7f\n" +
 	"\x0fReceiptsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12-\n" +
-	"\breceipts\x18\x03 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\"\x1f\n" +
+	"\breceipts\x18\x03 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\x12\x17\n" +
+	"\asent_at\x18\x04 \x01(\x03R\x06sentAt\"\x1f\n" +
 	"\rReceiptsReply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"9\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"a\n" +
 	"\vBurstNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"\xca\x06\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12&\n" +
+	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\xa0\v\n" +
 	"\vArchiveCall\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
+	"\x06locate\x18\v \x01(\v2\x1c.ringtalk.ArchiveCall.LookupR\x06locate\x126\n" +
 	"\x06lookup\x18\x02 \x01(\v2\x1c.ringtalk.ArchiveCall.LookupH\x00R\x06lookup\x120\n" +
 	"\x04read\x18\x03 \x01(\v2\x1a.ringtalk.ArchiveCall.ReadH\x00R\x04read\x120\n" +
 	"\x04copy\x18\x04 \x01(\v2\x1a.ringtalk.ArchiveCall.CopyH\x00R\x04copy\x126\n" +
 	"\x06search\x18\x05 \x01(\v2\x1c.ringtalk.ArchiveCall.SearchH\x00R\x06search\x12<\n" +
-	"\breceipts\x18\x06 \x01(\v2\x1e.ringtalk.ArchiveCall.ReceiptsH\x00R\breceipts\x1a^\n" +
+	"\breceipts\x18\x06 \x01(\v2\x1e.ringtalk.ArchiveCall.ReceiptsH\x00R\breceipts\x126\n" +
+	"\x06ticket\x18\a \x01(\v2\x1c.ringtalk.ArchiveCall.TicketH\x00R\x06ticket\x129\n" +
+	"\adigests\x18\b \x01(\v2\x1d.ringtalk.ArchiveCall.DigestsH\x00R\adigests\x129\n" +
+	"\areports\x18\t \x01(\v2\x1d.ringtalk.ArchiveCall.ReportsH\x00R\areports\x126\n" +
+	"\x06extend\x18\n" +
+	" \x01(\v2\x1c.ringtalk.ArchiveCall.ExtendH\x00R\x06extend\x1a^\n" +
 	"\x06Lookup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1f\n" +
 	"\vafter_token\x18\x02 \x01(\x04R\n" +
@@ -1903,12 +2750,13 @@ const file_recording_proto_rawDesc = "" +
 	"last_token\x18\x03 \x01(\x04R\tlastToken\x1a2\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\x1a|\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x1a\x9f\x01\n" +
 	"\x04Copy\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.ringtalk.BurstInfoR\x04info\x12\x14\n" +
 	"\x05audio\x18\x02 \x01(\fR\x05audio\x12\x18\n" +
 	"\apartner\x18\x03 \x01(\fR\apartner\x12\x1b\n" +
-	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x1a}\n" +
+	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x12!\n" +
+	"\fis_amendment\x18\x05 \x01(\bR\visAmendment\x1a}\n" +
 	"\x06Search\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06talker\x18\x02 \x01(\tR\x06talker\x12\x17\n" +
@@ -1920,22 +2768,82 @@ const file_recording_proto_rawDesc = "" +
 	"\ahandset\x18\x02 \x01(\fR\ahandset\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x17\n" +
 	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x05 \x01(\x03R\x04toMsB\b\n" +
-	"\x06method\"\xc7\x01\n" +
+	"\x05to_ms\x18\x05 \x01(\x03R\x04toMs\x1a6\n" +
+	"\x06Ticket\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x1aF\n" +
+	"\aDigests\x12\x1c\n" +
+	"\n" +
+	"hour_at_ms\x18\x01 \x01(\x03R\bhourAtMs\x12\x1d\n" +
+	"\n" +
+	"lacks_copy\x18\x02 \x01(\bR\tlacksCopy\x1at\n" +
+	"\aReports\x122\n" +
+	"\areports\x18\x01 \x03(\v2\x18.ringtalk.DeliveryReportR\areports\x12\x18\n" +
+	"\apartner\x18\x02 \x01(\fR\apartner\x12\x1b\n" +
+	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\x1a\x1e\n" +
+	"\x06Extend\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05groupB\b\n" +
+	"\x06method\"\x99\x03\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
 	"\x06bursts\x18\x03 \x03(\v2\x13.ringtalk.BurstInfoR\x06bursts\x12\x14\n" +
 	"\x05audio\x18\x04 \x01(\fR\x05audio\x12-\n" +
-	"\breceipts\x18\x05 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\"\xd3\x01\n" +
-	"\vBurstRecord\x12'\n" +
+	"\breceipts\x18\x05 \x03(\v2\x11.ringtalk.ReceiptR\breceipts\x12>\n" +
+	"\adigests\x18\x06 \x03(\v2$.ringtalk.ArchiveResult.DigestsEntryR\adigests\x12\x1d\n" +
+	"\n" +
+	"is_located\x18\a \x01(\bR\tisLocated\x12\x16\n" +
+	"\x06stores\x18\b \x03(\fR\x06stores\x12\x1d\n" +
+	"\n" +
+	"fill_ratio\x18\t \x01(\x02R\tfillRatio\x1a:\n" +
+	"\fDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"g\n" +
+	"\rStoreInterval\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\fR\x06server\x12\x1f\n" +
+	"\vfirst_token\x18\x02 \x01(\x04R\n" +
+	"firstToken\x12\x1d\n" +
+	"\n" +
+	"last_token\x18\x03 \x01(\x04R\tlastToken\"\xcd\x01\n" +
+	"\rGroupLocation\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12/\n" +
+	"\x06stores\x18\x02 \x03(\v2\x17.ringtalk.StoreIntervalR\x06stores\x12'\n" +
+	"\x0famendment_count\x18\x03 \x01(\x04R\x0eamendmentCount\x12#\n" +
+	"\ramended_token\x18\x04 \x01(\x04R\famendedToken\x12'\n" +
+	"\x0famended_version\x18\x05 \x01(\x06R\x0eamendedVersion\"c\n" +
+	"\tLocations\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
+	"\x06groups\x18\x02 \x03(\v2\x17.ringtalk.GroupLocationR\x06groups\"\xce\x01\n" +
+	"\vSavedUpload\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12%\n" +
+	"\x0efirst_sequence\x18\x04 \x01(\rR\rfirstSequence\x12\x16\n" +
+	"\x06frames\x18\x05 \x03(\fR\x06frames\x12\x19\n" +
+	"\bis_final\x18\x06 \x01(\bR\aisFinal\x12!\n" +
+	"\fis_truncated\x18\a \x01(\bR\visTruncated\"f\n" +
+	"\fSavedUploads\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
+	"\auploads\x18\x02 \x03(\v2\x15.ringtalk.SavedUploadR\auploads\"\xc0\x01\n" +
+	"\x0eDeliveryReport\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1c\n" +
+	"\n" +
+	"hour_at_ms\x18\x03 \x01(\x03R\bhourAtMs\x12$\n" +
+	"\x0ereported_at_ms\x18\x04 \x01(\x03R\freportedAtMs\x12\"\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x1a\n" +
+	"\breceipts\x18\x06 \x01(\fR\breceipts\"\xa9\x02\n" +
+	"\rArchiveRecord\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.ringtalk.BurstInfoR\x04info\x12\x18\n" +
 	"\apartner\x18\x02 \x01(\fR\apartner\x12\x18\n" +
 	"\asegment\x18\x03 \x01(\tR\asegment\x12!\n" +
 	"\faudio_offset\x18\x04 \x01(\x03R\vaudioOffset\x12\x1d\n" +
 	"\n" +
 	"audio_size\x18\x05 \x01(\rR\taudioSize\x12%\n" +
-	"\x0eaudio_checksum\x18\x06 \x01(\aR\raudioChecksum*\xa8\x02\n" +
+	"\x0eaudio_checksum\x18\x06 \x01(\aR\raudioChecksum\x120\n" +
+	"\x06report\x18\a \x01(\v2\x18.ringtalk.DeliveryReportR\x06report\x12 \n" +
+	"\fis_in_digest\x18\b \x01(\bR\n" +
+	"isInDigest*\xcc\x02\n" +
 	"\x10RecordingRefusal\x12!\n" +
 	"\x1dRECORDING_REFUSAL_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dRECORDING_REFUSAL_UNAVAILABLE\x10\x01\x12\"\n" +
@@ -1944,7 +2852,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x1fRECORDING_REFUSAL_RECORDING_OFF\x10\x04\x12\x1f\n" +
 	"\x1bRECORDING_REFUSAL_DISK_FULL\x10\x05\x12\x1f\n" +
 	"\x1bRECORDING_REFUSAL_TOO_LARGE\x10\x06\x12\"\n" +
-	"\x1eRECORDING_REFUSAL_EXCEEDS_HOLD\x10\a*\x82\x02\n" +
+	"\x1eRECORDING_REFUSAL_EXCEEDS_HOLD\x10\a\x12\"\n" +
+	"\x1eRECORDING_REFUSAL_STORE_FAILED\x10\b*\x82\x02\n" +
 	"\vReceiptType\x12\x1c\n" +
 	"\x18RECEIPT_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RECEIPT_TYPE_LIVE\x10\x01\x12\x18\n" +
@@ -1969,7 +2878,7 @@ func file_recording_proto_rawDescGZIP() []byte {
 }
 
 var file_recording_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_recording_proto_goTypes = []any{
 	(RecordingRefusal)(0),        // 0: ringtalk.RecordingRefusal
 	(ReceiptType)(0),             // 1: ringtalk.ReceiptType
@@ -1988,12 +2897,23 @@ var file_recording_proto_goTypes = []any{
 	(*BurstNotice)(nil),          // 14: ringtalk.BurstNotice
 	(*ArchiveCall)(nil),          // 15: ringtalk.ArchiveCall
 	(*ArchiveResult)(nil),        // 16: ringtalk.ArchiveResult
-	(*BurstRecord)(nil),          // 17: ringtalk.BurstRecord
-	(*ArchiveCall_Lookup)(nil),   // 18: ringtalk.ArchiveCall.Lookup
-	(*ArchiveCall_Read)(nil),     // 19: ringtalk.ArchiveCall.Read
-	(*ArchiveCall_Copy)(nil),     // 20: ringtalk.ArchiveCall.Copy
-	(*ArchiveCall_Search)(nil),   // 21: ringtalk.ArchiveCall.Search
-	(*ArchiveCall_Receipts)(nil), // 22: ringtalk.ArchiveCall.Receipts
+	(*StoreInterval)(nil),        // 17: ringtalk.StoreInterval
+	(*GroupLocation)(nil),        // 18: ringtalk.GroupLocation
+	(*Locations)(nil),            // 19: ringtalk.Locations
+	(*SavedUpload)(nil),          // 20: ringtalk.SavedUpload
+	(*SavedUploads)(nil),         // 21: ringtalk.SavedUploads
+	(*DeliveryReport)(nil),       // 22: ringtalk.DeliveryReport
+	(*ArchiveRecord)(nil),        // 23: ringtalk.ArchiveRecord
+	(*ArchiveCall_Lookup)(nil),   // 24: ringtalk.ArchiveCall.Lookup
+	(*ArchiveCall_Read)(nil),     // 25: ringtalk.ArchiveCall.Read
+	(*ArchiveCall_Copy)(nil),     // 26: ringtalk.ArchiveCall.Copy
+	(*ArchiveCall_Search)(nil),   // 27: ringtalk.ArchiveCall.Search
+	(*ArchiveCall_Receipts)(nil), // 28: ringtalk.ArchiveCall.Receipts
+	(*ArchiveCall_Ticket)(nil),   // 29: ringtalk.ArchiveCall.Ticket
+	(*ArchiveCall_Digests)(nil),  // 30: ringtalk.ArchiveCall.Digests
+	(*ArchiveCall_Reports)(nil),  // 31: ringtalk.ArchiveCall.Reports
+	(*ArchiveCall_Extend)(nil),   // 32: ringtalk.ArchiveCall.Extend
+	nil,                          // 33: ringtalk.ArchiveResult.DigestsEntry
 }
 var file_recording_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.UploadReply.refusal:type_name -> ringtalk.RecordingRefusal
@@ -2006,21 +2926,32 @@ var file_recording_proto_depIdxs = []int32{
 	2,  // 7: ringtalk.DownloadReply.info:type_name -> ringtalk.BurstInfo
 	1,  // 8: ringtalk.Receipt.type:type_name -> ringtalk.ReceiptType
 	11, // 9: ringtalk.ReceiptsRequest.receipts:type_name -> ringtalk.Receipt
-	18, // 10: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
-	19, // 11: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
-	20, // 12: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
-	21, // 13: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
-	22, // 14: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
-	0,  // 15: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 16: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
-	11, // 17: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	2,  // 18: ringtalk.BurstRecord.info:type_name -> ringtalk.BurstInfo
-	2,  // 19: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 10: ringtalk.ArchiveCall.locate:type_name -> ringtalk.ArchiveCall.Lookup
+	24, // 11: ringtalk.ArchiveCall.lookup:type_name -> ringtalk.ArchiveCall.Lookup
+	25, // 12: ringtalk.ArchiveCall.read:type_name -> ringtalk.ArchiveCall.Read
+	26, // 13: ringtalk.ArchiveCall.copy:type_name -> ringtalk.ArchiveCall.Copy
+	27, // 14: ringtalk.ArchiveCall.search:type_name -> ringtalk.ArchiveCall.Search
+	28, // 15: ringtalk.ArchiveCall.receipts:type_name -> ringtalk.ArchiveCall.Receipts
+	29, // 16: ringtalk.ArchiveCall.ticket:type_name -> ringtalk.ArchiveCall.Ticket
+	30, // 17: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
+	31, // 18: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
+	32, // 19: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
+	0,  // 20: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 21: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
+	11, // 22: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
+	33, // 23: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
+	17, // 24: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
+	18, // 25: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
+	20, // 26: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	2,  // 27: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	22, // 28: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 29: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	22, // 30: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }
@@ -2034,6 +2965,10 @@ func file_recording_proto_init() {
 		(*ArchiveCall_Copy_)(nil),
 		(*ArchiveCall_Search_)(nil),
 		(*ArchiveCall_Receipts_)(nil),
+		(*ArchiveCall_Ticket_)(nil),
+		(*ArchiveCall_Digests_)(nil),
+		(*ArchiveCall_Reports_)(nil),
+		(*ArchiveCall_Extend_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2041,7 +2976,7 @@ func file_recording_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recording_proto_rawDesc), len(file_recording_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -390,8 +390,10 @@ type SubscribeReply struct {
 	// As in GroupLocation. Valid with ended_token.
 	AmendmentCount uint64 `protobuf:"varint,26,opt,name=amendment_count,json=amendmentCount,proto3" json:"amendment_count,omitempty"`
 	AmendedToken   uint64 `protobuf:"varint,27,opt,name=amended_token,json=amendedToken,proto3" json:"amended_token,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The hold after ended_token is in progress.
+	IsHeld        bool `protobuf:"varint,28,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeReply) Reset() {
@@ -541,6 +543,13 @@ func (x *SubscribeReply) GetAmendedToken() uint64 {
 		return x.AmendedToken
 	}
 	return 0
+}
+
+func (x *SubscribeReply) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
 }
 
 // RouteChanged asks a subscriber to refresh its subscription now.
@@ -1066,7 +1075,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xa6\x05\n" +
+	"usesRelays\"\xbf\x05\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1089,7 +1098,8 @@ const file_subscription_proto_rawDesc = "" +
 	"\vended_token\x18\x19 \x01(\x04H\x01R\n" +
 	"endedToken\x88\x01\x01\x12'\n" +
 	"\x0famendment_count\x18\x1a \x01(\x04R\x0eamendmentCount\x12#\n" +
-	"\ramended_token\x18\x1b \x01(\x04R\famendedTokenB\x10\n" +
+	"\ramended_token\x18\x1b \x01(\x04R\famendedToken\x12\x17\n" +
+	"\ais_held\x18\x1c \x01(\bR\x06isHeldB\x10\n" +
 	"\x0e_group_versionB\x0e\n" +
 	"\f_ended_token\"$\n" +
 	"\fRouteChanged\x12\x14\n" +

@@ -15,20 +15,6 @@ var (
 	errMembersUnknown    = errors.New("the group's range has no record of its members at that version")
 )
 
-// FetchRecordingAccess reads a group's retention and, for each of handsets, the version of the group
-// since which it is a member, or zero. A closed incident has the members that it had at its close.
-func (s *Service) FetchRecordingAccess(group wire.ID, handsets []wire.ID, done func([]uint64, Retention, error)) {
-	query := &wire.RecordingAccessQuery{Group: group.Bytes(), Handsets: convertAll(handsets, wire.ID.Bytes)}
-	s.fetchAnswer(s.findRange(group), &wire.DirectoryQuery{Query: &wire.DirectoryQuery_RecordingAccess{RecordingAccess: query}},
-		func(answer *wire.DirectoryAnswer, err error) {
-			access := answer.RecordingAccess
-			if err == nil && (access == nil || len(access.MemberVersions) != len(handsets)) {
-				err = errAccessUnsupported
-			}
-			done(access.GetMemberVersions(), Retention(access.GetRetentionS()), err)
-		})
-}
-
 // FetchEnrollmentTime reads when the current device of a handset enrolled. It is zero if no
 // certificate has been issued through the directory by a release that stores this time.
 func (s *Service) FetchEnrollmentTime(handset string, done func(time.Time, error)) {
@@ -55,6 +41,9 @@ func (e Entitlement) Contains(groupVersion uint64) bool {
 		return interval.first <= groupVersion && groupVersion <= interval.last
 	})
 }
+
+// GetFirstVersion returns the lowest version that e contains. e must not be empty.
+func (e Entitlement) GetFirstVersion() uint64 { return e[0].first }
 
 // RecordingAccess says who may fetch the bursts of all incarnations of a group, and how long they are kept.
 type RecordingAccess struct {

@@ -15,7 +15,7 @@ type StateMachine interface {
 	Query(request []byte) []byte
 	// Snapshot encodes the whole state.
 	Snapshot() []byte
-	// Restore replaces the whole state with one that Snapshot encoded.
+	// Restore replaces the whole state with one that Snapshot encoded. An empty one is the initial state.
 	Restore(snapshot []byte) error
 	// HandleStatusChange reports a change of Range.IsLeader, Leader, Term, IsCurrent, Generation
 	// or the members.

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
@@ -25,7 +24,8 @@ const (
 type snapshot struct {
 	last          position
 	configuration configuration
-	// modules is empty for a range in its initial state.
+	// modules is empty for a range in its initial state. Otherwise it omits those whose state is empty, so
+	// that a server which lacks an unused module accepts it.
 	modules []*wire.RangeModuleState
 }
 
@@ -57,9 +57,10 @@ func (h *Host) decodeSnapshot(rangeID wire.RangeID, encoded []byte) (snapshot, e
 func (r *Range) captureSnapshot() snapshot {
 	captured := snapshot{last: r.applied, configuration: r.configuration}
 	for index, stateMachine := range r.stateMachines {
-		captured.modules = append(captured.modules, &wire.RangeModuleState{
-			Module: uint32(r.host.modules[index].module), State: stateMachine.Snapshot(),
-		})
+		saved := &wire.RangeModuleState{Module: uint32(r.host.modules[index].module), State: stateMachine.Snapshot()}
+		if len(saved.State) > 0 {
+			captured.modules = append(captured.modules, saved)
+		}
 	}
 	return captured
 }
@@ -67,13 +68,20 @@ func (r *Range) captureSnapshot() snapshot {
 func (r *Range) encodeSnapshot() []byte { return r.captureSnapshot().encode(r.id, len(r.host.ranges)) }
 
 func (r *Range) restoreModules(modules []*wire.RangeModuleState) error {
+	if len(modules) == 0 {
+		return nil
+	}
+	states := make([][]byte, len(r.stateMachines))
 	for _, saved := range modules {
-		stateMachine := r.findStateMachine(saved.Module)
-		if stateMachine == nil {
+		index := r.host.findModule(saved.Module)
+		if index < 0 {
 			return fmt.Errorf("the snapshot has unknown module %d", saved.Module)
 		}
-		if err := stateMachine.Restore(saved.State); err != nil {
-			return fmt.Errorf("restore module %d: %w", saved.Module, err)
+		states[index] = saved.State
+	}
+	for index, stateMachine := range r.stateMachines {
+		if err := stateMachine.Restore(states[index]); err != nil {
+			return fmt.Errorf("restore module %d: %w", r.host.modules[index].module, err)
 		}
 	}
 	return nil
@@ -81,11 +89,8 @@ func (r *Range) restoreModules(modules []*wire.RangeModuleState) error {
 
 // replaceState replaces the configuration and every state machine's state, or none on an error.
 func (r *Range) replaceState(next configuration, modules []*wire.RangeModuleState) error {
-	isComplete := slices.EqualFunc(modules, r.host.modules, func(saved *wire.RangeModuleState, registered registration) bool {
-		return saved.Module == uint32(registered.module)
-	})
-	if !isComplete {
-		return errors.New("the snapshot's modules differ from the registered modules")
+	if len(modules) == 0 {
+		return errors.New("the snapshot has no module")
 	}
 	previous := r.captureSnapshot()
 	r.setConfiguration(next)

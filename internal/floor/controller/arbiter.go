@@ -57,6 +57,9 @@ type leaderState struct {
 	notice                                   notice
 	// imminentToken is one more than the latest token at the last report of an imminent grant.
 	imminentToken uint64
+	// ticket is that of the burst with ticketToken.
+	ticket      []byte
+	ticketToken uint64
 }
 
 func newArbiter(floors *rangeFloors, group wire.ID) *arbiter {
@@ -86,10 +89,7 @@ func (a *arbiter) observeState(command *wire.FloorCommand) {
 			endedAt = a.endingAt
 		}
 		a.heldToken = 0
-		// A request that was cancelled or pre-empted before its grant arrived has no frames to wait for.
-		// The cancellation of a holder's later request also ends its hold, which may have frames.
-		isCancelled := command.GetReason() == wire.Reason_REASON_CANCELLED && command.GetEntry().GetRequest() == state.Grantee.GetRequest()
-		if !isCancelled && command.GetOperation() != wire.FloorCommand_OPERATION_REQUEUE {
+		if !endsUnusedHold(command, state) {
 			a.postponeNextHold(endedAt, a.frameLifetime)
 		}
 	}
@@ -108,6 +108,15 @@ func (a *arbiter) observeState(command *wire.FloorCommand) {
 	if a.floors.epoch != nil {
 		a.timer.ResetAt(now)
 	}
+}
+
+// endsUnusedHold reports whether the hold that command ended has no frames, because its request was cancelled
+// or pre-empted before the grant arrived. The cancellation of a holder's later request also ends its hold,
+// which may have frames.
+func endsUnusedHold(command *wire.FloorCommand, state *wire.FloorState) bool {
+	isOfGrantee := command.GetEntry().GetRequest() == state.Grantee.GetRequest()
+	return command.GetReason() == wire.Reason_REASON_CANCELLED && isOfGrantee ||
+		command.GetOperation() == wire.FloorCommand_OPERATION_REQUEUE
 }
 
 func (a *arbiter) postponeNextHold(endedAt clock.Time, frameLifetime time.Duration) {

@@ -106,10 +106,14 @@ func (a *arbiter) sendGrant(confirmed transmission) {
 		a.timer.ResetAfter(0) // evaluate revokes the hold.
 		return
 	}
-	a.floors.service.sendStatus(confirmed, &wire.FloorStatus{
+	status := &wire.FloorStatus{
 		Group: confirmed.Group, Entry: state.Grantee, Epoch: a.floors.epoch, Phase: wire.FloorPhase_FLOOR_PHASE_GRANTED,
 		Token: state.Token, Nonce: confirmed.Nonce, MaxBurstMs: uint32(allowed.maxBurst.Milliseconds()),
-	})
+	}
+	if !confirmed.Holding {
+		status.Ticket = a.getTicket()
+	}
+	a.floors.service.sendStatus(confirmed, status)
 }
 
 // notifyHolder sends the copy of a grant or revocation that is due.

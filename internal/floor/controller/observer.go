@@ -2,12 +2,23 @@ package controller
 
 import "ringtalk/internal/base/wire"
 
-// FloorObserver sees a floor after each command that a local replica applies to it. isGrant says that
-// the command issued state.Token. A replica that is not current may be replaying old commands.
-type FloorObserver func(state *wire.FloorState, isGrant, isCurrent bool)
+// HoldEvent is the start or the end of a hold.
+type HoldEvent uint8
 
-// OnFloorChange sets the only observer of the floors. It must not modify them.
-func (s *Service) OnFloorChange(observer FloorObserver) { s.floorObserver = observer }
+// The events of a hold. HoldGranted is followed by one of the others.
+const (
+	HoldGranted  HoldEvent = iota
+	HoldReleased           // The talker ended the hold.
+	HoldExpired            // The talker was out of contact for a whole lease.
+	HoldUnused             // The talker never received the grant.
+)
+
+// HoldObserver sees the floor after each event that a local replica applies. A replica that is not
+// current may be replaying old commands.
+type HoldObserver func(state *wire.FloorState, event HoldEvent, isCurrent bool)
+
+// OnHoldEvent sets the only observer of the holds. It must not modify the floors.
+func (s *Service) OnHoldEvent(observer HoldObserver) { s.holdObserver = observer }
 
 // GetFloor returns the group's floor in the local replica, or nil. Callers must not modify it.
 func (s *Service) GetFloor(group wire.ID) *wire.FloorState {
@@ -17,8 +28,21 @@ func (s *Service) GetFloor(group wire.ID) *wire.FloorState {
 	return nil
 }
 
-func (f *rangeFloors) notifyObserver(group wire.ID, previousToken uint64) {
-	if state := f.table.GetFloor(group); f.service.floorObserver != nil {
-		f.service.floorObserver(state, state.Token != previousToken, f.replica.IsCurrent())
+// observeBurst runs after command was applied to a floor that had previousToken.
+func (f *rangeFloors) observeBurst(command *wire.FloorCommand, previousToken uint64, wasHeld bool) {
+	state, event := f.table.GetFloor(wire.ParseID(command.Group)), HoldReleased
+	switch {
+	case state.Token != previousToken:
+		event = HoldGranted
+		f.defineBurst(state, command)
+	case state.Held || !wasHeld:
+		return
+	case endsUnusedHold(command, state):
+		event = HoldUnused
+	case command.Reason == wire.Reason_REASON_LEASE_EXPIRED:
+		event = HoldExpired
+	}
+	if observer := f.service.holdObserver; observer != nil {
+		observer(state, event, f.replica.IsCurrent())
 	}
 }

@@ -48,10 +48,11 @@ func (f *rangeFloors) Apply(encoded []byte) []byte {
 		f.service.env.Logger.Error("floor command does not parse", "range", f.replica.ID(), "error", err)
 		return nil
 	}
-	previousToken := f.table.GetFloor(wire.ParseID(command.Group)).GetToken()
+	previous := f.table.GetFloor(wire.ParseID(command.Group))
+	previousToken, wasHeld := previous.GetToken(), previous.GetHeld()
 	f.table.Apply(command)
 	if group := wire.ParseID(command.Group); f.table.GetFloor(group) != nil {
-		f.notifyObserver(group, previousToken)
+		f.observeBurst(command, previousToken, wasHeld)
 		f.getArbiter(group).observeState(command)
 		// A controller without alarms may have queued an emergency. A replayed command is history.
 		if command.QueueLimit != 0 && f.replica.IsCurrent() {
@@ -141,6 +142,7 @@ func (f *rangeFloors) removeArbiters() {
 func (f *rangeFloors) propose(command *wire.FloorCommand, done func(isCommitted bool)) {
 	epoch := f.epoch
 	command.Generation = epoch.Generation
+	f.addBurstTerms(command)
 	f.replica.Propose(wire.ModuleFloor, mustMarshal(command), func(_ []byte, err error) {
 		if f.epoch == epoch {
 			done(err == nil)

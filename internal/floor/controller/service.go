@@ -41,7 +41,7 @@ type Service struct {
 	// replica. The talker treats a restarted process as another forwarder.
 	fences recentMap[burstKey, clock.Time]
 
-	floorObserver FloorObserver
+	holdObserver HoldObserver
 	// proxied has the session of each forwarded request.
 	proxied recentMap[proxyKey, *transport.Session]
 	overloadState

@@ -18,6 +18,7 @@ import (
 const (
 	// maxServerCount bounds the servers that are remembered per group.
 	maxServerCount = 4
+	maxGroupCount  = 4096
 	// liveAudioTimeout is how long after its last frame a burst still counts as live audio.
 	liveAudioTimeout = 300 * time.Millisecond
 )
@@ -39,7 +40,7 @@ const (
 	ReasonIncomplete    Reason = "incomplete"
 	ReasonTooLarge      Reason = "too_large"
 	ReasonUploadRefused Reason = "upload_refused"
-	ReasonUnsupported   Reason = "unsupported"
+	ReasonStorageFailed Reason = "storage_failed"
 )
 
 // The reasons for a missed burst.
@@ -60,8 +61,11 @@ type Config struct {
 	Sessions Sessions
 	// Prefetch asks for the audio of a missed burst together with its description.
 	Prefetch bool
-	// OnUploadEnded reports the outcome of a burst. An empty reason means that it is stored.
-	OnUploadEnded func(group string, token uint64, frameCount int, reason Reason)
+	// ReportsPlayout counts frames as played only by ReportPlayed.
+	ReportsPlayout bool
+	// Save, if not nil, replaces the argument of RestoreUploads for the next run. It must not block.
+	Save          func(state []byte)
+	OnUploadEnded func(UploadOutcome)
 	// OnMissed reports a burst that was not played whole; again if info was not complete at first.
 	OnMissed func(info *wire.BurstInfo, playedFrameCount int, reason Reason)
 }
@@ -70,21 +74,22 @@ type Config struct {
 type Client struct {
 	playouts [4]playoutCounter
 
-	env    machine.Environment
-	config Config
-	name   string
+	env       machine.Environment
+	config    Config
+	name      string
+	startedAt clock.Time
 
-	groups     map[wire.ID]*groupState
-	exchanges  map[uint64]*exchange
-	lastID     uint64
-	uploads    []*upload
-	downloads  []*download
-	prefetches []*download
-	// hasSeenSupport says that some server has shown that it records.
-	hasSeenSupport   bool
-	isClosing        bool
-	lastRefreshReply clock.Time
-	lastLiveAudio    clock.Time
+	groups        map[wire.ID]*groupState
+	exchanges     map[uint64]*exchange
+	lastID        uint64
+	uploads       []*upload
+	downloads     []*download
+	prefetches    []*download
+	savedVersions []savedVersion
+	saveTimer     *clock.Timer
+	isStandby     bool
+	isClosing     bool
+	lastLiveAudio clock.Time
 	// stalledExchangeCount is the number of exchanges that wait for a sign that the link works again.
 	stalledExchangeCount         int
 	uploadWindow, downloadWindow window
@@ -110,10 +115,10 @@ type groupState struct {
 // New returns a Client and registers its message handlers.
 func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *Client {
 	c := &Client{
-		env: env, config: config, name: endpoint.Credentials().Name,
+		env: env, config: config, name: endpoint.Credentials().Name, startedAt: env.Scheduler.Now(),
 		groups: map[wire.ID]*groupState{}, exchanges: map[uint64]*exchange{},
 	}
-	c.stateTimer = env.Scheduler.NewTimer(c.repeatStates)
+	c.stateTimer, c.saveTimer = env.Scheduler.NewTimer(c.repeatStates), env.Scheduler.NewTimer(c.saveUploads)
 	handleReplies[wire.UploadReply](c, endpoint, wire.KindUploadReply)
 	handleReplies[wire.ListReply](c, endpoint, wire.KindListReply)
 	handleReplies[wire.DownloadReply](c, endpoint, wire.KindDownloadReply)
@@ -132,32 +137,42 @@ func (c *Client) getOrCreateGroup(name string) *groupState {
 	return c.groups[id]
 }
 
+// addNamedGroup is getOrCreateGroup for a name that the application chose. It returns nil above maxGroupCount.
+func (c *Client) addNamedGroup(name string) *groupState {
+	if len(c.groups) >= maxGroupCount {
+		return c.groups[wire.GroupID(name)]
+	}
+	return c.getOrCreateGroup(name)
+}
+
 // findGroup is for a name that the application chose. It keeps no state of an unknown group.
 func (c *Client) findGroup(name string) *groupState {
 	id := wire.GroupID(name)
 	return cmp.Or(c.groups[id], &groupState{client: c, name: name, id: id})
 }
 
-// ObserveSubscribeReply takes note of a parent and of the latest burst that has ended.
+// ObserveSubscribeReply takes note of a parent and of the bursts that have ended or changed.
 func (c *Client) ObserveSubscribeReply(server wire.ID, reply *wire.SubscribeReply) {
-	c.lastRefreshReply = c.getTime()
 	c.resumeStalledExchanges()
 	group := c.groups[wire.ParseID(reply.Group)]
 	if group == nil || reply.EndedToken == nil {
 		return
 	}
-	c.hasSeenSupport = true
 	if !slices.Contains(group.servers, server) {
-		group.servers = slices.DeleteFunc(group.servers, func(id wire.ID) bool { return c.config.Sessions.GetSession(id) == nil })
+		isDisconnected := func(id wire.ID) bool { return c.config.Sessions.GetSession(id) == nil }
+		group.servers = slices.DeleteFunc(group.servers, isDisconnected)
 		group.servers = append(group.servers[:min(len(group.servers), maxServerCount-1)], server)
 	}
-	group.observeEndedToken(reply.GetEndedToken())
+	group.observeRefresh(reply)
 }
 
 // ObserveTalkAck takes note of the server that receives the handset's frames.
 func (c *Client) ObserveTalkAck(server, group wire.ID) {
 	if state := c.groups[group]; state != nil {
 		state.preferServer(server)
+		if state.hold != nil {
+			state.hold.exchange.server, state.hold.progressAt = server, c.getTime()
+		}
 	}
 }
 
@@ -179,12 +194,12 @@ func (c *Client) BeginClose() {
 	}
 }
 
-// IsBusy reports whether a burst of this handset has not been confirmed as stored by a server that records.
-func (c *Client) IsBusy() bool { return c.hasSeenSupport && len(c.uploads) > 0 }
+// IsBusy reports whether a burst of this handset has not been confirmed as stored.
+func (c *Client) IsBusy() bool { return len(c.uploads) > 0 }
 
 // IsCatchingUp reports whether a transfer is pending, or a burst may soon be reported as missed.
 func (c *Client) IsCatchingUp() bool {
-	isImminent := func(open *tokenRange) bool { return open.pollCount <= promptPollCount }
+	isImminent := func(open *tokenRange) bool { return open.state != awaitingAmendment }
 	for _, group := range c.groups {
 		if slices.ContainsFunc(group.tokenRanges, isImminent) {
 			return true
@@ -193,9 +208,12 @@ func (c *Client) IsCatchingUp() bool {
 	return len(c.uploads) > 0 || len(c.downloads) > 0
 }
 
-// Close sends the remaining receipts once, reports every unconfirmed burst as not stored, and stops
-// all timers. Call it before the sessions are closed.
+// Close sends the remaining receipts once, saves every unconfirmed burst and reports it as not stored, and
+// stops all timers. Call it before the sessions are closed.
 func (c *Client) Close() {
+	c.isClosing = true
+	c.saveUploads()
+	c.config.Save = nil
 	for _, pending := range slices.Clone(c.uploads) {
 		pending.finish(ReasonOffline)
 	}
@@ -206,5 +224,6 @@ func (c *Client) Close() {
 		open.stop()
 	}
 	c.stateTimer.Stop()
+	c.saveTimer.Stop()
 	clear(c.groups)
 }

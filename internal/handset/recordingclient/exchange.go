@@ -36,6 +36,8 @@ type exchange struct {
 	transmit    func(session *transport.Session)
 	handleReply func(reply proto.Message)
 	timer       *clock.Timer
+	// serviceTime is how long a healthy server may take to reply.
+	serviceTime time.Duration
 
 	id uint64
 	// server answered last, and gets the first transmission of the next round.
@@ -95,6 +97,12 @@ func (e *exchange) postpone(delay time.Duration) {
 	e.timer.ResetAfter(delay)
 }
 
+// awaitReply stops the repetitions, but still accepts replies to this round.
+func (e *exchange) awaitReply() {
+	e.setStalled(false)
+	e.timer.Stop()
+}
+
 // retryElsewhere starts a round at the next server, with backoff.
 func (e *exchange) retryElsewhere() {
 	e.server = wire.ID{}
@@ -131,7 +139,8 @@ func (e *exchange) handleTimer() {
 	if e.isStalled {
 		e.timer.ResetAfter(c.env.AddJitter(stalledRetryInterval))
 	} else {
-		e.timer.ResetAfter(roundTrip*3/2 + c.env.ComputeBackoff(replyAllowance, maxRetryInterval, e.attemptCount/2))
+		backoff := c.env.ComputeBackoff(replyAllowance, maxRetryInterval, e.attemptCount/2)
+		e.timer.ResetAfter(e.serviceTime + roundTrip*3/2 + backoff)
 	}
 	if session != nil {
 		e.transmit(session)
@@ -156,7 +165,7 @@ func (e *exchange) selectSession() *transport.Session {
 }
 
 func (c *Client) resumeStalledExchanges() {
-	if c.stalledExchangeCount == 0 || !c.hasSeenSupport {
+	if c.stalledExchangeCount == 0 {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.exchanges)) {

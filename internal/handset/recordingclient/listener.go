@@ -6,35 +6,32 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
 )
 
 const (
-	// playoutTimeout is how long after its capture a frame may still be played.
-	playoutTimeout = 400 * time.Millisecond
-	// correctionTimeout is how long a burst that was played whole waits for ReportUnheard.
-	correctionTimeout = 2 * time.Second
-	// An incomplete burst is queried every pollInterval for promptPollCount times. The interval then
-	// doubles up to maxPollInterval. A BurstNotice ends the wait.
-	pollInterval    = 300 * time.Millisecond
-	promptPollCount = 20
-	maxPollInterval = time.Hour
-	// incompleteTimeout is how long after its hold a burst may take to complete before it is reported anyway.
-	incompleteTimeout = 3 * time.Second
 	// A burst can start and end unseen during a join that takes longer than slowJoinDuration.
 	slowJoinDuration = 700 * time.Millisecond
+	// maxParentLag is how long one parent may name an older token than another.
+	maxParentLag = 2 * time.Second
 	// A join within assignmentWindow of a new membership counts from the start of that membership.
 	assignmentWindow = 30 * time.Second
-	// maxTokenRangeCount bounds the unresolved tokenRanges of a group. The oldest two are then merged.
+	// maxTokenRangeCount bounds the unresolved ranges of a group.
 	maxTokenRangeCount = 256
-	// maxGroupCount bounds the groups that ReportMissedAfter adds before their join.
-	maxGroupCount = 4096
+	// amendmentDelay separates the queries after an amendment, and outlasts a server's cached answer.
+	amendmentDelay = 140 * time.Millisecond
 )
 
 // listener finds the bursts of one group that the handset did not play whole.
 type listener struct {
 	// joinedAt is zero while the group is not joined.
 	joinedAt clock.Time
+	// The first join of this run came firstJoinDelay after its start. The holds up to earlierToken may have
+	// begun before it: a server named them within maxParentLag of the first token, at firstTokenAt.
+	firstJoinDelay time.Duration
+	firstTokenAt   clock.Time
+	earlierToken   uint64
 	// assignedAt is when the group was added to the profile of the running handset, or zero.
 	assignedAt clock.Time
 	// Every token up to latestToken is resolved, is in tokenRanges, or precedes the join.
@@ -42,34 +39,37 @@ type listener struct {
 	hasLatestToken bool
 	// firstToken is the latest token that precedes the join.
 	firstToken uint64
-	// isResumed says that ReportMissedAfter has asked for bursts from before the join.
+	// knowsEarlierRuns says that the application has named the last burst that they played.
+	knowsEarlierRuns bool
+	// isResumed says that bursts from before the join are reported.
 	isResumed   bool
 	tokenRanges []*tokenRange
+	// amendmentCount is that of the latest refresh.
+	amendmentCount uint64
 }
 
-// tokenRange has the tokens with afterToken < token <= lastToken whose outcome is open. Only a tokenRange of
-// one token has playout data.
-type tokenRange struct {
-	group                 *groupState
-	afterToken, lastToken uint64
-	// notBefore, if not zero, excludes the bursts that ended earlier.
-	notBefore clock.Time
-	exchange  *exchange
-	pollCount int
+func (g *groupState) isTracked() bool { return g.joinedAt != 0 && !g.client.isStandby }
 
-	lastArrival clock.Time
-	lastCapture clock.Time
-	hasStart    bool
-	hasEnd      bool
-	frameCount  uint32
-	// deliveredCount includes the frames that ReportUnheard has counted in unheardCount.
-	deliveredCount, unheardCount uint32
-	reason                       Reason
-	// endedAt is when a server first said that the hold had ended.
-	endedAt    clock.Time
-	isReported bool
-	// earlyInfo describes the complete burst while its end is still playing.
-	earlyInfo *wire.BurstInfo
+// SetTracking sets whether the handset looks for missed bursts and reports its groups, which it does at
+// first. A gateway's standby does not.
+func (c *Client) SetTracking(isTracking bool) {
+	if c.isStandby != isTracking {
+		return
+	}
+	c.isStandby = !isTracking
+	for _, id := range wire.SortedIDs(c.groups) {
+		state := c.groups[id]
+		for _, open := range slices.Clone(state.tokenRanges) {
+			if !open.hasPlayoutReport {
+				open.remove()
+			}
+		}
+		if state.hasLatestToken = false; state.joinedAt != 0 {
+			state.joinedAt = c.getTime()
+			state.reportState(wire.ReceiptType_RECEIPT_TYPE_JOINED)
+		}
+	}
+	c.repeatStates()
 }
 
 // Join starts to track the bursts of group.
@@ -92,35 +92,46 @@ func (c *Client) Leave(group wire.ID) {
 	}
 	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
+	state.queryEnded(state.latestToken)
 }
 
 // ReportMissedAfter makes every burst after token that this handset does not play count as missed.
 func (c *Client) ReportMissedAfter(group string, token uint64) {
-	if c.groups[wire.GroupID(group)] == nil && len(c.groups) >= maxGroupCount {
-		return
+	if state := c.addNamedGroup(group); state != nil {
+		state.earlierToken, state.knowsEarlierRuns = 0, true
+		state.reportMissedAfter(token)
 	}
-	state := c.getOrCreateGroup(group)
-	state.isResumed = true
-	if !state.hasLatestToken {
-		state.latestToken, state.hasLatestToken, state.firstToken = token, true, token
-	} else if token < state.firstToken {
-		state.addTokenRange(token, state.firstToken).exchange.startRound(0)
-		state.firstToken = token
+}
+
+func (g *groupState) reportMissedAfter(token uint64) {
+	switch g.isResumed = true; {
+	case g.client.isStandby:
+	case !g.hasLatestToken:
+		g.latestToken, g.hasLatestToken, g.firstToken = token, true, token
+	case token < g.firstToken:
+		g.addTokenRange(token, g.firstToken).queryAfter(0)
+		g.firstToken = token
 	}
 }
 
 // ObserveBatch takes note of a batch of another talker, even if its frames have expired.
 func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 	state, now := c.groups[batch.Group], c.getTime()
-	if state == nil || state.joinedAt == 0 || batch.Token == 0 {
+	if state == nil || !state.isTracked() || batch.Token == 0 {
 		return
 	}
 	c.lastLiveAudio = now
 	c.resumeStalledExchanges()
 	state.preferServer(server)
-	isInProgressAtJoin := batch.FirstSequence > 0 && now.Sub(state.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
+	state.reportJoinNow()
+	isInProgressAtJoin := now.Sub(state.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
 	state.advanceTo(batch.Token, batch.Token-1)
-	observed := state.findTokenRange(batch.Token)
+	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > now
+	if isPlayable && batch.Token <= min(state.earlierToken, state.firstToken) { // Its hold ended before the join.
+		state.addTokenRange(batch.Token-1, state.firstToken).queryAfter(0)
+		state.firstToken = batch.Token - 1
+	}
+	observed := state.isolateToken(batch.Token)
 	if observed == nil || observed.hasEnd && batch.EndSequence() <= observed.frameCount {
 		return
 	}
@@ -131,63 +142,20 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 		}
 	}
 	observed.lastArrival, observed.frameCount = now, max(observed.frameCount, batch.EndSequence())
+	maxAge := time.Duration(batch.EndSequence())*wire.FrameDuration + floor.MaxFrameLifetime
+	observed.precedesRun = observed.precedesRun || now.Sub(c.startedAt) < maxAge
 	observed.hasStart = observed.hasStart || batch.FirstSequence == 0
 	observed.hasEnd = batch.Flags&wire.BatchEndsBurst != 0
 	if len(batch.Frames) > 0 {
-		observed.lastCapture = max(observed.lastCapture, batch.Frames[len(batch.Frames)-1].Capture)
+		firstExpiry := batch.Frames[0].Expiry.Add(-time.Duration(batch.FirstSequence) * wire.FrameDuration)
+		observed.firstExpiry = max(observed.firstExpiry, firstExpiry)
 	}
-	if observed.pollCount > 0 || observed.hasEnd {
-		observed.pollCount = 0
+	if observed.state == awaitingAmendment {
+		observed.queryAfter(0)
+	} else if observed.state != awaitingAnswer || observed.hasEnd {
+		observed.state = awaitingAnswer
 		observed.exchange.postpone(0)
 	}
-}
-
-// ObservePlayout counts a frame that was handed to the application.
-func (c *Client) ObservePlayout(group wire.ID, token uint64) {
-	for index := range c.playouts {
-		if counter := &c.playouts[index]; counter.token == token && counter.group == group {
-			counter.frameCount++
-			return
-		}
-	}
-	c.flushPlayouts()
-	copy(c.playouts[1:], c.playouts[:])
-	c.playouts[0] = playoutCounter{group, token, 1}
-}
-
-// playoutCounter has frames that are not yet in the deliveredCount of their tokenRange. It keeps the
-// per-frame path within the Client's own memory.
-type playoutCounter struct {
-	group      wire.ID
-	token      uint64
-	frameCount uint32
-}
-
-func (c *Client) flushPlayouts() {
-	for index := range c.playouts {
-		counter := &c.playouts[index]
-		if state := c.groups[counter.group]; counter.frameCount > 0 && state != nil {
-			if played := state.findTokenRange(counter.token); played != nil {
-				played.deliveredCount += counter.frameCount
-			}
-		}
-		counter.frameCount = 0
-	}
-}
-
-// ReportUnheard says that the user did not hear one frame that was handed to the application.
-func (c *Client) ReportUnheard(group string, token uint64, reason Reason) {
-	state := c.groups[wire.GroupID(group)]
-	if state == nil || token == 0 || token > state.latestToken {
-		return
-	}
-	unheard := state.findTokenRange(token)
-	if unheard == nil {
-		unheard = state.addTokenRange(token-1, token)
-		unheard.exchange.startRound(0)
-	}
-	unheard.unheardCount++
-	unheard.reason = reason
 }
 
 func (c *Client) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
@@ -195,18 +163,49 @@ func (c *Client) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
 	if state == nil || notice.Token == 0 {
 		return
 	}
-	if state.joinedAt != 0 && state.hasLatestToken {
-		state.advanceTo(notice.Token, notice.Token)
+	if state.isTracked() && state.hasLatestToken {
+		state.advanceTo(notice.Token, notice.Token-1)
 	}
-	if noticed := state.findTokenRange(notice.Token); noticed != nil {
-		noticed.pollCount = 0
-		noticed.exchange.startRound(c.env.AddJitter(unavailableInterval))
+	state.queryAmended(notice.Token)
+}
+
+func (g *groupState) observeRefresh(reply *wire.SubscribeReply) {
+	if !g.isTracked() {
+		return
+	}
+	g.advanceTo(reply.GetEndedToken(), reply.GetEndedToken())
+	g.queryEnded(reply.GetEndedToken())
+	if reply.IsHeld {
+		g.noteGrantedToken(reply.GetEndedToken() + 1)
+	}
+	// One parent may lag behind the other.
+	switch previousCount := g.amendmentCount; reply.AmendmentCount {
+	case previousCount:
+	case previousCount + 1:
+		g.queryAmended(reply.AmendedToken)
+	default:
+		g.queryAmended(0)
+	}
+	g.amendmentCount = reply.AmendmentCount
+}
+
+// queryEnded queries the ranges that wait for the end of a hold with a token up to endedToken.
+func (g *groupState) queryEnded(endedToken uint64) {
+	for _, open := range g.tokenRanges {
+		if open.state == awaitingEnd && open.lastToken <= endedToken {
+			open.queryAfter(0)
+		}
 	}
 }
 
-func (g *groupState) observeEndedToken(token uint64) {
-	if g.joinedAt != 0 {
-		g.advanceTo(token, token)
+// queryAmended queries the range that contains token, or every range if token is zero.
+func (g *groupState) queryAmended(token uint64) {
+	delay := time.Duration(0)
+	for _, open := range slices.Backward(g.tokenRanges) {
+		if token == 0 || open.afterToken < token && token <= open.lastToken {
+			delay += g.client.env.AddJitter(amendmentDelay)
+			open.queryAfter(delay)
+		}
 	}
 }
 
@@ -215,47 +214,102 @@ func (g *groupState) observeEndedToken(token uint64) {
 func (g *groupState) reportMissedSinceAssignment() {
 	if g.assignedAt != 0 && g.joinedAt != 0 && g.client.env.Scheduler.Since(g.assignedAt) < assignmentWindow {
 		g.assignedAt = 0
-		g.client.ReportMissedAfter(g.name, 0)
+		g.reportMissedAfter(0)
 	}
 }
 
 func (g *groupState) observeOwnToken(token uint64) {
+	if g.client.isStandby {
+		return
+	}
 	g.advanceTo(token, token-1)
 	if own := g.findTokenRange(token); own != nil {
 		own.remove()
 	}
 }
 
-// advanceTo opens tokenRanges for the tokens up to token. If it is the first since the join, the tokens
+func (g *groupState) noteGrantedToken(token uint64) {
+	if g.firstTokenAt == 0 {
+		g.firstTokenAt, g.firstJoinDelay = g.client.getTime(), g.joinedAt.Sub(g.client.startedAt)
+	}
+	if g.client.env.Scheduler.Since(g.firstTokenAt) < maxParentLag && !g.knowsEarlierRuns {
+		g.earlierToken = max(g.earlierToken, token)
+	}
+}
+
+// advanceTo opens ranges for the tokens up to token. If it is the first since the join, the tokens
 // up to baseline precede the join.
 func (g *groupState) advanceTo(token, baseline uint64) {
+	g.noteGrantedToken(baseline)
 	if !g.hasLatestToken {
 		resolvedToken := g.latestToken
 		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
 		if baseline > resolvedToken && g.client.env.Scheduler.Since(g.joinedAt) > slowJoinDuration {
 			duringJoin := g.addTokenRange(resolvedToken, baseline)
 			duringJoin.notBefore = g.joinedAt
-			duringJoin.exchange.startRound(0)
+			duringJoin.queryAfter(0)
 		}
 	}
 	if token <= g.latestToken {
 		return
 	}
 	if token-1 > g.latestToken {
-		g.addTokenRange(g.latestToken, token-1).exchange.startRound(0)
+		g.addTokenRange(g.latestToken, token-1).queryAfter(0)
 	}
-	g.addTokenRange(token-1, token).exchange.startRound(playoutTimeout)
+	if g.findTokenRange(token) == nil {
+		latest := g.addTokenRange(token-1, token)
+		latest.expectedUntil = g.client.getTime().Add(playoutTimeout)
+		latest.queryAfter(playoutTimeout)
+	}
+	g.queryEnded(token - 1)
 	g.latestToken = token
+}
+
+// isolateToken returns the range of exactly token, which it splits from a wider one if necessary, or nil.
+func (g *groupState) isolateToken(token uint64) *tokenRange {
+	for _, open := range slices.Backward(g.tokenRanges) {
+		if token <= open.afterToken || token > open.lastToken {
+			continue
+		}
+		afterToken, lastToken := open.afterToken, open.lastToken
+		open.afterToken, open.lastToken = token-1, token
+		for _, bounds := range [][2]uint64{{afterToken, token - 1}, {token, lastToken}} {
+			if bounds[0] < bounds[1] {
+				open.copyRange(bounds[0], bounds[1]).queryAfter(0)
+				open.queryAfter(0)
+			}
+		}
+		return open
+	}
+	return nil
+}
+
+// reopenToken is like isolateToken, but adds a range if there is none.
+func (g *groupState) reopenToken(token uint64) *tokenRange {
+	open := g.isolateToken(token)
+	if open == nil {
+		open = g.addTokenRange(token-1, token)
+		open.queryAfter(0)
+	}
+	return open
+}
+
+// reduceTokenRanges drops the oldest range that has settled, or else merges the oldest two.
+func (g *groupState) reduceTokenRanges() {
+	isSettled := func(open *tokenRange) bool { return open.state == awaitingAmendment }
+	if index := slices.IndexFunc(g.tokenRanges, isSettled); index >= 0 {
+		g.tokenRanges[index].remove()
+		return
+	}
+	first, second := g.tokenRanges[0], g.tokenRanges[1]
+	first.remove()
+	second.remove()
+	g.addTokenRange(min(first.afterToken, second.afterToken), max(first.lastToken, second.lastToken)).queryAfter(0)
 }
 
 func (g *groupState) addTokenRange(afterToken, lastToken uint64) *tokenRange {
 	if len(g.tokenRanges) >= maxTokenRangeCount {
-		first, second := g.tokenRanges[0], g.tokenRanges[1]
-		first.remove()
-		*second = tokenRange{
-			group: g, exchange: second.exchange,
-			afterToken: min(first.afterToken, second.afterToken), lastToken: max(first.lastToken, second.lastToken),
-		}
+		g.reduceTokenRanges()
 	}
 	added := &tokenRange{group: g, afterToken: afterToken, lastToken: lastToken}
 	added.exchange = newExchange(g, added.transmit, added.handleReply)

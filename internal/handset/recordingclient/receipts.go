@@ -14,6 +14,8 @@ const (
 	// only after joinedReceiptDelay, and those of any other group after unjoinedReceiptDelay.
 	joinedReceiptDelay   = 20 * time.Second
 	unjoinedReceiptDelay = time.Second
+	// receiptServiceTime is how long a server may take to make receipts durable.
+	receiptServiceTime = 5 * time.Second
 	// stateRepeatInterval keeps the state of a group that stays unjoined from expiring at the servers.
 	stateRepeatInterval = time.Hour
 	// maxReceiptCount bounds the unacknowledged receipts of a group. The oldest is then dropped.
@@ -27,6 +29,8 @@ type receiptQueue struct {
 	sentReceiptCount int
 	receiptExchange  *exchange
 	reportedState    wire.ReceiptType
+	// isJoinUnreported says that the latest join has been neither acknowledged nor sent by reportJoinNow.
+	isJoinUnreported bool
 }
 
 type queuedReceipt struct {
@@ -75,7 +79,22 @@ func (c *Client) repeatStates() {
 	}
 }
 
+// reportJoinNow runs before audio is played, which the servers' latest state of the handset must not exclude.
+func (g *groupState) reportJoinNow() {
+	if g.isJoinUnreported && len(g.servers) > 0 {
+		g.isJoinUnreported = false
+		for _, server := range g.servers {
+			g.client.SendReceipts(server, g.id)
+		}
+	}
+}
+
 func (g *groupState) reportState(state wire.ReceiptType) {
+	// The user of a gateway's handset may continue on another.
+	if c := g.client; c.isStandby || c.isClosing && c.config.ReportsPlayout {
+		return
+	}
+	g.isJoinUnreported = state == wire.ReceiptType_RECEIPT_TYPE_JOINED
 	if g.reportedState = state; state == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED {
 		g.client.stateTimer.ResetIfEarlier(g.client.getTime().Add(stateRepeatInterval))
 	}
@@ -85,9 +104,13 @@ func (g *groupState) reportState(state wire.ReceiptType) {
 func (g *groupState) addReceipt(receipt *wire.Receipt) {
 	if g.receiptExchange == nil {
 		g.receiptExchange = newExchange(g, g.transmitReceipts, g.handleReceiptsReply)
+		g.receiptExchange.serviceTime = receiptServiceTime
 	}
 	if len(g.receipts) == maxReceiptCount {
-		g.receipts, g.sentReceiptCount = g.receipts[1:], max(g.sentReceiptCount-1, 0)
+		// Without a join, the servers would regard an earlier state as lasting.
+		isDispensable := func(queued queuedReceipt) bool { return queued.Type != wire.ReceiptType_RECEIPT_TYPE_JOINED }
+		index := max(slices.IndexFunc(g.receipts, isDispensable), 0)
+		g.receipts, g.sentReceiptCount = slices.Delete(g.receipts, index, index+1), max(g.sentReceiptCount-1, 0)
 	}
 	g.receipts = append(g.receipts, queuedReceipt{receipt, g.client.getTime()})
 	if len(g.receipts) == 1 || receipt.Token == 0 {
@@ -99,6 +122,7 @@ func (g *groupState) scheduleReceipts() {
 	g.sentReceiptCount = 0
 	switch {
 	case len(g.receipts) == 0:
+		g.isJoinUnreported = false
 		g.receiptExchange.stop()
 	case g.joinedAt == 0 || len(g.receipts) >= wire.MaxReceiptsPerRequest:
 		g.receiptExchange.startRound(unjoinedReceiptDelay)
@@ -108,13 +132,10 @@ func (g *groupState) scheduleReceipts() {
 }
 
 func (g *groupState) transmitReceipts(session *transport.Session) {
-	if !g.client.hasSeenSupport {
-		return
-	}
 	if g.sentReceiptCount == 0 {
 		g.sentReceiptCount = min(len(g.receipts), wire.MaxReceiptsPerRequest)
 	}
-	request := &wire.ReceiptsRequest{Id: g.receiptExchange.id, Group: g.id.Bytes()}
+	request := &wire.ReceiptsRequest{Id: g.receiptExchange.id, Group: g.id.Bytes(), SentAt: int64(g.client.getTime())}
 	for _, queued := range g.receipts[:g.sentReceiptCount] {
 		if queued.Token == 0 {
 			queued.AgeMs = uint64(g.client.env.Scheduler.Since(queued.createdAt).Milliseconds())
@@ -137,8 +158,10 @@ func (g *groupState) sendLastReceipts() {
 		}
 	}
 	g.reportState(wire.ReceiptType_RECEIPT_TYPE_CLOSED)
-	session := g.receiptExchange.selectSession()
-	for session != nil && g.client.hasSeenSupport && len(g.receipts) > 0 {
+	if len(g.receipts) == 0 {
+		return
+	}
+	for session := g.receiptExchange.selectSession(); session != nil && len(g.receipts) > 0; {
 		g.transmitReceipts(session)
 		g.handleReceiptsReply(nil)
 	}

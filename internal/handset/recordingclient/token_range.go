@@ -3,10 +3,37 @@ package recordingclient
 import (
 	"math"
 	"slices"
+	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
+)
+
+const (
+	// playoutTimeout is how long after a batch its frames may still be played.
+	playoutTimeout = 400 * time.Millisecond
+	// correctionTimeout is how long after its last batch a burst waits for ReportUnheard or ReportPlayed.
+	correctionTimeout = 2 * time.Second
+	// A query that some store did not answer is repeated after partialRetryInterval, which doubles with every
+	// second repetition up to maxPartialRetryInterval.
+	partialRetryInterval    = 500 * time.Millisecond
+	maxPartialRetryInterval = time.Hour
+)
+
+// rangeState says what a tokenRange waits for.
+type rangeState uint8
+
+const (
+	// awaitingAnswer plays the burst, and then queries it unless it was played whole.
+	awaitingAnswer rangeState = iota
+	// awaitingEnd waits for a refresh or a batch which shows that the hold has ended.
+	awaitingEnd
+	// awaitingSettlement queries the burst once more, wire.SettleDelay after its hold. In this state and the
+	// previous one, the server answers again as soon as the burst is complete.
+	awaitingSettlement
+	// awaitingAmendment has incomplete, empty or absent bursts, which a late upload may change.
+	awaitingAmendment
 )
 
 var missedReceiptTypes = map[Reason]wire.ReceiptType{
@@ -15,160 +42,234 @@ var missedReceiptTypes = map[Reason]wire.ReceiptType{
 	ReasonFramesLost: wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST,
 }
 
-func (s *tokenRange) isSingle() bool { return s.afterToken+1 == s.lastToken }
+// tokenRange has the tokens with afterToken < token <= lastToken whose outcome is open.
+type tokenRange struct {
+	group                 *groupState
+	afterToken, lastToken uint64
+	// notBefore, if not zero, excludes the bursts that ended earlier.
+	notBefore  clock.Time
+	state      rangeState
+	exchange   *exchange
+	retryCount int
+	burstOutcome
+}
 
-func (s *tokenRange) getPlayedCount() uint32 {
-	count := s.deliveredCount
-	for _, counter := range s.group.client.playouts {
-		if s.isSingle() && counter.token == s.lastToken && counter.group == s.group.id {
+// burstOutcome is what became of the only burst of a tokenRange.
+type burstOutcome struct {
+	// expectedUntil is when the first batch of a burst that a server has named can no longer be played.
+	expectedUntil, lastArrival clock.Time
+	// firstExpiry is the latest frame's expiry, less the duration of the frames before it.
+	firstExpiry      clock.Time
+	hasStart, hasEnd bool
+	frameCount       uint32
+	// precedesRun says that, by its batches, the burst may have begun before this run of the handset.
+	precedesRun bool
+	// deliveredCount includes the frames that ReportUnheard has counted in unheardCount.
+	deliveredCount, unheardCount uint32
+	hasPlayoutReport             bool
+	reason                       Reason
+	// endedAt is when a server first said that the hold had ended.
+	endedAt    clock.Time
+	isReported bool
+	// earlyInfo describes the complete burst while its end is still playing.
+	earlyInfo *wire.BurstInfo
+}
+
+func (r *tokenRange) isSingle() bool { return r.afterToken+1 == r.lastToken }
+
+func (r *tokenRange) getPlayedCount() uint32 {
+	count := r.deliveredCount
+	for _, counter := range r.group.client.playouts {
+		if r.isSingle() && counter.token == r.lastToken && counter.group == r.group.id {
 			count += counter.frameCount
 		}
 	}
-	return count - min(s.unheardCount, count)
+	return count - min(r.unheardCount, count)
 }
 
-// getPlayoutEnd returns when no more of the burst will be played, unless a further batch arrives.
-func (s *tokenRange) getPlayoutEnd() clock.Time {
-	if s.hasEnd {
-		return min(s.lastCapture, s.lastArrival).Add(playoutTimeout)
+func (r *tokenRange) isPlayedCountKnown() bool {
+	return r.hasPlayoutReport || !r.group.client.config.ReportsPlayout
+}
+
+// getPlayoutEnd returns when no more of the burst will be counted as played, unless a further batch arrives.
+func (r *tokenRange) getPlayoutEnd() clock.Time {
+	switch {
+	case r.lastArrival == 0:
+		return r.expectedUntil
+	case !r.isPlayedCountKnown():
+		return r.lastArrival.Add(correctionTimeout)
+	case r.hasEnd && r.firstExpiry != 0:
+		return min(r.firstExpiry.Add(time.Duration(r.frameCount)*wire.FrameDuration), r.lastArrival.Add(correctionTimeout))
 	}
-	return s.lastArrival.Add(playoutTimeout)
+	return r.lastArrival.Add(playoutTimeout)
 }
 
-func (s *tokenRange) isPlaying() bool { return s.group.client.getTime() < s.getPlayoutEnd() }
+func (r *tokenRange) isPlaying() bool { return r.group.client.getTime() < r.getPlayoutEnd() }
 
 // isCertainlyMissed reports whether more frames are unplayed than can be played before the burst's deadline.
-func (s *tokenRange) isCertainlyMissed() bool {
-	playableCount := s.getPlayoutEnd().Sub(s.group.client.getTime())/wire.FrameDuration + 1
-	return s.hasEnd && int64(s.getPlayedCount())+int64(playableCount) < int64(s.frameCount)
+func (r *tokenRange) isCertainlyMissed() bool {
+	playableCount := r.getPlayoutEnd().Sub(r.group.client.getTime())/wire.FrameDuration + 1
+	return r.hasEnd && r.isPlayedCountKnown() && int64(r.getPlayedCount())+int64(playableCount) < int64(r.frameCount)
 }
 
-func (s *tokenRange) isPlayedWhole() bool { return s.hasEnd && s.getPlayedCount() >= s.frameCount }
+func (r *tokenRange) isPlayedWhole() bool { return r.hasEnd && r.getPlayedCount() >= r.frameCount }
 
-func (s *tokenRange) remove() {
-	s.exchange.stop()
-	s.group.tokenRanges = slices.DeleteFunc(s.group.tokenRanges, func(candidate *tokenRange) bool { return candidate == s })
+func (r *tokenRange) remove() {
+	r.exchange.stop()
+	r.group.tokenRanges = slices.DeleteFunc(r.group.tokenRanges, func(other *tokenRange) bool { return other == r })
 }
 
-// transmit queries the tokenRange, unless its burst is still playing or has been played whole.
-func (s *tokenRange) transmit(session *transport.Session) {
-	c := s.group.client
-	switch silence := c.env.Scheduler.Since(s.lastArrival); {
-	case s.isPlaying() && (s.earlyInfo != nil || !s.isCertainlyMissed()):
-		s.exchange.postpone(s.getPlayoutEnd().Sub(c.getTime()))
-	case s.earlyInfo != nil:
-		s.applyInfo(s.earlyInfo)
-	case s.isPlayedWhole() && silence < correctionTimeout:
-		s.exchange.postpone(min(correctionTimeout-silence, playoutTimeout))
-	case s.isPlayedWhole():
-		s.resolveAsLive()
-	case !c.hasSeenSupport && s.exchange.isStalled:
-		s.remove()
-	case c.hasSeenSupport:
-		request := &wire.ListRequest{Id: s.exchange.id, Group: s.group.id.Bytes(), AfterToken: s.afterToken, LastToken: s.lastToken}
-		if s.notBefore != 0 && s.lastArrival == 0 {
-			request.MaxAgeMs = uint32(min(c.env.Scheduler.Since(s.notBefore).Milliseconds()+1, math.MaxUint32))
+func (r *tokenRange) queryAfter(delay time.Duration) {
+	r.state = awaitingAnswer
+	r.exchange.startRound(delay)
+}
+
+// transmit queries the range, unless its burst is still playing or has been played whole.
+func (r *tokenRange) transmit(session *transport.Session) {
+	c := r.group.client
+	switch silence := c.env.Scheduler.Since(r.lastArrival); {
+	case r.isPlaying() && (r.earlyInfo != nil || !r.isCertainlyMissed()):
+		r.exchange.postpone(r.getPlayoutEnd().Sub(c.getTime()))
+	case r.earlyInfo != nil:
+		r.applyInfo(r.earlyInfo, false)
+	case r.isPlayedWhole() && silence < correctionTimeout && !r.hasPlayoutReport:
+		r.exchange.postpone(min(correctionTimeout-silence, playoutTimeout))
+	case r.isPlayedWhole():
+		r.resolveAsLive()
+	default:
+		request := &wire.ListRequest{
+			Id: r.exchange.id, Group: r.group.id.Bytes(), AfterToken: r.afterToken, LastToken: r.lastToken,
 		}
-		if c.config.Prefetch && s.isSingle() && s.exchange.attemptCount == 1 {
-			request.PlayedFrameCount, request.Prefetch = s.getPlayedCount(), c.requestPrefetch(s.group, s.lastToken)
+		if r.notBefore != 0 && r.lastArrival == 0 {
+			request.MaxAgeMs = uint32(min(c.env.Scheduler.Since(r.notBefore).Milliseconds()+1, math.MaxUint32))
+		}
+		if c.config.Prefetch && r.isSingle() && r.exchange.attemptCount == 1 {
+			request.PlayedFrameCount, request.Prefetch = r.getPlayedCount(), c.requestPrefetch(r.group, r.lastToken)
 		}
 		session.SendProto(wire.KindListRequest, request)
 	}
 }
 
-func (s *tokenRange) resolveAsLive() {
-	s.group.addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_LIVE, Token: s.lastToken})
-	s.remove()
+func (r *tokenRange) resolveAsLive() {
+	r.group.addReceipt(&wire.Receipt{
+		Type: wire.ReceiptType_RECEIPT_TYPE_LIVE, Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
+	})
+	r.remove()
 }
 
-func (s *tokenRange) handleReply(reply *wire.ListReply) {
-	switch {
+func (r *tokenRange) handleReply(reply *wire.ListReply) {
+	switch isOneBurst := r.isSingle() && len(reply.Bursts) == 1; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
-		s.exchange.retryElsewhere()
-	case s.isSingle() && len(reply.Bursts) == 1 && reply.Bursts[0].IsComplete() && s.isPlaying():
-		s.earlyInfo = reply.Bursts[0]
-		s.exchange.postpone(0)
-	case s.isSingle() && len(reply.Bursts) == 1:
-		s.applyInfo(reply.Bursts[0])
+		r.state = awaitingAnswer
+		r.exchange.retryElsewhere()
+	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
+		r.remove()
+	case isOneBurst && reply.Bursts[0].IsComplete() && r.isPlaying():
+		r.earlyInfo = reply.Bursts[0]
+		r.exchange.postpone(0)
+	case isOneBurst:
+		r.applyInfo(reply.Bursts[0], reply.IsPartial)
+	case len(reply.Bursts) == 0 && reply.NextToken == 0:
+		r.awaitAmendment(reply.IsPartial)
 	default:
-		s.split(reply)
+		r.split(reply)
 	}
 }
 
-// split gives each listed burst its own tokenRange, and keeps the tokens that may still exist.
-func (s *tokenRange) split(reply *wire.ListReply) {
-	g, lastToken := s.group, s.lastToken
-	s.remove()
-	keepTokens := func(afterToken, lastToken uint64) *tokenRange {
-		kept := g.addTokenRange(afterToken, lastToken)
-		kept.notBefore, kept.pollCount = s.notBefore, s.pollCount
-		if kept.isSingle() && s.isSingle() {
-			kept.lastArrival, kept.hasStart, kept.reason = s.lastArrival, s.hasStart, s.reason
-			kept.deliveredCount, kept.unheardCount = s.deliveredCount, s.unheardCount
-		}
-		return kept
+// copyRange adds a range for some of the tokens of r.
+func (r *tokenRange) copyRange(afterToken, lastToken uint64) *tokenRange {
+	added := r.group.addTokenRange(afterToken, lastToken)
+	added.notBefore, added.retryCount = r.notBefore, r.retryCount
+	return added
+}
+
+// split gives each listed burst its own range, and keeps the other tokens.
+func (r *tokenRange) split(reply *wire.ListReply) {
+	r.remove()
+	isOutside := func(info *wire.BurstInfo) bool { return info.Token <= r.afterToken || info.Token > r.lastToken }
+	previousToken := max(r.afterToken, min(reply.NextToken, r.lastToken-1))
+	if previousToken > r.afterToken {
+		r.copyRange(r.afterToken, previousToken).queryAfter(0)
 	}
-	isOutside := func(info *wire.BurstInfo) bool { return info.Token <= s.afterToken || info.Token > lastToken }
-	bursts := slices.DeleteFunc(reply.Bursts, isOutside)
-	previousToken := max(s.afterToken, min(reply.NextToken, lastToken-1))
-	if previousToken > s.afterToken {
-		keepTokens(s.afterToken, previousToken).exchange.startRound(0)
-	}
-	for _, info := range slices.Backward(bursts) {
-		if reply.IsPartial && previousToken < info.Token-1 {
-			keepTokens(previousToken, info.Token-1).pollLater()
+	for _, info := range slices.Backward(slices.DeleteFunc(reply.Bursts, isOutside)) {
+		if previousToken < info.Token-1 {
+			r.copyRange(previousToken, info.Token-1).awaitAmendment(reply.IsPartial)
 		}
-		g.addTokenRange(info.Token-1, info.Token).applyInfo(info)
+		r.group.addTokenRange(info.Token-1, info.Token).applyInfo(info, reply.IsPartial)
 		previousToken = info.Token
 	}
-	if reply.IsPartial && previousToken < lastToken {
-		keepTokens(previousToken, lastToken).pollLater()
+	if previousToken < r.lastToken {
+		r.copyRange(previousToken, r.lastToken).awaitAmendment(reply.IsPartial)
 	}
 }
 
-// applyInfo resolves a tokenRange of one token, or queries it again later.
-func (s *tokenRange) applyInfo(info *wire.BurstInfo) {
-	c := s.group.client
-	if info.HasEnded && s.endedAt == 0 {
-		s.endedAt = c.getTime()
+// applyInfo resolves a range of one token, or selects what it waits for.
+func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
+	c := r.group.client
+	if info.HasEnded && r.endedAt == 0 {
+		r.endedAt = c.getTime()
 	}
-	isMissed := s.getPlayedCount() < info.FrameCount
-	isOverdue := info.HasEnded && c.env.Scheduler.Since(s.endedAt) >= incompleteTimeout
-	switch {
+	switch untilSettlement := r.endedAt.Add(wire.SettleDelay).Sub(c.getTime()); {
 	case info.Talker == c.name, info.IsComplete() && info.FrameCount == 0:
-		s.remove()
-	case info.IsComplete() && !isMissed:
-		s.resolveAsLive()
+		r.remove()
+	case info.IsComplete() && r.getPlayedCount() >= info.FrameCount:
+		r.resolveAsLive()
 	case info.IsComplete():
-		s.remove()
-		s.reportMissed(info)
-	case isOverdue && isMissed && !s.isReported:
-		s.pollLater()
-		s.reportMissed(info)
+		r.remove()
+		r.reportOutcome(info)
+	case r.endedAt == 0 && r.group.isTracked():
+		r.state = awaitingEnd
+		r.exchange.awaitReply()
+	case r.endedAt == 0: // No refresh follows.
+		r.retryLater()
+	case untilSettlement > 0:
+		r.state = awaitingSettlement
+		r.exchange.postpone(untilSettlement)
 	default:
-		s.pollLater()
+		if r.awaitAmendment(isPartial); !r.isReported && info.FrameCount > 0 {
+			r.reportOutcome(info)
+		}
 	}
 }
 
-func (s *tokenRange) pollLater() {
-	delay := s.group.client.env.ComputeBackoff(pollInterval, maxPollInterval, s.pollCount-promptPollCount)
-	// The round continues, since the server answers it again if the burst completes there.
-	if s.pollCount++; s.exchange.id == 0 {
-		s.exchange.startRound(delay)
+func (r *tokenRange) awaitAmendment(isPartial bool) {
+	if r.state = awaitingAmendment; isPartial {
+		r.retryLater()
 	} else {
-		s.exchange.postpone(delay)
+		r.exchange.stop()
 	}
 }
 
-func (s *tokenRange) reportMissed(info *wire.BurstInfo) {
-	reason := s.reason
-	if reason == "" && !s.hasStart && s.getPlayedCount() == 0 {
+func (r *tokenRange) retryLater() {
+	r.queryAfter(r.group.client.env.ComputeBackoff(partialRetryInterval, maxPartialRetryInterval, r.retryCount/2))
+	r.retryCount++
+}
+
+// mayPrecedeRun reports whether an earlier run of the handset may have played a part of the burst.
+func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
+	g, duration := r.group, time.Duration(info.FrameCount)*wire.FrameDuration+wire.SettleDelay
+	precedesJoin := info.Token <= g.earlierToken && g.firstJoinDelay < duration
+	return (r.precedesRun || precedesJoin) && !g.client.config.ReportsPlayout
+}
+
+// reportOutcome reports a burst that is complete and was missed, or that has settled as incomplete. The servers
+// compare the receipt's count with whatever the burst has later.
+func (r *tokenRange) reportOutcome(info *wire.BurstInfo) {
+	reason := r.reason
+	if reason == "" && (!r.hasStart || !r.isPlayedCountKnown()) && r.getPlayedCount() == 0 {
 		reason = ReasonOffline
 	} else if _, isKnown := missedReceiptTypes[reason]; !isKnown {
 		reason = ReasonFramesLost
 	}
-	s.isReported, info.Group = true, s.group.name
-	s.group.noteComplete(info)
-	s.group.addReceipt(&wire.Receipt{Type: missedReceiptTypes[reason], Token: info.Token, PlayedFrameCount: s.getPlayedCount()})
-	s.group.client.config.OnMissed(info, int(s.getPlayedCount()), reason)
+	if r.isPlayedCountKnown() {
+		r.group.addReceipt(&wire.Receipt{
+			Type: missedReceiptTypes[reason], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
+			IsLowerBound: r.mayPrecedeRun(info),
+		})
+	}
+	if r.getPlayedCount() < info.FrameCount {
+		r.isReported, info.Group = true, r.group.name
+		r.group.noteComplete(info)
+		r.group.client.config.OnMissed(info, int(r.getPlayedCount()), reason)
+	}
 }

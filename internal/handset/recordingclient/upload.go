@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
@@ -13,9 +14,8 @@ const (
 	maxUploadCount = 1024
 	maxUploadBytes = 2 * wire.MaxAudioSize
 	// uploadDatagramSize bounds the encoded frames of one UploadFrames, in bytes.
-	uploadDatagramSize      = transport.MaxUnfragmentedSize - 48
-	frameEncodingSize       = 3
-	unsupportedAttemptCount = 6
+	uploadDatagramSize = transport.MaxUnfragmentedSize - 48
+	frameEncodingSize  = 3
 	// A server that has all frames confirms unasked. The handset asks again after confirmationInterval,
 	// which doubles up to maxConfirmationInterval.
 	confirmationInterval    = 2 * time.Second
@@ -26,25 +26,54 @@ const (
 type upload struct {
 	group         *groupState
 	token         uint64
+	ticket        []byte
 	firstSequence uint32
 	audio         []byte
 	// frameEnds has the offset in audio that follows each frame.
-	frameEnds  []uint32
-	isFinal    bool
-	isTooLarge bool
+	frameEnds   []uint32
+	isFinal     bool
+	isTruncated bool
+	isTooLarge  bool
+
+	// progressAt is when a server last acknowledged live frames, or first had all frames.
+	progressAt       clock.Time
+	hasReachedServer bool
+	isSaved          bool
 
 	exchange *exchange
 	// missing has the frames that the first transmission of the round carries.
 	missing           []*wire.SequenceRange
 	sentDatagramCount int
-	pollCount         int
+	waitCount         int
+}
+
+// UploadOutcome is what became of one of the handset's bursts.
+type UploadOutcome struct {
+	Group      string
+	Token      uint64
+	FrameCount int
+	// Reason is empty if the burst is stored.
+	Reason Reason
+	// IsTruncated says that capture stopped while the user was still talking.
+	IsTruncated bool
+}
+
+func (c *Client) newUpload(group string, token uint64, ticket []byte, firstSequence uint32, frames [][]byte) *upload {
+	u := &upload{
+		group: c.findGroup(group), token: token, ticket: ticket, firstSequence: firstSequence, progressAt: c.getTime(),
+	}
+	u.exchange = newExchange(u.group, u.transmit, u.handleReply)
+	for _, payload := range frames {
+		u.addFrame(payload)
+	}
+	return u
 }
 
 // StartHold begins the copy of a burst whose first frame here has firstSequence.
-func (c *Client) StartHold(group string, token uint64, firstSequence uint32) {
+func (c *Client) StartHold(group string, token uint64, ticket []byte, firstSequence uint32) {
 	state := c.getOrCreateGroup(group)
 	c.EndHold(state.id, false)
-	state.hold = &upload{group: state, token: token, firstSequence: firstSequence}
+	state.hold = c.newUpload(group, token, ticket, firstSequence, nil)
 	state.observeOwnToken(token)
 }
 
@@ -53,6 +82,14 @@ func (c *Client) AddFrame(group wire.ID, payload []byte) {
 	c.lastLiveAudio = c.getTime()
 	if state := c.groups[group]; state != nil && state.hold != nil {
 		state.hold.addFrame(payload)
+		c.scheduleSave()
+	}
+}
+
+// MarkTruncated notes that the burst of the hold in group ends while the user is still talking.
+func (c *Client) MarkTruncated(group wire.ID) {
+	if state := c.groups[group]; state != nil && state.hold != nil {
+		state.hold.isTruncated = true
 	}
 }
 
@@ -67,11 +104,9 @@ func (c *Client) EndHold(group wire.ID, isFinal bool) {
 }
 
 // Upload offers the last frames of a hold that ended before they reached this handset.
-func (c *Client) Upload(group string, token uint64, firstSequence uint32, frames [][]byte) {
-	added := &upload{group: c.findGroup(group), token: token, firstSequence: firstSequence, isFinal: true}
-	for _, payload := range frames {
-		added.addFrame(payload)
-	}
+func (c *Client) Upload(group string, token uint64, ticket []byte, firstSequence uint32, frames [][]byte) {
+	added := c.newUpload(group, token, ticket, firstSequence, frames)
+	added.isFinal = true
 	added.start()
 }
 
@@ -94,7 +129,7 @@ func (u *upload) getFrame(sequence uint32) []byte {
 
 func (u *upload) start() {
 	c := u.group.client
-	u.exchange = newExchange(u.group, u.transmit, u.handleReply)
+	c.scheduleSave()
 	if u.isTooLarge {
 		u.finish(ReasonTooLarge)
 		return
@@ -112,18 +147,12 @@ func (u *upload) start() {
 }
 
 func (u *upload) transmit(session *transport.Session) {
-	// Servers of the first release answer refreshes, and ignore uploads.
-	c := u.group.client
-	if !c.hasSeenSupport && u.exchange.attemptCount > unsupportedAttemptCount && c.lastRefreshReply > u.exchange.firstSentAt {
-		u.finish(ReasonUnsupported)
-		return
-	}
 	// A repetition carries no frames, so that a stalled link does not queue copies of them.
 	u.sentDatagramCount = u.sendMissingFrames(session)
 	u.missing = nil
 	session.SendProto(wire.KindUploadRequest, &wire.UploadRequest{
-		Id: u.exchange.id, Group: u.group.id.Bytes(), Token: u.token,
-		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsFinal: u.isFinal, IsUrgent: c.isClosing,
+		Id: u.exchange.id, Group: u.group.id.Bytes(), Token: u.token, Ticket: u.ticket, IsFinal: u.isFinal,
+		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsUrgent: u.group.client.isClosing,
 	})
 }
 
@@ -161,6 +190,7 @@ var uploadRefusalReasons = map[wire.RecordingRefusal]Reason{
 	wire.RecordingRefusal_RECORDING_REFUSAL_RECORDING_OFF: ReasonRecordingOff,
 	wire.RecordingRefusal_RECORDING_REFUSAL_DISK_FULL:     ReasonDiskFull,
 	wire.RecordingRefusal_RECORDING_REFUSAL_TOO_LARGE:     ReasonTooLarge,
+	wire.RecordingRefusal_RECORDING_REFUSAL_STORE_FAILED:  ReasonStorageFailed,
 }
 
 func (u *upload) handleReply(reply *wire.UploadReply) {
@@ -184,8 +214,11 @@ func (u *upload) handleReply(reply *wire.UploadReply) {
 		u.missing = reply.Missing
 		u.exchange.startRound(0)
 	default:
-		u.exchange.postpone(c.env.ComputeBackoff(confirmationInterval, maxConfirmationInterval, u.pollCount))
-		u.pollCount++
+		if !u.hasReachedServer {
+			u.hasReachedServer, u.progressAt = true, c.getTime()
+		}
+		u.exchange.postpone(c.env.ComputeBackoff(confirmationInterval, maxConfirmationInterval, u.waitCount))
+		u.waitCount++
 	}
 }
 
@@ -193,8 +226,11 @@ func (u *upload) finish(reason Reason) {
 	c := u.group.client
 	u.exchange.stop()
 	c.uploads = slices.DeleteFunc(c.uploads, func(candidate *upload) bool { return candidate == u })
+	if u.isSaved {
+		c.saveUploads()
+	}
 	// Only the handset on which a burst ends can tell what became of all of it.
-	if u.isFinal && u.getEndSequence() > 0 {
-		c.config.OnUploadEnded(u.group.name, u.token, int(u.getEndSequence()), reason)
+	if (u.isFinal || u.isTruncated) && u.getEndSequence() > 0 {
+		c.config.OnUploadEnded(UploadOutcome{u.group.name, u.token, int(u.getEndSequence()), reason, u.isTruncated})
 	}
 }

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,11 +13,13 @@ import (
 )
 
 const (
-	// verdictLifetime is how long a removed member can still fetch recordings.
-	verdictLifetime = 3 * time.Second
+	// authorizationLifetime is how long a removed member can still fetch recordings.
+	authorizationLifetime = 3 * time.Second
 	// maxAccessBatchSize bounds the handsets of one read of the directory.
 	maxAccessBatchSize = 1024
 )
+
+type entitlement = directory.Entitlement
 
 type accessTable struct {
 	accessWaiterCount int
@@ -27,37 +30,36 @@ type accessTable struct {
 // groupAccess has recent answers of the directory. They come from linearizable reads, so a server
 // that is cut off serves no recording. One read at a time serves all handsets that wait.
 type groupAccess struct {
-	verdicts         map[wire.ID]verdict
+	authorizations   map[wire.ID]authorization
 	accessWaiters    []accessWaiter
 	isFetchingAccess bool
 	retention        time.Duration
 	retentionReadAt  clock.Time
 }
 
-type verdict struct {
-	// memberVersion is the version of the group that added the handset.
-	memberVersion uint64
-	expiry        clock.Time
+type authorization struct {
+	access entitlement
+	expiry clock.Time
 }
 
 type accessWaiter struct {
 	handset wire.ID
-	done    func(memberVersion uint64, refusal wire.RecordingRefusal)
+	done    func(access entitlement, refusal wire.RecordingRefusal)
 }
 
-func (a *groupAccess) dropOutdatedVerdicts(now clock.Time) {
-	maps.DeleteFunc(a.verdicts, func(_ wire.ID, old verdict) bool { return old.expiry <= now })
+func (a *groupAccess) dropOutdatedAuthorizations(now clock.Time) {
+	maps.DeleteFunc(a.authorizations, func(_ wire.ID, old authorization) bool { return old.expiry <= now })
 }
 
-// checkMembership passes the version since which handset is a member of the group to done.
-func (s *Service) checkMembership(id, handset wire.ID, done func(memberVersion uint64, refusal wire.RecordingRefusal)) {
+// checkMembership passes the versions of the group whose bursts handset may fetch to done.
+func (s *Service) checkMembership(id, handset wire.ID, done func(access entitlement, refusal wire.RecordingRefusal)) {
 	if s.accessWaiterCount >= maxWaiterCount || len(s.groups) >= maxBurstCount && s.groups[id] == nil {
-		done(0, unavailable)
+		done(nil, unavailable)
 		return
 	}
 	g := s.useGroup(id)
-	if known := g.verdicts[handset]; s.getTime() < known.expiry {
-		done(known.memberVersion, accepted)
+	if known := g.authorizations[handset]; s.getTime() < known.expiry {
+		done(known.access, accepted)
 		return
 	}
 	g.accessWaiters = append(g.accessWaiters, accessWaiter{handset, done})
@@ -70,45 +72,46 @@ func (s *Service) fetchAccess(g *group) {
 		return
 	}
 	count := min(len(g.accessWaiters), maxAccessBatchSize)
-	waiters, expiry := g.accessWaiters[:count], s.getTime().Add(verdictLifetime)
+	waiters, expiry := g.accessWaiters[:count], s.getTime().Add(authorizationLifetime)
 	g.accessWaiters, g.isFetchingAccess = g.accessWaiters[count:], true
 	handsets := make([]wire.ID, count)
 	for index, waiter := range waiters {
 		handsets[index] = waiter.handset
 	}
-	s.layers.Directory.FetchRecordingAccess(g.id, handsets, func(versions []uint64, retention directory.Retention, err error) {
+	s.layers.Directory.FetchAccessHistory(g.id, handsets, func(history directory.RecordingAccess, err error) {
 		g.isFetchingAccess, s.accessWaiterCount = false, s.accessWaiterCount-count
 		if err == nil {
-			g.retention, g.retentionReadAt = s.layers.Directory.ResolveRetention(retention), s.getTime()
+			g.retention, g.retentionReadAt = history.GetRetention(math.MaxUint64), s.getTime()
 		}
-		if g.verdicts == nil {
-			g.verdicts = map[wire.ID]verdict{}
+		if g.authorizations == nil {
+			g.authorizations = map[wire.ID]authorization{}
 		}
 		for index, waiter := range waiters {
 			switch {
 			case err != nil:
-				waiter.done(0, unavailable)
-			case versions[index] == 0:
-				waiter.done(0, notEntitled)
+				waiter.done(nil, unavailable)
+			case len(history.Entitlements[index]) == 0:
+				waiter.done(nil, notEntitled)
 			default:
-				g.verdicts[waiter.handset] = verdict{versions[index], expiry}
-				waiter.done(versions[index], accepted)
+				g.authorizations[waiter.handset] = authorization{history.Entitlements[index], expiry}
+				waiter.done(history.Entitlements[index], accepted)
 			}
 		}
 		s.fetchAccess(g)
 	})
 }
 
-// selectEntitled passes those of bursts to done that a member since memberVersion may fetch: they
-// were granted during its present membership, and did not end before its device enrolled.
+// selectEntitled passes those of bursts to done that peer may fetch: they were granted
+// during its membership, and did not end before its device enrolled.
 func (s *Service) selectEntitled(
-	peer identity.Identity, memberVersion uint64, bursts []*wire.BurstInfo, done func([]*wire.BurstInfo, error),
+	peer identity.Identity, access entitlement, bursts []*wire.BurstInfo, done func([]*wire.BurstInfo, error),
 ) {
-	bursts = slices.DeleteFunc(slices.Clone(bursts), func(info *wire.BurstInfo) bool { return info.GroupVersion < memberVersion })
+	isForbidden := func(info *wire.BurstInfo) bool { return !access.Contains(info.GroupVersion) }
+	bursts = slices.DeleteFunc(slices.Clone(bursts), isForbidden)
 	endsBefore := func(millis int64) func(*wire.BurstInfo) bool {
 		// A hold without a date has no frames.
 		return func(info *wire.BurstInfo) bool {
-			return info.StartedAtMs != 0 && getEndMillis(info, info.FrameCount) < millis
+			return info.StartedAtMs != 0 && getEndMillis(info) < millis
 		}
 	}
 	if !slices.ContainsFunc(bursts, endsBefore(peer.IssuedAt.UnixMilli())) {

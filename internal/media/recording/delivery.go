@@ -7,8 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/media/recording/archive"
 )
 
 // Outcome says whether a handset heard a burst, or why not.
@@ -26,6 +29,15 @@ const (
 	OutcomeUnknown    Outcome = "unknown"
 )
 
+const (
+	// reportDuration is how long after a burst the receipts of a handset with coverage are stored.
+	reportDuration = 15 * time.Second
+	// A handset that joins within playoutAllowance of a burst's end may still play a part of it.
+	playoutAllowance = 3 * time.Second
+	// Two servers may date one change of state up to clockAllowance apart.
+	clockAllowance = 250 * time.Millisecond
+)
+
 const unknownPhrase = "may or may not have heard the burst: "
 
 // Delivery answers whether one handset heard one burst.
@@ -34,6 +46,8 @@ type Delivery struct {
 	// DisplayName is the handset's display name at the time of the burst. The admin API sets it.
 	DisplayName string  `json:"display_name,omitempty"`
 	Outcome     Outcome `json:"outcome"`
+	// StartedAt is the start of the burst.
+	StartedAt time.Time `json:"-"`
 	// Since is when the handset was closed or left the group, if Outcome follows from that.
 	Since time.Time `json:"since,omitzero"`
 	// IsReplayed is also set if the handset had heard the burst live.
@@ -45,128 +59,216 @@ type Delivery struct {
 	Explanation string `json:"explanation"`
 }
 
-// evidence is what the servers have about one handset and one burst.
+// evidence is what the stores have about one burst.
 type evidence struct {
-	info        *wire.BurstInfo
-	handset     string
-	receipts    []*wire.Receipt
+	info     *wire.BurstInfo
+	receipts map[wire.ID][]*wire.Receipt
+	// unreachable names the servers that may have further receipts.
 	unreachable []string
-	// isNotMember is set if the handset is not a member, or became one after the grant.
-	isNotMember bool
-	isConnected bool
+	// members are those at the grant, sorted. It is empty if they are unknown.
+	members []string
+	// isRecent says that a handset with coverage may not have reported yet.
+	isRecent bool
 }
 
-// FetchDelivery collects a handset's receipts for a burst from every server.
+// FetchDelivery says whether one handset heard a burst.
 func (s *Service) FetchDelivery(group string, token uint64, handset string, done func(Delivery, error)) {
-	if err := cmp.Or(directory.ValidateName("group", group), directory.ValidateName("handset", handset)); err != nil {
+	if err := directory.ValidateName("handset", handset); err != nil {
 		done(Delivery{}, err)
 		return
 	}
-	id := wire.GroupID(group)
-	s.lookUp(newBurstKey(id, token), func(l *lookup) {
-		switch {
-		case len(l.bursts) > 0 && l.bursts[0].StartedAtMs != 0:
-			s.collectEvidence(id, &evidence{info: l.bursts[0], handset: handset}, done)
-		case l.isPartial:
-			done(Delivery{}, fmt.Errorf("no server that answers knows burst %d of group %q", token, group))
-		default:
-			done(Delivery{}, newNotFoundError(group, token))
+	s.collectEvidence(group, token, wire.HandsetID(handset).Bytes(), func(e *evidence, err error) {
+		if err != nil {
+			done(Delivery{}, err)
+			return
 		}
+		if delivery := e.judge(handset); delivery.Outcome != OutcomeUnknown && delivery.Since.IsZero() {
+			done(delivery, nil)
+			return
+		}
+		s.addMembers(e, func() { done(e.judge(handset), nil) })
 	})
 }
 
-func (s *Service) collectEvidence(id wire.ID, e *evidence, done func(Delivery, error)) {
-	handsetID := wire.HandsetID(e.handset)
-	query := &wire.ArchiveCall_Receipts{
-		Group: id.Bytes(), Handset: handsetID.Bytes(), Token: e.info.Token,
-		FromMs: e.info.StartedAtMs, ToMs: getEndMillis(e.info, e.info.FrameCount),
-	}
-	s.broadcast(&wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: query}}, func(result *wire.ArchiveResult) {
-		e.receipts = append(e.receipts, result.Receipts...)
-	}, func(unreachable []string, err error) {
-		if e.unreachable = unreachable; err != nil || e.judge().Outcome != OutcomeUnknown {
-			done(e.judge(), err)
+// FetchDeliveries is FetchDelivery for each member at the time of the burst and each handset that reported on
+// it, sorted by name. While the group's range has no majority, it has only the latter.
+func (s *Service) FetchDeliveries(group string, token uint64, done func([]Delivery, error)) {
+	s.collectEvidence(group, token, nil, func(e *evidence, err error) {
+		if err != nil {
+			done(nil, err)
 			return
 		}
-		s.checkMembership(id, handsetID, func(memberVersion uint64, refusal wire.RecordingRefusal) {
-			e.isNotMember = refusal == notEntitled || memberVersion > e.info.GroupVersion
-			s.layers.Directory.FetchPresence(e.info.Group, func(presence directory.Presence) {
-				e.isConnected = presence.Contains(e.handset)
-				done(e.judge(), nil)
-			})
+		s.addMembers(e, func() {
+			var deliveries []Delivery
+			for _, handset := range e.listHandsets() {
+				deliveries = append(deliveries, e.judge(handset))
+			}
+			done(deliveries, nil)
 		})
 	})
 }
 
-func (e *evidence) hasReceipt(receiptType wire.ReceiptType) bool {
-	return slices.ContainsFunc(e.receipts, func(receipt *wire.Receipt) bool { return receipt.Type == receiptType })
+// collectEvidence reads the receipts of handset, or of all handsets if it is nil.
+func (s *Service) collectEvidence(group string, token uint64, handset []byte, done func(*evidence, error)) {
+	if err := directory.ValidateName("group", group); err != nil {
+		done(nil, err)
+		return
+	}
+	id := wire.GroupID(group)
+	s.listBursts(newBurstKey(id, token, askStoresOrEveryone), func(l *listing) {
+		switch {
+		case len(l.bursts) > 0 && l.bursts[0].StartedAtMs != 0:
+			s.collectReceipts(proto.CloneOf(l.bursts[0]), handset, done)
+		case l.isPartial:
+			done(nil, fmt.Errorf("no server that answers knows burst %d of group %q", token, group))
+		default:
+			done(nil, newNotFoundError(group, token))
+		}
+	})
 }
 
-func (e *evidence) judge() Delivery {
-	isReplayed := e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_REPLAYED)
-	delivery := Delivery{Handset: e.handset, FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed}
-	for _, receipt := range e.receipts {
-		delivery.PlayedFrameCount = max(delivery.PlayedFrameCount, int(receipt.PlayedFrameCount))
+func (s *Service) collectReceipts(info *wire.BurstInfo, handset []byte, done func(*evidence, error)) {
+	e := &evidence{
+		info: info, receipts: map[wire.ID][]*wire.Receipt{},
+		isRecent: s.getWallMillis()-getEndMillis(info) < reportDuration.Milliseconds(),
+	}
+	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Receipts_{Receipts: &wire.ArchiveCall_Receipts{
+		Group: wire.GroupID(info.Group).Bytes(), Handset: handset, Token: info.Token,
+		FromMs: info.StartedAtMs, ToMs: getEndMillis(info) + playoutAllowance.Milliseconds(),
+	}}}
+	// A server of protocol version 1 answers only for one handset.
+	var outdated []wire.ID
+	s.askStores(newDispatcherQuery(info.Group, request, func(server wire.ID, result *wire.ArchiveResult) {
+		if handset == nil && !s.isUpgraded(server) && result.Refusal == accepted {
+			outdated = append(outdated, server)
+		}
+		for _, receipt := range result.Receipts {
+			sender := cmp.Or(wire.ParseID(handset), archive.GetHandset(receipt))
+			e.receipts[sender] = append(e.receipts[sender], receipt)
+		}
+	}), func(silent []wire.ID) {
+		var err error
+		if silent = append(silent, outdated...); s.mayHideRecords(silent) {
+			e.unreachable, err = s.nameServers(silent)
+		}
+		done(e, err)
+	})
+}
+
+func (s *Service) addMembers(e *evidence, done func()) {
+	s.layers.Directory.FetchMembersAt(wire.GroupID(e.info.Group), e.info.GroupVersion, func(names []string, _ error) {
+		e.members = names
+		done()
+	})
+}
+
+func (e *evidence) listHandsets() []string {
+	names := append(slices.Clone(e.members), e.info.Talker)
+	for _, receipts := range e.receipts {
+		for _, receipt := range receipts {
+			if receipt.Token != 0 && receipt.Handset != "" {
+				names = append(names, receipt.Handset)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func hasReceipt(receipts []*wire.Receipt, receiptType wire.ReceiptType) bool {
+	return slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool { return receipt.Type == receiptType })
+}
+
+func (e *evidence) judge(handset string) Delivery {
+	receipts := e.receipts[wire.HandsetID(handset)]
+	isReplayed := hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_REPLAYED)
+	delivery := Delivery{
+		Handset: handset, FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed,
+		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(),
+	}
+	for _, receipt := range receipts {
+		playedCount := receipt.PlayedFrameCount
+		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_LIVE { // Handsets of protocol version 1 give no count.
+			playedCount = cmp.Or(playedCount, e.info.FrameCount)
+		}
+		delivery.PlayedFrameCount = max(delivery.PlayedFrameCount, int(playedCount))
 	}
 	var phrase string
-	delivery.Outcome, phrase = e.explainLiveOutcome(delivery.PlayedFrameCount)
+	if delivery.Outcome, phrase = e.explainReport(delivery, receipts); phrase == "" {
+		delivery.Outcome, phrase, delivery.Since = e.explainSilence(handset, receipts)
+	}
 	switch {
-	case delivery.Outcome == OutcomeLive:
-		delivery.PlayedFrameCount = delivery.FrameCount
-	case delivery.Outcome == OutcomeTalker || !delivery.IsReplayed:
+	case delivery.Outcome == OutcomeLive || delivery.Outcome == OutcomeTalker || !delivery.IsReplayed:
 	case delivery.Outcome == OutcomeUnknown || delivery.Outcome == OutcomeNotMember:
 		delivery.Outcome, phrase = OutcomeReplayed, "replayed the recording"
 	default:
 		delivery.Outcome, phrase = OutcomeReplayed, phrase+", and replayed the recording"
 	}
-	delivery.Explanation = fmt.Sprintf("%s %s.", e.handset, phrase)
+	if slices.Contains([]Outcome{OutcomeOffline, OutcomeOtherGroup, OutcomeFramesLost}, delivery.Outcome) {
+		phrase += "; it has reported no replay"
+	}
+	delivery.Explanation = fmt.Sprintf("%s %s.", handset, phrase)
 	return delivery
 }
 
-func (e *evidence) explainLiveOutcome(playedFrameCount int) (Outcome, string) {
-	share := fmt.Sprintf("played %d of %d frames live", playedFrameCount, e.info.FrameCount)
-	state := e.findLastingState()
-	switch since := time.UnixMilli(state.GetChangedAtMs()).UTC().Format(time.RFC3339); {
-	case e.info.Talker == e.handset:
+// explainReport returns what the handset has said about the burst's live audio.
+func (e *evidence) explainReport(delivery Delivery, receipts []*wire.Receipt) (Outcome, string) {
+	share := fmt.Sprintf("played %d of %d frames live", delivery.PlayedFrameCount, delivery.FrameCount)
+	switch hasPlayedAll := delivery.PlayedFrameCount >= max(delivery.FrameCount, 1); {
+	case e.info.Talker == delivery.Handset:
 		return OutcomeTalker, "is the talker"
-	case e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_LIVE):
+	case hasPlayedAll && (e.info.IsFinal || hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_LIVE)):
 		return OutcomeLive, "played the whole burst live"
-	case e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP):
+	case hasPlayedAll:
+		return OutcomeLive, "played live all that reached the servers; the talker may have said more"
+	case slices.ContainsFunc(receipts, (*wire.Receipt).GetIsLowerBound):
+		return OutcomeUnknown, unknownPhrase + "it started or restarted during it, and after that " + share
+	case hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP):
 		return OutcomeOtherGroup, "was on another group and " + share
-	case e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST):
+	case hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST), delivery.PlayedFrameCount > 0:
 		return OutcomeFramesLost, "lost frames and " + share
-	case e.hasReceipt(wire.ReceiptType_RECEIPT_TYPE_OFFLINE):
-		return OutcomeOffline, "was out of contact and played nothing of the burst"
-	case !e.info.IsRecorded():
-		return OutcomeUnknown, unknownPhrase + "recording is off for the group"
-	case len(e.unreachable) > 0:
-		return OutcomeUnknown, unknownPhrase + "its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
-	case state.GetType() == wire.ReceiptType_RECEIPT_TYPE_CLOSED:
-		return OutcomeOffline, "was switched off since " + since
-	case state.GetType() == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED:
-		return OutcomeOtherGroup, "was not listening to this group, as it reported at " + since
-	case e.isNotMember:
-		return OutcomeNotMember, "is not a member of the group or was added later, and has reported nothing about the burst"
-	case !e.isConnected:
-		return OutcomeUnknown, unknownPhrase + "it has reported nothing, and is not connected now"
+	case hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_OFFLINE):
+		return OutcomeOffline, "was out of contact and played nothing of the burst live"
 	}
-	return OutcomeUnknown, unknownPhrase + "it has not reported yet, which takes up to 10 s while it has coverage"
+	return OutcomeUnknown, ""
+}
+
+// explainSilence returns what follows for a handset that has said nothing about the burst's live audio.
+func (e *evidence) explainSilence(handset string, receipts []*wire.Receipt) (_ Outcome, phrase string, since time.Time) {
+	state := e.findLastingState(receipts)
+	switch _, isMember := slices.BinarySearch(e.members, handset); {
+	case len(e.members) > 0 && !isMember:
+		return OutcomeNotMember, "was not a member of the group at the start of the burst, and has reported nothing", since
+	case !e.info.IsRecorded():
+		phrase = "recording is off for the group"
+	case len(e.unreachable) > 0:
+		phrase = "its report may be on " + strings.Join(e.unreachable, ", ") + ", which did not answer"
+	case e.isRecent:
+		phrase = fmt.Sprintf("it has not reported yet, which takes up to %.0f s with coverage", reportDuration.Seconds())
+	case state.GetType() == wire.ReceiptType_RECEIPT_TYPE_CLOSED:
+		return OutcomeOffline, "had disconnected before the burst", time.UnixMilli(state.ChangedAtMs).UTC()
+	case state.GetType() == wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED:
+		return OutcomeOtherGroup, "was not listening to this group", time.UnixMilli(state.ChangedAtMs).UTC()
+	default:
+		phrase = "it has reported nothing about it"
+	}
+	return OutcomeUnknown, unknownPhrase + phrase, since
 }
 
 // findLastingState returns the handset's state at the start of the burst, or nil if it is unknown or
-// the handset joined the group during the burst.
-func (e *evidence) findLastingState() (state *wire.Receipt) {
-	for _, receipt := range e.receipts {
-		switch {
-		case receipt.Token != 0 || receipt.ChangedAtMs > getEndMillis(e.info, e.info.FrameCount):
-		case receipt.ChangedAtMs > e.info.StartedAtMs:
-			if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED {
-				return nil
-			}
-		case state == nil || receipt.ChangedAtMs > state.ChangedAtMs,
-			receipt.ChangedAtMs == state.ChangedAtMs && receipt.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED:
+// the handset may have been joined at any time during the burst.
+func (e *evidence) findLastingState(receipts []*wire.Receipt) (state *wire.Receipt) {
+	for _, receipt := range receipts {
+		if receipt.ChangedAtMs <= e.info.StartedAtMs && receipt.ChangedAtMs > state.GetChangedAtMs() {
 			state = receipt
 		}
+	}
+	mayFollowState := func(receipt *wire.Receipt) bool {
+		return receipt.Type == wire.ReceiptType_RECEIPT_TYPE_JOINED &&
+			receipt.ChangedAtMs >= state.GetChangedAtMs()-clockAllowance.Milliseconds()
+	}
+	if slices.ContainsFunc(receipts, mayFollowState) {
+		return nil
 	}
 	return state
 }

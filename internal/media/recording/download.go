@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +16,9 @@ const (
 	maxChunksPerSecond = 5000
 	maxChunkBurst      = 256
 	// maxListSize keeps a ListReply within one datagram, in bytes.
-	maxListSize    = transport.MaxUnfragmentedSize - 64
-	maxPollerCount = 256
+	maxListSize = transport.MaxUnfragmentedSize - 64
+	// listEntryOverhead is the most bytes that the tag and the length of a listed burst take.
+	listEntryOverhead = 3
 	// A server near its limit spends nearCapacityChunkCost times as much of its budget on each chunk.
 	nearCapacityChunkCost = 8
 )
@@ -29,23 +29,24 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 		reply.Refusal = refusal
 		session.SendProto(wire.KindListReply, reply)
 	}
-	s.checkMembership(id, peer.ID, func(memberVersion uint64, refusal wire.RecordingRefusal) {
+	s.checkMembership(id, peer.ID, func(access entitlement, refusal wire.RecordingRefusal) {
 		if refusal != accepted {
 			send(refusal)
 			return
 		}
-		s.lookUp(lookupKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}, func(l *lookup) {
-			recent := s.selectRecent(l.bursts, request.MaxAgeMs)
-			s.selectEntitled(peer, memberVersion, recent, func(bursts []*wire.BurstInfo, err error) {
+		s.listBursts(listingKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}, func(l *listing) {
+			recent := s.selectRecent(id, l.bursts, request.MaxAgeMs)
+			s.selectEntitled(peer, access, recent, func(bursts []*wire.BurstInfo, err error) {
 				if err != nil {
 					send(unavailable)
 					return
 				}
-				// The filters remove the oldest bursts, so a shortened page is the last.
-				if len(bursts) == lookupLimit {
-					reply.NextToken = bursts[lookupLimit-1].Token - 1
+				// A page is the last if a filter has removed its oldest burst, and so every earlier one.
+				mayContinue := len(bursts) == len(l.bursts) || len(recent) == len(l.bursts) && hasEarlierAccess(access, l.bursts)
+				if mayContinue && len(l.bursts) == listingLimit {
+					reply.NextToken = l.bursts[listingLimit-1].Token - 1
 				}
-				reply.IsPartial = l.isPartial && len(bursts) == len(l.bursts)
+				reply.IsPartial = l.isPartial && mayContinue
 				fillListReply(reply, bursts)
 				send(accepted)
 				if len(bursts) == 1 {
@@ -56,47 +57,28 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 	})
 }
 
+// hasEarlierAccess reports whether access covers a version of the group at or before the oldest of bursts.
+func hasEarlierAccess(access entitlement, bursts []*wire.BurstInfo) bool {
+	return access.GetFirstVersion() <= bursts[len(bursts)-1].GroupVersion
+}
+
 // followListReply saves a listener round trips: it sends the audio of a complete burst at once, and
 // repeats the reply when an incomplete one completes here.
 func (s *Service) followListReply(session *transport.Session, request *wire.ListRequest, info *wire.BurstInfo) {
-	if b := s.findBurst(wire.ParseID(request.Group), info.Token); b != nil && !info.IsComplete() {
-		b.addPoller(session, request)
+	if !info.IsComplete() && !s.isMemoryExhausted() {
+		s.useBurst(wire.ParseID(request.Group), info.Token).addWatchingListener(session, request)
 	} else if request.Prefetch != nil && info.IsComplete() && info.FrameCount > request.PlayedFrameCount {
 		s.handleDownloadRequest(session, request.Prefetch)
 	}
 }
 
-// poller is a listener that waits for a burst to be complete.
-type poller struct {
-	session *transport.Session
-	request *wire.ListRequest
-}
-
-func (b *burst) addPoller(session *transport.Session, request *wire.ListRequest) {
-	index := slices.IndexFunc(b.pollers, func(earlier poller) bool { return earlier.session == session })
-	if index >= 0 {
-		request.Prefetch = cmp.Or(request.Prefetch, b.pollers[index].request.Prefetch)
-		b.pollers[index].request = request
-	} else if len(b.pollers) < maxPollerCount {
-		b.pollers = append(b.pollers, poller{session, request})
-	}
-}
-
-// answerPollers saves the listeners of a burst that has just become complete their next poll.
-func (b *burst) answerPollers() {
-	if !b.info.IsComplete() {
-		return
-	}
-	pollers := b.pollers
-	b.pollers = nil
-	for _, waiting := range pollers {
-		b.service.handleListRequest(waiting.session, waiting.request)
-	}
-}
-
-func (s *Service) selectRecent(bursts []*wire.BurstInfo, maxAgeMillis uint32) []*wire.BurstInfo {
+func (s *Service) selectRecent(id wire.ID, bursts []*wire.BurstInfo, maxAgeMillis uint32) []*wire.BurstInfo {
 	return slices.DeleteFunc(slices.Clone(bursts), func(info *wire.BurstInfo) bool {
-		return maxAgeMillis != 0 && s.getWallMillis()-getEndMillis(info, info.FrameCount) > int64(maxAgeMillis)
+		ageMillis := s.getWallMillis() - getEndMillis(info)
+		if b := s.findBurst(id, info.Token); b != nil && b.isGrantObserved { // It needs no wall clock.
+			ageMillis = s.env.Scheduler.Since(b.grantedAt).Milliseconds() - (getEndMillis(info) - info.StartedAtMs)
+		}
+		return maxAgeMillis != 0 && ageMillis > int64(maxAgeMillis)
 	})
 }
 
@@ -104,7 +86,7 @@ func fillListReply(reply *wire.ListReply, bursts []*wire.BurstInfo) {
 	size := 0
 	for _, info := range bursts {
 		listed := describeForHandset(info)
-		if size += proto.Size(listed) + maxEncodedPrefix + 1; size > maxListSize {
+		if size += proto.Size(listed) + listEntryOverhead; size > maxListSize {
 			reply.NextToken = info.Token
 			return
 		}
@@ -119,18 +101,21 @@ func describeForHandset(info *wire.BurstInfo) *wire.BurstInfo {
 	return reduced
 }
 
-// load passes the burst to done with every frame that exists, unless its hold is in progress.
-func (s *Service) load(id wire.ID, token uint64, done func(*burst, wire.RecordingRefusal)) {
+// loadBurst passes the burst to done with every frame that exists, unless its hold is in progress.
+func (s *Service) loadBurst(id wire.ID, token uint64, scope scope, done func(*burst, wire.RecordingRefusal)) {
 	if token == 0 {
 		done(nil, notFound)
 		return
 	}
-	if s.burstCount >= maxBurstCount || s.stats.MemoryBytes > maxMemoryBytes {
+	if s.isMemoryExhausted() {
 		done(nil, unavailable)
 		return
 	}
+	if cached := s.findBurst(id, token); cached != nil && !cached.isInUse() && s.hasExpired(cached.info) {
+		cached.evict() // Its stores may have extended it.
+	}
 	b := s.useBurst(id, token)
-	b.gather(func(refusal wire.RecordingRefusal) {
+	b.gather(scope, func(refusal wire.RecordingRefusal) {
 		switch {
 		case refusal != accepted:
 		case !b.info.IsRecorded() || s.hasExpired(b.info):
@@ -154,15 +139,15 @@ func (s *Service) handleDownloadRequest(session *transport.Session, request *wir
 		}
 		return refusal != accepted
 	}
-	s.checkMembership(id, peer.ID, func(memberVersion uint64, refusal wire.RecordingRefusal) {
+	s.checkMembership(id, peer.ID, func(access entitlement, refusal wire.RecordingRefusal) {
 		if isRefused(refusal) {
 			return
 		}
-		s.load(id, request.Token, func(b *burst, refusal wire.RecordingRefusal) {
+		s.loadBurst(id, request.Token, askIndexedStores, func(b *burst, refusal wire.RecordingRefusal) {
 			if isRefused(refusal) {
 				return
 			}
-			s.selectEntitled(peer, memberVersion, []*wire.BurstInfo{b.info}, func(entitled []*wire.BurstInfo, err error) {
+			s.selectEntitled(peer, access, []*wire.BurstInfo{b.info}, func(entitled []*wire.BurstInfo, err error) {
 				switch {
 				case err != nil:
 					isRefused(unavailable)
@@ -177,7 +162,7 @@ func (s *Service) handleDownloadRequest(session *transport.Session, request *wir
 }
 
 func (s *Service) sendChunks(session *transport.Session, request *wire.DownloadRequest, b *burst) wire.RecordingRefusal {
-	audio := b.encodeAudio()
+	audio := b.frames.sealAudio()
 	isBeyondEnd := func(index uint32) bool { return int(index)*wire.AudioChunkSize >= len(audio) }
 	indexes := slices.DeleteFunc(request.ChunkIndexes, isBeyondEnd)
 	indexes = indexes[:min(len(indexes), wire.MaxChunksPerRequest)]
@@ -189,7 +174,7 @@ func (s *Service) sendChunks(session *transport.Session, request *wire.DownloadR
 		s.stats.DownloadsDelayed++
 		return unavailable
 	}
-	reply := &wire.DownloadReply{Id: request.Id, AudioSize: uint32(len(audio)), AudioChecksum: b.checksum}
+	reply := &wire.DownloadReply{Id: request.Id, AudioSize: uint32(len(audio)), AudioChecksum: b.frames.checksum}
 	if len(indexes) == 0 || indexes[0] == 0 {
 		reply.Info = describeForHandset(b.info)
 		session.SendProto(wire.KindDownloadReply, reply)

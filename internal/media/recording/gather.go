@@ -1,25 +1,20 @@
 package recording
 
-import (
-	"errors"
+import "ringtalk/internal/base/wire"
 
-	"ringtalk/internal/base/wire"
-	"ringtalk/internal/media/recording/archive"
-)
-
-// gatherState is the progress of collecting a burst from the servers that have parts of it.
-type gatherState struct {
+// gathering is the progress of collecting a burst from the servers that have parts of it.
+type gathering struct {
 	gatherWaiters []func(wire.RecordingRefusal)
 	// mergedCounts has how many frames each server had when it was last read.
 	mergedCounts         map[wire.ID]uint32
 	wasCompleteElsewhere bool
-	// hasSilentSource says that a server which may have frames did not answer the last lookup.
+	// hasSilentSource says that a server which may have frames did not answer the last listing.
 	hasSilentSource bool
 }
 
 // gather adds the description and the frames that any server has, and then runs done. With the
 // refusal unavailable, more may exist than was found.
-func (b *burst) gather(done func(wire.RecordingRefusal)) {
+func (b *burst) gather(scope scope, done func(wire.RecordingRefusal)) {
 	switch {
 	case b.info.IsComplete():
 		done(accepted)
@@ -29,11 +24,11 @@ func (b *burst) gather(done func(wire.RecordingRefusal)) {
 		b.gatherWaiters = append(b.gatherWaiters, done)
 	default:
 		b.gatherWaiters = append(b.gatherWaiters, done)
-		b.service.lookUp(newBurstKey(b.group.id, b.token), b.mergeLookup)
+		b.service.listBursts(newBurstKey(b.group.id, b.token, scope), b.mergeListing)
 	}
 }
 
-func (b *burst) mergeLookup(l *lookup) {
+func (b *burst) mergeListing(l *listing) {
 	sources := l.sources[b.token]
 	b.hasSilentSource = l.isPartial
 	for _, found := range sources {
@@ -46,12 +41,12 @@ func (b *burst) mergeLookup(l *lookup) {
 	case len(sources) == 0:
 		b.finishGathering(notFound)
 	default:
-		b.readSources(l.lookupKey, sources, accepted)
+		b.readSources(l.listingKey, sources, accepted)
 	}
 }
 
 // readSources reads one server after the other until the burst is complete.
-func (b *burst) readSources(key lookupKey, sources []source, refusal wire.RecordingRefusal) {
+func (b *burst) readSources(key listingKey, sources []source, refusal wire.RecordingRefusal) {
 	switch {
 	case b.info.IsComplete():
 		b.finishGathering(accepted)
@@ -63,9 +58,9 @@ func (b *burst) readSources(key lookupKey, sources []source, refusal wire.Record
 			b.readSources(key, sources[1:], refusal)
 		})
 	case refusal != accepted && !key.isExhaustive:
-		// The lookup may have ended at the answer of the server that has now failed.
+		// The listing may have ended at the answer of the server that has now failed.
 		key.isExhaustive = true
-		b.service.lookUp(key, b.mergeLookup)
+		b.service.listBursts(key, b.mergeListing)
 	default:
 		b.finishGathering(refusal)
 	}
@@ -74,7 +69,8 @@ func (b *burst) readSources(key lookupKey, sources []source, refusal wire.Record
 func (b *burst) readSource(next source, done func(hasFailed bool)) {
 	s := b.service
 	isOwnMemory := next.server == s.layers.Overlay.SelfID() && next.info.PresentFrameCount <= b.info.PresentFrameCount
-	hasNothingNew := next.info.PresentFrameCount <= b.mergedCounts[next.server] || b.listMissing(0, next.info.FrameCount, 1) == nil
+	hasNothingNew := next.info.PresentFrameCount <= b.mergedCounts[next.server] ||
+		b.frames.listMissing(0, next.info.FrameCount, 1) == nil
 	if isOwnMemory || hasNothingNew {
 		done(false)
 		return
@@ -102,7 +98,7 @@ func (b *burst) finishGathering(refusal wire.RecordingRefusal) {
 }
 
 // serveRead answers with the frames in memory or on the disk, whichever has more.
-func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply func(*wire.ArchiveResult)) {
+func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply replyFunc) {
 	id := wire.ParseID(read.Group)
 	finish := func(result *wire.ArchiveResult) {
 		var stored *wire.BurstInfo
@@ -110,7 +106,7 @@ func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply func(*wire.Archiv
 			stored = result.Bursts[0]
 		}
 		if b := s.findBurst(id, read.Token); b != nil && b.info.GetPresentFrameCount() > 0 && b.info.Supersedes(stored) {
-			result = &wire.ArchiveResult{Bursts: []*wire.BurstInfo{b.info}, Audio: b.encodeAudio()}
+			result = &wire.ArchiveResult{Bursts: []*wire.BurstInfo{b.info}, Audio: b.frames.sealAudio()}
 		}
 		reply(result)
 	}
@@ -119,34 +115,4 @@ func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply func(*wire.Archiv
 	} else {
 		s.readStoredBurst(id, read.Token, finish)
 	}
-}
-
-// readStoredBurst reads the disk. It replaces damaged audio from the other copy.
-func (s *Service) readStoredBurst(id wire.ID, token uint64, done func(*wire.ArchiveResult)) {
-	var damaged *wire.BurstInfo
-	s.readArchive(func(result *wire.ArchiveResult, now int64) error {
-		info, audio, err := s.archive.Read(id, token, now)
-		if errors.Is(err, archive.ErrDamaged) {
-			damaged = info
-		} else if err == nil && info != nil {
-			result.Bursts, result.Audio = []*wire.BurstInfo{info}, audio
-		}
-		return err
-	}, func(result *wire.ArchiveResult) {
-		if damaged != nil {
-			s.writeBurst(archive.BurstWrite{Info: damaged, IsDamaged: true}, func(error) { s.restoreDamaged(id, token) })
-		}
-		done(result)
-	})
-}
-
-func (s *Service) restoreDamaged(id wire.ID, token uint64) {
-	// The delay outlasts any lookup that still names the damaged copy.
-	s.env.Scheduler.AfterFunc(queryTimeout, func() {
-		b := s.useBurst(id, token)
-		b.gather(func(wire.RecordingRefusal) {
-			b.stored = nil
-			b.store()
-		})
-	})
 }

@@ -1,9 +1,15 @@
 package recording
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/network/transport"
 )
@@ -13,39 +19,157 @@ const (
 	maxReceiptsPerSweep = 1024
 	// retentionLifetime is how long a server without a replica uses the retention that it has read.
 	retentionLifetime = time.Minute
+	// Servers send their reports at multiples of reportInterval on the wall clock, so that a store
+	// merges those of several servers with one write.
+	reportInterval = 3 * time.Second
+	// maxReportBytes bounds the receipts that wait for their stores.
+	maxReportBytes = 16 << 20
 )
 
-// handleReceiptsRequest acknowledges receipts before they are durable. A crash loses those of the last
-// lazyCommitDelay, whose outcome is then unknown.
+// reportQueue collects the receipts of this server's handsets into reports, until two stores have them.
+type reportQueue struct {
+	batches map[wire.RangeID]*reportBatch
+	open    map[reportKey]*wire.DeliveryReport
+	// byteCount includes the batches that are being stored.
+	byteCount int
+	timer     *clock.Timer
+	// receiptCounts has each handset's receipts since the last sweep.
+	receiptCounts map[wire.ID]int
+	buffer        []byte
+}
+
+type reportKey struct {
+	group wire.ID
+	token uint64
+	hour  int64
+}
+
+// reportBatch has reports about the groups of one range.
+type reportBatch struct {
+	reports          []*wire.DeliveryReport
+	acknowledgements []acknowledgement
+}
+
+type acknowledgement struct {
+	session   *transport.Session
+	requestID uint64
+}
+
+func (a acknowledgement) send() {
+	reply := &wire.ReceiptsReply{Id: a.requestID}
+	a.session.SendProtoWithOptions(wire.KindReceiptsReply, reply, transport.SendOptions{IsDeferrable: true})
+}
+
+func (s *Service) initializeReports() {
+	s.reports = reportQueue{
+		batches: map[wire.RangeID]*reportBatch{}, open: map[reportKey]*wire.DeliveryReport{},
+		receiptCounts: map[wire.ID]int{}, timer: s.env.Scheduler.NewTimer(s.flushReports),
+	}
+}
+
+// handleReceiptsRequest acknowledges receipts once they are durable. Those that say only "played live" are
+// acknowledged at once, in the datagram that answers the refresh: losing one makes no answer false.
 func (s *Service) handleReceiptsRequest(session *transport.Session, request *wire.ReceiptsRequest) {
-	id, handset := wire.ParseID(request.Group), session.Peer().ID
-	if s.receiptCounts[handset] += len(request.Receipts); s.receiptCounts[handset] > maxReceiptsPerSweep || s.writer.isSaturated() {
+	q, id, handset := &s.reports, wire.ParseID(request.Group), session.Peer().ID
+	q.receiptCounts[handset] += len(request.Receipts)
+	if q.receiptCounts[handset] > maxReceiptsPerSweep || q.byteCount > maxReportBytes {
 		s.layers.Endpoint.CountDrop(transport.DropOverloaded)
 		return
 	}
-	receivedAt := s.getWallMillis()
+	sentAt := s.getWallMillis()
+	if localTime, _ := session.ConvertPeerTime(clock.Time(request.SentAt)); request.SentAt != 0 {
+		sentAt -= min(max(s.env.Scheduler.Since(localTime), 0), transport.IdleTimeout).Milliseconds()
+	}
 	s.findRetention(id, handset, func(retention time.Duration) {
-		for _, receipt := range request.Receipts {
-			if receipt.Token == 0 {
-				receipt.ChangedAtMs = receivedAt - int64(min(receipt.AgeMs, uint64(receivedAt)))
-			}
-			if retention > 0 {
-				stored := &wire.Receipt{
-					Type: receipt.Type, Token: receipt.Token,
-					PlayedFrameCount: receipt.PlayedFrameCount, ChangedAtMs: receipt.ChangedAtMs,
-				}
-				expiresAt := receivedAt + retention.Milliseconds()
-				write := archive.ReceiptWrite{Group: id, Handset: handset, Receipt: stored, ExpiresAt: expiresAt}
-				s.writer.pending.receipts = append(s.writer.pending.receipts, write)
-				s.scheduleLazyCommit()
-			}
+		reply := acknowledgement{session, request.Id}
+		if retention == 0 || len(request.Receipts) == 0 {
+			reply.send()
+			return
 		}
-		reply := &wire.ReceiptsReply{Id: request.Id}
-		session.SendProtoWithOptions(wire.KindReceiptsReply, reply, transport.SendOptions{IsDeferrable: true})
+		mustBeDurable := s.layers.Overlay.Self().State != overlay.StateActive
+		for _, receipt := range request.Receipts {
+			s.addReceipt(id, session.Peer().Name, receipt, sentAt, retention)
+			mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
+		}
+		if batch := s.getReportBatch(s.getRangeID(id)); mustBeDurable {
+			batch.acknowledgements = append(batch.acknowledgements, reply)
+		} else {
+			reply.send()
+		}
+		s.scheduleReportFlush()
 	})
 }
 
-// findRetention passes a group's retention to done, or zero if handset is known not to be a member.
+func (s *Service) addReceipt(id wire.ID, handset string, receipt *wire.Receipt, sentAt int64, retention time.Duration) {
+	q, changedAt := &s.reports, int64(0)
+	if receipt.Token == 0 {
+		changedAt = sentAt - int64(min(receipt.AgeMs, uint64(sentAt)))
+	}
+	*receipt = wire.Receipt{
+		Type: receipt.Type, Token: receipt.Token, PlayedFrameCount: receipt.PlayedFrameCount,
+		IsLowerBound: receipt.IsLowerBound, ChangedAtMs: changedAt, Handset: handset,
+	}
+	key := reportKey{id, receipt.Token, archive.TruncateToHour(changedAt)}
+	report := q.open[key]
+	if report == nil {
+		report = &wire.DeliveryReport{Group: id.Bytes(), Token: key.token, HourAtMs: key.hour}
+		batch := s.getReportBatch(s.getRangeID(id))
+		q.open[key], batch.reports = report, append(batch.reports, report)
+	}
+	report.ReportedAtMs, report.ExpiresAtMs = sentAt, sentAt+retention.Milliseconds()
+	q.buffer, _ = proto.MarshalOptions{}.MarshalAppend(q.buffer[:0], receipt) // The name is valid UTF-8.
+	q.byteCount -= len(report.Receipts)
+	report.Receipts = wire.AppendAudioFrame(report.Receipts, q.buffer)
+	q.byteCount += len(report.Receipts)
+}
+
+func (s *Service) getReportBatch(rangeID wire.RangeID) *reportBatch {
+	if s.reports.batches[rangeID] == nil {
+		s.reports.batches[rangeID] = &reportBatch{}
+	}
+	return s.reports.batches[rangeID]
+}
+
+func (s *Service) scheduleReportFlush() {
+	if s.layers.Overlay.Self().State != overlay.StateActive {
+		s.reports.timer.ResetIfEarlier(s.getTime())
+	} else if !s.reports.timer.IsArmed() {
+		s.reports.timer.ResetAfter(reportInterval - time.Duration(s.env.WallClock().UnixNano())%reportInterval)
+	}
+}
+
+func (s *Service) flushReports() {
+	batches := s.reports.batches
+	s.reports.batches = map[wire.RangeID]*reportBatch{}
+	clear(s.reports.open)
+	for _, rangeID := range slices.Sorted(maps.Keys(batches)) {
+		s.storeReports(batches[rangeID])
+	}
+}
+
+// storeReports tries again unless one store has the batch, which then finds a partner, or every store is full.
+func (s *Service) storeReports(batch *reportBatch) {
+	copies := placement{group: wire.ParseID(batch.reports[0].Group), policy: placeNewReport}
+	copies.send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
+		s.sendReports(server, &wire.ArchiveCall_Reports{Reports: batch.reports, Partner: partner.Bytes()}, done)
+	}
+	s.placeCopies(copies, func(storedCount int, refusal wire.RecordingRefusal) {
+		if storedCount == 0 && refusal == unavailable {
+			s.env.Scheduler.AfterFunc(reportInterval, func() { s.storeReports(batch) })
+			return
+		}
+		for _, report := range batch.reports {
+			s.reports.byteCount -= len(report.Receipts)
+		}
+		for _, reply := range batch.acknowledgements {
+			if storedCount > 0 && !reply.session.IsClosed() {
+				reply.send()
+			}
+		}
+	})
+}
+
+// findRetention passes a group's retention to done, or zero if it has no recordings.
 // It does nothing if the directory cannot be read.
 func (s *Service) findRetention(id, handset wire.ID, done func(time.Duration)) {
 	if definition := s.layers.Directory.GetGroup(id); definition != nil {
@@ -59,31 +183,22 @@ func (s *Service) findRetention(id, handset wire.ID, done func(time.Duration)) {
 		done(s.useGroup(id).retention)
 		return
 	}
-	s.checkMembership(id, handset, func(_ uint64, refusal wire.RecordingRefusal) {
-		switch refusal {
-		case accepted:
+	// A handset that has just been removed still reports what it played before.
+	s.checkMembership(id, handset, func(_ entitlement, refusal wire.RecordingRefusal) {
+		if refusal != unavailable {
 			done(s.useGroup(id).retention)
-		case notEntitled:
-			done(0)
 		}
 	})
 }
 
-func (s *Service) serveReceipts(query *wire.ArchiveCall_Receipts, reply func(*wire.ArchiveResult)) {
-	var uncommitted []*wire.Receipt
-	for _, batch := range []writeBatch{s.writer.committing, s.writer.pending} {
-		for _, write := range batch.receipts {
-			isOfHandset := write.Group == wire.ParseID(query.Group) && write.Handset == wire.ParseID(query.Handset)
-			if isOfHandset && (write.Receipt.Token == query.Token || write.Receipt.Token == 0) {
-				uncommitted = append(uncommitted, write.Receipt)
-			}
-		}
-	}
+func (s *Service) serveReceipts(query *wire.ArchiveCall_Receipts, reply replyFunc) {
 	s.readArchive(func(result *wire.ArchiveResult, _ int64) (err error) {
 		result.Receipts, err = s.archive.ListReceipts(query)
 		return err
 	}, func(result *wire.ArchiveResult) {
-		result.Receipts = append(result.Receipts, uncommitted...)
+		if !s.writer.isMigrated {
+			result.Refusal = unavailable
+		}
 		reply(result)
 	})
 }

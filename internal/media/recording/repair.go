@@ -11,28 +11,26 @@ import (
 )
 
 const (
-	// A pass checks one page of bursts at a time. With the pause after each, it copies at most 10 MB/s.
-	repairPageSize  = 256
-	repairPageBytes = 1 << 20
-	repairPause     = 100 * time.Millisecond
 	// repairDelay lets a server that has just started join the ring first.
 	repairDelay       = time.Second
 	maxRepairInterval = time.Minute
-	// allPartners is the prefix of every server's ID.
-	allPartners = ""
 )
 
-// repair keeps each stored burst in two sites. Each copy names the server of the other, so a pass
-// visits only the bursts that are shared with a server which has restarted, failed or left.
+// allPartners stands for every partner in repair.due. The zero ID stands for the records without one.
+var allPartners = wire.HashID("recording", "all partners")
+
+// repair keeps each record in two sites. Each copy names the server of the other, its partner, and a pass
+// is due for each partner that has restarted, failed or left. repair_pass.go has the pass itself.
 type repair struct {
-	// due has the passes that must start, by the prefix of the partner's ID.
-	due        map[string]clock.Time
+	due map[wire.ID]clock.Time
+	// queue has the passes of the running round, the first of which is in progress.
+	queue      []wire.ID
 	isRunning  bool
 	retryCount int
 	timer      *clock.Timer
 	members    map[wire.ID]memberStatus
-	// hasPartnerInSite says that both copies of some burst are in this site, which was the only one.
-	hasPartnerInSite bool
+	// lacksCopyFrom has the partners of the copies that were found damaged.
+	lacksCopyFrom map[wire.ID]bool
 }
 
 // memberStatus has the properties of a server whose change starts a pass.
@@ -43,177 +41,140 @@ type memberStatus struct {
 
 func (r *repair) countPasses() int {
 	if r.isRunning {
-		return len(r.due) + 1
+		return len(r.due) + max(len(r.queue), 1)
 	}
 	return len(r.due)
 }
 
 func getMemberStatus(member overlay.Member) memberStatus {
-	return memberStatus{member.BootID, member.IsFailed || member.State == overlay.StateLeft, member.State == overlay.StateDraining}
+	isGone := member.IsFailed || member.State == overlay.StateLeft
+	return memberStatus{member.BootID, isGone, member.State == overlay.StateDraining}
 }
 
 func (s *Service) initializeRepair() {
-	s.repair = repair{due: map[string]clock.Time{}, members: map[wire.ID]memberStatus{}}
-	s.repair.timer = s.env.Scheduler.NewTimer(s.startPass)
-	// This server may have missed any change while it was down.
-	s.scheduleRepair([]byte(allPartners), repairDelay)
+	s.repair = repair{
+		due: map[wire.ID]clock.Time{}, members: map[wire.ID]memberStatus{}, lacksCopyFrom: map[wire.ID]bool{},
+		timer: s.env.Scheduler.NewTimer(s.startRound),
+	}
 	s.layers.Overlay.OnMemberChange(s.handleMemberChange)
 }
 
 func (s *Service) handleMemberChange(server wire.ID) {
 	member, _ := s.layers.Overlay.GetMember(server)
-	previous, current := s.repair.members[server], getMemberStatus(member)
+	previous, current, isSelf := s.repair.members[server], getMemberStatus(member), server == s.layers.Overlay.SelfID()
 	s.repair.members[server] = current
-	if server == s.layers.Overlay.SelfID() && member.State != overlay.StateActive {
-		s.scheduleLazyCommit()
+	if isSelf && member.State != overlay.StateActive {
+		s.scheduleReportFlush()
 	}
 	// A server that has returned may be what a pass waits for.
 	if s.repair.retryCount > 0 && s.layers.Overlay.IsAlive(server) {
 		s.repair.retryCount = 0
-		for _, prefix := range slices.Sorted(maps.Keys(s.repair.due)) {
-			s.scheduleRepair([]byte(prefix), repairDelay)
+		for _, partner := range wire.SortedIDs(s.repair.due) {
+			s.scheduleRepair(partner, repairDelay)
 		}
 	}
 	if current == previous {
 		return
 	}
-	s.permanentCount = 0
-	switch self := s.layers.Overlay.Self(); {
-	case server == self.ID && current.isDraining:
-		s.scheduleRepair([]byte(allPartners), 0)
-	case s.repair.hasPartnerInSite && member.Site != self.Site && !isLeaving(member):
-		s.repair.hasPartnerInSite = false
-		s.scheduleRepair([]byte(allPartners), repairDelay)
+	isInFirstOtherSite := !s.hasSeveralSites && member.Site != s.layers.Overlay.Self().Site
+	switch s.permanentCount = 0; {
+	case isSelf && current.isDraining:
+		s.scheduleRepair(allPartners, 0)
+	case isInFirstOtherSite:
+		s.scheduleRepair(allPartners, repairDelay)
 	case current.bootID != previous.bootID || current.isGone:
-		s.scheduleRepair(server.Bytes(), repairDelay)
-		s.scheduleRepair(wire.ID{}.Bytes(), repairDelay)
+		delete(s.storeStatuses, server)
+		s.scheduleRepair(server, repairDelay)
+		s.scheduleRepair(wire.ID{}, repairDelay)
 	}
 }
 
-// notePartner runs for each copy that this server stores or confirms.
-func (s *Service) notePartner(server wire.ID) {
-	partner, isKnown := s.layers.Overlay.GetMember(server)
-	isInSite := isKnown && partner.Site == s.layers.Overlay.Self().Site
-	s.repair.hasPartnerInSite = s.repair.hasPartnerInSite || isInSite
-	// The sender may have known fewer servers than this one.
-	if s.countRequiredCopies() == copyCount && (server.IsZero() || isInSite && s.hasSeveralSites) {
-		s.retryRepair(server.Bytes())
-	}
+// isValidPartner reports whether a record that is here and on partner needs no other copy.
+func (s *Service) isValidPartner(partner wire.ID) bool {
+	ring := s.layers.Overlay
+	member, isKnown := ring.GetMember(partner)
+	isPermanent := isKnown && !isLeaving(member) && !member.IsFailed
+	return !isLeaving(ring.Self()) && (s.countRequiredCopies() == 1 || isPermanent && s.areSeparate(ring.SelfID(), partner))
 }
 
-// IsDrained reports whether a draining server has given every burst to two others.
+// IsDrained reports whether a draining server has given every record that it can read to two others.
 func (s *Service) IsDrained() bool {
 	self := s.repair.members[s.layers.Overlay.SelfID()]
-	return self.isGone || self.isDraining && s.repair.countPasses() == 0
+	isUnreadable := s.writer.state == storeStateFailed && !s.writer.isOpen
+	return self.isGone || self.isDraining && s.reports.byteCount == 0 && (isUnreadable || s.repair.countPasses() == 0)
 }
 
-func (s *Service) scheduleRepair(prefix []byte, delay time.Duration) {
+func (s *Service) scheduleRepair(partner wire.ID, delay time.Duration) {
 	r, startAt := &s.repair, s.getTime().Add(delay)
-	if earlier, isDue := r.due[string(prefix)]; !isDue || startAt < earlier {
-		r.due[string(prefix)] = startAt
+	if earlier, isDue := r.due[partner]; !isDue || startAt < earlier {
+		r.due[partner] = startAt
 	}
 	r.timer.ResetIfEarlier(startAt)
 }
 
-func (s *Service) startPass() {
-	r := &s.repair
-	if r.isRunning {
-		return
-	}
-	if !s.layers.Overlay.IsJoined() {
-		r.timer.ResetAfter(repairDelay)
-		return
-	}
-	for _, prefix := range slices.Sorted(maps.Keys(r.due)) {
-		if r.due[prefix] > s.getTime() {
-			r.timer.ResetIfEarlier(r.due[prefix])
-			continue
-		}
-		if delete(r.due, prefix); prefix == allPartners {
-			clear(r.due)
-		}
-		r.isRunning = true
-		s.repairPage([]byte(prefix), nil)
-		return
-	}
-	if len(r.due) == 0 {
-		r.retryCount = 0
-	}
-}
-
-func (s *Service) repairPage(prefix, cursor []byte) {
-	var records []*wire.BurstRecord
-	s.readArchive(func(_ *wire.ArchiveResult, now int64) (err error) {
-		records, cursor, err = s.archive.ListCopies(prefix, cursor, repairPageSize, repairPageBytes, now)
-		return err
-	}, func(result *wire.ArchiveResult) {
-		if result.Refusal != accepted {
-			records, cursor = nil, nil
-			s.retryRepair(prefix)
-		}
-		remainingCount := len(records) + 1
-		countDown := func() {
-			switch remainingCount--; {
-			case remainingCount > 0:
-			case cursor != nil:
-				s.env.Scheduler.AfterFunc(repairPause, func() { s.repairPage(prefix, cursor) })
-			default:
-				s.repair.isRunning = false
-				s.repair.timer.ResetAfter(0)
-			}
-		}
-		for _, record := range records {
-			s.repairBurst(record, countDown)
-		}
-		countDown()
-	})
-}
-
-func (s *Service) retryRepair(prefix []byte) {
-	if _, isDue := s.repair.due[string(prefix)]; !isDue {
-		s.scheduleRepair(prefix, s.env.ComputeBackoff(repairDelay, maxRepairInterval, s.repair.retryCount))
+func (s *Service) retryRepair(partner wire.ID) {
+	if _, isDue := s.repair.due[partner]; !isDue {
+		s.scheduleRepair(partner, s.env.ComputeBackoff(repairDelay, maxRepairInterval, s.repair.retryCount))
 		s.repair.retryCount++
 	}
 }
 
-// repairBurst confirms the other copy of a burst, and makes a new one if it is gone.
-func (s *Service) repairBurst(record *wire.BurstRecord, done func()) {
-	ring, partnerID := s.layers.Overlay, wire.ParseID(record.Partner)
-	finish := func(refusal wire.RecordingRefusal) {
-		if refusal != accepted {
-			s.retryRepair(partnerID.Bytes())
-		}
-		done()
+// startRound queues the passes that are due, for those partners that any record names.
+func (s *Service) startRound() {
+	r := &s.repair
+	isDue := func(partner wire.ID) bool {
+		startAt, isKnown := r.due[partner]
+		return isKnown && startAt <= s.getTime()
 	}
-	partner, isKnown := ring.GetMember(partnerID)
-	// A restart moves nothing, so a partner is awaited until the hold-down has passed.
-	isAbsent := !ring.IsAlive(partnerID) || partner.State == overlay.StateStopping
-	isAwaited := isKnown && isAbsent && !getMemberStatus(partner).isGone && !isLeaving(ring.Self())
-	if isAwaited || ring.Self().State == overlay.StateStopping {
-		finish(unavailable)
+	switch {
+	case r.isRunning:
+		return
+	case len(r.due) == 0:
+		r.retryCount = 0
+		return
+	case !s.layers.Overlay.IsJoined() || !s.writer.isMigrated:
+		r.timer.ResetAfter(repairDelay)
+		return
+	case !slices.ContainsFunc(slices.Collect(maps.Keys(r.due)), isDue):
+		r.timer.ResetAt(slices.Min(slices.Collect(maps.Values(r.due))))
 		return
 	}
-	id := wire.GroupID(record.Info.Group)
-	preferred := []wire.ID{ring.SelfID(), partnerID}
-	s.placeCopies(id, preferred, nil, func(storageServers []wire.ID, index int, done func(wire.RecordingRefusal)) {
-		s.offerCopy(storageServers, index, record.Info, done)
-	}, finish)
+	isAllDue, started := isDue(allPartners), maps.Clone(r.due)
+	maps.DeleteFunc(started, func(partner wire.ID, _ clock.Time) bool { return !isAllDue && !isDue(partner) })
+	maps.DeleteFunc(r.due, func(partner wire.ID, _ clock.Time) bool { return isAllDue || isDue(partner) })
+	r.isRunning = true
+	var partners map[wire.ID]int64
+	s.readArchive(func(*wire.ArchiveResult, int64) (err error) {
+		partners, err = s.archive.MeasurePartners()
+		return err
+	}, func(result *wire.ArchiveResult) {
+		if s.setUsedBytes(partners); result.Refusal != accepted {
+			s.retryRepair(allPartners)
+		}
+		s.stats.PendingRepairBytes = 0
+		for _, partner := range wire.SortedIDs(partners) {
+			if _, isStarted := started[partner]; !isStarted && !isAllDue {
+				continue
+			}
+			if r.queue = append(r.queue, partner); !s.isValidPartner(partner) {
+				s.stats.PendingRepairBytes += partners[partner]
+			}
+		}
+		s.continueRound()
+	})
 }
 
-// offerCopy sends the audio only if the storage server lacks it.
-func (s *Service) offerCopy(storageServers []wire.ID, index int, info *wire.BurstInfo, done func(wire.RecordingRefusal)) {
-	s.sendCopy(storageServers, index, &wire.ArchiveCall_Copy{Info: info}, func(refusal wire.RecordingRefusal) {
-		if refusal != notFound {
-			done(refusal)
-			return
+func (s *Service) continueRound() {
+	r := &s.repair
+	if r.isRunning = len(r.queue) > 0; !r.isRunning {
+		r.timer.ResetAfter(0)
+		return
+	}
+	s.runPass(r.queue[0], func(isRepaired bool) {
+		if !isRepaired {
+			s.retryRepair(r.queue[0])
 		}
-		s.readStoredBurst(wire.GroupID(info.Group), info.Token, func(result *wire.ArchiveResult) {
-			if len(result.Audio) == 0 {
-				done(unavailable)
-				return
-			}
-			s.stats.CopiesRestored++
-			s.sendCopy(storageServers, index, &wire.ArchiveCall_Copy{Info: result.Bursts[0], Audio: result.Audio, IsUrgent: true}, done)
-		})
+		r.queue = r.queue[1:]
+		s.continueRound()
 	})
 }

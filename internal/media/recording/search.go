@@ -108,30 +108,23 @@ func validateOptionalName(kind, name string) error {
 	return directory.ValidateName(kind, name)
 }
 
-// broadcast calls every server, and passes the names of those that did not answer to done.
-func (s *Service) broadcast(
-	request *wire.ArchiveCall, collect func(*wire.ArchiveResult), done func(unreachable []string, err error),
-) {
-	if s.broadcastCount >= 2*maxBroadcastCount { // Handsets cannot take the second half.
-		done(nil, errBusy)
-		return
+// newDispatcherQuery returns a query of all stores of group, or of every server if group is empty.
+// collect may be nil.
+func newDispatcherQuery(group string, request *wire.ArchiveCall, collect func(wire.ID, *wire.ArchiveResult)) storeQuery {
+	query := storeQuery{scope: askEveryone, request: request}
+	if group != "" {
+		query.scope, query.group = askStoresOrEveryone, wire.GroupID(group)
 	}
-	s.broadcastCount++
-	unreachable := []string{}
-	s.callAll(s.listServers(), request, func(server wire.ID, result *wire.ArchiveResult) bool {
-		if member, _ := s.layers.Overlay.GetMember(server); result.Refusal != accepted {
-			unreachable = append(unreachable, member.Name)
+	query.collect = func(server wire.ID, result *wire.ArchiveResult) bool {
+		if collect != nil {
+			collect(server, result)
 		}
-		collect(result)
 		return false
-	}, func() {
-		s.broadcastCount--
-		slices.Sort(unreachable)
-		done(unreachable, nil)
-	})
+	}
+	return query
 }
 
-// Search asks every server for one page of recordings.
+// Search asks the stores for one page of recordings.
 func (s *Service) Search(query Query, done func(Page, error)) {
 	search, err := query.encode()
 	if err != nil {
@@ -153,14 +146,16 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 		found = slices.CompactFunc(found, isSameBurst)
 		found = found[:min(len(found), limit+1)]
 	}
-	s.broadcast(&wire.ArchiveCall{Method: &wire.ArchiveCall_Search_{Search: search}}, func(result *wire.ArchiveResult) {
+	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Search_{Search: search}}
+	s.askStores(newDispatcherQuery(query.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
 		for _, info := range result.Bursts {
 			found = append(found, positioned{archive.GetPosition(info), info})
 		}
 		if len(found) > 4*limit {
 			keepNewest()
 		}
-	}, func(unreachable []string, err error) {
+	}), func(silent []wire.ID) {
+		unreachable, err := s.nameServers(silent)
 		keepNewest()
 		page := Page{Recordings: []Entry{}, UnreachableServers: unreachable}
 		if len(found) > limit {
@@ -173,7 +168,7 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 	})
 }
 
-func (s *Service) serveSearch(search *wire.ArchiveCall_Search, reply func(*wire.ArchiveResult)) {
+func (s *Service) serveSearch(search *wire.ArchiveCall_Search, reply replyFunc) {
 	search.Limit = min(search.Limit, MaxSearchLimit+1)
 	s.readArchive(func(result *wire.ArchiveResult, now int64) (err error) {
 		result.Bursts, err = s.archive.Search(search, now)
@@ -187,10 +182,10 @@ func newNotFoundError(group string, token uint64) error {
 
 // Fetch collects one recording, without a check of entitlement.
 func (s *Service) Fetch(group string, token uint64, done func(Recording, error)) {
-	s.load(wire.GroupID(group), token, func(b *burst, refusal wire.RecordingRefusal) {
+	s.loadBurst(wire.GroupID(group), token, askStoresOrEveryone, func(b *burst, refusal wire.RecordingRefusal) {
 		switch refusal {
 		case accepted:
-			frames, err := wire.ParseAudio(b.encodeAudio())
+			frames, err := wire.ParseAudio(b.frames.sealAudio())
 			done(Recording{describeEntry(b.info), wire.PadFrames(frames, b.info)}, err)
 		case notFound:
 			done(Recording{}, newNotFoundError(group, token))

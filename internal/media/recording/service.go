@@ -1,7 +1,3 @@
-// Package recording is a server's part of recording. It keeps the frames that the local replica
-// accepts, completes each burst from its talker, stores it in two sites and keeps it there, and
-// serves it to entitled handsets and to dispatchers. Any server answers any request, and asks the
-// others for what it lacks. The package is deterministic and not safe for concurrent use.
 package recording
 
 import (
@@ -22,6 +18,7 @@ import (
 	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/media/forwarder"
 	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/media/recording/location"
 	"ringtalk/internal/network/transport"
 )
 
@@ -47,13 +44,12 @@ const (
 	diskFull    = wire.RecordingRefusal_RECORDING_REFUSAL_DISK_FULL
 	tooLarge    = wire.RecordingRefusal_RECORDING_REFUSAL_TOO_LARGE
 	exceedsHold = wire.RecordingRefusal_RECORDING_REFUSAL_EXCEEDS_HOLD
+	storeFailed = wire.RecordingRefusal_RECORDING_REFUSAL_STORE_FAILED
 )
 
 // Config describes one server's recording.
 type Config struct {
-	// Retention is unused: the directory has the overlay's.
-	Retention directory.Retention
-	Volume    archive.Volume
+	Volume archive.Volume
 }
 
 // Layers are the parts of the server that recording observes and uses.
@@ -69,15 +65,22 @@ type Layers struct {
 
 // Stats holds gauges, and counters since the start of the server.
 type Stats struct {
+	// Fault says why the store takes no writes, or is empty.
+	Fault       string
 	IsDiskFull  bool
 	MemoryBytes int
 	// PendingRepairCount is the number of passes over the archive that have not succeeded yet.
 	PendingRepairCount int
+	// PendingRepairBytes is the audio for which those passes must still find another server.
+	PendingRepairBytes int64
 	// BurstsStored and StoreFailures count the attempts that this server made for a talker.
 	BurstsStored  uint64
 	StoreFailures uint64
 	// CopiesRestored counts the copies that this server sent because another was lost or is leaving.
-	CopiesRestored   uint64
+	CopiesRestored uint64
+	// RecordsChecked counts the records that a pass visited, and Broadcasts the queries that asked every server.
+	RecordsChecked   uint64
+	Broadcasts       uint64
 	ChunksSent       uint64
 	DownloadsDelayed uint64
 	DiskErrors       uint64
@@ -85,10 +88,12 @@ type Stats struct {
 
 // Service is the recording of one server.
 type Service struct {
-	layers  Layers
-	env     machine.Environment
-	volume  archive.Volume
-	archive *archive.Archive
+	layers    Layers
+	env       machine.Environment
+	volume    archive.Volume
+	archive   *archive.Archive
+	locations *location.Service
+	calls     *callTable
 
 	groups       map[wire.ID]*group
 	currentSince map[wire.RangeID]clock.Time
@@ -96,28 +101,28 @@ type Service struct {
 	sweepTimer   *clock.Timer
 	stats        Stats
 
-	callTable
-	lookupTable
+	listings       map[listingKey]*listing
+	broadcastCount int
 	accessTable
 	storageServerTable
 	writer      writer
 	repair      repair
 	chunkBudget *rate.Limiter
-	// receiptCounts has each handset's receipts since the last sweep.
-	receiptCounts map[wire.ID]int
+	expiry      expiry
+	reports     reportQueue
+	buffers     bufferPool
+	// payloads is reused for each live batch.
+	payloads [][]byte
 }
 
 // group is what the server remembers of one group.
 type group struct {
 	id     wire.ID
 	bursts map[uint64]*burst
-	// grants has the latest grants that the local replica applied, oldest first.
-	grants []*wire.BurstInfo
 	// hold is the burst whose hold the local replica shows, or nil.
-	hold *burst
-	// endedToken is what the parents of a server without a replica have reported, or nil.
-	endedToken *uint64
-	lastUsed   clock.Time
+	hold     *burst
+	lastUsed clock.Time
+	parentStatus
 	groupAccess
 }
 
@@ -125,17 +130,18 @@ type group struct {
 func New(env machine.Environment, layers Layers, config Config) *Service {
 	s := &Service{
 		layers: layers, env: env, volume: config.Volume, archive: archive.New(config.Volume),
-		groups:       map[wire.ID]*group{},
+		locations: location.New(env, layers.Overlay, layers.Host), groups: map[wire.ID]*group{},
 		currentSince: map[wire.RangeID]clock.Time{},
-		chunkBudget:  rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), receiptCounts: map[wire.ID]int{},
+		chunkBudget:  rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), listings: map[listingKey]*listing{},
 	}
 	s.sweepTimer = env.Scheduler.NewTimer(s.sweep)
-	s.lookups, s.enrollments, s.fullUntil = map[lookupKey]*lookup{}, map[uint64]int64{}, map[wire.ID]clock.Time{}
-	s.initializeCalls()
+	s.enrollments, s.storeStatuses, s.calls = map[uint64]int64{}, map[wire.ID]storeStatus{}, s.newCallTable()
+	s.initializeExpiry()
+	s.initializeReports()
 	s.initializeWriter()
 	s.initializeRepair()
 	layers.Host.OnRangeChange(s.handleRangeChange)
-	layers.Controller.OnFloorChange(s.handleFloorChange)
+	layers.Controller.OnHoldEvent(s.handleHoldEvent)
 	layers.Forwarder.SetObserver(s)
 	transport.HandleProto(layers.Endpoint, wire.KindUploadFrames, transport.FromHandsets, s.handleUploadFrames)
 	transport.HandleProto(layers.Endpoint, wire.KindUploadRequest, transport.FromHandsets, s.handleUploadRequest)
@@ -148,8 +154,14 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 
 // Stats returns the gauges and counters.
 func (s *Service) Stats() Stats {
-	s.stats.PendingRepairCount = s.repair.countPasses()
-	return s.stats
+	stats := s.stats
+	if stats.PendingRepairCount = s.repair.countPasses(); stats.PendingRepairCount == 0 {
+		stats.PendingRepairBytes = 0
+	}
+	if s.writer.fault != nil {
+		stats.Fault = s.writer.fault.Error()
+	}
+	return stats
 }
 
 func (s *Service) getTime() clock.Time { return s.env.Scheduler.Now() }
@@ -160,6 +172,15 @@ func (s *Service) getRangeID(id wire.ID) wire.RangeID { return id.Range(s.layers
 
 func (s *Service) listReplicas(id wire.ID) []wire.ID {
 	return s.layers.Overlay.LocateRange(s.getRangeID(id)).ListServers()
+}
+
+func (s *Service) hasCurrentReplica(id wire.ID) bool {
+	local := s.layers.Host.GetRange(s.getRangeID(id))
+	return local != nil && local.IsCurrent()
+}
+
+func (s *Service) isMemoryExhausted() bool {
+	return s.burstCount >= maxBurstCount || s.stats.MemoryBytes > maxMemoryBytes
 }
 
 // useGroup returns the state of a group, which it creates if necessary and keeps from the next sweep.
@@ -188,7 +209,7 @@ func (s *Service) useBurst(id wire.ID, token uint64) *burst {
 	g := s.useGroup(id)
 	b := g.bursts[token]
 	if b == nil {
-		b = &burst{service: s, group: g, token: token}
+		b = &burst{service: s, group: g, token: token, frames: frameBuffer{pool: &s.buffers}}
 		g.bursts[token] = b
 		s.burstCount++
 	}
@@ -209,14 +230,13 @@ func (s *Service) sweep() {
 				idle = append(idle, b)
 			}
 		}
-		g.dropOutdatedVerdicts(s.getTime())
-		isReplicated := len(g.grants) > 0 && s.layers.Host.GetRange(s.getRangeID(id)) != nil
-		if len(g.bursts) == 0 && !isReplicated && !g.isFetchingAccess && s.env.Scheduler.Since(g.lastUsed) > cacheDuration {
+		g.dropOutdatedAuthorizations(s.getTime())
+		if len(g.bursts) == 0 && !g.isFetchingAccess && s.env.Scheduler.Since(g.lastUsed) > cacheDuration {
 			delete(s.groups, id)
 		}
 	}
 	for _, b := range sortByLastUse(overdue) {
-		b.endHold()
+		b.endHold(controller.HoldReleased)
 	}
 	for _, b := range sortByLastUse(idle) {
 		isOverLimit := s.stats.MemoryBytes > maxCacheBytes || s.burstCount > maxBurstCount/2
@@ -224,9 +244,9 @@ func (s *Service) sweep() {
 			b.evict()
 		}
 	}
-	maps.DeleteFunc(s.lookups, func(_ lookupKey, finished *lookup) bool { return finished.isOutdated(s.getTime()) })
+	maps.DeleteFunc(s.listings, func(_ listingKey, finished *listing) bool { return finished.isOutdated(s.getTime()) })
 	clear(s.enrollments)
-	clear(s.receiptCounts)
+	clear(s.reports.receiptCounts)
 }
 
 func sortByLastUse(bursts []*burst) []*burst {

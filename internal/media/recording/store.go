@@ -2,215 +2,162 @@ package recording
 
 import (
 	"errors"
-	"slices"
-	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/media/recording/archive"
-	"ringtalk/internal/network/transport"
 )
 
-const (
-	copyCount = 2
-	// spareCountPerSite is how many servers of each site are tried after the replicas.
-	spareCountPerSite = 4
-	// fullMemory is how long a server that has reported a full disk gets no further copy.
-	fullMemory = 3 * time.Second
-)
+// This file is the server as a store: it takes copies from the others, and reads its archive.
 
-// storageServerTable has what the choice of the servers that keep a burst depends on.
-type storageServerTable struct {
-	fullUntil map[wire.ID]clock.Time
-	// permanentCount is the number of servers that are not leaving, or zero if it must be counted
-	// again. Failed servers count, so an outage never lowers what "stored" means.
-	permanentCount  int
-	hasSeveralSites bool
-}
-
-// storeState is the progress of making a burst durable.
-type storeState struct {
-	isStoring      bool
-	isUrgent       bool
-	storageServers []wire.ID
-	// stored describes the version that is durable in two sites, or is nil.
-	stored *wire.BurstInfo
-	// uploader waits for the outcome, with the request uploadID.
-	uploader          *transport.Session
-	uploadID          uint64
-	isUploadAdmitted  bool
-	isAnnouncementDue bool
-}
-
-func isLeaving(member overlay.Member) bool {
-	return member.State == overlay.StateDraining || member.State == overlay.StateLeft
-}
-
-// countRequiredCopies returns copyCount, unless the overlay has a single server.
-func (s *Service) countRequiredCopies() int {
-	if s.permanentCount == 0 {
-		members := slices.DeleteFunc(s.layers.Overlay.Members(), isLeaving)
-		s.permanentCount = len(members)
-		s.hasSeveralSites = slices.ContainsFunc(members, func(member overlay.Member) bool { return member.Site != members[0].Site })
-	}
-	return min(max(s.permanentCount, 1), copyCount)
-}
-
-// selectStorageServers returns up to countRequiredCopies servers in distinct sites: those of preferred, then
-// the group's replicas, then others. hasSkippedFull says that a full disk excluded one.
-func (s *Service) selectStorageServers(id wire.ID, preferred, excluded []wire.ID) (storageServers []wire.ID, hasSkippedFull bool) {
-	ring, requiredCount, firstSite := s.layers.Overlay, s.countRequiredCopies(), ""
-	consider := func(server wire.ID) {
-		member, isKnown := ring.GetMember(server)
-		isUsable := isKnown && member.State == overlay.StateActive && ring.IsAlive(server) && !ring.IsDiskStalled(server)
-		isSeparate := !slices.Contains(storageServers, server) && (len(storageServers) == 0 || !s.hasSeveralSites || member.Site != firstSite)
-		isFull := s.getTime() < s.fullUntil[server]
-		hasSkippedFull = hasSkippedFull || isFull
-		if isUsable && isSeparate && !isFull && !slices.Contains(excluded, server) && len(storageServers) < requiredCount {
-			storageServers, firstSite = append(storageServers, server), member.Site
-		}
-	}
-	for _, server := range slices.Concat(preferred, s.listReplicas(id)) {
-		consider(server)
-	}
-	for _, site := range ring.Sites() {
-		if len(storageServers) < requiredCount {
-			for _, spare := range ring.ListSuccessors(id, site, spareCountPerSite) {
-				consider(spare.ID)
-			}
-		}
-	}
-	return storageServers, hasSkippedFull
-}
-
-// sendCopy passes the refusal of the storage server with the given index to done.
-func (s *Service) sendCopy(storageServers []wire.ID, index int, request *wire.ArchiveCall_Copy, done func(wire.RecordingRefusal)) {
-	if len(storageServers) == copyCount {
-		request.Partner = storageServers[1-index].Bytes()
-	}
-	s.call(storageServers[index], &wire.ArchiveCall{Method: &wire.ArchiveCall_Copy_{Copy: request}}, func(result *wire.ArchiveResult) {
-		if result.Refusal == diskFull {
-			s.fullUntil[storageServers[index]] = s.getTime().Add(fullMemory)
-		}
-		done(result.Refusal)
-	})
-}
-
-// placeCopies selects storage servers and runs send for each, and again with other storage servers while one refuses.
-// If too few remain, it still sends to the last one.
-func (s *Service) placeCopies(id wire.ID, preferred, excluded []wire.ID, send sendFunc, done func(wire.RecordingRefusal)) {
-	storageServers, hasSkippedFull := s.selectStorageServers(id, preferred, excluded)
-	outcome := accepted
-	if len(storageServers) < s.countRequiredCopies() {
-		if outcome = unavailable; hasSkippedFull {
-			outcome = diskFull
-		}
-	}
-	remainingCount, hasFailed := len(storageServers), false
-	for index, storageServer := range storageServers {
-		send(storageServers, index, func(refusal wire.RecordingRefusal) {
-			if refusal != accepted {
-				excluded, hasFailed = append(excluded, storageServer), true
-			}
-			switch remainingCount--; {
-			case remainingCount > 0:
-			case hasFailed:
-				s.placeCopies(id, storageServers, excluded, send, done)
-			default:
-				done(outcome)
-			}
-		})
-	}
-	if len(storageServers) == 0 {
-		done(outcome)
-	}
-}
-
-// sendFunc gives a copy to storage servers[index]. done runs later.
-type sendFunc func(storageServers []wire.ID, index int, done func(wire.RecordingRefusal))
-
-func (b *burst) isStored() bool { return b.stored != nil && !b.info.Supersedes(b.stored) }
-
-// store makes the present frames durable in two sites, and tells the uploader.
-func (b *burst) store() {
-	if b.isStoring || b.info.GetPresentFrameCount() == 0 || b.isStored() {
-		return
-	}
-	s := b.service
-	b.isStoring = true
-	info, audio := proto.CloneOf(b.info), b.encodeAudio()
-	// The talker's last frame may precede the end of its hold in the log.
-	info.HasEnded, info.FrameLimit = true, b.getFrameLimit()
-	var preferred []wire.ID
-	if s.layers.Host.GetRange(s.getRangeID(b.group.id)) != nil {
-		preferred = append(preferred, s.layers.Overlay.SelfID())
-	}
-	send := func(storageServers []wire.ID, index int, done func(wire.RecordingRefusal)) {
-		b.storageServers = storageServers
-		s.sendCopy(storageServers, index, &wire.ArchiveCall_Copy{Info: info, Audio: audio, IsUrgent: b.isUrgent}, done)
-	}
-	s.placeCopies(b.group.id, preferred, nil, send, func(refusal wire.RecordingRefusal) {
-		b.isStoring, b.lastUsed = false, s.getTime()
-		if refusal != accepted {
-			s.stats.StoreFailures++
-			b.replyToUploader(&wire.UploadReply{Refusal: refusal})
-			return
-		}
-		s.stats.BurstsStored++
-		if b.stored = info; !b.isStored() {
-			b.store()
-		} else {
-			b.replyToUploader(&wire.UploadReply{Stored: info})
-		}
-	})
-}
-
-// requestImmediateCommit makes the storage servers commit without waiting for other bursts.
-func (b *burst) requestImmediateCommit() {
-	if b.isStoring && !b.isUrgent {
-		for index := range b.storageServers {
-			request := &wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), IsUrgent: true}
-			b.service.sendCopy(b.storageServers, index, request, func(wire.RecordingRefusal) {})
-		}
-	}
-	b.isUrgent = true
-}
-
-func (s *Service) serveCopy(caller wire.ID, request *wire.ArchiveCall_Copy, reply func(*wire.ArchiveResult)) {
-	if request.Info.GetPresentFrameCount() == 0 || isLeaving(s.layers.Overlay.Self()) {
+func (s *Service) serveCopy(caller wire.ID, request *wire.ArchiveCall_Copy, reply replyFunc) {
+	info := request.Info
+	if !info.IsRecorded() {
 		reply(&wire.ArchiveResult{Refusal: unavailable})
 		return
 	}
-	b := s.findBurst(wire.GroupID(request.Info.Group), request.Info.Token)
-	if b != nil && len(request.Audio) > 0 && request.Info.Supersedes(b.info) {
-		if b.mergeAudio(request.Info, request.Audio) != nil {
+	id, isAmendment := wire.GroupID(info.Group), request.IsAmendment
+	if b := s.findBurst(id, info.Token); b != nil && len(request.Audio) > 0 && !b.hasVersion(info) {
+		isAmendment = isAmendment || b.isGrantObserved && b.mayHaveSettled()
+		if b.mergeAudio(info, request.Audio) != nil {
 			reply(&wire.ArchiveResult{Refusal: unavailable})
 			return
 		}
 	}
-	write := archive.BurstWrite{Info: request.Info, Audio: request.Audio, Partner: wire.ParseID(request.Partner)}
-	s.writeBurst(write, func(err error) {
-		result := &wire.ArchiveResult{}
+	write := &archive.Write{Record: &wire.ArchiveRecord{Info: info, Partner: request.Partner}, Audio: request.Audio}
+	isUrgent := request.IsUrgent || len(request.Audio) == 0 && info.PresentFrameCount > 0
+	s.acceptWrites(caller, []*archive.Write{write}, isUrgent, func(result *wire.ArchiveResult) {
+		if isAmendment && result.Refusal == accepted {
+			s.locations.AddAmendment(id, info)
+		}
+		reply(result)
+	})
+}
+
+// hasVersion reports whether the burst has as many frames as info, and is final if that is.
+func (b *burst) hasVersion(info *wire.BurstInfo) bool {
+	return b.frames.presentCount >= info.PresentFrameCount && (b.info.GetIsFinal() || !info.IsFinal)
+}
+
+func (s *Service) serveReports(caller wire.ID, request *wire.ArchiveCall_Reports, reply replyFunc) {
+	var writes []*archive.Write
+	for _, report := range request.Reports {
+		writes = append(writes, &archive.Write{Record: &wire.ArchiveRecord{Report: report, Partner: request.Partner}})
+	}
+	s.acceptWrites(caller, writes, request.IsUrgent, reply)
+}
+
+// acceptWrites commits the copies that caller has sent, and takes over their location and repair.
+func (s *Service) acceptWrites(caller wire.ID, writes []*archive.Write, isUrgent bool, reply replyFunc) {
+	if isLeaving(s.layers.Overlay.Self()) {
+		reply(&wire.ArchiveResult{Refusal: unavailable})
+		return
+	}
+	s.writeArchive(writes, isUrgent, func(err error) {
+		result := &wire.ArchiveResult{FillRatio: s.writer.getFillRatio()}
 		switch {
 		case errors.Is(err, archive.ErrAudioRequired):
 			result.Refusal = notFound
 		case errors.Is(err, archive.ErrFull):
 			result.Refusal = diskFull
-		case err != nil, isLeaving(s.layers.Overlay.Self()): // A drain may have passed this burst already.
+		case err != nil && s.writer.state == storeStateFailed:
+			result.Refusal = storeFailed
+		case err != nil, isLeaving(s.layers.Overlay.Self()): // A drain may have passed this record already.
 			result.Refusal = unavailable
 		default:
-			s.notePartner(write.Partner)
-			// A draining server may fail before the partner that it has named has the audio.
-			if member, _ := s.layers.Overlay.GetMember(caller); isLeaving(member) {
-				s.scheduleRepair(write.Partner.Bytes(), transferTimeout)
+			for _, write := range writes {
+				s.adoptRecord(caller, write)
 			}
 		}
 		reply(result)
 	})
-	if request.IsUrgent {
-		s.writer.timer.ResetIfEarlier(s.getTime())
+}
+
+func (s *Service) adoptRecord(caller wire.ID, write *archive.Write) {
+	record, partner := write.Record, wire.ParseID(write.Record.Partner)
+	s.locations.AddRecord(archive.GetGroup(record), max(record.Info.GetToken(), record.Report.GetToken()))
+	switch member, _ := s.layers.Overlay.GetMember(caller); {
+	case !s.isValidPartner(partner): // The caller may have known fewer servers than this one.
+		s.retryRepair(partner)
+	// A draining caller may fail before the partner that it has named has the record. The new partner of a
+	// report lacks its earlier receipts.
+	case isLeaving(member), record.Report != nil && write.HasChangedPartner:
+		s.scheduleRepair(partner, transferTimeout)
+	}
+}
+
+// readArchive runs read on a reader with the wall-clock time, and passes the result that it has
+// filled to done. After an error, the result has the refusal unavailable.
+func (s *Service) readArchive(read func(result *wire.ArchiveResult, now int64) error, done replyFunc) {
+	if w := &s.writer; w.state == storeStateOpening && len(w.earlyReads) < maxWaiterCount {
+		w.earlyReads = append(w.earlyReads, func() { s.readArchive(read, done) })
+		return
+	}
+	var err error
+	result, now := &wire.ArchiveResult{}, s.getWallMillis()
+	isStarted := s.writer.isOpen && s.volume.RunRead(func() { err = read(result, now) }, func() {
+		if err != nil {
+			s.reportDiskError(err)
+			result.Refusal = unavailable
+		}
+		done(result)
+	})
+	if !isStarted {
+		done(&wire.ArchiveResult{Refusal: unavailable})
+	}
+}
+
+// readStoredBurst reads the disk. It deletes a damaged copy, and asks its partner to replace it.
+func (s *Service) readStoredBurst(id wire.ID, token uint64, done replyFunc) {
+	var damaged *wire.ArchiveRecord
+	s.readArchive(func(result *wire.ArchiveResult, now int64) error {
+		record, audio, err := s.archive.Read(id, token, now)
+		if errors.Is(err, archive.ErrDamaged) {
+			damaged = record
+		} else if err == nil && record != nil {
+			result.Bursts, result.Audio = []*wire.BurstInfo{record.Info}, audio
+		}
+		return err
+	}, func(result *wire.ArchiveResult) {
+		if damaged != nil {
+			s.discardDamaged(damaged)
+		}
+		done(result)
+	})
+}
+
+func (s *Service) discardDamaged(record *wire.ArchiveRecord) {
+	s.writeArchive([]*archive.Write{{Action: archive.ActionRemove, Record: record}}, true, func(error) {
+		s.repair.lacksCopyFrom[wire.ParseID(record.Partner)] = true
+		s.scheduleRepair(wire.ParseID(record.Partner), repairDelay)
+	})
+}
+
+// visitRecords passes each page of the selected records to visit, which calls next to continue.
+func (s *Service) visitRecords(
+	selection archive.Selection, visit func(records []*wire.ArchiveRecord, next func()), done func(isComplete bool),
+) {
+	var records []*wire.ArchiveRecord
+	s.readArchive(func(*wire.ArchiveResult, int64) (err error) {
+		records, selection.Cursor, err = s.archive.ListRecords(selection)
+		return err
+	}, func(result *wire.ArchiveResult) {
+		if result.Refusal != accepted {
+			done(false)
+			return
+		}
+		visit(records, func() {
+			if selection.Cursor == nil {
+				done(true)
+			} else {
+				s.visitRecords(selection, visit, done)
+			}
+		})
+	})
+}
+
+func (s *Service) reportDiskError(err error) {
+	// The errors whose number is a power of two are logged, so that a broken disk does not flood the log.
+	if s.stats.DiskErrors++; s.stats.DiskErrors&(s.stats.DiskErrors-1) == 0 {
+		s.env.Logger.Error("the recordings' storage reports an error", "error", err, "error_count", s.stats.DiskErrors)
 	}
 }

@@ -1,76 +1,127 @@
 package recording
 
 import (
-	"time"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/controller"
 	"ringtalk/internal/network/transport"
 )
 
-const (
-	// maxMissingRunCount keeps an UploadReply within one datagram.
-	maxMissingRunCount = 64
-	// Listeners poll a burst promptly for longer than lateUploadAge after its hold.
-	lateUploadAge = 2 * time.Second
-)
+// maxMissingRunCount keeps an UploadReply within one datagram.
+const maxMissingRunCount = 64
 
 func (s *Service) handleUploadFrames(session *transport.Session, message *wire.UploadFrames) {
 	b := s.findBurst(wire.ParseID(message.Group), message.Token)
 	if b == nil || !b.isUploadAdmitted || b.info.Talker != session.Peer().Name {
 		return
 	}
-	b.lastUsed = s.getTime()
-	for index, payload := range message.Frames {
-		// The request has raised FrameCount as far as the hold permits.
-		sequence := uint64(message.FirstSequence) + uint64(index)
-		if sequence < uint64(b.info.FrameCount) && len(payload) <= wire.MaxFramePayloadSize {
-			b.addFrame(uint32(sequence), payload)
-		}
+	// The request has raised FrameCount as far as the definition permits.
+	isWithinBurst := uint64(message.FirstSequence)+uint64(len(message.Frames)) <= uint64(b.info.FrameCount)
+	isOversized := func(payload []byte) bool { return len(payload) > wire.MaxFramePayloadSize }
+	if isWithinBurst && !slices.ContainsFunc(message.Frames, isOversized) {
+		b.lastUsed = s.getTime()
+		b.addFrames(message.FirstSequence, message.Frames)
+		b.awaitUpload()
 	}
-	b.scheduleSettlement()
 }
 
 func (s *Service) handleUploadRequest(session *transport.Session, request *wire.UploadRequest) {
-	refuse := func(refusal wire.RecordingRefusal) {
-		session.SendProto(wire.KindUploadReply, &wire.UploadReply{Id: request.Id, Refusal: refusal})
-	}
-	if request.Token == 0 || request.FirstSequence > request.EndSequence {
-		refuse(notFound)
-		return
-	}
-	if s.burstCount >= maxBurstCount || s.stats.MemoryBytes > maxMemoryBytes {
-		refuse(unavailable)
-		return
-	}
-	b := s.useBurst(wire.ParseID(request.Group), request.Token)
-	proceed := func(refusal wire.RecordingRefusal) {
-		if b.info != nil {
-			refusal = b.checkUpload(session, request)
-		}
+	isRefused := func(refusal wire.RecordingRefusal) bool {
 		if refusal != accepted {
-			refuse(refusal)
+			session.SendProto(wire.KindUploadReply, &wire.UploadReply{Id: request.Id, Refusal: refusal})
+		}
+		return refusal != accepted
+	}
+	s.authorizeUpload(session.Peer().ID, request, func(definition *wire.BurstInfo, refusal wire.RecordingRefusal) {
+		if isRefused(refusal) {
 			return
 		}
-		b.continueUpload(session, request)
+		b := s.useBurst(wire.ParseID(request.Group), request.Token)
+		if definition != nil {
+			b.mergeInfo(definition)
+		}
+		proceed := func(refusal wire.RecordingRefusal) {
+			if b.info != nil {
+				refusal = b.checkUpload(session, request)
+			}
+			if !isRefused(refusal) {
+				b.continueUpload(session, request)
+			}
+		}
+		// The frames that other servers accepted live come first, so that an upload cannot replace them.
+		hasEveryFrame := request.EndSequence == b.info.GetFrameCount() && request.EndSequence == b.frames.presentCount
+		if b.isUploadAdmitted || hasEveryFrame && request.EndSequence > 0 {
+			proceed(accepted)
+		} else {
+			b.gather(askIndexedStores, proceed)
+		}
+	})
+}
+
+// authorizeUpload refuses a request before it costs memory or a query of the stores, unless this server knows
+// the burst, the ticket is authentic, or the handset is a member. It passes the ticket's definition to done.
+func (s *Service) authorizeUpload(
+	handset wire.ID, request *wire.UploadRequest, done func(*wire.BurstInfo, wire.RecordingRefusal),
+) {
+	id := wire.ParseID(request.Group)
+	switch b := s.findBurst(id, request.Token); {
+	case request.Token == 0 || request.FirstSequence > request.EndSequence:
+		done(nil, notFound)
+	case s.isMemoryExhausted():
+		done(nil, unavailable)
+	case b != nil && b.info != nil:
+		done(nil, accepted)
+	default:
+		s.verifyTicket(id, request.Ticket, func(definition *wire.BurstInfo, refusal wire.RecordingRefusal) {
+			if definition.GetToken() == request.Token || refusal != accepted {
+				done(definition, refusal)
+			} else {
+				s.checkMembership(id, handset, func(_ entitlement, refusal wire.RecordingRefusal) { done(nil, refusal) })
+			}
+		})
 	}
-	// The frames that other servers accepted live come first, so that an upload cannot replace them.
-	hasEveryFrame := b.info != nil && b.info.PresentFrameCount == b.info.FrameCount && request.EndSequence == b.info.FrameCount
-	if b.isUploadAdmitted || hasEveryFrame && request.EndSequence > 0 {
-		proceed(accepted)
-	} else {
-		b.gather(proceed)
+}
+
+// verifyTicket passes the definition in ticket to done, or nil if the replicas do not accept it.
+func (s *Service) verifyTicket(id wire.ID, ticket []byte, done func(*wire.BurstInfo, wire.RecordingRefusal)) {
+	definition := controller.VerifyTicket(s.layers.Controller.GetFloor(id), ticket)
+	if definition != nil || len(ticket) == 0 {
+		done(definition, accepted)
+		return
 	}
+	method, refusal := &wire.ArchiveCall_Ticket_{Ticket: &wire.ArchiveCall_Ticket{Group: id.Bytes(), Ticket: ticket}}, unavailable
+	query := storeQuery{scope: askReplicas, group: id, request: &wire.ArchiveCall{Method: method}}
+	query.collect = func(server wire.ID, result *wire.ArchiveResult) bool {
+		if result.Refusal == accepted || !s.isUpgraded(server) {
+			refusal = accepted
+		}
+		if len(result.Bursts) > 0 {
+			definition, refusal = result.Bursts[0], accepted
+		}
+		return definition != nil
+	}
+	s.askStores(query, func([]wire.ID) { done(definition, refusal) })
+}
+
+func (s *Service) serveTicket(request *wire.ArchiveCall_Ticket) *wire.ArchiveResult {
+	id := wire.ParseID(request.Group)
+	if definition := controller.VerifyTicket(s.layers.Controller.GetFloor(id), request.Ticket); definition != nil {
+		return &wire.ArchiveResult{Bursts: []*wire.BurstInfo{definition}}
+	}
+	if !s.hasCurrentReplica(id) {
+		return &wire.ArchiveResult{Refusal: unavailable}
+	}
+	return &wire.ArchiveResult{}
 }
 
 func (b *burst) checkUpload(session *transport.Session, request *wire.UploadRequest) wire.RecordingRefusal {
 	switch isLonger := request.EndSequence > b.info.FrameCount; {
 	case b.info.Talker != session.Peer().Name:
 		return notEntitled
-	case isLonger && b.info.IsFinal:
-		return exceedsHold
-	case isLonger && request.EndSequence > b.getFrameLimit() && b.hasSilentSource:
-		return unavailable // The replica that saw the whole hold may be the silent one.
-	case isLonger && request.EndSequence > b.getFrameLimit():
+	case isLonger && (b.info.IsFinal || request.EndSequence > b.info.FrameLimit):
 		return exceedsHold
 	case b.isTooLarge:
 		return tooLarge
@@ -79,36 +130,21 @@ func (b *burst) checkUpload(session *transport.Session, request *wire.UploadRequ
 }
 
 func (b *burst) continueUpload(session *transport.Session, request *wire.UploadRequest) {
-	s := b.service
-	if !b.isUploadAdmitted {
-		b.isUploadAdmitted, b.isAnnouncementDue = true, b.info.PresentFrameCount == 0 && !b.wasCompleteElsewhere
-	}
 	if request.IsUrgent {
 		b.requestImmediateCommit()
 	}
-	b.uploader, b.uploadID = session, request.Id
+	b.isUploadAdmitted, b.uploader, b.uploadID = true, session, request.Id
 	b.info.FrameCount, b.info.IsFinal = max(b.info.FrameCount, request.EndSequence), b.info.IsFinal || request.IsFinal
-	if b.info.StartedAtMs == 0 {
-		b.info.StartedAtMs = s.getWallMillis() - getEndMillis(b.info, b.info.FrameCount)
+	if b.info.StartedAtMs == 0 { // A replica of protocol version 1 has described a hold from its log.
+		b.info.StartedAtMs = b.service.getWallMillis() - getEndMillis(b.info)
 	}
-	if !b.info.IsRecorded() {
+	switch missing := b.frames.listMissing(request.FirstSequence, request.EndSequence, maxMissingRunCount); {
+	case !b.info.IsRecorded():
+		b.notifyWatchers()
 		b.replyToUploader(&wire.UploadReply{Refusal: notRecorded})
-		return
-	}
-	if missing := b.listMissing(request.FirstSequence, request.EndSequence, maxMissingRunCount); len(missing) > 0 {
-		isLate := s.getWallMillis()-getEndMillis(b.info, b.info.FrameCount) > lateUploadAge.Milliseconds()
-		b.uploader, b.isAnnouncementDue = nil, b.isAnnouncementDue || isLate
-		session.SendProto(wire.KindUploadReply, &wire.UploadReply{Id: request.Id, Missing: missing})
-		return
-	}
-	b.answerPollers()
-	if b.isAnnouncementDue && b.info.PresentFrameCount > 0 {
-		b.isAnnouncementDue = false
-		s.announceBurst(b)
-	}
-	switch {
+	case len(missing) > 0:
+		b.replyToUploader(&wire.UploadReply{Missing: missing})
 	case b.info.PresentFrameCount == 0:
-		b.writeHold()
 		b.replyToUploader(&wire.UploadReply{Stored: b.info})
 	case b.isStored():
 		b.replyToUploader(&wire.UploadReply{Stored: b.stored})
@@ -118,11 +154,22 @@ func (b *burst) continueUpload(session *transport.Session, request *wire.UploadR
 	}
 }
 
-// replyToUploader sends the outcome to the talker that waits for it, if any.
+// replyToUploader ends the wait of the talker, if it waits.
 func (b *burst) replyToUploader(reply *wire.UploadReply) {
 	if b.uploader != nil && !b.uploader.IsClosed() {
 		reply.Id = b.uploadID
 		b.uploader.SendProto(wire.KindUploadReply, reply)
 	}
 	b.uploader = nil
+}
+
+// requestImmediateCommit makes the storage servers commit without waiting for other bursts.
+func (b *burst) requestImmediateCommit() {
+	for index, server := range b.storageServers {
+		if b.phase == phaseStoring && !b.isUrgent && !server.IsZero() {
+			offer := &wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Partner: b.storageServers[1-index].Bytes(), IsUrgent: true}
+			b.service.sendCopy(server, offer, func(wire.RecordingRefusal) {})
+		}
+	}
+	b.isUrgent = true
 }

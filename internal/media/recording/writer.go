@@ -1,91 +1,112 @@
 package recording
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
-	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/recording/archive"
 )
 
 const (
-	// Bursts share a commit per commitInterval, unless they amount to eagerCommitBytes. Holds and receipts
-	// wait for such a commit, at most for lazyCommitDelay.
+	// Writes share a commit per commitInterval, unless they are urgent or amount to eagerCommitBytes.
 	commitInterval   = time.Second
-	eagerCommitBytes = 256 << 10
-	lazyCommitDelay  = 10 * time.Second
+	eagerCommitBytes = 2 << 20
 	// Limits on what waits for a slow disk.
 	maxPendingBytes  = 64 << 20
 	maxPendingWrites = 65536
-	expiryInterval   = time.Minute
+	// A commit has stalled after twice the duration of the previous one, within these limits. After
+	// haltTimeout the store counts as failed.
+	minStallTimeout = 2 * time.Second
+	maxStallTimeout = 10 * time.Second
+	haltTimeout     = time.Minute
+	// reopenInterval is how often a failed or full store is tried again.
+	reopenInterval = 5 * time.Second
 )
 
-var errWriterBusy = errors.New("too many writes wait for the disk")
+var (
+	errWriterBusy = errors.New("too many writes wait for the disk")
+	errStalled    = errors.New("a write of recordings does not complete; check the disk, and restart the server")
+)
 
-// writer collects writes, and commits them one batch at a time.
+// storeState says whether the local archive takes writes. Other servers bypass one that does not.
+type storeState uint8
+
+const (
+	storeStateOpening storeState = iota
+	storeStateWorking
+	storeStateStalled
+	storeStateFailed
+)
+
+// writer opens the archive, collects writes, and commits them one batch at a time.
 type writer struct {
-	pending      writeBatch
-	committing   writeBatch
-	timer        *clock.Timer
-	isCommitting bool
-	isDue        bool
-	lastCommit   clock.Time
-	isExpiryDue  bool
-	expiryTimer  *clock.Timer
-	// startedAt and startedAtMillis are the start of the server on the monotonic and the wall clock.
-	startedAt       clock.Time
-	startedAtMillis int64
+	state storeState
+	// fault is the cause of storeStateStalled or storeStateFailed.
+	fault error
+	// isOpen permits reads. isMigrated says that the digests and reports are complete too.
+	isOpen, isMigrated bool
+	earlyReads         []func()
+
+	pending, committing writeBatch
+	timer, stallTimer   *clock.Timer
+	isCommitting, isDue bool
+	commitStartedAt     clock.Time
+	commitDuration      time.Duration
+
+	usedBytes, freeBytes int64
 }
 
 type writeBatch struct {
-	bursts []archive.BurstWrite
-	// callbacks has an element, possibly nil, for each of bursts.
-	callbacks []func(error)
-	receipts  []archive.ReceiptWrite
+	writes    []*archive.Write
+	waiters   []writeWaiter
 	byteCount int
 }
 
+type writeWaiter struct {
+	writes []*archive.Write
+	done   func(error)
+}
+
+// commitResult is what the Volume's writer reports to the machine.
+type commitResult struct {
+	openErr, writeErr error
+	isMigrated        bool
+	freeBytes         int64
+	// intervals is set by the commit that opened the archive.
+	intervals map[wire.ID]*wire.StoreInterval
+}
+
 func (s *Service) initializeWriter() {
-	w := &s.writer
-	w.timer, w.startedAt, w.startedAtMillis = s.env.Scheduler.NewTimer(s.commit), s.getTime(), s.getWallMillis()
-	w.expiryTimer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), func() {
-		w.isExpiryDue = true
-		w.expiryTimer.ResetAfter(expiryInterval)
-		s.commit()
-	})
+	s.writer.timer = s.env.Scheduler.AfterFunc(0, s.commit)
+	s.writer.stallTimer = s.env.Scheduler.NewTimer(s.handleStall)
 }
 
-func (w *writer) isSaturated() bool {
-	return w.pending.byteCount > maxPendingBytes || len(w.pending.bursts)+len(w.pending.receipts) > maxPendingWrites
+func (w *writer) getFillRatio() float32 {
+	return float32(w.usedBytes) / float32(max(w.usedBytes+w.freeBytes, 1))
 }
 
-// writeBurst passes the outcome to done after the commit. A write without done is not urgent.
-func (s *Service) writeBurst(write archive.BurstWrite, done func(error)) {
+// writeArchive passes the first error of writes to done: after their commit, or at once if it refuses them.
+func (s *Service) writeArchive(writes []*archive.Write, isUrgent bool, done func(error)) {
 	w := &s.writer
-	if w.isSaturated() {
-		if done != nil {
-			done(errWriterBusy)
-		}
+	isSaturated := w.pending.byteCount > maxPendingBytes || len(w.pending.writes) > maxPendingWrites
+	if isSaturated || w.fault != nil && (w.isCommitting || !w.isOpen) {
+		done(cmp.Or(w.fault, errWriterBusy))
 		return
 	}
-	w.pending.bursts, w.pending.callbacks = append(w.pending.bursts, write), append(w.pending.callbacks, done)
-	switch w.pending.byteCount += len(write.Audio); {
-	case done == nil:
-		s.scheduleLazyCommit()
-	case len(write.Audio) == 0 || w.pending.byteCount >= eagerCommitBytes:
+	w.pending.writes = append(w.pending.writes, writes...)
+	w.pending.waiters = append(w.pending.waiters, writeWaiter{writes, done})
+	for _, write := range writes {
+		w.pending.byteCount += len(write.Audio)
+	}
+	if isUrgent || w.pending.byteCount >= eagerCommitBytes {
 		w.timer.ResetIfEarlier(s.getTime())
-	default:
-		w.timer.ResetIfEarlier(max(w.lastCommit.Add(commitInterval), s.getTime()))
+	} else {
+		w.timer.ResetIfEarlier(max(w.commitStartedAt.Add(commitInterval), s.getTime()))
 	}
-}
-
-func (s *Service) scheduleLazyCommit() {
-	delay := lazyCommitDelay
-	if s.layers.Overlay.Self().State != overlay.StateActive {
-		delay = 0
-	}
-	s.writer.timer.ResetIfEarlier(s.getTime().Add(delay))
 }
 
 func (s *Service) commit() {
@@ -93,46 +114,92 @@ func (s *Service) commit() {
 	if w.isDue = w.isCommitting; w.isCommitting {
 		return
 	}
-	// A wall clock that has jumped ahead must not delete anything.
-	now := min(s.getWallMillis(), w.startedAtMillis+s.env.Scheduler.Since(w.startedAt).Milliseconds())
-	batch, isExpiryDue := w.pending, w.isExpiryDue
-	w.pending, w.isExpiryDue, w.isCommitting, w.lastCommit = writeBatch{}, false, true, s.getTime()
-	w.committing = batch
-	w.timer.Stop()
-	var outcomes []error
-	var expiryErr error
-	var isFull, hasMoreExpired bool
+	w.committing, w.pending, w.isCommitting, w.commitStartedAt = w.pending, writeBatch{}, true, s.getTime()
+	w.stallTimer.ResetAfter(min(max(2*w.commitDuration, minStallTimeout), maxStallTimeout))
+	writes, wasOpen, now := w.committing.writes, w.isOpen, s.getWallMillis()
+	result := commitResult{isMigrated: w.isMigrated}
 	s.volume.RunWrite(func() {
-		if isExpiryDue {
-			hasMoreExpired, expiryErr = s.archive.Expire(now)
+		if result.openErr = s.volume.Open(); result.openErr == nil && !wasOpen {
+			result.intervals, result.openErr = s.archive.ListIntervals()
 		}
-		outcomes, isFull = s.archive.Write(batch.bursts, batch.receipts)
-	}, func() {
-		w.committing, w.isCommitting, w.isExpiryDue = writeBatch{}, false, w.isExpiryDue || hasMoreExpired
-		for index, err := range outcomes {
-			isFull = isFull || errors.Is(err, archive.ErrFull)
-			if err != nil && !errors.Is(err, archive.ErrFull) && !errors.Is(err, archive.ErrAudioRequired) {
-				s.reportDiskError(err)
-			}
-			if done := batch.callbacks[index]; done != nil {
-				done(err)
-			}
+		if result.openErr != nil {
+			return
 		}
-		if expiryErr != nil {
-			s.reportDiskError(expiryErr)
+		if result.writeErr = s.archive.Apply(writes); result.writeErr == nil && !result.isMigrated {
+			result.isMigrated, result.writeErr = s.archive.Migrate(now)
 		}
-		s.setDiskFull(isFull)
-		if w.isDue || hasMoreExpired {
-			w.timer.ResetAfter(0)
+		result.freeBytes = s.volume.MeasureFreeBytes()
+	}, func() { s.finishCommit(result) })
+}
+
+func (s *Service) finishCommit(result commitResult) {
+	w, batch := &s.writer, s.writer.committing
+	w.stallTimer.Stop()
+	w.committing, w.isCommitting, w.commitDuration = writeBatch{}, false, s.env.Scheduler.Since(w.commitStartedAt)
+	w.usedBytes, w.freeBytes = w.usedBytes+int64(batch.byteCount), result.freeBytes
+	s.locations.AddIntervals(result.intervals)
+	if result.openErr == nil && !w.isOpen || result.isMigrated && !w.isMigrated {
+		s.scheduleRepair(allPartners, repairDelay) // The store may have missed any change.
+	}
+	w.isOpen, w.isMigrated = result.openErr == nil, result.isMigrated
+	err := cmp.Or(result.openErr, result.writeErr)
+	isRefusedAsFull := func(write *archive.Write) bool { return errors.Is(write.Err, archive.ErrFull) }
+	s.setDiskFull(errors.Is(err, archive.ErrFull) || w.isOpen && w.freeBytes == 0 ||
+		slices.ContainsFunc(batch.writes, isRefusedAsFull))
+	if err != nil {
+		s.setStoreState(storeStateFailed, err)
+	} else {
+		s.setStoreState(storeStateWorking, nil)
+	}
+	for _, waiter := range batch.waiters {
+		outcome := result.openErr
+		for _, write := range waiter.writes {
+			outcome = cmp.Or(outcome, write.Err)
 		}
-	})
+		waiter.done(outcome)
+	}
+	if w.isDue || err == nil && !w.isMigrated {
+		w.timer.ResetAfter(0)
+	} else if !w.isOpen || !w.isMigrated || s.stats.IsDiskFull {
+		w.timer.ResetIfEarlier(s.getTime().Add(reopenInterval))
+	}
+}
+
+// handleStall fails the waiting writes, so that their senders select other servers. The commit may still complete.
+func (s *Service) handleStall() {
+	w := &s.writer
+	if remaining := haltTimeout - s.env.Scheduler.Since(w.commitStartedAt); remaining > 0 {
+		w.stallTimer.ResetAfter(remaining)
+		s.setStoreState(storeStateStalled, errStalled)
+	} else {
+		s.setStoreState(storeStateFailed, errStalled)
+	}
+	waiters := slices.Concat(w.committing.waiters, w.pending.waiters)
+	w.committing.waiters, w.pending = nil, writeBatch{}
+	for _, waiter := range waiters {
+		waiter.done(errStalled)
+	}
+}
+
+func (s *Service) setStoreState(state storeState, fault error) {
+	w := &s.writer
+	if fault != nil {
+		s.reportDiskError(fault)
+	} else if w.fault != nil {
+		s.env.Logger.Info("the recordings' storage works again")
+	}
+	earlyReads := w.earlyReads
+	w.state, w.fault, w.earlyReads = state, fault, nil
+	for _, read := range earlyReads {
+		read()
+	}
 }
 
 func (s *Service) setDiskFull(isFull bool) {
 	if isFull && !s.stats.IsDiskFull {
-		s.env.Logger.Error("the disk has no room for recordings; new bursts go to other servers or are not stored")
+		s.env.Logger.Error("the disk has no free space for recordings; new bursts go to other servers or are not stored")
 	} else if !isFull && s.stats.IsDiskFull {
-		s.env.Logger.Info("the disk has room for recordings again")
+		s.env.Logger.Info("the disk has free space for recordings again")
 	}
 	s.stats.IsDiskFull = isFull
 }

@@ -205,12 +205,12 @@ func TestUploadNeitherOverwritesNorExceedsItsHold(t *testing.T) {
 		t.Helper()
 		f.events[uploader] = nil
 		frames := slices.Repeat([][]byte{[]byte("uploaded")}, frameCount)
-		uploader.Call(func() { uploader.Core.Recordings().Upload(f.group.Name, token, 0, frames) })
+		uploader.Call(func() { uploader.Core.Recordings().Upload(f.group.Name, token, nil, 0, frames) })
 		f.requireEvent(uploader, expected, token, 5*time.Second)
 	}
 	upload(f.members[2], press.Token, len(live)+5, handset.EventBurstNotStored)
 	upload(talker, press.Token+1, 5, handset.EventBurstNotStored)
-	upload(talker, press.Token, 1000, handset.EventBurstNotStored)
+	upload(talker, press.Token, 4000, handset.EventBurstNotStored)
 	upload(talker, press.Token, len(live)+5, handset.EventBurstStored)
 	upload(talker, press.Token, len(live)+6, handset.EventBurstNotStored)
 

@@ -30,8 +30,8 @@ type Handset struct {
 	OnFrame func(handset.Frame)
 	// PlayedFrames and RelayedFrames count over all groups.
 	PlayedFrames, RelayedFrames int
-	// SavedAlarms is what the handset keeps across restarts.
-	SavedAlarms []byte
+	// SavedAlarms and SavedBursts are what the handset keeps across restarts.
+	SavedAlarms, SavedBursts []byte
 
 	cluster     *Cluster
 	relay       handset.RelayConfig
@@ -44,6 +44,7 @@ type Handset struct {
 	isClosing   bool
 	// storedBursts has each EventBurstStored.
 	storedBursts []handset.Event
+	playedCounts map[burstID]int
 }
 
 // membership is a group that the user has asked to join.
@@ -109,6 +110,7 @@ func (h *Handset) startCore() {
 		FramesPerDatagram: config.FramesPerDatagram, UseHomeServer: config.UseHomeServer, PrefetchMissed: config.CatchUp,
 		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
 		SavedAlarms: h.SavedAlarms, SaveAlarms: func(state []byte) { h.SavedAlarms = state },
+		SavedBursts: h.SavedBursts, SaveBursts: func(state []byte) { h.SavedBursts = state },
 	}))
 	h.isClosing = false
 	h.Attach(h.Core)
@@ -178,6 +180,7 @@ func (h *Handset) handleFrame(frame handset.Frame) {
 	captureTime, isIntact := history.VerifyPayload(frame.Payload, buildFrameKey(frame.Group, frame.Token, frame.Sequence), now)
 	h.recorder.RecordFrame(now, frame, time.Duration(now-captureTime)*time.Microsecond, isIntact)
 	h.PlayedFrames++
+	h.notePlayedFrame(frame)
 	if frame.Relayed {
 		h.RelayedFrames++
 	}

@@ -6,42 +6,134 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/media/recording"
 	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/testing/history"
 )
 
 // ListStorageServers returns the servers, removed ones excluded, whose disks have a burst complete and intact.
 func (c *Cluster) ListStorageServers(group string, token uint64, frameCount int) []*Server {
 	return selectElements(c.Servers, func(server *Server) bool {
-		info, _, err := archive.New(server.Recordings).Read(wire.GroupID(group), token, c.WallClock().UnixMilli())
+		record, _, err := archive.New(server.Recordings).Read(wire.GroupID(group), token, c.WallClock().UnixMilli())
+		info := record.GetInfo()
 		return !server.IsRemoved && err == nil && info.IsComplete() && int(info.FrameCount) == frameCount
 	})
 }
 
-// verifyRecordings requires that each burst which was confirmed as stored is, or soon is again, on
-// two servers, in two sites if there are several.
+// maxFetchCount bounds the servers through which verifyRecordings fetches one burst.
+const maxFetchCount = 12
+
+type burstID struct {
+	group string
+	token uint64
+}
+
+// verifyRecordings checks each burst that was confirmed as stored (P7).
 func (s *scenario) verifyRecordings() error {
+	var bursts []handset.Event
+	for _, user := range s.Handsets {
+		bursts = append(bursts, user.storedBursts...)
+	}
+	for _, stored := range bursts {
+		if err := s.verifyCopies(stored); err != nil {
+			return err
+		}
+	}
+	var firstErr error
+	pendingCount, servers := 0, selectElements(s.Servers, (*Server).isPermanent)
+	for index, stored := range bursts {
+		for offset := range min(len(servers), maxFetchCount) {
+			server := servers[(index*maxFetchCount+offset)%len(servers)]
+			finish := func(err error) {
+				if pendingCount--; err != nil && firstErr == nil {
+					firstErr = fmt.Errorf("P7: token %d of %s, through %s: %w", stored.Token, stored.Group, server.Name(), err)
+				}
+			}
+			pendingCount++
+			server.Call(func() { s.verifyFetch(server, stored, finish) })
+			if offset == index%len(servers)%maxFetchCount {
+				pendingCount++
+				server.Call(func() { s.verifyDeliveries(server, stored, finish) })
+			}
+		}
+	}
+	if !s.WaitUntil(func() bool { return pendingCount == 0 }, progressTimeout) {
+		return fmt.Errorf("P7: %d requests for stored bursts got no answer", pendingCount)
+	}
+	return firstErr
+}
+
+// verifyCopies requires that a burst is, or soon is again, on two servers, in two sites if there are several.
+func (s *scenario) verifyCopies(stored handset.Event) error {
 	permanent := selectElements(s.Servers, (*Server).isPermanent)
 	hasOtherSite := func(servers []*Server) bool {
 		return slices.ContainsFunc(servers, func(server *Server) bool { return server.Site() != servers[0].Site() })
 	}
-	for _, user := range s.Handsets {
-		for _, stored := range user.storedBursts {
-			var storageServers []*Server
-			isRedundant := func() bool {
-				storageServers = s.ListStorageServers(stored.Group, stored.Token, stored.FrameCount)
-				return len(storageServers) >= min(len(permanent), 2) && (hasOtherSite(storageServers) || !hasOtherSite(permanent))
-			}
-			if !isRedundant() && !s.WaitUntil(isRedundant, progressTimeout) {
-				return fmt.Errorf("P7: token %d of %s was confirmed as stored, but is only on %v",
-					stored.Token, stored.Group, listNames(storageServers))
-			}
-		}
+	var stores []*Server
+	isRedundant := func() bool {
+		stores = s.ListStorageServers(stored.Group, stored.Token, stored.FrameCount)
+		return len(stores) >= min(len(permanent), 2) && (hasOtherSite(stores) || !hasOtherSite(permanent))
+	}
+	if !isRedundant() && !s.WaitUntil(isRedundant, progressTimeout) {
+		return fmt.Errorf("P7: token %d of %s was confirmed as stored, but is only on %v",
+			stored.Token, stored.Group, listNames(stores))
 	}
 	return nil
+}
+
+// verifyFetch requires that server returns every frame of a burst.
+func (s *scenario) verifyFetch(server *Server, stored handset.Event, done func(error)) {
+	server.Node.Recordings.Fetch(stored.Group, stored.Token, func(fetched recording.Recording, err error) {
+		now := history.ConvertDuration(server.TrueTime())
+		isIntact := history.VerifyBurst(fetched.Frames, buildFrameKey(stored.Group, stored.Token, 0), now)
+		if err == nil && (!fetched.IsComplete || len(fetched.Frames) != stored.FrameCount || !isIntact) {
+			err = fmt.Errorf("the recording is %+v, expected %d intact frames", fetched.Entry, stored.FrameCount)
+		}
+		done(err)
+	})
+}
+
+// verifyDeliveries requires that no answer of server about a burst contradicts what a handset played.
+func (s *scenario) verifyDeliveries(server *Server, stored handset.Event, done func(error)) {
+	server.Node.Recordings.FetchDeliveries(stored.Group, stored.Token, func(deliveries []recording.Delivery, err error) {
+		playedCounts := map[string]int{}
+		for _, user := range s.Handsets {
+			playedCounts[user.Name()] += user.playedCounts[burstID{stored.Group, stored.Token}]
+		}
+		for _, delivery := range deliveries {
+			s.coverage["heard_"+string(delivery.Outcome)]++
+			// An answer that follows from the time of a handset's state is as exact as the servers' clocks.
+			isMisdated := !delivery.Since.IsZero() && s.coverage["wall_clock_step"] > 0
+			if playedCount := playedCounts[delivery.Handset]; !isMisdated && !isConsistent(delivery, playedCount) {
+				err = fmt.Errorf("%s played %d frames, but the answer is %s: %s",
+					delivery.Handset, playedCount, delivery.Outcome, delivery.Explanation)
+			}
+		}
+		done(err)
+	})
+}
+
+// isConsistent reports whether delivery is true of a handset that played playedCount frames, in all of its runs.
+func isConsistent(delivery recording.Delivery, playedCount int) bool {
+	switch delivery.Outcome {
+	case recording.OutcomeUnknown, recording.OutcomeTalker:
+		return true
+	case recording.OutcomeLive:
+		return playedCount >= delivery.FrameCount
+	default:
+		return playedCount == delivery.PlayedFrameCount
+	}
 }
 
 func (h *Handset) noteStoredBurst(event handset.Event) {
 	if event.Type == handset.EventBurstStored {
 		h.storedBursts = append(h.storedBursts, event)
 	}
+}
+
+func (h *Handset) notePlayedFrame(frame handset.Frame) {
+	if h.playedCounts == nil {
+		h.playedCounts = map[burstID]int{}
+	}
+	h.playedCounts[burstID{frame.Group, frame.Token}]++
 }

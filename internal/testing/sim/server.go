@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/identity"
@@ -75,11 +77,13 @@ func (s *Server) isPermanent() bool { return !s.isDraining }
 
 func (s *Server) startNode() {
 	cluster, environment := s.cluster, s.Boot()
-	drawLatency := func() time.Duration {
-		return sampleDuration(s.Random(), cluster.config.DiskLatency/2, cluster.config.DiskLatency*3/2)
+	drawLatency := func(random *rand.Rand) time.Duration {
+		return sampleDuration(random, cluster.config.DiskLatency/2, cluster.config.DiskLatency*3/2)
 	}
-	s.Disk.Attach(environment.Scheduler, drawLatency)
-	s.Recordings.Attach(environment.Scheduler, drawLatency)
+	// With a generator of its own, the number of accesses to recordings does not change the network's losses.
+	recordingRandom := rand.New(rand.NewPCG(cluster.config.Seed, uint64(slices.Index(cluster.Servers, s))))
+	s.Disk.Attach(environment.Scheduler, func() time.Duration { return drawLatency(s.Random()) })
+	s.Recordings.Attach(environment.Scheduler, func() time.Duration { return drawLatency(recordingRandom) })
 	config := overlay.Config{
 		Name: s.Name(), Site: s.Site(), Address: s.Address(),
 		RangeCount: cluster.config.RangeCount, Members: s.knownMembers, HoldDown: cluster.config.HoldDown,

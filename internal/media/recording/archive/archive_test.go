@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,35 +23,49 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-const (
-	startMillis = 1_900_000_000_000
-	hourMillis  = 3_600_000
-)
+const startMillis = 1_900_000_000_000
 
-var north = wire.GroupID("north")
+var north, partner = wire.GroupID("north"), wire.ServerID("partner")
 
 func openVolume(t testing.TB, config DiskConfig) *DiskVolume {
 	config.Logger = slog.New(slog.DiscardHandler)
-	volume, err := OpenDiskVolume(config)
-	require.NoError(t, err)
+	volume := NewDiskVolume(config)
+	require.NoError(t, volume.Open())
 	t.Cleanup(func() { assert.NoError(t, volume.Close()) })
 	return volume
 }
 
-func newWrite(group, talker string, token uint64) BurstWrite {
+func newWrite(group, talker string, token uint64) *Write {
 	audio := wire.AppendAudioFrame(nil, fmt.Appendf(nil, "%s %d", group, token))
 	startedAt := startMillis + int64(token)
-	return BurstWrite{Audio: audio, Partner: wire.ServerID("partner"), Info: &wire.BurstInfo{
-		Group: group, Token: token, Talker: talker, StartedAtMs: startedAt, ExpiresAtMs: startedAt + hourMillis,
+	return &Write{Audio: audio, Record: &wire.ArchiveRecord{Partner: partner.Bytes(), Info: &wire.BurstInfo{
+		Group: group, Token: token, Talker: talker, StartedAtMs: startedAt, ExpiresAtMs: startedAt + HourMillis,
 		HasEnded: true, IsFinal: true, FrameCount: 1, PresentFrameCount: 1,
-	}}
+	}}}
 }
 
-func requireWrite(t testing.TB, archive *Archive, writes ...BurstWrite) {
-	outcomes, _ := archive.Write(writes, nil)
-	for _, err := range outcomes {
-		require.NoError(t, err)
+func newReportWrite(receipts ...*wire.Receipt) *Write {
+	report := &wire.DeliveryReport{
+		Group: north.Bytes(), Token: receipts[0].Token, HourAtMs: TruncateToHour(receipts[0].ChangedAtMs),
+		ExpiresAtMs: startMillis + HourMillis,
 	}
+	for _, receipt := range receipts {
+		report.Receipts = wire.AppendAudioFrame(report.Receipts, encodeValue(receipt))
+	}
+	return &Write{Record: &wire.ArchiveRecord{Report: report, Partner: partner.Bytes()}}
+}
+
+func requireWrite(t testing.TB, archive *Archive, writes ...*Write) {
+	require.NoError(t, archive.Apply(writes))
+	for _, write := range writes {
+		require.NoError(t, write.Err)
+	}
+}
+
+func listDigests(t *testing.T, archive *Archive, hour int64) map[int64]uint64 {
+	digests, err := archive.ListDigests(partner, hour)
+	require.NoError(t, err)
+	return digests
 }
 
 func newSearch(group, talker string, limit uint32) *wire.ArchiveCall_Search {
@@ -80,7 +97,7 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 	toggle.On()
 	for token := uint64(1); token <= burstCount; token++ {
 		write := newWrite("north", "ada", token)
-		write.Info.ExpiresAtMs += int64(token/2) * hourMillis // Some writes create a segment.
+		write.Record.Info.ExpiresAtMs += int64(token/2) * HourMillis // Some writes create a segment.
 		requireWrite(t, archive, write)
 		confirmedCounts <- max(<-confirmedCounts, token)
 	}
@@ -105,29 +122,54 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 
 func TestWriteKeepsTheVersionWithMoreFrames(t *testing.T) {
 	archive := New(openVolume(t, DiskConfig{Directory: t.TempDir()}))
-	short, long, offer := newWrite("north", "ada", 1), newWrite("north", "ada", 1), newWrite("north", "ada", 1)
-	short.Info.IsFinal, offer.Audio = false, nil
-	long.Audio, long.Info.FrameCount, long.Info.PresentFrameCount = wire.AppendAudioFrame(long.Audio, []byte("more")), 2, 2
-	outcomes, _ := archive.Write([]BurstWrite{offer, short, long, short, offer}, nil)
-	assert.Equal(t, []error{ErrAudioRequired, nil, nil, nil, nil}, outcomes)
+	short, long := newWrite("north", "ada", 1), newWrite("north", "ada", 1)
+	earlyOffer, offer := &Write{Record: newWrite("north", "ada", 1).Record}, &Write{Record: newWrite("north", "ada", 1).Record}
+	short.Record.Info.IsFinal, long.Audio = false, wire.AppendAudioFrame(long.Audio, []byte("more"))
+	long.Record.Info.FrameCount, long.Record.Info.PresentFrameCount = 2, 2
+	require.NoError(t, archive.Apply([]*Write{earlyOffer, short, long, short, offer}))
+	assert.Equal(t, []error{ErrAudioRequired, nil, nil, nil}, []error{earlyOffer.Err, short.Err, long.Err, offer.Err})
 	_, audio, err := archive.Read(north, 1, startMillis)
 	require.NoError(t, err)
 	assert.Equal(t, long.Audio, audio)
 
-	long.Audio, long.Partner, offer.Partner = nil, wire.ServerID("successor"), wire.ServerID("outdated")
+	successor := wire.ServerID("successor")
+	long.Audio, long.Record.Partner, offer.Record.Partner = nil, successor.Bytes(), wire.ServerID("outdated").Bytes()
 	requireWrite(t, archive, long, offer)
-	for partner, expectedCount := range map[string]int{"partner": 0, "successor": 1, "outdated": 0} {
-		records, _, err := archive.ListCopies(wire.ServerID(partner).Bytes(), nil, 10, 1000, startMillis)
-		require.NoError(t, err)
-		assert.Len(t, records, expectedCount, partner)
-	}
+	partners, err := archive.MeasurePartners()
+	require.NoError(t, err)
+	assert.Equal(t, map[wire.ID]int64{successor: int64(len(audio))}, partners)
 }
 
-func TestExpiryLeavesNothingBehind(t *testing.T) {
+func TestDigestsLocateTheOnlyDifference(t *testing.T) {
+	first := New(openVolume(t, DiskConfig{Directory: t.TempDir()}))
+	second := New(openVolume(t, DiskConfig{Directory: t.TempDir()}))
+	writes := []*Write{newReportWrite(&wire.Receipt{Token: 1, Handset: "bo"}), newReportWrite(&wire.Receipt{Token: 1, Handset: "cy"})}
+	for minute := range uint64(200) {
+		writes = append(writes, newWrite("north", "ada", 1+minute*60_000))
+	}
+	requireWrite(t, first, writes...)
+	slices.Reverse(writes)
+	requireWrite(t, second, writes[1:]...)
+	listDifferences := func(hour int64) (starts []int64) {
+		other := listDigests(t, second, hour)
+		for start, digest := range listDigests(t, first, hour) {
+			if digest != other[start] {
+				starts = append(starts, start)
+			}
+		}
+		return starts
+	}
+	expiresAt := writes[0].Record.Info.ExpiresAtMs
+	assert.Equal(t, []int64{TruncateToHour(expiresAt)}, listDifferences(0))
+	assert.Equal(t, []int64{expiresAt - 1}, listDifferences(TruncateToHour(expiresAt)))
+	requireWrite(t, second, writes[0])
+	assert.Empty(t, listDifferences(0))
+}
+
+func TestExtendedBurstOutlivesItsSegment(t *testing.T) {
 	directory := t.TempDir()
 	volume := openVolume(t, DiskConfig{Directory: directory})
 	archive, kept := New(volume), newWrite("north", "ada", 1)
-	kept.Info.ExpiresAtMs += 10 * hourMillis
 	requireWrite(t, archive, kept)
 	countKeys := func() (count int) {
 		countKey := func(_, _ []byte) bool { count++; return true }
@@ -135,39 +177,86 @@ func TestExpiryLeavesNothingBehind(t *testing.T) {
 		return count
 	}
 	expectedCount := countKeys()
-	var writes []BurstWrite
-	for token := range uint64(expiryPageSize + 10) {
-		writes = append(writes, newWrite("north", "bo", token+2))
-	}
-	archive.Write(writes, []ReceiptWrite{{Group: north, Receipt: &wire.Receipt{Token: 2}, ExpiresAt: startMillis + hourMillis}})
+	extension := &Write{Action: ActionExtend, Record: newWrite("north", "ada", 1).Record}
+	extension.Record.Info.ExpiresAtMs += 10 * HourMillis
+	expiring := []*Write{newWrite("north", "bo", 2), newReportWrite(&wire.Receipt{Token: 2})}
+	requireWrite(t, archive, append(expiring, extension)...)
 
-	now := int64(startMillis + 3*hourMillis)
+	now := startMillis + 3*HourMillis
 	found, err := archive.Search(newSearch("", "", 10), now)
 	require.NoError(t, err)
 	assert.Len(t, found, 1, "an expired burst is hidden before it is removed")
-	for hasMore := true; hasMore; {
-		hasMore, err = archive.Expire(now)
-		require.NoError(t, err)
+	require.NoError(t, archive.RemoveSegments(now))
+	assert.FileExists(t, filepath.Join(directory, formatSegmentName(kept.Record.Info.ExpiresAtMs)), "a record refers to it")
+	for _, write := range append(expiring, kept) { // The removal of kept was decided before its extension.
+		requireWrite(t, archive, &Write{Action: ActionRemove, Record: write.Record})
 	}
+	require.NoError(t, archive.RemoveSegments(now))
 	assert.Equal(t, expectedCount, countKeys())
 	segments, _ := filepath.Glob(filepath.Join(directory, "*.audio"))
-	assert.Equal(t, []string{filepath.Join(directory, formatSegmentName(kept.Info.ExpiresAtMs))}, segments)
+	assert.Equal(t, []string{filepath.Join(directory, formatSegmentName(extension.Record.Info.ExpiresAtMs))}, segments)
+	_, audio, err := archive.Read(north, 1, now)
+	require.NoError(t, err)
+	assert.Equal(t, kept.Audio, audio)
+}
+
+func TestReceiptsIncludeTheStatesAroundABurst(t *testing.T) {
+	archive := New(openVolume(t, DiskConfig{Directory: t.TempDir()}))
+	for _, offset := range []int64{-3 * HourMillis, -2 * HourMillis, 500, 5000} {
+		requireWrite(t, archive, newReportWrite(&wire.Receipt{Handset: "bo", ChangedAtMs: startMillis + offset}))
+	}
+	ofBurst := newReportWrite(&wire.Receipt{Token: 7, Handset: "bo"}, &wire.Receipt{Token: 7, Handset: "cy"})
+	requireWrite(t, archive, ofBurst, ofBurst, newReportWrite(&wire.Receipt{Token: 9, Handset: "bo"}))
+	receipts, err := archive.ListReceipts(&wire.ArchiveCall_Receipts{
+		Group: north.Bytes(), Handset: wire.HandsetID("bo").Bytes(), Token: 7, FromMs: startMillis, ToMs: startMillis + 1000,
+	})
+	require.NoError(t, err)
+	var times []int64
+	for _, receipt := range receipts {
+		times = append(times, receipt.ChangedAtMs)
+	}
+	assert.Equal(t, []int64{startMillis + 500, startMillis - 2*HourMillis, 0}, times)
+	intervals, err := archive.ListIntervals()
+	require.NoError(t, err)
+	assert.Equal(t, []uint64{7, 9}, []uint64{intervals[north].FirstToken, intervals[north].LastToken})
 }
 
 func TestReserveRefusesOnlyNewAudio(t *testing.T) {
 	volume := openVolume(t, DiskConfig{Directory: t.TempDir()})
-	archive := New(volume)
-	requireWrite(t, archive, newWrite("north", "ada", 1))
+	archive, stored, added := New(volume), newWrite("north", "ada", 1), newWrite("north", "ada", 2)
+	requireWrite(t, archive, stored)
 	volume.config.MinFreeBytes = 1 << 60
-	outcomes, isFull := archive.Write([]BurstWrite{newWrite("north", "ada", 1), newWrite("north", "ada", 2)}, nil)
-	assert.True(t, isFull)
-	assert.Equal(t, []error{nil, ErrFull}, outcomes)
+	require.NoError(t, archive.Apply([]*Write{stored, added}))
+	assert.Equal(t, []error{nil, ErrFull}, []error{stored.Err, added.Err})
+}
+
+func TestDeletedDirectoryConfirmsNoWrite(t *testing.T) {
+	directory := t.TempDir()
+	volume := openVolume(t, DiskConfig{Directory: directory})
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, indexName)))
+	assert.ErrorContains(t, New(volume).Apply([]*Write{newWrite("north", "ada", 1)}), "was removed")
+	assert.ErrorContains(t, volume.Open(), "was removed")
+}
+
+func TestVolumeOpensAfterItsFaultEnds(t *testing.T) {
+	for _, fault := range []error{syscall.ENOSPC, syscall.EROFS} {
+		toggle := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(errorfs.Op) error { return fault })}
+		fileSystem := errorfs.Wrap(vfs.NewMem(), toggle)
+		volume := NewDiskVolume(DiskConfig{Directory: "/recordings", FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
+		toggle.On()
+		err := volume.Open()
+		assert.ErrorIs(t, err, fault)
+		assert.Equal(t, errors.Is(fault, syscall.ENOSPC), errors.Is(err, ErrFull))
+		toggle.Off()
+		assert.NoError(t, volume.Open())
+		assert.NoError(t, volume.Close())
+	}
 }
 
 func TestDamagedSegmentIsReported(t *testing.T) {
 	directory, write := t.TempDir(), newWrite("north", "ada", 1)
 	archive := New(openVolume(t, DiskConfig{Directory: directory}))
-	path := filepath.Join(directory, formatSegmentName(write.Info.ExpiresAtMs))
+	path := filepath.Join(directory, formatSegmentName(write.Record.Info.ExpiresAtMs))
 	requireWrite(t, archive, write)
 	for name, damage := range map[string]func() error{
 		"altered":   func() error { return os.WriteFile(path, bytes.ToUpper(write.Audio), 0o600) },
@@ -183,12 +272,13 @@ func TestDamagedSegmentIsReported(t *testing.T) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	config := DiskConfig{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
-	volume, err := OpenDiskVolume(config)
-	require.NoError(t, err)
+	volume := NewDiskVolume(config)
+	require.NoError(t, volume.Open())
 	require.NoError(t, volume.Commit([]Change{{[]byte{formatPrefix}, []byte{formatVersion + 1}}}))
 	require.NoError(t, volume.Close())
-	_, err = OpenDiskVolume(config)
-	assert.ErrorContains(t, err, "format version")
+	volume = NewDiskVolume(config)
+	assert.ErrorContains(t, volume.Open(), "format version")
+	assert.NoError(t, volume.Close())
 }
 
 // BenchmarkSearch searches one server's archive of 10 million bursts in 6,000 groups, which takes
@@ -199,7 +289,7 @@ func BenchmarkSearch(b *testing.B) {
 	zipf := rand.NewZipf(random, 1.01, 1, groupCount-1)
 	archive := New(openVolume(b, DiskConfig{Directory: directory}))
 	for token := uint64(0); token < burstCount; {
-		writes := make([]BurstWrite, batchSize)
+		writes := make([]*Write, batchSize)
 		for index := range writes {
 			token++
 			writes[index] = newWrite(fmt.Sprint("group-", zipf.Uint64()), fmt.Sprint("handset-", random.IntN(40_000)), token)

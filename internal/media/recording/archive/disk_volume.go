@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,7 +33,12 @@ const (
 	maxDefaultReserve = 2 << 30
 	// closeTimeout bounds how long Close waits for a stalled disk.
 	closeTimeout = 3 * time.Second
+
+	indexName = "index"
+	probeName = "probe"
 )
+
+var errNotOpen = errors.New("the index of the recordings is not open")
 
 // DiskConfig describes a DiskVolume.
 type DiskConfig struct {
@@ -47,51 +54,84 @@ type DiskConfig struct {
 
 // DiskVolume is a Volume in one directory: segments are files, and the index is a Pebble store.
 type DiskVolume struct {
-	config        DiskConfig
-	index         *pebble.DB
+	config DiskConfig
+	// index is nil until Open has succeeded.
+	index         atomic.Pointer[pebble.DB]
 	writes, reads chan func()
 	workers       sync.WaitGroup
 	// linkedSegments has the segments whose directory entries this process has synced.
 	linkedSegments map[string]bool
 }
 
-// OpenDiskVolume opens the volume, and creates it if necessary.
-func OpenDiskVolume(config DiskConfig) (*DiskVolume, error) {
+// NewDiskVolume returns a volume that has not touched the disk yet, so that no fault of the disk can
+// delay the start of the server.
+func NewDiskVolume(config DiskConfig) *DiskVolume {
 	if config.FileSystem == nil {
 		config.FileSystem = vfs.Default
 	}
-	options := &pebble.Options{CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	indexPath := config.FileSystem.PathJoin(config.Directory, "index")
-	index, err := storage.OpenDatabase(config.FileSystem, indexPath, options, config.Logger)
-	if err != nil {
-		return nil, err
-	}
 	v := &DiskVolume{
-		config: config, index: index, linkedSegments: map[string]bool{},
+		config: config, linkedSegments: map[string]bool{},
 		writes: make(chan func(), 1), reads: make(chan func(), maxPendingReads),
-	}
-	if err := v.checkFormat(); err != nil {
-		return nil, errors.Join(err, index.Close())
 	}
 	v.startWorker(v.writes)
 	for range readerCount {
 		v.startWorker(v.reads)
 	}
-	return v, nil
+	return v
 }
 
-func (v *DiskVolume) checkFormat() error {
-	key, expected := []byte{formatPrefix}, []byte{formatVersion}
-	switch stored, err := v.Get(key); {
-	case err != nil:
+// Open implements Volume. It creates the directory if necessary.
+func (v *DiskVolume) Open() error {
+	if v.index.Load() != nil {
+		return v.checkIndexExists()
+	}
+	if err := v.probeDirectory(); err != nil {
+		return markFullDisk(err)
+	}
+	options := &pebble.Options{CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	index, err := storage.OpenDatabase(v.config.FileSystem, v.getPath(indexName), options, v.config.Logger)
+	if err != nil {
+		return fmt.Errorf("%w; if %s is damaged, move it away, and other servers restore its recordings",
+			markFullDisk(err), v.config.Directory)
+	}
+	if err := upgradeFormat(index); err != nil {
+		return errors.Join(fmt.Errorf("open %s: %w", v.config.Directory, err), index.Close())
+	}
+	v.index.Store(index)
+	return nil
+}
+
+// probeDirectory checks that the index can write its recovered log. Pebble would retry that forever.
+func (v *DiskVolume) probeDirectory() error {
+	fileSystem, path := v.config.FileSystem, v.getPath(probeName)
+	if _, err := fileSystem.Stat(v.config.Directory); err != nil {
+		err := fileSystem.MkdirAll(v.config.Directory, 0o700)
+		if err = cmp.Or(err, v.syncDirectory(fileSystem.PathDir(v.config.Directory))); err != nil {
+			return err
+		}
+	}
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
-	case stored == nil:
-		return v.Commit([]Change{{key, expected}})
-	case !bytes.Equal(stored, expected):
-		return fmt.Errorf("the recordings in %s have format version %d, expected %d", v.config.Directory, stored, expected)
+	}
+	_, err = file.Write(make([]byte, 2*memTableBytes))
+	return errors.Join(err, file.Close(), fileSystem.Remove(path))
+}
+
+// checkIndexExists detects a directory that was deleted or moved. Writes to its open files would succeed.
+func (v *DiskVolume) checkIndexExists() error {
+	if _, err := v.config.FileSystem.Stat(v.config.FileSystem.PathJoin(v.getPath(indexName), "LOCK")); err != nil {
+		return fmt.Errorf("the index was removed while it was open; restart the server: %w", err)
 	}
 	return nil
+}
+
+func markFullDisk(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
 }
 
 func (v *DiskVolume) startWorker(jobs chan func()) {
@@ -108,8 +148,11 @@ func (v *DiskVolume) Close() error {
 	close(v.reads)
 	closed := make(chan error, 1)
 	go func() {
+		defer close(closed)
 		v.workers.Wait()
-		closed <- v.index.Close()
+		if index := v.index.Load(); index != nil {
+			closed <- index.Close()
+		}
 	}()
 	select {
 	case err := <-closed:
@@ -141,7 +184,11 @@ func (v *DiskVolume) RunRead(work, done func()) bool {
 
 // Get implements Volume.
 func (v *DiskVolume) Get(key []byte) ([]byte, error) {
-	value, closer, err := v.index.Get(key)
+	index := v.index.Load()
+	if index == nil {
+		return nil, errNotOpen
+	}
+	value, closer, err := index.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
@@ -153,10 +200,14 @@ func (v *DiskVolume) Get(key []byte) ([]byte, error) {
 
 // Scan implements Volume.
 func (v *DiskVolume) Scan(lower, upper []byte, order Order, visit func(key, value []byte) bool) error {
+	index := v.index.Load()
+	if index == nil {
+		return errNotOpen
+	}
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
-	iterator, err := v.index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iterator, err := index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}
@@ -172,7 +223,11 @@ func (v *DiskVolume) Scan(lower, upper []byte, order Order, visit func(key, valu
 
 // Commit implements Volume.
 func (v *DiskVolume) Commit(changes []Change) error {
-	batch := v.index.NewBatch()
+	index := v.index.Load()
+	if index == nil {
+		return errNotOpen
+	}
+	batch := index.NewBatch()
 	defer batch.Close()
 	for _, change := range changes {
 		var err error
@@ -185,7 +240,10 @@ func (v *DiskVolume) Commit(changes []Change) error {
 			return err
 		}
 	}
-	return batch.Commit(pebble.Sync)
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return v.checkIndexExists()
 }
 
 func (v *DiskVolume) getPath(name string) string {
@@ -199,11 +257,7 @@ func (v *DiskVolume) AppendSegment(name string, data []byte) (offset int64, err 
 	if err != nil {
 		return 0, err
 	}
-	defer func() {
-		if err = errors.Join(err, file.Close()); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-			err = errors.Join(ErrFull, err)
-		}
-	}()
+	defer func() { err = markFullDisk(errors.Join(err, file.Close())) }()
 	status, err := file.Stat()
 	if err != nil {
 		return 0, err
@@ -215,13 +269,13 @@ func (v *DiskVolume) AppendSegment(name string, data []byte) (offset int64, err 
 	if err := file.SyncData(); err != nil || v.linkedSegments[name] && offset > 0 {
 		return offset, err
 	}
-	err = v.syncDirectory()
+	err = v.syncDirectory(v.config.Directory)
 	v.linkedSegments[name] = err == nil
 	return offset, err
 }
 
-func (v *DiskVolume) syncDirectory() error {
-	directory, err := v.config.FileSystem.OpenDir(v.config.Directory)
+func (v *DiskVolume) syncDirectory(path string) error {
+	directory, err := v.config.FileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
@@ -247,19 +301,18 @@ func (v *DiskVolume) RemoveSegmentsBefore(name string) error {
 	names, err := v.config.FileSystem.List(v.config.Directory)
 	for _, candidate := range names {
 		if strings.HasPrefix(candidate, segmentNamePrefix) && candidate < name {
-			delete(v.linkedSegments, candidate)
 			err = errors.Join(err, v.config.FileSystem.Remove(v.getPath(candidate)))
 		}
 	}
 	return err
 }
 
-// HasCapacity implements Volume.
-func (v *DiskVolume) HasCapacity(byteCount int) bool {
-	usage, err := v.config.FileSystem.GetDiskUsage(v.config.Directory)
+// MeasureFreeBytes implements Volume.
+func (v *DiskVolume) MeasureFreeBytes() int64 {
+	usage, _ := v.config.FileSystem.GetDiskUsage(v.config.Directory) // After an error, nothing is available.
 	reserve := v.config.MinFreeBytes
 	if reserve == 0 {
 		reserve = min(max(usage.TotalBytes/10, minDefaultReserve), maxDefaultReserve)
 	}
-	return err == nil && usage.AvailBytes >= reserve+uint64(byteCount)
+	return int64(usage.AvailBytes - min(reserve, usage.AvailBytes))
 }

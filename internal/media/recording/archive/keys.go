@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -9,30 +10,86 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// formatVersion is the version of the keys, their values and the segments.
-const formatVersion = 1
+// formatVersion is the version of the keys, their values and the segments. migration.go converts version 1.
+const formatVersion = 2
 
 // The first byte of each key. Integers are big-endian, and times are Unix milliseconds.
 const (
-	formatPrefix  = 'f' // -> formatVersion
-	burstPrefix   = 'b' // group token -> BurstRecord
-	partnerPrefix = 'p' // partner group token
-	searchPrefix  = 's' // scope position
-	receiptPrefix = 'r' // group handset token type -> Receipt
-	statePrefix   = 'j' // group handset time type -> Receipt
-	expiryPrefix  = 'x' // time key
+	formatPrefix = 'f' // -> formatVersion
+	burstPrefix  = 'b' // group token -> ArchiveRecord
+	reportPrefix = 'h' // group token -> ArchiveRecord
+	statesPrefix = 't' // group hour -> ArchiveRecord
+	searchPrefix = 's' // scope position
+	expiryPrefix = 'x' // time record key -> partner fingerprint
+	digestPrefix = 'd' // partner hour -> digest
 )
 
 const (
 	// PositionSize is the length of the result of EncodePosition, in bytes.
-	PositionSize = 8 + burstIDSize
+	PositionSize = numberSize + burstIDSize
+	// HourMillis is the period of expiry times that share a segment and a digest.
+	HourMillis = int64(time.Hour / time.Millisecond)
+	// SecondMillis is the period of the digests within an hour.
+	SecondMillis = int64(time.Second / time.Millisecond)
 
-	burstIDSize     = wire.IDSize + 8
+	numberSize      = 8
+	burstIDSize     = wire.IDSize + numberSize
 	scopeSize       = 12
-	expiryKeyPrefix = 1 + 8
+	expiryKeyPrefix = 1 + numberSize
 
 	segmentNamePrefix = "expires-"
 )
+
+// recordKey is the key of an ArchiveRecord.
+type recordKey [1 + burstIDSize]byte
+
+func newRecordKey(prefix byte, group wire.ID, number uint64) (key recordKey) {
+	key[0] = prefix
+	copy(key[1:], group[:])
+	binary.BigEndian.PutUint64(key[1+wire.IDSize:], number)
+	return key
+}
+
+func getRecordKey(record *wire.ArchiveRecord) recordKey {
+	switch group, report := GetGroup(record), record.Report; {
+	case report == nil:
+		return newRecordKey(burstPrefix, group, record.Info.Token)
+	case report.Token != 0:
+		return newRecordKey(reportPrefix, group, report.Token)
+	default:
+		return newRecordKey(statesPrefix, group, uint64(report.HourAtMs))
+	}
+}
+
+// GetGroup returns the group of record.
+func GetGroup(record *wire.ArchiveRecord) wire.ID {
+	if record.Report != nil {
+		return wire.ParseID(record.Report.Group)
+	}
+	return wire.GroupID(record.Info.Group)
+}
+
+// GetExpiry returns when record expires, or zero if it is nil.
+func GetExpiry(record *wire.ArchiveRecord) int64 {
+	return max(record.GetInfo().GetExpiresAtMs(), record.GetReport().GetExpiresAtMs())
+}
+
+// TruncateToHour returns the start of the hour of a time.
+func TruncateToHour(millis int64) int64 { return millis - millis%HourMillis }
+
+// computeFingerprint returns a value that is equal for two copies only if neither has more than the other.
+func computeFingerprint(key recordKey, record *wire.ArchiveRecord) uint64 {
+	info := record.GetInfo()
+	content := append(make([]byte, 0, 64), key[:]...)
+	content = binary.BigEndian.AppendUint64(content, uint64(GetExpiry(record)))
+	content = binary.BigEndian.AppendUint32(content, info.GetPresentFrameCount())
+	content = binary.BigEndian.AppendUint32(content, wire.ComputeAudioChecksum(record.GetReport().GetReceipts()))
+	if info.GetIsFinal() {
+		content = append(content, 1)
+	}
+	sum := sha256.Sum256(content)
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 // EncodePosition returns a value whose byte order is the order of a search: by start, group and token.
 func EncodePosition(startedAtMillis int64, group wire.ID, token uint64) []byte {
@@ -45,11 +102,11 @@ func GetPosition(info *wire.BurstInfo) []byte {
 }
 
 func encodeNumber[Number int64 | uint64](value Number) []byte {
-	return binary.BigEndian.AppendUint64(nil, uint64(value))
+	return binary.BigEndian.AppendUint64(make([]byte, 0, numberSize), uint64(value))
 }
 
 func buildKey(prefix byte, parts ...[]byte) []byte {
-	key := append(make([]byte, 0, 64), prefix)
+	key := append(make([]byte, 0, 1+scopeSize+PositionSize), prefix)
 	for _, part := range parts {
 		key = append(key, part...)
 	}
@@ -59,39 +116,32 @@ func buildKey(prefix byte, parts ...[]byte) []byte {
 // getPrefixEnd returns a key that follows every key of the index which starts with prefix.
 func getPrefixEnd(prefix []byte) []byte {
 	const maxKeySize = 80
-	return append(slices.Clone(prefix), slices.Repeat([]byte{math.MaxUint8}, maxKeySize)...)
-}
-
-func buildBurstKey(group wire.ID, token uint64) []byte {
-	return buildKey(burstPrefix, group[:], encodeNumber(token))
+	return slices.Concat(prefix, slices.Repeat([]byte{math.MaxUint8}, maxKeySize))
 }
 
 // buildScope identifies the bursts of one group and talker. An empty name matches all.
-func buildScope(group, talker string) []byte {
+func buildScope(group, talker string) [scopeSize]byte {
 	scope := wire.HashID("recordings of "+group, talker)
-	return scope[:scopeSize]
+	return [scopeSize]byte(scope[:])
 }
 
 func buildExpiryKey(expiresAtMillis int64, key []byte) []byte {
 	return buildKey(expiryPrefix, encodeNumber(expiresAtMillis), key)
 }
 
-// listIndexKeys returns the keys that refer to record.
-func listIndexKeys(record *wire.BurstRecord) [][]byte {
-	info := record.Info
-	burstKey := buildBurstKey(wire.GroupID(info.Group), info.Token)
-	keys := [][]byte{buildExpiryKey(info.ExpiresAtMs, burstKey)}
-	if record.AudioSize == 0 {
-		return keys
+// appendSearchChanges sets the keys by which a search finds record to value.
+func appendSearchChanges(changes []Change, record *wire.ArchiveRecord, value []byte) []Change {
+	if record.GetAudioSize() == 0 {
+		return changes
 	}
-	partner, position := wire.ParseID(record.Partner), GetPosition(info)
-	keys = append(keys, buildKey(partnerPrefix, partner[:], burstKey[1:]))
-	for _, group := range []string{"", info.Group} {
-		for _, talker := range []string{"", info.Talker} {
-			keys = append(keys, buildKey(searchPrefix, buildScope(group, talker), position))
+	position := GetPosition(record.Info)
+	for _, group := range []string{"", record.Info.Group} {
+		for _, talker := range []string{"", record.Info.Talker} {
+			scope := buildScope(group, talker)
+			changes = append(changes, Change{buildKey(searchPrefix, scope[:], position), value})
 		}
 	}
-	return keys
+	return changes
 }
 
 // formatSegmentName names the segment of the audio that expires within one hour. Names sort by time.

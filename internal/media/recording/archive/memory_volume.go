@@ -12,10 +12,13 @@ import (
 	"ringtalk/internal/base/clock"
 )
 
-const btreeDegree = 16
+const (
+	btreeDegree           = 16
+	memoryVolumeFreeBytes = 1 << 30
+)
 
 // MemoryVolume is a deterministic Volume that outlives the machines attached to it. It models latency,
-// a stall, a full disk, a restored copy, damaged audio, and a crash between the two steps of a write.
+// a stall, a full or failed disk, a restored copy, damaged audio, and a crash between the two steps of a write.
 // It is not safe for concurrent use.
 type MemoryVolume struct {
 	index *btreemap.BTreeMap[[]byte, []byte]
@@ -25,6 +28,7 @@ type MemoryVolume struct {
 	drawLatency func() time.Duration
 	isStalled   bool
 	isFull      bool
+	failure     error
 	// unsynced is the commit of the write in progress. Its segment data is already durable.
 	unsynced   []Change
 	finishSync func()
@@ -64,7 +68,13 @@ func (v *MemoryVolume) SetStalled(isStalled bool) {
 	}
 }
 
-// SetFull sets the result of HasCapacity.
+// SetFailure sets the result of Open.
+func (v *MemoryVolume) SetFailure(err error) { v.failure = err }
+
+// Open implements Volume.
+func (v *MemoryVolume) Open() error { return v.failure }
+
+// SetFull sets whether the volume has no free space.
 func (v *MemoryVolume) SetFull(isFull bool) { v.isFull = isFull }
 
 // DamageSegments replaces all audio by zeros.
@@ -116,7 +126,7 @@ func (v *MemoryVolume) RunRead(work, done func()) bool {
 // Get implements Volume.
 func (v *MemoryVolume) Get(key []byte) ([]byte, error) {
 	_, value, _ := v.index.Get(key)
-	return value, nil
+	return value, v.failure
 }
 
 // Scan implements Volume.
@@ -126,7 +136,7 @@ func (v *MemoryVolume) Scan(lower, upper []byte, order Order, visit func(key, va
 	} else {
 		v.index.AscendFunc(btreemap.GE(lower), btreemap.LT(upper), visit)
 	}
-	return nil
+	return v.failure
 }
 
 // Commit implements Volume. The changes take effect just before the write's done runs.
@@ -143,7 +153,7 @@ func (v *MemoryVolume) AppendSegment(name string, data []byte) (offset int64, _ 
 	if extents := v.segments[name]; len(extents) > 0 {
 		offset = extents[len(extents)-1].offset + int64(len(extents[len(extents)-1].data))
 	}
-	v.segments[name] = append(v.segments[name], extent{offset, data})
+	v.segments[name] = append(v.segments[name], extent{offset, bytes.Clone(data)})
 	return offset, nil
 }
 
@@ -163,5 +173,10 @@ func (v *MemoryVolume) RemoveSegmentsBefore(name string) error {
 	return nil
 }
 
-// HasCapacity implements Volume.
-func (v *MemoryVolume) HasCapacity(int) bool { return !v.isFull }
+// MeasureFreeBytes implements Volume.
+func (v *MemoryVolume) MeasureFreeBytes() int64 {
+	if v.isFull {
+		return 0
+	}
+	return memoryVolumeFreeBytes
+}

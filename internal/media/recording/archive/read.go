@@ -3,132 +3,177 @@ package archive
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
 )
 
-// maxStateCount bounds the states of a handset that ListReceipts returns for one burst.
-const maxStateCount = 64
-
 // ErrDamaged means that the audio of a burst is unreadable or fails its checksum.
 var ErrDamaged = errors.New("the stored audio is damaged")
 
-// getRecord returns nil if key is absent.
-func (a *Archive) getRecord(key []byte) (*wire.BurstRecord, error) {
-	value, err := a.volume.Get(key)
+// readRecord returns nil if key is absent.
+func readRecord(volume Volume, key []byte) (*wire.ArchiveRecord, error) {
+	value, err := volume.Get(key)
 	if err != nil || value == nil {
 		return nil, err
 	}
 	return decodeRecord(value)
 }
 
-func decodeRecord(value []byte) (*wire.BurstRecord, error) {
-	record := &wire.BurstRecord{}
-	if err := proto.Unmarshal(value, record); err != nil || record.Info == nil {
-		return nil, fmt.Errorf("index entry of %d bytes is not a burst", len(value))
+func decodeRecord(value []byte) (*wire.ArchiveRecord, error) {
+	record := &wire.ArchiveRecord{}
+	if err := proto.Unmarshal(value, record); err != nil || (record.Info == nil) == (record.Report == nil) {
+		return nil, fmt.Errorf("index entry of %d bytes is neither a burst nor a report", len(value))
 	}
 	return record, nil
+}
+
+func readAudio(volume Volume, record *wire.ArchiveRecord) ([]byte, error) {
+	if record.AudioSize == 0 {
+		return nil, nil
+	}
+	audio, err := volume.ReadSegment(record.Segment, record.AudioOffset, int(record.AudioSize))
+	if err == nil && wire.ComputeAudioChecksum(audio) != record.AudioChecksum {
+		err = ErrDamaged
+	}
+	if err != nil {
+		return nil, fmt.Errorf("segment %s at offset %d: %w", record.Segment, record.AudioOffset, err)
+	}
+	return audio, nil
+}
+
+// scanRecords visits the records with lower <= key < upper until visit returns false.
+func (a *Archive) scanRecords(lower, upper []byte, order Order, visit func(*wire.ArchiveRecord) bool) (err error) {
+	scanErr := a.volume.Scan(lower, upper, order, func(_, value []byte) bool {
+		var record *wire.ArchiveRecord
+		record, err = decodeRecord(value)
+		return err == nil && visit(record)
+	})
+	return cmp.Or(err, scanErr)
 }
 
 // Lookup returns the newest limit bursts that match query.
 func (a *Archive) Lookup(query *wire.ArchiveCall_Lookup, limit int, now int64) (bursts []*wire.BurstInfo, err error) {
 	group := wire.ParseID(query.Group)
-	lower, upper := getPrefixEnd(buildBurstKey(group, query.AfterToken)), getPrefixEnd(buildBurstKey(group, query.LastToken))
-	scanErr := a.volume.Scan(lower, upper, Descending, func(_, value []byte) bool {
-		var record *wire.BurstRecord
-		if record, err = decodeRecord(value); err == nil && record.Info.ExpiresAtMs > now {
+	after, last := newRecordKey(burstPrefix, group, query.AfterToken), newRecordKey(burstPrefix, group, query.LastToken)
+	err = a.scanRecords(getPrefixEnd(after[:]), getPrefixEnd(last[:]), Descending, func(record *wire.ArchiveRecord) bool {
+		if record.Info.ExpiresAtMs > now {
 			bursts = append(bursts, record.Info)
 		}
-		return err == nil && len(bursts) < limit
+		return len(bursts) < limit
 	})
-	return bursts, cmp.Or(err, scanErr)
+	return bursts, err
 }
 
-// Read returns a burst and its audio. Both are nil if the archive does not have it. With ErrDamaged
-// it still returns the description.
-func (a *Archive) Read(group wire.ID, token uint64, now int64) (*wire.BurstInfo, []byte, error) {
-	record, err := a.getRecord(buildBurstKey(group, token))
-	if record == nil || record.Info.ExpiresAtMs <= now {
+// Read returns the record of a burst and its audio. Both are nil if the archive does not have it. With
+// ErrDamaged it still returns the record.
+func (a *Archive) Read(group wire.ID, token uint64, now int64) (*wire.ArchiveRecord, []byte, error) {
+	key := newRecordKey(burstPrefix, group, token)
+	record, err := readRecord(a.volume, key[:])
+	if GetExpiry(record) <= now {
 		return nil, nil, err
 	}
-	if record.AudioSize == 0 {
-		return record.Info, nil, nil
-	}
-	audio, err := a.volume.ReadSegment(record.Segment, record.AudioOffset, int(record.AudioSize))
-	if err == nil && wire.ComputeAudioChecksum(audio) != record.AudioChecksum {
-		err = ErrDamaged
-	}
-	if err != nil {
-		return record.Info, nil, fmt.Errorf("segment %s at offset %d: %w", record.Segment, record.AudioOffset, err)
-	}
-	return record.Info, audio, nil
+	audio, err := readAudio(a.volume, record)
+	return record, audio, err
 }
 
 // Search returns the bursts with audio that match query, newest first. Its cost depends only on
 // query.Limit.
 func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*wire.BurstInfo, err error) {
 	scope := buildScope(query.Group, query.Talker)
-	lower, upper := buildKey(searchPrefix, scope, encodeNumber(max(query.FromMs, 0))), buildKey(searchPrefix, scope, query.Before)
-	err = a.visitReferenced(lower, upper, Descending, now, func(_ []byte, record *wire.BurstRecord) bool {
-		bursts = append(bursts, record.Info)
-		return len(bursts) < int(query.Limit)
-	})
-	return bursts, err
-}
-
-// ListCopies returns the next bursts with audio whose partner's ID starts with prefix, up to the
-// limits, and the cursor of the page that follows. A nil cursor is the start and the end.
-func (a *Archive) ListCopies(
-	prefix, cursor []byte, maxCount, maxBytes int, now int64,
-) (records []*wire.BurstRecord, next []byte, err error) {
-	lower := buildKey(partnerPrefix, prefix)
-	upper := getPrefixEnd(lower)
-	if cursor != nil {
-		lower = cursor
-	}
-	err = a.visitReferenced(lower, upper, Ascending, now, func(key []byte, record *wire.BurstRecord) bool {
-		if maxBytes -= int(record.AudioSize); len(records) == maxCount || maxBytes < 0 && len(records) > 0 {
-			next = bytes.Clone(key)
-		} else {
-			records = append(records, record)
+	lower := buildKey(searchPrefix, scope[:], encodeNumber(max(query.FromMs, 0)))
+	scanErr := a.volume.Scan(lower, buildKey(searchPrefix, scope[:], query.Before), Descending, func(key, _ []byte) bool {
+		var record *wire.ArchiveRecord
+		if record, err = readRecord(a.volume, buildKey(burstPrefix, key[len(key)-burstIDSize:])); GetExpiry(record) > now {
+			bursts = append(bursts, record.Info)
 		}
-		return next == nil
+		return err == nil && len(bursts) < int(query.Limit)
 	})
-	return records, next, err
+	return bursts, cmp.Or(err, scanErr)
 }
 
-// visitReferenced visits the unexpired bursts that the keys from lower to upper name in their last bytes.
-func (a *Archive) visitReferenced(
-	lower, upper []byte, order Order, now int64, visit func([]byte, *wire.BurstRecord) bool,
-) (err error) {
-	scanErr := a.volume.Scan(lower, upper, order, func(key, _ []byte) bool {
-		var record *wire.BurstRecord
-		record, err = a.getRecord(buildKey(burstPrefix, key[len(key)-burstIDSize:]))
-		return err == nil && (record == nil || record.Info.ExpiresAtMs <= now || visit(key, record))
-	})
-	return cmp.Or(err, scanErr)
+// Selection selects records, expired or not.
+type Selection struct {
+	// Group, if not zero, selects all records of that group. The times and Partner then do not apply.
+	Group wire.ID
+	// The records expire at or after FromMs, and before ToMs.
+	FromMs, ToMs int64
+	// Partner, if not nil, selects the records in that server's digests.
+	Partner *wire.ID
+	// A page ends after MaxCount records or MaxBytes of audio. Cursor is nil for the first.
+	MaxCount, MaxBytes int
+	Cursor             []byte
 }
 
-// ListReceipts returns a handset's receipts for a burst, its states during the burst, and the state before.
-func (a *Archive) ListReceipts(query *wire.ArchiveCall_Receipts) (receipts []*wire.Receipt, err error) {
-	collect := func(_, value []byte) bool {
-		receipt := &wire.Receipt{}
-		err = proto.Unmarshal(value, receipt)
-		receipts = append(receipts, receipt)
-		isLastState := receipt.Token == 0 && receipt.ChangedAtMs <= query.FromMs
-		return err == nil && !isLastState && len(receipts) < maxStateCount
+func (a *Archive) scanExpiryKeys(selection Selection, visit func(key, value []byte) bool) error {
+	cursor := selection.Cursor
+	if cursor == nil {
+		cursor = buildExpiryKey(selection.FromMs, nil)
 	}
-	ofBurst := buildKey(receiptPrefix, query.Group, query.Handset, encodeNumber(query.Token))
-	if scanErr := a.volume.Scan(ofBurst, getPrefixEnd(ofBurst), Ascending, collect); cmp.Or(err, scanErr) != nil {
-		return nil, cmp.Or(err, scanErr)
+	return a.volume.Scan(cursor, buildExpiryKey(selection.ToMs, nil), Ascending, func(key, value []byte) bool {
+		return selection.Partner != nil && !bytes.HasPrefix(value, selection.Partner[:]) || visit(key, value)
+	})
+}
+
+// ListRecords returns one page of the selected records, and the cursor of the next page or nil.
+func (a *Archive) ListRecords(selection Selection) (records []*wire.ArchiveRecord, next []byte, err error) {
+	audioBytes := 0
+	// Both kinds of key end with that of the record.
+	visit := func(key, _ []byte) bool {
+		if len(records) == selection.MaxCount || audioBytes >= selection.MaxBytes {
+			next = bytes.Clone(key)
+			return false
+		}
+		var record *wire.ArchiveRecord
+		if record, err = readRecord(a.volume, key[len(key)-len(recordKey{}):]); record != nil {
+			records, audioBytes = append(records, record), audioBytes+int(record.AudioSize)
+		}
+		return err == nil
 	}
-	states := buildKey(statePrefix, query.Group, query.Handset)
-	upper := append(buildKey(statePrefix, query.Group, query.Handset, encodeNumber(query.ToMs)), math.MaxUint8)
-	scanErr := a.volume.Scan(states, upper, Descending, collect)
-	return receipts, cmp.Or(err, scanErr)
+	if selection.Group.IsZero() {
+		scanErr := a.scanExpiryKeys(selection, visit)
+		return records, next, cmp.Or(err, scanErr)
+	}
+	for _, prefix := range []byte{burstPrefix, reportPrefix, statesPrefix} {
+		lower := buildKey(prefix, selection.Group[:])
+		upper := getPrefixEnd(lower)
+		if bytes.Compare(selection.Cursor, lower) > 0 {
+			lower = selection.Cursor
+		}
+		if scanErr := a.volume.Scan(lower, upper, Ascending, visit); next != nil || cmp.Or(err, scanErr) != nil {
+			return records, next, cmp.Or(err, scanErr)
+		}
+	}
+	return records, nil, nil
+}
+
+// ListIntervals returns, for each group with a record, the first and last token of its bursts and reports.
+// Its cost depends only on the number of groups.
+func (a *Archive) ListIntervals() (map[wire.ID]*wire.StoreInterval, error) {
+	intervals := map[wire.ID]*wire.StoreInterval{}
+	var err error
+	findKey := func(lower, upper []byte, order Order) (found []byte) {
+		err = errors.Join(err, a.volume.Scan(lower, upper, order, func(key, _ []byte) bool {
+			found = bytes.Clone(key)
+			return false
+		}))
+		return found
+	}
+	for _, prefix := range []byte{burstPrefix, reportPrefix, statesPrefix} {
+		for first := findKey([]byte{prefix}, []byte{prefix + 1}, Ascending); first != nil; {
+			group, groupEnd := wire.ID(first[1:]), getPrefixEnd(first[:1+wire.IDSize])
+			intervals[group] = cmp.Or(intervals[group], &wire.StoreInterval{})
+			for _, key := range [][]byte{first, findKey(first, groupEnd, Descending)} {
+				if key != nil && prefix != statesPrefix {
+					intervals[group].Include(binary.BigEndian.Uint64(key[1+wire.IDSize:]))
+				}
+			}
+			first = findKey(groupEnd, []byte{prefix + 1}, Ascending)
+		}
+	}
+	return intervals, err
 }

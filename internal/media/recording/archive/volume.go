@@ -1,5 +1,5 @@
 // Package archive is one server's durable store of recordings: audio in append-only segments, and an
-// ordered index of bursts and receipts. An Archive blocks, so it runs in the workers of its Volume.
+// ordered index of bursts and reports. An Archive blocks, so it runs in the workers of its Volume.
 // DiskVolume is the production implementation; MemoryVolume serves the simulator.
 package archive
 
@@ -13,6 +13,9 @@ type Volume interface {
 	// reports false, and runs nothing, if too many reads are pending.
 	RunRead(work, done func()) bool
 
+	// Open makes the volume usable unless it is. After an error, the other methods return errors too.
+	// It runs on the writer.
+	Open() error
 	// Get returns a copy of the value of key, or nil if key is absent.
 	Get(key []byte) ([]byte, error)
 	// Scan visits the pairs with lower <= key < upper until visit returns false. The slices are valid
@@ -26,8 +29,8 @@ type Volume interface {
 	ReadSegment(name string, offset int64, size int) ([]byte, error)
 	// RemoveSegmentsBefore removes the segments whose names sort before name.
 	RemoveSegmentsBefore(name string) error
-	// HasCapacity reports whether byteCount more bytes leave the space that the ranges need.
-	HasCapacity(byteCount int) bool
+	// MeasureFreeBytes returns the free space less that which the ranges need, or zero.
+	MeasureFreeBytes() int64
 }
 
 // Order is the direction of a scan.

@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/floor"
+)
+
+// The grant defines its burst, equally on every replica. The talker gets that definition as a ticket: the
+// encoded BurstInfo, followed by its HMAC under a secret of the floor. The secret is replicated state, so
+// a ticket outlasts its controller and every certificate.
+
+const (
+	ticketKeySize = 16
+	ticketTagSize = 16
+	// A floor gets a further key only from a controller that applied the first under protocol version 1.
+	maxTicketKeyCount = 8
+	// holdAllowance is added to the group's maximum burst. It covers the frames captured before the grant.
+	holdAllowance = floor.LeaseDuration
+)
+
+// addBurstTerms adds to a command that may grant what the replicas cannot derive from the log.
+func (f *rangeFloors) addBurstTerms(command *wire.FloorCommand) {
+	if command.Operation != wire.FloorCommand_OPERATION_GRANT &&
+		command.Operation != wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT {
+		return
+	}
+	s, groupID := f.service, wire.ParseID(command.Group)
+	command.GrantedAtMs = s.env.WallClock().UnixMilli()
+	if group := s.directory.GetGroup(groupID); group != nil {
+		command.RetentionS = int64(s.directory.ResolveRetention(group.Retention) / time.Second)
+	}
+	if keys := f.table.GetFloor(groupID).GetTicketKeys(); len(keys) > 0 {
+		command.TicketKey = keys[len(keys)-1]
+		return
+	}
+	key := make([]byte, ticketKeySize)
+	if _, err := io.ReadFull(s.env.Entropy, key); err == nil {
+		command.TicketKey = key
+	}
+}
+
+// defineBurst runs when command has granted the floor.
+func (f *rangeFloors) defineBurst(state *wire.FloorState, command *wire.FloorCommand) {
+	state.Burst = nil
+	if len(command.TicketKey) == 0 {
+		return
+	}
+	group := f.service.directory.GetGroup(wire.ParseID(state.Group))
+	state.Burst = DescribeGrant(state, group, command.GrantedAtMs, time.Duration(command.RetentionS)*time.Second)
+	if !slices.ContainsFunc(state.TicketKeys, func(key []byte) bool { return bytes.Equal(key, command.TicketKey) }) {
+		keptKeys := state.TicketKeys[max(len(state.TicketKeys)-maxTicketKeyCount+1, 0):]
+		state.TicketKeys = append(slices.Clone(keptKeys), command.TicketKey)
+	}
+}
+
+// DescribeGrant returns the definition of the latest burst of state, or nil if group is nil.
+func DescribeGrant(
+	state *wire.FloorState, group *directory.Group, grantedAtMillis int64, retention time.Duration,
+) *wire.BurstInfo {
+	if group == nil {
+		return nil
+	}
+	info := &wire.BurstInfo{
+		Group: group.Name, Token: state.Token, Talker: state.Grantee.GetHandset(), Priority: state.Grantee.GetPriority(),
+		StartedAtMs: grantedAtMillis, GroupVersion: group.Version,
+		FrameLimit: uint32((group.MaxBurst + holdAllowance) / wire.FrameDuration),
+	}
+	if retention > 0 {
+		info.ExpiresAtMs = grantedAtMillis + retention.Milliseconds()
+	}
+	return info
+}
+
+// getTicket returns the ticket of the latest grant, or nil if it has no definition.
+func (a *arbiter) getTicket() []byte {
+	if state := a.getState(); a.ticketToken != state.Token {
+		a.ticket, a.ticketToken = issueTicket(state), state.Token
+	}
+	return a.ticket
+}
+
+func issueTicket(state *wire.FloorState) []byte {
+	if state.Burst.GetToken() != state.Token {
+		return nil
+	}
+	encoded := mustMarshal(state.Burst)
+	return slices.Concat(encoded, computeTicketTag(state.TicketKeys[len(state.TicketKeys)-1], encoded))
+}
+
+func computeTicketTag(key, encoded []byte) []byte {
+	authenticator := hmac.New(sha256.New, key)
+	authenticator.Write(encoded)
+	return authenticator.Sum(nil)[:ticketTagSize]
+}
+
+// VerifyTicket returns the definition in ticket, or nil unless a controller of the floor issued it.
+// state may be nil.
+func VerifyTicket(state *wire.FloorState, ticket []byte) *wire.BurstInfo {
+	tagOffset := max(len(ticket)-ticketTagSize, 0)
+	isIssuer := func(key []byte) bool {
+		return hmac.Equal(ticket[tagOffset:], computeTicketTag(key, ticket[:tagOffset]))
+	}
+	info := &wire.BurstInfo{}
+	if !slices.ContainsFunc(state.GetTicketKeys(), isIssuer) || proto.Unmarshal(ticket[:tagOffset], info) != nil {
+		return nil
+	}
+	return info
+}

@@ -1,0 +1,96 @@
+package recordingclient
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+// A burst is saved only while a restart could lose it, so a handset with coverage writes nothing.
+const (
+	savedFormatVersion = 1
+	saveInterval       = 500 * time.Millisecond
+	// A burst is saved when no server has answered for maxUnsavedSilence, or has had all of it for
+	// maxUnsavedWait without confirming it.
+	maxUnsavedSilence = 900 * time.Millisecond
+	maxUnsavedWait    = 3 * time.Second
+)
+
+// savedVersion identifies the content of one saved upload.
+type savedVersion struct {
+	upload     *upload
+	frameCount int
+	isFinal    bool
+}
+
+func (c *Client) scheduleSave() {
+	if c.config.Save != nil && !c.saveTimer.IsArmed() {
+		c.saveTimer.ResetAfter(saveInterval)
+	}
+}
+
+func (u *upload) isAtRisk() bool {
+	c, limit := u.group.client, maxUnsavedSilence
+	if u.hasReachedServer {
+		limit = maxUnsavedWait
+	}
+	return u.isSaved || c.isClosing || c.env.Scheduler.Since(u.progressAt) > limit
+}
+
+// saveUploads passes the bursts that are at risk to Config.Save, if they have changed.
+func (c *Client) saveUploads() {
+	candidates := slices.Clone(c.uploads)
+	for _, id := range wire.SortedIDs(c.groups) {
+		if hold := c.groups[id].hold; hold != nil {
+			candidates = append(candidates, hold)
+		}
+	}
+	var versions []savedVersion
+	for _, u := range candidates {
+		if u.isSaved = u.isAtRisk(); u.isSaved {
+			versions = append(versions, savedVersion{u, len(u.frameEnds), u.isFinal})
+		} else {
+			c.scheduleSave()
+		}
+	}
+	if c.config.Save == nil || slices.Equal(versions, c.savedVersions) {
+		return
+	}
+	saved := &wire.SavedUploads{FormatVersion: savedFormatVersion}
+	for _, version := range versions {
+		saved.Uploads = append(saved.Uploads, version.upload.encode())
+	}
+	encoded, _ := proto.Marshal(saved) // It has no string.
+	c.savedVersions = versions
+	c.config.Save(encoded)
+}
+
+func (u *upload) encode() *wire.SavedUpload {
+	saved := &wire.SavedUpload{
+		Group: []byte(u.group.name), Token: u.token, Ticket: u.ticket, FirstSequence: u.firstSequence,
+		IsFinal: u.isFinal, IsTruncated: u.isTruncated || u.group.hold == u,
+	}
+	for sequence := u.firstSequence; sequence < u.getEndSequence(); sequence++ {
+		saved.Frames = append(saved.Frames, u.getFrame(sequence))
+	}
+	return saved
+}
+
+// RestoreUploads resumes the uploads in the latest argument of Config.Save of an earlier run.
+func (c *Client) RestoreUploads(state []byte) error {
+	saved := &wire.SavedUploads{}
+	if err := proto.Unmarshal(state, saved); err != nil || saved.FormatVersion > savedFormatVersion {
+		return fmt.Errorf("the saved bursts of %d bytes are not in format version %d", len(state), savedFormatVersion)
+	}
+	for _, record := range saved.Uploads {
+		restored := c.newUpload(string(record.Group), record.Token, record.Ticket, record.FirstSequence, record.Frames)
+		restored.isFinal, restored.isTruncated, restored.isSaved = record.IsFinal, record.IsTruncated, true
+		c.savedVersions = append(c.savedVersions, savedVersion{restored, len(restored.frameEnds), restored.isFinal})
+		restored.start()
+	}
+	return nil
+}

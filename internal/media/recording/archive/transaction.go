@@ -1,0 +1,153 @@
+package archive
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+// maxRetainedBufferSize bounds the buffer of audio that is kept for the next commit, in bytes.
+const maxRetainedBufferSize = 4 << 20
+
+// transaction collects the effects of one commit. It never modifies a record that it has read.
+type transaction struct {
+	volume    Volume
+	freeBytes int64
+	// stored has the records that were read, and changed those that replace them. Nil is an absent record.
+	stored, changed map[recordKey]*wire.ArchiveRecord
+	// newAudio has the audio of the records that do not have their offset yet.
+	newAudio     map[*wire.ArchiveRecord][]byte
+	digestDeltas map[digestKey]digest
+	changes      []Change
+	buffer       []byte
+	receipts     [][]byte
+}
+
+func newTransaction(volume Volume) transaction {
+	return transaction{
+		volume: volume, stored: map[recordKey]*wire.ArchiveRecord{}, changed: map[recordKey]*wire.ArchiveRecord{},
+		newAudio: map[*wire.ArchiveRecord][]byte{}, digestDeltas: map[digestKey]digest{},
+	}
+}
+
+func (a *Archive) beginTransaction() *transaction {
+	t := &a.transaction
+	clear(t.stored)
+	clear(t.changed)
+	clear(t.newAudio)
+	clear(t.digestDeltas)
+	t.freeBytes, t.changes = a.volume.MeasureFreeBytes(), t.changes[:0]
+	return t
+}
+
+// getCurrent returns the record with key as the transaction has left it so far, or nil.
+func (t *transaction) getCurrent(key recordKey) (record *wire.ArchiveRecord, err error) {
+	record, isChanged := t.changed[key]
+	if !isChanged {
+		record, err = readRecord(t.volume, key[:])
+		t.stored[key] = record
+	}
+	return record, err
+}
+
+func (t *transaction) cloneRecord(record *wire.ArchiveRecord) *wire.ArchiveRecord {
+	clone := proto.CloneOf(record)
+	if audio := t.newAudio[record]; audio != nil {
+		t.newAudio[clone] = audio
+	}
+	return clone
+}
+
+func (t *transaction) getAudio(record *wire.ArchiveRecord) ([]byte, error) {
+	if audio := t.newAudio[record]; audio != nil {
+		return audio, nil
+	}
+	return readAudio(t.volume, record)
+}
+
+func (t *transaction) reserveSpace(byteCount int) error {
+	if t.freeBytes <= int64(byteCount) {
+		return ErrFull
+	}
+	t.freeBytes -= int64(byteCount)
+	return nil
+}
+
+// appendAudio makes audio that of record.
+func (t *transaction) appendAudio(record *wire.ArchiveRecord, audio []byte) error {
+	if err := t.reserveSpace(len(audio)); err != nil || len(audio) == 0 {
+		return err
+	}
+	record.Segment, t.newAudio[record] = formatSegmentName(record.Info.ExpiresAtMs), audio
+	record.AudioSize, record.AudioChecksum = uint32(len(audio)), wire.ComputeAudioChecksum(audio)
+	return nil
+}
+
+func (t *transaction) commit() error {
+	keys := slices.SortedFunc(maps.Keys(t.changed), func(a, b recordKey) int { return bytes.Compare(a[:], b[:]) })
+	for index, key := range keys {
+		if record := t.changed[key]; t.newAudio[record] != nil {
+			if err := t.writeSegment(record.Segment, keys[index:]); err != nil {
+				return err
+			}
+		}
+		t.replaceRecord(key, t.stored[key], t.changed[key])
+	}
+	if err := t.updateDigests(); err != nil || len(t.changes) == 0 {
+		return err
+	}
+	return t.volume.Commit(t.changes)
+}
+
+// writeSegment appends the new audio of those of keys that belong to a segment, and sets their offsets.
+func (t *transaction) writeSegment(name string, keys []recordKey) error {
+	var records []*wire.ArchiveRecord
+	data := t.buffer[:0]
+	for _, key := range keys {
+		if record := t.changed[key]; t.newAudio[record] != nil && record.Segment == name {
+			record.AudioOffset, records = int64(len(data)), append(records, record)
+			data = append(data, t.newAudio[record]...)
+			delete(t.newAudio, record)
+		}
+	}
+	if cap(data) <= maxRetainedBufferSize {
+		t.buffer = data
+	}
+	offset, err := t.volume.AppendSegment(name, data)
+	for _, record := range records {
+		record.AudioOffset += offset
+	}
+	return err
+}
+
+// replaceRecord adds the changes that replace previous by next, and every key that refers to it. Either may be nil.
+func (t *transaction) replaceRecord(key recordKey, previous, next *wire.ArchiveRecord) {
+	if previous != nil {
+		t.changes = append(t.changes, Change{Key: buildExpiryKey(GetExpiry(previous), key[:])})
+		t.changes = appendSearchChanges(t.changes, previous, nil)
+		if previous.IsInDigest {
+			t.addToDigest(key, previous, -1)
+		}
+	}
+	if next == nil {
+		t.changes = append(t.changes, Change{Key: key[:]})
+		return
+	}
+	// An empty burst that never had a second copy does not need one.
+	partner, copyValue := getPartner(next), []byte{}
+	if next.IsInDigest = next.AudioSize > 0 || next.Report != nil || !partner.IsZero(); next.IsInDigest {
+		copyValue = slices.Concat(partner[:], encodeNumber(t.addToDigest(key, next, 1)))
+	}
+	t.changes = append(t.changes, Change{buildExpiryKey(GetExpiry(next), key[:]), copyValue})
+	t.changes = append(appendSearchChanges(t.changes, next, []byte{}), Change{key[:], encodeValue(next)})
+}
+
+// encodeValue encodes a message that was decoded before, so its strings are valid. The result is not nil.
+func encodeValue(message proto.Message) []byte {
+	encoded, _ := proto.MarshalOptions{}.MarshalAppend([]byte{}, message)
+	return encoded
+}

@@ -1,0 +1,147 @@
+package recording
+
+import (
+	"bytes"
+	"slices"
+
+	"ringtalk/internal/base/wire"
+)
+
+const (
+	// A pooled buffer starts with room for a burst of 5 s, and is reused unless it has outgrown maxPooledBufferSize.
+	initialBufferSize   = 16 << 10
+	maxPooledBufferSize = 256 << 10
+	maxPooledBuffers    = 256
+)
+
+// bufferPool has the buffers in which bursts grow, so that each allocates its audio only once.
+type bufferPool struct{ free [][]byte }
+
+func (p *bufferPool) take() []byte {
+	if len(p.free) == 0 {
+		return make([]byte, 0, initialBufferSize)
+	}
+	buffer := p.free[len(p.free)-1]
+	p.free = p.free[:len(p.free)-1]
+	return buffer
+}
+
+func (p *bufferPool) put(buffer []byte) {
+	if len(p.free) < maxPooledBuffers && cap(buffer) <= maxPooledBufferSize {
+		p.free = append(p.free, buffer[:0])
+	}
+}
+
+// frameBuffer has a burst's frames in the format in which they are stored and sent. It ends with a present
+// frame, and a present frame never changes.
+type frameBuffer struct {
+	pool  *bufferPool
+	audio []byte
+	// isPooled says that audio is private and may change. Otherwise it is immutable, and has checksum.
+	isPooled bool
+	checksum uint32
+	// frameCount includes the missing frames.
+	frameCount, presentCount uint32
+	// The frame cursorSequence starts at cursorOffset.
+	cursorSequence uint32
+	cursorOffset   int
+}
+
+// seek returns the offset of a frame, or the end of audio if there is none.
+func (f *frameBuffer) seek(sequence uint32) int {
+	if sequence >= f.frameCount {
+		return len(f.audio)
+	}
+	if sequence < f.cursorSequence {
+		f.cursorSequence, f.cursorOffset = 0, 0
+	}
+	for ; f.cursorSequence < sequence; f.cursorSequence++ {
+		_, rest, _ := wire.CutAudioFrame(f.audio[f.cursorOffset:])
+		f.cursorOffset = len(f.audio) - len(rest)
+	}
+	return f.cursorOffset
+}
+
+// addFrames copies those of frames that are missing here. frames[0] has the sequence number first, and the
+// last of them is not nil. It reports false, and adds nothing, if the audio would exceed wire.MaxAudioSize.
+func (f *frameBuffer) addFrames(first uint32, frames [][]byte) bool {
+	end := first + uint32(len(frames))
+	if len(frames) == 0 || end <= f.frameCount && f.presentCount == f.frameCount {
+		return true
+	}
+	start := f.seek(first)
+	rest, addedCount := f.audio[start:], uint32(0)
+	replacement := append(f.pool.take(), make([]byte, first-min(first, f.frameCount))...)
+	for _, payload := range frames {
+		var present []byte
+		if present, rest, _ = wire.CutAudioFrame(rest); present != nil {
+			payload = present
+		} else if payload != nil {
+			addedCount++
+		}
+		replacement = wire.AppendAudioFrame(replacement, payload)
+	}
+	isWithinLimit := start+len(replacement)+len(rest) <= wire.MaxAudioSize
+	if addedCount > 0 && isWithinLimit {
+		if !f.isPooled {
+			f.audio, f.isPooled = append(f.pool.take(), f.audio...), true
+		}
+		f.audio = slices.Replace(f.audio, start, len(f.audio)-len(rest), replacement...)
+		f.frameCount, f.presentCount = max(f.frameCount, end), f.presentCount+addedCount
+	}
+	f.pool.put(replacement)
+	return isWithinLimit
+}
+
+// addAudio adds the frames of another server's audio, which it may keep.
+func (f *frameBuffer) addAudio(audio []byte) error {
+	if f.frameCount > 0 {
+		frames, err := wire.ParseAudio(audio)
+		f.addFrames(0, frames)
+		return err
+	}
+	adopted := frameBuffer{pool: f.pool, audio: audio, checksum: wire.ComputeAudioChecksum(audio)}
+	for ; len(audio) > 0; adopted.frameCount++ {
+		payload, rest, err := wire.CutAudioFrame(audio)
+		if err != nil {
+			return err
+		}
+		if audio = rest; payload != nil {
+			adopted.presentCount++
+		}
+	}
+	*f = adopted
+	return nil
+}
+
+// sealAudio returns the audio, which no later call modifies.
+func (f *frameBuffer) sealAudio() []byte {
+	if f.isPooled {
+		sealed := bytes.Clone(f.audio)
+		f.pool.put(f.audio)
+		f.audio, f.isPooled, f.checksum = sealed, false, wire.ComputeAudioChecksum(sealed)
+	}
+	return f.audio
+}
+
+// listMissing returns the first limit runs of absent frames from first up to end.
+func (f *frameBuffer) listMissing(first, end uint32, limit int) (missing []*wire.SequenceRange) {
+	if f.presentCount == f.frameCount {
+		first = max(first, f.frameCount)
+	}
+	rest := f.audio[f.seek(first):]
+	for sequence := first; sequence < end; sequence++ {
+		var payload []byte
+		payload, rest, _ = wire.CutAudioFrame(rest)
+		switch last := len(missing) - 1; {
+		case payload != nil:
+		case last >= 0 && missing[last].End == sequence:
+			missing[last].End++
+		case len(missing) == limit:
+			return missing
+		default:
+			missing = append(missing, &wire.SequenceRange{First: sequence, End: sequence + 1})
+		}
+	}
+	return missing
+}

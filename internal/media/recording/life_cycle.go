@@ -1,0 +1,261 @@
+package recording
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor/controller"
+	"ringtalk/internal/network/transport"
+)
+
+// phase is what a server still owes a burst.
+//
+//	grant -> phaseHeld -> end of hold -> phaseSettling -> upload or timeout -> phaseStoring -> phaseSettled
+//
+// An upload can overtake the end of its hold in the log, or arrive days later, so it leads from any phase
+// to phaseStoring. A replica without frames goes from phaseHeld to phaseSettled.
+type phase uint8
+
+const (
+	// phaseSettled owes nothing. The burst is in memory only as a cache.
+	phaseSettled phase = iota
+	// phaseHeld collects the live frames.
+	phaseHeld
+	// phaseSettling waits wire.SettleDelay for the talker's upload.
+	phaseSettling
+	// phaseStoring waits for the commits of two servers.
+	phaseStoring
+)
+
+const (
+	// maxLiveSpeed is how many times BurstInfo.FrameLimit a talker's live frames are still recorded.
+	maxLiveSpeed = 4
+	// A frame that reaches its replica later than timelyFrameAge after its capture may reach no listener.
+	timelyFrameAge = 250 * time.Millisecond
+	// maxReplicaLag bounds how much later than the others a current replica applies a command.
+	maxReplicaLag = time.Second
+)
+
+type lifeCycle struct {
+	phase phase
+	// grantedAt and endedAt are when the local replica showed the hold and its end, or zero.
+	grantedAt, endedAt clock.Time
+	// isGrantObserved says that grantedAt is accurate. The disk then has nothing that memory lacks.
+	isGrantObserved bool
+	hasTimelyFrame  bool
+	// liveFrameCount is the length that the burst's last live batch stated, or zero.
+	liveFrameCount uint32
+	settleTimer    *clock.Timer
+
+	// uploader waits for the outcome, with the request uploadID.
+	uploader         *transport.Session
+	uploadID         uint64
+	isUploadAdmitted bool
+	isUrgent         bool
+	storageServers   []wire.ID
+	// stored describes the version that is durable in two sites, or is nil.
+	stored *wire.BurstInfo
+}
+
+// handleHoldEvent follows the holds of the local replicas. One that is not current replays old holds.
+func (s *Service) handleHoldEvent(state *wire.FloorState, event controller.HoldEvent, isCurrent bool) {
+	id := wire.ParseID(state.Group)
+	if g := s.groups[id]; g != nil && g.hold != nil {
+		if g.hold.token == state.Token {
+			g.hold.endHold(event)
+		} else {
+			g.hold.endHold(controller.HoldReleased)
+		}
+	}
+	if event != controller.HoldGranted || !isCurrent {
+		return
+	}
+	// After a restart, a replica may apply a grant that is long past as soon as it is current.
+	currentSince := s.currentSince[s.getRangeID(id)]
+	isNew := s.findBurst(id, state.Token) == nil && currentSince != 0 && s.env.Scheduler.Since(currentSince) > maxReplicaLag
+	if b := s.startHold(state, 0); b != nil {
+		b.isGrantObserved = isNew
+	}
+}
+
+func (s *Service) handleRangeChange(rangeID wire.RangeID) {
+	if local := s.layers.Host.GetRange(rangeID); local == nil || !local.IsCurrent() {
+		delete(s.currentSince, rangeID)
+	} else if s.currentSince[rangeID] == 0 {
+		s.currentSince[rangeID] = s.getTime()
+	}
+}
+
+// getDefinition returns the definition of the floor's latest burst, or nil. Callers must not modify it.
+func getDefinition(state *wire.FloorState) *wire.BurstInfo {
+	if state.GetBurst().GetToken() != state.GetToken() {
+		return nil
+	}
+	return state.GetBurst()
+}
+
+// startHold enters phaseHeld for a hold that began about age ago. It returns nil if the group was deleted.
+func (s *Service) startHold(state *wire.FloorState, age time.Duration) *burst {
+	id, definition := wire.ParseID(state.Group), getDefinition(state)
+	// A controller of protocol version 1 defines no burst.
+	if group := s.layers.Directory.GetGroup(id); definition == nil && group != nil {
+		retention := s.layers.Directory.ResolveRetention(group.Retention)
+		definition = controller.DescribeGrant(state, group, s.getWallMillis()-age.Milliseconds(), retention)
+	}
+	if definition == nil {
+		return nil
+	}
+	b := s.useBurst(id, state.Token)
+	if previous := b.group.hold; previous != nil {
+		previous.endHold(controller.HoldReleased)
+	}
+	b.mergeInfo(definition)
+	b.group.hold, b.grantedAt = b, s.getTime()
+	if b.phase != phaseStoring {
+		b.phase = phaseHeld
+	}
+	return b
+}
+
+// HandleTalk implements forwarder.Observer.
+func (s *Service) HandleTalk(batch *wire.FrameBatch) {
+	b := s.findBurst(batch.Group, batch.Token)
+	if state := s.layers.Controller.GetFloor(batch.Group); (b == nil || b.grantedAt == 0) && state.GetHeld() {
+		b = s.startHold(state, time.Duration(batch.FirstSequence)*wire.FrameDuration)
+	}
+	if b == nil || b.info == nil || batch.EndSequence() > maxLiveSpeed*b.info.FrameLimit {
+		return
+	}
+	s.payloads = s.payloads[:0]
+	for _, frame := range batch.Frames {
+		s.payloads = append(s.payloads, frame.Payload)
+		b.hasTimelyFrame = b.hasTimelyFrame || s.env.Scheduler.Since(frame.Capture) < timelyFrameAge
+	}
+	b.addFrames(batch.FirstSequence, s.payloads)
+	if batch.Flags&wire.BatchEndsBurst != 0 {
+		b.liveFrameCount = batch.EndSequence()
+	}
+	b.awaitUpload()
+}
+
+// isHoldOverdue reports whether the hold must have ended, although the local replica has applied no such command.
+func (b *burst) isHoldOverdue() bool {
+	if b.group.hold != b {
+		return false
+	}
+	s := b.service
+	state := s.layers.Controller.GetFloor(b.group.id)
+	return state.GetToken() != b.token || !state.GetHeld() ||
+		s.env.Scheduler.Since(b.grantedAt) > time.Duration(b.info.FrameLimit)*wire.FrameDuration
+}
+
+func (b *burst) endHold(event controller.HoldEvent) {
+	s := b.service
+	b.group.hold, b.endedAt, b.lastUsed, b.info.HasEnded = nil, s.getTime(), s.getTime(), true
+	if b.phase == phaseHeld {
+		b.phase = phaseSettled
+	}
+	switch {
+	case event == controller.HoldUnused && b.info.FrameCount == 0:
+		b.info.IsFinal = true
+		b.notifyWatchers()
+	case event == controller.HoldExpired && s.layers.Host.GetRange(s.getRangeID(b.group.id)).IsLeader():
+		// It is stored even without frames, for a talker that returns without its ticket.
+		b.startSettling()
+	default:
+		b.awaitUpload()
+	}
+}
+
+// awaitUpload enters phaseSettling if this server may have the only copy of a frame.
+func (b *burst) awaitUpload() {
+	if b.info.PresentFrameCount > 0 {
+		b.startSettling()
+	}
+}
+
+func (b *burst) startSettling() {
+	if b.phase == phaseSettled && b.needsStoring() {
+		b.phase, b.settleTimer = phaseSettling, b.service.env.Scheduler.AfterFunc(wire.SettleDelay, b.settle)
+	}
+}
+
+func (b *burst) isStored() bool { return b.stored != nil && !b.info.Supersedes(b.stored) }
+
+// needsStoring is false if the talker has completed the burst at another server, which then stores it.
+func (b *burst) needsStoring() bool {
+	return b.info.IsRecorded() && !b.isStored() && (b.isUploadAdmitted || !b.info.IsComplete())
+}
+
+// settle stores the frames of all servers, because the talker has not uploaded the burst in time.
+func (b *burst) settle() {
+	b.gather(askIndexedStores, func(wire.RecordingRefusal) {
+		if b.phase != phaseSettling {
+			return
+		}
+		if b.phase = phaseSettled; b.needsStoring() && !b.wasCompleteElsewhere {
+			b.info.IsFinal = b.info.IsFinal || b.liveFrameCount > 0 && b.liveFrameCount == b.info.FrameCount
+			b.store()
+		}
+	})
+}
+
+// mayHaveSettled reports whether a listener may have stopped waiting for a further version of the burst.
+func (b *burst) mayHaveSettled() bool {
+	s := b.service
+	return !b.isGrantObserved || !s.hasCurrentReplica(b.group.id) ||
+		b.endedAt != 0 && s.env.Scheduler.Since(b.endedAt) > wire.SettleDelay-maxReplicaLag
+}
+
+// store enters phaseStoring: it makes the present version durable in two sites, and tells the uploader.
+func (b *burst) store() {
+	s := b.service
+	isAmendment := b.info.PresentFrameCount > 0 && b.mayHaveSettled()
+	b.announce(isAmendment)
+	if b.phase == phaseStoring {
+		return
+	}
+	if b.phase = phaseStoring; b.settleTimer != nil {
+		b.settleTimer.Stop()
+	}
+	if group := s.layers.Directory.GetGroup(b.group.id); group != nil {
+		retention := s.layers.Directory.ResolveRetention(group.Retention)
+		b.info.ExpiresAtMs = max(b.info.ExpiresAtMs, b.info.StartedAtMs+retention.Milliseconds())
+	}
+	info, audio := proto.CloneOf(b.info), b.frames.sealAudio()
+	info.HasEnded = true
+	copies := placement{group: b.group.id, policy: placeNewBurst}
+	if s.layers.Host.GetRange(s.getRangeID(b.group.id)) != nil {
+		copies.preferred = []wire.ID{s.layers.Overlay.SelfID()}
+	}
+	copies.send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
+		b.storageServers = []wire.ID{server, partner}
+		s.sendCopy(server, &wire.ArchiveCall_Copy{
+			Info: info, Audio: audio, Partner: partner.Bytes(), IsUrgent: b.isUrgent, IsAmendment: isAmendment,
+		}, done)
+	}
+	s.placeCopies(copies, func(_ int, refusal wire.RecordingRefusal) { b.finishStoring(info, refusal) })
+}
+
+func (b *burst) finishStoring(info *wire.BurstInfo, refusal wire.RecordingRefusal) {
+	s := b.service
+	if b.phase, b.lastUsed = phaseSettled, s.getTime(); b.group.hold == b {
+		b.phase = phaseHeld
+	}
+	if refusal != accepted {
+		s.stats.StoreFailures++
+		b.replyToUploader(&wire.UploadReply{Refusal: refusal})
+		return
+	}
+	s.stats.BurstsStored++
+	if b.stored = info; b.isStored() {
+		b.replyToUploader(&wire.UploadReply{Stored: info})
+	} else if b.uploader != nil {
+		b.store()
+	} else {
+		b.awaitUpload()
+	}
+}

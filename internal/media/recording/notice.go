@@ -1,0 +1,117 @@
+package recording
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+// Listeners do not poll. Each refresh tells them which holds have ended and which bursts were amended.
+// Notices, which may be lost, tell them sooner.
+
+const (
+	maxWatcherCount = 1024
+	// Servers can subscribe to each other, so each passes a notice on only once per noticeInterval.
+	noticeInterval = 500 * time.Millisecond
+)
+
+// watchers were told that a burst is not complete.
+type watchers struct {
+	watchingListeners []watchingListener
+	watchingServers   []wire.ID
+	noticedAt         clock.Time
+}
+
+type watchingListener struct {
+	session *transport.Session
+	request *wire.ListRequest
+}
+
+// parentStatus is what the parents of a server without a replica have said about a group's bursts.
+type parentStatus struct {
+	endedToken                   *uint64
+	isHeld                       bool
+	amendmentCount, amendedToken uint64
+}
+
+// HandleParentReply implements forwarder.Observer.
+func (s *Service) HandleParentReply(id wire.ID, reply *wire.SubscribeReply) {
+	if reply.EndedToken == nil {
+		return
+	}
+	if g := s.useGroup(id); g.endedToken == nil || reply.GetEndedToken() >= *g.endedToken {
+		g.parentStatus = parentStatus{new(reply.GetEndedToken()), reply.IsHeld, reply.AmendmentCount, reply.AmendedToken}
+	}
+}
+
+// CompleteReply implements forwarder.Observer.
+func (s *Service) CompleteReply(id wire.ID, reply *wire.SubscribeReply) {
+	if s.hasCurrentReplica(id) {
+		state, location := s.layers.Controller.GetFloor(id), s.locations.GetLocation(id)
+		endedToken := state.GetToken()
+		if state.GetHeld() {
+			endedToken--
+		}
+		reply.EndedToken, reply.IsHeld = &endedToken, state.GetHeld()
+		reply.AmendmentCount, reply.AmendedToken = location.GetAmendmentCount(), location.GetAmendedToken()
+	} else if g := s.groups[id]; g != nil {
+		reply.EndedToken, reply.IsHeld = g.endedToken, g.isHeld
+		reply.AmendmentCount, reply.AmendedToken = g.amendmentCount, g.amendedToken
+	}
+}
+
+func (b *burst) addWatchingListener(session *transport.Session, request *wire.ListRequest) {
+	index := slices.IndexFunc(b.watchingListeners, func(earlier watchingListener) bool { return earlier.session == session })
+	if index >= 0 {
+		request.Prefetch = cmp.Or(request.Prefetch, b.watchingListeners[index].request.Prefetch)
+		b.watchingListeners[index].request = request
+	} else if len(b.watchingListeners) < maxWatcherCount {
+		b.watchingListeners = append(b.watchingListeners, watchingListener{session, request})
+	}
+}
+
+func (b *burst) addWatchingServer(server wire.ID) {
+	if len(b.watchingServers) < maxWatcherCount && !slices.Contains(b.watchingServers, server) {
+		b.watchingServers = append(b.watchingServers, server)
+	}
+}
+
+// notifyWatchers runs when the burst has changed. It answers the listeners' requests again.
+func (b *burst) notifyWatchers() {
+	s, listeners, servers := b.service, b.watchingListeners, b.watchingServers
+	b.watchingListeners, b.watchingServers = nil, nil
+	s.invalidateListing(newBurstKey(b.group.id, b.token, askIndexedStores))
+	for _, server := range servers {
+		notice := &wire.BurstNotice{Group: b.group.id.Bytes(), Token: b.token, IsForWatchers: true}
+		s.layers.Overlay.SendProto(server, wire.KindBurstNotice, notice)
+	}
+	for _, listener := range listeners {
+		s.handleListRequest(listener.session, listener.request)
+	}
+}
+
+// announce tells the watchers of a version that is about to be stored. It tells every listener if they may
+// have stopped waiting, or may not know of the burst.
+func (b *burst) announce(isAmendment bool) {
+	if b.info.IsComplete() {
+		b.notifyWatchers()
+	}
+	if s := b.service; isAmendment || b.info.PresentFrameCount > 0 && !b.hasTimelyFrame {
+		for _, server := range s.listReplicas(b.group.id) {
+			s.layers.Overlay.SendProto(server, wire.KindBurstNotice, &wire.BurstNotice{Group: b.group.id.Bytes(), Token: b.token})
+		}
+	}
+}
+
+func (s *Service) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
+	b := s.useBurst(wire.ParseID(notice.Group), notice.Token)
+	b.notifyWatchers()
+	if !notice.IsForWatchers && (b.noticedAt == 0 || s.env.Scheduler.Since(b.noticedAt) > noticeInterval) {
+		b.noticedAt = s.getTime()
+		s.layers.Forwarder.SendToSubscribers(b.group.id, wire.KindBurstNotice, notice)
+	}
+}

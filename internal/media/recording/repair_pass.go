@@ -1,0 +1,188 @@
+package recording
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/media/recording/archive"
+)
+
+const (
+	// A pass repairs one page of records at a time, and then pauses for the audio that it has sent.
+	repairPageSize       = 256
+	repairPageBytes      = 1 << 20
+	repairBytesPerSecond = 10 << 20
+)
+
+// repairPass restores the second copies of the records that name one partner. If that partner remains, it
+// compares the digests of each hour of expiry, then those of each second of an hour that differs, and
+// visits only the records of the seconds that differ.
+type repairPass struct {
+	service *Service
+	partner wire.ID
+	// hours must still be compared, and selections visited.
+	hours      []int64
+	selections []archive.Selection
+	sentBytes  int
+	hasFailed  bool
+	done       func(isRepaired bool)
+}
+
+func (s *Service) runPass(partner wire.ID, done func(isRepaired bool)) {
+	p, ring := &repairPass{service: s, partner: partner, done: done}, s.layers.Overlay
+	member, isKnown := ring.GetMember(partner)
+	// A restart moves nothing, so a partner is awaited until the hold-down has passed.
+	isAbsent := !ring.IsAlive(partner) || member.State == overlay.StateStopping
+	isAwaited := isKnown && isAbsent && !getMemberStatus(member).isGone && !isLeaving(ring.Self())
+	switch {
+	case isAwaited || ring.Self().State == overlay.StateStopping:
+		p.hasFailed = true
+	case !s.isValidPartner(partner) || !s.isUpgraded(partner):
+		p.selectPeriod(0, math.MaxInt64)
+	case s.countRequiredCopies() == copyCount:
+		p.hours = []int64{0}
+	}
+	p.advance()
+}
+
+func (p *repairPass) selectPeriod(fromMillis, toMillis int64) {
+	if last := len(p.selections) - 1; last >= 0 && p.selections[last].ToMs == fromMillis {
+		p.selections[last].ToMs = toMillis
+		return
+	}
+	p.selections = append(p.selections, archive.Selection{
+		Partner: &p.partner, FromMs: max(fromMillis, p.service.getWallMillis()), ToMs: toMillis,
+		MaxCount: repairPageSize, MaxBytes: repairPageBytes,
+	})
+}
+
+func (p *repairPass) advance() {
+	switch {
+	case len(p.selections) > 0:
+		p.service.visitRecords(p.selections[0], p.repairPage, func(isComplete bool) {
+			p.selections, p.hasFailed = p.selections[1:], p.hasFailed || !isComplete
+			p.advance()
+		})
+	case len(p.hours) > 0:
+		hour := p.hours[0]
+		p.hours = p.hours[1:]
+		p.compareDigests(hour)
+	default:
+		p.done(!p.hasFailed)
+	}
+}
+
+// compareDigests compares the seconds of hour, or all hours if it is zero.
+func (p *repairPass) compareDigests(hour int64) {
+	s := p.service
+	request := &wire.ArchiveCall_Digests{HourAtMs: hour, LacksCopy: s.repair.lacksCopyFrom[p.partner]}
+	delete(s.repair.lacksCopyFrom, p.partner)
+	s.call(p.partner, &wire.ArchiveCall{Method: &wire.ArchiveCall_Digests_{Digests: request}}, func(other *wire.ArchiveResult) {
+		s.readDigests(p.partner, hour, func(own *wire.ArchiveResult) {
+			switch {
+			case other.Refusal == storeFailed:
+				p.hours = nil
+				p.selectPeriod(0, math.MaxInt64)
+			case other.Refusal != accepted || own.Refusal != accepted:
+				p.hours, p.hasFailed = nil, true
+				s.repair.lacksCopyFrom[p.partner] = s.repair.lacksCopyFrom[p.partner] || request.LacksCopy
+			default:
+				p.selectDifferences(hour, own.Digests, other.Digests)
+			}
+			p.advance()
+		})
+	})
+}
+
+func (p *repairPass) selectDifferences(hour int64, own, other map[int64]uint64) {
+	// runEnd is the end of the previous second if that differs too. No record expires between the two.
+	var runEnd int64
+	for _, start := range slices.Sorted(maps.Keys(own)) {
+		switch {
+		case own[start] == other[start]:
+			runEnd = 0
+		case hour == 0:
+			p.hours = append(p.hours, start)
+		default:
+			p.selectPeriod(cmp.Or(runEnd, start), start+archive.SecondMillis)
+			runEnd = start + archive.SecondMillis
+		}
+	}
+}
+
+func (s *Service) serveDigests(caller wire.ID, request *wire.ArchiveCall_Digests, reply replyFunc) {
+	if request.LacksCopy {
+		s.scheduleRepair(caller, 0)
+	}
+	switch {
+	case s.writer.state == storeStateFailed:
+		reply(&wire.ArchiveResult{Refusal: storeFailed})
+	case !s.writer.isMigrated:
+		reply(&wire.ArchiveResult{Refusal: unavailable})
+	default:
+		s.readDigests(caller, request.HourAtMs, reply)
+	}
+}
+
+func (s *Service) readDigests(partner wire.ID, hour int64, done replyFunc) {
+	s.readArchive(func(result *wire.ArchiveResult, _ int64) (err error) {
+		result.Digests, err = s.archive.ListDigests(partner, hour)
+		return err
+	}, done)
+}
+
+func (p *repairPass) repairPage(records []*wire.ArchiveRecord, next func()) {
+	s := p.service
+	countDown := newCountdown(len(records), func() {
+		s.env.Scheduler.AfterFunc(time.Duration(p.sentBytes)*time.Second/repairBytesPerSecond, next)
+		p.sentBytes = 0
+	})
+	for _, record := range records {
+		s.stats.RecordsChecked++
+		s.placeCopies(placement{
+			group: archive.GetGroup(record), policy: placeReplacement, preferred: []wire.ID{s.layers.Overlay.SelfID(), p.partner},
+			send: func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
+				p.offerCopy(record, server, partner, done)
+			},
+		}, func(_ int, refusal wire.RecordingRefusal) {
+			if p.hasFailed = p.hasFailed || refusal != accepted; refusal == accepted {
+				s.stats.PendingRepairBytes = max(s.stats.PendingRepairBytes-int64(record.AudioSize), 0)
+			}
+			countDown()
+		})
+	}
+}
+
+// offerCopy sends the audio of record only if server lacks it.
+func (p *repairPass) offerCopy(record *wire.ArchiveRecord, server, partner wire.ID, done func(wire.RecordingRefusal)) {
+	s := p.service
+	if record.Report != nil {
+		reports := []*wire.DeliveryReport{record.Report}
+		s.sendReports(server, &wire.ArchiveCall_Reports{Reports: reports, Partner: partner.Bytes(), IsUrgent: true}, done)
+		return
+	}
+	offer := &wire.ArchiveCall_Copy{Info: record.Info, Partner: partner.Bytes(), IsUrgent: true}
+	s.sendCopy(server, offer, func(refusal wire.RecordingRefusal) {
+		if refusal != notFound {
+			done(refusal)
+			return
+		}
+		s.readStoredBurst(archive.GetGroup(record), record.Info.Token, func(stored *wire.ArchiveResult) {
+			if len(stored.Audio) == 0 { // It is damaged or has just expired, which is no fault of server.
+				p.hasFailed = true
+				done(accepted)
+				return
+			}
+			s.stats.CopiesRestored++
+			p.sentBytes += len(stored.Audio)
+			s.sendCopy(server, &wire.ArchiveCall_Copy{
+				Info: stored.Bursts[0], Audio: stored.Audio, Partner: offer.Partner, IsUrgent: true,
+			}, done)
+		})
+	})
+}

@@ -1,0 +1,173 @@
+package recording
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/media/recording/archive"
+)
+
+const (
+	expiryInterval = time.Minute
+	// A pass applies the retention to one page of records at a time, and pauses after each that changes any.
+	retentionPageSize  = 1024
+	retentionPageBytes = 16 << 20
+	retentionPause     = 100 * time.Millisecond
+	// A store answers a request to extend its records after maxExtensionWait, and continues.
+	maxExtensionWait = 5 * time.Second
+)
+
+// expiry deletes the records whose retention has ended.
+type expiry struct {
+	// startedAt and startedAtMillis are the start of the server on the monotonic and the wall clock.
+	startedAt       clock.Time
+	startedAtMillis int64
+}
+
+// retentionPass applies each group's present retention to stored records. It keeps the records of a group
+// whose retention it cannot read, since that may have been raised.
+type retentionPass struct {
+	service *Service
+	// removesBefore is the Unix time before which an expiry removes its record.
+	removesBefore int64
+	// retentions has the groups that were read. It has nil after an error.
+	retentions map[wire.ID]*directory.RecordingAccess
+	hasFailed  bool
+}
+
+func (s *Service) initializeExpiry() {
+	s.expiry = expiry{s.getTime(), s.getWallMillis()}
+	s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.removeExpired)
+}
+
+// removeExpired removes the records of the hours that have ended, and then their segments.
+func (s *Service) removeExpired() {
+	// A wall clock that has jumped ahead must not delete anything.
+	now := min(s.getWallMillis(), s.expiry.startedAtMillis+s.env.Scheduler.Since(s.expiry.startedAt).Milliseconds())
+	hour := archive.TruncateToHour(now)
+	s.applyRetention(archive.Selection{ToMs: hour}, hour, func(bool) {
+		var partners map[wire.ID]int64
+		s.readArchive(func(*wire.ArchiveResult, int64) (err error) {
+			if partners, err = s.archive.MeasurePartners(); err != nil {
+				return err
+			}
+			return s.archive.RemoveSegments(hour)
+		}, func(*wire.ArchiveResult) {
+			s.setUsedBytes(partners)
+			clear(s.storeStatuses) // Expiry has changed how full the other stores are.
+			s.env.Scheduler.AfterFunc(expiryInterval, s.removeExpired)
+		})
+	})
+}
+
+func (s *Service) setUsedBytes(partners map[wire.ID]int64) {
+	s.writer.usedBytes = 0
+	for _, byteCount := range partners {
+		s.writer.usedBytes += byteCount
+	}
+}
+
+// ExtendRetention makes the stores keep the records of a group, or of all groups if group is empty, for their
+// present retention. An unreachable store does so before it would delete them.
+func (s *Service) ExtendRetention(group string, done func(unreachable []string, err error)) {
+	extend := &wire.ArchiveCall_Extend{}
+	query := newDispatcherQuery(group, &wire.ArchiveCall{Method: &wire.ArchiveCall_Extend_{Extend: extend}}, nil)
+	extend.Group = query.group.Bytes()
+	s.askStores(query, func(silent []wire.ID) { done(s.nameServers(silent)) })
+}
+
+func (s *Service) serveExtend(request *wire.ArchiveCall_Extend, reply replyFunc) {
+	id, result := wire.ParseID(request.Group), &wire.ArchiveResult{}
+	replyOnce := sync.OnceFunc(func() { reply(result) })
+	s.env.Scheduler.AfterFunc(maxExtensionWait, replyOnce)
+	s.applyRetention(archive.Selection{Group: id, ToMs: math.MaxInt64}, 0, func(isComplete bool) {
+		if !isComplete {
+			result.Refusal = unavailable
+		}
+		s.evictSettled(id)
+		replyOnce()
+	})
+}
+
+// evictSettled drops the cached bursts of a group, or of all groups if id is zero.
+func (s *Service) evictSettled(id wire.ID) {
+	for _, g := range s.groups {
+		for _, b := range g.bursts {
+			if (id.IsZero() || g.id == id) && !b.isInUse() && b.info.IsComplete() {
+				b.evict()
+			}
+		}
+	}
+}
+
+func (s *Service) applyRetention(selection archive.Selection, removesBefore int64, done func(isComplete bool)) {
+	if !s.writer.isMigrated {
+		done(false)
+		return
+	}
+	pass := &retentionPass{service: s, removesBefore: removesBefore, retentions: map[wire.ID]*directory.RecordingAccess{}}
+	selection.MaxCount, selection.MaxBytes = retentionPageSize, retentionPageBytes
+	s.visitRecords(selection, pass.readRetentions, func(isComplete bool) { done(isComplete && !pass.hasFailed) })
+}
+
+func (p *retentionPass) readRetentions(records []*wire.ArchiveRecord, next func()) {
+	var unread []wire.ID
+	for _, record := range records {
+		id := archive.GetGroup(record)
+		if _, isRead := p.retentions[id]; !isRead {
+			p.retentions[id], unread = nil, append(unread, id)
+		}
+	}
+	countDown := newCountdown(len(unread), func() { p.reviseRecords(records, next) })
+	for _, id := range unread {
+		p.service.layers.Directory.FetchAccessHistory(id, nil, func(access directory.RecordingAccess, err error) {
+			if p.hasFailed = p.hasFailed || err != nil; err == nil {
+				p.retentions[id] = &access
+			}
+			countDown()
+		})
+	}
+}
+
+func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()) {
+	var writes []*archive.Write
+	for _, record := range records {
+		if access := p.retentions[archive.GetGroup(record)]; access == nil {
+			continue
+		} else if raiseExpiry(record, access, p.removesBefore) {
+			writes = append(writes, &archive.Write{Action: archive.ActionExtend, Record: record})
+		} else if archive.GetExpiry(record) < p.removesBefore {
+			writes = append(writes, &archive.Write{Action: archive.ActionRemove, Record: record})
+		}
+	}
+	if len(writes) == 0 {
+		next()
+		return
+	}
+	p.service.writeArchive(writes, true, func(err error) {
+		p.hasFailed = p.hasFailed || err != nil
+		p.service.env.Scheduler.AfterFunc(retentionPause, next)
+	})
+}
+
+// raiseExpiry sets the expiry of record to the end of its retention, if that is later and not before earliest.
+func raiseExpiry(record *wire.ArchiveRecord, access *directory.RecordingAccess, earliest int64) (isRaised bool) {
+	var expiresAt *int64
+	var retainedUntil int64
+	if report := record.Report; report != nil {
+		// The version of a group is at least the time of its latest change, in microseconds.
+		retention := access.GetRetention(uint64(time.UnixMilli(report.ReportedAtMs).UnixMicro()))
+		expiresAt, retainedUntil = &report.ExpiresAtMs, report.ReportedAtMs+retention.Milliseconds()
+	} else {
+		retention := access.GetRetention(record.Info.GroupVersion)
+		expiresAt, retainedUntil = &record.Info.ExpiresAtMs, record.Info.StartedAtMs+retention.Milliseconds()
+	}
+	if isRaised = retainedUntil > *expiresAt && retainedUntil >= earliest; isRaised {
+		*expiresAt = retainedUntil
+	}
+	return isRaised
+}
