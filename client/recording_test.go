@@ -145,7 +145,7 @@ func testRecordingAPI(t *testing.T, cluster *localcluster.Cluster, token uint64,
 	_, body := get(identity.RoleDispatcher, "/v1/recordings/export?talker=scanned+talker")
 	exported, err := zip.NewReader(bytes.NewReader(body), int64(len(body)))
 	require.NoError(t, err)
-	assert.Len(t, exported.File, 2)
+	assert.Len(t, exported.File, 4)
 	for _, path := range []string{audioPath, "/v1/recordings", "/v1/recordings/export"} {
 		status, _ := get(identity.RoleCrew, path)
 		assert.Equal(t, http.StatusForbidden, status, path)
@@ -159,6 +159,6 @@ func testRecordingAPI(t *testing.T, cluster *localcluster.Cluster, token uint64,
 	}
 	require.Eventually(t, func() bool {
 		entries, err := server.Admin.ListAudit(t.Context(), audit.Filter{Actor: "dispatcher", Target: scannedGroup})
-		return err == nil && len(entries) == 2 && entries[0].Action == "recording.fetch"
+		return err == nil && len(entries) == 3 && entries[2].Action == "recording.fetch"
 	}, eventTimeout, pollInterval)
 }

@@ -20,13 +20,13 @@ var enrollmentCodePattern = regexp.MustCompile(`([0-9A-Z]{4}-){4}[0-9A-Z]{4}`)
 
 // operatorShell runs the executable against a new cluster, in a temporary working directory.
 type operatorShell struct {
-	t                 *testing.T
+	t                 testing.TB
 	cluster           *localcluster.Cluster
 	binary, directory string
 	urls, environment []string
 }
 
-func startOperatorShell(t *testing.T) *operatorShell {
+func startOperatorShell(t testing.TB) *operatorShell {
 	t.Helper()
 	cluster := clustertest.Start(t, localcluster.Config{})
 	s := &operatorShell{

@@ -15,6 +15,9 @@ import (
 	"ringtalk/internal/server/admin"
 )
 
+const recordingBackupAdvice = "It holds no recordings: save them with 'ringtalk recording export DIRECTORY', " +
+	"which fetches only what the directory lacks."
+
 func init() {
 	var options backup.RestoreOptions
 	restoreCommand := newAdminCommand(cobra.Command{
@@ -27,7 +30,9 @@ func init() {
 		return err
 	})
 	rootCommand.AddCommand(restoreCommand, newAdminCommand(cobra.Command{
-		Use: "backup FILE", Short: "Write all groups, handsets, revocations, open alarms and the audit log to a file", Args: cobra.ExactArgs(1),
+		Use: "backup FILE", Short: "Write all groups, handsets, revocations, open alarms and the audit log to a file",
+		Long: "Write all groups, handsets, revocations, open alarms and the audit log to a file.\n" + recordingBackupAdvice,
+		Args: cobra.ExactArgs(1),
 	}, writeBackup))
 }
 
@@ -42,6 +47,7 @@ func writeBackup(s *adminSession, args []string) error {
 	}
 	return s.printResult(created, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %d ranges to %s. It does not hold the CA key; keep a copy of authority.key too.\n", created.RangeCount, args[0])
+		fmt.Fprintln(w, recordingBackupAdvice)
 	})
 }
 

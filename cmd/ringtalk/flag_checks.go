@@ -33,7 +33,7 @@ func checkNonzeroFlags(command *cobra.Command, names ...string) error {
 	for _, name := range names {
 		flag := command.Flags().Lookup(name)
 		if flag.Changed && slices.Contains([]string{"", "[]", "0", "0s"}, flag.Value.String()) {
-			return fmt.Errorf("--%s must not be empty or zero; nothing was changed", name)
+			return fmt.Errorf("--%s must not be empty or zero", name)
 		}
 	}
 	return nil

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -15,19 +12,30 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/recording"
 	"ringtalk/internal/media/recording/export"
+	"ringtalk/internal/server/admin"
 )
 
 func init() {
 	parent := newParentCommand("recording", "Search, export and trace recorded bursts")
 	parent.AddCommand(
 		newRecordingListCommand(),
-		newRecordingExportCommand(),
+		newRecordingFilterCommand(cobra.Command{
+			Use: "export DIRECTORY", Short: "Save recordings, their checksums and who heard them; a repetition adds what is new",
+			Args: cobra.ExactArgs(1),
+		}, exportRecordings),
+		newAdminCommand(cobra.Command{
+			Use: "retention [DURATION]", Short: "Show or set the retention of the groups without their own",
+			Example: "  ringtalk recording retention 90d\n" +
+				"  ringtalk group set north --retention 365d   # one group or closed incident, with its stored bursts",
+			Args: cobra.MaximumNArgs(1),
+		}, showOrSetRetention),
 		newAdminCommand(cobra.Command{
 			Use: "get GROUP TOKEN", Short: "Write one recording to standard output, as Ogg Opus or raw frames",
 			Example: "  ringtalk recording get north 17 | ffplay -", Args: cobra.ExactArgs(2),
 		}, writeRecording),
 		newAdminCommand(cobra.Command{
-			Use: "heard GROUP TOKEN HANDSET", Short: "Show whether a handset heard a burst, or why not", Args: cobra.ExactArgs(3),
+			Use: "heard GROUP TOKEN [HANDSET]", Short: "Show whether each member, or one handset, heard a burst, or why not",
+			Args: cobra.RangeArgs(2, 3),
 		}, printDelivery),
 	)
 	rootCommand.AddCommand(parent)
@@ -44,37 +52,17 @@ func (s apiSource) Fetch(group string, token uint64) (recording.Recording, error
 	return s.client.FetchRecording(s.ctx, group, token)
 }
 
-func addRecordingFilters(command *cobra.Command, query *recording.Query) {
-	command.Flags().StringVar(&query.Group, "group", "", "select only this group")
-	command.Flags().StringVar(&query.Talker, "talker", "", "select only this handset's bursts")
-	for name, bound := range map[string]*time.Time{"from": &query.From, "to": &query.To} {
-		usage := "select the bursts that started " + map[string]string{"from": "from", "to": "up to"}[name] +
-			" this `time`: RFC 3339, local as in \"2030-01-02 15:04\", or an age such as 2h"
-		command.Flags().Func(name, usage, func(text string) (err error) {
-			*bound, err = parseInstant(text)
-			return err
-		})
-	}
-}
-
-func parseInstant(text string) (time.Time, error) {
-	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
-		return time.Now().Add(-age), nil
-	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		normalized := strings.Replace(strings.TrimSpace(text), " ", "T", 1)
-		if instant, err := time.ParseInLocation(layout, normalized, time.Local); err == nil {
-			return instant, nil
-		}
-	}
-	return time.Time{}, errors.New("expected a time such as 2030-01-02T15:04:05Z or \"2030-01-02 15:04\", or an age such as 2h")
+func (s apiSource) FetchDeliveries(group string, token uint64) ([]recording.Delivery, error) {
+	list, err := s.client.FetchDeliveries(s.ctx, group, token)
+	return list.Deliveries, err
 }
 
 func newRecordingListCommand() *cobra.Command {
-	var query recording.Query
+	var limit int
+	var cursor string
 	template := cobra.Command{Use: "list", Short: "Search recordings, newest first", Args: cobra.NoArgs}
-	command := newAdminCommand(template, func(s *adminSession, _ []string) error {
-		page, err := s.client.SearchRecordings(s.ctx, query)
+	command := newRecordingFilterCommand(template, func(s *adminSession, filter export.Filter, _ []string) error {
+		page, err := export.SearchPage(apiSource{s}, filter, limit, cursor)
 		if err != nil {
 			return err
 		}
@@ -86,50 +74,52 @@ func newRecordingListCommand() *cobra.Command {
 			defer fmt.Fprintf(s.command.ErrOrStderr(), "the list may be incomplete: %s did not answer\n", names)
 		}
 		return s.printResult(page, func(w io.Writer) {
-			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE")
+			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE\tDISPLAY NAME")
 			for _, entry := range page.Recordings {
-				fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%t\n", entry.StartedAt.Format(time.RFC3339), entry.Group, entry.Token,
-					entry.Talker, entry.Priority, time.Duration(entry.FrameCount)*wire.FrameDuration, entry.IsComplete)
+				fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%t\t%s\n",
+					entry.StartedAt.Local().Format(time.RFC3339), entry.Group, entry.Token, entry.Talker, entry.Priority,
+					time.Duration(entry.FrameCount)*wire.FrameDuration, entry.IsComplete, entry.TalkerDisplayName)
 			}
 		})
 	})
-	addRecordingFilters(command, &query)
-	command.Flags().IntVar(&query.Limit, "limit", recording.DefaultSearchLimit, "most recordings to list")
-	command.Flags().StringVar(&query.Cursor, "cursor", "", "continue an earlier list")
+	command.Flags().IntVar(&limit, "limit", recording.DefaultSearchLimit, "most recordings to list")
+	command.Flags().StringVar(&cursor, "cursor", "", "continue an earlier list")
 	return command
 }
 
-func newRecordingExportCommand() *cobra.Command {
-	var query recording.Query
-	template := cobra.Command{Use: "export DIRECTORY", Short: "Write recordings and a CSV index", Args: cobra.ExactArgs(1)}
-	command := newAdminCommand(template, func(s *adminSession, args []string) error { return exportRecordings(s, query, args[0]) })
-	addRecordingFilters(command, &query)
-	return command
-}
-
-func exportRecordings(s *adminSession, query recording.Query, outputDirectory string) error {
-	if existing, _ := os.ReadDir(outputDirectory); len(existing) > 0 {
-		return fmt.Errorf("directory %s is not empty", outputDirectory)
-	}
-	selection, err := export.Select(apiSource{s}, query)
+func exportRecordings(s *adminSession, filter export.Filter, args []string) error {
+	selection, err := export.Select(apiSource{s}, filter)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
-		return err
-	}
-	indexPath := filepath.Join(outputDirectory, export.IndexName)
-	failureCount, err := selection.Write(apiSource{s}, func(name string, data []byte) error {
-		return errors.Join(s.ctx.Err(), os.WriteFile(filepath.Join(outputDirectory, name), data, 0o600))
+	summary, err := selection.WriteDirectory(s.ctx, apiSource{s}, args[0], func(doneCount int) {
+		s.client.ReportProgress("exported", doneCount, len(selection.Entries), "recordings")
 	})
 	if err != nil {
 		return err
 	}
-	if failureCount > 0 {
-		return fmt.Errorf("the export is incomplete; the column error of %s names %d problems", indexPath, failureCount)
+	if summary.FailureCount > 0 {
+		return fmt.Errorf("the export is incomplete: the column error of %s names %d problems; repeat it to fetch the rest",
+			summary.IndexPath, summary.FailureCount)
 	}
-	return s.printResult(map[string]any{"recording_count": len(selection.Entries), "index": indexPath}, func(w io.Writer) {
-		fmt.Fprintf(w, "%d recordings exported; the index is %s\n", len(selection.Entries), indexPath)
+	return s.printResult(summary, func(w io.Writer) {
+		fmt.Fprintf(w, "%d recordings exported, %d of them new; the index is %s\n",
+			summary.RecordingCount, summary.FetchedCount, summary.IndexPath)
+	})
+}
+
+func showOrSetRetention(s *adminSession, args []string) (err error) {
+	var setting admin.RetentionSetting
+	if len(args) == 0 {
+		setting, err = s.client.GetDefaultRetention(s.ctx)
+	} else if err = setting.Retention.UnmarshalText([]byte(args[0])); err == nil {
+		err = s.client.SetDefaultRetention(s.ctx, setting)
+	}
+	if err != nil {
+		return err
+	}
+	return s.printResult(setting, func(w io.Writer) {
+		fmt.Fprintln(w, "retention of the groups without their own:", setting.Retention)
 	})
 }
 
@@ -165,9 +155,35 @@ func printDelivery(s *adminSession, args []string) error {
 	if err != nil {
 		return err
 	}
+	if len(args) == 2 {
+		return printDeliveries(s, args[0], token)
+	}
 	delivery, err := s.client.FetchDelivery(s.ctx, args[0], token, args[2])
 	if err != nil {
 		return err
 	}
-	return s.printResult(delivery, func(w io.Writer) { fmt.Fprintf(w, "%s: %s\n", delivery.Outcome, delivery.Explanation) })
+	return s.printResult(delivery, func(w io.Writer) {
+		fmt.Fprintf(w, "%s: %s\n", delivery.Outcome, formatExplanation(delivery))
+	})
+}
+
+func printDeliveries(s *adminSession, group string, token uint64) error {
+	list, err := s.client.FetchDeliveries(s.ctx, group, token)
+	if err != nil {
+		return err
+	}
+	return s.printResult(list, func(w io.Writer) {
+		fmt.Fprintln(w, "HANDSET\tDISPLAY NAME\tOUTCOME\tEXPLANATION")
+		for _, delivery := range list.Deliveries {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n",
+				delivery.Handset, delivery.DisplayName, delivery.Outcome, formatExplanation(delivery))
+		}
+	})
+}
+
+func formatExplanation(delivery recording.Delivery) string {
+	if delivery.Since.IsZero() {
+		return delivery.Explanation
+	}
+	return fmt.Sprintf("%s Since %s.", delivery.Explanation, delivery.Since.Local().Format(time.RFC3339))
 }

@@ -42,6 +42,12 @@ func (s *Service) FetchDisplayNames(handsets []string, done func(map[string]stri
 // NameHistory has the present and former display names of some handsets.
 type NameHistory struct {
 	records map[string]*wire.HandsetRecord
+	errs    map[string]error
+}
+
+// IsUnknown reports whether the handset's range answered that the name has never been used.
+func (h NameHistory) IsUnknown(handset string) bool {
+	return h.records[handset] == nil && h.errs[handset] == nil
 }
 
 // GetDisplayName returns the display name that handset had at instant. It is empty if there was none, or if the
@@ -58,14 +64,14 @@ func (h NameHistory) GetDisplayName(handset string, instant time.Time) string {
 
 // FetchNameHistory reads the display names of handsets, deleted ones included.
 func (s *Service) FetchNameHistory(handsets []string, done func(NameHistory)) {
-	history := NameHistory{records: map[string]*wire.HandsetRecord{}}
+	records := map[string]*wire.HandsetRecord{}
 	s.fetchByName(handsets, wire.HandsetID, func(names []string) *wire.DirectoryQuery {
 		return newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: names, WithDeleted: true})
 	}, func(answer *wire.DirectoryAnswer) {
 		for _, record := range answer.Handsets {
-			history.records[record.Name] = record
+			records[record.Name] = record
 		}
-	}, func(map[string]error) { done(history) })
+	}, func(errs map[string]error) { done(NameHistory{records, errs}) })
 }
 
 // ListHandsets reads the handsets that have one of the tags, or all if there are no tags, in no

@@ -39,6 +39,8 @@ type IncidentChange struct {
 	Warning string `json:"warning,omitempty"`
 	// Excluded lists the selected handsets that were not added, because they had been removed by name.
 	Excluded []string `json:"excluded,omitempty"`
+	// IsRetentionChanged means that the change set the retention of an open incident.
+	IsRetentionChanged bool `json:"-"`
 }
 
 // IncidentInfo describes an incident and which of its members have been reached.
@@ -123,6 +125,7 @@ func (s *Service) changeIncident(
 			done(IncidentChange{}, err)
 			return
 		}
+		result.IsRetentionChanged = result.WasOpen && change.Retention != nil
 		change.Members, change.selections = selection.listMembers(), selection.sources
 		s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) { done(result, FindError(outcomes)) })
 	})

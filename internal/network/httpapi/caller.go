@@ -26,6 +26,8 @@ const (
 	dialTimeout    = 3 * time.Second
 	// idleConnectionTimeout is below the server's, so that no request crosses the server's close.
 	idleConnectionTimeout = 30 * time.Second
+	// maxIdleConnectionCount lets the concurrent requests of an export reuse their connections to a server.
+	maxIdleConnectionCount = 16
 	// maxErrorSize bounds the error body that a client reads, in bytes.
 	maxErrorSize = 64 << 10
 	// maxUnavailableResponses is how many servers must report a missing majority before a call
@@ -41,7 +43,7 @@ func NewTransport() *http.Transport {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	transport.ResponseHeaderTimeout = RequestTimeout + dialTimeout
-	transport.IdleConnTimeout = idleConnectionTimeout
+	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = idleConnectionTimeout, maxIdleConnectionCount
 	return transport
 }
 

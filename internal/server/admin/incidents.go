@@ -51,6 +51,9 @@ func (h *Handler) changeIncident(
 	}
 	spec.MayShortenRetention = r.caller.Role >= identity.RoleOperator
 	change, err := await(r, func(done func(directory.IncidentChange, error)) { apply(r.caller.Name, spec, done) })
+	if err == nil && change.IsRetentionChanged {
+		err = h.extendRetention(r, change.Name)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func (h *Handler) changeGroups(r *request, changes []directory.GroupChange) ([]C
 		}
 		results = append(results, batchResults...)
 	}
-	return results, nil
+	return results, h.extendChangedRetentions(r, changes)
 }
 
 // applyLargeChange checks the whole of change, and then applies it in parts.

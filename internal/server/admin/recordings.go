@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"archive/zip"
 	"cmp"
 	"context"
 	"fmt"
@@ -9,7 +8,9 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"ringtalk/internal/base/identity"
@@ -19,7 +20,18 @@ import (
 	"ringtalk/internal/network/httpapi"
 )
 
-const recordingsPath = "/v1/recordings"
+const (
+	recordingsPath = "/v1/recordings"
+	// maxQueryCount bounds the pairs of a group and a talker in one search.
+	maxQueryCount = 256
+	// millisecondLayout always has a fraction, without which a time means its whole second.
+	millisecondLayout = "2006-01-02T15:04:05.000Z07:00"
+)
+
+// DeliveryList says whether each member of a burst heard it.
+type DeliveryList struct {
+	Deliveries []recording.Delivery `json:"deliveries"`
+}
 
 // attachment is a response that is a file instead of JSON.
 type attachment struct {
@@ -38,11 +50,12 @@ func (a attachment) send(writer http.ResponseWriter) error {
 func (h *Handler) addRecordingRoutes() {
 	const burstPath, role = groupsPath + "/{name}/recordings/{token}", identity.RoleDispatcher
 	h.route("GET "+recordingsPath, role, func(r *request) (any, error) {
-		query, err := parseRecordingQuery(r)
-		if err != nil {
+		filter, filterErr := parseRecordingFilter(r)
+		limit, limitErr := parseParameter(r, "limit", strconv.Atoi)
+		if err := cmp.Or(filterErr, limitErr); err != nil {
 			return nil, err
 		}
-		return recordingSource{r}.Search(query)
+		return export.SearchPage(recordingSource{r}, filter, limit, r.URL.Query().Get("cursor"))
 	})
 	h.route("GET "+recordingsPath+"/export", role, exportRecordings)
 	h.route("GET "+burstPath, role, withToken(func(r *request, token uint64) (any, error) {
@@ -56,13 +69,21 @@ func (h *Handler) addRecordingRoutes() {
 			return err
 		}}, err
 	}))
+	h.route("GET "+burstPath+"/delivery", role, withToken(func(r *request, token uint64) (any, error) {
+		deliveries, err := recordingSource{r}.FetchDeliveries(r.PathValue("name"), token)
+		return DeliveryList{deliveries}, err
+	}))
 	h.route("GET "+burstPath+"/delivery/{handset}", role, withToken(func(r *request, token uint64) (any, error) {
 		group, handset := r.PathValue("name"), r.PathValue("handset")
 		detail := fmt.Sprintf("token %d, handset %s", token, handset)
 		entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: detail}
-		return awaitAudited(r, entry, func(service *recording.Service, done func(recording.Delivery, error)) {
+		delivery, err := awaitAudited(r, entry, func(service *recording.Service, done func(recording.Delivery, error)) {
 			service.FetchDelivery(group, token, handset, done)
 		})
+		if err != nil {
+			return nil, err
+		}
+		return &delivery, r.fillDisplayNames([]displayNameField{{handset, delivery.StartedAt, &delivery.DisplayName}})
 	}))
 }
 
@@ -76,51 +97,27 @@ func withToken(serve func(r *request, token uint64) (any, error)) serveFunc {
 	}
 }
 
-// awaitAudited is await for an access to recordings. It records entry before the caller gets the result.
-func awaitAudited[T any](r *request, entry directory.AuditEntry, start func(*recording.Service, func(T, error))) (T, error) {
-	operations := r.handler.config.Operations
-	return await(r, func(done func(T, error)) {
-		start(operations.Recordings, func(value T, err error) {
-			if entry.Actor = r.caller.Name; err == nil {
-				operations.Directory.RecordAudit(entry)
-			}
-			done(value, err)
-		})
-	})
-}
-
-// recordingSource implements export.Source on behalf of a request's caller.
-type recordingSource struct{ request *request }
-
-func (s recordingSource) Search(query recording.Query) (recording.Page, error) {
-	entry := directory.AuditEntry{Action: "recording.search", Target: query.Group, Detail: encodeRecordingQuery(query).Encode()}
-	return awaitAudited(s.request, entry, func(service *recording.Service, done func(recording.Page, error)) {
-		service.Search(query, done)
-	})
-}
-
-func (s recordingSource) Fetch(group string, token uint64) (recording.Recording, error) {
-	entry := directory.AuditEntry{Action: "recording.fetch", Target: group, Detail: fmt.Sprint("token ", token)}
-	return awaitAudited(s.request, entry, func(service *recording.Service, done func(recording.Recording, error)) {
-		service.Fetch(group, token, done)
-	})
-}
-
-func parseRecordingQuery(r *request) (query recording.Query, _ error) {
+func parseRecordingFilter(r *request) (export.Filter, error) {
 	parseTime := func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) }
 	parameters := r.URL.Query()
+	filter := export.Filter{Groups: parameters["group"], Talkers: parameters["talker"]}
 	for name := range parameters {
 		// A misspelled filter would otherwise select everything.
-		if !map[string]bool{"group": true, "talker": true, "from": true, "to": true, "limit": true, "cursor": true}[name] {
-			return query, httpapi.NewError(http.StatusBadRequest, "query parameter %.40q is unknown", name)
+		if !slices.Contains([]string{"group", "talker", "from", "to", "limit", "cursor"}, name) {
+			return filter, httpapi.NewError(http.StatusBadRequest, "query parameter %.40q is unknown", name)
 		}
 	}
-	var fromErr, toErr, limitErr error
-	query.Group, query.Talker, query.Cursor = parameters.Get("group"), parameters.Get("talker"), parameters.Get("cursor")
-	query.From, fromErr = parseParameter(r, "from", parseTime)
-	query.To, toErr = parseParameter(r, "to", parseTime)
-	query.Limit, limitErr = parseParameter(r, "limit", strconv.Atoi)
-	return query, cmp.Or(fromErr, toErr, limitErr)
+	if count := max(len(filter.Groups), 1) * max(len(filter.Talkers), 1); count > maxQueryCount {
+		return filter, httpapi.NewError(http.StatusBadRequest,
+			"request has %d pairs of a group and a talker, the limit is %d", count, maxQueryCount)
+	}
+	var fromErr, toErr error
+	filter.From, fromErr = parseParameter(r, "from", parseTime)
+	filter.To, toErr = parseParameter(r, "to", parseTime)
+	if !filter.To.IsZero() && !strings.ContainsAny(parameters.Get("to"), ".,") {
+		filter.To = filter.To.Add(time.Second - time.Millisecond)
+	}
+	return filter, cmp.Or(fromErr, toErr)
 }
 
 func encodeRecordingQuery(query recording.Query) url.Values {
@@ -132,7 +129,7 @@ func encodeRecordingQuery(query recording.Query) url.Values {
 	}
 	for name, value := range map[string]time.Time{"from": query.From, "to": query.To} {
 		if !value.IsZero() {
-			parameters.Set(name, value.UTC().Format(time.RFC3339Nano))
+			parameters.Set(name, value.UTC().Format(millisecondLayout))
 		}
 	}
 	if query.Limit != 0 {
@@ -141,29 +138,24 @@ func encodeRecordingQuery(query recording.Query) url.Values {
 	return parameters
 }
 
-// exportRecordings streams a ZIP archive. After an error it lacks its central directory, so it does not open.
+// deadlineWriter gives each write of a long response a deadline of its own.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(httpapi.RequestTimeout))
+	return w.ResponseWriter.Write(data)
+}
+
 func exportRecordings(r *request) (any, error) {
-	query, err := parseRecordingQuery(r)
+	filter, err := parseRecordingFilter(r)
 	if err != nil {
 		return nil, err
 	}
-	selection, err := export.Select(recordingSource{r}, query)
-	return attachment{"recordings.zip", "application/zip", func(writer io.Writer) error {
+	selection, err := export.Select(recordingSource{r}, filter)
+	return attachment{"recordings.zip", "application/zip", func(io.Writer) error {
 		// The transfer may outlast the request's timeout. It ends at the first write after the caller has gone.
 		r.Request = r.WithContext(context.WithoutCancel(r.Context()))
-		archive := zip.NewWriter(writer)
-		_, err := selection.Write(recordingSource{r}, func(name string, data []byte) error {
-			_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(httpapi.RequestTimeout))
-			file, err := archive.CreateHeader(&zip.FileHeader{Name: name, Modified: time.Now()})
-			if err == nil {
-				_, err = file.Write(data)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return archive.Close()
+		return selection.WriteZIP(r.Context(), recordingSource{r}, deadlineWriter{r.writer})
 	}}, err
 }
 
@@ -185,6 +177,11 @@ func (c *Client) FetchRecording(ctx context.Context, group string, token uint64)
 func (c *Client) FetchDelivery(ctx context.Context, group string, token uint64, handset string) (recording.Delivery, error) {
 	path := joinPath(formatBurstPath(group, token)+"/delivery", handset)
 	return callForResult[recording.Delivery](ctx, c, http.MethodGet, path, nil)
+}
+
+// FetchDeliveries is FetchDelivery for all members of a burst.
+func (c *Client) FetchDeliveries(ctx context.Context, group string, token uint64) (DeliveryList, error) {
+	return callForResult[DeliveryList](ctx, c, http.MethodGet, formatBurstPath(group, token)+"/delivery", nil)
 }
 
 func formatBurstPath(group string, token uint64) string {

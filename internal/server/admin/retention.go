@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
@@ -33,7 +34,33 @@ func (h *Handler) setDefaultRetention(r *request, setting RetentionSetting) (any
 	err := awaitError(r, func(done func(error)) {
 		h.config.Directory.SetDefaultRetention(r.caller.Name, setting.Retention, done)
 	})
+	if err == nil {
+		err = h.extendRetention(r, "")
+	}
 	return setting, err
+}
+
+// extendRetention applies a changed retention to the stored bursts of group, or of all if it is empty. A store that
+// misses this reads the retention before it deletes a burst, so only the end of the request is an error.
+func (h *Handler) extendRetention(r *request, group string) error {
+	return awaitError(r, func(done func(error)) {
+		h.config.Operations.Recordings.ExtendRetention(group, func([]string, error) { done(nil) })
+	})
+}
+
+// extendChangedRetentions is extendRetention for the changes that may have set the retention of an existing group.
+func (h *Handler) extendChangedRetentions(r *request, changes []directory.GroupChange) error {
+	changes = slices.DeleteFunc(slices.Clone(changes), func(change directory.GroupChange) bool {
+		return change.Retention == nil || change.Mode == directory.ModeCreate
+	})
+	switch len(changes) {
+	case 0:
+		return nil
+	case 1:
+		return h.extendRetention(r, changes[0].Name)
+	default:
+		return h.extendRetention(r, "")
+	}
 }
 
 // checkRetention refuses a dispatcher's change that shortens a group's retention, or gives a new group less than

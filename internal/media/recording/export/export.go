@@ -1,131 +1,139 @@
 package export
 
 import (
-	"bytes"
-	"encoding/csv"
+	"archive/zip"
+	"context"
+	"crypto/sha256"
 	"fmt"
-	"slices"
-	"strconv"
+	"io"
+	"path"
 	"strings"
+	"sync"
+	"time"
 
-	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/directory"
+	"golang.org/x/sync/errgroup"
+
 	"ringtalk/internal/media/recording"
 )
 
-const (
-	// IndexName is the file that lists an export.
-	IndexName = "index.csv"
-	// MaxRecordingCount bounds one export, whose list is held in memory.
-	MaxRecordingCount = 100_000
+// fetchConcurrency is how many requests an export has in progress.
+const fetchConcurrency = 16
 
-	timeLayout = "2006-01-02T15:04:05.000Z"
-)
+// item is what an export knows of one recording.
+type item struct {
+	recording.Entry
+	// File is empty unless the audio has been written.
+	File       string `json:"file"`
+	SHA256     string `json:"sha256"`
+	FrameSizes string `json:"frame_sizes,omitempty"`
 
-var indexColumns = []string{
-	"file", "started_at", "duration_ms", "group", "talker", "token", "priority",
-	"frame_count", "missing_frame_count", "is_complete", "format", "frame_sizes", "error",
+	// baseName is File without its extension.
+	baseName string
+	failure  string
 }
 
-// Source is a cluster's recordings.
-type Source interface {
-	Search(query recording.Query) (recording.Page, error)
-	Fetch(group string, token uint64) (recording.Recording, error)
+// audience is who heard one recording, as the servers knew at CheckedAt.
+type audience struct {
+	CheckedAt  time.Time            `json:"checked_at,omitzero"`
+	Deliveries []recording.Delivery `json:"deliveries,omitempty"`
 }
 
-// Selection is the list of an export.
-type Selection struct {
-	// Entries is ordered oldest first.
-	Entries []recording.Entry
-	// UnreachableServers did not answer some search. If there are two or more, Entries may be incomplete.
-	UnreachableServers []string
+// createFunc adds a file, whose content write supplies, to an export.
+type createFunc func(name string, write func(io.Writer) error) error
+
+func (create createFunc) writeFile(name string, data []byte) error {
+	return create(name, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
 }
 
-// Select returns every recording that matches query.
-func Select(source Source, query recording.Query) (selection Selection, err error) {
-	for query.Limit, query.Cursor = recording.MaxSearchLimit, ""; ; {
-		page, err := source.Search(query)
-		if err != nil {
-			return Selection{}, err
-		}
-		if selection.Entries = append(selection.Entries, page.Recordings...); len(selection.Entries) > MaxRecordingCount {
-			message := fmt.Sprintf("more than %d recordings match; export a shorter period", MaxRecordingCount)
-			return Selection{}, &directory.Error{Code: directory.CodeInvalid, Message: message}
-		}
-		unreachable := slices.Concat(selection.UnreachableServers, page.UnreachableServers)
-		selection.UnreachableServers = slices.Compact(slices.Sorted(slices.Values(unreachable)))
-		if query.Cursor = page.NextCursor; query.Cursor == "" {
-			slices.Reverse(selection.Entries)
-			return selection, nil
-		}
+// assignNames gives each item a base name of its own. Two can be equal after sanitizing, or on a file system that
+// ignores case.
+func assignNames(items []*item) {
+	isUsed := map[string]bool{}
+	for _, item := range items {
+		item.baseName = strings.TrimSuffix(item.File, path.Ext(item.File))
+		isUsed[strings.ToLower(item.baseName)] = true
 	}
-}
-
-// Write passes a file for each selected recording, and then the index, to writeFile. A recording that
-// cannot be fetched has its error in the index, and counts in failureCount.
-func (s Selection) Write(source Source, writeFile func(name string, data []byte) error) (failureCount int, err error) {
-	rows, usedNames := [][]string{indexColumns}, map[string]bool{}
-	for _, entry := range s.Entries {
-		fetched, err := source.Fetch(entry.Group, entry.Token)
-		if err != nil {
-			failureCount++
-			rows = append(rows, formatRow("", entry, "", "", "not exported: "+err.Error()))
+	for _, item := range items {
+		if item.baseName != "" {
 			continue
 		}
-		file := Encode(fetched)
-		// Two names can be equal after sanitizing, or on a file system that ignores case.
-		if usedNames[strings.ToLower(file.Name)] {
-			file.Name = fmt.Sprintf("%d_%s", len(rows), file.Name)
+		item.baseName = formatBaseName(item.Entry)
+		for number := 2; isUsed[strings.ToLower(item.baseName)]; number++ {
+			item.baseName = fmt.Sprintf("%d_%s", number, formatBaseName(item.Entry))
 		}
-		usedNames[strings.ToLower(file.Name)] = true
-		if err := writeFile(file.Name, file.Data); err != nil {
-			return failureCount, err
-		}
-		if file.IsOpus {
-			rows = append(rows, formatRow(file.Name, fetched.Entry, "opus", "", ""))
-		} else {
-			rows = append(rows, formatRow(file.Name, fetched.Entry, "raw", formatFrameSizes(fetched.Frames), ""))
-		}
-	}
-	if len(s.UnreachableServers) > 1 {
-		failureCount++
-		notice := make([]string, len(indexColumns))
-		names := strings.Join(s.UnreachableServers, " ")
-		notice[len(notice)-1] = "recordings may be absent, because these servers did not answer: " + names
-		rows = append(rows, notice)
-	}
-	var index bytes.Buffer
-	if err := csv.NewWriter(&index).WriteAll(rows); err != nil {
-		return failureCount, err
-	}
-	return failureCount, writeFile(IndexName, index.Bytes())
-}
-
-// formatRow needs no escaping against formulas: the directory's names start with a letter or a digit.
-func formatRow(fileName string, entry recording.Entry, format, frameSizes, failure string) []string {
-	return []string{
-		fileName, entry.StartedAt.UTC().Format(timeLayout), fmt.Sprint(int64(entry.FrameCount) * wire.FrameDuration.Milliseconds()),
-		entry.Group, entry.Talker, fmt.Sprint(entry.Token), strconv.Itoa(entry.Priority),
-		strconv.Itoa(entry.FrameCount), strconv.Itoa(entry.MissingFrameCount), strconv.FormatBool(entry.IsComplete),
-		format, frameSizes, failure,
+		isUsed[strings.ToLower(item.baseName)] = true
 	}
 }
 
-// formatFrameSizes describes the frames of a raw file as runs, such as "250x60 3xmissing".
-func formatFrameSizes(frames [][]byte) string {
-	formatSize := func(payload []byte) string {
-		if payload == nil {
-			return "missing"
-		}
-		return strconv.Itoa(len(payload))
+// fetchAudio writes the item's file. It returns only an error of create, and keeps one of source in failure.
+func (i *item) fetchAudio(source Source, create createFunc) error {
+	fetched, err := source.Fetch(i.Group, i.Token)
+	if err != nil {
+		i.failure = "not exported: " + err.Error()
+		return nil
 	}
-	var runs []string
-	for start, end := 0, 0; start < len(frames); start = end {
-		size := formatSize(frames[start])
-		for end < len(frames) && formatSize(frames[end]) == size {
-			end++
-		}
-		runs = append(runs, fmt.Sprintf("%dx%s", end-start, size))
+	file := Encode(fetched)
+	i.Entry, i.File, i.SHA256, i.FrameSizes = fetched.Entry, i.baseName+path.Ext(file.Name), computeChecksum(file.Data), ""
+	if !file.IsOpus {
+		i.FrameSizes = formatFrameSizes(fetched.Frames)
 	}
-	return strings.Join(runs, " ")
+	return create.writeFile(i.File, file.Data)
+}
+
+func computeChecksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+// fetchAudience returns the zero value after an error, which it keeps in failure.
+func (i *item) fetchAudience(source Source) audience {
+	deliveries, err := source.FetchDeliveries(i.Group, i.Token)
+	if err != nil {
+		i.failure = "who heard it is not exported: " + err.Error()
+		return audience{}
+	}
+	return audience{time.Now().UTC(), deliveries}
+}
+
+// visitConcurrently calls visit with each index below count, until one call fails or ctx ends.
+func visitConcurrently(ctx context.Context, count int, visit func(index int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchConcurrency)
+	for index := 0; index < count && groupCtx.Err() == nil; index++ {
+		group.Go(func() error { return visit(index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// WriteZIP streams the recordings and their tables. After an error the archive lacks its central directory, so it
+// does not open.
+func (s Selection) WriteZIP(ctx context.Context, source Source, output io.Writer) error {
+	archive := zip.NewWriter(output)
+	var mutex sync.Mutex
+	create := func(name string, write func(io.Writer) error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		file, err := archive.CreateHeader(&zip.FileHeader{Name: name, Modified: time.Now()})
+		if err != nil {
+			return err
+		}
+		return write(file)
+	}
+	var items []*item
+	for _, entry := range s.Entries {
+		items = append(items, &item{Entry: entry})
+	}
+	assignNames(items)
+	err := visitConcurrently(ctx, len(items), func(index int) error { return items[index].fetchAudio(source, create) })
+	if err == nil {
+		loadAudience := func(item *item) (audience, error) { return item.fetchAudience(source), nil }
+		_, err = s.writeTables(ctx, items, loadAudience, create)
+	}
+	if err != nil {
+		return err
+	}
+	return archive.Close()
 }

@@ -2,8 +2,10 @@ package export
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -11,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,43 +80,115 @@ func TestOpusinfoAcceptsAnExport(t *testing.T) {
 }
 
 // listSource serves one recording per page, and fails to fetch those without frames.
-type listSource []recording.Recording
+type listSource struct {
+	recordings                []recording.Recording
+	outcome                   recording.Outcome
+	fetchCount, deliveryCount atomic.Int64
+}
 
-func (s listSource) Search(query recording.Query) (recording.Page, error) {
+func (s *listSource) Search(query recording.Query) (recording.Page, error) {
 	index, _ := strconv.Atoi(query.Cursor)
-	page := recording.Page{Recordings: []recording.Entry{s[index].Entry}}
-	if index+1 < len(s) {
+	page := recording.Page{Recordings: []recording.Entry{s.recordings[index].Entry}}
+	if index+1 < len(s.recordings) {
 		page.NextCursor = strconv.Itoa(index + 1)
 	}
 	return page, nil
 }
 
-func (s listSource) Fetch(group string, _ uint64) (recording.Recording, error) {
-	found := s[slices.IndexFunc(s, func(candidate recording.Recording) bool { return candidate.Group == group })]
+func (s *listSource) Fetch(group string, _ uint64) (recording.Recording, error) {
+	s.fetchCount.Add(1)
+	found := s.recordings[slices.IndexFunc(s.recordings, func(r recording.Recording) bool { return r.Group == group })]
 	if found.Frames == nil {
 		return found, errors.New("its servers do not answer")
 	}
 	return found, nil
 }
 
-func TestExportListsEveryRecordingUnderASafeName(t *testing.T) {
-	opaque := [][]byte{[]byte("one"), []byte("two"), nil, []byte("three")}
-	source := listSource{newRecording("lost", 1, nil), newRecording(`a/../"b`, 1, opaque), newRecording(`A\..\'b`, 1, opaque)}
-	selection, err := Select(source, recording.Query{})
-	require.NoError(t, err)
-	files := map[string][]byte{}
-	failureCount, err := selection.Write(source, func(name string, data []byte) error { files[name] = data; return nil })
-	require.NoError(t, err)
-	assert.Equal(t, 1, failureCount)
+func (s *listSource) FetchDeliveries(string, uint64) ([]recording.Delivery, error) {
+	if s.deliveryCount.Add(1); s.outcome == "" {
+		return nil, errors.New("no majority")
+	}
+	return []recording.Delivery{{Handset: "bob", Outcome: s.outcome}}, nil
+}
 
-	rows, err := csv.NewReader(bytes.NewReader(files[IndexName])).ReadAll()
+func (s *listSource) exportTo(t *testing.T, outputDirectory string) Summary {
+	s.fetchCount.Store(0)
+	s.deliveryCount.Store(0)
+	selection, err := Select(s, Filter{})
 	require.NoError(t, err)
+	summary, err := selection.WriteDirectory(t.Context(), s, outputDirectory, func(int) {})
+	require.NoError(t, err)
+	return summary
+}
+
+func readFile(t *testing.T, outputDirectory, name string) string {
+	content, err := os.ReadFile(filepath.Join(outputDirectory, name))
+	require.NoError(t, err)
+	return string(content)
+}
+
+func readTable(t *testing.T, outputDirectory, name string) [][]string {
+	content, hasMark := strings.CutPrefix(readFile(t, outputDirectory, name), "\ufeff")
+	require.True(t, hasMark)
+	rows, err := csv.NewReader(strings.NewReader(content)).ReadAll()
+	require.NoError(t, err)
+	return rows
+}
+
+func TestExportListsEveryRecordingUnderASafeName(t *testing.T) {
+	opaque, outputDirectory := [][]byte{[]byte("one"), []byte("two"), nil, []byte("three")}, t.TempDir()
+	source := &listSource{outcome: recording.OutcomeLive, recordings: []recording.Recording{
+		newRecording("lost", 1, nil), newRecording(`a/../"b`, 1, opaque), newRecording(`A\..\'b`, 1, opaque),
+	}}
+	for index := range source.recordings {
+		entry := &source.recordings[index].Entry
+		entry.StartedAt, entry.TalkerDisplayName = entry.StartedAt.Add(time.Duration(2-index)*time.Millisecond), "Lee, Zoë"
+	}
+	assert.Equal(t, 1, source.exportTo(t, outputDirectory).FailureCount)
+
+	rows := readTable(t, outputDirectory, IndexName)
 	require.Len(t, rows, 4)
 	assert.Equal(t, "20300317T174640Z_A-----b_1_Zoë.raw", rows[1][0])
 	assert.Equal(t, []string{
-		"2_20300317T174640Z_a-----b_1_Zoë.raw", "2030-03-17T17:46:40.000Z", "80", `a/../"b`, "Zoë", "1", "0", "4", "0", "false",
-		"raw", "2x3 1xmissing 1x5", "",
+		"2_20300317T174640Z_a-----b_1_Zoë.raw", "2030-03-17T17:46:40.001Z", "80", `a/../"b`, "Zoë", "1", "0", "4", "0",
+		"false", "raw", "2x3 1xmissing 1x5", "", "Lee, Zoë", fmt.Sprintf("%x", sha256.Sum256([]byte("onetwothree"))),
 	}, rows[2])
-	assert.Equal(t, "onetwothree", string(files[rows[2][0]]))
-	assert.Contains(t, rows[3][len(rows[3])-1], "its servers do not answer")
+	assert.Equal(t, "onetwothree", readFile(t, outputDirectory, rows[2][0]))
+	assert.Contains(t, rows[3][slices.Index(rows[0], "error")], "its servers do not answer")
+}
+
+func TestRepeatedExportFetchesOnlyWhatIsNew(t *testing.T) {
+	frames, outputDirectory := [][]byte{[]byte("one"), []byte("two")}, t.TempDir()
+	source := &listSource{outcome: recording.OutcomeLive}
+	for _, group := range []string{"expired", "grown", "damaged", "unchanged"} {
+		source.recordings = append(source.recordings, newRecording(group, 1, frames[:1]))
+	}
+	source.exportTo(t, outputDirectory)
+	for name, content := range map[string]string{
+		"20300317T174640Z_damaged_1_Zoë.raw": "owe", IndexName: "saved;by;a;spreadsheet",
+		manifestName: readFile(t, outputDirectory, manifestName) + `{"group":"interr`,
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, name), []byte(content), 0o600))
+	}
+	source.recordings[0], source.recordings[1] = newRecording("new", 1, frames), newRecording("grown", 1, frames)
+	source.outcome = recording.OutcomeOffline
+	assert.Equal(t, 3, source.exportTo(t, outputDirectory).FetchedCount)
+	assert.EqualValues(t, 3, source.fetchCount.Load())
+
+	source.outcome = ""
+	assert.Equal(t, 3, source.exportTo(t, outputDirectory).FailureCount)
+	assert.Equal(t, 3, strings.Count(readFile(t, outputDirectory, heardName), ",offline,"))
+	source.outcome = recording.OutcomeReplayed
+	source.exportTo(t, outputDirectory)
+	assert.Equal(t, 3, strings.Count(readFile(t, outputDirectory, heardName), ",replayed,"))
+	assert.Zero(t, source.exportTo(t, outputDirectory).FailureCount)
+	assert.Zero(t, source.fetchCount.Load()+source.deliveryCount.Load())
+
+	assert.Len(t, readTable(t, outputDirectory, IndexName), 1+5)
+	assert.Len(t, readTable(t, outputDirectory, heardName), 1+5)
+	checksums := strings.Fields(readFile(t, outputDirectory, checksumsName))
+	assert.Len(t, checksums, 2*(5+2))
+	for line := range slices.Chunk(checksums, 2) {
+		assert.Equal(t, line[0], fmt.Sprintf("%x", sha256.Sum256([]byte(readFile(t, outputDirectory, line[1])))))
+	}
 }

@@ -1,5 +1,5 @@
-// Package export turns recordings into files that other programs open: Ogg Opus, raw frames, and a
-// CSV index.
+// Package export turns recordings into files that other programs open: Ogg Opus, raw frames, CSV
+// tables and checksums.
 package export
 
 import (
@@ -43,12 +43,16 @@ type File struct {
 
 // Encode returns Ogg Opus if the frames are Opus packets of 20 ms, and otherwise their concatenation.
 func Encode(source recording.Recording) File {
-	name := fmt.Sprintf("%s_%s_%d_%s",
-		source.StartedAt.UTC().Format("20060102T150405Z"), sanitizeName(source.Group), source.Token, sanitizeName(source.Talker))
+	name := formatBaseName(source.Entry)
 	if !isOpus(source.Frames) {
 		return File{Name: name + ".raw", ContentType: "application/octet-stream", Data: slices.Concat(source.Frames...)}
 	}
 	return File{Name: name + ".opus", ContentType: "audio/ogg", Data: encodeOggOpus(source), IsOpus: true}
+}
+
+func formatBaseName(entry recording.Entry) string {
+	return fmt.Sprintf("%s_%s_%d_%s",
+		entry.StartedAt.UTC().Format("20060102T150405Z"), sanitizeName(entry.Group), entry.Token, sanitizeName(entry.Talker))
 }
 
 func sanitizeName(name string) string {
@@ -83,6 +87,9 @@ func encodeOggOpus(source recording.Recording) []byte {
 	comments := []string{
 		"ALBUM=" + source.Group, "ARTIST=" + source.Talker, fmt.Sprint("TITLE=Recording ", source.Token),
 		"DATE=" + source.StartedAt.UTC().Format(time.RFC3339),
+	}
+	if source.TalkerDisplayName != "" {
+		comments = append(comments, "PERFORMER="+source.TalkerDisplayName)
 	}
 	tags := binary.LittleEndian.AppendUint32(appendString([]byte("OpusTags"), "Ringtalk"), uint32(len(comments)))
 	for _, comment := range comments {

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+	_ "time/tzdata"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/media/recording"
+)
+
+func (s *operatorShell) connectHandset(name string, onEvent func(client.Event)) *client.Handset {
+	credentials, err := s.cluster.IssueHandset(name, identity.RoleCrew)
+	require.NoError(s.t, err)
+	config := client.Config{Credentials: credentials, Servers: s.cluster.ListAddressStrings(), OnEvent: onEvent}
+	handset, err := client.Connect(config)
+	require.NoError(s.t, err)
+	s.t.Cleanup(handset.Close)
+	go func() { _ = handset.Run(s.t.Context()) }()
+	return handset
+}
+
+// storeBursts makes a handset talk once in each of groups, and waits until the bursts are stored.
+func (s *operatorShell) storeBursts(talker string, groups ...string) {
+	events := make(chan client.Event, 1000)
+	handset := s.connectHandset(talker, func(event client.Event) { events <- event })
+	waitForEvent := func(expected client.EventType) {
+		s.waitUntil(string(expected), func() bool { return len(events) > 0 && (<-events).Type == expected })
+	}
+	for _, group := range groups {
+		require.NoError(s.t, handset.Join(group))
+		_, err := handset.Press(group, client.PriorityNormal)
+		require.NoError(s.t, err)
+		waitForEvent(client.EventGranted)
+		require.NoError(s.t, handset.SendFrame(group, []byte(group)))
+		handset.Release(group)
+		waitForEvent(client.EventBurstStored)
+	}
+}
+
+func (s *operatorShell) requireStoredRetention(group string, expected time.Duration) {
+	s.t.Helper()
+	page := runForJSON[recording.Page](s, "recording list --group "+group)
+	require.Len(s.t, page.Recordings, 1)
+	require.WithinDuration(s.t, page.Recordings[0].StartedAt.Add(expected), page.Recordings[0].ExpiresAt, 2*time.Minute)
+}
+
+func TestRetentionIsInheritedAndExtendsStoredBursts(t *testing.T) {
+	s := startOperatorShell(t)
+	code := enrollmentCodePattern.FindString(s.runCommand(0, "handset add dana --role dispatcher"))
+	s.runCommand(0, "enroll "+code+" dana.pem")
+	s.runCommand(0, "group create north alice --retention 90h")
+	s.runCommand(0, "group create private alice --retention off")
+	s.runCommand(0, "group create south alice")
+	for name, expected := range map[string]string{
+		"storm --group north,private,south": "90h", "quiet --group private --handset dana": "off",
+		"flood --group private,south": "default", "fire --group south --retention 7d": "7d",
+	} {
+		commandLine := "incident open --wait 0s --credentials dana.pem " + name
+		assert.Equal(t, expected, runForJSON[struct{ Retention string }](s, commandLine).Retention)
+	}
+	for _, commandLine := range []string{
+		"group set north --retention default", "group set south --retention 23h", "group create west --retention off",
+		"incident open ice --group north --retention 89h", "incident add storm --group south --retention off",
+	} {
+		assert.Contains(t, s.runCommand(2, commandLine+" --credentials dana.pem"), "only an operator")
+	}
+	assert.Contains(t, s.runCommand(2, "recording retention off --credentials dana.pem"), "operator")
+
+	s.storeBursts("alice", "north", "south", "storm")
+	s.requireStoredRetention("storm", 90*time.Hour)
+	s.runCommand(0, "incident close storm")
+	for _, group := range []string{"north", "storm"} {
+		s.runCommand(0, "group set --retention 200h --credentials dana.pem "+group)
+		s.requireStoredRetention(group, 200*time.Hour)
+	}
+	s.runCommand(0, "group set north --retention 1m")
+	s.runCommand(0, "recording retention 100h")
+	assert.Contains(t, s.runCommand(0, "recording retention"), "100h")
+	s.requireStoredRetention("north", 200*time.Hour)
+	s.requireStoredRetention("south", 100*time.Hour)
+}
+
+func TestRetentionKeyOfOneServerAppliesToAll(t *testing.T) {
+	s := startOperatorShell(t)
+	configured := s.cluster.Servers()[0]
+	content, err := os.ReadFile(configured.ConfigPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(configured.ConfigPath, append(content, "recording_retention: 90h\n"...), 0o600))
+	configured.Kill()
+	require.NoError(t, configured.Start())
+	s.waitUntil("the other servers have the retention", func() bool {
+		output, _ := s.newCommand("recording retention --url " + s.urls[1]).Output()
+		return bytes.Contains(output, []byte("90h"))
+	})
+	require.NoError(t, s.cluster.WaitUntilReady(t.Context()))
+	require.NoError(t, configured.Stop(t.Context()))
+	s.runCommand(0, "group create north alice")
+	s.storeBursts("alice", "north")
+	s.requireStoredRetention("north", 90*time.Hour)
+}
+
+func TestAccessToRecordingsSurvivesReopeningAndRestore(t *testing.T) {
+	s := startOperatorShell(t)
+	s.writeRoster("name,groups\nalice,north\nbob,north\n")
+	s.runCommand(0, "roster import crews.csv")
+	bob := s.connectHandset("bob", nil)
+	s.runCommand(0, "incident open storm --handset alice,bob --wait 0s")
+	s.runCommand(0, "backup saved")
+	s.runCommand(0, "member remove north bob")
+	s.storeBursts("alice", "north", "storm")
+	s.runCommand(0, "member add north bob")
+	s.runCommand(0, "incident close storm")
+	for _, commandLine := range []string{"incident open storm --handset alice --wait 0s", "restore saved --overwrite"} {
+		s.runCommand(0, commandLine)
+		_, err := bob.FetchRecording(t.Context(), "storm", 1)
+		assert.NoError(t, err, commandLine)
+	}
+	_, err := bob.FetchRecording(t.Context(), "north", 1)
+	assert.ErrorIs(t, err, client.ErrNotEntitled)
+}
+
+func TestInvestigatorExportsSeveralGroups(t *testing.T) {
+	s := startOperatorShell(t)
+	s.writeRoster("name,groups,display_name\nalice,north;south;west,Alice Lee\nbob,north,Bob Ray\n")
+	s.runCommand(0, "roster import crews.csv")
+	s.storeBursts("alice", "north", "south", "west")
+	s.runCommand(0, "handset set alice --display-name Successor")
+	s.runCommand(0, "handset delete bob")
+
+	first := runForJSON[recording.Page](s, "recording list --group north --group south --limit 1")
+	second := runForJSON[recording.Page](s, "recording list --group north,south --limit 1 --cursor="+first.NextCursor)
+	assert.Equal(t, "south north ", first.Recordings[0].Group+" "+second.Recordings[0].Group+" "+second.NextCursor)
+	s.environment = append(s.environment, "TZ=UTC")
+	for _, layout := range []string{time.DateOnly, "2006-01-02T15:04", time.RFC3339} {
+		period := second.Recordings[0].StartedAt.UTC().Format(layout)
+		assert.Regexp(t, "north .* Alice Lee", s.runCommand(0, "recording list --from "+period+" --to "+period))
+	}
+	assert.Regexp(t, "bob +Bob Ray +unknown", s.runCommand(0, fmt.Sprint("recording heard north ", second.Recordings[0].Token)))
+
+	for _, filter := range []string{"--group north --group suoth", "--talker alise", "--group="} {
+		s.runCommand(2, "recording export case "+filter)
+	}
+	assert.Contains(t, s.runCommand(0, "recording export case --group north --group south"), "2 recordings exported, 2 of")
+	assert.Contains(t, s.runCommand(0, "recording export case"), "3 recordings exported, 1 of")
+	for name, expected := range map[string]string{"index.csv": "Alice Lee", "heard.csv": "bob,Bob Ray,unknown"} {
+		content, err := os.ReadFile(filepath.Join(s.directory, "case", name))
+		require.NoError(t, err)
+		assert.Contains(t, string(content), expected)
+	}
+	assert.Contains(t, s.runCommand(2, "recording export ."), "not empty")
+	assert.Contains(t, s.runCommand(0, "backup saved"), "recording export")
+}
+
+func TestDateMeansItsWholeLocalDay(t *testing.T) {
+	location, err := time.LoadLocation("America/Chicago")
+	require.NoError(t, err)
+	start, end, err := parsePeriod("2024-11-03", location)
+	require.NoError(t, err)
+	assert.Equal(t, "2024-11-03T00:00:00-05:00", start.Format(time.RFC3339))
+	assert.Equal(t, 25*time.Hour, end.Sub(start))
+	_, _, err = parsePeriod("2024-11-03 01:30", location)
+	assert.ErrorContains(t, err, "occurs twice")
+}

@@ -1,0 +1,181 @@
+package export
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/media/recording"
+)
+
+const (
+	// manifestName is the log from which a repeated export rebuilds the tables, which a spreadsheet may have
+	// rewritten. Each line is a manifestLine, and replaces the earlier ones of its recording.
+	manifestName = ".manifest-v1.jsonl"
+	// reportPeriod is how long after a burst repeated exports ask again about members that have not heard it.
+	reportPeriod = 24 * time.Hour
+)
+
+type manifestLine struct {
+	item
+	audience
+}
+
+type burstKey struct {
+	group string
+	token uint64
+}
+
+// savedItem is an item of an output directory. Its audience stays in the manifest, at lineOffset.
+type savedItem struct {
+	item
+	lineOffset, lineSize int64
+	isAudienceFinal      bool
+}
+
+// Summary is the result of an export to a directory.
+type Summary struct {
+	// RecordingCount counts the selected recordings, and FetchedCount those that the directory lacked.
+	RecordingCount int `json:"recording_count"`
+	FetchedCount   int `json:"fetched_count"`
+	// FailureCount counts the problems that the index names.
+	FailureCount int    `json:"-"`
+	IndexPath    string `json:"index"`
+}
+
+type outputDirectory struct {
+	path         string
+	manifest     *os.File
+	items        map[burstKey]*savedItem
+	fetchedCount atomic.Int64
+}
+
+// WriteDirectory adds the recordings to a new directory, or to that of an earlier export. It fetches only those
+// that are absent, damaged or have grown, and keeps those that the servers no longer have.
+func (s Selection) WriteDirectory(
+	ctx context.Context, source Source, path string, reportProgress func(doneCount int),
+) (Summary, error) {
+	d, err := openOutputDirectory(path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer d.manifest.Close()
+	selected := make([]*savedItem, len(s.Entries))
+	for index, entry := range s.Entries {
+		selected[index] = d.getOrAddItem(entry)
+	}
+	var items []*item
+	for _, saved := range d.items {
+		items = append(items, &saved.item)
+	}
+	slices.SortFunc(items, func(a, b *item) int { return compareEntries(a.Entry, b.Entry) })
+	assignNames(items)
+	err = visitConcurrently(ctx, len(selected), func(index int) error {
+		reportProgress(index)
+		return d.updateItem(source, selected[index], s.Entries[index])
+	})
+	if err := errors.Join(err, d.manifest.Sync(), d.readManifest()); err != nil {
+		return Summary{}, err
+	}
+	failureCount, err := s.writeTables(ctx, items, d.loadAudience, d.createFile)
+	return Summary{len(selected), int(d.fetchedCount.Load()), failureCount, filepath.Join(path, IndexName)}, err
+}
+
+func openOutputDirectory(path string) (d *outputDirectory, err error) {
+	manifestPath := filepath.Join(path, manifestName)
+	if _, err := os.Stat(manifestPath); err != nil {
+		if existing, _ := os.ReadDir(path); len(existing) > 0 {
+			return nil, fmt.Errorf("directory %s is not empty, and lacks the %s of an earlier export", path, manifestName)
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	d = &outputDirectory{path: path, items: map[burstKey]*savedItem{}}
+	if d.manifest, err = os.OpenFile(manifestPath, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+		return nil, err
+	}
+	// The line break ends what an interrupted export may have left incomplete.
+	_, err = d.manifest.WriteString("\n")
+	if err := errors.Join(err, d.readManifest()); err != nil {
+		return nil, errors.Join(err, d.manifest.Close())
+	}
+	return d, nil
+}
+
+func (d *outputDirectory) getOrAddItem(entry recording.Entry) *savedItem {
+	key := burstKey{entry.Group, entry.Token}
+	if d.items[key] == nil {
+		d.items[key] = &savedItem{item: item{Entry: entry}}
+	}
+	return d.items[key]
+}
+
+// readManifest skips a damaged line, whose recording is then fetched again.
+func (d *outputDirectory) readManifest() error {
+	offset, err := d.manifest.Seek(0, io.SeekStart)
+	for reader := bufio.NewReader(d.manifest); err == nil; {
+		var encoded []byte
+		encoded, err = reader.ReadBytes('\n')
+		if line := (manifestLine{}); json.Unmarshal(encoded, &line) == nil && filepath.IsLocal(line.File) {
+			saved := d.getOrAddItem(line.Entry)
+			line.failure = saved.failure
+			*saved = savedItem{line.item, offset, int64(len(encoded)), line.isAudienceFinal()}
+		}
+		offset += int64(len(encoded))
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (l manifestLine) isAudienceFinal() bool {
+	finalOutcomes := []recording.Outcome{recording.OutcomeLive, recording.OutcomeReplayed, recording.OutcomeTalker}
+	mayChange := slices.ContainsFunc(l.Deliveries, func(delivery recording.Delivery) bool {
+		return !slices.Contains(finalOutcomes, delivery.Outcome)
+	})
+	return !l.CheckedAt.IsZero() && (!mayChange || l.CheckedAt.Sub(l.StartedAt) > reportPeriod)
+}
+
+// updateItem makes saved agree with entry, which the servers have just listed.
+func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry recording.Entry) error {
+	countFrames := func(entry recording.Entry) int { return entry.FrameCount - entry.MissingFrameCount }
+	hasGrown := countFrames(entry) > countFrames(saved.Entry) || entry.IsComplete && !saved.IsComplete
+	data, err := os.ReadFile(filepath.Join(d.path, saved.File))
+	if hasGrown || err != nil || computeChecksum(data) != saved.SHA256 {
+		if err := saved.fetchAudio(source, d.createFile); err != nil || saved.failure != "" {
+			return err
+		}
+		d.fetchedCount.Add(1)
+	} else if saved.isAudienceFinal {
+		return nil
+	}
+	heard := saved.fetchAudience(source)
+	if saved.failure != "" && saved.lineSize > 0 {
+		if heard, err = d.loadAudience(&saved.item); err != nil {
+			return err
+		}
+	}
+	// The encoder makes one write, which the file serializes with the others.
+	return json.NewEncoder(d.manifest).Encode(manifestLine{saved.item, heard})
+}
+
+func (d *outputDirectory) loadAudience(item *item) (loaded audience, err error) {
+	saved := d.items[burstKey{item.Group, item.Token}]
+	err = json.NewDecoder(io.NewSectionReader(d.manifest, saved.lineOffset, saved.lineSize)).Decode(&loaded)
+	return loaded, err
+}
+
+func (d *outputDirectory) createFile(name string, write func(io.Writer) error) error {
+	return identity.StreamSecretFile(filepath.Join(d.path, name), write)
+}

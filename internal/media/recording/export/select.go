@@ -1,0 +1,121 @@
+package export
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/media/recording/archive"
+)
+
+// MaxRecordingCount bounds one export, whose list is held in memory.
+const MaxRecordingCount = 100_000
+
+// Source is a cluster's recordings. It must be safe for concurrent use.
+type Source interface {
+	Search(query recording.Query) (recording.Page, error)
+	Fetch(group string, token uint64) (recording.Recording, error)
+	FetchDeliveries(group string, token uint64) ([]recording.Delivery, error)
+}
+
+// Filter selects the recordings of any of Groups by any of Talkers. A zero field selects all.
+type Filter struct {
+	Groups, Talkers []string
+	// From and To bound the start of a burst, inclusively.
+	From, To time.Time
+}
+
+// listQueries returns one query for each pair of a group and a talker.
+func (f Filter) listQueries() (queries []recording.Query) {
+	listValues := func(names []string) []string {
+		names = slices.DeleteFunc(sortUnique(names), func(name string) bool { return name == "" })
+		if len(names) == 0 {
+			return []string{""}
+		}
+		return names
+	}
+	for _, group := range listValues(f.Groups) {
+		for _, talker := range listValues(f.Talkers) {
+			queries = append(queries, recording.Query{Group: group, Talker: talker, From: f.From, To: f.To})
+		}
+	}
+	return queries
+}
+
+func sortUnique(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+func getPosition(entry recording.Entry) []byte {
+	return archive.EncodePosition(entry.StartedAt.UnixMilli(), wire.GroupID(entry.Group), entry.Token)
+}
+
+func compareEntries(a, b recording.Entry) int {
+	if order := a.StartedAt.Compare(b.StartedAt); order != 0 {
+		return order
+	}
+	return bytes.Compare(getPosition(a), getPosition(b))
+}
+
+// SearchPage returns one page of the recordings that match filter. limit and cursor are as in recording.Query.
+func SearchPage(source Source, filter Filter, limit int, cursor string) (recording.Page, error) {
+	merged, hasMore := recording.Page{Recordings: []recording.Entry{}, UnreachableServers: []string{}}, false
+	for _, query := range filter.listQueries() {
+		query.Limit, query.Cursor = cmp.Or(limit, recording.DefaultSearchLimit), cursor
+		page, err := source.Search(query)
+		if err != nil {
+			return recording.Page{}, err
+		}
+		entries := append(merged.Recordings, page.Recordings...)
+		slices.SortFunc(entries, func(a, b recording.Entry) int { return compareEntries(b, a) })
+		hasMore = hasMore || page.NextCursor != "" || len(entries) > query.Limit
+		merged.Recordings = entries[:min(len(entries), query.Limit)]
+		merged.UnreachableServers = append(merged.UnreachableServers, page.UnreachableServers...)
+	}
+	slices.Sort(merged.UnreachableServers)
+	merged.UnreachableServers = slices.Compact(merged.UnreachableServers)
+	if count := len(merged.Recordings); hasMore && count > 0 {
+		merged.NextCursor = hex.EncodeToString(getPosition(merged.Recordings[count-1]))
+	}
+	return merged, nil
+}
+
+// Selection is the list of an export.
+type Selection struct {
+	// Entries is ordered oldest first.
+	Entries []recording.Entry
+	// UnreachableServers did not answer some search. If there are two or more, Entries may be incomplete.
+	UnreachableServers []string
+}
+
+// Select returns every recording that matches filter.
+func Select(source Source, filter Filter) (selection Selection, err error) {
+	for _, query := range filter.listQueries() {
+		for isLastPage := false; !isLastPage; {
+			query.Limit = recording.MaxSearchLimit
+			page, err := source.Search(query)
+			if err != nil {
+				return Selection{}, err
+			}
+			if selection.Entries = append(selection.Entries, page.Recordings...); len(selection.Entries) > MaxRecordingCount {
+				message := fmt.Sprintf("more than %d recordings match; export a shorter period", MaxRecordingCount)
+				return Selection{}, &directory.Error{Code: directory.CodeInvalid, Message: message}
+			}
+			selection.UnreachableServers = sortUnique(append(selection.UnreachableServers, page.UnreachableServers...))
+			query.Cursor, isLastPage = page.NextCursor, page.NextCursor == ""
+		}
+	}
+	slices.SortFunc(selection.Entries, compareEntries)
+	// The copies of a burst from the previous release differ in their start time, so it can be on two pages.
+	isSelected := map[burstKey]bool{}
+	selection.Entries = slices.DeleteFunc(selection.Entries, func(entry recording.Entry) (isRepeated bool) {
+		key := burstKey{entry.Group, entry.Token}
+		isRepeated, isSelected[key] = isSelected[key], true
+		return isRepeated
+	})
+	return selection, nil
+}

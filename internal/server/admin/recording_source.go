@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/network/httpapi"
+)
+
+// awaitAudited is await for an access to recordings. It records entry before the caller gets the result.
+func awaitAudited[T any](r *request, entry directory.AuditEntry, start func(*recording.Service, func(T, error))) (T, error) {
+	operations := r.handler.config.Operations
+	return await(r, func(done func(T, error)) {
+		start(operations.Recordings, func(value T, err error) {
+			if entry.Actor = r.caller.Name; err == nil {
+				operations.Directory.RecordAudit(entry)
+			}
+			done(value, err)
+		})
+	})
+}
+
+// recordingSource implements export.Source on behalf of a request's caller.
+type recordingSource struct{ request *request }
+
+func (s recordingSource) Search(query recording.Query) (recording.Page, error) {
+	detail := encodeRecordingQuery(query).Encode()
+	entry := directory.AuditEntry{Action: "recording.search", Target: query.Group, Detail: detail}
+	page, err := awaitAudited(s.request, entry, func(service *recording.Service, done func(recording.Page, error)) {
+		service.Search(query, done)
+	})
+	if err != nil {
+		return page, err
+	}
+	if len(page.Recordings) == 0 && query.Cursor == "" {
+		return page, s.checkNames(query)
+	}
+	var fields []displayNameField
+	for index := range page.Recordings {
+		fields = append(fields, newTalkerField(&page.Recordings[index]))
+	}
+	return page, s.request.fillDisplayNames(fields)
+}
+
+// checkNames refuses a query without results if the directory denies its group or talker, which is then misspelled.
+func (s recordingSource) checkNames(query recording.Query) (err error) {
+	service := s.request.handler.config.Directory
+	var isUnknown bool
+	if query.Group != "" {
+		isUnknown, err = awaitValue(s.request, func(done func(bool)) {
+			service.FetchAccessHistory(wire.GroupID(query.Group), nil, func(access directory.RecordingAccess, _ error) {
+				done(access.IsUnknownGroup)
+			})
+		})
+	}
+	if isUnknown {
+		return httpapi.NewError(http.StatusNotFound, "group %q does not exist, and has no such recording", query.Group)
+	}
+	if query.Talker != "" && err == nil {
+		isUnknown, err = awaitValue(s.request, func(done func(bool)) {
+			service.FetchNameHistory([]string{query.Talker}, func(names directory.NameHistory) {
+				done(names.IsUnknown(query.Talker))
+			})
+		})
+	}
+	if isUnknown {
+		return httpapi.NewError(http.StatusNotFound, "handset %q does not exist", query.Talker)
+	}
+	return err
+}
+
+func (s recordingSource) Fetch(group string, token uint64) (recording.Recording, error) {
+	entry := directory.AuditEntry{Action: "recording.fetch", Target: group, Detail: fmt.Sprint("token ", token)}
+	fetched, err := awaitAudited(s.request, entry, func(service *recording.Service, done func(recording.Recording, error)) {
+		service.Fetch(group, token, done)
+	})
+	if err == nil {
+		err = s.request.fillDisplayNames([]displayNameField{newTalkerField(&fetched.Entry)})
+	}
+	return fetched, err
+}
+
+func (s recordingSource) FetchDeliveries(group string, token uint64) ([]recording.Delivery, error) {
+	entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: fmt.Sprint("token ", token)}
+	list, err := awaitAudited(s.request, entry, func(service *recording.Service, done func([]recording.Delivery, error)) {
+		service.FetchDeliveries(group, token, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var fields []displayNameField
+	for index, delivery := range list {
+		fields = append(fields, displayNameField{delivery.Handset, delivery.StartedAt, &list[index].DisplayName})
+	}
+	return list, s.request.fillDisplayNames(fields)
+}
+
+// displayNameField receives the display name that handset had at instant.
+type displayNameField struct {
+	handset string
+	instant time.Time
+	value   *string
+}
+
+func newTalkerField(entry *recording.Entry) displayNameField {
+	return displayNameField{entry.Talker, entry.StartedAt, &entry.TalkerDisplayName}
+}
+
+func (r *request) fillDisplayNames(fields []displayNameField) error {
+	var handsets []string
+	for _, field := range fields {
+		handsets = append(handsets, field.handset)
+	}
+	names, err := awaitValue(r, func(done func(directory.NameHistory)) {
+		r.handler.config.Directory.FetchNameHistory(handsets, done)
+	})
+	for _, field := range fields {
+		*field.value = names.GetDisplayName(field.handset, field.instant)
+	}
+	return err
+}
