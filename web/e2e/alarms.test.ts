@@ -75,6 +75,7 @@ test("14 alarms are ordered, leave the controls usable, and are acknowledged one
   await dispatcher.waitForText(".alarms h2", "12 open alarms");
   await dispatcher.page.reload();
   await dispatcher.waitForText(".alarms h2", "12 open alarms");
+  await sender.clickButton("More notices");
   await expect.poll(() => sender.page.locator(".notice.success").count()).toBe(2);
   expect((await cluster.showGroup("Downtown")).token).toBe(0);
 });
