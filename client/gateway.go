@@ -40,16 +40,10 @@ func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Dur
 	return h.callInline(func() error { return h.inline.SendFrameCapturedAt(group, payload, age) })
 }
 
-// PostFrame is like SendFrameCapturedAt, but does not wait for the loop, and retains payload. onError runs on the
-// loop's goroutine, so it must not block or use the handset.
-func (h *Handset) PostFrame(group string, payload []byte, capturedAt Time, onError func(error)) error {
-	return h.loop.loop.Post(func() {
-		h.inline.Invoke(func() {
-			if err := h.inline.SendFrameCapturedAt(group, payload, h.inline.Now().Sub(capturedAt)); err != nil {
-				onError(err)
-			}
-		})
-	})
+// Post runs operation on the loop's goroutine without waiting for it, in order with the handset's other methods.
+// operation must not block or use h. It does not run after the loop has stopped.
+func (h *Handset) Post(operation func(*InlineHandset)) {
+	_ = h.loop.loop.Post(func() { h.inline.Invoke(func() { operation(h.inline) }) })
 }
 
 // Reception says how much a handset receives for a user who has several gateways.
@@ -73,6 +67,7 @@ func (h *Handset) SetReception(reception Reception) {
 
 func (h *InlineHandset) setReception(reception Reception) {
 	h.core.SetPassive(reception == ReceptionStandby)
+	h.core.Recordings().SetTracking(reception == ReceptionFull)
 }
 
 // FrameSink receives frames on the loop's goroutine, without a queue or a copy. Its methods must not block or

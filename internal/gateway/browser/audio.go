@@ -48,8 +48,9 @@ func (a *audioOutput) ExpectBurst(group string) { a.page.gateway.floors.signalCh
 
 // WriteFrame implements client.FrameSink.
 func (a *audioOutput) WriteFrame(now client.Time, frame client.Frame) {
-	// The page plays a frame only if it can end before expiry.
-	expiry := now.Add(min(frame.Lifetime, subscription.PlayoutDeadline+client.FrameDuration-frame.Delay))
+	// The page plays a frame only if it can end before expiry, and its conversion errs early by the delay of its uplink.
+	maxAge := subscription.PlayoutDeadline + client.FrameDuration + a.page.getLinkDelay()
+	expiry := now.Add(min(frame.Lifetime, maxAge-frame.Delay))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.encoded = Frame{frame.Group, frame.Token, frame.Sequence, convertToMillis(expiry), frame.Payload}.Append(a.encoded[:0])

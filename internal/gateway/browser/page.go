@@ -3,6 +3,7 @@ package browser
 import (
 	"context"
 	"encoding/json"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -28,8 +29,10 @@ type page struct {
 	socket        *wsconn.Socket
 	remoteAddress string
 	// version and isConsole are set by the hello.
-	isConsole  bool
-	version    int
+	isConsole bool
+	version   int
+	// linkDelay is the time.Duration that getLinkDelay returns.
+	linkDelay  atomic.Int64
 	disconnect context.CancelCauseFunc
 	// delegationRequest is the latest one that was sent. It belongs to the goroutine that reads.
 	delegationRequest     *identity.DelegationRequest
@@ -81,7 +84,7 @@ func (p *page) receiveMessage(ctx context.Context, session *session) error {
 		return err
 	}
 	if messageType == websocket.MessageBinary {
-		return session.transmitFrame(content)
+		return session.receiveFrame(content)
 	}
 	message, err := parsePageMessage(content)
 	if err != nil {

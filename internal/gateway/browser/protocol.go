@@ -40,11 +40,14 @@ type pageMessage struct {
 	// Token, with Group, names the burst of a message about recordings. Reason belongs to "unheard".
 	Token  uint64        `json:"token,string"`
 	Reason client.Reason `json:"reason"`
-	// Frames belong to "upload". The first has NextSequence.
+	// Ticket and Frames belong to "upload". The first frame has NextSequence.
+	Ticket []byte   `json:"ticket"`
 	Frames [][]byte `json:"frames"`
 	// FrameCount belongs to "played".
 	FrameCount int    `json:"frameCount"`
 	Mode       string `json:"mode"`
+	// LinkDelay belongs to "mode" and "press". It is half of the least round trip.
+	LinkDelay float64 `json:"linkDelay"`
 	helloFields
 	selectionFields
 	pressFields
@@ -108,6 +111,7 @@ type EventFields struct {
 	Error       string           `json:"error,omitempty"`
 	Rejection   string           `json:"rejection,omitempty"`
 	FrameCount  int              `json:"frameCount,omitempty"`
+	Ticket      []byte           `json:"ticket,omitempty"`
 	Alarm       *client.Alarm    `json:"alarm,omitempty"`
 	Recording   *recordingFields `json:"recording,omitempty"`
 }
@@ -117,7 +121,7 @@ func describeEvent(event client.Event, occurredAt client.Time) EventFields {
 	fields := EventFields{
 		Type: event.Type, Group: event.Group, Token: event.Token, Request: event.Request,
 		Position: event.Position, Reason: event.Reason, Talker: event.Talker, Priority: event.Priority,
-		FrameCount: event.FrameCount, Alarm: event.Alarm,
+		FrameCount: event.FrameCount, Alarm: event.Alarm, Ticket: []byte(event.Ticket),
 	}
 	if event.Lease > 0 {
 		fields.LeaseExpiry = convertToMillis(occurredAt.Add(event.Lease))

@@ -28,6 +28,8 @@ func (s *session) reportEvent(event client.Event) {
 	switch event.Type {
 	case client.EventConnected:
 		s.markAuthenticated()
+	case client.EventGranted:
+		s.transmitEarlyFrames(event)
 	case client.EventJoined, client.EventJoinRefused, client.EventLeft:
 		s.floors.setJoined(event.Group, event.Type == client.EventJoined)
 	}

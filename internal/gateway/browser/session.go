@@ -2,7 +2,6 @@ package browser
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -30,6 +29,7 @@ type session struct {
 	downloadID string
 	floors     floorSubscription
 	audio      audioOutput
+	talk       talkInput
 	// authenticationTimer disconnects the page. It is stopped when a server first accepts the credentials.
 	authenticationTimer *time.Timer
 	// verifiedIdentity is nil unless the page has asked for the alarms, with credentials of this overlay.
@@ -77,6 +77,7 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		Site:             gateway.config.Site,
 		Instance:         hello.Instance,
 		ImmediatePlayout: true,
+		ReportsPlayout:   true,
 		Selection:        hello.Selection,
 		Reception:        reception,
 		AlarmStore:       &client.MemoryAlarmStore{},
@@ -125,12 +126,14 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 			return s.page.requestDelegation()
 		}
 	case "mode":
+		s.setLinkDelay(message.LinkDelay)
 		return s.setMode(message.Mode, message.LastTokens)
 	case "selection":
 		return s.setSelection(message.selectionFields)
 	case "watch":
 		return s.floors.request(message.Groups)
 	case "press":
+		s.setLinkDelay(message.LinkDelay)
 		s.openPress(message.pressFields)
 	case "release":
 		s.handset.Release(message.Group)
@@ -147,10 +150,14 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		key := alarm.Key{Handset: message.Alarm.Handset, ID: message.Alarm.ID}
 		s.page.gateway.alarms.addAction(s, alarmAction{key, message.Alarm.Sequence, message.Type == "acknowledge_alarm"})
 	case "played":
+		s.handset.ReportPlayed(message.Group, message.Token, message.FrameCount)
 	case "unheard":
 		s.handset.ReportUnheard(message.Group, message.Token, message.Reason)
 	case "upload":
-		return s.handset.UploadFrames(message.Group, message.Token, message.NextSequence, message.Frames)
+		return s.handset.UploadBurst(client.Upload{
+			Group: message.Group, Token: message.Token, Ticket: client.Ticket(message.Ticket),
+			FirstSequence: message.NextSequence, Frames: message.Frames,
+		})
 	case "replayed":
 		s.handset.ReportReplayed(message.Group, message.Token)
 	case "call", "renew", "list_recordings", "fetch_recording":
@@ -194,33 +201,4 @@ func (s *session) setSelection(fields selectionFields) error {
 	}
 	s.reportProfileLocked()
 	return nil
-}
-
-// openPress uses Resume for new presses too. The page numbers them, so it can move a press even if
-// this gateway fails before it answers.
-func (s *session) openPress(press pressFields) {
-	s.handset.Abandon(press.Group)
-	if err := s.handset.Resume(press.Group, press.Request, press.Priority, press.NextSequence); err != nil {
-		s.page.sendMessage(gatewayMessage{"type": "event", "event": EventFields{
-			Type: client.EventRefused, Group: press.Group, Request: press.Request, Reason: client.ReasonOffline,
-		}})
-	}
-}
-
-func (s *session) transmitFrame(message []byte) error {
-	frame, err := ParseFrame(message)
-	if err != nil {
-		return err
-	}
-	if frame.Sequence == 0 {
-		s.page.gateway.floors.signalChange(frame.Group, true)
-	}
-	capturedAt := client.Time(0).Add(time.Duration(frame.TimeMillis) * time.Millisecond)
-	return s.handset.PostFrame(frame.Group, frame.Payload, capturedAt, func(err error) {
-		// With ErrNotHolder, the frame was in transit when the hold ended. After any other error the
-		// handset's sequence numbers would differ from the page's.
-		if !errors.Is(err, client.ErrNotHolder) {
-			s.page.disconnect(err)
-		}
-	})
 }

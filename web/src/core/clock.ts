@@ -41,6 +41,12 @@ export class ClockOffset {
     if (this.lowerBound > this.upperBound) [this.lowerBound, this.upperBound] = [lowerBound, upperBound];
   }
 
+  /** Returns half of the least round trip, or zero before the first sample. */
+  estimateDelay(): number {
+    const delay = Math.floor((this.upperBound - this.lowerBound) / 2 - RESOLUTION_MS);
+    return Number.isFinite(delay) ? Math.max(delay, 0) : 0;
+  }
+
   /** Returns the earliest local time at which the gateway's clock can read gatewayTime. */
   convertToLocal(gatewayTime: number): number {
     const localTime = gatewayTime - this.upperBound;

@@ -112,17 +112,17 @@ export class Connection {
     return this.isDraining || this.isBusy;
   }
 
-  get supportsModes(): boolean {
+  get hasCurrentVersion(): boolean {
     return this.version === PROTOCOL_VERSION;
   }
 
   setMode(mode: Mode): void {
     if (mode === this.mode || !this.hasSentHello) return;
     this.mode = mode;
-    if (!this.supportsModes) return;
+    if (!this.hasCurrentVersion) return;
     if (mode === "standby") this.activeGroups.clear();
     const lastTokens = mode === "primary" ? this.listener.getHello().lastTokens : undefined;
-    this.send({ type: "mode", mode, lastTokens });
+    this.send({ type: "mode", mode, lastTokens, linkDelay: this.offset.estimateDelay() });
   }
 
   send(message: PageMessage): void {

@@ -18,7 +18,7 @@ interface Report {
   sentThrough?: ReportConnection;
 }
 
-type ReportConnection = Pick<Connection, "isUsable" | "supportsModes" | "send">;
+type ReportConnection = Pick<Connection, "isUsable" | "hasCurrentVersion" | "send">;
 
 /** Tells the servers how much of each burst the audio thread has played. A gateway cannot know that. */
 export class PlayoutReports {
@@ -68,7 +68,7 @@ export class PlayoutReports {
     }
     // The count of a burst that was replayed or dismissed is no longer known.
     const frameCount = this.catchUp.getPlayedCount(name);
-    if (connection.supportsModes && Number.isFinite(frameCount))
+    if (connection.hasCurrentVersion && Number.isFinite(frameCount))
       connection.send({ type: "played", ...name, frameCount });
   }
 }

@@ -11,7 +11,7 @@ const MAX_LIVE_ROUND_TRIP_MS = 320;
 
 export type PressConnection = Pick<
   Connection,
-  "send" | "sendFrame" | "offset" | "isUsable" | "roundTripTime"
+  "send" | "sendFrame" | "offset" | "isUsable" | "roundTripTime" | "hasCurrentVersion"
 >;
 
 /** "releasing": the hold is over for the user, but no gateway has confirmed the release yet. */
@@ -21,6 +21,7 @@ interface Route {
   isGranted: boolean;
   /** Whether the gateway has reported that the frames do not reach the group's servers in time. */
   isLate: boolean;
+  firstSequence: number;
   nextSequence: number;
 }
 
@@ -168,7 +169,8 @@ export class Press {
 
   private sendPendingFrames(): void {
     for (const [connection, route] of this.routes) {
-      if (!route.isGranted) continue;
+      // A gateway of the previous release discards the frames that precede its grant.
+      if (!route.isGranted && !connection.hasCurrentVersion) continue;
       for (const { sequence, capturedAt, payload } of this.frames.slice(route.nextSequence)) {
         const time = connection.offset.convertToGateway(capturedAt);
         connection.sendFrame({ group: this.group, token: this.token, sequence, time, payload });
@@ -180,7 +182,8 @@ export class Press {
   /** The release follows the last frame, which during a move waits for the target's grant. */
   private sendPendingRelease(): void {
     if (this.phase !== "releasing" || !this.target) return;
-    if (this.routes.get(this.target)?.nextSequence !== this.frames.length) return;
+    const route = this.routes.get(this.target);
+    if (!route?.isGranted && route?.firstSequence !== this.frames.length) return;
     this.target.send({ type: "release", group: this.group });
   }
 
@@ -189,8 +192,20 @@ export class Press {
     const resendFrom = readClock() - RESEND_WINDOW_MS;
     const nextSequence =
       this.frames.find((frame) => frame.capturedAt > resendFrom)?.sequence ?? this.frames.length;
-    this.routes.set(connection, { isGranted: false, isLate: false, nextSequence });
-    connection.send({ type: "press", group, request, priority, nextSequence });
+    this.routes.set(connection, {
+      isGranted: false,
+      isLate: false,
+      firstSequence: nextSequence,
+      nextSequence,
+    });
+    connection.send({
+      type: "press",
+      group,
+      request,
+      priority,
+      nextSequence,
+      linkDelay: connection.offset.estimateDelay(),
+    });
   }
 
   private abandonPreviousRoutes(): void {

@@ -8,7 +8,7 @@ const ANNOUNCEMENT_GRACE_MS = 40;
 /** A standby carries audio until the primary gateway has been on time for this long. */
 const LISTENING_DURATION_MS = 500;
 
-type AudioSource = Pick<Connection, "supportsModes" | "activeGroups" | "activityAt" | "receivedAt">;
+type AudioSource = Pick<Connection, "hasCurrentVersion" | "activeGroups" | "activityAt" | "receivedAt">;
 
 /** Decides when the standby connections must carry audio too. Times are readClock() values. */
 export class StandbyPolicy {
@@ -28,8 +28,8 @@ export class StandbyPolicy {
   }
 }
 
-function isSilent({ supportsModes, activeGroups, receivedAt }: AudioSource, now: number): boolean {
-  return supportsModes && activeGroups.size > 0 && now - receivedAt > MAX_SILENCE_MS;
+function isSilent({ hasCurrentVersion, activeGroups, receivedAt }: AudioSource, now: number): boolean {
+  return hasCurrentVersion && activeGroups.size > 0 && now - receivedAt > MAX_SILENCE_MS;
 }
 
 function lacksBurstOf(primary: AudioSource, standby: AudioSource, now: number): boolean {

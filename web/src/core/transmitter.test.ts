@@ -11,6 +11,7 @@ const TOKEN = 2n ** 62n + 1n;
 class RecordingGateway {
   readonly offset = new clock.ClockOffset();
   isUsable = true;
+  hasCurrentVersion = false;
   roundTripTime = 0;
   readonly log: (string | number)[] = [];
 

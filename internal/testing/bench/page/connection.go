@@ -232,6 +232,11 @@ func (c *connection) computeDrift(localTime client.Time) time.Duration {
 	return localTime.Sub(c.measuredAt).Abs() / driftDivisor
 }
 
+// estimateDelay returns half of the least round trip, in milliseconds.
+func (c *connection) estimateDelay() int64 {
+	return max((c.maxOffset-c.minOffset)/2-clockResolution, 0).Milliseconds()
+}
+
 // convertToLocal returns the earliest local time at which the gateway's clock can read gatewayMillis.
 func (c *connection) convertToLocal(gatewayMillis int64) client.Time {
 	localTime := convertMillis(gatewayMillis).Add(-c.maxOffset)

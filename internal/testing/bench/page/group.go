@@ -25,9 +25,10 @@ type group struct {
 	// floorAvailability says for each gateway that has reported the floor whether it reaches the controller.
 	floorAvailability map[*connection]bool
 	// lastToken is the latest burst that a new gateway need not report as missed.
-	lastToken    uint64
-	hasLastToken bool
-	playedCounts map[uint64]int
+	lastToken      uint64
+	hasLastToken   bool
+	playedCounts   map[uint64]int
+	reportedTokens map[uint64]bool
 
 	highestToken uint64
 	nextSequence uint32
@@ -43,7 +44,10 @@ type scheduledFrame struct {
 }
 
 func newGroup(page *Page, name string) *group {
-	g := &group{page: page, name: name, floorAvailability: map[*connection]bool{}, playedCounts: map[uint64]int{}}
+	g := &group{
+		page: page, name: name, floorAvailability: map[*connection]bool{},
+		playedCounts: map[uint64]int{}, reportedTokens: map[uint64]bool{},
+	}
 	g.timer = page.NewTimer(g.playDueFrames)
 	return g
 }
@@ -98,7 +102,9 @@ func (g *group) handleEvent(c *connection, event browser.EventFields) {
 	case event.Type == client.EventBurstEnded && c == g.page.primary:
 		g.page.NewTimer(func() { g.reportPlayout(event.Token) }).ResetAfter(burstSettleDelay)
 	case event.Type == client.EventBurstMissed:
-		g.reportPlayout(event.Token)
+		if !g.reportedTokens[event.Token] {
+			g.reportPlayout(event.Token)
+		}
 		isOwn := event.Talker == g.page.config.Credentials.Name
 		if !isOwn && g.playedCounts[event.Token] < event.FrameCount {
 			recording := &client.RecordingInfo{IsComplete: event.Recording.IsComplete}
@@ -110,7 +116,7 @@ func (g *group) handleEvent(c *connection, event browser.EventFields) {
 }
 
 func (g *group) reportPlayout(token uint64) {
-	g.lastToken, g.hasLastToken = max(g.lastToken, token), true
+	g.lastToken, g.hasLastToken, g.reportedTokens[token] = max(g.lastToken, token), true, true
 	if primary := g.page.primary; primary != nil && primary.version == protocolVersion {
 		primary.send(message{"type": "played", "group": g.name, "token": formatToken(token), "frameCount": g.playedCounts[token]})
 	}

@@ -180,7 +180,7 @@ func (c *connection) setMode(mode string) {
 	if c.mode = mode; mode == browser.ModeStandby {
 		clear(c.activeGroups)
 	}
-	c.send(message{"type": "mode", "mode": mode, "lastTokens": c.page.listLastTokens()})
+	c.send(message{"type": "mode", "mode": mode, "linkDelay": c.estimateDelay(), "lastTokens": c.page.listLastTokens()})
 }
 
 func (c *connection) watchFloors(isWatching bool) {

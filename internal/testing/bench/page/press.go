@@ -36,6 +36,7 @@ type press struct {
 	phase                   pressPhase
 	token                   uint64
 	phaseStart, leaseExpiry client.Time
+	ticket                  []byte
 	payloads                [][]byte
 	captureTimes            []client.Time
 	// routes has target and, until that answers, its predecessors.
@@ -44,8 +45,8 @@ type press struct {
 }
 
 type route struct {
-	isGranted    bool
-	nextSequence int
+	isGranted                   bool
+	firstSequence, nextSequence int
 }
 
 func newPress(g *group, request client.RequestID, priority client.Priority) *press {
@@ -68,9 +69,10 @@ func (p *press) moveTo(c *connection) {
 
 func (p *press) openRoute(c *connection) {
 	nextSequence, _ := slices.BinarySearch(p.captureTimes, client.Now().Add(-resendWindow))
-	p.routes[c] = &route{nextSequence: nextSequence}
+	p.routes[c] = &route{firstSequence: nextSequence, nextSequence: nextSequence}
 	c.send(message{
-		"type": "press", "group": p.group.name, "request": p.request, "priority": p.priority, "nextSequence": nextSequence,
+		"type": "press", "group": p.group.name, "request": p.request, "priority": p.priority,
+		"nextSequence": nextSequence, "linkDelay": c.estimateDelay(),
 	})
 }
 
@@ -91,16 +93,16 @@ func (p *press) sendFrame(payload []byte) error {
 	return nil
 }
 
-// sendPendingData sends the frames that each granted route lacks, and then any release.
+// sendPendingData sends the frames that each route lacks and can take, and then any release.
 func (p *press) sendPendingData() {
 	for c, r := range p.routes {
-		for ; r.isGranted && r.nextSequence < len(p.payloads); r.nextSequence++ {
+		for ; (r.isGranted || c.version == protocolVersion) && r.nextSequence < len(p.payloads); r.nextSequence++ {
 			c.sendData(websocket.MessageBinary, browser.Frame{
 				Group: p.group.name, Token: p.token, Sequence: uint32(r.nextSequence),
 				TimeMillis: c.convertToGateway(p.captureTimes[r.nextSequence]), Payload: p.payloads[r.nextSequence],
 			}.Append(nil))
 		}
-		if p.phase == phaseReleasing && c == p.target && r.nextSequence == len(p.payloads) {
+		if p.phase == phaseReleasing && c == p.target && (r.isGranted || r.firstSequence == len(p.payloads)) {
 			c.send(message{"type": "release", "group": p.group.name})
 		}
 	}
@@ -154,7 +156,7 @@ func (p *press) handleEvent(c *connection, event browser.EventFields) {
 	}
 	switch {
 	case event.Type == client.EventGranted:
-		p.routes[c].isGranted = true
+		p.routes[c].isGranted, p.ticket = true, event.Ticket
 		p.handleGrant(event.Token)
 	case event.Type == client.EventQueued && p.phase == phaseRequesting:
 		p.phase = phaseQueued
@@ -212,7 +214,10 @@ func (p *Page) uploadNextBurst() {
 		}
 		if c := p.findBulkConnection(); c != nil {
 			burst.uploadedThrough = c
-			c.send(message{"type": "upload", "group": burst.group.name, "token": formatToken(burst.token), "frames": burst.payloads})
+			c.send(message{
+				"type": "upload", "group": burst.group.name, "token": formatToken(burst.token),
+				"ticket": burst.ticket, "frames": burst.payloads,
+			})
 		}
 		return
 	}
