@@ -223,12 +223,22 @@ func (r *Range) handlePreVote(message *raftpb.Message) {
 	}
 }
 
+// isReplacingFailedLeader reports whether this replica awaits the answers to a pre-vote that follows its failure
+// verdict on the leader. On a lossy link, one stray message of that leader would otherwise end the campaign.
+func (r *Range) isReplacingFailedLeader() bool {
+	return r.election.failedTerm == r.Term() && r.isAwaitingPreVotes()
+}
+
+func (r *Range) isAwaitingPreVotes() bool {
+	return r.election.role == raft.StatePreCandidate &&
+		r.host.env.Scheduler.Since(r.election.campaignedAt) < campaignStagger/2+r.estimateRoundTrip()
+}
+
 // hasPrecedenceOver breaks the tie between two simultaneous pre-votes with equal logs. If each
 // candidate granted the other's, both would vote for themselves.
 func (r *Range) hasPrecedenceOver(preVote *raftpb.Message) bool {
-	return r.election.role == raft.StatePreCandidate && r.replicaID < preVote.GetFrom() &&
-		preVote.GetTerm() == r.Term()+1 && getCandidatePosition(preVote) == r.log.getLast() &&
-		r.host.env.Scheduler.Since(r.election.campaignedAt) < campaignStagger/2+r.estimateRoundTrip()
+	return r.isAwaitingPreVotes() && r.replicaID < preVote.GetFrom() &&
+		preVote.GetTerm() == r.Term()+1 && getCandidatePosition(preVote) == r.log.getLast()
 }
 
 func getCandidatePosition(voteRequest *raftpb.Message) position {

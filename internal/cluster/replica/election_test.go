@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/netem"
@@ -37,6 +39,23 @@ func TestSuspectLeaderElectsPromptly(t *testing.T) {
 	// Pre-vote, vote and the first entry take one round trip each.
 	election := c.waitUntil(6*testSiteDelay+20*time.Millisecond, first.GetRange(0).IsLeader)
 	t.Log("detection:", detection, "election:", election)
+}
+
+func TestStrayHeartbeatDoesNotCancelTheElection(t *testing.T) {
+	c, leader, first, second := startRange(t)
+	c.network.RunFor(time.Second)
+	failed, candidate := leader.GetRange(0), first.GetRange(0)
+	c.killServers(leader)
+	second.computer.Call(second.GetRange(0).SuspectLeader)
+	require.True(t, c.network.RunUntil(func() bool { return candidate.election.role == raft.StatePreCandidate }, time.Second))
+	heartbeat := mustMarshal(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(failed.Term())})
+	first.computer.Call(func() {
+		first.handleEnvelope(leader.id, &wire.RangeEnvelope{
+			FromReplica: failed.replicaID, ToReplica: candidate.replicaID,
+			Body: &wire.RangeEnvelope_Raft{Raft: &wire.RangeRaftMessage{Message: heartbeat}},
+		})
+	})
+	c.waitUntil(6*testSiteDelay+20*time.Millisecond, candidate.IsLeader)
 }
 
 func TestLeaderRestartBeforeDetection(t *testing.T) {

@@ -105,6 +105,9 @@ func isFromLeader(message *raftpb.Message) bool {
 
 // prepareStep records and adjusts a peer's message, and reports whether Raft may see it.
 func (r *Range) prepareStep(message *raftpb.Message, leaderCommit uint64) bool {
+	if isFromLeader(message) && message.GetTerm() == r.Term() && r.isReplacingFailedLeader() {
+		return false
+	}
 	last := r.log.getLast()
 	if isFromLeader(message) && message.GetTerm() >= r.Term() {
 		r.recordLeaderContact(max(message.GetCommit(), leaderCommit))
