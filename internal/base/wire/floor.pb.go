@@ -1042,11 +1042,8 @@ type FloorDescription struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	// Absent while the floor is idle.
-	Holder      *FloorEntry   `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	Queue       []*FloorEntry `protobuf:"bytes,4,rep,name=queue,proto3" json:"queue,omitempty"`
-	Emergencies []string      `protobuf:"bytes,5,rep,name=emergencies,proto3" json:"emergencies,omitempty"`
-	// emergencies repeats the controller's alarms, which a server with its own copy ignores.
-	HasAlarms     bool `protobuf:"varint,20,opt,name=has_alarms,json=hasAlarms,proto3" json:"has_alarms,omitempty"`
+	Holder        *FloorEntry   `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Queue         []*FloorEntry `protobuf:"bytes,4,rep,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,20 +1104,6 @@ func (x *FloorDescription) GetQueue() []*FloorEntry {
 		return x.Queue
 	}
 	return nil
-}
-
-func (x *FloorDescription) GetEmergencies() []string {
-	if x != nil {
-		return x.Emergencies
-	}
-	return nil
-}
-
-func (x *FloorDescription) GetHasAlarms() bool {
-	if x != nil {
-		return x.HasAlarms
-	}
-	return false
 }
 
 var File_floor_proto protoreflect.FileDescriptor
@@ -1225,15 +1208,12 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12,\n" +
-	"\x06floors\x18\x03 \x03(\v2\x14.ringtalk.FloorStateR\x06floors\"\xd9\x01\n" +
+	"\x06floors\x18\x03 \x03(\v2\x14.ringtalk.FloorStateR\x06floors\"\xa4\x01\n" +
 	"\x10FloorDescription\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
 	"\x06holder\x18\x03 \x01(\v2\x14.ringtalk.FloorEntryR\x06holder\x12*\n" +
-	"\x05queue\x18\x04 \x03(\v2\x14.ringtalk.FloorEntryR\x05queue\x12 \n" +
-	"\vemergencies\x18\x05 \x03(\tR\vemergencies\x12\x1d\n" +
-	"\n" +
-	"has_alarms\x18\x14 \x01(\bR\thasAlarms*\x9d\x02\n" +
+	"\x05queue\x18\x04 \x03(\v2\x14.ringtalk.FloorEntryR\x05queueJ\x04\b\x05\x10\x06J\x04\b\x14\x10\x15*\x9d\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_RELEASED\x10\x01\x12\x14\n" +

@@ -245,8 +245,10 @@ func (c configuration) buildConfChange(next configuration) *raftpb.ConfChangeV2 
 }
 
 // mustMarshal encodes a message without strings or required fields, which cannot fail.
-func mustMarshal(message proto.Message) []byte {
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+func mustMarshal(message proto.Message) []byte { return mustMarshalAppend(nil, message) }
+
+func mustMarshalAppend(buffer []byte, message proto.Message) []byte {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, message)
 	if err != nil {
 		panic(err)
 	}

@@ -28,7 +28,9 @@ const (
 // follower is what a leader knows about another replica, beyond Raft's progress.
 type follower struct {
 	// commit is the follower's own commit index.
-	commit uint64
+	commit          uint64
+	latestAppend    sentAppend
+	heartbeatSentAt clock.Time
 	// awaitedSince is when the oldest unanswered message was sent, or zero.
 	awaitedSince clock.Time
 	// caughtUpSince is when the follower caught up after its last failure, or zero.
@@ -95,7 +97,12 @@ func (r *Range) measureSilence(m member) time.Duration {
 func (r *Range) recordTransmission(message *raftpb.Message) {
 	state, now := r.getFollower(message.GetTo()), r.host.env.Scheduler.Now()
 	state.awaitedSince = cmp.Or(state.awaitedSince, now)
-	if message.GetType() == raftpb.MsgSnap {
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		state.heartbeatSentAt = now
+	case raftpb.MsgApp:
+		state.latestAppend = sentAppend{message.GetIndex() + uint64(len(message.Entries)), message.GetCommit(), now}
+	case raftpb.MsgSnap:
 		r.host.stats.SnapshotsSent++
 		state.snapshotDeadline = now.Add(minSnapshotTimeout + time.Duration(len(message.Snapshot.Data))*snapshotTimeoutPerByte)
 	}

@@ -50,6 +50,7 @@ type Host struct {
 	firstReplicaIDs map[wire.RangeID]uint64
 	calls           *rpc.Table[*wire.RangeRequest, *wire.RangeResponse]
 	background      *backgroundQueue
+	output          raftOutput
 	sweepTimer      *clock.Timer
 	startedAt       clock.Time
 	nextHandoffAt   clock.Time

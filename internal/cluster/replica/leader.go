@@ -35,6 +35,10 @@ type leadership struct {
 	proposals, heldProposals []proposal
 	reads                    []read
 	readBatch                uint64
+	// hasUrgentRead makes the next ReadIndex ask every follower.
+	hasUrgentRead bool
+	// omittedFollower gets no heartbeat from the Ready in progress, or is zero.
+	omittedFollower uint64
 
 	handoffTimer *clock.Timer
 	// handoffStartAt is zero unless a planned handoff waits for its jitter.
@@ -110,7 +114,7 @@ func (r *Range) checkReplication() {
 		r.resignLeadership()
 		return
 	}
-	if len(l.reads) == 0 && r.areAnswersInFlight(minRetransmitDelay+roundTrip) {
+	if r.areAnswersInFlight(minRetransmitDelay + roundTrip) {
 		l.retransmitTimer.ResetAfter(minRetransmitDelay)
 		return
 	}
@@ -142,8 +146,8 @@ func (r *Range) isFollowerBehind(m member, progress tracker.Progress) bool {
 	return r.isReachable(m) && (progress.State != tracker.StateReplicate || state.commit < r.log.getLast().index || state.caughtUpSince == 0)
 }
 
-// areAnswersInFlight reports whether some follower is behind, and each of those owes an answer
-// for less than timeout.
+// areAnswersInFlight reports whether a read is pending or a follower is behind, and each of those has
+// awaited an answer for less than timeout.
 func (r *Range) areAnswersInFlight(timeout time.Duration) bool {
 	behindCount, inFlightCount := 0, 0
 	r.visitFollowers(func(m member, progress tracker.Progress) {
@@ -151,10 +155,16 @@ func (r *Range) areAnswersInFlight(timeout time.Duration) bool {
 			return
 		}
 		behindCount++
-		if progress.State == tracker.StateReplicate && r.getFollower(m.id).awaitedSince != 0 && r.measureSilence(m) < timeout {
+		// The answer to an earlier message clears awaitedSince while the latest append is still in flight.
+		state := r.getFollower(m.id)
+		owesAnswer := state.awaitedSince != 0 || r.host.env.Scheduler.Since(state.latestAppend.sentAt) < timeout
+		if progress.State == tracker.StateReplicate && owesAnswer && r.measureSilence(m) < timeout {
 			inFlightCount++
 		}
 	})
+	if reads := r.leadership.reads; len(reads) > 0 {
+		return inFlightCount == behindCount && r.host.env.Scheduler.Since(reads[0].startedAt) < timeout
+	}
 	return behindCount > 0 && inFlightCount == behindCount
 }
 

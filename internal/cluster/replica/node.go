@@ -155,6 +155,9 @@ func (r *Range) handleReady(ready *raft.Ready) {
 			r.sendRaftMessage(message)
 		}
 	}
+	if r.leadership != nil {
+		r.leadership.omittedFollower = raft.None
+	}
 	r.updateContact(ready)
 	r.establishLeadership()
 	r.updateElectionTimer()

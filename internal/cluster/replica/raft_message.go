@@ -11,12 +11,22 @@ import (
 // heartbeatContextSize is the length of the read position that Raft puts in a heartbeat.
 const heartbeatContextSize = 8
 
+// raftOutput is reused for every outgoing Raft message, because the overlay retains none.
+type raftOutput struct {
+	envelope wire.RangeEnvelope
+	wrapper  wire.RangeEnvelope_Raft
+	body     wire.RangeRaftMessage
+	buffer   [transport.MaxUnfragmentedSize]byte
+}
+
 func (r *Range) sendRaftMessage(message *raftpb.Message) {
 	receiver := member{id: message.GetTo(), server: r.findServer(message.GetTo())}
-	if receiver.server.IsZero() {
+	if receiver.server.IsZero() || r.isRedundantAppend(message) || r.isOmittedHeartbeat(message) {
 		return
 	}
-	body := &wire.RangeRaftMessage{}
+	output := &r.host.output
+	body := &output.body
+	*body = wire.RangeRaftMessage{}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		r.recordTransmission(message)
@@ -25,7 +35,7 @@ func (r *Range) sendRaftMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		// Raft does not use this field of a response. It tells the leader when it can be quiescent.
-		message.Commit = new(r.hardState.Commit)
+		message.Commit = &r.hardState.Commit
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 		body.ConfigurationIndex, body.ConfigurationTerm = r.configuration.entry.index, r.configuration.entry.term
 		if !message.GetReject() {
@@ -33,10 +43,11 @@ func (r *Range) sendRaftMessage(message *raftpb.Message) {
 		}
 	}
 	message.From, message.To = nil, nil
-	body.Message = mustMarshal(message)
+	body.Message = mustMarshalAppend(output.buffer[:0], message)
+	output.envelope.Body, output.wrapper.Raft = &output.wrapper, body
 	// Nearly every ReadIndex serves a lease renewal, for which no user waits.
 	isReadIndex := len(message.Context) == heartbeatContextSize
-	r.sendEnvelopeWithOptions(receiver, &wire.RangeEnvelope{Body: &wire.RangeEnvelope_Raft{Raft: body}}, transport.SendOptions{IsDeferrable: isReadIndex})
+	r.sendEnvelopeWithOptions(receiver, &output.envelope, transport.SendOptions{IsDeferrable: isReadIndex})
 }
 
 // decodeRaftMessage returns nil unless the envelope holds a well-formed message that a peer may
@@ -47,7 +58,7 @@ func (h *Host) decodeRaftMessage(envelope *wire.RangeEnvelope) (*raftpb.Message,
 		h.endpoint.CountDrop(transport.DropMalformed)
 		return nil, snapshot{}
 	}
-	message.From, message.To = new(envelope.FromReplica), new(envelope.ToReplica)
+	message.From, message.To = &envelope.FromReplica, &envelope.ToReplica
 	if message.GetType() != raftpb.MsgSnap {
 		return message, snapshot{}
 	}
@@ -148,7 +159,7 @@ func (r *Range) prepareStep(message *raftpb.Message, leaderCommit uint64) bool {
 func (r *Range) learnConfiguration(body *wire.RangeRaftMessage) {
 	committed := position{body.ConfigurationTerm, body.ConfigurationIndex}
 	if r.leadership == nil && committed.index > r.hardState.Commit && committed.term != 0 && r.log.getPosition(committed.index) == committed {
-		r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.leaderID), Term: new(r.Term()), Commit: &committed.index})
+		r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.leaderID), Term: new(r.Term()), Commit: new(committed.index)})
 		r.processReady()
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/mutation"
 )
 
@@ -16,14 +17,24 @@ type read struct {
 	// batch identifies the ReadIndex that the calls of one event share.
 	batch uint64
 	// index is the commit index that a majority has confirmed, or zero.
-	index uint64
-	done  func(error)
+	index     uint64
+	startedAt clock.Time
+	done      func(error)
 }
 
 // ConfirmLeadership calls done with nil once a majority has confirmed, after this call, that the
 // replica still leads in this term, and the replica has applied everything committed before this
 // call. It writes nothing to disk. done runs exactly once, after ConfirmLeadership returns.
 func (r *Range) ConfirmLeadership(done func(error)) {
+	if r.leadership != nil {
+		r.leadership.hasUrgentRead = true
+	}
+	r.ConfirmLeadershipThriftily(done)
+}
+
+// ConfirmLeadershipThriftily is ConfirmLeadership for a caller that no user waits for. It asks only as many
+// followers as a majority needs, and the others after a timeout.
+func (r *Range) ConfirmLeadershipThriftily(done func(error)) {
 	switch l := r.leadership; {
 	case !r.IsLeader():
 		r.host.deferCall(func() { done(ErrNotLeader) })
@@ -32,7 +43,7 @@ func (r *Range) ConfirmLeadership(done func(error)) {
 	case mutation.IsRemoved(mutation.EpochFence):
 		r.host.deferCall(func() { done(nil) })
 	default:
-		l.reads = append(l.reads, read{batch: l.readBatch + 1, done: done})
+		l.reads = append(l.reads, read{batch: l.readBatch + 1, startedAt: r.host.env.Scheduler.Now(), done: done})
 		r.scheduleRetransmission()
 		r.scheduleReady()
 	}
@@ -42,6 +53,7 @@ func (r *Range) ConfirmLeadership(done func(error)) {
 func (r *Range) startReads() {
 	if l := r.leadership; l != nil && len(l.reads) > 0 && l.reads[len(l.reads)-1].batch > l.readBatch {
 		l.readBatch++
+		l.omittedFollower, l.hasUrgentRead = r.selectOmittedFollower(), false
 		r.callRaft(func(node *raft.RawNode) { node.ReadIndex(binary.BigEndian.AppendUint64(nil, l.readBatch)) })
 	}
 }

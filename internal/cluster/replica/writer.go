@@ -31,7 +31,9 @@ type diskWriter struct {
 	disk          storage.Disk
 	onStallChange func(isStalled bool)
 	// waiting and active are nil if there is no such group.
-	waiting, active        *writeGroup
+	waiting, active *writeGroup
+	// spareBatch has the memory of the latest completed group.
+	spareBatch             storage.Batch
 	startTimer, stallTimer *clock.Timer
 	isStalled              bool
 	syncCount, errorCount  uint64
@@ -47,7 +49,7 @@ func newDiskWriter(env machine.Environment, disk storage.Disk, onStallChange fun
 // openGroup returns the group to which the caller adds changes before it returns to the event loop.
 func (w *diskWriter) openGroup() *writeGroup {
 	if w.waiting == nil {
-		w.waiting = &writeGroup{}
+		w.waiting, w.spareBatch = &writeGroup{batch: w.spareBatch}, storage.Batch{}
 		if w.active == nil {
 			w.startTimer.ResetAfter(0)
 		}
@@ -99,6 +101,7 @@ func (w *diskWriter) finishWrite(err error) {
 	for index := 0; index < len(group.callbacks); index++ {
 		group.callbacks[index]()
 	}
+	w.spareBatch = group.batch.Recycle()
 	*group, w.active = writeGroup{isDone: true}, nil
 	if w.waiting != nil {
 		w.startTimer.ResetAfter(0)

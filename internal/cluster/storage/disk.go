@@ -48,6 +48,16 @@ func (b *Batch) Delete(key []byte) {
 	b.byteCount += len(key)
 }
 
+// Recycle returns an empty batch that reuses the memory of b, unless that is large. b must not be used again.
+func (b *Batch) Recycle() Batch {
+	const maxRecycledOperations = 1024
+	if cap(b.operations) > maxRecycledOperations {
+		return Batch{}
+	}
+	clear(b.operations)
+	return Batch{operations: b.operations[:0]}
+}
+
 // IsEmpty reports whether the batch has no changes.
 func (b *Batch) IsEmpty() bool { return len(b.operations) == 0 }
 

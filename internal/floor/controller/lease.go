@@ -70,14 +70,18 @@ func (a *arbiter) deliverGrant(confirmed transmission) {
 
 // renewLease grants a lease from the nonce of request, once a majority has confirmed the epoch.
 func (a *arbiter) renewLease(request transmission) {
-	if !a.isRenewable(request) {
+	if !a.isRenewable(request) || a.isAnsweredByNotice(request) {
 		return
 	}
 	a.renewedAt = a.getTime()
 	if request.Holding {
 		a.notice.remainingCount = 0
 	}
-	a.floors.confirmEpoch(func() {
+	confirmLeadership := a.floors.replica.ConfirmLeadership
+	if request.Holding && !request.Overdue {
+		confirmLeadership = a.floors.replica.ConfirmLeadershipThriftily
+	}
+	a.floors.confirmEpochWith(confirmLeadership, func() {
 		if request.Holding {
 			a.floors.service.stats.Renewals++
 			a.sendGrant(request)
@@ -85,6 +89,11 @@ func (a *arbiter) renewLease(request transmission) {
 			a.startGrantNotice(request)
 		}
 	})
+}
+
+// isAnsweredByNotice reports whether request is an eager copy of one whose grant is still being pushed.
+func (a *arbiter) isAnsweredByNotice(request transmission) bool {
+	return !request.Acknowledged && !request.Overdue && a.notice.token == a.heldToken && a.notice.remainingCount > 0
 }
 
 func (a *arbiter) startGrantNotice(confirmed transmission) {

@@ -54,10 +54,6 @@ func (f *rangeFloors) Apply(encoded []byte) []byte {
 	if group := wire.ParseID(command.Group); f.table.GetFloor(group) != nil {
 		f.observeBurst(command, previousToken, wasHeld)
 		f.getArbiter(group).observeState(command)
-		// A controller without alarms may have queued an emergency. A replayed command is history.
-		if command.QueueLimit != 0 && f.replica.IsCurrent() {
-			f.service.raiseMissingAlarm(group, command.Entry)
-		}
 	}
 	return nil
 }
@@ -66,10 +62,6 @@ func (f *rangeFloors) Apply(encoded []byte) []byte {
 func (f *rangeFloors) Query(request []byte) []byte {
 	state := f.table.GetFloor(wire.ParseID(request))
 	description := &wire.FloorDescription{Epoch: f.replica.Term(), Token: state.GetToken(), Queue: state.GetQueue()}
-	if group := f.service.directory.GetGroup(wire.ParseID(request)); group != nil {
-		// During an upgrade, the consoles of the remaining servers see alarms only here.
-		description.Emergencies, description.HasAlarms = f.service.alarms.ListGroupHandsets(group.Name), true
-	}
 	if state.GetHeld() {
 		description.Holder = state.Grantee
 	}
@@ -152,12 +144,16 @@ func (f *rangeFloors) propose(command *wire.FloorCommand, done func(isCommitted 
 
 // confirmEpoch runs confirmed if a majority confirms this server's epoch after this call.
 func (f *rangeFloors) confirmEpoch(confirmed func()) {
+	f.confirmEpochWith(f.replica.ConfirmLeadership, confirmed)
+}
+
+func (f *rangeFloors) confirmEpochWith(confirmLeadership func(done func(error)), confirmed func()) {
 	if mutation.IsRemoved(mutation.EpochFence) {
 		confirmed()
 		return
 	}
 	epoch := f.epoch
-	f.replica.ConfirmLeadership(func(err error) {
+	confirmLeadership(func(err error) {
 		if err == nil && f.epoch == epoch {
 			confirmed()
 		}

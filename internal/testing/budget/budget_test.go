@@ -34,7 +34,7 @@ type budget map[string]float64
 var (
 	datagramsPerPair = budget{
 		"out Frames":            67.3,
-		"between RangeEnvelope": 17.7,
+		"between RangeEnvelope": 10.0,
 		"in Talk":               8.0,
 		"out TalkAck":           7.7,
 		"between ArchiveCall":   4.2,
@@ -54,13 +54,13 @@ var (
 		rowTotal:                129,
 	}
 	raftMessagesPerGrant = budget{
-		"MsgHeartbeat":     26.4,
-		"MsgHeartbeatResp": 26.4,
-		"MsgAppResp":       14.0,
-		"MsgApp (empty)":   7.5,
-		"MsgApp":           6.6,
+		"MsgHeartbeat":     8.4,
+		"MsgHeartbeatResp": 8.4,
+		"MsgAppResp":       14.4,
+		"MsgApp (empty)":   7.2,
+		"MsgApp":           7.2,
 		rowUnlisted:        0.5,
-		rowTotal:           77,
+		rowTotal:           45,
 	}
 	idleDatagramsPerHandsetMinute = budget{
 		"in Subscribe":             16.9,
