@@ -1,13 +1,9 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/netip"
 	"slices"
-	"time"
 
 	"ringtalk/internal/handset"
 )
@@ -16,8 +12,7 @@ import (
 type Config struct {
 	Credentials *Credentials
 	// Servers lists the UDP "host:port" of some servers, preferably one in each site. The handset
-	// learns the others. At least one name must resolve. Names are resolved again while a server
-	// does not answer.
+	// learns the others. Names are resolved in the background, and again while no server answers.
 	Servers []string
 	// ServerURLs maps an entry of Servers to the base URL of that server, for use while UDP is blocked.
 	// It is needed only if that is not HTTPS on the same host and port number.
@@ -66,7 +61,8 @@ type Config struct {
 	// BurstStore keeps the speech that no server has confirmed, which the next run uploads. Nil selects a file
 	// beside that of the alarms, or none if AlarmStore is not an AlarmFile.
 	BurstStore BurstStore
-	// Renewal, if not nil, makes a Handset renew its certificate after half of its lifetime.
+	// Renewal says how a Handset renews its certificate after half of its lifetime. With nil, it uses its
+	// session, and saves the result at Credentials.Path or else beside the default alarm file.
 	Renewal *RenewalConfig
 	// Logger receives diagnostics. Nil discards them.
 	Logger *slog.Logger
@@ -77,10 +73,6 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 	if c.Credentials == nil {
 		return handset.Config{}, fmt.Errorf("%w: Credentials is nil", ErrInvalidConfig)
 	}
-	servers, err := resolveServers(c.Servers)
-	if err != nil {
-		return handset.Config{}, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
-	}
 	for server, url := range c.ServerURLs {
 		if !slices.Contains(c.Servers, server) {
 			return handset.Config{}, fmt.Errorf("%w: ServerURLs has the key %q, which is not in Servers", ErrInvalidConfig, server)
@@ -89,12 +81,8 @@ func (c Config) buildCoreConfig() (handset.Config, error) {
 			return handset.Config{}, err
 		}
 	}
-	names := slices.Clone(c.Servers)
-	resolver := &serverResolver{resolvedAt: time.Now(), resolve: func() ([]netip.AddrPort, error) { return resolveServers(names) }}
 	return handset.Config{
 		Credentials:       c.Credentials.convert(),
-		Servers:           servers,
-		RefreshServers:    resolver.refreshAddresses,
 		Site:              c.Site,
 		FramesPerDatagram: c.FramesPerDatagram,
 		UseHomeServer:     c.UseHomeServer,
@@ -122,27 +110,4 @@ func (c *Config) applyDefaults() {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-}
-
-// resolveServers skips the names that do not resolve, so that the loss of one site's name service
-// does not stop a handset. Malformed addresses are always an error.
-func resolveServers(servers []string) ([]netip.AddrPort, error) {
-	var addresses []netip.AddrPort
-	failure := errors.New("the list Servers is empty")
-	for _, server := range servers {
-		resolved, err := net.ResolveUDPAddr("udp", server)
-		if _, isLookupError := errors.AsType[*net.DNSError](err); isLookupError {
-			failure = fmt.Errorf("server address %q: %w", server, err)
-			continue
-		}
-		if err != nil || resolved.IP == nil || resolved.Port == 0 {
-			return nil, fmt.Errorf("server address %q is not of the form host:port", server)
-		}
-		address := resolved.AddrPort()
-		addresses = append(addresses, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
-	}
-	if len(addresses) == 0 {
-		return nil, failure
-	}
-	return addresses, nil
 }

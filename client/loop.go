@@ -97,6 +97,11 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 	if err != nil {
 		return nil, err
 	}
+	servers, err := parseServerList(config.Servers)
+	if err != nil {
+		return nil, err
+	}
+	coreConfig.Servers, coreConfig.RefreshServers = servers.literals, servers.refreshAddresses
 	portConfig.Logger = config.Logger
 	port, err := l.events.Listen(portConfig)
 	if err != nil {
@@ -118,6 +123,7 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 		port.Close()
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
+	servers.onResolved = func() { _ = port.Post(inline.core.NotifyNetworkChange) } // It fails only after Close.
 	attach(inline.core)
 	return inline, nil
 }

@@ -1,29 +1,78 @@
 package client
 
 import (
+	"fmt"
+	"net"
 	"net/netip"
 	"sync"
 	"time"
 )
 
-// minResolveInterval limits the name lookups of a handset that reaches no server.
-const minResolveInterval = 5 * time.Second
+// These limit the lookups of a handset that reaches no server, for a name that has resolved and one that has not.
+const (
+	minResolveInterval    = 5 * time.Second
+	minUnresolvedInterval = 500 * time.Millisecond
+)
 
-// serverResolver resolves Config.Servers again without blocking the event loop.
+// resolveUDPAddress is replaced only by tests.
+var resolveUDPAddress = net.ResolveUDPAddr
+
+// serverList has the addresses of Config.Servers. Each name has its own resolver, so that it delays no other.
+type serverList struct {
+	literals  []netip.AddrPort
+	resolvers []*serverResolver
+	// onResolved runs on the goroutine of a lookup, when a name first resolves.
+	onResolved func()
+}
+
+func parseServerList(servers []string) (*serverList, error) {
+	if len(servers) == 0 {
+		return nil, fmt.Errorf("%w: the list Servers is empty", ErrInvalidConfig)
+	}
+	list := &serverList{}
+	for _, server := range servers {
+		host, portName, _ := net.SplitHostPort(server)
+		port, _ := net.LookupPort("udp", portName)
+		if host == "" || port == 0 {
+			return nil, fmt.Errorf("%w: server address %q is not of the form host:port", ErrInvalidConfig, server)
+		}
+		if address, err := netip.ParseAddr(host); err == nil {
+			list.literals = append(list.literals, netip.AddrPortFrom(address.Unmap(), uint16(port)))
+			continue
+		}
+		resolve := func() ([]netip.AddrPort, error) {
+			resolved, err := resolveUDPAddress("udp", server)
+			return []netip.AddrPort{netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(port))}, err
+		}
+		list.resolvers = append(list.resolvers, &serverResolver{resolve: resolve, onResolved: func() { list.onResolved() }})
+	}
+	return list, nil
+}
+
+func (l *serverList) refreshAddresses() (addresses []netip.AddrPort) {
+	for _, resolver := range l.resolvers {
+		addresses = append(addresses, resolver.refreshAddresses()...)
+	}
+	return append(addresses, l.literals...)
+}
+
+// serverResolver resolves one name without blocking the event loop.
 type serverResolver struct {
 	resolve func() ([]netip.AddrPort, error)
+	// onResolved may be nil.
+	onResolved func()
 
-	mutex       sync.Mutex
-	addresses   []netip.AddrPort
-	isResolving bool
-	resolvedAt  time.Time
+	mutex        sync.Mutex
+	addresses    []netip.AddrPort
+	isResolving  bool
+	nextLookupAt time.Time
 }
 
 // refreshAddresses returns the result of the latest successful lookup, and starts the next if it is due.
 func (r *serverResolver) refreshAddresses() []netip.AddrPort {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isResolving && time.Since(r.resolvedAt) >= minResolveInterval {
+	if !r.isResolving && !time.Now().Before(r.nextLookupAt) {
 		r.isResolving = true
 		go r.runLookup()
 	}
@@ -33,9 +82,16 @@ func (r *serverResolver) refreshAddresses() []netip.AddrPort {
 func (r *serverResolver) runLookup() {
 	addresses, err := r.resolve()
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.isResolving, r.resolvedAt = false, time.Now()
+	isFirst := err == nil && r.addresses == nil
 	if err == nil {
 		r.addresses = addresses
+	}
+	r.isResolving, r.nextLookupAt = false, time.Now().Add(minResolveInterval)
+	if r.addresses == nil {
+		r.nextLookupAt = time.Now().Add(minUnresolvedInterval)
+	}
+	r.mutex.Unlock()
+	if isFirst && r.onResolved != nil {
+		r.onResolved()
 	}
 }

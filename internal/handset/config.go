@@ -30,7 +30,7 @@ var (
 // Config configures a Handset.
 type Config struct {
 	Credentials *identity.Credentials
-	// Servers lists bootstrap addresses. One that answers is enough.
+	// Servers lists bootstrap addresses. One that answers is enough. It may be empty with RefreshServers.
 	Servers []netip.AddrPort
 	// RefreshServers, if not nil, returns the current bootstrap addresses. It is called while a
 	// bootstrap address does not answer, and must not block.
@@ -91,7 +91,7 @@ func (c *Config) validate() error {
 	switch {
 	case c.Credentials == nil || c.Credentials.IsServer():
 		return errors.New("the credentials of a handset are required")
-	case len(c.Servers) == 0:
+	case len(c.Servers) == 0 && c.RefreshServers == nil:
 		return errors.New("at least one server address is required")
 	case c.FramesPerDatagram < 0 || c.FramesPerDatagram > MaxFramesPerDatagram:
 		return fmt.Errorf("FramesPerDatagram is %d; it must be between 0 and %d", c.FramesPerDatagram, MaxFramesPerDatagram)

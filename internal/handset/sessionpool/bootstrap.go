@@ -42,8 +42,10 @@ func (p *Pool) dialBootstrap() {
 	if now < p.nextBootstrap {
 		return
 	}
-	p.refreshBootstrapAddresses()
-	addresses := slices.DeleteFunc(slices.Clone(p.config.Bootstrap), p.hasLiveSession)
+	if p.refreshBootstrapAddresses(); len(p.config.Bootstrap) == 0 {
+		p.addressPollTimer.ResetIfEarlier(now.Add(addressPollInterval))
+	}
+	addresses := p.listUnusedAddresses()
 	if len(p.bootstrapDials) >= len(addresses) {
 		return
 	}
@@ -77,14 +79,22 @@ func (p *Pool) pollBootstrapAddresses() {
 	if p.refreshBootstrapAddresses() {
 		p.nextBootstrap = 0
 		p.startBootstrapSeries()
-	} else if len(p.bootstrapDials) > 0 {
+	} else if p.needsNewAddress() {
 		p.addressPollTimer.ResetAfter(addressPollInterval)
 	}
 }
 
+func (p *Pool) needsNewAddress() bool {
+	return len(p.bootstrapDials) > 0 || len(p.listUnusedAddresses()) == 0
+}
+
+func (p *Pool) listUnusedAddresses() []netip.AddrPort {
+	return slices.DeleteFunc(slices.Clone(p.config.Bootstrap), p.hasLiveSession)
+}
+
 // refreshBootstrapAddresses closes the unanswered dials if there is a new address, and reports whether it did.
 func (p *Pool) refreshBootstrapAddresses() bool {
-	if len(p.bootstrapDials) == 0 || p.config.RefreshBootstrap == nil {
+	if !p.needsNewAddress() || p.config.RefreshBootstrap == nil {
 		return false
 	}
 	latest := p.config.RefreshBootstrap()

@@ -27,7 +27,7 @@ const (
 
 // Config connects a Pool to its owner.
 type Config struct {
-	// Bootstrap lists at least one address.
+	// Bootstrap may be empty until RefreshBootstrap returns an address.
 	Bootstrap []netip.AddrPort
 	// RefreshBootstrap, if not nil, returns a replacement for Bootstrap while a dial is unanswered.
 	RefreshBootstrap func() []netip.AddrPort
@@ -60,7 +60,7 @@ type Pool struct {
 func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *Pool {
 	p := &Pool{
 		env: env, endpoint: endpoint, owners: map[*transport.Session]*pooledSession{},
-		config: config, bootstrapState: bootstrapState{bootstrapIndex: env.Random.IntN(len(config.Bootstrap))},
+		config: config, bootstrapState: bootstrapState{bootstrapIndex: env.Random.IntN(max(len(config.Bootstrap), 1))},
 	}
 	p.closeTimer = env.Scheduler.NewTimer(p.closeUnused)
 	p.bootstrapTimer = env.Scheduler.NewTimer(p.dialBootstrap)

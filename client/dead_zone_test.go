@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/testing/clustertest"
+)
+
+func TestHandsetThatStartsWithoutNameServiceDeliversItsAlarmLater(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
+	lookupErrors := make(chan error)
+	*client.ResolveUDPAddress = func(_, address string) (*net.UDPAddr, error) {
+		if address == "lost.invalid:7400" {
+			return nil, &net.DNSError{IsNotFound: true}
+		}
+		return net.UDPAddrFromAddrPort(cluster.Servers()[0].Address), <-lookupErrors
+	}
+	t.Cleanup(func() { *client.ResolveUDPAddress = net.ResolveUDPAddr })
+	credentials, err := cluster.IssueHandset("alice", identity.RoleCrew)
+	require.NoError(t, err)
+	_, port, _ := net.SplitHostPort(cluster.ListAddressStrings()[0])
+	handset, err := client.Connect(client.Config{
+		Credentials: credentials, Servers: []string{"lost.invalid:7400", "server.invalid:" + port},
+		AlarmStore: &client.MemoryAlarmStore{}, DisableFallback: true,
+	})
+	require.NoError(t, err, "Connect must not wait for the lookup")
+	defer handset.Close()
+	_, err = handset.RaiseAlarm("")
+	require.NoError(t, err)
+
+	lookupErrors <- &net.DNSError{IsTimeout: true}
+	require.Equal(t, client.AlarmNotSent, handset.OwnAlarms()[0].State)
+	close(lookupErrors)
+	isStored := func() bool { return handset.OwnAlarms()[0].State == client.AlarmStored }
+	require.Eventually(t, isStored, eventTimeout, 10*time.Millisecond)
+}
