@@ -49,8 +49,10 @@ func drainServer(s *adminSession, name string) error {
 	progress := rate.Sometimes{Interval: 2 * time.Second}
 	return s.client.DrainServer(s.ctx, name, func(status operations.ServerStatus) {
 		progress.Do(func() {
-			fmt.Fprintf(s.command.ErrOrStderr(), "%s holds %d replicas, leads %d ranges and has %d subscriptions\n",
-				name, status.ReplicaCount, status.LeaderCount, status.SubscriptionCount)
+			fmt.Fprintf(s.command.ErrOrStderr(),
+				"%s holds %d replicas, leads %d ranges and has %d subscriptions; %.1f MB of recordings remain to copy\n",
+				name, status.ReplicaCount, status.LeaderCount, status.SubscriptionCount,
+				float64(status.PendingRecordingBytes)/1e6)
 		})
 	})
 }

@@ -13,11 +13,8 @@ const archiveCloseTimeout = 3 * time.Second
 
 // openArchive opens the store of the audit archive and starts the goroutine that uses it. It is
 // separate from the replicas' store, which is loaded whole at startup.
-func (s *server) openArchive() (closeArchive func(), err error) {
-	disk, err := storage.OpenPebbleTable(filepath.Join(s.config.DataDirectory, "audit"), s.logger)
-	if err != nil {
-		return nil, err
-	}
+func (s *server) openArchive() (closeArchive func()) {
+	disk := s.tolerateFailure(storage.OpenPebbleTable(filepath.Join(s.config.DataDirectory, "audit"), s.logger))
 	jobs, closed := make(chan func(), audit.MaxPendingJobs), make(chan struct{})
 	go func() {
 		defer close(closed)
@@ -38,5 +35,5 @@ func (s *server) openArchive() (closeArchive func(), err error) {
 		case <-closed:
 		case <-time.After(archiveCloseTimeout):
 		}
-	}, nil
+	}
 }

@@ -27,7 +27,6 @@ const (
 )
 
 func (s *server) buildHTTPHandler() http.Handler {
-	s.node.Operations.CertificateLifetime = s.config.CertificateLifetime
 	adminHandler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.adminHandler.Load().ServeHTTP(w, r) })
 	s.sockets = wsconn.NewAcceptor(computeSocketLimit())
 	mux := http.NewServeMux()

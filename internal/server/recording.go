@@ -22,6 +22,8 @@ func sampleRecordings(n *node.Node) []sample {
 		newSample("recording_disk_full", countIf(stats.IsDiskFull), "1 if this server has no room for recordings."),
 		newSample("recording_memory_bytes", stats.MemoryBytes, "Audio of recent bursts in memory."),
 		newSample("recording_repairs_pending", stats.PendingRepairCount, "Passes that must still confirm or restore copies."),
+		newSample("recording_repair_pending_bytes", stats.PendingRepairBytes, "Audio that must still be copied."),
+		newSample("recording_broadcasts_total", stats.Broadcasts, "Queries that asked every server."),
 		newSample("recordings_stored_total", stats.BurstsStored, "Bursts that this server had stored in two sites."),
 		newSample("recording_store_failures_total", stats.StoreFailures, "Attempts that found no two servers to store a burst."),
 		newSample("recording_copies_restored_total", stats.CopiesRestored, "Copies sent because another was lost or is leaving."),

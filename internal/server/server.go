@@ -44,7 +44,7 @@ type server struct {
 	port         *eventloop.Port
 	node         *node.Node
 	archive      audit.Config
-	alarmDisk    *storage.PebbleDisk
+	alarmDisk    storage.Store
 	setIsolation func(admin.Isolation)
 	recordings   *archive.DiskVolume
 	sockets      *wsconn.Acceptor
@@ -69,14 +69,9 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 		return err
 	}
 	defer disk.Close()
-	closeArchive, err := s.openArchive()
-	if err != nil {
-		return err
-	}
+	closeArchive := s.openArchive()
 	defer closeArchive()
-	if s.alarmDisk, err = s.openAlarmDisk(); err != nil {
-		return err
-	}
+	s.alarmDisk = s.tolerateFailure(s.openAlarmDisk())
 	defer s.alarmDisk.Close()
 	s.recordings = s.newRecordingVolume()
 	defer s.recordings.Close()
@@ -114,6 +109,15 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 	return disk, nil
 }
 
+// tolerateFailure lets the server start without a store whose content other servers also have.
+func (s *server) tolerateFailure(opened *storage.PebbleDisk, err error) storage.Store {
+	if err != nil {
+		s.logger.Error("a store does not open; repair it or move it away, and restart the server", "error", err)
+		return storage.FailedStore{Err: err}
+	}
+	return opened
+}
+
 func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (err error) {
 	address := s.config.GetListenAddress(overlayConfig.Address)
 	portConfig := eventloop.PortConfig{Address: address, SplitsQueues: true, PinsReplySource: true, Logger: s.logger}
@@ -130,6 +134,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 		s.logger.Warn("fault injection is enabled", "site_delay", s.config.FaultInjection.SiteDelay.String())
 		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, *s.config.FaultInjection).setIsolation
 	}
+	s.node.Operations.CertificateLifetime = s.config.CertificateLifetime
 	s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
 	s.node.Directory.RevokeServersBefore(s.config.ServersValidFrom)
 	s.logRevocation()

@@ -69,6 +69,7 @@ func (s *Service) describeSelf() ServerStatus {
 	status := describeMember(s.Overlay.Self())
 	status.IsReachable, status.IsReady = true, s.CheckReadiness() == nil
 	status.IsDiskStalled, status.StoreFaults = replicaStats.IsDiskStalled, s.ListStoreFaults()
+	status.PendingRecordingBytes = s.Recordings.Stats().PendingRepairBytes
 	status.ProtocolVersion = s.Endpoint.ProtocolVersion()
 	status.IsDrained = s.Overlay.Self().State == overlay.StateLeft && s.IsHandedOver()
 	status.ReplicaCount, status.LeaderCount = replicaStats.ReplicaCount, replicaStats.LeaderCount

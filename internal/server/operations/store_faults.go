@@ -1,7 +1,7 @@
 package operations
 
 // StoreNames are the keys of ServerStatus.StoreFaults.
-var StoreNames = []string{"ranges", "alarms", "audit"}
+var StoreNames = []string{"ranges", "alarms", "audit", "recordings"}
 
 // ListStoreFaults returns the reason for each store that takes no writes.
 func (s *Service) ListStoreFaults() map[string]string {
@@ -10,6 +10,9 @@ func (s *Service) ListStoreFaults() map[string]string {
 		if fault != nil {
 			faults[StoreNames[index]] = fault.Error()
 		}
+	}
+	if fault := s.Recordings.Stats().Fault; fault != "" {
+		faults["recordings"] = fault
 	}
 	return faults
 }

@@ -57,6 +57,8 @@ type ServerStatus struct {
 	IsDrained    bool `json:"is_drained"`
 	ReplicaCount int  `json:"replica_count"`
 	LeaderCount  int  `json:"leader_count"`
+	// PendingRecordingBytes is the audio that this server must still copy to others, for a drain or a repair.
+	PendingRecordingBytes int64 `json:"pending_recording_bytes"`
 	// HandoffRanges lists the ranges that this server leads and is moving now.
 	HandoffRanges        []wire.RangeID `json:"handoff_ranges,omitempty"`
 	SessionCount         int            `json:"session_count"`
