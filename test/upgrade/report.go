@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -55,16 +56,19 @@ func readRecords(paths []string) (records []record) {
 	return records
 }
 
+func getGroup(handset string) string { return strings.Split(handset, "-")[0] }
+
 func getVersion(handset string) string { return strings.Split(handset, "-")[1] }
 
 // printReport prints the counts of each phase. A burst belongs to the phase of its grant.
-func printReport(paths []string) {
+// It returns an error for each kind of overlap.
+func printReport(records []record) (failures error) {
 	counts, bursts, listeners := counters{}, map[burstKey]*burst{}, map[string]string{}
 	holders, playedTokens := map[string]record{}, map[string]uint64{}
 	var phases []string
 	var grantedBursts []*burst
 	phase := ""
-	for _, entry := range readRecords(paths) {
+	for _, entry := range records {
 		key := burstKey{entry.Group, entry.Token}
 		if bursts[key] == nil {
 			bursts[key] = &burst{playedTimes: map[string]map[int]int64{}}
@@ -117,7 +121,11 @@ func printReport(paths []string) {
 			fmt.Printf(" %d |", counts[name][phase])
 		}
 		fmt.Println()
+		if strings.HasPrefix(name, "overlap") {
+			failures = errors.Join(failures, errors.New(name))
+		}
 	}
+	return failures
 }
 
 func countBurst(counts counters, current *burst, listeners map[string]string) {

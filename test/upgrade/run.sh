@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Upgrades six servers on loopback, one at a time, during calls between handsets of both versions.
 # Usage, from the repository root: [RELAYS=1] [BASE_PORT=27400] test/upgrade/run.sh OLD_CHECKOUT NEW_DIRECTORY
-# journal/upgrade.md has the method and results.
+# OLD_CHECKOUT has the previous release, e83e423. The exit status is 0 if nothing was lost; the table also counts late audio.
 set -euo pipefail
 repository=$PWD
 mkdir "$2" && output_directory=$(realpath "$2") && cd "$output_directory"
@@ -34,6 +34,13 @@ check_example() { # CREDENTIALS_FILE: the old example, built with the new client
 	timeout -s INT 4 ./talk "$1" "127.0.0.1:$base_port" small 2>talker.log || true
 	wait $! || true
 	echo "example with $1: $(grep -c 'play frame' listener.log) of 50 frames played"
+	[[ $(grep -c 'play frame' listener.log) == 50 ]]
+}
+fetch_bursts() { # Each handset starts from another server.
+	local name port=$base_port
+	for name in {small,medium,large}-{old,new}-3; do
+		"./handsets-$(cut -d- -f2 <<<"$name")" fetch "127.0.0.1:$((port++))" "credentials/$name" old.jsonl new.jsonl
+	done
 }
 
 go -C "$1" build -o "$old" ./cmd/ringtalk
@@ -49,7 +56,12 @@ handset_pids=()
 trap 'kill "${handset_pids[@]}" 2>/dev/null || true; stop_cluster' EXIT
 start_cluster "$old"
 names=(small-{old,new}-{0..3} medium-{old,new}-{0..9} large-{old,new}-{0..59})
-{ echo name,groups; for name in "${names[@]}" small-spare; do echo "$name,${name%%-*}"; done; } >roster.csv
+{
+	echo name,role,groups
+	for name in "${names[@]}" small-spare; do echo "$name,crew,${name%%-*}"; done
+	printf '%s,dispatcher,\n' console-{old,new}-0
+} >roster.csv
+names+=(console-{old,new}-0)
 "$old" roster import roster.csv
 # A group uses relays from 1,000 members; these need not exist as handsets.
 if [[ -n ${RELAYS:-} ]]; then "$old" member add large absent-{1..900} >/dev/null; fi
@@ -65,6 +77,7 @@ for version in old new; do
 done
 sleep 5
 start_phase old && sleep 20
+"$old" audit --limit 0 | tr -s " " >audit-before.txt
 start_phase mixed
 for index in {0..5}; do
 	date "+%s.%3N restarting s$index"
@@ -74,23 +87,27 @@ for index in {0..5}; do
 	sleep 6
 done
 start_phase new && sleep 20
-start_phase "" && sleep 3
+start_phase ""
+kill -USR1 "${handset_pids[@]}" && sleep 15
 kill "${handset_pids[@]}" && wait "${handset_pids[@]}"
-./handsets-new report phases.jsonl old.jsonl new.jsonl 2>losses.txt
+./handsets-new report phases.jsonl old.jsonl new.jsonl
+fetch_bursts
 
 "$new" status
 list_members "$old" | diff members-before.txt -
-echo "members and roster are unchanged"
+if "$old" audit --limit 0 | tr -s " " | grep -vxFf - audit-before.txt; then exit 1; fi
+echo "members, roster and audit log are unchanged"
 "$new" enroll "$(get_code small-spare)" spare.credentials
 check_example spare.credentials
 
-# Replace the CA key with shares; the servers read the files in place. Restart them to drop the key from memory.
+# Renew the servers' keys, and restart them on the data that the new release has written.
 "$new" authority renew-server s{0..5}
 for index in {0..5}; do
 	control_server "$new" "$index" stop
 	control_server "$new" "$index" start
 	wait_until_ready "$index"
 done
+fetch_bursts
 "$new" renew --credentials credentials/small-old-1
 check_example credentials/small-old-1
 
