@@ -70,3 +70,13 @@ later an archivist had entries for all 60,000 (one simulated run).
 The warning `cannot write the audit archive` had another cause. Every server sent a transfer to the three archivists every
 200 ms, each transfer is one fsync, and they shared one queue of 256 jobs with the archivist's own writes and reads.
 Transfers now get a quarter of that queue, and their pace counts the fsync.
+
+## Repeatable exports
+
+The first idea was to read `index.csv` back. But investigators open it in a spreadsheet, which rewrites delimiters, dates
+and long numbers, and an interrupted export has no index at all. So a hidden log gets a line after each file, and the tables
+are derived from it. A burst is fetched again if its file's checksum differs.
+
+18,000 bursts took 98 s with one request at a time. With 16 they take 51 s, which now includes an fsync per file and a
+second request for who heard it (one run each, on a busy machine). That request is two thirds of the time. Answering it outside the
+leader's background queue raised its rate from about 400 to 750 per second, and was not kept: listing 100,000 members must not delay calls.

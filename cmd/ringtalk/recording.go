@@ -172,6 +172,9 @@ func printDeliveries(s *adminSession, group string, token uint64) error {
 	if err != nil {
 		return err
 	}
+	if len(list.Deliveries) > 0 && list.Deliveries[0].IsMembershipUnknown {
+		defer fmt.Fprintln(s.command.ErrOrStderr(), "the list may be incomplete: the group's range did not name the members")
+	}
 	return s.printResult(list, func(w io.Writer) {
 		fmt.Fprintln(w, "HANDSET\tDISPLAY NAME\tOUTCOME\tEXPLANATION")
 		for _, delivery := range list.Deliveries {

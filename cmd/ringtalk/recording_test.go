@@ -28,10 +28,10 @@ func (s *operatorShell) connectHandset(name string, onEvent func(client.Event)) 
 	return handset
 }
 
-// storeBursts makes a handset talk once in each of groups, and waits until the bursts are stored.
-func (s *operatorShell) storeBursts(talker string, groups ...string) {
+// storeBursts makes alice talk once in each of groups, and waits until the bursts are stored.
+func (s *operatorShell) storeBursts(groups ...string) {
 	events := make(chan client.Event, 1000)
-	handset := s.connectHandset(talker, func(event client.Event) { events <- event })
+	handset := s.connectHandset("alice", func(event client.Event) { events <- event })
 	waitForEvent := func(expected client.EventType) {
 		s.waitUntil(string(expected), func() bool { return len(events) > 0 && (<-events).Type == expected })
 	}
@@ -75,7 +75,7 @@ func TestRetentionIsInheritedAndExtendsStoredBursts(t *testing.T) {
 	}
 	assert.Contains(t, s.runCommand(2, "recording retention off --credentials dana.pem"), "operator")
 
-	s.storeBursts("alice", "north", "south", "storm")
+	s.storeBursts("north", "south", "storm")
 	s.requireStoredRetention("storm", 90*time.Hour)
 	s.runCommand(0, "incident close storm")
 	for _, group := range []string{"north", "storm"} {
@@ -104,7 +104,7 @@ func TestRetentionKeyOfOneServerAppliesToAll(t *testing.T) {
 	require.NoError(t, s.cluster.WaitUntilReady(t.Context()))
 	require.NoError(t, configured.Stop(t.Context()))
 	s.runCommand(0, "group create north alice")
-	s.storeBursts("alice", "north")
+	s.storeBursts("north")
 	s.requireStoredRetention("north", 90*time.Hour)
 }
 
@@ -116,7 +116,7 @@ func TestAccessToRecordingsSurvivesReopeningAndRestore(t *testing.T) {
 	s.runCommand(0, "incident open storm --handset alice,bob --wait 0s")
 	s.runCommand(0, "backup saved")
 	s.runCommand(0, "member remove north bob")
-	s.storeBursts("alice", "north", "storm")
+	s.storeBursts("north", "storm")
 	s.runCommand(0, "member add north bob")
 	s.runCommand(0, "incident close storm")
 	for _, commandLine := range []string{"incident open storm --handset alice --wait 0s", "restore saved --overwrite"} {
@@ -132,7 +132,7 @@ func TestInvestigatorExportsSeveralGroups(t *testing.T) {
 	s := startOperatorShell(t)
 	s.writeRoster("name,groups,display_name\nalice,north;south;west,Alice Lee\nbob,north,Bob Ray\n")
 	s.runCommand(0, "roster import crews.csv")
-	s.storeBursts("alice", "north", "south", "west")
+	s.storeBursts("north", "south", "west")
 	s.runCommand(0, "handset set alice --display-name Successor")
 	s.runCommand(0, "handset delete bob")
 
@@ -144,7 +144,8 @@ func TestInvestigatorExportsSeveralGroups(t *testing.T) {
 		period := second.Recordings[0].StartedAt.UTC().Format(layout)
 		assert.Regexp(t, "north .* Alice Lee", s.runCommand(0, "recording list --from "+period+" --to "+period))
 	}
-	assert.Regexp(t, "bob +Bob Ray +unknown", s.runCommand(0, fmt.Sprint("recording heard north ", second.Recordings[0].Token)))
+	heard := s.runCommand(0, fmt.Sprint("recording heard north ", second.Recordings[0].Token))
+	assert.Regexp(t, "bob +Bob Ray +unknown", heard)
 
 	for _, filter := range []string{"--group north --group suoth", "--talker alise", "--group="} {
 		s.runCommand(2, "recording export case "+filter)

@@ -81,7 +81,8 @@ func (t *transaction) sendLapses(record *wire.HandsetRecord) {
 	}
 	for _, assignment := range record.Assignments {
 		selection := assignment.Selection
-		if selection == nil || slices.ContainsFunc(selection.Tags, hasTag) || slices.ContainsFunc(selection.Groups, isMember) {
+		if selection == nil || slices.ContainsFunc(selection.Tags, hasTag) ||
+			slices.ContainsFunc(selection.Groups, isMember) {
 			continue
 		}
 		t.outbox.add(wire.GroupID(assignment.Group).Range(t.rangeCount), outboxEntry{lapse: &wire.SelectionLapse{

@@ -50,6 +50,8 @@ type Delivery struct {
 	StartedAt time.Time `json:"-"`
 	// Since is when the handset was closed or left the group, if Outcome follows from that.
 	Since time.Time `json:"since,omitzero"`
+	// IsMembershipUnknown means that the directory did not name the burst's members, so a list may lack some.
+	IsMembershipUnknown bool `json:"is_membership_unknown,omitempty"`
 	// IsReplayed is also set if the handset had heard the burst live.
 	IsReplayed bool `json:"is_replayed"`
 	// PlayedFrameCount counts the frames that were played live.
@@ -184,7 +186,7 @@ func (e *evidence) judge(handset string) Delivery {
 	isReplayed := hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_REPLAYED)
 	delivery := Delivery{
 		Handset: handset, FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed,
-		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(),
+		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(), IsMembershipUnknown: len(e.members) == 0,
 	}
 	for _, receipt := range receipts {
 		playedCount := receipt.PlayedFrameCount

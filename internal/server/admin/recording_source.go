@@ -12,7 +12,9 @@ import (
 )
 
 // awaitAudited is await for an access to recordings. It records entry before the caller gets the result.
-func awaitAudited[T any](r *request, entry directory.AuditEntry, start func(*recording.Service, func(T, error))) (T, error) {
+func awaitAudited[T any](
+	r *request, entry directory.AuditEntry, start func(*recording.Service, func(T, error)),
+) (T, error) {
 	operations := r.handler.config.Operations
 	return await(r, func(done func(T, error)) {
 		start(operations.Recordings, func(value T, err error) {
@@ -75,9 +77,10 @@ func (s recordingSource) checkNames(query recording.Query) (err error) {
 
 func (s recordingSource) Fetch(group string, token uint64) (recording.Recording, error) {
 	entry := directory.AuditEntry{Action: "recording.fetch", Target: group, Detail: fmt.Sprint("token ", token)}
-	fetched, err := awaitAudited(s.request, entry, func(service *recording.Service, done func(recording.Recording, error)) {
+	fetch := func(service *recording.Service, done func(recording.Recording, error)) {
 		service.Fetch(group, token, done)
-	})
+	}
+	fetched, err := awaitAudited(s.request, entry, fetch)
 	if err == nil {
 		err = s.request.fillDisplayNames([]displayNameField{newTalkerField(&fetched.Entry)})
 	}

@@ -64,7 +64,7 @@ type Options struct {
 	ServersValidFrom time.Time `yaml:"servers_valid_from,omitempty"`
 	// AuditRetention is how long this server keeps an audit entry. Zero means one year.
 	AuditRetention time.Duration `yaml:"audit_retention,omitempty"`
-	// RecordingRetention applies to the groups without their own. The default is 24 hours.
+	// RecordingRetention is this server's offer for the overlay's retention; see OfferDefaultRetention in directory.
 	RecordingRetention directory.Retention `yaml:"recording_retention,omitempty"`
 	// RecordingMinFreeMB is the space in MiB that recordings leave free. Zero means a tenth of the file
 	// system, from 32 to 2048.

@@ -38,6 +38,11 @@ type audience struct {
 	Deliveries []recording.Delivery `json:"deliveries,omitempty"`
 }
 
+// isPartial reports whether members that reported nothing may be absent.
+func (a audience) isPartial() bool {
+	return len(a.Deliveries) > 0 && a.Deliveries[0].IsMembershipUnknown
+}
+
 // createFunc adds a file, whose content write supplies, to an export.
 type createFunc func(name string, write func(io.Writer) error) error
 
@@ -73,7 +78,7 @@ func (i *item) fetchAudio(source Source, create createFunc) error {
 	fetched, err := source.Fetch(i.Group, i.Token)
 	if err != nil {
 		i.failure = "not exported: " + err.Error()
-		return nil
+		return nil //nolint:nilerr // The export continues with the other recordings.
 	}
 	file := Encode(fetched)
 	i.Entry, i.File, i.SHA256, i.FrameSizes = fetched.Entry, i.baseName+path.Ext(file.Name), computeChecksum(file.Data), ""

@@ -83,6 +83,7 @@ func TestOpusinfoAcceptsAnExport(t *testing.T) {
 type listSource struct {
 	recordings                []recording.Recording
 	outcome                   recording.Outcome
+	isPartial                 bool
 	fetchCount, deliveryCount atomic.Int64
 }
 
@@ -108,7 +109,7 @@ func (s *listSource) FetchDeliveries(string, uint64) ([]recording.Delivery, erro
 	if s.deliveryCount.Add(1); s.outcome == "" {
 		return nil, errors.New("no majority")
 	}
-	return []recording.Delivery{{Handset: "bob", Outcome: s.outcome}}, nil
+	return []recording.Delivery{{Handset: "bob", Outcome: s.outcome, IsMembershipUnknown: s.isPartial}}, nil
 }
 
 func (s *listSource) exportTo(t *testing.T, outputDirectory string) Summary {
@@ -178,7 +179,10 @@ func TestRepeatedExportFetchesOnlyWhatIsNew(t *testing.T) {
 	source.outcome = ""
 	assert.Equal(t, 3, source.exportTo(t, outputDirectory).FailureCount)
 	assert.Equal(t, 3, strings.Count(readFile(t, outputDirectory, heardName), ",offline,"))
-	source.outcome = recording.OutcomeReplayed
+	source.outcome, source.isPartial = recording.OutcomeReplayed, true
+	source.exportTo(t, outputDirectory)
+	assert.Equal(t, 3, strings.Count(readFile(t, outputDirectory, heardName), "other members are not known"))
+	source.isPartial = false
 	source.exportTo(t, outputDirectory)
 	assert.Equal(t, 3, strings.Count(readFile(t, outputDirectory, heardName), ",replayed,"))
 	assert.Zero(t, source.exportTo(t, outputDirectory).FailureCount)

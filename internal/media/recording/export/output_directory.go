@@ -144,7 +144,7 @@ func (l manifestLine) isAudienceFinal() bool {
 	mayChange := slices.ContainsFunc(l.Deliveries, func(delivery recording.Delivery) bool {
 		return !slices.Contains(finalOutcomes, delivery.Outcome)
 	})
-	return !l.CheckedAt.IsZero() && (!mayChange || l.CheckedAt.Sub(l.StartedAt) > reportPeriod)
+	return !l.CheckedAt.IsZero() && !l.isPartial() && (!mayChange || l.CheckedAt.Sub(l.StartedAt) > reportPeriod)
 }
 
 // updateItem makes saved agree with entry, which the servers have just listed.

@@ -70,7 +70,7 @@ func SearchPage(source Source, filter Filter, limit int, cursor string) (recordi
 		if err != nil {
 			return recording.Page{}, err
 		}
-		entries := append(merged.Recordings, page.Recordings...)
+		entries := slices.Concat(merged.Recordings, page.Recordings)
 		slices.SortFunc(entries, func(a, b recording.Entry) int { return compareEntries(b, a) })
 		hasMore = hasMore || page.NextCursor != "" || len(entries) > query.Limit
 		merged.Recordings = entries[:min(len(entries), query.Limit)]

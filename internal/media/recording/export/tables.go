@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/recording"
 )
 
 // The files of an export besides the audio.
@@ -65,7 +66,8 @@ func (s Selection) writeTables(
 		return 0, err
 	}
 	rows, failureCount := s.listIndexRows(items)
-	if err := writeTable(IndexName, indexColumns, func(table *csv.Writer) error { return table.WriteAll(rows) }); err != nil {
+	writeIndex := func(table *csv.Writer) error { return table.WriteAll(rows) }
+	if err := writeTable(IndexName, indexColumns, writeIndex); err != nil {
 		return 0, err
 	}
 	return failureCount, create.writeFile(checksumsName, checksums)
@@ -88,6 +90,10 @@ func writeHeardRows(ctx context.Context, table *csv.Writer, items []*item, loadA
 }
 
 func (a audience) formatRows(item *item) (rows [][]string) {
+	if a.isPartial() {
+		others := recording.Delivery{Outcome: recording.OutcomeUnknown, Explanation: "The other members are not known."}
+		a.Deliveries = append(a.Deliveries, others)
+	}
 	for _, delivery := range a.Deliveries {
 		rows = append(rows, []string{
 			item.File, item.Group, fmt.Sprint(item.Token), delivery.Handset, delivery.DisplayName, string(delivery.Outcome),
