@@ -25,4 +25,5 @@ const (
 	KindBurstHint                                 // BurstHint
 	KindGroupAnnouncement                         // GroupAnnouncement
 	KindWakeUp                                    // The group's ID, toward the listeners, shortly before a burst
+	KindStampedFrames                             // generation[8] version[8] and a FrameBatch, from a server to a server
 )

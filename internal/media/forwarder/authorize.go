@@ -22,9 +22,6 @@ const (
 	minAuthorizeInterval = 20 * time.Millisecond
 	// proxyTimeout is how long an entry server waits for any authorization from its fan-out servers.
 	proxyTimeout = promptAuthorizeCount * authorizeRetryInterval
-	// outdatedAuthorizationLifetime is how long a handset is served after its server has learned that the
-	// group changed, if no new authorization arrives.
-	outdatedAuthorizationLifetime = 2500 * time.Millisecond
 )
 
 // membershipChecks is the state of a stream's requests for authorizations.
@@ -32,15 +29,8 @@ type membershipChecks struct {
 	proxied         []proxiedCheck
 	nextRequestAt   clock.Time
 	unansweredSince clock.Time
-	// reportedAt is when the last request was sent that a parent answered with the group's version, or zero.
-	reportedAt clock.Time
-	// reporters are the parents that have reported the version.
-	reporters []wire.ID
-	// failedParents holds when each parent was found down, until it reports the version again.
-	failedParents map[wire.ID]clock.Time
-	// hasMissedChange says that the group changed during such a failure, a pause or a silence of the
-	// leader, and that some authorization is still outdated.
-	hasMissedChange bool
+	// reportExpiries holds, for each parent that sends no stamps, when its latest reply stops standing in for them.
+	reportExpiries map[wire.ID]clock.Time
 }
 
 // buildAuthorizeReply reads the local replica, which must exist.
@@ -74,7 +64,7 @@ func (t *stream) authorizeHandset(child *subscriber) bool {
 	default:
 		t.scheduleAuthorization(child.nextAuthorizeAt)
 	}
-	return child.isAuthorized
+	return child.mayListen()
 }
 
 func (t *stream) applyAuthorization(child *subscriber, reply *wire.AuthorizeReply) {
@@ -82,7 +72,11 @@ func (t *stream) applyAuthorization(child *subscriber, reply *wire.AuthorizeRepl
 	// A replica that is cut off may lack a new group or member, so the join stays pending.
 	isRefusable := child.isAuthorized || !t.layout.mayBeCutOff
 	if slices.ContainsFunc(reply.Allowed, isChild) {
-		child.isAuthorized, child.outdatedAt, child.nextAuthorizeAt, child.authorizeCount = true, 0, 0, 0
+		child.isAuthorized, child.isOutdated = true, false
+		child.checkedRevision = buildRevision(reply.Version, reply.AsOf)
+		if child.mayListen() {
+			child.nextAuthorizeAt, child.authorizeCount = 0, 0
+		}
 	} else if isRefusable && slices.ContainsFunc(reply.Denied, isChild) {
 		reason := wire.Reason_REASON_NOT_MEMBER
 		if reply.Version == 0 {
@@ -101,23 +95,7 @@ func (t *stream) scheduleAuthorization(earliest clock.Time) {
 }
 
 func (c *subscriber) needsAuthorization() bool {
-	return !c.isServer && (!c.isAuthorized || c.outdatedAt != 0)
-}
-
-// expireAuthorizations removes the handsets whose authorization has been outdated for outdatedAuthorizationLifetime.
-// They subscribe again, and then wait for an authorization like any join.
-func (t *stream) expireAuthorizations() {
-	for _, child := range slices.Backward(t.subscribers) {
-		if !child.isAuthorized || child.outdatedAt == 0 {
-			continue
-		}
-		if expiry := child.outdatedAt.Add(outdatedAuthorizationLifetime); t.getTime() < expiry {
-			t.scheduleAuthorization(expiry)
-		} else {
-			child.requestRefresh()
-			t.removeSubscriber(child)
-		}
-	}
+	return !c.isServer && (!c.mayListen() || c.isOutdated)
 }
 
 // requestAuthorization asks the nearest parent about the subscribers whose membership is unknown
@@ -126,7 +104,6 @@ func (t *stream) requestAuthorization() {
 	if t.isSource() || t.upstream == nil {
 		return
 	}
-	t.expireAuthorizations()
 	t.checkAuthorizationTimeout()
 	if !t.hasUpstreamSession() {
 		t.authorizeTimer.ResetAfter(authorizeRetryInterval)
@@ -205,7 +182,6 @@ func (s *Service) handleAuthorizeReply(session *transport.Session, reply *wire.A
 		return
 	}
 	t.checks.unansweredSince = 0
-	t.discardRefutedAuthorizations(session.Peer().ID, reply.Version, reply.AsOf)
 	previous := t.definition
 	if !t.adoptDefinition(reply) {
 		return
@@ -219,6 +195,5 @@ func (s *Service) handleAuthorizeReply(session *transport.Session, reply *wire.A
 			t.applyAuthorization(child, reply)
 		}
 	}
-	t.checks.hasMissedChange = t.checks.hasMissedChange && t.hasOutdatedAuthorization()
 	t.admitSubscribers()
 }

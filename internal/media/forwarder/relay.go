@@ -181,7 +181,7 @@ func (s *Service) sendBundle(relay *subscriber, batch []byte) {
 	digest := sha256.Sum256(batch)
 	s.bundle.Tags, s.bundle.Batch = s.bundle.Tags[:0], batch
 	for _, child := range relay.children {
-		if child.id != relay.stream.burst.talker {
+		if child.id != relay.stream.burst.talker && child.mode != subscription.ModeNone {
 			s.bundle.Tags = append(s.bundle.Tags, wire.ChildTag{Child: child.id, Tag: child.tagKey.ComputeTag(digest)})
 		}
 	}

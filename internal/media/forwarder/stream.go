@@ -31,6 +31,7 @@ type stream struct {
 	// sourceSince is nonzero if a local replica lets this server accept the talker's frames.
 	sourceSince     clock.Time
 	definition      definition
+	fence           accessFence
 	layout          layout
 	layoutChangedAt clock.Time
 

@@ -26,7 +26,9 @@ func (c upstreamConnector) Disconnect(server wire.ID) {
 }
 
 func (s *Service) registerUpstreamHandlers() {
-	s.endpoint.Handle(wire.KindFrames, transport.FromServers, s.codec.NewFramesHandler(s.env.Scheduler, s.endpoint, s.receiveUpstreamBatch))
+	s.handleFrames = s.codec.NewFramesHandler(s.env.Scheduler, s.endpoint, s.receiveUpstreamBatch)
+	s.endpoint.Handle(wire.KindFrames, transport.FromServers, s.handleFrames)
+	s.endpoint.Handle(wire.KindStampedFrames, transport.FromServers, s.handleStampedFrames)
 	transport.HandleProto(s.endpoint, wire.KindSubscribeReply, transport.FromServers, s.handleUpstreamReply)
 	transport.HandleProto(s.endpoint, wire.KindRouteChanged, transport.FromServers, func(session *transport.Session, notice *wire.RouteChanged) {
 		if t := s.findUpstreamUser(wire.ParseID(notice.Group)); t != nil {
@@ -48,7 +50,6 @@ func (s *Service) registerUpstreamHandlers() {
 func (s *Service) refreshUpstreamUsers(server wire.ID) {
 	for _, t := range s.upstreamUsers[server] {
 		t.upstream.RefreshParent(server)
-		t.noteParentHealth(server)
 		t.endAuthorizationBackoff()
 	}
 }
@@ -99,6 +100,7 @@ func (t *stream) updateUpstream() {
 		t.upstream, t.requiresReplicas, t.checks = nil, false, membershipChecks{}
 	default:
 		t.offerLocalRoute()
+		t.refreshUnstampedParents()
 	}
 }
 
@@ -156,14 +158,14 @@ func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.Su
 		reply.Route = nil // It names the replicas.
 	}
 	if t.upstream.HandleReply(session.Peer().ID, reply) && reply.GroupVersion != nil {
-		t.noteGroupVersion(session.Peer().ID, reply)
+		t.noteGroupVersion(session, reply)
 		t.admitSubscribers()
 	}
 }
 
 func (s *Service) receiveUpstreamBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	t := s.findUpstreamUser(batch.Group)
-	if t != nil && t.mayForwardFrom(session.Peer().ID) {
+	if t != nil && t.hasStampOf(session) {
 		t.forwardFrames(t.upstream.HandleBatch(session, batch, subscription.FromParent), subscription.FromParent, batch.Flags)
 	}
 	return t != nil

@@ -29,6 +29,8 @@ type Server struct {
 	Recordings *archive.MemoryVolume
 	// IsRemoved is set when a drain has completed and the server has stopped.
 	IsRemoved bool
+	// ProtocolVersion is announced from the next start on. Zero means the latest.
+	ProtocolVersion wire.ProtocolVersion
 
 	cluster        *Cluster
 	credentials    *identity.Credentials
@@ -94,7 +96,8 @@ func (s *Server) startNode() {
 	// Every start loses the audit archive, which the other servers' copies must make up for.
 	archive := audit.Config{Table: storage.NewMemoryDisk()}
 	s.Node = requireValue(node.New(environment, node.Config{
-		Credentials: s.credentials, Disk: s.Disk, Overlay: config, Audit: archive,
+		ProtocolVersion: s.ProtocolVersion,
+		Credentials:     s.credentials, Disk: s.Disk, Overlay: config, Audit: archive,
 		AlarmDisk: s.Disk.GetVolume("alarms"), Recording: recording.Config{Volume: s.Recordings},
 	}))
 	s.Node.Host.OnRangeChange(func(rangeID wire.RangeID) {
