@@ -189,8 +189,12 @@ func (p *Port) receive(now clock.Time, source netip.AddrPort, datagram []byte) {
 
 func (p *Port) deliver(source netip.AddrPort, datagram []byte) {
 	if p.isRunnable() {
+		now := p.loop.scheduler.Now()
+		if p.config.Impairment.Inbound != nil {
+			now = Now() // A stall among many delayed datagrams would otherwise let expired frames play.
+		}
 		p.isExecuting = true
-		p.machine.HandleDatagram(p.loop.scheduler.Now(), source, datagram)
+		p.machine.HandleDatagram(now, source, datagram)
 		p.isExecuting = false
 		p.markPending()
 	} else if p.isPaused && len(p.pausedDatagrams) < maxPausedDatagrams {
