@@ -10,10 +10,11 @@ import (
 // alarmStoreName is the subdirectory of the data directory that holds the alarms.
 const alarmStoreName = "alarms"
 
-func (s *server) openAlarmDisk() (*storage.PebbleDisk, error) {
+func (s *server) openAlarmDisk() storage.Store {
 	// A completion that arrives after the loop has stopped is discarded, as in a crash.
 	postCompletion := func(call func()) { _ = s.port.Post(call) }
-	return storage.OpenPebble(filepath.Join(s.config.DataDirectory, alarmStoreName), postCompletion, s.logger)
+	disk, err := storage.OpenPebble(filepath.Join(s.config.DataDirectory, alarmStoreName), postCompletion, s.logger)
+	return s.tolerateFailure(disk, err, func() error { return disk.Load(func(_, _ []byte) error { return nil }) })
 }
 
 func sampleAlarms(n *node.Node) []sample {

@@ -14,7 +14,8 @@ const archiveCloseTimeout = 3 * time.Second
 // openArchive opens the store of the audit archive and starts the goroutine that uses it. It is
 // separate from the replicas' store, which is loaded whole at startup.
 func (s *server) openArchive() (closeArchive func()) {
-	disk := s.tolerateFailure(storage.OpenPebbleTable(filepath.Join(s.config.DataDirectory, "audit"), s.logger))
+	opened, err := storage.OpenPebbleTable(filepath.Join(s.config.DataDirectory, "audit"), s.logger)
+	disk := s.tolerateFailure(opened, err, func() error { return audit.CheckTable(opened) })
 	jobs, closed := make(chan func(), audit.MaxPendingJobs), make(chan struct{})
 	go func() {
 		defer close(closed)

@@ -71,7 +71,7 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 	defer disk.Close()
 	closeArchive := s.openArchive()
 	defer closeArchive()
-	s.alarmDisk = s.tolerateFailure(s.openAlarmDisk())
+	s.alarmDisk = s.openAlarmDisk()
 	defer s.alarmDisk.Close()
 	s.recordings = s.newRecordingVolume()
 	defer s.recordings.Close()
@@ -109,8 +109,14 @@ func (s *server) openDisk() (*storage.PebbleDisk, error) {
 	return disk, nil
 }
 
-// tolerateFailure lets the server start without a store whose content other servers also have.
-func (s *server) tolerateFailure(opened *storage.PebbleDisk, err error) storage.Store {
+// tolerateFailure lets the server start without a store whose content other servers also have. It
+// replaces a store that did not open, or on which check fails.
+func (s *server) tolerateFailure(opened *storage.PebbleDisk, err error, check func() error) storage.Store {
+	if err == nil {
+		if err = opened.ReadAtStartup(check); err != nil {
+			err = errors.Join(err, opened.Close())
+		}
+	}
 	if err != nil {
 		s.logger.Error("a store does not open; repair it or move it away, and restart the server", "error", err)
 		return storage.FailedStore{Err: err}

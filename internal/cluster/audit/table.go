@@ -66,6 +66,12 @@ func joinKey(prefix byte, parts ...[]byte) []byte {
 
 func encodeNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
 
+// CheckTable returns the error with which Open would fail on disk.
+func CheckTable(disk storage.Table) error {
+	_, err := openTable(disk)
+	return err
+}
+
 func openTable(disk storage.Table) (*table, error) {
 	t := &table{Table: disk}
 	version, err := t.Get(joinKey(versionPrefix))

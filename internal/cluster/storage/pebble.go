@@ -101,8 +101,17 @@ func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pe
 
 // Load implements Disk.
 func (d *PebbleDisk) Load(visit func(key, value []byte) error) error {
+	return d.ReadAtStartup(func() error { return d.visitAll(visit) })
+}
+
+// ReadAtStartup runs read, during which corruption or an I/O error is returned instead of halting the store.
+func (d *PebbleDisk) ReadAtStartup(read func() error) error {
 	d.fileSystem.isServing.Store(false)
 	defer d.fileSystem.isServing.Store(true)
+	return read()
+}
+
+func (d *PebbleDisk) visitAll(visit func(key, value []byte) error) error {
 	iterator, err := d.database.NewIter(&pebble.IterOptions{UpperBound: []byte(lineageKey)})
 	if err != nil {
 		return err
