@@ -15,6 +15,9 @@ import (
 // from a late gateway, and asks its standby for audio only in the second case.
 const keepaliveInterval = 100 * time.Millisecond
 
+// estimateMargin covers the error of assuming that the talker's and the listener's links are symmetric.
+const estimateMargin = 10 * time.Millisecond
+
 var keepaliveMessage = []byte(`{"type":"keepalive"}`)
 
 // audioOutput is the client.FrameSink of a page. It is safe for concurrent use.
@@ -49,7 +52,7 @@ func (a *audioOutput) ExpectBurst(group string) { a.page.gateway.floors.signalCh
 // WriteFrame implements client.FrameSink.
 func (a *audioOutput) WriteFrame(now client.Time, frame client.Frame) {
 	// The page plays a frame only if it can end before expiry, and its conversion errs early by the delay of its uplink.
-	maxAge := subscription.PlayoutDeadline + client.FrameDuration + a.page.getLinkDelay()
+	maxAge := subscription.PlayoutDeadline + client.FrameDuration - estimateMargin + a.page.getLinkDelay()
 	expiry := now.Add(min(frame.Lifetime, maxAge-frame.Delay))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -14,6 +14,9 @@ import (
 // minPagesPerLoop is how many pages each loop has before a further one starts. Fewer loops wake up less often.
 const minPagesPerLoop = 400
 
+// coreCount is GOMAXPROCS before any loop has raised it.
+var coreCount = runtime.GOMAXPROCS(0)
+
 // loopPool spreads the pages' handsets over up to one event loop per core. It is safe for concurrent use.
 type loopPool struct {
 	mutex     sync.Mutex
@@ -31,12 +34,15 @@ func (p *loopPool) acquireLoop() (*pageLoop, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasCapacity := func(loop *pageLoop) bool { return loop.pageCount < minPagesPerLoop }
-	if len(p.loops) < runtime.GOMAXPROCS(0) && !slices.ContainsFunc(p.loops, hasCapacity) {
+	if len(p.loops) < coreCount && !slices.ContainsFunc(p.loops, hasCapacity) {
 		started, err := client.StartLoop(client.LoopConfig{CoalesceInterval: eventloop.DefaultCoalesceInterval})
 		if err != nil {
 			return nil, err
 		}
 		p.loops = append(p.loops, &pageLoop{Loop: started})
+		// The server's own loop keeps its processor while it waits, and the runtime lets a goroutine wait 10 ms for
+		// a busy one. With a processor for each loop, the kernel shares the cores, and prefers what has slept.
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), coreCount+len(p.loops)))
 	}
 	loop := slices.MinFunc(p.loops, func(a, b *pageLoop) int { return a.pageCount - b.pageCount })
 	loop.pageCount++
