@@ -83,12 +83,16 @@ test("a dispatcher searches, plays and exports recordings, and sees who heard on
     fixture.signInPair("Switching", "Truck 5", "Truck 6"),
     fixture.signIn("Dispatch 1", { role: "dispatcher" }),
   ]);
+  await cluster.runCommand("member", "add", "Switching", "Truck 99");
+  await cluster.runCommand("handset", "set", "Truck 5", "--display-name=Ann");
   await talker.talkAndStore(150);
+  await cluster.runCommand("handset", "set", "Truck 5", "--display-name=Bob");
   await listener.talkAndStore(25);
   await dispatcher.selectTab("Recordings");
   await dispatcher.clickButton("Talker");
   await dispatcher.clickButton("Truck 5");
   await expect.poll(() => dispatcher.page.locator("[aria-label=Recordings] .card").count()).toBe(1);
+  await dispatcher.waitForText("[aria-label=Recordings] .card", "Ann (Truck 5)");
   await dispatcher.clickButton("Play the recording");
   await expectReplayedSpeech(dispatcher);
   await checkLayout(dispatcher.page, "console-recordings");
@@ -107,10 +111,12 @@ test("a dispatcher searches, plays and exports recordings, and sees who heard on
   await dispatcher.clickButton("Who heard this?");
   // The answer is "unknown" until the listener's receipt has arrived.
   const checkDelivery = async () => {
-    await dispatcher.clickButton("Check Truck 6");
+    await dispatcher.clickButton("Check again");
     return dispatcher.page.locator("dialog .row", { hasText: "Truck 6" }).textContent();
   };
   await expect.poll(checkDelivery, { interval: 500 }).toContain("played the whole burst live");
+  const names = dispatcher.page.locator("dialog .row strong");
+  await expect.poll(() => names.allTextContents()).toEqual(["Truck 99", "Ann (Truck 5)", "Truck 6"]);
   await checkLayout(dispatcher.page, "console-delivery");
 });
 

@@ -7,12 +7,14 @@ import { Dialog } from "../ui/Dialog";
 import { PARTIAL_HISTORY_TEXT, RecordingRow } from "../ui/History";
 import { SearchList, type PageFetcher } from "../ui/SearchList";
 import { useReportOutcome } from "../ui/Toast";
-import { describeError, formatTime } from "../view/text";
 import { parseTimeRange } from "../view/time_range";
-import type { AdminApi, NameKind, NameMatch, RecordingEntry } from "./admin_api";
+import type { AdminApi, NameKind, RecordingEntry } from "./admin_api";
 import type { ConsoleContext } from "./context";
-import { NamePicker, NameSearch } from "./NamePicker";
+import { DeliveryDialog } from "./DeliveryDialog";
+import { NamePicker } from "./NamePicker";
 import { TimeField } from "./TimeField";
+
+type SearchResult = RecordingInfo & { talkerLabel: string };
 
 /** Searches, plays and exports the recordings of all groups. */
 export function RecordingPanel({ session, api }: ConsoleContext) {
@@ -27,7 +29,7 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
   const [inspected, setInspected] = useState<RecordingInfo>();
   const range = parseTimeRange(fields.from, fields.to);
   const filter = { ...fields, ...range };
-  const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
+  const fetchPage: PageFetcher<SearchResult> = async (_, cursor) => {
     const { recordings, next_cursor, unreachable_servers } = await api.searchRecordings(filter, cursor);
     return {
       items: (recordings ?? []).map(convertEntry),
@@ -35,11 +37,12 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
       warning: unreachable_servers?.length ? PARTIAL_HISTORY_TEXT : undefined,
     };
   };
-  const renderItem = (recording: RecordingInfo) => (
+  const renderItem = (recording: SearchResult) => (
     <RecordingRow
       key={getBurstKey(recording)}
       session={session}
       recording={recording}
+      talkerLabel={recording.talkerLabel}
       fetchFrames={() => api.fetchRecording(recording)}
     >
       <button class="icon-button" title="Who heard this?" onClick={() => setInspected(recording)}>
@@ -99,26 +102,16 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
         />
       )}
       {inspected && (
-        <Dialog
-          title={`Who heard ${inspected.talker} in ${inspected.group} at ${formatTime(inspected.startedAt)}?`}
-          onClose={() => setInspected(undefined)}
-        >
-          <NameSearch
-            api={api}
-            kind="handset"
-            renderItem={(match) => (
-              <DeliveryRow key={match.name} api={api} recording={inspected} match={match} />
-            )}
-          />
-        </Dialog>
+        <DeliveryDialog api={api} recording={inspected} onClose={() => setInspected(undefined)} />
       )}
     </section>
   );
 }
 
-function convertEntry({ started_at, frame_count, is_complete, ...entry }: RecordingEntry): RecordingInfo {
+function convertEntry({ started_at, frame_count, is_complete, ...entry }: RecordingEntry): SearchResult {
   return {
     ...entry,
+    talkerLabel: formatBothNames(entry.talker, entry.talker_display_name),
     startedAt: started_at,
     frameCount: frame_count,
     isComplete: is_complete,
@@ -159,35 +152,6 @@ function NameField({ api, kind, label, value, onChange }: NameFieldProps) {
           <NamePicker api={api} kind={kind} chosen={[value]} onToggle={chooseName} />
         </Dialog>
       )}
-    </div>
-  );
-}
-
-/** Each check is audited, so none is made without a click. */
-function DeliveryRow({
-  api,
-  recording,
-  match,
-}: {
-  api: AdminApi;
-  recording: RecordingInfo;
-  match: NameMatch;
-}) {
-  const [answer, setAnswer] = useState("");
-  const checkDelivery = () =>
-    void api
-      .fetchDelivery(recording, match.name)
-      .then(({ explanation }) => explanation, describeError)
-      .then(setAnswer);
-  return (
-    <div class="row card">
-      <div class="row-text">
-        <strong>{formatBothNames(match.name, match.display_name)}</strong>
-        <small role="status">{answer}</small>
-      </div>
-      <button class="button" aria-label={`Check ${match.name}`} onClick={checkDelivery}>
-        Check
-      </button>
     </div>
   );
 }

@@ -81,10 +81,22 @@ export interface RecordingEntry {
   group: string;
   token: string;
   talker: string;
+  /** At the time of the burst. */
+  talker_display_name?: string;
   priority: Priority;
   started_at: string;
   frame_count: number;
   is_complete: boolean;
+}
+
+export interface Delivery {
+  handset: string;
+  /** At the time of the burst. */
+  display_name?: string;
+  outcome: string;
+  explanation: string;
+  /** When the handset was closed or left the group, if the outcome follows from that. */
+  since?: string;
 }
 
 type BurstName = Pick<RecordingEntry, "group" | "token">;
@@ -114,10 +126,8 @@ export class AdminApi {
       unreachable_servers?: string[] | null;
     }>(`/v1/recordings${formatQuery({ ...filter, cursor })}`);
   fetchRecording = (burst: BurstName) => this.fetchPath<RecordedFrames>(formatRecordingPath(burst));
-  fetchDelivery = (burst: BurstName, handset: string) =>
-    this.fetchPath<{ outcome: string; explanation: string }>(
-      `${formatRecordingPath(burst)}/delivery/${encodeURIComponent(handset)}`,
-    );
+  listDeliveries = (burst: BurstName) =>
+    this.fetchPath<{ deliveries: Delivery[] | null }>(`${formatRecordingPath(burst)}/delivery`);
   downloadRecording = (burst: BurstName) => this.downloadFile(`${formatRecordingPath(burst)}/audio`);
   exportRecordings = (filter: RecordingFilter) =>
     this.downloadFile(`/v1/recordings/export${formatQuery(filter)}`);

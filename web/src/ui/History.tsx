@@ -86,6 +86,8 @@ function describeMiss({ playedFrameCount, reason, refusal }: MissedEntry): strin
 interface RecordingRowProps {
   session: Session;
   recording: RecordingInfo;
+  /** Replaces the talker's present display name. */
+  talkerLabel?: string;
   note?: string;
   /** Replaces the fetch with a member's entitlement. */
   fetchFrames?: () => Promise<RecordedFrames>;
@@ -93,7 +95,14 @@ interface RecordingRowProps {
   children?: ComponentChildren;
 }
 
-export function RecordingRow({ session, recording, note, fetchFrames, children }: RecordingRowProps) {
+export function RecordingRow({
+  session,
+  recording,
+  talkerLabel,
+  note,
+  fetchFrames,
+  children,
+}: RecordingRowProps) {
   const reportOutcome = useReportOutcome();
   const { replay } = session.speaker;
   const isPlaying =
@@ -104,7 +113,7 @@ export function RecordingRow({ session, recording, note, fetchFrames, children }
   return (
     <div class="row card">
       <div class="row-text">
-        <strong>{session.names.lookUp(recording.talker) || "Unknown talker"}</strong>
+        <strong>{(talkerLabel ?? session.names.lookUp(recording.talker)) || "Unknown talker"}</strong>
         <small>
           {recording.group} · {formatTime(recording.startedAt)} · {seconds} s
         </small>

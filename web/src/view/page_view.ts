@@ -25,6 +25,7 @@ const STORAGE_TEXTS: Record<string, string> = {
   incomplete: "is only partly stored",
   recording_off: "is not stored: this group is not recorded",
   disk_full: "is not stored: the servers have no room",
+  storage_failed: "is not stored: the servers' disks have failed",
   offline: "is not confirmed as stored",
   unknown: "is not confirmed as stored",
 };
