@@ -12,7 +12,7 @@ interface NameSearchProps {
 }
 
 /** Searches all groups, tags or handsets of the overlay. */
-export function NameSearch({ api, kind, renderItem }: NameSearchProps) {
+function NameSearch({ api, kind, renderItem }: NameSearchProps) {
   const fetchPage: PageFetcher<NameMatch> = async (text, cursor) => {
     const { matches, has_more, unanswered_range_count } = await api.searchNames(kind, text, cursor);
     return {

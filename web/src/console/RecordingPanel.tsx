@@ -14,8 +14,6 @@ import { DeliveryDialog } from "./DeliveryDialog";
 import { NamePicker } from "./NamePicker";
 import { TimeField } from "./TimeField";
 
-type SearchResult = RecordingInfo & { talkerLabel: string };
-
 /** Searches, plays and exports the recordings of all groups. */
 export function RecordingPanel({ session, api }: ConsoleContext) {
   const reportOutcome = useReportOutcome();
@@ -29,7 +27,7 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
   const [inspected, setInspected] = useState<RecordingInfo>();
   const range = parseTimeRange(fields.from, fields.to);
   const filter = { ...fields, ...range };
-  const fetchPage: PageFetcher<SearchResult> = async (_, cursor) => {
+  const fetchPage: PageFetcher<RecordingInfo> = async (_, cursor) => {
     const { recordings, next_cursor, unreachable_servers } = await api.searchRecordings(filter, cursor);
     return {
       items: (recordings ?? []).map(convertEntry),
@@ -37,12 +35,11 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
       warning: unreachable_servers?.length ? PARTIAL_HISTORY_TEXT : undefined,
     };
   };
-  const renderItem = (recording: SearchResult) => (
+  const renderItem = (recording: RecordingInfo) => (
     <RecordingRow
       key={getBurstKey(recording)}
       session={session}
       recording={recording}
-      talkerLabel={recording.talkerLabel}
       fetchFrames={() => api.fetchRecording(recording)}
     >
       <button class="icon-button" title="Who heard this?" onClick={() => setInspected(recording)}>
@@ -108,7 +105,7 @@ export function RecordingPanel({ session, api }: ConsoleContext) {
   );
 }
 
-function convertEntry({ started_at, frame_count, is_complete, ...entry }: RecordingEntry): SearchResult {
+function convertEntry({ started_at, frame_count, is_complete, ...entry }: RecordingEntry): RecordingInfo {
   return {
     ...entry,
     talkerLabel: formatBothNames(entry.talker, entry.talker_display_name),

@@ -1,5 +1,6 @@
 import { readClock } from "./clock";
 import type { ConnectionPool } from "./connection_pool";
+import type { RecordingInfo } from "./protocol";
 
 const REFRESH_INTERVAL_MS = 300_000;
 const RETRY_INTERVAL_MS = 5000;
@@ -24,6 +25,11 @@ export class DisplayNames {
   /** Returns both names, where a dispatcher must be able to tell handsets apart. */
   lookUpBoth(handset: string): string {
     return formatBothNames(handset, this.lookUp(handset));
+  }
+
+  /** Includes the handset's name, because its display name may have changed since recording. */
+  lookUpTalker(recording: RecordingInfo): string {
+    return recording.talkerLabel ?? this.lookUpBoth(recording.talker);
   }
 
   async fetchRequestedNames(): Promise<void> {

@@ -83,6 +83,8 @@ export interface RecordingInfo {
   group: string;
   token: string;
   talker: string;
+  /** The talker's name with its display name at startedAt. Only a console's search knows it. */
+  talkerLabel?: string;
   priority: Priority;
   /** In RFC 3339. */
   startedAt: string;

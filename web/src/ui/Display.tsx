@@ -9,14 +9,14 @@ export function Display({ session }: { session: Session }) {
   const group = getDisplayedGroup(session);
   const replay = session.speaker.replay.current;
   if (replay?.phase === "playing") {
-    const { talker, startedAt } = replay.recording;
+    const { startedAt } = replay.recording;
     return (
       <div class="display" data-state="replay">
         <div class="display-heading">
           <h1>{replay.recording.group}</h1>
           <span class="badge recording">Recording</span>
         </div>
-        <p class="display-floor">{session.names.lookUp(talker)}</p>
+        <p class="display-floor">{session.names.lookUpTalker(replay.recording)}</p>
         <p class="display-detail muted">Not live. Recorded at {formatTime(startedAt)}</p>
         <LevelMeter analyser={session.speaker.analyser} state="replay" />
       </div>

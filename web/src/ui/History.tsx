@@ -86,8 +86,6 @@ function describeMiss({ playedFrameCount, reason, refusal }: MissedEntry): strin
 interface RecordingRowProps {
   session: Session;
   recording: RecordingInfo;
-  /** Replaces the talker's present display name. */
-  talkerLabel?: string;
   note?: string;
   /** Replaces the fetch with a member's entitlement. */
   fetchFrames?: () => Promise<RecordedFrames>;
@@ -98,7 +96,7 @@ interface RecordingRowProps {
 export function RecordingRow({
   session,
   recording,
-  talkerLabel,
+
   note,
   fetchFrames,
   children,
@@ -113,7 +111,7 @@ export function RecordingRow({
   return (
     <div class="row card">
       <div class="row-text">
-        <strong>{(talkerLabel ?? session.names.lookUp(recording.talker)) || "Unknown talker"}</strong>
+        <strong>{session.names.lookUpTalker(recording) || "Unknown talker"}</strong>
         <small>
           {recording.group} · {formatTime(recording.startedAt)} · {seconds} s
         </small>

@@ -1,5 +1,5 @@
 // What the page says about its connection, its alarms and its latest burst.
-import type { BurstOutcome } from "../core/burst_outcomes";
+import { needsNotice, type BurstOutcome } from "../core/burst_outcomes";
 import { readClock } from "../core/clock";
 import { Priority, type Alarm, type Rejection } from "../core/protocol";
 import type { Session } from "../core/session";
@@ -117,11 +117,7 @@ export function describeTalkGroupChange({ account, membership, transmitter }: Se
     : `${causeText} Talk now goes to ${selected}.`;
 }
 
-export function describeBurstOutcome({
-  storage,
-  wasDelayed,
-  isTruncated,
-}: Omit<BurstOutcome, "group" | "token" | "startedAt">): string {
+export function describeBurstOutcome({ storage, wasDelayed, isTruncated }: BurstOutcome): string {
   const storageText = STORAGE_TEXTS[storage] ?? "is not stored";
   if (isTruncated) {
     const liveText = wasDelayed ? "did not all go out live, and " : "";
@@ -167,10 +163,5 @@ export function describeLatestActivity(
     };
   }
   if (ownBurst?.group !== group) return { text: "", isWarning: false };
-  const { storage, wasDelayed, isTruncated } = ownBurst;
-  const isStorageExpected = ["storing", "stored", "recording_off"].includes(storage);
-  return {
-    text: describeBurstOutcome(ownBurst),
-    isWarning: wasDelayed || isTruncated || !isStorageExpected,
-  };
+  return { text: describeBurstOutcome(ownBurst), isWarning: needsNotice(ownBurst) };
 }
