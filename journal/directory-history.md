@@ -80,3 +80,11 @@ are derived from it. A burst is fetched again if its file's checksum differs.
 18,000 bursts took 98 s with one request at a time. With 16 they take 51 s, which now includes an fsync per file and a
 second request for who heard it (one run each, on a busy machine). That request is two thirds of the time. Answering it outside the
 leader's background queue raised its rate from about 400 to 750 per second, and was not kept: listing 100,000 members must not delay calls.
+
+## Revocations after a restart
+
+With seed 904498 a restarted server sent audio 20 ms after its start to a handset that had been revoked while it was down,
+and learned the list about 60 ms later. Refusing handshakes until then would have delayed alarms. So the server drops only the handsets'
+requests for audio, until its list is as new as that of a server that has not just started, or for 2 s. It asks every server with which
+it opens a session, since audio can come only over those. The first test passed without the fix, because gossip usually wins the race.
+This does not cover existing subscriptions when a partition or a pause ends; those end when the list arrives.

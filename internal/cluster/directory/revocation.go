@@ -72,6 +72,9 @@ type revocationCache struct {
 	serverVersion uint64
 	// provisionalUntil is the end of the grace period of a restored list.
 	provisionalUntil clock.Time
+	// comparedServers is nil once this server has caught up after its start. Until then it has those whose lists
+	// are not newer.
+	comparedServers map[wire.ID]bool
 }
 
 func newRevocationCache(service *Service) *revocationCache {
@@ -92,6 +95,7 @@ func newRevocationCache(service *Service) *revocationCache {
 		delete(c.confirmed, server)
 		c.schedulePush()
 	})
+	c.beginCatchUp()
 	return c
 }
 
@@ -126,15 +130,16 @@ func (c *revocationCache) gossipRevision() {
 }
 
 func (c *revocationCache) requestStatus(server wire.ID) {
-	c.service.overlay.SendProto(server, wire.KindRevocationStatus, &wire.RevocationStatus{Revision: c.revision, ExpectsResponse: true})
+	c.service.overlay.SendProto(server, wire.KindRevocationStatus, c.newStatus(true))
 }
 
 func (c *revocationCache) handleStatus(session *transport.Session, status *wire.RevocationStatus) {
 	c.confirmed[session.Peer().ID] = status.Revision
+	c.continueCatchUp(session.Peer().ID, status)
 	if c.revision.IsAfter(status.Revision) {
 		session.SendProto(wire.KindRevocationList, encodeDifference(c.entries, c.revision, status.Revision))
 	} else if status.ExpectsResponse {
-		session.SendProto(wire.KindRevocationStatus, &wire.RevocationStatus{Revision: c.revision})
+		session.SendProto(wire.KindRevocationStatus, c.newStatus(false))
 	}
 }
 
@@ -155,7 +160,7 @@ func encodeDifference(entries map[wire.ID]*wire.Revocation, revision, base *wire
 
 func (c *revocationCache) handleList(session *transport.Session, list *wire.RevocationList) {
 	c.adoptList(list)
-	session.SendProto(wire.KindRevocationStatus, &wire.RevocationStatus{Revision: c.revision})
+	session.SendProto(wire.KindRevocationStatus, c.newStatus(c.isCatchingUp()))
 }
 
 func (c *revocationCache) adoptList(list *wire.RevocationList) {
@@ -189,7 +194,7 @@ func (c *revocationCache) adoptList(list *wire.RevocationList) {
 		c.closeRefusedSessions()
 		c.scheduleRepair()
 		// A neighbor may be cut off from the replicas of revocationRange, and still forward other groups.
-		c.service.overlay.SendToNeighbors(wire.KindRevocationStatus, &wire.RevocationStatus{Revision: c.revision, ExpectsResponse: true})
+		c.service.overlay.SendToNeighbors(wire.KindRevocationStatus, c.newStatus(true))
 	}
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,8 +29,9 @@ type handlerEntry struct {
 // handlerTable is a sparse array, because a load generator holds thousands of endpoints.
 type handlerTable struct {
 	// positions holds, for each kind, 1 + its index in entries, or 0.
-	positions [math.MaxUint8 + 1]uint8
-	entries   []handlerEntry
+	positions      [math.MaxUint8 + 1]uint8
+	entries        []handlerEntry
+	suspendedKinds []wire.Kind
 }
 
 // Handle registers the only handler of kind. Messages from peers outside access are dropped and
@@ -71,6 +73,9 @@ func (s *Session) dispatchRecords(records []byte) {
 	}
 }
 
+// SuspendHandsetKinds drops the handsets' messages of these kinds until the next call. Their senders repeat them.
+func (e *Endpoint) SuspendHandsetKinds(kinds ...wire.Kind) { e.handlers.suspendedKinds = kinds }
+
 func (s *Session) dispatchMessage(kind wire.Kind, payload []byte) {
 	e := s.endpoint
 	position := e.handlers.positions[kind]
@@ -83,7 +88,7 @@ func (s *Session) dispatchMessage(kind wire.Kind, payload []byte) {
 		required = FromServers
 	}
 	entry := e.handlers.entries[position-1]
-	if entry.access&required == 0 {
+	if entry.access&required == 0 || required == FromHandsets && slices.Contains(e.handlers.suspendedKinds, kind) {
 		e.CountDrop(DropUnauthorized)
 		return
 	}
