@@ -82,6 +82,12 @@ func (s *Service) areSeparate(first, second wire.ID) bool {
 		(!s.hasSeveralSites || firstMember.Site != secondMember.Site)
 }
 
+func (s *Service) sharesHost(first, second wire.ID) bool {
+	firstMember, _ := s.layers.Overlay.GetMember(first)
+	secondMember, _ := s.layers.Overlay.GetMember(second)
+	return firstMember.SharesHost(&secondMember)
+}
+
 // isAvailable reports whether server can commit now, as far as the overlay knows.
 func (s *Service) isAvailable(server wire.ID) bool {
 	ring := s.layers.Overlay
@@ -99,9 +105,13 @@ func (s *Service) getRecentRefusal(server wire.ID) wire.RecordingRefusal {
 // selectStorageServers returns up to countRequiredCopies separate servers that satisfy isEligible.
 func (s *Service) selectStorageServers(p placement, isEligible func(wire.ID) bool) (selected []wire.ID) {
 	selectFrom := func(candidates []wire.ID) (isComplete bool) {
-		for _, server := range candidates {
-			if (len(selected) == 0 || len(selected) == 1 && s.areSeparate(selected[0], server)) && isEligible(server) {
-				selected = append(selected, server)
+		for _, mayShareHost := range []bool{false, true} {
+			for _, server := range candidates {
+				isSecond := len(selected) == 1 && s.areSeparate(selected[0], server) &&
+					(mayShareHost || !s.sharesHost(selected[0], server))
+				if (len(selected) == 0 || isSecond) && isEligible(server) {
+					selected = append(selected, server)
+				}
 			}
 		}
 		return len(selected) == s.countRequiredCopies()

@@ -65,10 +65,11 @@ type Endpoint struct {
 	unflushed   []*Session
 	freeBuffers [][]byte
 	// These buffers keep arguments of interface methods from escaping to the heap.
-	nonceBuffer [machine.NonceSize]byte
-	encryption  machine.Encryption
-	tagBuffer   [32]byte
-	protoBuffer []byte
+	nonceBuffer    [machine.NonceSize]byte
+	encryption     machine.Encryption
+	tagBuffer      [32]byte
+	protoBuffer    []byte
+	messageBuffers [][]byte
 }
 
 // remoteIndex is an index that the peer at address chose.

@@ -60,7 +60,7 @@ func (r *fragmentReceiver) insert(received fragment) {
 
 func (r *fragmentReceiver) assemble(next fragment) {
 	if next.flags&flagFirstFragment != 0 {
-		r.message = make([]byte, 0, 2*maxFragmentSize)
+		r.message = r.session.endpoint.takeMessageBuffer()
 	}
 	if r.message == nil {
 		return
@@ -75,6 +75,7 @@ func (r *fragmentReceiver) assemble(next fragment) {
 		message := r.message
 		r.message = nil
 		r.session.dispatchMessage(next.kind, message)
+		r.session.endpoint.releaseMessageBuffer(message)
 	}
 }
 

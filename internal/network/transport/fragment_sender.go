@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -38,6 +37,8 @@ type queuedFragment struct {
 	fragment
 	sentAt     clock.Time
 	isReceived bool
+	// message is the whole payload, in its last fragment.
+	message []byte
 }
 
 func (s *Session) sendFragmented(kind wire.Kind, payload []byte) {
@@ -55,7 +56,7 @@ func (s *Session) sendFragmented(kind wire.Kind, payload []byte) {
 	case s.fragmentSender.queuedBytes+len(payload) > maxQueuedMessages*limit:
 		e.CountDrop(DropOverloaded)
 	default:
-		s.fragmentSender.enqueue(kind, bytes.Clone(payload))
+		s.fragmentSender.enqueue(kind, append(e.takeMessageBuffer(), payload...))
 	}
 }
 
@@ -65,12 +66,14 @@ func (f *fragmentSender) enqueue(kind wire.Kind, payload []byte) {
 		f.window, f.progressAt = minFragmentWindow, f.session.endpoint.now()
 		f.timer.ResetAfter(f.computeTimeout())
 	}
+	f.queue = slices.Grow(f.queue, len(payload)/maxFragmentSize+1)
 	for data := range slices.Chunk(payload, maxFragmentSize) {
 		f.queue = append(f.queue, queuedFragment{fragment: fragment{sequence: f.nextSequence, kind: kind, data: data}})
 		f.nextSequence++
 	}
 	f.queue[firstIndex].flags |= flagFirstFragment
 	f.queue[len(f.queue)-1].flags |= flagLastFragment
+	f.queue[len(f.queue)-1].message = payload
 	f.queuedBytes += len(payload)
 	f.fillWindow()
 }
@@ -124,7 +127,9 @@ func (f *fragmentSender) handleAck(nextExpected uint64, bitmap []byte) {
 		return // The subtraction wraps around for a reordered acknowledgement.
 	}
 	for range ackedCount {
-		f.queuedBytes -= len(popFirst(&f.queue).data)
+		acknowledged := popFirst(&f.queue)
+		f.queuedBytes -= len(acknowledged.data)
+		f.session.endpoint.releaseMessageBuffer(acknowledged.message)
 	}
 	f.sentCount -= int(ackedCount)
 	if len(f.queue) == 0 {

@@ -67,7 +67,7 @@ func (s *Session) SendProtoWithOptions(kind wire.Kind, message proto.Message, op
 		e.CountDrop(DropMalformed)
 		return
 	}
-	if len(payload) <= MaxUnfragmentedSize {
+	if len(payload) <= MaxUnfragmentedSize || e.mayKeepBuffer(payload) {
 		e.protoBuffer = payload
 	}
 	s.SendWithOptions(kind, payload, options)

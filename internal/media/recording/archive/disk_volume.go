@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -110,6 +111,9 @@ func (v *DiskVolume) probeDirectory() error {
 		if err = cmp.Or(err, v.syncDirectory(fileSystem.PathDir(v.config.Directory))); err != nil {
 			return err
 		}
+	}
+	if fileSystem == vfs.Default {
+		_ = os.Chmod(v.config.Directory, 0o700) // A mount point may belong to another user.
 	}
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
