@@ -88,7 +88,8 @@ func (c *Client) RestoreUploads(state []byte) error {
 	}
 	for _, record := range saved.Uploads {
 		restored := c.newUpload(string(record.Group), record.Token, record.Ticket, record.FirstSequence, record.Frames)
-		restored.isFinal, restored.isTruncated, restored.isSaved = record.IsFinal, record.IsTruncated, true
+		restored.isFinal, restored.isTruncated = record.IsFinal, record.IsTruncated
+		restored.isRestored, restored.isSaved = true, true
 		c.savedVersions = append(c.savedVersions, savedVersion{restored, len(restored.frameEnds), restored.isFinal})
 		restored.start()
 	}

@@ -36,9 +36,10 @@ type upload struct {
 	isTooLarge  bool
 
 	// progressAt is when a server last acknowledged live frames, or first had all frames.
-	progressAt       clock.Time
-	hasReachedServer bool
-	isSaved          bool
+	progressAt          clock.Time
+	hasReachedServer    bool
+	storedFrameCount    uint32
+	isRestored, isSaved bool
 
 	exchange *exchange
 	// missing has the frames that the first transmission of the round carries.
@@ -207,6 +208,8 @@ func (u *upload) handleReply(reply *wire.UploadReply) {
 	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
 		u.finish(ReasonUploadRefused)
 	case reply.Stored.IsComplete():
+		// An earlier run may have ended the burst after it saved this part.
+		u.storedFrameCount, u.isTruncated = reply.Stored.FrameCount, u.isTruncated && u.isFinal
 		u.finish("")
 	case reply.Stored != nil:
 		u.finish(ReasonIncomplete)
@@ -230,7 +233,7 @@ func (u *upload) finish(reason Reason) {
 		c.saveUploads()
 	}
 	// Only the handset on which a burst ends can tell what became of all of it.
-	if (u.isFinal || u.isTruncated) && u.getEndSequence() > 0 {
-		c.config.OnUploadEnded(UploadOutcome{u.group.name, u.token, int(u.getEndSequence()), reason, u.isTruncated})
+	if frameCount := max(u.getEndSequence(), u.storedFrameCount); (u.isFinal || u.isRestored) && frameCount > 0 {
+		c.config.OnUploadEnded(UploadOutcome{u.group.name, u.token, int(frameCount), reason, u.isTruncated})
 	}
 }

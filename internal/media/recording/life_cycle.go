@@ -123,8 +123,8 @@ func (s *Service) startHold(state *wire.FloorState, age time.Duration) *burst {
 // HandleTalk implements forwarder.Observer.
 func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 	b := s.findBurst(batch.Group, batch.Token)
-	if state := s.layers.Controller.GetFloor(batch.Group); (b == nil || b.grantedAt == 0) && state.GetHeld() {
-		b = s.startHold(state, time.Duration(batch.FirstSequence)*wire.FrameDuration)
+	if (b == nil || b.grantedAt == 0) && s.layers.Controller.GetFloor(batch.Group).GetHeld() {
+		b = s.startHold(s.layers.Controller.GetFloor(batch.Group), time.Duration(batch.FirstSequence)*wire.FrameDuration)
 	}
 	if b == nil || b.info == nil || batch.EndSequence() > maxLiveSpeed*b.info.FrameLimit {
 		return

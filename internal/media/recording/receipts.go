@@ -1,8 +1,6 @@
 package recording
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,8 +26,9 @@ const (
 
 // reportQueue collects the receipts of this server's handsets into reports, until two stores have them.
 type reportQueue struct {
-	batches map[wire.RangeID]*reportBatch
-	open    map[reportKey]*wire.DeliveryReport
+	batches         []*reportBatch
+	batchesByStores map[[copyCount]wire.ID]*reportBatch
+	open            map[reportKey]*wire.DeliveryReport
 	// byteCount includes the batches that are being stored.
 	byteCount int
 	timer     *clock.Timer
@@ -44,8 +43,9 @@ type reportKey struct {
 	hour  int64
 }
 
-// reportBatch has reports about the groups of one range.
+// reportBatch has reports that normally go to the same two stores as those of group.
 type reportBatch struct {
+	group            wire.ID
 	reports          []*wire.DeliveryReport
 	acknowledgements []acknowledgement
 }
@@ -62,7 +62,7 @@ func (a acknowledgement) send() {
 
 func (s *Service) initializeReports() {
 	s.reports = reportQueue{
-		batches: map[wire.RangeID]*reportBatch{}, open: map[reportKey]*wire.DeliveryReport{},
+		batchesByStores: map[[copyCount]wire.ID]*reportBatch{}, open: map[reportKey]*wire.DeliveryReport{},
 		receiptCounts: map[wire.ID]int{}, timer: s.env.Scheduler.NewTimer(s.flushReports),
 	}
 }
@@ -91,7 +91,7 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 			s.addReceipt(id, session.Peer().Name, receipt, sentAt, retention)
 			mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
 		}
-		if batch := s.getReportBatch(s.getRangeID(id)); mustBeDurable {
+		if batch := s.getReportBatch(id); mustBeDurable {
 			batch.acknowledgements = append(batch.acknowledgements, reply)
 		} else {
 			reply.send()
@@ -113,7 +113,7 @@ func (s *Service) addReceipt(id wire.ID, handset string, receipt *wire.Receipt, 
 	report := q.open[key]
 	if report == nil {
 		report = &wire.DeliveryReport{Group: id.Bytes(), Token: key.token, HourAtMs: key.hour}
-		batch := s.getReportBatch(s.getRangeID(id))
+		batch := s.getReportBatch(id)
 		q.open[key], batch.reports = report, append(batch.reports, report)
 	}
 	report.ReportedAtMs, report.ExpiresAtMs = sentAt, sentAt+retention.Milliseconds()
@@ -123,11 +123,19 @@ func (s *Service) addReceipt(id wire.ID, handset string, receipt *wire.Receipt, 
 	q.byteCount += len(report.Receipts)
 }
 
-func (s *Service) getReportBatch(rangeID wire.RangeID) *reportBatch {
-	if s.reports.batches[rangeID] == nil {
-		s.reports.batches[rangeID] = &reportBatch{}
+func (s *Service) getReportBatch(id wire.ID) *reportBatch {
+	var stores [copyCount]wire.ID
+	for index, replica := range s.layers.Overlay.LocateRange(s.getRangeID(id)).Replicas {
+		if index < copyCount {
+			stores[index] = replica.Server
+		}
 	}
-	return s.reports.batches[rangeID]
+	q := &s.reports
+	if q.batchesByStores[stores] == nil {
+		q.batchesByStores[stores] = &reportBatch{group: id}
+		q.batches = append(q.batches, q.batchesByStores[stores])
+	}
+	return q.batchesByStores[stores]
 }
 
 func (s *Service) scheduleReportFlush() {
@@ -140,16 +148,17 @@ func (s *Service) scheduleReportFlush() {
 
 func (s *Service) flushReports() {
 	batches := s.reports.batches
-	s.reports.batches = map[wire.RangeID]*reportBatch{}
+	s.reports.batches = nil
+	clear(s.reports.batchesByStores)
 	clear(s.reports.open)
-	for _, rangeID := range slices.Sorted(maps.Keys(batches)) {
-		s.storeReports(batches[rangeID])
+	for _, batch := range batches {
+		s.storeReports(batch)
 	}
 }
 
 // storeReports tries again unless one store has the batch, which then finds a partner, or every store is full.
 func (s *Service) storeReports(batch *reportBatch) {
-	copies := placement{group: wire.ParseID(batch.reports[0].Group), policy: placeNewReport}
+	copies := placement{group: batch.group, policy: placeNewReport}
 	copies.send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
 		s.sendReports(server, &wire.ArchiveCall_Reports{Reports: batch.reports, Partner: partner.Bytes()}, done)
 	}
