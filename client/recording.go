@@ -108,7 +108,9 @@ func convertRecordingInfo(info *wire.BurstInfo) *RecordingInfo {
 }
 
 // ListRecordings is like Handset.ListRecordings. It passes the result to done, unless cancel is called first.
-func (h *InlineHandset) ListRecordings(group string, beforeToken uint64, done func(RecordingPage, error)) (cancel func()) {
+func (h *InlineHandset) ListRecordings(
+	group string, beforeToken uint64, done func(RecordingPage, error),
+) (cancel func()) {
 	return h.core.Recordings().List(group, beforeToken, func(reply *wire.ListReply, err error) {
 		page := RecordingPage{IsPartial: reply.GetIsPartial()}
 		if reply.GetNextToken() != 0 {
@@ -159,7 +161,9 @@ func (h *Handset) ListRecordings(ctx context.Context, group string, beforeToken 
 // FetchRecording downloads a burst, in a way that leaves the link to live audio. It blocks like
 // ListRecordings.
 func (h *Handset) FetchRecording(ctx context.Context, group string, token uint64) (Recording, error) {
-	return awaitResult(ctx, h, func(done func(Recording, error)) func() { return h.inline.FetchRecording(group, token, done) })
+	return awaitResult(ctx, h, func(done func(Recording, error)) func() {
+		return h.inline.FetchRecording(group, token, done)
+	})
 }
 
 // ReportReplayed tells dispatchers that the user has heard a recording to its end. Replay calls it.
@@ -220,7 +224,9 @@ func (h *Handset) UploadFrames(group string, token uint64, firstSequence uint32,
 }
 
 // awaitResult runs start on the loop and waits for its result. It cancels the operation if ctx ends first.
-func awaitResult[T any](ctx context.Context, h *Handset, start func(done func(T, error)) (cancel func())) (value T, err error) {
+func awaitResult[T any](
+	ctx context.Context, h *Handset, start func(done func(T, error)) (cancel func()),
+) (value T, err error) {
 	type result struct {
 		value T
 		err   error

@@ -199,7 +199,7 @@ func (c *Client) IsBusy() bool { return len(c.uploads) > 0 }
 
 // IsCatchingUp reports whether a transfer is pending, or a burst may soon be reported as missed.
 func (c *Client) IsCatchingUp() bool {
-	isImminent := func(open *tokenRange) bool { return open.state != awaitingAmendment }
+	isImminent := func(open *tokenRange) bool { return open.state < awaitingAmendment }
 	for _, group := range c.groups {
 		if slices.ContainsFunc(group.tokenRanges, isImminent) {
 			return true

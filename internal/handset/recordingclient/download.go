@@ -17,6 +17,8 @@ const (
 	activeDownloadCount = 3
 	// The chunks of a round leave together, so the others are lost if none arrives for this long.
 	chunkGapTimeout = 100 * time.Millisecond
+	// A chunk that has not arrived maxStallDuration after its request is not in the link's queue.
+	maxStallDuration = 2 * time.Second
 	// maxPrefetchCount bounds the prefetched bursts that wait for a call of Download.
 	maxPrefetchCount = 8
 	// A download asks for up to a minute for a burst that is known to be complete.
@@ -38,7 +40,9 @@ type download struct {
 	audio    []byte
 	hasChunk []bool
 	// requested has the chunks of the round that have not arrived.
-	requested []uint32
+	requested   []uint32
+	requestedAt clock.Time
+	hasProbed   bool
 	// arrivalCount chunks have arrived in this round, the first of them at firstArrival.
 	arrivalCount int
 	firstArrival clock.Time
@@ -126,7 +130,16 @@ func (c *Client) requestPrefetch(group *groupState, token uint64) *wire.Download
 	if c.prefetches = append(c.prefetches, d); d.audio != nil {
 		return nil
 	}
-	return d.startWindow(1)
+	return d.startWindow()
+}
+
+// releasePrefetch notes that a server has answered the query of a burst without sending its chunks.
+func (c *Client) releasePrefetch(group *groupState, token uint64) {
+	for _, d := range c.prefetches {
+		if d.group == group && d.token == token {
+			d.requestedAt = 0
+		}
+	}
 }
 
 func (c *Client) startDownloads() {
@@ -144,11 +157,22 @@ func (d *download) remove() {
 	c.startDownloads()
 }
 
-// startWindow begins a round, as one of transferCount.
-func (d *download) startWindow(transferCount int) *wire.DownloadRequest {
+// countOtherChunks returns how many chunks of other downloads may be in the link's queue.
+func (d *download) countOtherChunks() (count int) {
 	c := d.group.client
-	count := c.getWindowSize(c.downloadWindow, transferCount)
-	d.requested, d.arrivalCount = nil, 0
+	for _, other := range slices.Concat(c.prefetches, c.downloads) {
+		if other != d && c.env.Scheduler.Since(other.requestedAt) < maxStallDuration {
+			count += len(other.requested)
+		}
+	}
+	return count
+}
+
+// startWindow begins a round.
+func (d *download) startWindow() *wire.DownloadRequest {
+	c := d.group.client
+	count := c.getWindowSize(c.downloadWindow, d.countOtherChunks())
+	d.requested, d.requestedAt, d.arrivalCount, d.hasProbed = nil, c.getTime(), 0, false
 	for index := 0; len(d.requested) < count && (d.audio == nil || index < len(d.hasChunk)); index++ {
 		if d.audio == nil || !d.hasChunk[index] {
 			d.requested = append(d.requested, uint32(index))
@@ -165,11 +189,13 @@ func (d *download) transmit(session *transport.Session) {
 	if d.audio != nil && d.info == nil {
 		d.hasChunk[0] = false // The description travels with chunk 0.
 	}
-	if d.exchange.attemptCount > 1 && len(d.requested) > 0 {
-		// A stalled link must not queue a window per repetition.
+	// A stalled link must not queue a window per repetition. The missing chunks of a round count as lost
+	// only once the link has delivered another.
+	if len(d.requested) > 0 && (d.exchange.attemptCount > 1 || d.arrivalCount > 0 && !d.hasProbed) {
+		d.hasProbed = true
 		session.SendProto(wire.KindDownloadRequest, d.buildRequest(d.requested[:1]))
 	} else {
-		session.SendProto(wire.KindDownloadRequest, d.startWindow(min(len(d.group.client.downloads), activeDownloadCount)))
+		session.SendProto(wire.KindDownloadRequest, d.startWindow())
 	}
 }
 
@@ -180,6 +206,7 @@ func (d *download) handleReply(reply *wire.DownloadReply) {
 	case d.done == nil:
 		d.requested = nil
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
+		d.requested = nil
 		d.exchange.retryElsewhere()
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_NOT_FOUND && d.mayFindMore():
 		d.restartElsewhere()

@@ -54,7 +54,9 @@ type reply[T any] interface {
 	GetId() uint64
 }
 
-func newExchange[T any, P reply[T]](group *groupState, transmit func(*transport.Session), handleReply func(P)) *exchange {
+func newExchange[T any, P reply[T]](
+	group *groupState, transmit func(*transport.Session), handleReply func(P),
+) *exchange {
 	e := &exchange{group: group, transmit: transmit, handleReply: func(message proto.Message) {
 		if typed, isExpected := message.(P); isExpected {
 			handleReply(typed)

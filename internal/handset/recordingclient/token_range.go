@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
 )
 
@@ -34,6 +35,8 @@ const (
 	awaitingSettlement
 	// awaitingAmendment has incomplete, empty or absent bursts, which a late upload may change.
 	awaitingAmendment
+	// awaitingLastFrames has reported a complete burst, whose last live frames may have been overtaken.
+	awaitingLastFrames
 )
 
 var missedReceiptTypes = map[Reason]wire.ReceiptType{
@@ -69,10 +72,11 @@ type burstOutcome struct {
 	hasPlayoutReport             bool
 	reason                       Reason
 	// endedAt is when a server first said that the hold had ended.
-	endedAt    clock.Time
-	isReported bool
-	// earlyInfo describes the complete burst while its end is still playing.
-	earlyInfo *wire.BurstInfo
+	endedAt                          clock.Time
+	isReported, isCompletionReported bool
+	receipt                          *wire.Receipt
+	// completeInfo describes the complete burst while its end may still play.
+	completeInfo *wire.BurstInfo
 }
 
 func (r *tokenRange) isSingle() bool { return r.afterToken+1 == r.lastToken }
@@ -128,10 +132,10 @@ func (r *tokenRange) queryAfter(delay time.Duration) {
 func (r *tokenRange) transmit(session *transport.Session) {
 	c := r.group.client
 	switch silence := c.env.Scheduler.Since(r.lastArrival); {
-	case r.isPlaying() && (r.earlyInfo != nil || !r.isCertainlyMissed()):
+	case r.isPlaying() && (r.completeInfo != nil || !r.isCertainlyMissed()):
 		r.exchange.postpone(r.getPlayoutEnd().Sub(c.getTime()))
-	case r.earlyInfo != nil:
-		r.applyInfo(r.earlyInfo, false)
+	case r.completeInfo != nil:
+		r.applyInfo(r.completeInfo, false)
 	case r.isPlayedWhole() && silence < correctionTimeout && !r.hasPlayoutReport:
 		r.exchange.postpone(min(correctionTimeout-silence, playoutTimeout))
 	case r.isPlayedWhole():
@@ -158,6 +162,9 @@ func (r *tokenRange) resolveAsLive() {
 }
 
 func (r *tokenRange) handleReply(reply *wire.ListReply) {
+	if len(reply.Bursts) != 1 || !reply.Bursts[0].IsComplete() {
+		r.group.client.releasePrefetch(r.group, r.lastToken)
+	}
 	switch isOneBurst := r.isSingle() && len(reply.Bursts) == 1; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		r.state = awaitingAnswer
@@ -165,7 +172,7 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
 		r.remove()
 	case isOneBurst && reply.Bursts[0].IsComplete() && r.isPlaying():
-		r.earlyInfo = reply.Bursts[0]
+		r.completeInfo = reply.Bursts[0]
 		r.exchange.postpone(0)
 	case isOneBurst:
 		r.applyInfo(reply.Bursts[0], reply.IsPartial)
@@ -214,8 +221,12 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.remove()
 	case info.IsComplete() && r.getPlayedCount() >= info.FrameCount:
 		r.resolveAsLive()
-	case info.IsComplete():
+	case info.IsComplete() && r.isCompletionReported:
 		r.remove()
+		r.addMissedReceipt(info)
+	case info.IsComplete():
+		r.queryAfter(floor.MaxFrameLifetime)
+		r.state, r.completeInfo, r.isCompletionReported = awaitingLastFrames, info, true
 		r.reportOutcome(info)
 	case r.endedAt == 0 && r.group.isTracked():
 		r.state = awaitingEnd
@@ -247,29 +258,42 @@ func (r *tokenRange) retryLater() {
 
 // mayPrecedeRun reports whether an earlier run of the handset may have played a part of the burst.
 func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
-	g, duration := r.group, time.Duration(info.FrameCount)*wire.FrameDuration+wire.SettleDelay
+	g, c := r.group, r.group.client
+	duration := time.Duration(info.FrameCount)*wire.FrameDuration + wire.SettleDelay
 	precedesJoin := info.Token <= g.earlierToken && g.firstJoinDelay < duration
-	return (r.precedesRun || precedesJoin) && !g.client.config.ReportsPlayout
+	// This covers a first parent with outdated tokens. A wrong wall clock affects one minute of bursts.
+	lead := c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs)) - c.env.Scheduler.Since(c.startedAt)
+	isDatedEarlier := lead > 0 && lead < time.Minute && !g.knowsEarlierRuns
+	return (r.precedesRun || precedesJoin || isDatedEarlier) && !c.config.ReportsPlayout
 }
 
-// reportOutcome reports a burst that is complete and was missed, or that has settled as incomplete. The servers
-// compare the receipt's count with whatever the burst has later.
-func (r *tokenRange) reportOutcome(info *wire.BurstInfo) {
-	reason := r.reason
-	if reason == "" && (!r.hasStart || !r.isPlayedCountKnown()) && r.getPlayedCount() == 0 {
-		reason = ReasonOffline
-	} else if _, isKnown := missedReceiptTypes[reason]; !isKnown {
-		reason = ReasonFramesLost
+func (r *tokenRange) getReason() Reason {
+	if r.reason == "" && (!r.hasStart || !r.isPlayedCountKnown()) && r.getPlayedCount() == 0 {
+		return ReasonOffline
 	}
-	if r.isPlayedCountKnown() {
-		r.group.addReceipt(&wire.Receipt{
-			Type: missedReceiptTypes[reason], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
+	if _, isKnown := missedReceiptTypes[r.reason]; !isKnown {
+		return ReasonFramesLost
+	}
+	return r.reason
+}
+
+// addMissedReceipt reports the played count if that is new. The servers compare it with whatever the burst has later.
+func (r *tokenRange) addMissedReceipt(info *wire.BurstInfo) {
+	if r.isPlayedCountKnown() && (r.receipt == nil || r.receipt.PlayedFrameCount != r.getPlayedCount()) {
+		r.receipt = &wire.Receipt{
+			Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
 			IsLowerBound: r.mayPrecedeRun(info),
-		})
+		}
+		r.group.addReceipt(r.receipt)
 	}
+}
+
+// reportOutcome reports a burst that is complete and was missed, or that has settled as incomplete.
+func (r *tokenRange) reportOutcome(info *wire.BurstInfo) {
+	r.addMissedReceipt(info)
 	if r.getPlayedCount() < info.FrameCount {
 		r.isReported, info.Group = true, r.group.name
 		r.group.noteComplete(info)
-		r.group.client.config.OnMissed(info, int(r.getPlayedCount()), reason)
+		r.group.client.config.OnMissed(info, int(r.getPlayedCount()), r.getReason())
 	}
 }

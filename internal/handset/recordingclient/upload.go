@@ -149,7 +149,7 @@ func (u *upload) start() {
 
 func (u *upload) transmit(session *transport.Session) {
 	// A repetition carries no frames, so that a stalled link does not queue copies of them.
-	u.sentDatagramCount = u.sendMissingFrames(session)
+	u.sentDatagramCount += u.sendMissingFrames(session)
 	u.missing = nil
 	session.SendProto(wire.KindUploadRequest, &wire.UploadRequest{
 		Id: u.exchange.id, Group: u.group.id.Bytes(), Token: u.token, Ticket: u.ticket, IsFinal: u.isFinal,
@@ -160,7 +160,7 @@ func (u *upload) transmit(session *transport.Session) {
 // sendMissingFrames sends as many of u.missing as the window permits.
 func (u *upload) sendMissingFrames(session *transport.Session) (datagramCount int) {
 	c := u.group.client
-	limit := c.getWindowSize(c.uploadWindow, c.countSendingUploads())
+	limit := c.getWindowSize(c.uploadWindow, u.countOtherDatagrams())
 	for _, tokenRange := range u.missing {
 		sequence, end := max(tokenRange.First, u.firstSequence), min(tokenRange.End, u.getEndSequence())
 		for ; sequence < end && datagramCount < limit; datagramCount++ {
@@ -178,13 +178,13 @@ func (u *upload) sendMissingFrames(session *transport.Session) (datagramCount in
 	return datagramCount
 }
 
-func (c *Client) countSendingUploads() (count int) {
-	for _, pending := range c.uploads {
-		if len(pending.missing) > 0 || pending.sentDatagramCount > 0 {
-			count++
+func (u *upload) countOtherDatagrams() (count int) {
+	for _, other := range u.group.client.uploads {
+		if other != u {
+			count += other.sentDatagramCount
 		}
 	}
-	return max(count, 1)
+	return count
 }
 
 var uploadRefusalReasons = map[wire.RecordingRefusal]Reason{

@@ -3,8 +3,6 @@ package recordingclient
 import (
 	"cmp"
 	"time"
-
-	"ringtalk/internal/base/wire"
 )
 
 const (
@@ -15,6 +13,10 @@ const (
 	// frames wait in the same queue.
 	liveQueueingLimit = 80 * time.Millisecond
 	idleQueueingLimit = 300 * time.Millisecond
+	// A link can slow down at any time, so all transfers together also stay within these numbers of datagrams.
+	// Smaller ones delay the catch-up beyond 2 s. See journal/recording-location.md.
+	maxLiveWindowSize = 8
+	maxIdleWindowSize = 24
 )
 
 // window sizes the rounds of a transfer by the link's rate. The zero value has not measured it.
@@ -36,12 +38,13 @@ func (w *window) addSample(datagramCount int, duration time.Duration) {
 	w.datagramTime = datagramTime
 }
 
-// getWindowSize returns how many datagrams one of transferCount transfers may have in the link's queue.
-func (c *Client) getWindowSize(w window, transferCount int) int {
-	limit := idleQueueingLimit
+// getWindowSize returns how many datagrams a transfer may add to the link's queue, in which the handset's
+// other transfers have otherCount.
+func (c *Client) getWindowSize(w window, otherCount int) int {
+	limit, maxSize := idleQueueingLimit, maxIdleWindowSize
 	if c.hasLiveAudio() {
-		limit = liveQueueingLimit
+		limit, maxSize = liveQueueingLimit, maxLiveWindowSize
 	}
-	size := min(int(limit/cmp.Or(w.datagramTime, assumedDatagramTime)), wire.MaxChunksPerRequest)
-	return max(size/transferCount, minWindowSize)
+	size := min(max(int(limit/cmp.Or(w.datagramTime, assumedDatagramTime)), minWindowSize), maxSize)
+	return max(size-otherCount, minWindowSize)
 }

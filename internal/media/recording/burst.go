@@ -86,6 +86,15 @@ func (b *burst) mergeAudio(info *wire.BurstInfo, audio []byte) error {
 	return nil
 }
 
+// applyRaisedRetention extends the burst if the local replica has a longer retention than the grant had.
+func (b *burst) applyRaisedRetention() {
+	groups := b.service.layers.Directory
+	if group := groups.GetGroup(b.group.id); group != nil && b.info.IsRecorded() {
+		retainedUntil := b.info.StartedAtMs + groups.ResolveRetention(group.Retention).Milliseconds()
+		b.info.ExpiresAtMs = max(b.info.ExpiresAtMs, retainedUntil)
+	}
+}
+
 // getEndMillis returns the Unix time of the end of a burst's frames.
 func getEndMillis(info *wire.BurstInfo) int64 {
 	return info.StartedAtMs + int64(info.FrameCount)*wire.FrameDuration.Milliseconds()

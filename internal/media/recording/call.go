@@ -25,7 +25,9 @@ func (s *Service) newCallTable() *callTable {
 		RequestKind: wire.KindArchiveCall, ResponseKind: wire.KindArchiveResult,
 		RequestID:  func(request *wire.ArchiveCall) *uint64 { return &request.Id },
 		ResponseID: func(result *wire.ArchiveResult) *uint64 { return &result.Id },
-		Serve: func(session *transport.Session, request *wire.ArchiveCall, reply func(*wire.ArchiveResult, rpc.ReplyOptions)) {
+		Serve: func(
+			session *transport.Session, request *wire.ArchiveCall, reply func(*wire.ArchiveResult, rpc.ReplyOptions),
+		) {
 			s.serveCall(session.Peer().ID, request, func(result *wire.ArchiveResult) {
 				reply(result, rpc.ReplyOptions{IsDeferrable: isWrite(request)})
 			})
@@ -42,7 +44,7 @@ func (s *Service) call(server wire.ID, request *wire.ArchiveCall, done replyFunc
 	call := rpc.Call[*wire.ArchiveCall, *wire.ArchiveResult]{
 		Server: server, Request: &wire.ArchiveCall{Method: request.Method, Locate: request.Locate}, Timeout: queryTimeout,
 	}
-	switch {
+	switch s.stats.Calls++; {
 	case isWrite(request) && server == s.layers.Overlay.SelfID():
 		s.serveCall(server, request, done) // The loopback would copy the audio three times.
 		return

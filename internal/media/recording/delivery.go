@@ -236,7 +236,9 @@ func (e *evidence) explainReport(delivery Delivery, receipts []*wire.Receipt) (O
 }
 
 // explainSilence returns what follows for a handset that has said nothing about the burst's live audio.
-func (e *evidence) explainSilence(handset string, receipts []*wire.Receipt) (_ Outcome, phrase string, since time.Time) {
+func (e *evidence) explainSilence(
+	handset string, receipts []*wire.Receipt,
+) (_ Outcome, phrase string, since time.Time) {
 	state := e.findLastingState(receipts)
 	switch _, isMember := slices.BinarySearch(e.members, handset); {
 	case len(e.members) > 0 && !isMember:

@@ -161,7 +161,9 @@ func (s *Service) handleDownloadRequest(session *transport.Session, request *wir
 	})
 }
 
-func (s *Service) sendChunks(session *transport.Session, request *wire.DownloadRequest, b *burst) wire.RecordingRefusal {
+func (s *Service) sendChunks(
+	session *transport.Session, request *wire.DownloadRequest, b *burst,
+) wire.RecordingRefusal {
 	audio := b.frames.sealAudio()
 	isBeyondEnd := func(index uint32) bool { return int(index)*wire.AudioChunkSize >= len(audio) }
 	indexes := slices.DeleteFunc(request.ChunkIndexes, isBeyondEnd)

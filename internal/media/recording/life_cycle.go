@@ -75,9 +75,10 @@ func (s *Service) handleHoldEvent(state *wire.FloorState, event controller.HoldE
 	}
 	// After a restart, a replica may apply a grant that is long past as soon as it is current.
 	currentSince := s.currentSince[s.getRangeID(id)]
-	isNew := s.findBurst(id, state.Token) == nil && currentSince != 0 && s.env.Scheduler.Since(currentSince) > maxReplicaLag
+	hasCaughtUp := currentSince != 0 && s.env.Scheduler.Since(currentSince) > maxReplicaLag
+	isNew := s.findBurst(id, state.Token) == nil
 	if b := s.startHold(state, 0); b != nil {
-		b.isGrantObserved = isNew
+		b.isGrantObserved = isNew && hasCaughtUp
 	}
 }
 
@@ -221,10 +222,7 @@ func (b *burst) store() {
 	if b.phase = phaseStoring; b.settleTimer != nil {
 		b.settleTimer.Stop()
 	}
-	if group := s.layers.Directory.GetGroup(b.group.id); group != nil {
-		retention := s.layers.Directory.ResolveRetention(group.Retention)
-		b.info.ExpiresAtMs = max(b.info.ExpiresAtMs, b.info.StartedAtMs+retention.Milliseconds())
-	}
+	b.applyRaisedRetention()
 	info, audio := proto.CloneOf(b.info), b.frames.sealAudio()
 	info.HasEnded = true
 	copies := placement{group: b.group.id, policy: placeNewBurst}

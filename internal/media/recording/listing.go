@@ -3,7 +3,6 @@ package recording
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -20,8 +19,6 @@ const (
 	listingCacheDuration = 100 * time.Millisecond
 	maxListingCount      = 8192
 	maxWaiterCount       = 8192
-	// newestToken as the last token of a listing selects the newest bursts.
-	newestToken = math.MaxUint64 - 1
 )
 
 // listingKey selects the bursts with afterToken < token <= lastToken.
@@ -115,12 +112,12 @@ func (s *Service) runListing(l *listing) {
 
 func (l *listing) addResult(server wire.ID, result *wire.ArchiveResult) (isFinished bool) {
 	for _, info := range result.Bursts {
-		sources := append(l.sources[info.Token], source{server, info})
+		l.sources[info.Token] = append(l.sources[info.Token], source{server, info})
+		sources := l.sources[info.Token]
 		slices.SortStableFunc(sources, func(a, b source) int { return compareProgress(b.info, a.info) })
 		for _, other := range sources {
 			sources[0].info.HasEnded = sources[0].info.HasEnded || other.info.HasEnded
 		}
-		l.sources[info.Token] = sources
 	}
 	l.bursts = l.bursts[:0]
 	for _, token := range slices.Backward(slices.Sorted(maps.Keys(l.sources))) {

@@ -65,7 +65,8 @@ func (s *Service) CompleteReply(id wire.ID, reply *wire.SubscribeReply) {
 }
 
 func (b *burst) addWatchingListener(session *transport.Session, request *wire.ListRequest) {
-	index := slices.IndexFunc(b.watchingListeners, func(earlier watchingListener) bool { return earlier.session == session })
+	isOfSession := func(earlier watchingListener) bool { return earlier.session == session }
+	index := slices.IndexFunc(b.watchingListeners, isOfSession)
 	if index >= 0 {
 		request.Prefetch = cmp.Or(request.Prefetch, b.watchingListeners[index].request.Prefetch)
 		b.watchingListeners[index].request = request
@@ -101,8 +102,9 @@ func (b *burst) announce(isAmendment bool) {
 		b.notifyWatchers()
 	}
 	if s := b.service; isAmendment || b.info.PresentFrameCount > 0 && !b.hasTimelyFrame {
+		notice := &wire.BurstNotice{Group: b.group.id.Bytes(), Token: b.token}
 		for _, server := range s.listReplicas(b.group.id) {
-			s.layers.Overlay.SendProto(server, wire.KindBurstNotice, &wire.BurstNotice{Group: b.group.id.Bytes(), Token: b.token})
+			s.layers.Overlay.SendProto(server, wire.KindBurstNotice, notice)
 		}
 	}
 }

@@ -116,7 +116,9 @@ func (s *Service) selectStorageServers(p placement, isEligible func(wire.ID) boo
 		}
 		return len(selected) == s.countRequiredCopies()
 	}
-	compareFill := func(a, b wire.ID) int { return cmp.Compare(s.storeStatuses[a].fillRatio, s.storeStatuses[b].fillRatio) }
+	compareFill := func(a, b wire.ID) int {
+		return cmp.Compare(s.storeStatuses[a].fillRatio, s.storeStatuses[b].fillRatio)
+	}
 	isNearlyFull := func(server wire.ID) bool { return s.storeStatuses[server].fillRatio > maxReplicaFill }
 	replicas := slices.DeleteFunc(s.listReplicas(p.group), isNearlyFull)
 	if p.policy == placeNewBurst {

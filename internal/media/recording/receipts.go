@@ -188,7 +188,8 @@ func (s *Service) findRetention(id, handset wire.ID, done func(time.Duration)) {
 			return
 		}
 	}
-	if g := s.groups[id]; g != nil && g.retentionReadAt != 0 && s.env.Scheduler.Since(g.retentionReadAt) < retentionLifetime {
+	g := s.groups[id]
+	if g != nil && g.retentionReadAt != 0 && s.env.Scheduler.Since(g.retentionReadAt) < retentionLifetime {
 		done(s.useGroup(id).retention)
 		return
 	}

@@ -94,7 +94,8 @@ func (s *Service) isValidPartner(partner wire.ID) bool {
 	ring := s.layers.Overlay
 	member, isKnown := ring.GetMember(partner)
 	isPermanent := isKnown && !isLeaving(member) && !member.IsFailed
-	return !isLeaving(ring.Self()) && (s.countRequiredCopies() == 1 || isPermanent && s.areSeparate(ring.SelfID(), partner))
+	isSecondCopy := isPermanent && s.areSeparate(ring.SelfID(), partner)
+	return !isLeaving(ring.Self()) && (isSecondCopy || s.countRequiredCopies() == 1)
 }
 
 // IsDrained reports whether a draining server has given every record that it can read to two others.
@@ -119,13 +120,24 @@ func (s *Service) retryRepair(partner wire.ID) {
 	}
 }
 
+// takeDue removes the passes that are due by now from r.due, and returns them.
+func (r *repair) takeDue(now clock.Time) map[wire.ID]bool {
+	taken := map[wire.ID]bool{}
+	for partner, startAt := range r.due {
+		if startAt <= now {
+			taken[partner] = true
+			delete(r.due, partner)
+		}
+	}
+	if taken[allPartners] {
+		clear(r.due)
+	}
+	return taken
+}
+
 // startRound queues the passes that are due, for those partners that any record names.
 func (s *Service) startRound() {
 	r := &s.repair
-	isDue := func(partner wire.ID) bool {
-		startAt, isKnown := r.due[partner]
-		return isKnown && startAt <= s.getTime()
-	}
 	switch {
 	case r.isRunning:
 		return
@@ -135,32 +147,41 @@ func (s *Service) startRound() {
 	case !s.layers.Overlay.IsJoined() || !s.writer.isMigrated:
 		r.timer.ResetAfter(repairDelay)
 		return
-	case !slices.ContainsFunc(slices.Collect(maps.Keys(r.due)), isDue):
+	}
+	due := r.takeDue(s.getTime())
+	if r.isRunning = len(due) > 0; !r.isRunning {
 		r.timer.ResetAt(slices.Min(slices.Collect(maps.Values(r.due))))
 		return
 	}
-	isAllDue, started := isDue(allPartners), maps.Clone(r.due)
-	maps.DeleteFunc(started, func(partner wire.ID, _ clock.Time) bool { return !isAllDue && !isDue(partner) })
-	maps.DeleteFunc(r.due, func(partner wire.ID, _ clock.Time) bool { return isAllDue || isDue(partner) })
-	r.isRunning = true
-	var partners map[wire.ID]int64
-	s.readArchive(func(*wire.ArchiveResult, int64) (err error) {
-		partners, err = s.archive.MeasurePartners()
-		return err
-	}, func(result *wire.ArchiveResult) {
-		if s.setUsedBytes(partners); result.Refusal != accepted {
+	s.measurePartners(func(sharedBytes map[wire.ID]int64, isMeasured bool) {
+		if s.stats.PendingRepairBytes = 0; !isMeasured {
 			s.retryRepair(allPartners)
 		}
-		s.stats.PendingRepairBytes = 0
-		for _, partner := range wire.SortedIDs(partners) {
-			if _, isStarted := started[partner]; !isStarted && !isAllDue {
+		partners := slices.Concat(wire.SortedIDs(sharedBytes), wire.SortedIDs(r.lacksCopyFrom))
+		for _, partner := range partners {
+			if !due[partner] && !due[allPartners] || slices.Contains(r.queue, partner) {
 				continue
 			}
 			if r.queue = append(r.queue, partner); !s.isValidPartner(partner) {
-				s.stats.PendingRepairBytes += partners[partner]
+				s.stats.PendingRepairBytes += sharedBytes[partner]
 			}
 		}
 		s.continueRound()
+	})
+}
+
+// measurePartners passes the audio that is shared with each partner to done, and updates the store's size.
+func (s *Service) measurePartners(done func(sharedBytes map[wire.ID]int64, isMeasured bool)) {
+	var sharedBytes map[wire.ID]int64
+	s.readArchive(func(*wire.ArchiveResult, int64) (err error) {
+		sharedBytes, err = s.archive.MeasurePartners()
+		return err
+	}, func(result *wire.ArchiveResult) {
+		s.writer.usedBytes = 0
+		for _, byteCount := range sharedBytes {
+			s.writer.usedBytes += byteCount
+		}
+		done(sharedBytes, result.Refusal == accepted)
 	})
 }
 

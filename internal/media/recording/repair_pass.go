@@ -82,7 +82,8 @@ func (p *repairPass) compareDigests(hour int64) {
 	s := p.service
 	request := &wire.ArchiveCall_Digests{HourAtMs: hour, LacksCopy: s.repair.lacksCopyFrom[p.partner]}
 	delete(s.repair.lacksCopyFrom, p.partner)
-	s.call(p.partner, &wire.ArchiveCall{Method: &wire.ArchiveCall_Digests_{Digests: request}}, func(other *wire.ArchiveResult) {
+	call := &wire.ArchiveCall{Method: &wire.ArchiveCall_Digests_{Digests: request}}
+	s.call(p.partner, call, func(other *wire.ArchiveResult) {
 		s.readDigests(p.partner, hour, func(own *wire.ArchiveResult) {
 			switch {
 			case other.Refusal == storeFailed:
@@ -138,19 +139,28 @@ func (s *Service) readDigests(partner wire.ID, hour int64, done replyFunc) {
 
 func (p *repairPass) repairPage(records []*wire.ArchiveRecord, next func()) {
 	s := p.service
+	hasShortage := false
 	countDown := newCountdown(len(records), func() {
+		// The other pages would find no second server either.
+		if hasShortage && !isLeaving(s.layers.Overlay.Self()) {
+			p.done(false)
+			return
+		}
 		s.env.Scheduler.AfterFunc(time.Duration(p.sentBytes)*time.Second/repairBytesPerSecond, next)
 		p.sentBytes = 0
 	})
 	for _, record := range records {
 		s.stats.RecordsChecked++
 		s.placeCopies(placement{
-			group: archive.GetGroup(record), policy: placeReplacement, preferred: []wire.ID{s.layers.Overlay.SelfID(), p.partner},
+			group: archive.GetGroup(record), policy: placeReplacement,
+			preferred: []wire.ID{s.layers.Overlay.SelfID(), p.partner},
 			send: func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
 				p.offerCopy(record, server, partner, done)
 			},
 		}, func(_ int, refusal wire.RecordingRefusal) {
-			if p.hasFailed = p.hasFailed || refusal != accepted; refusal == accepted {
+			if refusal != accepted {
+				p.hasFailed, hasShortage = true, true
+			} else {
 				s.stats.PendingRepairBytes = max(s.stats.PendingRepairBytes-int64(record.AudioSize), 0)
 			}
 			countDown()

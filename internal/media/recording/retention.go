@@ -1,6 +1,8 @@
 package recording
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -44,31 +46,27 @@ func (s *Service) initializeExpiry() {
 	s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.removeExpired)
 }
 
-// removeExpired removes the records of the hours that have ended, and then their segments.
+// removeExpired removes the records of the hours that have ended, and then their segments. It also
+// notices a segment that someone else has removed.
 func (s *Service) removeExpired() {
 	// A wall clock that has jumped ahead must not delete anything.
 	now := min(s.getWallMillis(), s.expiry.startedAtMillis+s.env.Scheduler.Since(s.expiry.startedAt).Milliseconds())
 	hour := archive.TruncateToHour(now)
 	s.applyRetention(archive.Selection{ToMs: hour}, hour, func(bool) {
-		var partners map[wire.ID]int64
+		var lost []*wire.ArchiveRecord
 		s.readArchive(func(*wire.ArchiveResult, int64) (err error) {
-			if partners, err = s.archive.MeasurePartners(); err != nil {
-				return err
-			}
-			return s.archive.RemoveSegments(hour)
+			lost, err = s.archive.FindLostAudio(now)
+			return errors.Join(err, s.archive.RemoveSegments(hour))
 		}, func(*wire.ArchiveResult) {
-			s.setUsedBytes(partners)
-			clear(s.storeStatuses) // Expiry has changed how full the other stores are.
-			s.env.Scheduler.AfterFunc(expiryInterval, s.removeExpired)
+			delay := expiryInterval
+			if len(lost) > 0 {
+				s.reportDiskError(fmt.Errorf("segment %s: %w", lost[0].Segment, archive.ErrDamaged))
+				s.discardDamaged(lost...)
+				delay = reopenInterval
+			}
+			s.measurePartners(func(map[wire.ID]int64, bool) { s.env.Scheduler.AfterFunc(delay, s.removeExpired) })
 		})
 	})
-}
-
-func (s *Service) setUsedBytes(partners map[wire.ID]int64) {
-	s.writer.usedBytes = 0
-	for _, byteCount := range partners {
-		s.writer.usedBytes += byteCount
-	}
 }
 
 // ExtendRetention makes the stores keep the records of a group, or of all groups if group is empty, for their

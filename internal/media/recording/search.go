@@ -110,7 +110,9 @@ func validateOptionalName(kind, name string) error {
 
 // newDispatcherQuery returns a query of all stores of group, or of every server if group is empty.
 // collect may be nil.
-func newDispatcherQuery(group string, request *wire.ArchiveCall, collect func(wire.ID, *wire.ArchiveResult)) storeQuery {
+func newDispatcherQuery(
+	group string, request *wire.ArchiveCall, collect func(wire.ID, *wire.ArchiveResult),
+) storeQuery {
 	query := storeQuery{scope: askEveryone, request: request}
 	if group != "" {
 		query.scope, query.group = askStoresOrEveryone, wire.GroupID(group)

@@ -78,12 +78,13 @@ type Stats struct {
 	StoreFailures uint64
 	// CopiesRestored counts the copies that this server sent because another was lost or is leaving.
 	CopiesRestored uint64
-	// RecordsChecked counts the records that a pass visited, and Broadcasts the queries that asked every server.
-	RecordsChecked   uint64
-	Broadcasts       uint64
-	ChunksSent       uint64
-	DownloadsDelayed uint64
-	DiskErrors       uint64
+	// RecordsChecked counts the records that a pass visited.
+	RecordsChecked uint64
+	// Calls counts the requests to servers, and Broadcasts the queries that asked every server.
+	Calls, Broadcasts uint64
+	ChunksSent        uint64
+	DownloadsDelayed  uint64
+	DiskErrors        uint64
 }
 
 // Service is the recording of one server.

@@ -106,7 +106,7 @@ func (s *Service) readArchive(read func(result *wire.ArchiveResult, now int64) e
 	}
 }
 
-// readStoredBurst reads the disk. It deletes a damaged copy, and asks its partner to replace it.
+// readStoredBurst reads the disk. It discards a damaged copy.
 func (s *Service) readStoredBurst(id wire.ID, token uint64, done replyFunc) {
 	var damaged *wire.ArchiveRecord
 	s.readArchive(func(result *wire.ArchiveResult, now int64) error {
@@ -125,11 +125,14 @@ func (s *Service) readStoredBurst(id wire.ID, token uint64, done replyFunc) {
 	})
 }
 
-func (s *Service) discardDamaged(record *wire.ArchiveRecord) {
-	s.writeArchive([]*archive.Write{{Action: archive.ActionRemove, Record: record}}, true, func(error) {
-		s.repair.lacksCopyFrom[wire.ParseID(record.Partner)] = true
-		s.scheduleRepair(wire.ParseID(record.Partner), repairDelay)
-	})
+// discardDamaged deletes records, and asks their partners to replace them.
+func (s *Service) discardDamaged(records ...*wire.ArchiveRecord) {
+	for _, record := range records {
+		s.writeArchive([]*archive.Write{{Action: archive.ActionRemove, Record: record}}, true, func(error) {
+			s.repair.lacksCopyFrom[wire.ParseID(record.Partner)] = true
+			s.scheduleRepair(wire.ParseID(record.Partner), repairDelay)
+		})
+	}
 }
 
 // visitRecords passes each page of the selected records to visit, which calls next to continue.

@@ -92,7 +92,8 @@ func (s *Service) verifyTicket(id wire.ID, ticket []byte, done func(*wire.BurstI
 		done(definition, accepted)
 		return
 	}
-	method, refusal := &wire.ArchiveCall_Ticket_{Ticket: &wire.ArchiveCall_Ticket{Group: id.Bytes(), Ticket: ticket}}, unavailable
+	refusal := unavailable
+	method := &wire.ArchiveCall_Ticket_{Ticket: &wire.ArchiveCall_Ticket{Group: id.Bytes(), Ticket: ticket}}
 	query := storeQuery{scope: askReplicas, group: id, request: &wire.ArchiveCall{Method: method}}
 	query.collect = func(server wire.ID, result *wire.ArchiveResult) bool {
 		if result.Refusal == accepted || !s.isUpgraded(server) {
@@ -118,11 +119,14 @@ func (s *Service) serveTicket(request *wire.ArchiveCall_Ticket) *wire.ArchiveRes
 }
 
 func (b *burst) checkUpload(session *transport.Session, request *wire.UploadRequest) wire.RecordingRefusal {
+	b.applyRaisedRetention()
 	switch isLonger := request.EndSequence > b.info.FrameCount; {
 	case b.info.Talker != session.Peer().Name:
 		return notEntitled
 	case isLonger && (b.info.IsFinal || request.EndSequence > b.info.FrameLimit):
 		return exceedsHold
+	case b.service.hasExpired(b.info):
+		return notFound
 	case b.isTooLarge:
 		return tooLarge
 	}
@@ -167,7 +171,8 @@ func (b *burst) replyToUploader(reply *wire.UploadReply) {
 func (b *burst) requestImmediateCommit() {
 	for index, server := range b.storageServers {
 		if b.phase == phaseStoring && !b.isUrgent && !server.IsZero() {
-			offer := &wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Partner: b.storageServers[1-index].Bytes(), IsUrgent: true}
+			partner := b.storageServers[1-index]
+			offer := &wire.ArchiveCall_Copy{Info: proto.CloneOf(b.info), Partner: partner.Bytes(), IsUrgent: true}
 			b.service.sendCopy(server, offer, func(wire.RecordingRefusal) {})
 		}
 	}

@@ -82,6 +82,7 @@ type commitResult struct {
 
 func (s *Service) initializeWriter() {
 	s.writer.timer = s.env.Scheduler.AfterFunc(0, s.commit)
+	s.writer.commitDuration = maxStallTimeout // Opening may take that long.
 	s.writer.stallTimer = s.env.Scheduler.NewTimer(s.handleStall)
 }
 
@@ -146,7 +147,7 @@ func (s *Service) finishCommit(result commitResult) {
 	isRefusedAsFull := func(write *archive.Write) bool { return errors.Is(write.Err, archive.ErrFull) }
 	s.setDiskFull(errors.Is(err, archive.ErrFull) || w.isOpen && w.freeBytes == 0 ||
 		slices.ContainsFunc(batch.writes, isRefusedAsFull))
-	if err != nil {
+	if err != nil && !errors.Is(result.writeErr, archive.ErrFull) {
 		s.setStoreState(storeStateFailed, err)
 	} else {
 		s.setStoreState(storeStateWorking, nil)

@@ -124,7 +124,10 @@ func TestRestartedHandsetAsksForWhatItMissed(t *testing.T) {
 
 func TestMassCatchUpDisturbsNoCall(t *testing.T) {
 	acceleration := sim.Acceleration{StubsCryptography: true}
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3, CatchUp: true, ServerPacketsPerSecond: 12000, Acceleration: acceleration})
+	f := startRecordedGroup(
+		t,
+		sim.Config{ServerCount: 3, CatchUp: true, ServerPacketsPerSecond: 12000, Acceleration: acceleration},
+	)
 	crowd := f.AddHandsets(400, handset.RelayConfig{})
 	incident, err := f.CreateGroup("storm", true, crowd)
 	require.NoError(t, err)
@@ -146,7 +149,11 @@ func TestMassCatchUpDisturbsNoCall(t *testing.T) {
 
 func TestOnlyMembersThenAndNowMayFetch(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
-	outsider, newcomer := f.AddHandset(sim.HandsetConfig{Name: "outsider"}), f.AddHandset(sim.HandsetConfig{Name: "newcomer"})
+	outsider, newcomer := f.AddHandset(
+		sim.HandsetConfig{Name: "outsider"},
+	), f.AddHandset(
+		sim.HandsetConfig{Name: "newcomer"},
+	)
 	press := f.storeBurst(f.members[0])
 	requireRefusal := func(listener *sim.Handset) {
 		t.Helper()
@@ -161,7 +168,9 @@ func TestOnlyMembersThenAndNowMayFetch(t *testing.T) {
 	requireRefusal(outsider)
 
 	f.requireDownload(f.members[1], press)
-	f.changeGroup(directory.GroupChange{Members: directory.NewMembers("newcomer"), RemovedMembers: []string{f.members[1].Name()}})
+	f.changeGroup(
+		directory.GroupChange{Members: directory.NewMembers("newcomer"), RemovedMembers: []string{f.members[1].Name()}},
+	)
 	requireRefusal(newcomer)
 	f.requireDownload(newcomer, f.storeBurst(f.members[0]))
 	f.RunFor(3 * time.Second)
@@ -250,7 +259,8 @@ func TestDeliveryNamesWhyAHandsetDidNotHear(t *testing.T) {
 			f.members[0].Name(): recording.OutcomeTalker, f.members[1].Name(): recording.OutcomeLive,
 			f.members[2].Name(): recording.OutcomeOffline, f.members[3].Name(): recording.OutcomeReplayed,
 			f.members[4].Name(): recording.OutcomeFramesLost, "closed": recording.OutcomeOffline,
-			"elsewhere": recording.OutcomeOtherGroup, "destroyed": recording.OutcomeUnknown, "stranger": recording.OutcomeNotMember,
+			"elsewhere": recording.OutcomeOtherGroup, "destroyed": recording.OutcomeUnknown,
+			"stranger": recording.OutcomeNotMember,
 		} {
 			delivery := f.fetchDelivery(press.Token, name)
 			assert.Equal(t, expected, delivery.Outcome, delivery.Explanation)

@@ -61,7 +61,11 @@ func (f *recordingFixture) talk(talker *sim.Handset) *sim.Press {
 func (f *recordingFixture) storeBurst(talker *sim.Handset) *sim.Press {
 	f.t.Helper()
 	press := f.talk(talker)
-	require.Equal(f.t, press.FrameCount, f.requireEvent(talker, handset.EventBurstStored, press.Token, 3*time.Second).FrameCount)
+	require.Equal(
+		f.t,
+		press.FrameCount,
+		f.requireEvent(talker, handset.EventBurstStored, press.Token, 3*time.Second).FrameCount,
+	)
 	return press
 }
 
@@ -98,7 +102,11 @@ func (f *recordingFixture) findRunningServer() *sim.Server {
 func (f *recordingFixture) search(query recording.Query) (recording.Page, error) {
 	f.t.Helper()
 	server := f.findRunningServer()
-	return awaitCall(f.fixture, server.Call, func(done func(recording.Page, error)) { server.Node.Recordings.Search(query, done) })
+	return awaitCall(
+		f.fixture,
+		server.Call,
+		func(done func(recording.Page, error)) { server.Node.Recordings.Search(query, done) },
+	)
 }
 
 func (f *recordingFixture) fetchDelivery(token uint64, name string) recording.Delivery {
@@ -130,3 +138,64 @@ func (f *recordingFixture) isInTwoSites(presses ...*sim.Press) bool {
 
 // flushCaches runs until no server has an earlier burst in memory.
 func (f *recordingFixture) flushCaches() { f.RunFor(40 * time.Second) }
+
+func (f *recordingFixture) fetch(server *sim.Server, token uint64) (recording.Recording, error) {
+	f.t.Helper()
+	return awaitCall(f.fixture, server.Call, func(done func(recording.Recording, error)) {
+		server.Node.Recordings.Fetch(f.group.Name, token, done)
+	})
+}
+
+func (f *recordingFixture) requireFetchThroughEveryServer(presses ...*sim.Press) {
+	f.t.Helper()
+	for _, server := range f.Servers {
+		for _, press := range presses {
+			if server.IsHealthy() {
+				fetched, err := f.fetch(server, press.Token)
+				require.NoError(f.t, err, "through %s", server.Name())
+				require.Len(f.t, fetched.Frames, press.FrameCount)
+				require.True(f.t, f.members[1].VerifyRecording(f.group.Name, press.Token, fetched.Frames))
+			}
+		}
+	}
+}
+
+func (f *recordingFixture) sumStats(selectCounter func(recording.Stats) uint64) (sum uint64) {
+	for _, server := range f.Servers {
+		sum += selectCounter(server.Node.Recordings.Stats())
+	}
+	return sum
+}
+
+func (f *recordingFixture) countBroadcasts() uint64 {
+	return f.sumStats(func(stats recording.Stats) uint64 { return stats.Broadcasts })
+}
+
+// countCalls returns the calls about recordings that the servers make during run.
+func (f *recordingFixture) countCalls(run func()) uint64 {
+	selectCalls := func(stats recording.Stats) uint64 { return stats.Calls }
+	initialCount := f.sumStats(selectCalls)
+	run()
+	return f.sumStats(selectCalls) - initialCount
+}
+
+// moveRange adds servers until the group's range has none of its present replicas.
+func (f *recordingFixture) moveRange() {
+	f.t.Helper()
+	original := f.ListReplicas(f.group)
+	isOriginal := func(replica *sim.Server) bool { return slices.Contains(original, replica) }
+	for index := 0; slices.ContainsFunc(f.ListReplicas(f.group), isOriginal); index++ {
+		require.Less(f.t, index, 60, "the range does not leave its replicas")
+		f.AddServer(index % 3)
+		f.RunFor(3 * time.Second)
+	}
+}
+
+// talkIntoDeadZone disconnects talker at its grant, and returns when its lease has ended at the servers too.
+func (f *recordingFixture) talkIntoDeadZone(talker *sim.Handset) (*sim.Press, *sim.Fault) {
+	press := f.startTalking(talker)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, talker)
+	f.requireWithin(5*time.Second, press.IsEnded)
+	f.RunFor(2 * time.Second)
+	return press, deadZone
+}

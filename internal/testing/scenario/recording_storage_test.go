@@ -38,9 +38,11 @@ func TestBurstIsNotConfirmedWhileOnlyOneSiteHasIt(t *testing.T) {
 	talker := f.members[0]
 	press := f.startTalking(talker)
 	f.RunFor(time.Second)
-	outage := f.InjectServerFault(workload.ActionKill, slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
-		return server.Site() == talker.Site()
-	})...)
+	outage := f.InjectServerFault(
+		workload.ActionKill,
+		slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool {
+			return server.Site() == talker.Site()
+		})...)
 	press.ReleaseButton()
 	f.RunFor(20 * time.Second)
 	require.Empty(t, f.listEvents(talker, handset.EventBurstStored, press.Token))

@@ -69,7 +69,12 @@ func listDigests(t *testing.T, archive *Archive, hour int64) map[int64]uint64 {
 }
 
 func newSearch(group, talker string, limit uint32) *wire.ArchiveCall_Search {
-	return &wire.ArchiveCall_Search{Group: group, Talker: talker, Limit: limit, Before: EncodePosition(math.MaxInt64, wire.ID{}, 0)}
+	return &wire.ArchiveCall_Search{
+		Group:  group,
+		Talker: talker,
+		Limit:  limit,
+		Before: EncodePosition(math.MaxInt64, wire.ID{}, 0),
+	}
 }
 
 // TestPowerLossAtEveryOperation copies the disk before each file operation, with none or some of its
@@ -123,7 +128,11 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 func TestWriteKeepsTheVersionWithMoreFrames(t *testing.T) {
 	archive := New(openVolume(t, DiskConfig{Directory: t.TempDir()}))
 	short, long := newWrite("north", "ada", 1), newWrite("north", "ada", 1)
-	earlyOffer, offer := &Write{Record: newWrite("north", "ada", 1).Record}, &Write{Record: newWrite("north", "ada", 1).Record}
+	earlyOffer, offer := &Write{
+		Record: newWrite("north", "ada", 1).Record,
+	}, &Write{
+		Record: newWrite("north", "ada", 1).Record,
+	}
 	short.Record.Info.IsFinal, long.Audio = false, wire.AppendAudioFrame(long.Audio, []byte("more"))
 	long.Record.Info.FrameCount, long.Record.Info.PresentFrameCount = 2, 2
 	require.NoError(t, archive.Apply([]*Write{earlyOffer, short, long, short, offer}))
@@ -143,7 +152,10 @@ func TestWriteKeepsTheVersionWithMoreFrames(t *testing.T) {
 func TestDigestsLocateTheOnlyDifference(t *testing.T) {
 	first := New(openVolume(t, DiskConfig{Directory: t.TempDir()}))
 	second := New(openVolume(t, DiskConfig{Directory: t.TempDir()}))
-	writes := []*Write{newReportWrite(&wire.Receipt{Token: 1, Handset: "bo"}), newReportWrite(&wire.Receipt{Token: 1, Handset: "cy"})}
+	writes := []*Write{
+		newReportWrite(&wire.Receipt{Token: 1, Handset: "bo"}),
+		newReportWrite(&wire.Receipt{Token: 1, Handset: "cy"}),
+	}
 	for minute := range uint64(200) {
 		writes = append(writes, newWrite("north", "ada", 1+minute*60_000))
 	}
@@ -187,7 +199,11 @@ func TestExtendedBurstOutlivesItsSegment(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, found, 1, "an expired burst is hidden before it is removed")
 	require.NoError(t, archive.RemoveSegments(now))
-	assert.FileExists(t, filepath.Join(directory, formatSegmentName(kept.Record.Info.ExpiresAtMs)), "a record refers to it")
+	assert.FileExists(
+		t,
+		filepath.Join(directory, formatSegmentName(kept.Record.Info.ExpiresAtMs)),
+		"a record refers to it",
+	)
 	for _, write := range append(expiring, kept) { // The removal of kept was decided before its extension.
 		requireWrite(t, archive, &Write{Action: ActionRemove, Record: write.Record})
 	}
@@ -242,7 +258,9 @@ func TestVolumeOpensAfterItsFaultEnds(t *testing.T) {
 	for _, fault := range []error{syscall.ENOSPC, syscall.EROFS} {
 		toggle := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(errorfs.Op) error { return fault })}
 		fileSystem := errorfs.Wrap(vfs.NewMem(), toggle)
-		volume := NewDiskVolume(DiskConfig{Directory: "/recordings", FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
+		volume := NewDiskVolume(
+			DiskConfig{Directory: "/recordings", FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)},
+		)
 		toggle.On()
 		err := volume.Open()
 		assert.ErrorIs(t, err, fault)

@@ -2,6 +2,9 @@ package archive
 
 import (
 	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
 
 	"ringtalk/internal/base/wire"
 )
@@ -22,7 +25,10 @@ func decodeDigest(value []byte) (decoded digest) {
 }
 
 func (d digest) add(other digest) digest {
-	return digest{d.FingerprintSum + other.FingerprintSum, d.RecordCount + other.RecordCount, d.AudioBytes + other.AudioBytes}
+	d.FingerprintSum += other.FingerprintSum
+	d.RecordCount += other.RecordCount
+	d.AudioBytes += other.AudioBytes
+	return d
 }
 
 // addToDigest adds record to its digest if sign is 1, and removes it if sign is -1.
@@ -57,6 +63,33 @@ func (a *Archive) MeasurePartners() (audioBytes map[wire.ID]int64, err error) {
 		return true
 	})
 	return audioBytes, err
+}
+
+// FindLostAudio returns some records whose segment was deleted or truncated. It reads no intact segment.
+func (a *Archive) FindLostAudio(now int64) (lost []*wire.ArchiveRecord, err error) {
+	const maxLostCount = 4096
+	segmentSizes := map[int64]int64{}
+	err = a.volume.Scan([]byte{digestPrefix}, []byte{digestPrefix + 1}, Ascending, func(key, value []byte) bool {
+		segmentSizes[int64(binary.BigEndian.Uint64(key[1+wire.IDSize:]))] += decodeDigest(value).AudioBytes
+		return true
+	})
+	for _, hour := range slices.Sorted(maps.Keys(segmentSizes)) {
+		if err != nil || segmentSizes[hour] == 0 {
+			continue
+		}
+		if _, readErr := a.volume.ReadSegment(formatSegmentName(hour), segmentSizes[hour]-1, 1); readErr == nil {
+			continue
+		}
+		err = a.scanExpiryKeys(Selection{FromMs: max(hour, now), ToMs: hour + HourMillis}, func(key, _ []byte) bool {
+			if record, _ := readRecord(a.volume, key[expiryKeyPrefix:]); record != nil {
+				if _, readErr := readAudio(a.volume, record); errors.Is(readErr, ErrDamaged) {
+					lost = append(lost, record)
+				}
+			}
+			return len(lost) < maxLostCount
+		})
+	}
+	return lost, err
 }
 
 // ListDigests returns the digests of the records that name partner, by the start of their period of expiry.

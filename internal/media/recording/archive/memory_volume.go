@@ -86,8 +86,8 @@ func (v *MemoryVolume) DamageSegments() {
 	}
 }
 
-// IsEmpty reports whether the volume has neither keys nor segments.
-func (v *MemoryVolume) IsEmpty() bool { return v.index.Len() == 0 && len(v.segments) == 0 }
+// HasNoAudio reports whether the volume has no segment.
+func (v *MemoryVolume) HasNoAudio() bool { return len(v.segments) == 0 }
 
 // RunWrite implements Volume.
 func (v *MemoryVolume) RunWrite(work, done func()) {

@@ -41,7 +41,8 @@ func (t *transaction) mergeReport(current, added *wire.ArchiveRecord) (*wire.Arc
 	}
 	next := &wire.ArchiveRecord{Report: merged, Partner: added.Partner}
 	switch growth := len(merged.Receipts) - len(stored.GetReceipts()); {
-	case len(merged.Receipts) > maxReportSize:
+	case len(merged.Receipts) > maxReportSize,
+		growth == 0 && proto.Equal(merged, stored) && getPartner(current) == getPartner(next):
 		return current, nil
 	case growth > 0:
 		return next, t.reserveSpace(growth)

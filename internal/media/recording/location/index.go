@@ -28,7 +28,8 @@ func decodeLocations(encoded []byte) ([]*wire.GroupLocation, error) {
 		return nil, fmt.Errorf("decode the location index: %w", err)
 	}
 	if locations.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("the location index has format version %d, expected %d", locations.FormatVersion, formatVersion)
+		return nil, fmt.Errorf("the location index has format version %d, expected %d",
+			locations.FormatVersion, formatVersion)
 	}
 	return locations.Groups, nil
 }

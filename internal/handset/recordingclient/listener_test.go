@@ -1,0 +1,128 @@
+package recordingclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+	"ringtalk/internal/testing/simnet"
+)
+
+// fixture is a Client that has joined a group and has no session. Tests deliver the replies themselves.
+type fixture struct {
+	*Client
+	group  *groupState
+	missed []*wire.BurstInfo
+}
+
+func (*fixture) GetSession(wire.ID) *transport.Session { return nil }
+
+func (*fixture) PickEntry(int) *transport.Session { return nil }
+
+func newFixture(t *testing.T, config Config) *fixture {
+	f, env := &fixture{}, simnet.New(1).AddHost(simnet.HostConfig{Name: "bo"}).Boot()
+	authority, err := identity.NewAuthority(env.Entropy)
+	require.NoError(t, err)
+	credentials, err := authority.Issue(
+		env.Entropy,
+		env.WallClock(),
+		identity.Request{Name: "bo", Kind: identity.KindHandset},
+	)
+	require.NoError(t, err)
+	config.Sessions = f
+	config.OnMissed = func(info *wire.BurstInfo, _ int, _ Reason) { f.missed = append(f.missed, info) }
+	f.Client = New(env, transport.NewEndpoint(env, transport.Config{Credentials: credentials}), config)
+	f.Join("north")
+	f.group = f.findGroup("north")
+	f.deliverRefresh(0, 0, 0)
+	f.advanceTime(time.Minute)
+	return f
+}
+
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.env.Scheduler.Advance(f.getTime().Add(duration))
+}
+
+func (f *fixture) deliverRefresh(endedToken, amendmentCount, amendedToken uint64) {
+	f.ObserveSubscribeReply(wire.ServerID("east"), &wire.SubscribeReply{
+		Group: f.group.id.Bytes(), EndedToken: &endedToken, AmendmentCount: amendmentCount, AmendedToken: amendedToken,
+	})
+}
+
+func (f *fixture) deliverInfo(info *wire.BurstInfo) *tokenRange {
+	open := f.group.findTokenRange(info.Token)
+	open.handleReply(&wire.ListReply{Bursts: []*wire.BurstInfo{info}})
+	return open
+}
+
+func (f *fixture) listBurstReceipts() (receipts []wire.ReceiptType) {
+	for _, queued := range f.group.receipts {
+		if queued.Token != 0 {
+			receipts = append(receipts, queued.Type)
+		}
+	}
+	return receipts
+}
+
+func TestListenerQueriesABurstOnlyWhenItHasChanged(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1})
+	f.advanceTime(time.Second)
+	open := f.deliverInfo(&wire.BurstInfo{Token: 1, ExpiresAtMs: 1})
+	require.False(t, open.exchange.timer.IsArmed(), "the hold is in progress")
+	f.deliverRefresh(1, 0, 0)
+	require.True(t, open.exchange.timer.IsArmed(), "the hold has ended")
+
+	incomplete := &wire.BurstInfo{Token: 1, ExpiresAtMs: 1, HasEnded: true, FrameCount: 5, PresentFrameCount: 5}
+	f.deliverInfo(incomplete)
+	require.Empty(t, f.missed)
+	f.advanceTime(wire.SettleDelay)
+	f.deliverInfo(incomplete)
+	require.Len(t, f.missed, 1)
+	f.deliverRefresh(1, 1, 7)
+	require.False(t, open.exchange.timer.IsArmed(), "another burst was amended")
+	f.deliverRefresh(1, 2, 1)
+	require.True(t, open.exchange.timer.IsArmed(), "this burst was amended")
+	f.deliverInfo(incomplete)
+	f.deliverRefresh(1, 4, 7)
+	require.True(t, open.exchange.timer.IsArmed(), "an amendment is unknown")
+
+	f.deliverInfo(&wire.BurstInfo{Token: 1, ExpiresAtMs: 1, IsFinal: true, FrameCount: 9, PresentFrameCount: 9})
+	require.Len(t, f.missed, 2)
+	assert.True(t, f.missed[1].IsComplete())
+}
+
+func TestOnlyThePlayerReportsItsPlayout(t *testing.T) {
+	f := newFixture(t, Config{ReportsPlayout: true})
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1, Frames: make([]wire.Frame, 1)})
+	f.ObservePlayout(f.group.id, 1)
+	f.advanceTime(correctionTimeout)
+	complete := &wire.BurstInfo{Token: 1, ExpiresAtMs: 1, IsFinal: true, FrameCount: 1, PresentFrameCount: 1}
+	f.deliverInfo(complete)
+	assert.Len(t, f.missed, 1)
+	assert.Empty(t, f.listBurstReceipts())
+	f.ReportPlayed("north", 1, 1)
+	f.deliverInfo(complete)
+	assert.Equal(t, []wire.ReceiptType{wire.ReceiptType_RECEIPT_TYPE_LIVE}, f.listBurstReceipts())
+}
+
+func TestStandbyTracksNoBurst(t *testing.T) {
+	f := newFixture(t, Config{ReportsPlayout: true})
+	f.SetTracking(false)
+	f.deliverRefresh(3, 0, 0)
+	require.Empty(t, f.group.tokenRanges)
+	f.SetTracking(true)
+	f.ReportMissedAfter("north", 2)
+	f.deliverRefresh(3, 0, 0)
+	require.Len(t, f.group.tokenRanges, 1)
+	assert.NotNil(t, f.group.findTokenRange(3))
+}
+
+func TestDamagedSavedBurstsAreAnError(t *testing.T) {
+	assert.ErrorContains(t, newFixture(t, Config{}).RestoreUploads([]byte("damaged")), "saved bursts")
+}
