@@ -15,7 +15,7 @@ import (
 const (
 	// bytesPerSocket covers a page's WebSocket and handset, and their share of the garbage between two collections.
 	bytesPerSocket = 400 << 10
-	// socketsPerCore is what one core carries at the storm's traffic, if half of the sockets are standbys.
+	// socketsPerCore keeps idle sockets to a fifth of the processor time. Admission control limits their calls.
 	socketsPerCore = 2500
 	// Each WebSocket also has a UDP socket. reservedDescriptors is for the stores and for HTTP requests.
 	descriptorsPerSocket = 2

@@ -15,8 +15,8 @@ import (
 
 const (
 	helloTimeout = 5 * time.Second
-	// readTimeout closes the WebSocket of a page that has stopped sending its ping every 4 s.
-	readTimeout = 10 * time.Second
+	// readTimeout closes the WebSocket of a page that has stopped sending its ping every 4 or 8 s.
+	readTimeout = 15 * time.Second
 	// maxMessageSize bounds one message from a page whose credentials no server has accepted yet.
 	// Afterwards the largest is the upload of a burst.
 	maxMessageSize              = 128 << 10

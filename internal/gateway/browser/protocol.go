@@ -46,7 +46,7 @@ type pageMessage struct {
 	// FrameCount belongs to "played".
 	FrameCount int    `json:"frameCount"`
 	Mode       string `json:"mode"`
-	// LinkDelay belongs to "mode" and "press". It is half of the least round trip.
+	// LinkDelay belongs to "ping". It is half of the least round trip.
 	LinkDelay float64 `json:"linkDelay"`
 	helloFields
 	selectionFields

@@ -122,18 +122,17 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	switch message.Type {
 	case "ping":
 		s.page.sendPong(message.SentAt)
+		s.setLinkDelay(message.LinkDelay)
 		if time.Since(s.page.delegationRequestedAt) >= delegationInterval {
 			return s.page.requestDelegation()
 		}
 	case "mode":
-		s.setLinkDelay(message.LinkDelay)
 		return s.setMode(message.Mode, message.LastTokens)
 	case "selection":
 		return s.setSelection(message.selectionFields)
 	case "watch":
 		return s.floors.request(message.Groups)
 	case "press":
-		s.setLinkDelay(message.LinkDelay)
 		s.openPress(message.pressFields)
 	case "release":
 		s.handset.Release(message.Group)

@@ -30,6 +30,8 @@ const RESPONSE_TIMEOUT_MS = 200;
 const CLOSE_TIMEOUT_MS = 3000;
 /** TCP, TLS, the upgrade and the hello take four round trips, which is long on a satellite link. */
 const CONNECT_TIMEOUT_MS = 5000;
+/** The gateway computes the frames' deadlines from the link's delay, and is told when that changes by more. */
+const MAX_DELAY_ERROR_MS = 2;
 const MAX_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
 const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
 
@@ -83,6 +85,7 @@ export class Connection {
   private isBusy = false;
   private version = PREVIOUS_PROTOCOL_VERSION;
   private hasSentHello = false;
+  private reportedDelay = 0;
   private lastCallId = 0;
   private selectionRevision = 0;
   private lastPingAt = readClock();
@@ -122,7 +125,7 @@ export class Connection {
     if (!this.hasCurrentVersion) return;
     if (mode === "standby") this.activeGroups.clear();
     const lastTokens = mode === "primary" ? this.listener.getHello().lastTokens : undefined;
-    this.send({ type: "mode", mode, lastTokens, linkDelay: this.offset.estimateDelay() });
+    this.send({ type: "mode", mode, lastTokens });
   }
 
   send(message: PageMessage): void {
@@ -179,11 +182,14 @@ export class Connection {
       this.isResponsive = this.unansweredTime <= RESPONSE_TIMEOUT_MS + 2 * this.roundTripTime;
       if (this.unansweredTime > (this.roundTripTime ? CLOSE_TIMEOUT_MS : CONNECT_TIMEOUT_MS)) this.close();
     }
-    const now = readClock();
-    if (now - this.lastPingAt < pingInterval) return;
-    this.lastPingAt = now;
+    if (readClock() - this.lastPingAt >= pingInterval) this.sendPing();
+  }
+
+  sendPing(): void {
+    this.lastPingAt = readClock();
     this.unansweredTime ??= 0;
-    this.send({ type: "ping", sentAt: now });
+    this.reportedDelay = this.offset.estimateDelay();
+    this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay });
   }
 
   close(): void {
@@ -282,6 +288,7 @@ export class Connection {
     this.roundTripTime += (now - sentAt - this.roundTripTime) / (this.roundTripTime ? 4 : 1);
     this.unansweredTime = undefined;
     this.isResponsive = true;
+    if (Math.abs(this.offset.estimateDelay() - this.reportedDelay) > MAX_DELAY_ERROR_MS) this.sendPing();
   }
 
   private applyEvent({ type, group, alarm }: HandsetEvent): void {

@@ -7,6 +7,7 @@ import { StandbyPolicy } from "./standby";
 const CONNECTION_COUNT = 2;
 /** Pings are most of an idle page's cost. A gateway of the previous release needs one every 5 s. */
 const IDLE_PING_INTERVAL_MS = 4000;
+const STANDBY_PING_INTERVAL_MS = 8000;
 /** Applies to a connection that carries a press, and to a primary one whose audio is late. */
 const URGENT_PING_INTERVAL_MS = 80;
 /** A longer interval between ticks means that the page stalled, which must not count against a gateway. */
@@ -44,11 +45,11 @@ export class ConnectionPool {
     this.lastTickAt = now;
     for (const connection of this.connections) {
       const isBusy = carriesPress(connection);
+      const isStandby =
+        connection.mode === "standby" && connection.hasCurrentVersion && this.primary?.isUsable;
+      const idleInterval = isStandby ? STANDBY_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS;
       const isLate = connection === this.primary && this.standbyPolicy.isPrimaryLate;
-      connection.checkLiveness(
-        elapsedTime,
-        isBusy || isLate ? URGENT_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS,
-      );
+      connection.checkLiveness(elapsedTime, isBusy || isLate ? URGENT_PING_INTERVAL_MS : idleInterval);
       if (connection.server.url === this.origin.url) this.origin = connection.server;
       if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
       const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
@@ -103,7 +104,7 @@ export class ConnectionPool {
 
   /** Tests the connections, and dials without waiting for the backoff that the previous network caused. */
   handleNetworkChange(): void {
-    for (const connection of this.connections) connection.checkLiveness(0, 0);
+    for (const connection of this.connections) connection.sendPing();
     this.nextDialAt = 0;
     this.backoff = MIN_BACKOFF_MS;
   }

@@ -198,14 +198,7 @@ export class Press {
       firstSequence: nextSequence,
       nextSequence,
     });
-    connection.send({
-      type: "press",
-      group,
-      request,
-      priority,
-      nextSequence,
-      linkDelay: connection.offset.estimateDelay(),
-    });
+    connection.send({ type: "press", group, request, priority, nextSequence });
   }
 
   private abandonPreviousRoutes(): void {

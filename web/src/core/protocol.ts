@@ -197,17 +197,10 @@ export interface Hello {
 export type PageMessage =
   | ({ type: "hello"; version: number; sentAt: number; delegation: Delegation } & Hello)
   | { type: "delegation"; delegation: Delegation }
-  | { type: "ping"; sentAt: number }
-  | ({ type: "mode"; mode: Mode; linkDelay: number } & Pick<Hello, "lastTokens">)
+  | { type: "ping"; sentAt: number; linkDelay: number }
+  | ({ type: "mode"; mode: Mode } & Pick<Hello, "lastTokens">)
   | { type: "selection"; selection: Selection; revision: number }
-  | {
-      type: "press";
-      group: string;
-      request: number;
-      priority: Priority;
-      nextSequence: number;
-      linkDelay: number;
-    }
+  | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
   | { type: "release" | "abandon"; group: string }
   | { type: "watch_alarms" }
   | { type: "watch"; groups: string[] }

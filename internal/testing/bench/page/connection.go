@@ -21,6 +21,7 @@ const (
 	closeTimeout            = 3 * time.Second
 	connectTimeout          = 5 * time.Second
 	clockResolution         = 2 * time.Millisecond
+	maxDelayError           = 2 * time.Millisecond
 	// driftDivisor is the inverse of the bound on the relative rate error of two clocks.
 	driftDivisor = 2500
 )
@@ -57,10 +58,10 @@ type connection struct {
 	isAttached, isResponsive, isDraining, isBusy bool
 	joinedGroups, activeGroups                   map[string]bool
 	// activityAt is when the gateway last sent anything of each group's bursts, and receivedAt anything at all.
-	activityAt                      map[string]client.Time
-	receivedAt, pingedAt, healthyAt client.Time
-	isAwaitingPong                  bool
-	unansweredTime, roundTripTime   time.Duration
+	activityAt                                   map[string]client.Time
+	receivedAt, pingedAt, healthyAt              client.Time
+	isAwaitingPong                               bool
+	unansweredTime, roundTripTime, reportedDelay time.Duration
 	// The gateway's clock minus the local one was between minOffset and maxOffset at measuredAt.
 	minOffset, maxOffset time.Duration
 	measuredAt           client.Time
@@ -115,9 +116,13 @@ func (c *connection) checkLiveness(now client.Time, elapsedTime, pingInterval ti
 		}
 	}
 	if now.Sub(c.pingedAt) >= pingInterval {
-		c.pingedAt, c.isAwaitingPong = now, true
-		c.send(message{"type": "ping", "sentAt": now / 1000})
+		c.sendPing(now)
 	}
+}
+
+func (c *connection) sendPing(now client.Time) {
+	c.pingedAt, c.isAwaitingPong, c.reportedDelay = now, true, c.estimateDelay()
+	c.send(message{"type": "ping", "sentAt": now / 1000, "linkDelay": c.reportedDelay.Milliseconds()})
 }
 
 func (c *connection) receiveMessages(messages []receivedMessage) {
@@ -222,6 +227,9 @@ func (c *connection) applyPong(sentAt, gatewayTime client.Time) {
 	}
 	c.minOffset, c.maxOffset, c.measuredAt, c.roundTripTime = minOffset, maxOffset, now, roundTripTime
 	c.isAwaitingPong, c.unansweredTime, c.isResponsive = false, 0, true
+	if (c.estimateDelay() - c.reportedDelay).Abs() > maxDelayError {
+		c.sendPing(now)
+	}
 }
 
 func convertMillis(millis int64) client.Time {
@@ -232,9 +240,9 @@ func (c *connection) computeDrift(localTime client.Time) time.Duration {
 	return localTime.Sub(c.measuredAt).Abs() / driftDivisor
 }
 
-// estimateDelay returns half of the least round trip, in milliseconds.
-func (c *connection) estimateDelay() int64 {
-	return max((c.maxOffset-c.minOffset)/2-clockResolution, 0).Milliseconds()
+// estimateDelay returns half of the least round trip.
+func (c *connection) estimateDelay() time.Duration {
+	return max((c.maxOffset-c.minOffset)/2-clockResolution, 0)
 }
 
 // convertToLocal returns the earliest local time at which the gateway's clock can read gatewayMillis.

@@ -12,18 +12,19 @@ import (
 
 // The constants of web/src/core/connection_pool.ts and standby.ts.
 const (
-	connectionCount   = 2
-	idlePingInterval  = 4 * time.Second
-	pressPingInterval = 80 * time.Millisecond
-	maxTickInterval   = 100 * time.Millisecond
-	degradedTimeout   = 5 * time.Second
-	redialWindow      = 30 * time.Second
-	maxKnownServers   = 32
-	minBackoff        = 50 * time.Millisecond
-	maxBackoff        = 3 * time.Second
-	maxSilence        = 120 * time.Millisecond
-	announcementGrace = 40 * time.Millisecond
-	listeningDuration = 500 * time.Millisecond
+	connectionCount     = 2
+	idlePingInterval    = 4 * time.Second
+	standbyPingInterval = 8 * time.Second
+	pressPingInterval   = 80 * time.Millisecond
+	maxTickInterval     = 100 * time.Millisecond
+	degradedTimeout     = 5 * time.Second
+	redialWindow        = 30 * time.Second
+	maxKnownServers     = 32
+	minBackoff          = 50 * time.Millisecond
+	maxBackoff          = 3 * time.Second
+	maxSilence          = 120 * time.Millisecond
+	announcementGrace   = 40 * time.Millisecond
+	listeningDuration   = 500 * time.Millisecond
 	// previousPingInterval is the idle ping interval of the page that belongs to a gateway of previousProtocolVersion.
 	previousPingInterval = time.Second
 )
@@ -84,6 +85,8 @@ func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.
 		pingInterval = pressPingInterval
 	} else if c.version == previousProtocolVersion {
 		pingInterval = previousPingInterval
+	} else if c.mode == browser.ModeStandby && p.primary.isUsable() {
+		pingInterval = standbyPingInterval
 	}
 	c.checkLiveness(now, elapsedTime, pingInterval)
 	if c.isAttached && !slices.ContainsFunc(p.connections, c.lacksGroupOf) {
@@ -180,7 +183,7 @@ func (c *connection) setMode(mode string) {
 	if c.mode = mode; mode == browser.ModeStandby {
 		clear(c.activeGroups)
 	}
-	c.send(message{"type": "mode", "mode": mode, "linkDelay": c.estimateDelay(), "lastTokens": c.page.listLastTokens()})
+	c.send(message{"type": "mode", "mode": mode, "lastTokens": c.page.listLastTokens()})
 }
 
 func (c *connection) watchFloors(isWatching bool) {

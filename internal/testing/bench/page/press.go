@@ -72,7 +72,7 @@ func (p *press) openRoute(c *connection) {
 	p.routes[c] = &route{firstSequence: nextSequence, nextSequence: nextSequence}
 	c.send(message{
 		"type": "press", "group": p.group.name, "request": p.request, "priority": p.priority,
-		"nextSequence": nextSequence, "linkDelay": c.estimateDelay(),
+		"nextSequence": nextSequence,
 	})
 }
 
