@@ -204,11 +204,12 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 	case wire.FloorPhase_FLOOR_PHASE_GRANTED:
 		p.handleGrant(status)
 	case wire.FloorPhase_FLOOR_PHASE_REVOKED, wire.FloorPhase_FLOOR_PHASE_ENDED:
-		if p.phase < phaseHolding && status.Reason == wire.Reason_REASON_PREEMPTED && !p.isResumed {
+		switch {
+		case p.phase < phaseHolding && status.Reason == wire.Reason_REASON_PREEMPTED && !p.isResumed:
 			p.declineGrant(status.Token)
-		} else if p.isResumed && p.phase == phaseHolding && status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED {
+		case p.isResumed && p.phase == phaseHolding && status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED:
 			p.stopRemoteUser(convertReason(status.Reason))
-		} else if p.isOpen() {
+		case p.isOpen():
 			p.end(convertReason(status.Reason))
 		}
 		if status.Phase == wire.FloorPhase_FLOOR_PHASE_ENDED {

@@ -82,7 +82,8 @@ func (n gatewayNode) ListServers() []browser.Server {
 	ring := n.Overlay
 	servers := []browser.Server{convert(ring.Self())}
 	for _, member := range ring.Members() {
-		if member.ID != ring.SelfID() && member.URL != "" && member.State == overlay.StateActive && ring.IsAlive(member.ID) {
+		isInService := member.State == overlay.StateActive && ring.IsAlive(member.ID)
+		if member.ID != ring.SelfID() && member.URL != "" && isInService {
 			servers = append(servers, convert(member))
 		}
 	}

@@ -52,6 +52,33 @@ export class Cluster {
     await this.startServers(...this.urls.keys());
   }
 
+  /** Runs `ringtalk bench`, and administers its servers. It resolves once the workload's handsets have connected. */
+  async startBenchmark(workload: object): Promise<ChildProcess> {
+    const workloadPath = `${this.directory}.json`;
+    fs.writeFileSync(workloadPath, JSON.stringify(workload));
+    const benchmark = spawn(this.binary, [
+      "bench",
+      "--workload",
+      workloadPath,
+      "--work-directory",
+      this.directory,
+    ]);
+    let progress = "";
+    for (const output of [benchmark.stdout, benchmark.stderr])
+      output.on("data", (text) => (progress += String(text)));
+    await vi.waitUntil(() => progress.includes("measuring idle cost"), { timeout: READY_TIMEOUT_MS });
+    fs.rmSync(workloadPath);
+    const overlayDirectory = path.join(this.directory, "overlay");
+    const config = fs.readFileSync(
+      path.join(overlayDirectory, "servers", "server-1", "server.yaml"),
+      "utf8",
+    );
+    this.tlsAuthorityPath = path.join(overlayDirectory, "tls-ca.pem");
+    this.urls.set("server-1", /https:\S+/.exec(config)?.[0] ?? "");
+    this.processes.set("server-1", benchmark);
+    return benchmark;
+  }
+
   spawnServers(names: string[]): void {
     for (const name of names) {
       const log = fs.openSync(path.join(this.directory, `${name}.log`), "a");

@@ -15,7 +15,8 @@ func (s *Service) WatchChanges(onChange func()) (stop func()) {
 	table.localWatchers = append(table.localWatchers, &onChange)
 	s.mesh.keepaliveTimer.ResetAfter(0)
 	return func() {
-		table.localWatchers = slices.DeleteFunc(table.localWatchers, func(other *func()) bool { return other == &onChange })
+		isOwn := func(watcher *func()) bool { return watcher == &onChange }
+		table.localWatchers = slices.DeleteFunc(table.localWatchers, isOwn)
 	}
 }
 

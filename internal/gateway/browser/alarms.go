@@ -166,7 +166,9 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]ident
 			}
 		} else if watcher.isCurrent {
 			watcher.isCurrent = false
-			watcher.session.page.sendMessage(gatewayMessage{"type": "alarms", "alarms": []client.Alarm{}, "isCurrent": false})
+			watcher.session.page.sendMessage(gatewayMessage{
+				"type": "alarms", "alarms": []client.Alarm{}, "isCurrent": false,
+			})
 		}
 	}
 	return err
@@ -224,7 +226,8 @@ func describeAlarm(info alarm.Info) client.Alarm {
 	return client.Alarm{
 		Handset: info.Handset, ID: info.ID, Sequence: info.Sequence, PressCount: info.PressCount, Group: info.Group,
 		RaisedAt: info.RaisedAt, ReceivedAt: info.ReceivedAt, Location: (*client.Location)(info.Location),
-		State: client.AlarmState(info.State), IsWithdrawn: info.IsWithdrawn, IsWithdrawalStored: info.IsWithdrawalStored,
+		State:       client.AlarmState(info.State),
+		IsWithdrawn: info.IsWithdrawn, IsWithdrawalStored: info.IsWithdrawalStored,
 		AcknowledgedBy: info.AcknowledgedBy, AcknowledgedAt: info.AcknowledgedAt,
 	}
 }

@@ -51,12 +51,13 @@ func (a *audioOutput) ExpectBurst(group string) { a.page.gateway.floors.signalCh
 
 // WriteFrame implements client.FrameSink.
 func (a *audioOutput) WriteFrame(now client.Time, frame client.Frame) {
-	// The page plays a frame only if it can end before expiry, and its conversion errs early by the delay of its uplink.
+	// The page plays a frame only if it can end before expiry. Its conversion errs early by its uplink's delay.
 	maxAge := subscription.PlayoutDeadline + client.FrameDuration - estimateMargin + a.page.getLinkDelay()
 	expiry := now.Add(min(frame.Lifetime, maxAge-frame.Delay))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.encoded = Frame{frame.Group, frame.Token, frame.Sequence, convertToMillis(expiry), frame.Payload}.Append(a.encoded[:0])
+	sent := Frame{frame.Group, frame.Token, frame.Sequence, convertToMillis(expiry), frame.Payload}
+	a.encoded = sent.Append(a.encoded[:0])
 	if a.isStandby {
 		a.discardExpiredFrames(now)
 		a.withheldFrames = append(a.withheldFrames, withheldFrame{frame.Group, expiry, slices.Clone(a.encoded)})
@@ -66,7 +67,7 @@ func (a *audioOutput) WriteFrame(now client.Time, frame client.Frame) {
 }
 
 func (a *audioOutput) discardExpiredFrames(now client.Time) {
-	a.withheldFrames = slices.DeleteFunc(a.withheldFrames, func(frame withheldFrame) bool { return frame.expiry <= now })
+	a.withheldFrames = slices.DeleteFunc(a.withheldFrames, func(old withheldFrame) bool { return old.expiry <= now })
 }
 
 func (a *audioOutput) queueFrame(group string, encoded []byte) {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"ringtalk/internal/network/httpapi"
@@ -38,6 +39,9 @@ func (s *session) executeCall(ctx context.Context, call pageMessage) (any, error
 		return s.fetchRecording(ctx, call.Group, call.Token)
 	case "renew":
 		return s.admin.callAPI(ctx, http.MethodPost, httpapi.RenewalPath, call.BearerToken, []byte(call.Content))
+	}
+	if call.Method == http.MethodGet && strings.HasPrefix(call.Path, displayNamesPath) {
+		return s.fetchDisplayNames(ctx, call.Path)
 	}
 	return s.admin.callAPI(ctx, call.Method, call.Path, "", call.Body)
 }

@@ -29,7 +29,9 @@ func (p *page) requestDelegation() error {
 		return err
 	}
 	p.delegationRequest, p.delegationRequestedAt = request, time.Now()
-	p.sendMessage(gatewayMessage{"type": "delegation_request", "request": request.Message(), "version": protocolVersion})
+	p.sendMessage(gatewayMessage{
+		"type": "delegation_request", "request": request.Message(), "version": protocolVersion,
+	})
 	return nil
 }
 

@@ -66,7 +66,9 @@ type Gateway struct {
 	alarms alarmBoard
 	// downloads has a prepared *http.Request of the admin API for each download ID, one per page at most.
 	downloads sync.Map
-	servers   atomic.Pointer[[]Server]
+	// displayNames has the function that returns the answer for each recent request for display names.
+	displayNames sync.Map
+	servers      atomic.Pointer[[]Server]
 	// utilizationBits is the float64 that Utilization returns.
 	utilizationBits    atomic.Uint64
 	isBusy, isDraining atomic.Bool

@@ -18,6 +18,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/gateway/browser"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -36,6 +37,7 @@ func dialGateway(t testing.TB, url string) testPage {
 	socket, _, err := websocket.Dial(ctx, url+"/browser/socket", nil) //nolint:bodyclose // Dial closes the body.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.CloseNow() })
+	socket.SetReadLimit(-1)
 	return testPage{t, ctx, socket}
 }
 
@@ -55,30 +57,47 @@ func (p testPage) sendHello(version int, proofKey string, proof any) {
 	}))
 }
 
-// attachPage sends the hello and pings, and waits until the group "north" is joined.
+// attachPage attaches a page of the previous release, which gets audio without selecting a mode.
 func attachPage(t testing.TB, url string, credentials *client.Credentials) testPage {
+	return attachPageOfVersion(t, 2, url, credentials)
+}
+
+// attachPageOfVersion sends the hello and pings, and waits until the group "north" is joined.
+func attachPageOfVersion(t testing.TB, version int, url string, credentials *client.Credentials) testPage {
 	page := dialGateway(t, url)
-	page.sendHello(2, "delegation", page.signDelegation(credentials))
-	go func() {
-		for wsjson.Write(page.ctx, page.socket, map[string]string{"type": "ping"}) == nil {
-			time.Sleep(time.Second)
-		}
-	}()
+	page.sendHello(version, "delegation", page.signDelegation(credentials))
+	go page.sendPings()
 	page.readUntil(`"joined"`)
 	return page
+}
+
+func (p testPage) sendPings() {
+	for wsjson.Write(p.ctx, p.socket, map[string]string{"type": "ping"}) == nil {
+		time.Sleep(time.Second)
+	}
 }
 
 func (p testPage) sendText(message string) {
 	require.NoError(p.t, p.socket.Write(p.ctx, websocket.MessageText, []byte(message)))
 }
 
-// readUntil returns the next message that contains substring.
+// readUntil returns the next control message that contains substring.
 func (p testPage) readUntil(substring string) string {
+	message, _ := p.readFramesUntil(substring)
+	return message
+}
+
+// readFramesUntil is like readUntil, and also returns the sequence numbers of the frames before that message.
+func (p testPage) readFramesUntil(substring string) (_ string, sequences []uint32) {
 	for {
-		_, message, err := p.socket.Read(p.ctx)
+		messageType, message, err := p.socket.Read(p.ctx)
 		require.NoError(p.t, err, "waiting for a message with %s", substring)
-		if strings.Contains(string(message), substring) {
-			return string(message)
+		if messageType == websocket.MessageBinary {
+			frame, err := browser.ParseFrame(message)
+			require.NoError(p.t, err)
+			sequences = append(sequences, frame.Sequence)
+		} else if strings.Contains(string(message), substring) {
+			return string(message), sequences
 		}
 	}
 }

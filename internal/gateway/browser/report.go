@@ -27,7 +27,10 @@ func (s *session) reportEvent(event client.Event) {
 	}
 	switch event.Type {
 	case client.EventConnected:
+		s.isConnected.Store(true)
 		s.markAuthenticated()
+	case client.EventDisconnected:
+		s.isConnected.Store(false)
 	case client.EventGranted:
 		s.transmitEarlyFrames(event)
 	case client.EventJoined, client.EventJoinRefused, client.EventLeft:

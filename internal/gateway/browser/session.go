@@ -33,8 +33,8 @@ type session struct {
 	// authenticationTimer disconnects the page. It is stopped when a server first accepts the credentials.
 	authenticationTimer *time.Timer
 	// verifiedIdentity is nil unless the page has asked for the alarms, with credentials of this overlay.
-	verifiedIdentity atomic.Pointer[identity.Identity]
-	isAskedToMove    atomic.Bool
+	verifiedIdentity           atomic.Pointer[identity.Identity]
+	isConnected, isAskedToMove atomic.Bool
 
 	// selectionMutex makes the handset's selection and selectionRevision change together.
 	selectionMutex    sync.Mutex
@@ -147,7 +147,8 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 		s.resumeAlarm(message.Alarm)
 	case "alarm_shown", "acknowledge_alarm":
 		key := alarm.Key{Handset: message.Alarm.Handset, ID: message.Alarm.ID}
-		s.page.gateway.alarms.addAction(s, alarmAction{key, message.Alarm.Sequence, message.Type == "acknowledge_alarm"})
+		action := alarmAction{key, message.Alarm.Sequence, message.Type == "acknowledge_alarm"}
+		s.page.gateway.alarms.addAction(s, action)
 	case "played":
 		s.handset.ReportPlayed(message.Group, message.Token, message.FrameCount)
 	case "unheard":

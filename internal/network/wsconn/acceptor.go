@@ -56,7 +56,8 @@ func NewAcceptor(limit int) *Acceptor {
 	return &Acceptor{stats: Stats{
 		Limit: limit, OpenCounts: map[Kind]int{KindPage: 0, KindTunnel: 0},
 		RefusalCounts: map[Refusal]uint64{
-			{KindPage, ReasonLimit}: 0, {KindPage, ReasonLoad}: 0, {KindPage, ReasonDraining}: 0, {KindTunnel, ReasonLimit}: 0,
+			{KindPage, ReasonLimit}: 0, {KindPage, ReasonLoad}: 0, {KindPage, ReasonDraining}: 0,
+			{KindTunnel, ReasonLimit}: 0,
 		},
 	}}
 }
@@ -138,7 +139,8 @@ func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	}
 	stream, isStream := underlying.(*Stream)
 	if !isStream {
-		return nil, nil, errors.Join(fmt.Errorf("the connection is a %T, expected a Stream", underlying), connection.Close())
+		err := fmt.Errorf("the connection is a %T, expected a Stream", underlying)
+		return nil, nil, errors.Join(err, connection.Close())
 	}
 	stream.SetNonBlocking()
 	stream.releaseSlot()

@@ -54,3 +54,14 @@ test("a higher token discards the buffered frames of its group only", () => {
   );
   expect(renderPeriods(mixer)).toEqual([0, 0, 0, 0, 15, 0, 0, 0]);
 });
+
+test("only rendered frames count as played", () => {
+  const [running, suspended] = [createMixer({ sequence: 1 }), createMixer({ sequence: 1 })];
+  expect(running.takePlayedFrames()).toEqual([]);
+  renderPeriods(running);
+  renderPeriods(suspended, 5000);
+  expect([running.takePlayedFrames(), suspended.takePlayedFrames()]).toEqual([
+    [{ group: "north", token: 1n }],
+    [],
+  ]);
+});

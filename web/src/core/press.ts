@@ -83,6 +83,7 @@ export class Press {
     if (this.phase === "ended" || connection === this.target) return;
     this.target = connection;
     if (!this.routes.has(connection)) this.openRoute(connection);
+    this.sendPendingFrames();
     this.sendPendingRelease();
   }
 

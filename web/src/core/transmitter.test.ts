@@ -251,3 +251,20 @@ test("a late report marks a burst that has already ended", async () => {
   await first.emitEvent("live_lost", { request: undefined });
   expect(transmitter.bursts.latest?.wasDelayed).toBe(true);
 });
+
+test("a moved hold sends its frames before the new gateway's grant, and its release after it", async () => {
+  await first.grantFloor();
+  captureFrames(20, 40);
+  second.hasCurrentVersion = true;
+  press.moveTo(second);
+  transmitter.releaseButton("talk");
+  expect(second.log).toEqual(["press 1 from 0", 0, 1]);
+  await second.grantFloor();
+  expect(second.log.at(-1)).toBe("release");
+});
+
+test("a burst whose capture stops while the button is down lacks its end", async () => {
+  await first.grantFloor();
+  captureFrames(20, 3500);
+  expect([tones.at(-1), transmitter.bursts.latest?.isTruncated]).toEqual(["revoked", true]);
+});

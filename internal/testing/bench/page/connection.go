@@ -92,8 +92,9 @@ func (c *connection) isUsable() bool {
 
 func (c *connection) sendData(messageType websocket.MessageType, content []byte) {
 	if c.version != 0 && !c.isClosed() {
-		// The reader notices a failure.
-		c.uplink.send(client.Now(), len(content), func() { _ = c.socket.Write(context.Background(), messageType, content) })
+		c.uplink.send(client.Now(), len(content), func() {
+			_ = c.socket.Write(context.Background(), messageType, content) // The reader notices a failure.
+		})
 	}
 }
 

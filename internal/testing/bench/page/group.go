@@ -87,6 +87,9 @@ func (g *group) updateJoinState() {
 }
 
 func (g *group) handleFloor(c *connection, floor browser.FloorState) {
+	if floor.Holder != nil {
+		g.page.requestDisplayName(floor.Holder.Handset)
+	}
 	if g.floorAvailability[c] = floor.IsAvailable; g.hasLastToken || !floor.IsAvailable {
 		return
 	}
@@ -99,6 +102,7 @@ func (g *group) handleEvent(c *connection, event browser.EventFields) {
 	switch {
 	case event.Type == client.EventBurstStarted:
 		g.raiseFence(event.Token)
+		g.page.requestDisplayName(event.Talker)
 	case event.Type == client.EventBurstEnded && c == g.page.primary:
 		g.page.NewTimer(func() { g.reportPlayout(event.Token) }).ResetAfter(burstSettleDelay)
 	case event.Type == client.EventBurstMissed:
@@ -118,7 +122,9 @@ func (g *group) handleEvent(c *connection, event browser.EventFields) {
 func (g *group) reportPlayout(token uint64) {
 	g.lastToken, g.hasLastToken, g.reportedTokens[token] = max(g.lastToken, token), true, true
 	if primary := g.page.primary; primary != nil && primary.version == protocolVersion {
-		primary.send(message{"type": "played", "group": g.name, "token": formatToken(token), "frameCount": g.playedCounts[token]})
+		primary.send(message{
+			"type": "played", "group": g.name, "token": formatToken(token), "frameCount": g.playedCounts[token],
+		})
 	}
 }
 

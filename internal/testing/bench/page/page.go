@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -54,6 +55,7 @@ type Page struct {
 	// unstoredBursts has the holds with frames that no gateway has confirmed as stored.
 	unstoredBursts []*press
 	downloads      []*download
+	knownNames     map[string]bool
 }
 
 // message is a control message to a gateway.
@@ -62,6 +64,7 @@ type message map[string]any
 // Start loads a page, which connects by itself.
 func Start(config Config) *Page {
 	p := &Page{config: config, instance: rand.Uint64(), alarm: client.Alarm{Sequence: config.AlarmSequence}}
+	p.knownNames = map[string]bool{}
 	p.pool = pool{page: p, servers: config.Servers, dialedAt: map[string]client.Time{}, backoff: minBackoff}
 	p.lifetime, p.abort = context.WithCancel(context.Background())
 	var ticker *client.Timer
@@ -143,6 +146,15 @@ func (p *Page) listLastTokens() (lastTokens [][2]string) {
 	return lastTokens
 }
 
+// requestDisplayName asks for the name that the display would show for a talker or holder.
+func (p *Page) requestDisplayName(handset string) {
+	if !p.knownNames[handset] && p.primary != nil {
+		p.knownNames[handset] = true
+		call := message{"type": "call", "method": http.MethodGet, "path": "/v1/display-names?name=" + handset}
+		p.primary.sendCall(call, func(gatewayMessage) {})
+	}
+}
+
 func formatToken(token uint64) string { return strconv.FormatUint(token, 10) }
 
 // findGroup returns nil unless name was passed to Join.
@@ -221,7 +233,8 @@ func (d *download) sendRequest() {
 		return
 	}
 	if d.connection = d.page.findBulkConnection(); d.connection != nil {
-		d.connection.sendCall(message{"type": "fetch_recording", "group": d.group, "token": formatToken(d.token)}, d.finish)
+		call := message{"type": "fetch_recording", "group": d.group, "token": formatToken(d.token)}
+		d.connection.sendCall(call, d.finish)
 	}
 }
 

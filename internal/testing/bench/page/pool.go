@@ -81,11 +81,12 @@ func (p *pool) maintainConnections() {
 
 func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.Duration) {
 	carriesPress, pingInterval := p.carriesPress(c), idlePingInterval
-	if carriesPress || c == p.primary && p.isPrimaryLate(now) {
+	switch {
+	case carriesPress || c == p.primary && p.isPrimaryLate(now):
 		pingInterval = pressPingInterval
-	} else if c.version == previousProtocolVersion {
+	case c.version == previousProtocolVersion:
 		pingInterval = previousPingInterval
-	} else if c.mode == browser.ModeStandby && p.primary.isUsable() {
+	case c.mode == browser.ModeStandby && p.primary.isUsable():
 		pingInterval = standbyPingInterval
 	}
 	c.checkLiveness(now, elapsedTime, pingInterval)
@@ -141,7 +142,8 @@ func (c *connection) computeRank(selected *group) (rank int) {
 
 // isPrimaryLate reports whether the primary connection is silent during a burst, or lacks one that another has.
 func (p *pool) isPrimaryLate(now client.Time) bool {
-	if len(p.primary.activeGroups) > 0 && now.Sub(p.primary.receivedAt) > maxSilence && p.primary.version == protocolVersion {
+	expectsWrites := len(p.primary.activeGroups) > 0 && p.primary.version == protocolVersion
+	if expectsWrites && now.Sub(p.primary.receivedAt) > maxSilence {
 		return true
 	}
 	for _, c := range p.connections {
@@ -149,8 +151,8 @@ func (p *pool) isPrimaryLate(now client.Time) bool {
 			continue
 		}
 		for name, activityAt := range c.activityAt {
-			age := now.Sub(activityAt)
-			if age >= announcementGrace && age < listeningDuration && activityAt.Sub(p.primary.activityAt[name]) > maxSilence {
+			age, lead := now.Sub(activityAt), activityAt.Sub(p.primary.activityAt[name])
+			if age >= announcementGrace && age < listeningDuration && lead > maxSilence {
 				return true
 			}
 		}
@@ -228,7 +230,9 @@ func (p *pool) dialServer(now client.Time) {
 	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
 	candidates, siteCounts := slices.Clone(p.servers), map[string]int{}
 	for _, c := range p.connections {
-		candidates = slices.DeleteFunc(candidates, func(server browser.Server) bool { return server.URL == c.server.URL })
+		candidates = slices.DeleteFunc(candidates, func(server browser.Server) bool {
+			return server.URL == c.server.URL
+		})
 		siteCounts[c.server.Site] = 1
 	}
 	if len(candidates) == 0 {

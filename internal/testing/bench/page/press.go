@@ -50,7 +50,9 @@ type route struct {
 }
 
 func newPress(g *group, request client.RequestID, priority client.Priority) *press {
-	return &press{group: g, request: request, priority: priority, phaseStart: client.Now(), routes: map[*connection]*route{}}
+	return &press{
+		group: g, request: request, priority: priority, phaseStart: client.Now(), routes: map[*connection]*route{},
+	}
 }
 
 // isOpen is false for a nil press.

@@ -30,8 +30,9 @@ type socketReader struct {
 func (c *connection) runSocket(url string) {
 	reader := &socketReader{connection: c}
 	transport := &http.Transport{TLSClientConfig: c.page.config.TLS, DialContext: reader.dial, DisableKeepAlives: true}
+	options := &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}}
 	//nolint:bodyclose // The WebSocket library owns the body.
-	socket, _, err := websocket.Dial(c.lifetime, url, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	socket, _, err := websocket.Dial(c.lifetime, url, options)
 	if err != nil {
 		c.post(c.close)
 		return
@@ -73,7 +74,8 @@ func (r *socketReader) readMessages(socket *websocket.Conn) {
 		if err != nil {
 			return
 		}
-		r.messages = append(r.messages, receivedMessage{messageType == websocket.MessageBinary, bytes.Clone(buffer.Bytes())})
+		isBinary := messageType == websocket.MessageBinary
+		r.messages = append(r.messages, receivedMessage{isBinary, bytes.Clone(buffer.Bytes())})
 	}
 }
 

@@ -1,0 +1,145 @@
+package browser_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket/wsjson"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/deployment/localcluster"
+)
+
+func attachConsole(t testing.TB, cluster *localcluster.Cluster, url, name string) testPage {
+	console := dialGateway(t, url)
+	console.sendHello(2, "delegation", console.signDelegation(issueHandset(t, cluster, name, identity.RoleDispatcher)))
+	go console.sendPings()
+	console.sendText(`{"type":"watch_alarms"}`)
+	console.readUntil(`"isCurrent":true`)
+	return console
+}
+
+// showAlarms marks each alarm as shown, until it has seen those of handsetCount handsets.
+func (p testPage) showAlarms(handsetCount int) error {
+	for seen := map[string]bool{}; len(seen) < handsetCount; {
+		var message struct{ Alarms []client.Alarm }
+		if err := wsjson.Read(p.ctx, p.socket, &message); err != nil {
+			return err
+		}
+		for _, alarm := range message.Alarms {
+			if seen[alarm.Handset] = true; alarm.State != client.AlarmStored {
+				continue
+			}
+			if err := wsjson.Write(p.ctx, p.socket, map[string]any{"type": "alarm_shown", "alarm": alarm}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// connectSenders returns a function that makes count connected handsets raise an alarm each.
+func connectSenders(t testing.TB, cluster *localcluster.Cluster, count int) (raiseAlarms func() error) {
+	loop, err := client.StartLoop(client.LoopConfig{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, loop.Close()) })
+	var senders []*client.InlineHandset
+	for index := range count {
+		connected := make(chan struct{}, 1)
+		config := client.Config{
+			Credentials: issueHandset(t, cluster, fmt.Sprint("sender-", index), identity.RoleCrew),
+			Servers:     cluster.ListAddressStrings(), DisableFallback: true, AlarmStore: &client.MemoryAlarmStore{},
+			OnEvent: func(event client.Event) {
+				if event.Type == client.EventConnected && len(connected) == 0 {
+					connected <- struct{}{}
+				}
+			},
+		}
+		require.NoError(t, loop.Call(func() error {
+			sender, err := loop.AddHandset(config, client.Link{})
+			senders = append(senders, sender)
+			return err
+		}))
+		if index%500 == 499 || index == count-1 { // Waiting paces the handshakes.
+			<-connected
+		}
+	}
+	return func() error {
+		return loop.Call(func() (err error) {
+			for _, sender := range senders {
+				sender.Invoke(func() { _, err = sender.RaiseAlarm("") })
+			}
+			return err
+		})
+	}
+}
+
+// runAlarmSurge raises the alarms during a burst of frameCount frames between two pages on the first of the
+// consoles' two gateways. It returns when the last socket had the last alarm, and the frames that were delivered.
+func runAlarmSurge(t testing.TB, alarmCount, consoleCount int, frameCount uint32) (time.Duration, []uint32) {
+	cluster, talkerCredentials, listenerCredentials := startCall(t)
+	urls, raiseAlarms := cluster.ListURLs(), connectSenders(t, cluster, alarmCount)
+	var consoles errgroup.Group
+	for index := range 2 * consoleCount {
+		console := attachConsole(t, cluster, urls[index%2], fmt.Sprint("console-", index/2))
+		consoles.Go(func() error { return console.showAlarms(alarmCount) })
+	}
+	talker, listener := attachPage(t, urls[0], talkerCredentials), attachPage(t, urls[0], listenerCredentials)
+	talker.press(1, client.PriorityNormal)
+	talker.readUntil(`"granted"`)
+	var surge errgroup.Group
+	var duration time.Duration
+	surge.Go(func() error {
+		defer func(start time.Time) { duration = time.Since(start) }(time.Now())
+		consoles.Go(raiseAlarms)
+		return consoles.Wait()
+	})
+	talker.sendFrames(1, 0, frameCount)
+	talker.release()
+	require.NoError(t, surge.Wait())
+	require.Contains(t, talker.readUntil(`"floor_ended"`), `"reason":"released"`)
+	_, sequences := listener.readFramesUntil(`"burst_ended"`)
+	return duration, sequences
+}
+
+func TestEveryConsoleGetsEveryAlarmDuringACall(t *testing.T) {
+	_, sequences := runAlarmSurge(t, 20, 3, 25)
+	require.NotEmpty(t, sequences)
+}
+
+// BenchmarkAlarmSurge reports the time in which 2,000 simultaneous alarms reach 50 consoles.
+func BenchmarkAlarmSurge(b *testing.B) {
+	const frameCount = 250
+	duration, sequences := runAlarmSurge(b, 2000, 50, frameCount)
+	b.ReportMetric(float64(duration.Milliseconds()), "ms")
+	b.ReportMetric(float64(frameCount-len(sequences)), "lost_frames")
+}
+
+func TestOnlyCurrentDispatchersGetAlarms(t *testing.T) {
+	cluster, crewCredentials, _ := startCall(t)
+	url := cluster.ListURLs()[0]
+	crew := attachPage(t, url, crewCredentials)
+	crew.sendText(`{"type":"watch_alarms"}`)
+	revoked, current := attachConsole(t, cluster, url, "listener"), attachConsole(t, cluster, url, "console")
+	operator, err := cluster.NewAdminClient()
+	require.NoError(t, err)
+	_, err = operator.ChangeHandset(t.Context(), directory.HandsetChange{Mode: directory.ModeRevoke, Name: "listener"})
+	require.NoError(t, err)
+	revoked.readUntil(`"isCurrent":false`)
+
+	require.NoError(t, connectSenders(t, cluster, 1)())
+	require.NoError(t, current.showAlarms(1))
+	current.readUntil(`"state":"shown"`)
+	for _, page := range []testPage{crew, revoked} {
+		page.sendText(`{"type":"ping","sentAt":1}`)
+		for message := ""; !strings.Contains(message, `"sentAt":1`); message = page.readUntil("") {
+			require.NotContains(t, message, "sender-0")
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package browser_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/gateway/browser"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/testing/clustertest"
+)
+
+// startCall returns a cluster with the group "north", and the credentials of its members "talker" and "listener".
+func startCall(t testing.TB) (cluster *localcluster.Cluster, talker, listener *client.Credentials) {
+	cluster = clustertest.Start(t, localcluster.Config{})
+	require.NoError(t, cluster.PutGroup(t.Context(), "north", "talker", "listener"))
+	talker = issueHandset(t, cluster, "talker", identity.RoleCrew)
+	return cluster, talker, issueHandset(t, cluster, "listener", identity.RoleCrew)
+}
+
+func issueHandset(t testing.TB, cluster *localcluster.Cluster, name string, role identity.Role) *client.Credentials {
+	credentials, err := cluster.IssueHandset(name, role)
+	require.NoError(t, err)
+	return credentials
+}
+
+func (p testPage) press(request int, priority client.Priority) {
+	p.sendText(fmt.Sprintf(`{"type":"press","group":"north","request":%d,"priority":%d}`, request, priority))
+}
+
+func (p testPage) release() { p.sendText(`{"type":"release","group":"north"}`) }
+
+// sendFrames sends the frames from firstSequence up to endSequence in real time.
+func (p testPage) sendFrames(token uint64, firstSequence, endSequence uint32) {
+	for sequence := firstSequence; sequence < endSequence; sequence++ {
+		frame := browser.Frame{
+			Group: "north", Token: token, Sequence: sequence,
+			TimeMillis: time.Duration(client.Now()).Milliseconds(), Payload: []byte{byte(sequence)},
+		}
+		require.NoError(p.t, p.socket.Write(p.ctx, websocket.MessageBinary, frame.Append(nil)))
+		time.Sleep(client.FrameDuration)
+	}
+}
+
+// synchronize returns when the gateway has handled all earlier messages, with the frames that it sent until then.
+func (p testPage) synchronize() []uint32 {
+	p.sendText(`{"type":"ping","sentAt":1}`)
+	_, sequences := p.readFramesUntil(`"sentAt":1`)
+	return sequences
+}
+
+func (p testPage) setMode(mode string) { p.sendText(fmt.Sprintf(`{"type":"mode","mode":%q}`, mode)) }
+
+func (p testPage) readStoredFrameCount() int {
+	var message struct{ Event browser.EventFields }
+	require.NoError(p.t, json.Unmarshal([]byte(p.readUntil(`"burst_stored"`)), &message))
+	return message.Event.FrameCount
+}
+
+func TestStandbyAnnouncesBurstAndSendsFramesOnlyWhileListening(t *testing.T) {
+	cluster, talkerCredentials, listenerCredentials := startCall(t)
+	talker := attachPage(t, cluster.ListURLs()[0], talkerCredentials)
+	standby := attachPageOfVersion(t, 3, cluster.ListURLs()[1], listenerCredentials)
+	talker.press(1, client.PriorityNormal)
+	talker.readUntil(`"granted"`)
+	talker.sendFrames(1, 0, 50)
+	_, sequences := standby.readFramesUntil(`"announcement"`)
+	require.Empty(t, append(sequences, standby.synchronize()...))
+
+	standby.setMode(browser.ModeListening)
+	talker.sendFrames(1, 50, 60)
+	talker.release()
+	_, sequences = standby.readFramesUntil(`"burst_ended"`)
+	require.IsIncreasing(t, sequences)
+	require.Less(t, sequences[0], uint32(50), "the frames from before the request that can still play")
+	require.Greater(t, sequences[0], uint32(25), "no expired frame")
+}
+
+func TestOnlyThePageCanReportABurstAsHeard(t *testing.T) {
+	cluster, talkerCredentials, listenerCredentials := startCall(t)
+	talker := attachPage(t, cluster.ListURLs()[0], talkerCredentials)
+	listener := attachPageOfVersion(t, 3, cluster.ListURLs()[1], listenerCredentials)
+	listener.setMode(browser.ModePrimary)
+	listener.synchronize()
+	for token := 1; token <= 2; token++ {
+		talker.press(token, client.PriorityNormal)
+		talker.readUntil(`"granted"`)
+		talker.sendFrames(uint64(token), 0, 10)
+		talker.release()
+		require.Equal(t, 10, talker.readStoredFrameCount())
+	}
+	listener.sendText(`{"type":"played","group":"north","token":"2","frameCount":10}`)
+	listener.readUntil(`"type":"burst_missed","group":"north","token":"1"`)
+	require.NoError(t, listener.socket.CloseNow()) // The gateway then sends all of its reports.
+
+	operator, err := cluster.NewAdminClient()
+	require.NoError(t, err)
+	fetchOutcome := func(token uint64) recording.Outcome {
+		delivery, _ := operator.FetchDelivery(t.Context(), "north", token, "listener")
+		return delivery.Outcome
+	}
+	require.Eventually(t, func() bool { return fetchOutcome(2) == recording.OutcomeLive }, testTimeout, time.Second/10)
+	require.Equal(t, recording.OutcomeUnknown, fetchOutcome(1))
+}
+
+func TestPreemptedPageLosesNoFrameInTransit(t *testing.T) {
+	cluster, talkerCredentials, otherCredentials := startCall(t)
+	talker := attachPage(t, cluster.ListURLs()[0], talkerCredentials)
+	other := attachPage(t, cluster.ListURLs()[1], otherCredentials)
+	talker.press(1, client.PriorityNormal)
+	talker.sendFrames(1, 0, 10) // The first ones precede the grant, as after a move.
+	talker.readUntil(`"granted"`)
+	other.press(1, client.PriorityEmergency)
+	talker.readUntil(`"preempted"`)
+	talker.sendFrames(1, 10, 12)
+	talker.release()
+	require.Equal(t, 12, talker.readStoredFrameCount())
+	checkResponse(t, cluster.ListURLs()[0]+"/metrics", http.StatusOK, `ringtalk_websockets{kind="page"} 1`)
+}

@@ -1,0 +1,73 @@
+import { expect, test } from "vitest";
+import { Fixture } from "./fixture";
+import type { User } from "./user";
+
+const fixture = new Fixture(3);
+const { cluster } = fixture;
+
+/** A report travels with the next refresh of its group. */
+const REPORT_POLLING = { timeout: 40_000, interval: 500 };
+
+async function fetchOutcome(group: string, token: number, handset: string): Promise<string | undefined> {
+  const output = await cluster.runCommand("recording", "heard", group, String(token), handset);
+  return /"outcome":"(\w+)"/.exec(JSON.stringify(output))?.[1];
+}
+
+/** Stops all scripts of the page while its sockets stay open, as a locked phone does. */
+async function freezePage({ page }: User) {
+  const debuggerSession = await page.context().newCDPSession(page);
+  await debuggerSession.send("Debugger.enable");
+  const paused = new Promise((resolve) => debuggerSession.once("Debugger.paused", resolve));
+  await Promise.all([debuggerSession.send("Debugger.pause"), paused]);
+  return () => debuggerSession.detach();
+}
+
+async function stallDownlink({ page }: User) {
+  await page.evaluate(() => window.setDownlinkStalled(true));
+  return () => page.evaluate(() => window.setDownlinkStalled(false));
+}
+
+test.each([
+  ["Frozen", freezePage],
+  ["Stalled", stallDownlink],
+])(
+  "%s: a burst that reached only the gateway is missed, and never counts as heard",
+  async (group, interrupt) => {
+    const [talker, listener] = await fixture.signInPair(group, `${group} talker`, `${group} listener`);
+    const resume = await interrupt(listener);
+    await talker.talkAndStore(50);
+    await resume();
+    await listener.waitForText(".notice", "You missed 1 burst.");
+    expect((await listener.readProbe()).frames.length).toBeLessThan(25);
+
+    await listener.waitForText(".display", "Floor is free");
+    await talker.talkAndStore(25);
+    await expect.poll(() => fetchOutcome(group, 2, `${group} listener`), REPORT_POLLING).toBe("live");
+    await expect
+      .poll(() => fetchOutcome(group, 1, `${group} listener`), REPORT_POLLING)
+      .toMatch(/frames_lost|offline/);
+  },
+);
+
+test.each([
+  ["After the release", false, "Your burst did not all go out live. It is stored"],
+  [
+    "While talking",
+    true,
+    "The end of your burst is missing: say it again. The start did not all go out live, and is stored",
+  ],
+])("%s: speech from a dead zone survives a reload", async (group, isTalking, expectedNotice) => {
+  const [talker] = await fixture.signInPair(group, `${group} 1`, `${group} 2`);
+  await talker.pressTalkKey();
+  await talker.keepTalking(25);
+  await talker.page.evaluate(() => window.setCoverage(false));
+  await talker.waitForText(".display", "Not going out live");
+  await talker.keepTalking(25);
+  if (!isTalking) await talker.releaseTalkKey();
+  const { encodedFrameCount } = await talker.readProbe();
+  if (isTalking) await talker.keepTalking(15);
+  await talker.page.reload();
+  await talker.waitForText(".notice", expectedNotice);
+  const listing = JSON.stringify(await cluster.runCommand("recording", "list", "--group", group));
+  expect(Number(/"frame_count":(\d+)/.exec(listing)?.[1])).toBeGreaterThanOrEqual(encodedFrameCount - 2);
+});
