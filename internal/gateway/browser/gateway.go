@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"ringtalk/internal/alarm/distributor"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
@@ -65,10 +67,9 @@ type Gateway struct {
 	floors floorMonitor
 	alarms alarmBoard
 	// downloads has a prepared *http.Request of the admin API for each download ID, one per page at most.
-	downloads sync.Map
-	// displayNames has the function that returns the answer for each recent request for display names.
-	displayNames sync.Map
-	servers      atomic.Pointer[[]Server]
+	downloads        sync.Map
+	displayNameCalls singleflight.Group
+	servers          atomic.Pointer[[]Server]
 	// utilizationBits is the float64 that Utilization returns.
 	utilizationBits    atomic.Uint64
 	isBusy, isDraining atomic.Bool
