@@ -78,7 +78,7 @@ func (h *Handset) addCall(name string) *call {
 	c := &call{handset: h, name: name, group: wire.GroupID(name)}
 	c.leaveTimer = h.env.Scheduler.NewTimer(c.finishLeaving)
 	c.relayLink = relayLink{call: c, timer: h.env.Scheduler.NewTimer(c.relayLink.handleTimer)}
-	c.receiver = subscription.NewReceiver(h.env, subscription.SubscriptionConfig{
+	c.receiver = subscription.NewReceiver(h.env, subscription.Config{
 		Group: c.group, Connector: h.pool, Link: h.link,
 		CompleteRequest: c.completeSubscribe, OnChange: c.handleSubscriptionChange,
 		Discover: func(attempt int) {

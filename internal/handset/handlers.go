@@ -50,12 +50,25 @@ func (h *Handset) registerHandlers() {
 			c.relayLink.handleOffer(session, offer)
 		}
 	})
+	subscription.HandleLinkProbe(h.endpoint, transport.FromServers, h.handleLinkProbe)
 	subscription.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
 		if c := h.findCall(ack.Group); c != nil && c.sender != nil {
 			c.sender.handleAck(session.Peer().ID, ack)
 			h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
 		}
 	})
+}
+
+func (h *Handset) handleLinkProbe(session *transport.Session, probe wire.LinkProbe) {
+	for _, c := range h.calls {
+		switch {
+		case !probe.MatchesGroup(c.group):
+		case c.sender != nil && !c.sender.isFinished():
+			c.sender.proveLoss(probe.Sequence())
+		default:
+			c.receiver.HandleLinkProbe(session.Peer().ID, probe.Sequence())
+		}
+	}
 }
 
 func (h *Handset) handleEstablished(session *transport.Session) {

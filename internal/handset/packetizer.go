@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/repair"
 	"ringtalk/internal/media/subscription"
 )
 
@@ -26,11 +27,13 @@ const (
 func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
 	roundTrip, _ := c.receiver.GetRoundTripRange()
 	switch configured := c.handset.config.FramesPerDatagram; {
+	case configured == 0 && c.handset.link.IsStalled():
+		return steadyFramesPerDatagram // Smaller batches would lengthen the link's queue.
 	case c.receiver.Route().GetUsesRelays() && roundTrip > wire.FrameDuration && configured != 1:
 		return relayFramesPerDatagram
 	case configured != 0:
 		return uint8(configured)
-	case c.handset.link.IsProneToStalls():
+	case c.handset.link.IsProneToStalls() && c.handset.link.GetIntensity() != repair.Minimal:
 		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
 	}
 	transitTime, repairTime := c.receiver.EstimateWorstListener()

@@ -19,6 +19,7 @@ type Scheduler struct {
 	// stallTimes are the ends of the last two stalls, the older first.
 	stallTimes [2]Time
 	resumedAt  Time
+	lateness   Peak
 }
 
 // NewScheduler returns a Scheduler whose current time is now.
@@ -32,6 +33,9 @@ func (s *Scheduler) Since(earlier Time) time.Duration { return s.now.Sub(earlier
 
 // SetTime moves the current time forward without running timers.
 func (s *Scheduler) SetTime(now Time) {
+	if dueAt := max(s.now, s.NextDeadline()); now > dueAt {
+		s.lateness.Observe(now, now.Sub(dueAt))
+	}
 	if now.Add(-minStallDuration) >= max(s.now, s.NextDeadline()) {
 		s.stallTimes = [2]Time{s.stallTimes[1], now}
 	}
@@ -44,6 +48,9 @@ func (s *Scheduler) SetTime(now Time) {
 // ResumedAt returns when the latest pause of the process ended, or zero. Messages that are handled
 // just after it may be as old as the pause.
 func (s *Scheduler) ResumedAt() Time { return s.resumedAt }
+
+// PeakLateness returns by how much a timer has been late at most, within the memory of a Peak.
+func (s *Scheduler) PeakLateness() time.Duration { return s.lateness.Get(s.now) }
 
 // HasStalled reports whether a timer has been late by minStallDuration within the last period.
 func (s *Scheduler) HasStalled(period time.Duration) bool {

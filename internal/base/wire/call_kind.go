@@ -26,4 +26,5 @@ const (
 	KindGroupAnnouncement                         // GroupAnnouncement
 	KindWakeUp                                    // The group's ID, toward the listeners, shortly before a burst
 	KindStampedFrames                             // generation[8] version[8] and a FrameBatch, from a server to a server
+	KindLinkProbe                                 // LinkProbe
 )

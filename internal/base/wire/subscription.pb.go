@@ -93,9 +93,7 @@ type Subscribe struct {
 	RejectedRelay []byte `protobuf:"bytes,7,opt,name=rejected_relay,json=rejectedRelay,proto3" json:"rejected_relay,omitempty"`
 	// The handset asks to stay on this server instead of moving to the group's own servers.
 	UseHomeServer bool `protobuf:"varint,8,opt,name=use_home_server,json=useHomeServer,proto3" json:"use_home_server,omitempty"`
-	// The sender's link delays datagrams and loses none, so it needs no copies.
-	IsQueueing bool `protobuf:"varint,9,opt,name=is_queueing,json=isQueueing,proto3" json:"is_queueing,omitempty"`
-	// The sender is a server that takes frames and membership verdicts from a fan-out server.
+	// The sender is a server that takes frames and membership checks from a fan-out server.
 	IsEntry bool `protobuf:"varint,15,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
 	// The handset's RelayVersion. A server uses it as a relay or as a child only if that is its own.
 	RelayVersion  uint32 `protobuf:"varint,35,opt,name=relay_version,json=relayVersion,proto3" json:"relay_version,omitempty"`
@@ -185,13 +183,6 @@ func (x *Subscribe) GetRejectedRelay() []byte {
 func (x *Subscribe) GetUseHomeServer() bool {
 	if x != nil {
 		return x.UseHomeServer
-	}
-	return false
-}
-
-func (x *Subscribe) GetIsQueueing() bool {
-	if x != nil {
-		return x.IsQueueing
 	}
 	return false
 }
@@ -1050,7 +1041,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xe5\x02\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xca\x02\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1059,11 +1050,10 @@ const file_subscription_proto_rawDesc = "" +
 	"\x0erelay_capacity\x18\x05 \x01(\rR\rrelayCapacity\x12\x14\n" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12%\n" +
 	"\x0erejected_relay\x18\a \x01(\fR\rrejectedRelay\x12&\n" +
-	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\x12\x1f\n" +
-	"\vis_queueing\x18\t \x01(\bR\n" +
-	"isQueueing\x12\x19\n" +
+	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\x12\x19\n" +
 	"\bis_entry\x18\x0f \x01(\bR\aisEntry\x12#\n" +
-	"\rrelay_version\x18# \x01(\rR\frelayVersion\"h\n" +
+	"\rrelay_version\x18# \x01(\rR\frelayVersionJ\x04\b\t\x10\n" +
+	"\"h\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +

@@ -176,7 +176,7 @@ func (s *Service) handleAuthorizeRequest(session *transport.Session, request *wi
 	}
 }
 
-func (s *Service) handleAuthorizeReply(session *transport.Session, reply *wire.AuthorizeReply) {
+func (s *Service) handleAuthorizeReply(_ *transport.Session, reply *wire.AuthorizeReply) {
 	t := s.streams[wire.ParseID(reply.Group)]
 	if t == nil || t.isSource() {
 		return

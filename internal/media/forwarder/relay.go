@@ -23,6 +23,8 @@ const (
 	// reached in maxRelayOffers. Both start again at a new address.
 	maxListenerOffers = 4
 	maxRelayOffers    = 2 * wire.MaxRelayChildren
+	// directDuration outlasts a run of losses on a relay's links, and a child's detection of a silent relay.
+	directDuration = 500 * time.Millisecond
 	// relaySuspension is how long a relay gets no new child after one has rejected it. It doubles
 	// with each rejection, up to maxSuspensionDoublings times.
 	relaySuspension        = time.Second
@@ -34,6 +36,8 @@ type relayState struct {
 	// relay is the subscriber through which this one receives, or nil.
 	relay    *subscriber
 	children []*subscriber
+	// directUntil ends the period after a NACK in which a child also gets every batch from the server.
+	directUntil clock.Time
 	// tagKey is that of the session while relay is set. This copy saves a cache miss per batch.
 	tagKey transport.TagKey
 

@@ -39,7 +39,6 @@ type stream struct {
 	emptySince  clock.Time
 	buffer      subscription.Buffer
 	burst       burstState
-	nacks       nackCounter
 
 	// upstream is the subscription to the replicas or to fan-out servers, or nil if no subscriber needs one.
 	upstream         *subscription.Receiver

@@ -24,6 +24,8 @@ const (
 	maxTargetDelay = 280 * time.Millisecond
 	// maxHoldDelay is the age until which a frame may wait for a missing successor.
 	maxHoldDelay = maxDelay - wire.FrameDuration
+	// latenessFactor allows for a timer that is later than the recent ones.
+	latenessFactor = 3
 	// adaptationStep is the most that the delay changes per frame.
 	adaptationStep = 3 * time.Millisecond
 	// reorderAllowance lets the first datagram of a long retransmission arrive after the second.
@@ -124,7 +126,7 @@ func (p *Player) step(now clock.Time) clock.Time {
 		dueAt = min(dueAt, p.pauseEnd)
 	}
 	if frame.Sequence != p.nextSequence {
-		dueAt = min(frame.Capture.Add(maxDelay), max(p.pauseEnd, frame.Arrival.Add(reorderAllowance)))
+		dueAt = p.computeSkipTime(frame)
 	} else if p.mayPauseTooLong(now, frame) {
 		dueAt = max(dueAt, p.computeHoldEnd(frame))
 	}
@@ -136,6 +138,17 @@ func (p *Player) step(now clock.Time) clock.Time {
 	p.adaptDelay(max(dueAt, frame.Arrival).Sub(frame.Capture))
 	p.output.PlayFrame(p.token, frame)
 	return now
+}
+
+// computeSkipTime returns when frame plays although frames before it are missing.
+func (p *Player) computeSkipTime(frame *subscription.Slot) clock.Time {
+	skipAt := max(p.pauseEnd, frame.Arrival.Add(reorderAllowance))
+	missingDuration := time.Duration(frame.Sequence-p.nextSequence) * wire.FrameDuration
+	if (frame.Arrival > p.pauseEnd || missingDuration > maxPause) && p.path != nil {
+		// The pause is too long already, and an outage has just ended. One repair saves its last frames.
+		skipAt = frame.Arrival.Add(p.path.RepairTime() + repairAllowance)
+	}
+	return min(skipAt, frame.Capture.Add(maxDelay))
 }
 
 // mayPauseTooLong reports whether the successor of frame is missing on a path whose repairs can
@@ -153,7 +166,7 @@ func (p *Player) computeHoldEnd(frame *subscription.Slot) clock.Time {
 	if p.pauseEnd == clock.Never {
 		return frame.Capture.Add(safeDelay) // A longer wait would delay the start of the burst.
 	}
-	return min(frame.Capture.Add(maxHoldDelay), max(p.pauseEnd, frame.Capture.Add(safeDelay)))
+	return min(frame.Capture.Add(min(maxHoldDelay, p.getDelayLimit())), max(p.pauseEnd, frame.Capture.Add(safeDelay)))
 }
 
 func (p *Player) startBurst(now clock.Time, first *subscription.Slot) {
@@ -170,11 +183,17 @@ func (p *Player) startBurst(now clock.Time, first *subscription.Slot) {
 	p.output.StartBurst(p.buffer.Burst())
 }
 
+// getDelayLimit returns the age until which a frame that could play may wait. The rest of its lifetime is
+// the margin for a late timer.
+func (p *Player) getDelayLimit() time.Duration {
+	return max(maxDelay-latenessFactor*p.scheduler.PeakLateness(), safeDelay)
+}
+
 // adaptDelay moves from the delay that the latest frame had toward the target.
 func (p *Player) adaptDelay(current time.Duration) {
 	if p.path != nil {
 		target := min(p.path.ArrivalDelay()+p.path.RepairTime()+repairAllowance, maxTargetDelay)
-		p.delay = min(max(target, current-adaptationStep), current+adaptationStep, maxDelay)
+		p.delay = min(max(target, current-adaptationStep), current+adaptationStep, p.getDelayLimit())
 	}
 }
 

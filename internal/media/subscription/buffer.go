@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/mutation"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/repair"
 )
 
 const (
@@ -42,6 +43,12 @@ func SpanFrom(first uint32) Span { return Span{first, 2 * wire.SequenceLimit} }
 
 // IsEmpty reports whether the span contains nothing.
 func (s Span) IsEmpty() bool { return s.End <= s.First }
+
+// SelectCopy returns the part of a span of missing frames that attempt copies.
+func (s Span) SelectCopy(attempt repair.Attempt) Span {
+	first := min(s.First+attempt.SkippedCount, s.End-1)
+	return Span{first, min(first+attempt.FrameCount, s.End)}
+}
 
 // extend adds a sequence number that is above all those of the span.
 func (s *Span) extend(sequence uint32) {
@@ -113,6 +120,22 @@ func (b *Buffer) FindPlayable(now clock.Time, sequence uint32) *Slot {
 		}
 	}
 	return nil
+}
+
+// ExtendRun widens span by the adjacent frames that have arrived from origin.
+func (b *Buffer) ExtendRun(span Span, origin Origin) Span {
+	hasFrame := func(sequence uint32) bool {
+		slot := &b.slots[sequence%slotCount]
+		isEnd := sequence == b.nextSequence && b.endOrigins&origin != 0
+		return isEnd || slot.Sequence == sequence && slot.allOrigins&origin != 0
+	}
+	for span.First > 0 && hasFrame(span.First-1) {
+		span.First--
+	}
+	for hasFrame(span.End) {
+		span.End++
+	}
+	return span
 }
 
 // HasCapacity reports whether a frame can be stored without displacing one that is still needed.

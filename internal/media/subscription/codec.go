@@ -104,13 +104,36 @@ func (c *Codec) NewFramesHandler(scheduler *clock.Scheduler, endpoint *transport
 }
 
 // HandleRange registers the handler of a kind whose payload is a wire.FrameRange.
-func HandleRange(endpoint *transport.Endpoint, kind wire.Kind, access transport.Access, handler func(*transport.Session, wire.FrameRange)) {
+func HandleRange(
+	endpoint *transport.Endpoint, kind wire.Kind, access transport.Access,
+	handler func(*transport.Session, wire.FrameRange),
+) {
+	handleParsed(endpoint, kind, access, wire.ParseFrameRange, handler)
+}
+
+// HandleLinkProbe registers the handler of wire.KindLinkProbe.
+func HandleLinkProbe(
+	endpoint *transport.Endpoint, access transport.Access, handler func(*transport.Session, wire.LinkProbe),
+) {
+	handleParsed(endpoint, wire.KindLinkProbe, access, wire.ParseLinkProbe, handler)
+}
+
+// SendLinkProbe sends probe in a datagram that no later message shares.
+func SendLinkProbe(session *transport.Session, probe wire.LinkProbe) {
+	session.Send(wire.KindLinkProbe, probe[:])
+	session.Flush()
+}
+
+func handleParsed[T any](
+	endpoint *transport.Endpoint, kind wire.Kind, access transport.Access,
+	parse func([]byte) (T, error), handler func(*transport.Session, T),
+) {
 	endpoint.Handle(kind, access, func(session *transport.Session, message []byte) {
-		frames, err := wire.ParseFrameRange(message)
+		parsed, err := parse(message)
 		if err != nil {
 			endpoint.CountDrop(transport.DropMalformed)
 			return
 		}
-		handler(session, frames)
+		handler(session, parsed)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
 )
 
 // Short names of the subscription modes.
@@ -49,8 +50,9 @@ type parent struct {
 	// deliveredAt is when the parent last sent frames.
 	deliveredAt       clock.Time
 	acknowledgedToken uint64
-	// nextNack is when the parent is next asked for the current gap, or zero if it has not been asked.
-	nextNack, nackedAt clock.Time
+	// repair is that of the current gap, and nackedAt the time of its latest attempt.
+	repair   repair.Episode
+	nackedAt clock.Time
 }
 
 // parentReport holds the facts of a parent's latest reply.

@@ -18,11 +18,6 @@ const (
 	maxInitialArrival = PlayoutDeadline / 2
 	// maxArrivalExcess limits the effect of one stall on the estimate of the arrival delay.
 	maxArrivalExcess = 60 * time.Millisecond
-	// peakMemory is how long the most delayed batch sets the time of NACKs, and peakMargin is added to its delay.
-	peakMemory = 2 * time.Second
-	peakMargin = 10 * time.Millisecond
-	// ownStallPeriod is how long after a stall of this process a late batch is attributed to that stall.
-	ownStallPeriod = 100 * time.Millisecond
 	// maxDeliveryInterval is the longest time between two batches of a parent that delivers a burst.
 	maxDeliveryInterval = 150 * time.Millisecond
 )
@@ -35,9 +30,6 @@ type Receiver struct {
 	// minArrival its least value in this burst, or zero.
 	arrival    path.Delay
 	minArrival time.Duration
-	// peakExcess is the largest recent delay of a batch above minArrival. It is valid until peakExpiry.
-	peakExcess time.Duration
-	peakExpiry clock.Time
 	// relayDelay is what the relay in use adds to the direct path; zero without a relay.
 	relayDelay time.Duration
 	// source is the parent that most recently delivered something new, and repairTime its round trip.
@@ -48,7 +40,7 @@ type Receiver struct {
 }
 
 // NewReceiver subscribes to config.Group.
-func NewReceiver(env machine.Environment, config SubscriptionConfig, buffer *Buffer) *Receiver {
+func NewReceiver(env machine.Environment, config Config, buffer *Buffer) *Receiver {
 	r := &Receiver{Subscription: NewSubscription(env, config), buffer: buffer}
 	r.repair.timer = env.Scheduler.NewTimer(r.requestRepair)
 	return r
@@ -147,11 +139,11 @@ func (r *Receiver) observeArrival(now clock.Time, batch *wire.FrameBatch, batchS
 		r.minArrival = age
 	}
 	r.arrival.Observe(min(age, r.minArrival+maxArrivalExcess))
-	if excess := age - r.minArrival; origin != FromRelay && excess > path.MinQueueingDelay {
-		if (excess >= r.peakExcess || now >= r.peakExpiry) && !r.env.Scheduler.HasStalled(ownStallPeriod) {
-			r.peakExcess, r.peakExpiry = excess, now.Add(peakMemory)
-		}
-		r.config.Link.ObserveQueue(batch.Flags&wire.BatchIsDelayed == 0 && age-r.minArrival > path.MinStall)
+	switch excess := age - r.minArrival; {
+	case excess <= path.MinQueueingDelay:
+		r.config.Link.GetBudget(path.Downlink).Refill()
+	case origin != FromRelay:
+		r.config.Link.ObserveQueue(len(frames), excess, batch.Flags&wire.BatchIsDelayed == 0)
 		if r.route.GetDelegated() {
 			r.ProbeParents() // The fan-out server may be the cause.
 		}

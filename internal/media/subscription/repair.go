@@ -7,6 +7,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
 	"ringtalk/internal/media/repair"
+	"ringtalk/internal/network/transport"
 )
 
 const (
@@ -14,15 +15,15 @@ const (
 	answerAllowance = 8 * time.Millisecond
 	// minRoundTime applies between servers and on local networks, where lateness is more often a busy peer.
 	minRoundTime = 25 * time.Millisecond
+	// maxRoundTime lets a second NACK follow one that an outage of the uplink has lost.
+	maxRoundTime = 50 * time.Millisecond
 	// maxPostponement keeps a short delay at the talker or a server from making every listener ask.
 	maxPostponement = 25 * time.Millisecond
-	// standbyLead is how long before its last useful instant a standby is first asked. That one NACK must
-	// suffice despite jitter, and the frames may expire earlier on the standby's path.
-	standbyLead = repair.FinalPhase + 28*time.Millisecond
+	// standbyLead is how long before the final phase a standby is first asked, because the frames may expire
+	// earlier on its path.
+	standbyLead = 14 * time.Millisecond
 	// sourceRoundCount is how many rounds the source gets to fill a hole before the other parents are asked.
 	sourceRoundCount = 2
-	// alternativeInterval separates the NACKs to a parent that has not been delivering the burst.
-	alternativeInterval = 20 * time.Millisecond
 	// probeSilence is how long a burst may make no progress before the parents are probed.
 	probeSilence = 250 * time.Millisecond
 )
@@ -64,6 +65,9 @@ func (r *Receiver) findGap(now clock.Time) (gap, bool) {
 	if buffer.HasEnded() && (*cursor >= buffer.nextSequence || now.Sub(buffer.lastArrival) > PlayoutDeadline) {
 		return gap{}, false
 	}
+	if !buffer.HasEnded() {
+		*cursor = buffer.nextSequence // The frames before it have expired.
+	}
 	overdueAt := buffer.lastCapture.Add(wire.FrameDuration + r.ArrivalDelay())
 	return gap{SpanFrom(*cursor), overdueAt, buffer.lastDeadline.Add(wire.FrameDuration), false}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
@@ -78,17 +82,18 @@ func (r *Receiver) requestRepair() {
 	missing, isMissing := r.findGap(now)
 	if !isMissing || r.isPassive {
 		state.timer.Stop()
+		r.silentBurstUntil = 0
 		return
 	}
 	isNewGap = isNewGap || missing.First != state.requested && (!missing.hasSuccessor || r.hasFrameIn(now, Span{state.requested, missing.First}))
-	state.requested = missing.First
+	state.requested, r.silentBurstUntil = missing.First, r.buffer.lastArrival.Add(BurstTimeout)
 	wakeAt := missing.overdueAt
 	if now >= missing.overdueAt {
 		wakeAt = now.Add(PlayoutDeadline)
 	}
 	for _, parent := range r.parents {
 		if isNewGap {
-			parent.nextNack = 0
+			parent.repair.Restart()
 		}
 		if now >= missing.overdueAt && parent.hasSession() {
 			wakeAt = min(wakeAt, r.sendDueNack(now, parent, missing))
@@ -96,9 +101,11 @@ func (r *Receiver) requestRepair() {
 	}
 	state.timer.ResetAt(wakeAt)
 	// A busy replica delays all of its listeners at once, and their probes would cost it more than their frames.
-	condition := r.config.Link.Condition()
-	isReplicaBusy := (condition == path.Delayed || condition == path.Congested) && !r.route.GetDelegated()
-	if now.Sub(r.buffer.lastArrival) > probeSilence && !isReplicaBusy {
+	maxSilence := probeSilence
+	if r.config.Link.GetIntensity() != repair.Full && !r.route.GetDelegated() {
+		maxSilence *= 2
+	}
+	if now.Sub(r.buffer.lastArrival) > maxSilence {
 		r.ProbeParents()
 	}
 }
@@ -108,57 +115,80 @@ func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
 	return first != nil && first.Sequence < span.End
 }
 
+// HandleLinkProbe records that server has sent the frame sequence before a probe that has just arrived.
+func (r *Receiver) HandleLinkProbe(server wire.ID, sequence uint32) {
+	if sender := r.findParent(server); sender != nil && sender.repair.NextAttempt != 0 && sequence >= r.repair.requested {
+		sender.repair.ProveLoss(r.env.Scheduler.Now(), r.config.Link.GetBudget(path.Downlink))
+		r.requestRepair()
+	}
+}
+
 // sendDueNack follows the schedule of one parent, and returns when its next NACK is due.
 //
 // A parent that has been delivering the burst is asked at once. The others are asked later and less often:
 // they are needed only if the source has failed or lacks the frames, or the talker has left it.
 func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) clock.Time {
-	roundTrip, condition := target.RoundTrip(), r.config.Link.Condition()
-	if missing.hasSuccessor && condition != path.Queueing {
-		condition = path.Lossy // A queue keeps the order, so this gap is a loss.
-	}
-	lastUsefulAt, roundTime := missing.deadline.Add(-roundTrip), max(roundTrip+answerAllowance, minRoundTime)
-	isConcurrent := r.buffer.lastArrival.Sub(target.deliveredAt) < PlayoutDeadline && target.requestedMode != ModeStandby
-	isSource := target.Peer() == r.source || isConcurrent
+	link, episode, roundTrip := r.config.Link, &target.repair, target.RoundTrip()
 	isStandby := target.requestedMode == ModeStandby
-	isDelayed := !missing.hasSuccessor && (condition == path.Queueing || condition != path.Lossy && target.Peer() != r.source)
-	dueAt := lastUsefulAt.Add(-repair.FinalPhase)
-	switch {
-	case isDelayed && !isStandby:
-		return clock.Never // The frames are on their way, unless the server has failed, which a probe shows.
-	case target.nextNack != 0 && missing.hasSuccessor && target.nackedAt < r.buffer.lastArrival:
-		dueAt = min(dueAt, target.nextNack) // The silence has ended, and so does the backoff.
-	case target.nextNack != 0:
-		dueAt = target.nextNack
-	case isSource && (condition == path.Lossy || condition == path.Delayed || missing.hasSuccessor):
-		// The first answer must still be able to prevent the final phase.
-		dueAt = min(dueAt.Add(-roundTime), missing.overdueAt.Add(maxPostponement))
-	case isStandby:
-		dueAt = lastUsefulAt.Add(-standbyLead)
+	isSource := target.Peer() == r.source || !isStandby && r.buffer.lastArrival.Sub(target.deliveredAt) < PlayoutDeadline
+	situation := repair.Situation{
+		Slack: missing.deadline.Sub(now) - roundTrip, RoundTrip: roundTrip,
+		RoundTime: min(computeRoundTime(roundTrip), maxRoundTime), TimerLateness: r.env.Scheduler.PeakLateness(),
+		IsPrecaution: !isSource, Intensity: link.GetIntensity(),
 	}
-	if target.nextNack == 0 && missing.hasSuccessor {
+	budget, dueAt := link.GetBudget(path.Downlink), now.Add(situation.GetTimeUntilFinalPhase())
+	if !isSource && !isStandby {
+		if situation.Intensity != repair.Full && !missing.hasSuccessor {
+			return clock.Never // If the talker has moved there, its next batch shows that.
+		}
+		unspent := *budget // Such a parent rarely has the frames, so its answers are not counted.
+		budget = &unspent
+	}
+	if missing.hasSuccessor && target.nackedAt < r.buffer.lastArrival && (episode.NextAttempt == 0 || now >= dueAt) {
+		episode.ProveLoss(now, budget)
+	}
+	switch {
+	case episode.NextAttempt != 0:
+		dueAt = episode.NextAttempt
+	case isSource && situation.Intensity != repair.Minimal:
+		// The first answer must still be able to prevent the final phase.
+		dueAt = min(dueAt.Add(-computeRoundTime(roundTrip)), missing.overdueAt.Add(maxPostponement))
+	case isStandby:
+		dueAt = dueAt.Add(-standbyLead)
+	}
+	if episode.NextAttempt == 0 && missing.hasSuccessor {
 		// The source delivers later frames but not these, so it may lack them too. On a fast link, the
 		// player skips the gap before the last useful instant.
-		sourceRoundTime := max(r.repairTime+answerAllowance, minRoundTime)
-		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*sourceRoundTime))
+		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*computeRoundTime(r.repairTime)))
 	}
-	if now < r.peakExpiry && !missing.hasSuccessor && !isStandby {
-		// A silence is no evidence of a loss until it exceeds the recent delays.
-		peakAge := r.minArrival + r.peakExcess + GetBatchingDelay(r.buffer.burst.FramesPerDatagram) + r.relayDelay
-		dueAt = max(dueAt, r.buffer.lastCapture.Add(wire.FrameDuration+peakAge+peakMargin))
+	if !missing.hasSuccessor {
+		dueAt = max(dueAt, episode.NotBefore)
 	}
 	if now < dueAt {
 		return dueAt
 	}
-	attempt := repair.Schedule(lastUsefulAt.Sub(now), roundTime, condition)
-	if !isSource {
-		attempt.Interval = max(attempt.Interval, alternativeInterval)
+	r.sendNacks(target.Session(), missing.Span, episode.PlanAttempt(now, situation, budget))
+	target.nackedAt = now
+	return episode.NextAttempt
+}
+
+// computeRoundTime returns how long a NACK needs to show its result.
+func computeRoundTime(roundTrip time.Duration) time.Duration {
+	return max(roundTrip+answerAllowance, minRoundTime)
+}
+
+// sendNacks asks the peer of session for the probes and then for the copy of attempt.
+func (r *Receiver) sendNacks(session *transport.Session, missing Span, attempt repair.Attempt) {
+	nack := wire.FrameRange{
+		Group: r.config.Group, Token: r.repair.token, First: missing.First, End: missing.SelectCopy(attempt).End,
 	}
-	if !isSource && isStandby {
-		attempt.CopyCount = 1 // A standby always has the frames, also when the source's answer is on its way.
+	probeCount := attempt.ProbeCount
+	for remainingCount := attempt.RequestCount; remainingCount > 1; remainingCount-- {
+		nack.ProbeCount = uint8((probeCount + 1) / remainingCount)
+		probeCount -= int(nack.ProbeCount)
+		SendRange(session, wire.KindNack, nack)
+		session.Flush()
 	}
-	nack := wire.FrameRange{Group: r.config.Group, Token: r.repair.token, First: missing.First, End: missing.End, CopyCount: attempt.CopyCount}
-	SendRange(target.Session(), wire.KindNack, nack)
-	target.nackedAt, target.nextNack = now, now.Add(attempt.Interval)
-	return target.nextNack
+	nack.ProbeCount, nack.CopyCount = uint8(probeCount), uint8(min(attempt.FrameCount, 1))
+	SendRange(session, wire.KindNack, nack)
 }

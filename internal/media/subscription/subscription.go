@@ -22,8 +22,8 @@ const (
 	retirementDelay = 500 * time.Millisecond
 	// replyAllowance is added to a round trip for a parent that must first consult a replica.
 	replyAllowance = 60 * time.Millisecond
-	// stalledRetryInterval applies while all parents are silent after signs of a queue, so that 2 s of that
-	// cause no failover.
+	// stalledRetryInterval applies while all parents are silent in a burst or after signs of a queue, so
+	// that 2 s of that cause no failover.
 	stalledRetryInterval = 700 * time.Millisecond
 	maxRetryInterval     = time.Second
 	refusedRetryInterval = 5 * time.Second
@@ -48,8 +48,8 @@ const (
 	Refused                  // The servers refuse; see Subscription.Refusal.
 )
 
-// SubscriptionConfig connects a Subscription to its owner.
-type SubscriptionConfig struct {
+// Config connects a Subscription to its owner.
+type Config struct {
 	Group wire.ID
 	// Self is never used as a parent.
 	Self      wire.ID
@@ -67,7 +67,7 @@ type SubscriptionConfig struct {
 // changes make-before-break, and bypasses parents that fail.
 type Subscription struct {
 	env    machine.Environment
-	config SubscriptionConfig
+	config Config
 	timer  *clock.Timer
 	// parents has the assigned ones first, in the order of the route.
 	parents        []*parent
@@ -78,7 +78,9 @@ type Subscription struct {
 	lastNonce      clock.Time
 	refreshPhase   time.Duration
 	nextProbe      clock.Time
-	isPassive      bool
+	// silentBurstUntil is when a burst that has stopped arriving counts as ended.
+	silentBurstUntil clock.Time
+	isPassive        bool
 	// candidates is the buffer of listCandidates.
 	candidates []path.Candidate
 
@@ -95,7 +97,7 @@ type Subscription struct {
 }
 
 // NewSubscription returns a subscription that starts at the scheduler's next Advance.
-func NewSubscription(env machine.Environment, config SubscriptionConfig) *Subscription {
+func NewSubscription(env machine.Environment, config Config) *Subscription {
 	s := &Subscription{env: env, config: config, refreshPhase: time.Duration(env.Random.Int64N(int64(RefreshInterval)))}
 	s.timer = env.Scheduler.AfterFunc(0, s.update)
 	return s
@@ -281,8 +283,8 @@ func (s *Subscription) update() {
 
 func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	isRetry := parent.unansweredCount > 0 && parent.minNonce != clock.Never
-	mayBeStalled := s.config.Link.Condition() != path.Lossy && !parent.IsOvertaken()
-	if isRetry && mayBeStalled && now.Sub(parent.sentAt) < stalledRetryInterval {
+	mayBeStalled := s.config.Link.IsDelayed() || s.config.Link.IsProneToStalls() || now < s.silentBurstUntil
+	if isRetry && mayBeStalled && !parent.IsOvertaken() && now.Sub(parent.sentAt) < stalledRetryInterval {
 		parent.nextSend = now.Add(replyAllowance)
 		return
 	}
@@ -295,7 +297,6 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	parent.minNonce = min(parent.minNonce, nonce)
 	if session := parent.Session(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
-		request.IsQueueing = s.config.Link.Condition() == path.Queueing
 		s.config.CompleteRequest(parent.Peer(), request)
 		session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isPeriodic})
 		parent.Expect(s.buildKey(wire.KindSubscribe, uint64(nonce)), replyAllowance)

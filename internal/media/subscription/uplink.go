@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// proxyAllowance covers the round trip between a fan-out server and a replica.
-	proxyAllowance = 40 * time.Millisecond
+	// ProxyAllowance covers the round trip between a fan-out server and a replica.
+	ProxyAllowance = 40 * time.Millisecond
 	// maxBroadcastCopyCount is how many copies of a request may go to several parents each.
 	maxBroadcastCopyCount = 5
 )
@@ -88,20 +88,20 @@ func (s *Subscription) IsHealthyReplica(server wire.ID) bool {
 func (s *Subscription) ExpectTalkAck(server wire.ID, end uint32) {
 	parent, allowance := s.findParent(server), time.Duration(0)
 	if !parent.isAssigned || s.route.Delegated {
-		allowance = proxyAllowance
+		allowance = ProxyAllowance
 	}
 	parent.Expect(s.buildKey(wire.KindTalk, uint64(end)), allowance)
 }
 
-// HandleTalkAck records an acknowledgement from server.
-func (s *Subscription) HandleTalkAck(server wire.ID, ack wire.FrameRange) {
+// HandleTalkAck records server's acknowledgement of a batch of batchSize frames.
+func (s *Subscription) HandleTalkAck(server wire.ID, ack wire.FrameRange, batchSize int) {
 	if parent := s.findParent(server); parent != nil {
 		if ack.CopyCount == wire.AckNearCapacity {
 			s.config.Link.ObserveNearCapacity()
 		}
 		excess := parent.Confirm(s.buildKey(wire.KindTalk, uint64(ack.End)))
 		if excess > path.MinQueueingDelay && ack.CopyCount != wire.AckOfRetransmission {
-			s.config.Link.ObserveQueue(ack.CopyCount == wire.AckOfOriginal && excess > path.MinStall)
+			s.config.Link.ObserveQueue(batchSize, excess, ack.CopyCount == wire.AckOfOriginal)
 			if ack.CopyCount == wire.AckAfterServerDelay {
 				s.ProbeParents() // The server may report that it keeps stalling.
 			}
@@ -126,7 +126,7 @@ func (s *Subscription) SendRequest(kind wire.Kind, request proto.Message, copyIn
 	targets := path.Select(candidates, 1)
 	switch {
 	case len(targets) == 0:
-	case isOverdue && copyIndex < maxBroadcastCopyCount:
+	case isOverdue && copyIndex < maxBroadcastCopyCount && !s.config.Link.IsStalled():
 		targets = candidates
 	case copyIndex > 0:
 		targets = candidates[copyIndex%len(candidates):][:1]

@@ -33,16 +33,18 @@ type budget map[string]float64
 
 var (
 	datagramsPerPair = budget{
-		"out Frames":            67.3,
+		"out Frames":            65.4,
+		"out LinkProbe":         8.0,
+		"in LinkProbe":          1.3,
 		"between RangeEnvelope": 10.0,
-		"in Talk":               8.0,
-		"out TalkAck":           7.7,
+		"in Talk":               7.3,
+		"out TalkAck":           7.0,
 		"between ArchiveCall":   4.2,
 		"between FragmentAck":   3.1,
 		"in Subscribe":          2.9,
 		"out SubscribeReply":    2.9,
 		"out FloorStatus":       2.5,
-		"in Nack":               2.1,
+		"in Nack":               5.0,
 		"in FloorRequest":       2.1,
 		"out BurstNotice":       2.1,
 		"in BurstAck":           1.5,

@@ -12,22 +12,41 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
-// Retransmissions that multiply the load of servers which have fallen behind keep them behind.
-func TestQueuesAtAllServersDoNotDoubleTheTraffic(t *testing.T) {
-	f := startCluster(t, 3)
-	f.createGroup(false, f.AddHandsets(60, handset.RelayConfig{}))
-	f.startTalking(f.members[0])
-	f.RunFor(time.Second)
-	idle := f.MeasureTraffic(func() { f.RunFor(2 * time.Second) })
-	congested := f.MeasureTraffic(func() {
+// measureTrafficDuringQueues delays the links of all servers by 0 to 105 ms for 4 s.
+func (f *fixture) measureTrafficDuringQueues() float64 {
+	return f.MeasureTraffic(func() {
 		for step := range 100 {
 			for _, server := range f.Servers {
 				server.SetLink(netem.Profile{Delay: time.Duration(min(step%14, 14-step%14)) * 15 * time.Millisecond})
 			}
 			f.RunFor(40 * time.Millisecond)
 		}
-	})
-	require.Less(t, congested.ServerPacketRate/idle.ServerPacketRate, 2.0)
+	}).ServerPacketRate
+}
+
+func startBurstForSixty(t *testing.T) (f *fixture, packetRate float64) {
+	f = startCluster(t, 3)
+	f.createGroup(false, f.AddHandsets(60, handset.RelayConfig{}))
+	f.startTalking(f.members[0])
+	f.RunFor(time.Second)
+	return f, f.MeasureTraffic(func() { f.RunFor(2 * time.Second) }).ServerPacketRate
+}
+
+// Retransmissions that multiply the load of servers which have fallen behind keep them behind.
+func TestQueuesAtBusyServersDoNotDoubleTheTraffic(t *testing.T) {
+	f, idleRate := startBurstForSixty(t)
+	for _, server := range f.Servers {
+		server.Node.Forwarder.SetCapacityCheck(func() bool { return true })
+	}
+	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 2.0)
+}
+
+// The first silence gets a full repair, since it may be a loss. Minimal repair then adds a NACK and a copy
+// per two batches, and the talker and the other parents add a little.
+func TestSustainedQueuesReduceRepairWithoutAStatementOfTheServers(t *testing.T) {
+	f, idleRate := startBurstForSixty(t)
+	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 4.5)
+	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 2.5)
 }
 
 func TestQueueDuringReconnectionCausesNoLateFrame(t *testing.T) {

@@ -80,7 +80,7 @@ func buildStallingTrace() (trace netem.Trace) {
 	return trace
 }
 
-func TestStallsCauseNoCopiesAndNoFailover(t *testing.T) {
+func TestStallsCauseFewCopiesAndNoFailover(t *testing.T) {
 	trace := buildStallingTrace()
 	f := startGroupOnLinks(t, sim.Config{
 		ServerCount: 6, HandsetLink: netem.Profile{Delay: 20 * time.Millisecond}, SiteDelay: 15 * time.Millisecond,
@@ -96,9 +96,10 @@ func TestStallsCauseNoCopiesAndNoFailover(t *testing.T) {
 	require.False(t, press.IsEnded())
 
 	// One batch of two frames takes about 215 bytes. The talker also renews its lease and uploads lost frames.
-	require.InDelta(t, 135, int(talker.Core.Stats().BytesSent-talkerStats.BytesSent)/frameCount, 20)
-	require.InDelta(t, 115, int(listener.Core.Stats().BytesReceived-listenerStats.BytesReceived)/frameCount, 10)
-	require.Less(t, listener.Core.Stats().DatagramsSent-listenerStats.DatagramsSent, uint64(60))
+	// A second path, or a copy of every fourth batch, would exceed these limits.
+	require.Less(t, int(talker.Core.Stats().BytesSent-talkerStats.BytesSent)/frameCount, 155)
+	require.Less(t, int(listener.Core.Stats().BytesReceived-listenerStats.BytesReceived)/frameCount, 135)
+	require.Less(t, int(listener.Core.Stats().BytesSent-listenerStats.BytesSent)/frameCount, 20)
 	report := f.checkHistory()
 	require.Less(t, report.LostFrameRate, 1.25*report.LostFrameBound, report.FormatSummary())
 }

@@ -19,16 +19,34 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	}
 	listener.Downlink.Blocked = true
 	f.RunFor(420 * time.Millisecond)
-	var otherCounts []int
 	for _, replica := range f.ListReplicas(f.group) {
 		nackCount := int(replica.Node.Forwarder.Stats().NacksReceived - initialCounts[replica.Site()])
+		minCount := 2
 		if replica.Site() == talker.Site() {
-			require.Equal(t, 14, nackCount, "two early attempts, the final phase and the backoff")
-		} else {
-			otherCounts = append(otherCounts, nackCount)
+			minCount = 13 // An uplink that loses 1% in runs of three loses that many in one gap of 10^4.
 		}
+		require.GreaterOrEqual(t, nackCount, minCount)
+		require.LessOrEqual(t, nackCount, 22, "2 kB of NACKs take 20 ms on a slow cellular uplink")
 	}
-	require.ElementsMatch(t, []int{7, 7}, otherCounts, "the final phase and the backoff")
+}
+
+// Real links both lose and delay, so neither may switch off the repair of the other.
+func TestLossAfterAStallCostsNoFrame(t *testing.T) {
+	f := startSmallGroup(t)
+	listener := f.members[1]
+	f.startTalking(f.members[0])
+	for phase := range time.Duration(16) {
+		f.RunFor(2*time.Second + phase*5*time.Millisecond)
+		listener.Downlink.Profile.Delay += 150 * time.Millisecond
+		f.RunFor(160 * time.Millisecond)
+		listener.SetLink(wideAreaLink)
+		f.RunFor(300 * time.Millisecond)
+		listener.Downlink.Blocked = true
+		f.RunFor(190 * time.Millisecond)
+		listener.Downlink.Blocked = false
+	}
+	f.RunFor(time.Second)
+	f.requireEveryFrame()
 }
 
 // A late talker or server makes every listener ask for frames that are already on their way.

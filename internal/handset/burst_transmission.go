@@ -1,0 +1,141 @@
+package handset
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
+	"ringtalk/internal/media/subscription"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// repeatInterval is how often unacknowledged frames are sent again. A loss on the uplink delays
+	// every listener, so only frames with slack wait until their acknowledgement is due.
+	repeatInterval = 28 * time.Millisecond
+	// ackAllowance is added to a round trip before the acknowledgement of a batch is due.
+	ackAllowance = 25 * time.Millisecond
+	// listenerAllowance is the time that frames are assumed to need from a server to the listeners.
+	listenerAllowance = 40 * time.Millisecond
+)
+
+// selectPaths returns the paths that must carry the frames, and how many suffice if all is well.
+func (s *burstSender) selectPaths() (targets []path.Candidate, requiredCount int) {
+	// A replica that is cut off from the fan-out servers would still acknowledge, so a delegated
+	// group's frames always enter in two sites.
+	requiredCount = 1
+	if s.call.receiver.Route().GetDelegated() && !s.call.handset.config.UseHomeServer {
+		requiredCount = 2
+	}
+	return s.call.receiver.SelectTalkPaths(requiredCount), requiredCount
+}
+
+// transmit sends each path the frames that it lacks, repeats those that are unacknowledged if that is due,
+// and returns the time until it should run again.
+func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Duration {
+	targets, requiredCount := s.selectPaths()
+	if len(targets) == 0 {
+		return repeatInterval
+	}
+	link, best := s.call.handset.link, targets[0]
+	deadline := s.estimateCapture(s.acknowledgedEnd).Add(subscription.PlayoutDeadline)
+	situation := repair.Situation{
+		Slack: deadline.Sub(now) - best.RoundTrip()/2 - listenerAllowance, RoundTrip: best.RoundTrip(),
+		RoundTime: repeatInterval, TimerLateness: s.call.handset.env.Scheduler.PeakLateness(),
+		IsUrgent: true, Intensity: link.GetIntensity(),
+	}
+	untilOverdue := min(s.computeAckDueTime(best.RoundTrip()).Sub(now), situation.GetTimeUntilFinalPhase())
+	isOverdue := best.IsOverdue() || untilOverdue <= 0
+	if isOverdue {
+		flags |= wire.BatchRequestsAck
+	}
+	// The start of a burst, late frames, and frames with further hops ahead have no time to spare.
+	hasSlack := s.acknowledgedEnd > 0 && !isOverdue && len(targets) == 1 && !s.call.receiver.Route().GetDelegated()
+	if link.IsStalled() {
+		requiredCount = 1
+	}
+	for index, target := range targets {
+		span, spanFlags := s.findUnsentFrames(target.Session())
+		if span.IsEmpty() || index >= requiredCount && !link.GetBudget(path.Uplink).TryCharge(span.End-span.First) {
+			continue
+		}
+		if !isOverdue {
+			span.First = min(span.First, s.acknowledgedEnd) // This repeats them without a further datagram.
+		}
+		s.sendFrames(target.Session(), span, flags|spanFlags, transport.SendOptions{IsDeferrable: hasSlack})
+	}
+	switch isNewBatch := flags&wire.BatchIsRepair == 0; {
+	case hasSlack:
+		s.repair.Restart()
+		return min(untilOverdue, repeatInterval)
+	case isNewBatch && !isOverdue:
+		s.repair.Restart()
+		s.repair.NextAttempt = now.Add(repeatInterval)
+	case now >= s.repair.NextAttempt:
+		situation.IsPrecaution = !isOverdue
+		s.repeatFrames(targets, s.repair.PlanAttempt(now, situation, link.GetBudget(path.Uplink)), flags|wire.BatchIsRepair)
+	}
+	return min(s.repair.NextAttempt.Sub(now), repeatInterval)
+}
+
+// computeAckDueTime returns when the oldest unacknowledged frame should be acknowledged.
+func (s *burstSender) computeAckDueTime(roundTrip time.Duration) clock.Time {
+	batchingDelay := subscription.GetBatchingDelay(max(s.batch.FramesPerDatagram, maxFramesPerAck))
+	requestedAt := min(s.estimateCapture(s.acknowledgedEnd).Add(batchingDelay), s.lastFlush)
+	if s.call.receiver.Route().GetDelegated() {
+		roundTrip += subscription.ProxyAllowance
+	}
+	return requestedAt.Add(roundTrip + ackAllowance)
+}
+
+// findUnsentFrames returns the frames that the peer of session needs and has not been sent, and their flags.
+func (s *burstSender) findUnsentFrames(session *transport.Session) (subscription.Span, wire.BatchFlags) {
+	span := subscription.Span{First: s.paths[getForwarderID(session)].end, End: s.sentEnd}
+	if span.First >= s.acknowledgedEnd {
+		return span, 0
+	}
+	// A substitute also gets the last acknowledged batch, so that it can repair that one.
+	span.First = s.acknowledgedEnd - min(s.acknowledgedEnd, steadyFramesPerDatagram)
+	return span, wire.BatchRequestsAck | wire.BatchIsRepair
+}
+
+// proveLoss runs when a server has answered a datagram that followed the frame sequence.
+func (s *burstSender) proveLoss(sequence uint32) {
+	if link := s.call.handset.link; sequence >= s.acknowledgedEnd {
+		link.ObserveUplinkLoss()
+		s.repair.ProveLoss(s.call.getTime(), link.GetBudget(path.Uplink))
+		s.timer.ResetIfEarlier(s.repair.NextAttempt)
+	}
+}
+
+// repeatFrames makes an attempt. The paths take turns, so that their number does not multiply the bytes.
+func (s *burstSender) repeatFrames(targets []path.Candidate, attempt repair.Attempt, flags wire.BatchFlags) {
+	s.attemptCount++
+	session := targets[s.attemptCount%len(targets)].Session()
+	session.Flush()
+	for range attempt.ProbeCount {
+		subscription.SendLinkProbe(session, wire.NewLinkProbe(s.batch.Group, s.acknowledgedEnd))
+	}
+	span := subscription.Span{First: s.acknowledgedEnd, End: s.sentEnd}.SelectCopy(attempt)
+	if !span.IsEmpty() {
+		s.sendFrames(session, span, flags, transport.SendOptions{})
+	}
+}
+
+func (s *burstSender) sendFrames(
+	session *transport.Session, span subscription.Span, flags wire.BatchFlags, sendOptions transport.SendOptions,
+) {
+	forwarder := getForwarderID(session)
+	s.prepareFrames(forwarder)
+	s.paths[forwarder] = pathProgress{max(span.End, s.paths[forwarder].end), s.sentExpiry}
+	// Only this end of the session knows that the server's estimate of the capture time may be late.
+	options := subscription.EncodeOptions{Flags: flags, AddedAge: session.EstimateSendBias()}
+	s.call.handset.codec.EncodeSpan(s.call.getTime(), &s.buffer, span, options, func(message []byte) {
+		session.SendWithOptions(wire.KindTalk, message, sendOptions)
+		if flags&wire.BatchRequestsAck != 0 {
+			s.call.receiver.ExpectTalkAck(forwarder.server, s.buffer.Burst().AckEnd())
+		}
+	})
+}

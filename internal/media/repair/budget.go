@@ -1,0 +1,57 @@
+package repair
+
+// The sizes on the link, in bytes. Every frame counts as one of 24 kbit/s, so that the budget is
+// proportional to the bit rate of the audio.
+const (
+	probeSize      = 64
+	copyHeaderSize = 108
+	frameSize      = 68
+	// maxFrameCount is the most frames that have not passed their deadline.
+	maxFrameCount = 16
+)
+
+const (
+	// smallBudgetSize suffices for the first frames of a silence. A slow cellular link passes it in 60 ms.
+	smallBudgetSize = 6000
+	// largeBudgetSize also suffices for the later frames, and for a second group.
+	largeBudgetSize = 24_000
+	// reserveSize is the part of a budget that only a final phase may use.
+	reserveSize = 3500
+)
+
+// Budget bounds the bytes that attempts may add to the queue of one direction of a link. The zero
+// value is a full, small budget.
+type Budget struct {
+	// IsLarge suits a link whose latest long silence was a loss. Either size repairs both kinds of link:
+	// the wrong one costs a few frames of a burst that is missed anyway.
+	IsLarge    bool
+	spentBytes int
+}
+
+// Refill records that the link's queue is empty, because a datagram has crossed it in time.
+func (b *Budget) Refill() { b.spentBytes = 0 }
+
+// TryCharge counts a copy of frameCount frames, unless it returns false because the surplus is used up.
+func (b *Budget) TryCharge(frameCount uint32) bool {
+	if !b.hasSurplus() {
+		return false
+	}
+	b.charge(0, frameCount)
+	return true
+}
+
+func (b *Budget) charge(probeCount int, frameCount uint32) {
+	b.spentBytes += probeCount * probeSize
+	if frameCount > 0 {
+		b.spentBytes += copyHeaderSize + int(min(frameCount, maxFrameCount))*frameSize
+	}
+}
+
+func (b *Budget) getRemainingBytes() int {
+	if b.IsLarge {
+		return largeBudgetSize - b.spentBytes
+	}
+	return smallBudgetSize - b.spentBytes
+}
+
+func (b *Budget) hasSurplus() bool { return b.getRemainingBytes() > reserveSize }

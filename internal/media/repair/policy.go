@@ -1,0 +1,191 @@
+// Package repair is the policy for requesting or repeating frames that are overdue.
+//
+// During a silence a node cannot know whether its link drops datagrams or queues them. It therefore never
+// stops trying, and bounds the bytes instead: most datagrams of an attempt are tiny probes, a copy has only
+// the frames nearest to their deadline, and a Budget limits both.
+package repair
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+)
+
+// The phases of an episode, relative to the last useful instant. journal/repair-policy.md has the measurements.
+const (
+	// finalPhase is how long before that instant attempts stop waiting for answers. Despite jitter, an
+	// attempt at its start is in time.
+	finalPhase = 27 * time.Millisecond
+	// Late timers add at most maxMargin to it, and the listeners of urgent frames in another site add urgentLead.
+	maxMargin  = 12 * time.Millisecond
+	urgentLead = 6 * time.Millisecond
+	// Until maxFinalLateness after that instant, an attempt can save all frames but the first.
+	maxFinalLateness = 26 * time.Millisecond
+	// Nine in ten outages that have lasted until then end within maxOutageLateness.
+	maxOutageLateness = 8 * wire.FrameDuration
+
+	finalInterval = 13 * time.Millisecond
+	// minimalInterval is the audio of one copy.
+	minimalInterval = copyFrameCount * wire.FrameDuration
+	// trainInterval gives the consecutive gaps of one run of losses a single train.
+	trainInterval = 250 * time.Millisecond
+)
+
+// The sizes of attempts.
+const (
+	roundProbeCount  = 2
+	urgentProbeCount = 6
+	// The final phase starts with a train of probes. On a link that loses runs of three datagrams on
+	// average, one run in 10^5 outlasts 30, and an episode has more than that before the last useful instant.
+	trainProbeCount   = 19
+	trainRequestCount = 10
+
+	// copyFrameCount is two batches, because the second could not be requested after the answer.
+	copyFrameCount   = 8
+	outageFrameCount = 12
+	allFrames        = wire.SequenceLimit
+)
+
+// Intensity limits the datagrams of attempts that may be needless. Proof of a loss raises it by one step.
+type Intensity uint8
+
+// The values of Intensity.
+const (
+	Full    Intensity = iota // About 50 datagrams per gap.
+	Reduced                  // About 15.
+	Minimal                  // One NACK and one copy per minimalInterval.
+)
+
+// Situation is what a node knows when a frame is overdue.
+type Situation struct {
+	// Slack is the time until the last instant at which an attempt can save the first missing frame. It is
+	// negative afterwards.
+	Slack time.Duration
+	// RoundTrip is how long the answer to an attempt takes.
+	RoundTrip time.Duration
+	// RoundTime separates the attempts while there is slack.
+	RoundTime time.Duration
+	// TimerLateness is by how much this node's timers have recently been late at most.
+	TimerLateness time.Duration
+	// IsUrgent means that the frames have further links ahead, so that an early repair is worth more.
+	IsUrgent  bool
+	Intensity Intensity
+	// IsPrecaution means that the attempt is needed only if another one, which is under way, fails.
+	IsPrecaution bool
+}
+
+// Attempt is the datagrams that travel toward the listener, and what follows them.
+type Attempt struct {
+	// ProbeCount probes precede the copy. The arrival of one proves that the frames were dropped.
+	ProbeCount int
+	// The copy has up to FrameCount frames, after the SkippedCount missing ones that it could not save.
+	// There is none if FrameCount is zero.
+	SkippedCount, FrameCount uint32
+	// RequestCount is among how many NACKs a listener divides them, since its uplink loses datagrams too.
+	RequestCount int
+}
+
+// GetTimeUntilFinalPhase returns when the attempts stop waiting for answers. It is negative afterwards.
+func (s *Situation) GetTimeUntilFinalPhase() time.Duration {
+	lead := finalPhase + min(s.TimerLateness/4, maxMargin)
+	if s.IsUrgent {
+		lead += urgentLead
+	}
+	return s.Slack - lead
+}
+
+// Episode is the attempts to repair one gap through one peer. The zero value has made none.
+type Episode struct {
+	// NextAttempt is when the next attempt is due, or zero before the first.
+	NextAttempt clock.Time
+	// NotBefore delays the attempts for later gaps too, while the intensity is Minimal.
+	NotBefore clock.Time
+	// nextTrainAt is when another final phase may start with a train.
+	nextTrainAt clock.Time
+	// isLossProven lifts the bounds of one attempt only, since the link may stall afterwards.
+	isLossProven bool
+	// provableAt is when the answer to that attempt is due. Until then, arrivals say nothing about it.
+	provableAt clock.Time
+}
+
+// Restart begins the episode of the next gap.
+func (e *Episode) Restart() { *e = Episode{NotBefore: e.NotBefore, nextTrainAt: e.nextTrainAt} }
+
+// ProveLoss records that a datagram has overtaken the frames, so they are not in a queue.
+func (e *Episode) ProveLoss(now clock.Time, budget *Budget) {
+	if now >= e.provableAt {
+		// A copy may follow that datagram.
+		e.isLossProven, e.NextAttempt = true, min(e.NextAttempt, now.Add(wire.FrameDuration))
+		budget.Refill()
+	}
+}
+
+// PlanAttempt returns the attempt to make now, charges it to budget, and sets NextAttempt.
+func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budget) Attempt {
+	if e.hasProof() && situation.Intensity != Full {
+		situation.Intensity--
+	}
+	lateness := max(-situation.Slack, 0)
+	attempt, interval := e.planPhase(now, &situation, budget)
+	attempt.SkippedCount = uint32(lateness / wire.FrameDuration)
+	switch {
+	case situation.Intensity == Minimal:
+		attempt.ProbeCount, e.NotBefore = 0, now.Add(minimalInterval)
+	case situation.IsPrecaution:
+		attempt.ProbeCount, interval = 0, max(interval, 2*lateness)
+	case situation.Intensity == Reduced:
+		attempt.ProbeCount, interval = min(attempt.ProbeCount, roundProbeCount), max(interval, lateness)
+	}
+	switch {
+	case e.isLossProven:
+		attempt.FrameCount, e.isLossProven, e.provableAt = allFrames, false, now.Add(situation.RoundTrip)
+	case attempt.FrameCount == 0:
+		attempt.ProbeCount = max(attempt.ProbeCount, 1)
+	}
+	budget.charge(attempt.ProbeCount, attempt.FrameCount)
+	e.NextAttempt = max(now.Add(interval), e.NotBefore)
+	return attempt
+}
+
+func (e *Episode) hasProof() bool { return e.isLossProven || e.provableAt != 0 }
+
+// planPhase returns the attempt that the slack calls for, and the time until the next.
+//
+// While there is slack, one attempt per round suffices. Most silences end by themselves, and an outage is
+// the more likely to have ended the later an attempt is, so the others are concentrated at the last useful
+// instant. After it, attempts save later frames. At last they become rare probes, because the link or the
+// talker may be gone.
+func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget) (Attempt, time.Duration) {
+	attempt := Attempt{ProbeCount: roundProbeCount, RequestCount: 1}
+	untilFinalPhase, lateness := situation.GetTimeUntilFinalPhase(), -situation.Slack
+	switch {
+	case untilFinalPhase > 0:
+		if budget.hasSurplus() {
+			attempt.FrameCount = copyFrameCount
+		}
+		if budget.hasSurplus() && situation.IsUrgent {
+			attempt.ProbeCount = urgentProbeCount
+		}
+		return attempt, min(situation.RoundTime, untilFinalPhase)
+	case lateness >= maxOutageLateness || budget.getRemainingBytes() <= 0:
+		attempt.ProbeCount = 1
+		return attempt, max(lateness/3, wire.FrameDuration)
+	case lateness >= maxFinalLateness:
+		if attempt.ProbeCount = 1; budget.hasSurplus() {
+			attempt.FrameCount = outageFrameCount
+		}
+		return attempt, wire.FrameDuration
+	}
+	attempt.FrameCount = copyFrameCount
+	if situation.Intensity != Full || situation.IsPrecaution {
+		return attempt, 2 * finalInterval
+	}
+	if now >= e.nextTrainAt && !situation.IsUrgent {
+		attempt.ProbeCount, attempt.RequestCount, e.nextTrainAt = trainProbeCount, trainRequestCount, now.Add(trainInterval)
+		if e.hasProof() {
+			attempt.ProbeCount = trainRequestCount - 1 // The downlink works, so the NACKs matter more.
+		}
+	}
+	return attempt, finalInterval
+}

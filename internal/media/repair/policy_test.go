@@ -1,0 +1,79 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/clock"
+)
+
+const initialSlack = 100 * time.Millisecond
+
+// episodeTotals counts bytes over the whole silence, and datagrams until the last useful instant.
+type episodeTotals struct {
+	byteCount, answerCount, requestCount int
+	lastCopySlack, lastAttemptSlack      time.Duration
+}
+
+func runSilence(situation Situation, budget Budget, duration time.Duration) (totals episodeTotals) {
+	var episode Episode
+	start := clock.Time(time.Hour)
+	situation.RoundTrip, situation.RoundTime = 110*time.Millisecond, 50*time.Millisecond
+	for now := start; now.Sub(start) < duration; now = episode.NextAttempt {
+		situation.Slack = initialSlack - now.Sub(start)
+		attempt := episode.PlanAttempt(now, situation, &budget)
+		totals.lastAttemptSlack = situation.Slack
+		if situation.Slack >= 0 {
+			totals.answerCount += attempt.ProbeCount + int(min(attempt.FrameCount, 1))
+			totals.requestCount += attempt.RequestCount
+		}
+		if situation.Slack >= 0 && attempt.FrameCount > 0 {
+			totals.lastCopySlack = situation.Slack
+		}
+	}
+	totals.byteCount = budget.spentBytes
+	return totals
+}
+
+func TestEitherBudgetOutlastsALongRunOfLossesAndALongOutage(t *testing.T) {
+	for _, budget := range []Budget{{}, {IsLarge: true}} {
+		totals := runSilence(Situation{}, budget, time.Second)
+		require.GreaterOrEqual(t, totals.answerCount, 30)
+		require.GreaterOrEqual(t, totals.requestCount, 13)
+		require.Less(t, totals.lastCopySlack, 15*time.Millisecond)
+	}
+}
+
+func TestLongStallQueuesFewerBytesThanItsAudioAndIsProbedThroughout(t *testing.T) {
+	const stall = 2 * time.Second
+	totals := runSilence(Situation{}, Budget{}, stall)
+	require.Less(t, totals.byteCount, 25*(copyHeaderSize+4*frameSize))
+	require.Less(t, totals.lastAttemptSlack, -stall/2)
+}
+
+func TestLowerIntensityTakesFewerDatagramsButStillCopies(t *testing.T) {
+	for intensity, maxCount := range map[Intensity]int{Reduced: 16, Minimal: 2} {
+		totals := runSilence(Situation{Intensity: intensity}, Budget{}, time.Second)
+		require.LessOrEqual(t, totals.answerCount+totals.requestCount, maxCount)
+		require.Positive(t, totals.lastCopySlack)
+	}
+}
+
+func TestProofLiftsTheBoundOncePerRoundTrip(t *testing.T) {
+	var episode Episode
+	now, budget := clock.Time(time.Hour), Budget{spentBytes: smallBudgetSize}
+	situation := Situation{Slack: -time.Second, RoundTrip: 100 * time.Millisecond}
+	require.Zero(t, episode.PlanAttempt(now, situation, &budget).FrameCount)
+	for _, expected := range []uint32{allFrames, 0, allFrames} {
+		episode.ProveLoss(now, &budget)
+		require.Equal(t, expected, episode.PlanAttempt(now, situation, &budget).FrameCount)
+		now = now.Add(situation.RoundTrip / 2)
+	}
+}
+
+func TestLateTimersStartTheFinalPhaseEarlier(t *testing.T) {
+	punctual, late := Situation{Slack: initialSlack}, Situation{Slack: initialSlack, TimerLateness: 40 * time.Millisecond}
+	require.Less(t, late.GetTimeUntilFinalPhase(), punctual.GetTimeUntilFinalPhase())
+}

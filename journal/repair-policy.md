@@ -1,0 +1,60 @@
+# One repair policy for links that drop and links that queue
+
+This replaces the link conditions and the schedule of [media-paths.md](media-paths.md). docs/media.md describes the result.
+
+Problem: on 60 separate machines e83e423 missed 0.32 and 0.36% of storm_quarter's bursts, where 69fb68a missed 0.02%. A handset took two late batches
+for a queue and stopped repairing. Two patches (a server must say that it is busy; a stall is at least 100 ms) gave 0.057 and 0.19%, and cost LTE
+nearly twice the violations. Without any condition, LTE had four times the violations.
+
+## Reasoning
+
+Three link models want different things:
+
+| Link | What saves a frame | Cost that matters |
+|---|---|---|
+| Runs of lost packets (mean 3) | Many datagrams: 30 answers and 13 NACKs for 10^-5 per gap | Server datagrams |
+| Outages in time | A copy at the last instant, and blind copies for 150 ms after it | None |
+| Stalls with a queue (100 kB/s afterwards) | Nothing. Each 2 kB of repair costs one more frame | Bytes |
+
+So most datagrams are 64-byte probes, and few are copies. A probe that arrives proves a loss. On the first model it also uses up the run of losses, which is a
+property of that model: on a link whose runs last for a time, the train is merely cheap.
+
+## Steps
+
+Simulated, on reduced workloads, one to three seeds. `runs` loses 3% in runs of 4, `outages` is 70 ms for 2% of the time. Counts are missed pairs or P3 violations;
+one talker's stall in the largest group is 119 violations, so LTE counts are coarse.
+
+| Step | Result |
+|---|---|
+| The two patches | delay_spikes 0.076%; lte_trace 1.36 times the bound and 372 violations; lte_with_loss 1.63 and 966; runs 9; outages 274 |
+| Probes, 4-frame copies, a budget of 10 kB | lte_with_loss 1.26, but 11% missed on runs of losses: the server's limit of 0.3 repairs per delivery refused the probes |
+| That limit only near capacity | 0.23% on those runs |
+| 8-frame copies | 0.07%. With 4 frames, each recovery started a second final phase |
+| The train before the copies instead of among them | 0.04% |
+| No copies after the deadline | 147 violations on outages: a probe costs a further round trip. Copies for 160 ms: 10 |
+| The player waits for one repair after a long outage | Part of the same gain; it had skipped to the newest frame |
+| A small budget until packet numbers show a loss; one parent for floor requests in a stall | lte_trace without catch-up: 244, then 83 violations in three seeds |
+| No failover while all parents are silent in a burst | 59 |
+| Final phase 27 instead of 18 ms | runs 9 to 1; storm_quarter 0.011 to 0.008% of admitted bursts, for 1.5% more datagrams |
+| Direct delivery after a relay child's NACK | A relay's departure costs under 60 datagrams per child instead of 90 |
+
+No gain: copies every 5 ms, 16-frame copies, an unlimited budget (outages 341 against 368), full answers to NACKs that crossed their frames.
+On `outages` the policy misses about a fifth more than the patches did, whose copies were unbounded.
+
+## Failure on real machines
+
+The first version had no limit on datagrams but the server's statement. On 60 machines with up to 53% steal time it missed 5.9%, with 0.88 datagrams per
+frame: a slow generator made frames late, which caused trains, which slowed it further. 69fb68a missed 0.13% there three minutes later. Oscillating delay on all server links
+reproduces it, at 17 times the traffic. A leaky bucket of late audio now lowers the intensity: 2.1 times from the second second on.
+
+That departs from the starting design, in which only a server's statement lowers it. A handset's own host can be the bottleneck, and no server knows.
+
+That run also had 14 violations of P1. The overloaded generator handled 300 ms of emulated datagrams with one clock reading. It now reads the clock for each.
+
+## Tests that were replaced
+
+| Test | Why | Replacement |
+|---|---|---|
+| Queues at all servers do not double the traffic | It passed only because one late batch weakened repair, which was the fault | The same workload and limit with servers that say they are busy; a second test bounds the traffic without that |
+| Stalls cause no copies | The policy always copies | Byte limits that a second path would exceed; the limit on lost frames is unchanged |
+| Exact NACK counts | They had followed the code four times | Limits from the loss model and the uplink's rate |
