@@ -94,11 +94,7 @@ func (n gatewayNode) ListServers() []browser.Server {
 func (s *server) buildEnvironment() machine.Environment {
 	env := s.port.Environment()
 	sampleNodeLoad := env.SampleLoad
-	env.SampleLoad = func() machine.Load {
-		load := sampleNodeLoad()
-		load.Utilization = max(load.Utilization, s.gateway.Load().Utilization())
-		return load
-	}
+	env.SampleLoad = func() machine.Load { return s.gateway.Load().AddLoad(sampleNodeLoad()) }
 	return env
 }
 

@@ -94,6 +94,12 @@ func (a *audioOutput) Flush() time.Duration {
 	return keepaliveInterval
 }
 
+func (a *audioOutput) isWithholding() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.isStandby
+}
+
 // setStandby starts to withhold frames, or sends those that can still play.
 func (a *audioOutput) setStandby(isStandby bool) {
 	a.mutex.Lock()

@@ -70,9 +70,9 @@ type Gateway struct {
 	downloads        sync.Map
 	displayNameCalls singleflight.Group
 	servers          atomic.Pointer[[]Server]
-	// utilizationBits is the float64 that Utilization returns.
-	utilizationBits    atomic.Uint64
-	isBusy, isDraining atomic.Bool
+	// utilizationBits is the float64 that Utilization returns, and sampleBits its latest sample.
+	utilizationBits, sampleBits atomic.Uint64
+	isBusy, isDraining          atomic.Bool
 
 	sessionMutex sync.Mutex
 	// sessions has those whose credentials a server has accepted.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/machine"
 	"ringtalk/internal/network/wsconn"
 )
 
@@ -23,7 +24,7 @@ func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 			gateway.applyLoadSample(utilization)
 		}
 	}
-	applySamples(0.4, 20)
+	applySamples(0.3, 20)
 	applySamples(1, 2)
 	require.False(t, isRefused("?spare"))
 	applySamples(0.9, 20)
@@ -33,4 +34,12 @@ func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 	require.False(t, isRefused("?spare"))
 	refusal := wsconn.Refusal{Kind: wsconn.KindPage, Reason: wsconn.ReasonLoad}
 	require.EqualValues(t, 1, acceptor.Stats().RefusalCounts[refusal])
+}
+
+func TestOneBusyLoopFillsAServerWithIdleCores(t *testing.T) {
+	gateway, nodeLoad := New(Config{}), machine.Load{Utilization: 0.1, NominalDatagramRate: 100_000}
+	require.Equal(t, nodeLoad, gateway.AddLoad(nodeLoad))
+	gateway.applyLoadSample(0.6)
+	require.Greater(t, gateway.AddLoad(nodeLoad).Utilization, 0.8)
+	require.Less(t, gateway.AddLoad(nodeLoad).NominalDatagramRate, nodeLoad.NominalDatagramRate/2)
 }

@@ -172,6 +172,10 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 }
 
 func (s *session) setMode(mode string, lastTokens [][2]string) error {
+	// Load makes audio late, and a second copy would add to the load. The page can still make this its primary.
+	if mode == ModeListening && s.audio.isWithholding() && s.page.gateway.getLatestSample() >= busyUtilization {
+		return nil
+	}
 	reception, isKnown := receptionsByMode[mode]
 	if !isKnown {
 		return fmt.Errorf("unexpected mode %q", mode)
