@@ -69,10 +69,7 @@ export class Cluster {
     await vi.waitUntil(() => progress.includes("measuring idle cost"), { timeout: READY_TIMEOUT_MS });
     fs.rmSync(workloadPath);
     const overlayDirectory = path.join(this.directory, "overlay");
-    const config = fs.readFileSync(
-      path.join(overlayDirectory, "servers", "server-1", "server.yaml"),
-      "utf8",
-    );
+    const config = fs.readFileSync(path.join(overlayDirectory, "servers", "server-1", "server.yaml"), "utf8");
     this.tlsAuthorityPath = path.join(overlayDirectory, "tls-ca.pem");
     this.urls.set("server-1", /https:\S+/.exec(config)?.[0] ?? "");
     this.processes.set("server-1", benchmark);

@@ -116,7 +116,8 @@ func TestPreemptedPageLosesNoFrameInTransit(t *testing.T) {
 	talker := attachPage(t, cluster.ListURLs()[0], talkerCredentials)
 	other := attachPage(t, cluster.ListURLs()[1], otherCredentials)
 	talker.press(1, client.PriorityNormal)
-	talker.sendFrames(1, 0, 10) // The first ones precede the grant, as after a move.
+	talker.sendText(`{"type":"press","group":"south","request":2,"priority":1}`)
+	talker.sendFrames(1, 0, 10) // The first ones precede the grant, as after a move of both presses.
 	talker.readUntil(`"granted"`)
 	other.press(1, client.PriorityEmergency)
 	talker.readUntil(`"preempted"`)

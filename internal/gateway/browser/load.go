@@ -37,10 +37,10 @@ func (g *Gateway) AddLoad(load machine.Load) machine.Load {
 	if sample == 0 {
 		return load
 	}
-	load.Utilization = max(load.Utilization, sample)
-	pageShare := min(sample/load.Utilization/minLoopShare, 1)
+	pageShare := min(sample/max(load.Utilization, sample)/minLoopShare, 1)
 	load.NominalDatagramRate /= 1 + (relativePageCost-1)*pageShare
-	load.Utilization = min(load.Utilization+reserveShare*sample, 1)
+	reserve := reserveShare * min(sample, load.Utilization) // Idle cores are a reserve already.
+	load.Utilization = min(max(load.Utilization+reserve, sample), 1)
 	return load
 }
 

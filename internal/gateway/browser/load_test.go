@@ -39,7 +39,9 @@ func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 func TestOneBusyLoopFillsAServerWithIdleCores(t *testing.T) {
 	gateway, nodeLoad := New(Config{}), machine.Load{Utilization: 0.1, NominalDatagramRate: 100_000}
 	require.Equal(t, nodeLoad, gateway.AddLoad(nodeLoad))
-	gateway.applyLoadSample(0.6)
+	gateway.applyLoadSample(0.9)
 	require.Greater(t, gateway.AddLoad(nodeLoad).Utilization, 0.8)
 	require.Less(t, gateway.AddLoad(nodeLoad).NominalDatagramRate, nodeLoad.NominalDatagramRate/2)
+	gateway.applyLoadSample(0.4)
+	require.InDelta(t, 0.8, gateway.AddLoad(machine.Load{Utilization: 0.6}).Utilization, 0.01, "the reserve")
 }

@@ -32,7 +32,7 @@ func (s *session) reportEvent(event client.Event) {
 	case client.EventDisconnected:
 		s.isConnected.Store(false)
 	case client.EventGranted:
-		s.transmitEarlyFrames(event)
+		s.handleGrant(event)
 	case client.EventJoined, client.EventJoinRefused, client.EventLeft:
 		s.floors.setJoined(event.Group, event.Type == client.EventJoined)
 	}

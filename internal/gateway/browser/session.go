@@ -29,7 +29,8 @@ type session struct {
 	downloadID string
 	floors     floorSubscription
 	audio      audioOutput
-	talk       talkInput
+	// pressInputs has the open presses by group. It belongs to the loop's goroutine.
+	pressInputs map[string]*pressInput
 	// authenticationTimer disconnects the page. It is stopped when a server first accepts the credentials.
 	authenticationTimer *time.Timer
 	// verifiedIdentity is nil unless the page has asked for the alarms, with credentials of this overlay.
@@ -57,10 +58,11 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		reception = client.ReceptionFull
 	}
 	s := &session{
-		page:   page,
-		loop:   loop,
-		admin:  &adminProxy{handler: gateway.config.AdminHandler, remoteAddress: page.remoteAddress},
-		floors: floorSubscription{page: page},
+		page:        page,
+		loop:        loop,
+		admin:       &adminProxy{handler: gateway.config.AdminHandler, remoteAddress: page.remoteAddress},
+		floors:      floorSubscription{page: page},
+		pressInputs: map[string]*pressInput{},
 		audio: audioOutput{
 			page: page, isStandby: reception == client.ReceptionStandby, activeGroups: map[string]*activeBurst{},
 		},
@@ -135,9 +137,9 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	case "press":
 		s.openPress(message.pressFields)
 	case "release":
-		s.handset.Release(message.Group)
+		s.closePress(message.Group, s.handset.Release)
 	case "abandon":
-		s.handset.Abandon(message.Group)
+		s.closePress(message.Group, s.handset.Abandon)
 	case "delegation":
 		return s.replaceCredentials(message.Delegation)
 	case "watch_alarms":

@@ -3,7 +3,6 @@ package browser
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"ringtalk/client"
@@ -11,20 +10,20 @@ import (
 )
 
 const (
-	// maxEarlyFrames exceeds what a page resends and captures before its press is granted or refused.
-	maxEarlyFrames = 256
+	// maxWaitingFrames exceeds what a page resends and captures before its press is granted or refused.
+	maxWaitingFrames = 256
 	// maxLinkDelay is the most that a page's link is assumed to take in each direction. Half of a longer round
 	// trip could be far from the true delay, so the excess counts against the frames.
 	maxLinkDelay = 50 * time.Millisecond
 )
 
-// talkInput holds the frames that a page sends right after it has moved its hold to this gateway. Waiting for
-// the grant at the page would delay them by a further round trip.
-type talkInput struct {
-	mutex sync.Mutex
-	// group is that of the latest press until it is granted, and otherwise empty.
-	group       string
-	earlyFrames []Frame
+// pressInput numbers the frames of one press as the page does, by dropping none that precedes an accepted one. A page
+// sends frames right after it has moved its hold here, since waiting for the grant would cost a further round trip.
+// It belongs to the loop's goroutine.
+type pressInput struct {
+	// token is zero until the grant.
+	token         uint64
+	waitingFrames []Frame
 }
 
 // setLinkDelay takes half of the page's least round trip.
@@ -38,15 +37,22 @@ func (p *page) getLinkDelay() time.Duration { return time.Duration(p.linkDelay.L
 // openPress uses Resume for new presses too. The page numbers them, so it can move a press even if
 // this gateway fails before it answers.
 func (s *session) openPress(press pressFields) {
-	s.talk.mutex.Lock()
-	s.talk.group, s.talk.earlyFrames = press.Group, nil
-	s.talk.mutex.Unlock()
-	s.handset.Post(func(inline *client.InlineHandset) { inline.Abandon(press.Group) })
+	s.handset.Post(func(inline *client.InlineHandset) {
+		inline.Abandon(press.Group)
+		s.pressInputs[press.Group] = &pressInput{}
+	})
 	if err := s.handset.Resume(press.Group, press.Request, press.Priority, press.NextSequence); err != nil {
+		s.handset.Post(func(*client.InlineHandset) { delete(s.pressInputs, press.Group) })
 		s.page.sendEvent(EventFields{
 			Type: client.EventRefused, Group: press.Group, Request: press.Request, Reason: client.ReasonOffline,
 		})
 	}
+}
+
+// closePress calls end, which is the handset's Release or Abandon.
+func (s *session) closePress(group string, end func(group string)) {
+	s.handset.Post(func(*client.InlineHandset) { delete(s.pressInputs, group) })
+	end(group)
 }
 
 func (s *session) receiveFrame(message []byte) error {
@@ -54,42 +60,48 @@ func (s *session) receiveFrame(message []byte) error {
 	if err != nil {
 		return err
 	}
-	s.talk.mutex.Lock()
-	defer s.talk.mutex.Unlock()
-	if frame.Group != s.talk.group || len(frame.Payload) > wire.MaxFramePayloadSize {
-		s.transmitFrame(frame)
-	} else if s.talk.earlyFrames = append(s.talk.earlyFrames, frame); len(s.talk.earlyFrames) > maxEarlyFrames {
-		return fmt.Errorf("the page has sent more than %d frames before a grant", maxEarlyFrames)
+	if len(frame.Payload) > wire.MaxFramePayloadSize {
+		return client.ErrFrameTooLarge
 	}
-	return nil
-}
-
-func (s *session) transmitEarlyFrames(grant client.Event) {
-	s.talk.mutex.Lock()
-	defer s.talk.mutex.Unlock()
-	if grant.Group != s.talk.group {
-		return
-	}
-	for _, frame := range s.talk.earlyFrames {
-		if frame.Token == grant.Token {
-			s.transmitFrame(frame)
-		}
-	}
-	s.talk.group, s.talk.earlyFrames = "", nil
-}
-
-func (s *session) transmitFrame(frame Frame) {
 	if frame.Sequence == 0 {
 		s.page.gateway.floors.signalChange(frame.Group, true)
 	}
-	// The page's conversion to this clock errs early by the delay of its downlink.
-	capturedAt := client.Time(0).Add(time.Duration(frame.TimeMillis)*time.Millisecond + s.page.getLinkDelay())
+	s.updatePressInput(frame.Group, func(input *pressInput) {
+		input.waitingFrames = append(input.waitingFrames, frame)
+	})
+	return nil
+}
+
+func (s *session) handleGrant(grant client.Event) {
+	s.updatePressInput(grant.Group, func(input *pressInput) { input.token = grant.Token })
+}
+
+// updatePressInput applies change to the open press in group, if any, and transmits what the hold accepts.
+func (s *session) updatePressInput(group string, change func(*pressInput)) {
 	s.handset.Post(func(inline *client.InlineHandset) {
-		err := inline.SendFrameCapturedAt(frame.Group, frame.Payload, inline.Now().Sub(capturedAt))
-		// With ErrNotHolder, the frame was in transit when the hold ended. After any other error the
-		// handset's sequence numbers would differ from the page's.
-		if err != nil && !errors.Is(err, client.ErrNotHolder) {
-			s.page.disconnect(err)
+		if input := s.pressInputs[group]; input != nil {
+			change(input)
+			if err := input.transmitFrames(inline, s.page.getLinkDelay()); err != nil {
+				s.page.disconnect(err)
+			}
 		}
 	})
+}
+
+func (p *pressInput) transmitFrames(inline *client.InlineHandset, linkDelay time.Duration) error {
+	if len(p.waitingFrames) > maxWaitingFrames {
+		return fmt.Errorf("the page has sent more than %d frames without a hold", maxWaitingFrames)
+	}
+	for ; len(p.waitingFrames) > 0 && p.waitingFrames[0].Token == p.token; p.waitingFrames = p.waitingFrames[1:] {
+		frame := p.waitingFrames[0]
+		// The page's conversion to this clock errs early by the delay of its downlink.
+		capturedAt := client.Time(0).Add(time.Duration(frame.TimeMillis)*time.Millisecond + linkDelay)
+		switch err := inline.SendFrameCapturedAt(frame.Group, frame.Payload, inline.Now().Sub(capturedAt)); {
+		case errors.Is(err, client.ErrNotHolder):
+			return nil // The frame was in transit when the hold ended, or the grant was that of an earlier move.
+		case err != nil:
+			return err
+		}
+	}
+	return nil
 }

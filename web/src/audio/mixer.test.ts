@@ -65,3 +65,19 @@ test("only rendered frames count as played", () => {
     [],
   ]);
 });
+
+test("refilling after an underrun leaves a gap of 160 ms at most", () => {
+  const mixer = createMixer({ sequence: 1 });
+  const frame = {
+    group: "north",
+    token: 1n,
+    sequence: 2,
+    gain: 1,
+    expiryIndex: Infinity,
+    expiryWallTime: 400,
+  };
+  mixer.addFrame({ ...frame, samples: new Float32Array(FRAME_SAMPLES).fill(2) }, 12 * FRAME_SAMPLES);
+  const output = new Float32Array(FRAME_SAMPLES);
+  mixer.render(output, (5 + 8) * FRAME_SAMPLES, 0);
+  expect(output[0]).toBe(2);
+});

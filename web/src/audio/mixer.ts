@@ -2,6 +2,8 @@ import { FRAME_SAMPLES } from "./format";
 
 /** Playout starts 80 ms after the first frame of a burst or an underrun, or sooner if its expiry requires. */
 const JITTER_BUFFER_SAMPLES = 4 * FRAME_SAMPLES;
+/** Refilling the buffer after a short underrun must not make the gap exceed the 200 ms of a planned change. */
+const MAX_REFILL_GAP_SAMPLES = 8 * FRAME_SAMPLES;
 /** Playout starts this much before it must, because the expiry of successive frames varies. */
 const EXPIRY_MARGIN_SAMPLES = FRAME_SAMPLES;
 
@@ -49,7 +51,9 @@ export class Mixer {
     const latestIndex = frame.expiryIndex - frame.samples.length;
     let startIndex = stream.nextIndex + (frame.sequence - stream.nextSequence) * FRAME_SAMPLES;
     if (startIndex < currentIndex || startIndex > latestIndex) {
+      const gapEndIndex = stream.nextIndex + MAX_REFILL_GAP_SAMPLES;
       const preferredIndex = Math.min(
+        currentIndex < gapEndIndex + 2 * FRAME_SAMPLES ? gapEndIndex : Infinity,
         currentIndex + JITTER_BUFFER_SAMPLES,
         latestIndex - EXPIRY_MARGIN_SAMPLES,
       );

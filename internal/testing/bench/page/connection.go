@@ -1,7 +1,6 @@
 package page
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"time"
@@ -15,13 +14,12 @@ import (
 
 // The constants of web/src/core/connection.ts and clock.ts.
 const (
-	protocolVersion         = 3
-	previousProtocolVersion = 2
-	responseTimeout         = 200 * time.Millisecond
-	closeTimeout            = 3 * time.Second
-	connectTimeout          = 5 * time.Second
-	clockResolution         = 2 * time.Millisecond
-	maxDelayError           = 2 * time.Millisecond
+	protocolVersion = 3
+	responseTimeout = 200 * time.Millisecond
+	closeTimeout    = 3 * time.Second
+	connectTimeout  = 5 * time.Second
+	clockResolution = 2 * time.Millisecond
+	maxDelayError   = 2 * time.Millisecond
 	// driftDivisor is the inverse of the bound on the relative rate error of two clocks.
 	driftDivisor = 2500
 )
@@ -29,7 +27,7 @@ const (
 // gatewayMessage has the fields of a gateway's control messages that the page uses.
 type gatewayMessage struct {
 	Type, Group, Error string
-	ID, Version        int
+	ID                 int
 	// SentAt is the reading of client.Now that a ping carried, in microseconds.
 	SentAt  float64
 	Now     int64
@@ -47,10 +45,10 @@ type connection struct {
 	server   browser.Server
 	lifetime context.Context
 	cancel   context.CancelFunc
-	// socket and its links are nil until it is open, and version is zero until the hello.
+	// socket and its links are nil until it is open.
 	socket           *websocket.Conn
 	uplink, downlink *tcpLink
-	version          int
+	hasSentHello     bool
 	mode             string
 	watchedCount     int
 	calls            []func(gatewayMessage)
@@ -91,7 +89,7 @@ func (c *connection) isUsable() bool {
 }
 
 func (c *connection) sendData(messageType websocket.MessageType, content []byte) {
-	if c.version != 0 && !c.isClosed() {
+	if c.hasSentHello && !c.isClosed() {
 		c.uplink.send(client.Now(), len(content), func() {
 			_ = c.socket.Write(context.Background(), messageType, content) // The reader notices a failure.
 		})
@@ -179,13 +177,13 @@ func (c *connection) sendDelegation(request gatewayMessage) {
 		"certificate": credentials.Certificate.Marshal(), "authorityKeys": credentials.AuthorityKeys,
 		"signature": credentials.Sign(request.Request),
 	}
-	if c.version != 0 {
+	if c.hasSentHello {
 		c.send(message{"type": "delegation", "delegation": delegation})
 		return
 	}
-	c.version = min(cmp.Or(request.Version, previousProtocolVersion), protocolVersion)
+	c.hasSentHello = true
 	c.send(message{
-		"type": "hello", "version": c.version, "sentAt": client.Now() / 1000, "delegation": delegation,
+		"type": "hello", "version": protocolVersion, "sentAt": client.Now() / 1000, "delegation": delegation,
 		"instance": formatToken(page.instance), "selection": page.buildSelection(), "lastTokens": page.listLastTokens(),
 	})
 	if page.alarm.ID != "" && page.alarm.State != client.AlarmAcknowledged {

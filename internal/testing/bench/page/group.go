@@ -11,6 +11,7 @@ import (
 // The constants of web/src/audio/mixer.ts and web/src/core/reception.ts.
 const (
 	jitterBufferDelay = 4 * client.FrameDuration
+	maxRefillGap      = 8 * client.FrameDuration
 	expiryMargin      = client.FrameDuration
 	burstSettleDelay  = 600 * time.Millisecond
 )
@@ -121,7 +122,7 @@ func (g *group) handleEvent(c *connection, event browser.EventFields) {
 
 func (g *group) reportPlayout(token uint64) {
 	g.lastToken, g.hasLastToken, g.reportedTokens[token] = max(g.lastToken, token), true, true
-	if primary := g.page.primary; primary != nil && primary.version == protocolVersion {
+	if primary := g.page.primary; primary != nil {
 		primary.send(message{
 			"type": "played", "group": g.name, "token": formatToken(token), "frameCount": g.playedCounts[token],
 		})
@@ -144,7 +145,11 @@ func (g *group) acceptFrame(frame browser.Frame, expiry client.Time) {
 	start := g.nextStart.Add(time.Duration(frame.Sequence-g.nextSequence) * client.FrameDuration)
 	latestStart := expiry.Add(-client.FrameDuration)
 	if g.nextStart == 0 || start < now || start > latestStart {
-		start = max(now, g.nextStart, min(now.Add(jitterBufferDelay), latestStart.Add(-expiryMargin)))
+		start = min(now.Add(jitterBufferDelay), latestStart.Add(-expiryMargin))
+		if gapEnd := g.nextStart.Add(maxRefillGap); now < gapEnd.Add(2*client.FrameDuration) {
+			start = min(start, gapEnd)
+		}
+		start = max(now, g.nextStart, start)
 	}
 	if g.nextSequence = frame.Sequence + 1; start > latestStart {
 		return

@@ -25,8 +25,6 @@ const (
 	maxSilence          = 120 * time.Millisecond
 	announcementGrace   = 40 * time.Millisecond
 	listeningDuration   = 500 * time.Millisecond
-	// previousPingInterval is the idle ping interval of the page that belongs to a gateway of previousProtocolVersion.
-	previousPingInterval = time.Second
 )
 
 // pool keeps connections to two gateways, and decides which of them carry presses and audio.
@@ -84,8 +82,6 @@ func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.
 	switch {
 	case carriesPress || c == p.primary && p.isPrimaryLate(now):
 		pingInterval = pressPingInterval
-	case c.version == previousProtocolVersion:
-		pingInterval = previousPingInterval
 	case c.mode == browser.ModeStandby && p.primary.isUsable():
 		pingInterval = standbyPingInterval
 	}
@@ -142,8 +138,7 @@ func (c *connection) computeRank(selected *group) (rank int) {
 
 // isPrimaryLate reports whether the primary connection is silent during a burst, or lacks one that another has.
 func (p *pool) isPrimaryLate(now client.Time) bool {
-	expectsWrites := len(p.primary.activeGroups) > 0 && p.primary.version == protocolVersion
-	if expectsWrites && now.Sub(p.primary.receivedAt) > maxSilence {
+	if len(p.primary.activeGroups) > 0 && now.Sub(p.primary.receivedAt) > maxSilence {
 		return true
 	}
 	for _, c := range p.connections {
@@ -179,7 +174,7 @@ func (p *pool) assignModes() {
 }
 
 func (c *connection) setMode(mode string) {
-	if c.mode == mode || c.version < protocolVersion {
+	if c.mode == mode || !c.hasSentHello {
 		return
 	}
 	if c.mode = mode; mode == browser.ModeStandby {

@@ -95,10 +95,10 @@ func (p *press) sendFrame(payload []byte) error {
 	return nil
 }
 
-// sendPendingData sends the frames that each route lacks and can take, and then any release.
+// sendPendingData sends the frames that each route lacks, and then any release.
 func (p *press) sendPendingData() {
 	for c, r := range p.routes {
-		for ; (r.isGranted || c.version == protocolVersion) && r.nextSequence < len(p.payloads); r.nextSequence++ {
+		for ; r.nextSequence < len(p.payloads); r.nextSequence++ {
 			c.sendData(websocket.MessageBinary, browser.Frame{
 				Group: p.group.name, Token: p.token, Sequence: uint32(r.nextSequence),
 				TimeMillis: c.convertToGateway(p.captureTimes[r.nextSequence]), Payload: p.payloads[r.nextSequence],
