@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"ringtalk/client"
 	"ringtalk/internal/base/affinity"
 	"ringtalk/internal/testing/history"
@@ -59,7 +57,7 @@ func startIdleProbes(ctx context.Context) (stop func() []stall) {
 			_ = affinity.PinThread(core) // An unpinned probe still notices a stall of the whole host.
 			for ctx.Err() == nil {
 				deadline := client.Now().Add(idleProbeInterval)
-				_, _ = unix.Poll(nil, int(idleProbeInterval.Milliseconds())) // A signal only ends the sleep early.
+				time.Sleep(idleProbeInterval) // A blocking system call would keep the runtime's monitor thread polling.
 				stalls[index].recordWakeUp(deadline, client.Now())
 			}
 		})
