@@ -87,7 +87,8 @@ func (c *Client) Leave(group wire.ID) {
 	if state == nil || state.joinedAt == 0 {
 		return
 	}
-	if latest := state.findTokenRange(state.latestToken); latest != nil && !latest.hasEnd && latest.reason == "" {
+	latest := state.findTokenRange(state.latestToken)
+	if latest != nil && !latest.hasEnd && latest.reason == "" && !c.isClosing {
 		latest.reason = ReasonOtherGroup
 	}
 	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false

@@ -155,6 +155,8 @@ func (g *groupState) sendLastReceipts() {
 	for _, open := range slices.Clone(g.tokenRanges) {
 		if open.isPlayedWhole() {
 			open.resolveAsLive()
+		} else if open.getPlayedCount() > 0 {
+			open.addMissedReceipt(open.precedesRun)
 		}
 	}
 	g.reportState(wire.ReceiptType_RECEIPT_TYPE_CLOSED)

@@ -223,7 +223,7 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.resolveAsLive()
 	case info.IsComplete() && r.isCompletionReported:
 		r.remove()
-		r.addMissedReceipt(info)
+		r.addMissedReceipt(r.mayPrecedeRun(info))
 	case info.IsComplete():
 		r.queryAfter(floor.MaxFrameLifetime)
 		r.state, r.completeInfo, r.isCompletionReported = awaitingLastFrames, info, true
@@ -264,7 +264,7 @@ func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
 	// This covers a first parent with outdated tokens. A wrong wall clock affects one minute of bursts.
 	lead := c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs)) - c.env.Scheduler.Since(c.startedAt)
 	isDatedEarlier := lead > 0 && lead < time.Minute && !g.knowsEarlierRuns
-	return (r.precedesRun || precedesJoin || isDatedEarlier) && !c.config.ReportsPlayout
+	return r.precedesRun || precedesJoin || isDatedEarlier
 }
 
 func (r *tokenRange) getReason() Reason {
@@ -278,11 +278,11 @@ func (r *tokenRange) getReason() Reason {
 }
 
 // addMissedReceipt reports the played count if that is new. The servers compare it with whatever the burst has later.
-func (r *tokenRange) addMissedReceipt(info *wire.BurstInfo) {
+func (r *tokenRange) addMissedReceipt(isLowerBound bool) {
 	if r.isPlayedCountKnown() && (r.receipt == nil || r.receipt.PlayedFrameCount != r.getPlayedCount()) {
 		r.receipt = &wire.Receipt{
 			Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
-			IsLowerBound: r.mayPrecedeRun(info),
+			IsLowerBound: isLowerBound && !r.group.client.config.ReportsPlayout,
 		}
 		r.group.addReceipt(r.receipt)
 	}
@@ -290,7 +290,7 @@ func (r *tokenRange) addMissedReceipt(info *wire.BurstInfo) {
 
 // reportOutcome reports a burst that is complete and was missed, or that has settled as incomplete.
 func (r *tokenRange) reportOutcome(info *wire.BurstInfo) {
-	r.addMissedReceipt(info)
+	r.addMissedReceipt(r.mayPrecedeRun(info))
 	if r.getPlayedCount() < info.FrameCount {
 		r.isReported, info.Group = true, r.group.name
 		r.group.noteComplete(info)
