@@ -153,9 +153,12 @@ func (g *groupState) handleReceiptsReply(*wire.ReceiptsReply) {
 // sendLastReceipts sends all receipts without waiting for a reply, and says that the handset is closed.
 func (g *groupState) sendLastReceipts() {
 	for _, open := range slices.Clone(g.tokenRanges) {
-		if open.isPlayedWhole() {
+		switch {
+		case open.isPlayedWhole():
 			open.resolveAsLive()
-		} else if open.getPlayedCount() > 0 {
+		case open.completeInfo != nil:
+			open.addMissedReceipt(open.mayPrecedeRun(open.completeInfo))
+		case open.getPlayedCount() > 0:
 			open.addMissedReceipt(open.precedesRun)
 		}
 	}

@@ -35,7 +35,7 @@ const (
 	awaitingSettlement
 	// awaitingAmendment has incomplete, empty or absent bursts, which a late upload may change.
 	awaitingAmendment
-	// awaitingLastFrames has reported a complete burst, whose last live frames may have been overtaken.
+	// awaitingLastFrames delays the receipt for a complete burst, whose last live frames may have been overtaken.
 	awaitingLastFrames
 )
 
@@ -227,7 +227,7 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	case info.IsComplete():
 		r.queryAfter(floor.MaxFrameLifetime)
 		r.state, r.completeInfo, r.isCompletionReported = awaitingLastFrames, info, true
-		r.reportOutcome(info)
+		r.reportMissed(info)
 	case r.endedAt == 0 && r.group.isTracked():
 		r.state = awaitingEnd
 		r.exchange.awaitReply()
@@ -238,7 +238,8 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.exchange.postpone(untilSettlement)
 	default:
 		if r.awaitAmendment(isPartial); !r.isReported && info.FrameCount > 0 {
-			r.reportOutcome(info)
+			r.addMissedReceipt(r.mayPrecedeRun(info))
+			r.reportMissed(info)
 		}
 	}
 }
@@ -288,9 +289,8 @@ func (r *tokenRange) addMissedReceipt(isLowerBound bool) {
 	}
 }
 
-// reportOutcome reports a burst that is complete and was missed, or that has settled as incomplete.
-func (r *tokenRange) reportOutcome(info *wire.BurstInfo) {
-	r.addMissedReceipt(r.mayPrecedeRun(info))
+// reportMissed tells the application of a burst that has settled, unless all of it was played.
+func (r *tokenRange) reportMissed(info *wire.BurstInfo) {
 	if r.getPlayedCount() < info.FrameCount {
 		r.isReported, info.Group = true, r.group.name
 		r.group.noteComplete(info)

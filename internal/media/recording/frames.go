@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A pooled buffer starts with room for a burst of 5 s, and is reused unless it has outgrown maxPooledBufferSize.
-	initialBufferSize   = 16 << 10
+	// A pooled buffer starts with room for a burst of 10 s, and is reused unless it has outgrown maxPooledBufferSize.
+	initialBufferSize   = 32 << 10
 	maxPooledBufferSize = 256 << 10
 	maxPooledBuffers    = 256
 )
@@ -95,23 +95,33 @@ func (f *frameBuffer) addFrames(first uint32, frames [][]byte) bool {
 
 // addAudio adds the frames of another server's audio, which it may keep.
 func (f *frameBuffer) addAudio(audio []byte) error {
-	if f.frameCount > 0 {
-		frames, err := wire.ParseAudio(audio)
-		f.addFrames(0, frames)
-		return err
-	}
-	adopted := frameBuffer{pool: f.pool, audio: audio, checksum: wire.ComputeAudioChecksum(audio)}
-	for ; len(audio) > 0; adopted.frameCount++ {
-		payload, rest, err := wire.CutAudioFrame(audio)
+	other := frameBuffer{pool: f.pool, audio: audio, checksum: wire.ComputeAudioChecksum(audio)}
+	for rest := audio; len(rest) > 0; other.frameCount++ {
+		payload, following, err := wire.CutAudioFrame(rest)
 		if err != nil {
 			return err
 		}
-		if audio = rest; payload != nil {
-			adopted.presentCount++
+		if rest = following; payload != nil {
+			other.presentCount++
 		}
 	}
-	*f = adopted
-	return nil
+	// Audio without a gap is the version that is stored.
+	if f.frameCount == 0 || other.presentCount >= max(other.frameCount, f.frameCount) {
+		f.release()
+		*f = other
+		return nil
+	}
+	frames, err := wire.ParseAudio(audio)
+	f.addFrames(0, frames)
+	return err
+}
+
+// release drops the frames.
+func (f *frameBuffer) release() {
+	if f.isPooled {
+		f.pool.put(f.audio)
+	}
+	*f = frameBuffer{pool: f.pool}
 }
 
 // sealAudio returns the audio, which no later call modifies.

@@ -110,6 +110,9 @@ func (t *transaction) writeSegment(name string, keys []recordKey) error {
 	for _, key := range keys {
 		if record := t.changed[key]; t.newAudio[record] != nil && record.Segment == name {
 			record.AudioOffset, records = int64(len(data)), append(records, record)
+			if int(record.AudioSize) > cap(data)-len(data) {
+				data = slices.Grow(data, 2*cap(data)) // append would grow a large buffer in small steps.
+			}
 			data = append(data, t.newAudio[record]...)
 			delete(t.newAudio, record)
 		}
