@@ -947,7 +947,7 @@ type Receipt struct {
 	// The server sets handset. A receipt from archive format 1 has handset_id instead.
 	Handset   string `protobuf:"bytes,6,opt,name=handset,proto3" json:"handset,omitempty"`
 	HandsetId []byte `protobuf:"bytes,7,opt,name=handset_id,json=handsetId,proto3" json:"handset_id,omitempty"`
-	// The burst may have begun before this run of the handset, so an earlier run may have played more.
+	// The burst may overlap another run of the handset, which may have played more.
 	IsLowerBound  bool `protobuf:"varint,8,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -159,7 +159,7 @@ func (g *groupState) sendLastReceipts() {
 		case open.completeInfo != nil:
 			open.addMissedReceipt(open.mayPrecedeRun(open.completeInfo))
 		case open.getPlayedCount() > 0:
-			open.addMissedReceipt(open.precedesRun)
+			open.addMissedReceipt(open.precedesRun || !open.hasEnd || open.isPlaying())
 		}
 	}
 	g.reportState(wire.ReceiptType_RECEIPT_TYPE_CLOSED)

@@ -224,7 +224,7 @@ func (e *evidence) explainReport(delivery Delivery, receipts []*wire.Receipt) (O
 	case hasPlayedAll:
 		return OutcomeLive, "played live all that reached the servers; the talker may have said more"
 	case slices.ContainsFunc(receipts, (*wire.Receipt).GetIsLowerBound):
-		return OutcomeUnknown, unknownPhrase + "it started or restarted during it, and after that " + share
+		return OutcomeUnknown, unknownPhrase + "it was started or closed during it, and one run " + share
 	case hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_OTHER_GROUP):
 		return OutcomeOtherGroup, "was on another group and " + share
 	case hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_FRAMES_LOST), delivery.PlayedFrameCount > 0:

@@ -34,7 +34,7 @@ func (t *transaction) mergeReport(current, added *wire.ArchiveRecord) (*wire.Arc
 		Group: report.Group, Token: report.Token, HourAtMs: report.HourAtMs,
 		ReportedAtMs: max(report.ReportedAtMs, stored.GetReportedAtMs()),
 		ExpiresAtMs:  max(report.ExpiresAtMs, stored.GetExpiresAtMs()),
-		Receipts:     make([]byte, 0, len(stored.GetReceipts())+len(report.Receipts)),
+		Receipts:     t.allocate(len(stored.GetReceipts()) + len(report.Receipts)),
 	}
 	for _, receipt := range slices.CompactFunc(t.receipts, bytes.Equal) {
 		merged.Receipts = wire.AppendAudioFrame(merged.Receipts, receipt)

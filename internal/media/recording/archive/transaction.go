@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// maxRetainedBufferSize bounds the buffer of audio that is kept for the next commit, in bytes.
+// maxRetainedBufferSize bounds each buffer that is kept for the next commit, in bytes.
 const maxRetainedBufferSize = 4 << 20
 
 // transaction collects the effects of one commit. It never modifies a record that it has read.
@@ -25,6 +25,7 @@ type transaction struct {
 	changes      []Change
 	buffer       []byte
 	receipts     [][]byte
+	arena        []byte
 }
 
 func newTransaction(volume Volume) transaction {
@@ -40,8 +41,18 @@ func (a *Archive) beginTransaction() *transaction {
 	clear(t.changed)
 	clear(t.newAudio)
 	clear(t.digestDeltas)
-	t.freeBytes, t.changes = a.volume.MeasureFreeBytes(), t.changes[:0]
+	t.freeBytes, t.changes, t.arena = a.volume.MeasureFreeBytes(), t.changes[:0], t.arena[:0]
 	return t
+}
+
+// allocate returns an empty slice with capacity for byteCount bytes, which is valid until the next transaction.
+func (t *transaction) allocate(byteCount int) []byte {
+	if byteCount > cap(t.arena)-len(t.arena) {
+		t.arena = make([]byte, 0, max(byteCount, min(2*cap(t.arena), maxRetainedBufferSize)))
+	}
+	start := len(t.arena)
+	t.arena = t.arena[:start+byteCount]
+	return t.arena[start:start:len(t.arena)]
 }
 
 // getCurrent returns the record with key as the transaction has left it so far, or nil.
