@@ -1,5 +1,7 @@
 # How a listener catches up
 
+[recording-location.md](recording-location.md) replaces its polling and its window.
+
 ## Problem
 
 The 99th percentile of `catch_up_ms` must be at most 2 s. The LTE trace stalls for 1.7 s up and 1.4 s down, 1.3 s apart, so every round trip after a

@@ -1,5 +1,7 @@
 # Where and how recordings are stored
 
+[recording-location.md](recording-location.md) replaces its choices of hold records, broadcast lookups and per-burst repair.
+
 ## Problem
 
 A confirmed burst must survive the loss of a site for up to years, at no more than 10% of the server CPU, and without touching the

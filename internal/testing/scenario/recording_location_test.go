@@ -24,20 +24,30 @@ var recordingServerCount = flag.Int(
 )
 
 func TestEveryServerFindsBurstsAfterServersAreAdded(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
-	listener := f.members[5]
-	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
-	presses := []*sim.Press{f.storeBurst(f.members[0]), f.storeBurst(f.members[1]), f.storeBurst(f.members[2])}
-	for index := range 9 {
-		_, addition := f.AddServer(index % 3)
-		f.requireWithin(time.Minute, addition.IsEnded)
-		f.flushCaches()
-		f.requireFetchThroughEveryServer(presses...)
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, RangeCount: 32})
+	talker, listener := f.members[0], f.members[5]
+	var groups []*sim.Group
+	for index := range 12 {
+		group, err := f.CreateGroup(fmt.Sprint("crew-", index), false, f.members)
+		require.NoError(t, err)
+		groups = append(groups, group)
 	}
-	f.flushCaches()
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	presses := map[*sim.Group]*sim.Press{}
+	for _, f.group = range groups {
+		clear(f.events)
+		presses[f.group] = f.storeBurst(talker)
+	}
+	for site := range 3 {
+		f.AddServer(site)
+	}
+	f.RunFor(time.Minute)
 	deadZone.End()
-	for _, press := range presses {
-		assert.True(t, f.requireEvent(listener, handset.EventBurstMissed, press.Token, 20*time.Second).Recording.IsComplete())
+	f.requireWithin(30*time.Second, func() bool {
+		return len(f.listEvents(listener, handset.EventBurstMissed, 1)) == len(groups)
+	})
+	for _, f.group = range groups {
+		f.requireFetchThroughEveryServer(presses[f.group])
 	}
 	assert.Zero(t, f.countBroadcasts())
 }

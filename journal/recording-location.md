@@ -1,0 +1,73 @@
+# What a burst is, and where it is
+
+This replaces the hold records, broadcast lookups and per-burst repair of [recording-storage.md](recording-storage.md), and the polling and
+the window of [recording-catch-up.md](recording-catch-up.md).
+
+## Problem
+
+Each replica inferred a burst's definition from the log and its own clock, and a lookup guessed from the replicas' answers whether to ask
+every server. A replica that had only noted the hold looked like proof of an empty burst, so a stored burst got 404 after its range moved.
+The other guess made every poll of every listener a broadcast. The simulator saw neither, because it counted copies and never fetched one.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| What authenticates a ticket? | The controller's signature | Rejected: its certificate does not outlast a key rotation |
+| | An HMAC key in the floor's state | Chosen. Each grant carries the key, so replicas that applied earlier grants as `e83e423` converge |
+| What of a talker without a ticket? | Every replica stores every hold | Rejected: a third write per burst |
+| | The leader stores an expired hold as an empty burst | Chosen. Only those holds lead to late uploads |
+| Where is the index? | Soft state that each new replica collects | Rejected: every start would contact every server |
+| | A third state machine of the range, to which the stores publish | Chosen. An interval reserves 256 tokens, so few bursts cost a command. A snapshot omits the empty index, so `e83e423` accepts it |
+| How does a listener learn of a late upload? | A revision in each refresh | Rejected: each change would repeat the query for every open token |
+| | A count of amendments and the latest one's token | Chosen. Only a listener that is two behind queries all |
+| What does repair compare? | Digests computed by a scan | Rejected: linear in the archive |
+| | Sums per partner and hour that each commit updates, then a scan of the differing hours | Chosen: 1.2 s for 10 GB, of which 1 s is a fixed delay |
+| Where are receipts? | One key each, on the server that got it | The old way: lost by a drain |
+| | A mergeable set per burst, stored like a burst | Chosen. Repair, drain, retention and the index need no second mechanism |
+| When is a receipt acknowledged? | Always after the commit | Rejected: a further datagram per listener and burst |
+| | At once if it says "played live" | Chosen: its loss gives `unknown`. The loss of a join or a replay would give a false answer |
+
+A killed talker and a cancelled press cost 371 to 380 calls in 41 s before, and polling went on. They now cost 60 to 69 on 6, 30 and 300 servers, and then none.
+
+## What the check of `heard` found
+
+The random scenarios now compare each answer with what the handset played. 33 of the first 300 failed.
+
+- Most had a handset that restarted during a burst and reported only its second run. The first fix compared the times of its joins at the
+  servers, and left 22: joins get lost, and the scenarios step wall clocks by an hour. The handset now marks such a count as a lower bound itself.
+- The answer that a burst is complete overtook its last live frames. The receipt now waits for one frame lifetime.
+- A joiner played the end of a hold that its parent had already called ended.
+- Reporting partly played bursts at `Close` fixed one seed and broke five, until those counts became lower bounds too.
+
+Answers that follow from the time at which a handset left still depend on the servers' clocks, and the check skips them after a step.
+Ordering those states by token fails when no burst lies between a close and the next join.
+
+## The window
+
+Downloads delay live frames when a link slows down, and a smaller window delays the catch-up. `lte_trace.json` with seeds 2, 3 and 4, on a
+draft of the byte-bounded repair:
+
+| Datagrams with and without live audio | P3 violations | Catch-up p99 in ms |
+|---|---|---|
+| 16, 32 | 202, 109, 29 | 1,901, 1,835, 2,109 |
+| 8, 32 | 203, 88, 24 | 1,913, 1,906, 2,059 |
+| 8, 16 | 188, 59, 21 | 2,013, 1,978, 2,059 |
+| 3, 32 | 202, 60, 24 | 2,146, 2,169, 2,409 |
+| 3, 8 | 177, 43, 21 | 2,494, 2,588, 2,670 |
+
+8 and 24 is the smallest that met 2 s, with 1,931 and 1,960 ms for seeds 2 and 4 without that draft. Separate windows for each transfer, with
+whole windows repeated after a timeout, gave 1,699 ms. Neither a higher minimum nor a faster end of probing recovered that difference.
+
+## Cost
+
+Frames are now collected in their stored format in pooled buffers, the local copy bypasses the loopback, and the transport reuses its
+large buffers. In `storm_small.json` on 6 servers, recording's own call stacks are 5% of the CPU profile. Alternate runs still need
+7 to 17% more CPU and 3.5% more datagrams than a build without recording, so the target of 5% is missed. The rest was not traced; the
+candidates are those datagrams, the wake-ups of two syncs per second, and collections.
+
+## Not done
+
+- The second copy is 13 datagrams and their acknowledgements per burst. A stream with segmentation offload would save most of that.
+- The index keeps one entry for each group and each server that ever stored it.
+- No scrub reads old audio in the background.
