@@ -151,9 +151,11 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 		firstExpiry := batch.Frames[0].Expiry.Add(-time.Duration(batch.FirstSequence) * wire.FrameDuration)
 		observed.firstExpiry = max(observed.firstExpiry, firstExpiry)
 	}
-	if observed.state == awaitingAmendment {
+	switch {
+	case observed.state == awaitingLastFrames:
+	case observed.state == awaitingAmendment:
 		observed.queryAfter(0)
-	} else if observed.state != awaitingAnswer || observed.hasEnd {
+	case observed.state != awaitingAnswer || observed.hasEnd:
 		observed.state = awaitingAnswer
 		observed.exchange.postpone(0)
 	}
@@ -203,7 +205,7 @@ func (g *groupState) queryEnded(endedToken uint64) {
 func (g *groupState) queryAmended(token uint64) {
 	delay := time.Duration(0)
 	for _, open := range slices.Backward(g.tokenRanges) {
-		if token == 0 || open.afterToken < token && token <= open.lastToken {
+		if open.state != awaitingLastFrames && (token == 0 || open.afterToken < token && token <= open.lastToken) {
 			delay += g.client.env.AddJitter(amendmentDelay)
 			open.queryAfter(delay)
 		}
