@@ -43,6 +43,13 @@ The random scenarios now compare each answer with what the handset played. 33 of
 Answers that follow from the time at which a handset left still depend on the servers' clocks, and the check skips them after a step.
 Ordering those states by token fails when no burst lies between a close and the next join.
 
+## What later seeds found
+
+- Servers passed a notice on to the servers that watched the burst. Three that watched each other queried and notified without end. Only
+  the server on which the burst changes now sends one.
+- A server that lost its replica called a hold ended, and a listener stopped waiting too early. The settling time now counts from the
+  refresh or token that confirms the end.
+
 ## The window
 
 Downloads delay live frames when a link slows down, and a smaller window delays the catch-up. `lte_trace.json` with seeds 2, 3 and 4, on a

@@ -195,9 +195,19 @@ func (g *groupState) observeRefresh(reply *wire.SubscribeReply) {
 // queryEnded queries the ranges that wait for the end of a hold with a token up to endedToken.
 func (g *groupState) queryEnded(endedToken uint64) {
 	for _, open := range g.tokenRanges {
-		if open.state == awaitingEnd && open.lastToken <= endedToken {
+		switch {
+		case open.lastToken > endedToken:
+			continue
+		case open.state == awaitingEnd:
 			open.queryAfter(0)
+		case !open.isEndConfirmed && open.endedAt != 0 && open.state != awaitingLastFrames:
+			// A server that stored a part, or lost its replica, has called the hold ended while it continued.
+			open.endedAt = g.client.getTime()
+			if open.state == awaitingAmendment {
+				open.queryAfter(wire.SettleDelay)
+			}
 		}
+		open.isEndConfirmed = true
 	}
 }
 

@@ -75,6 +75,8 @@ type burstOutcome struct {
 	endedAt                          clock.Time
 	isReported, isCompletionReported bool
 	receipt                          *wire.Receipt
+	// isEndConfirmed says that a refresh or a later token has shown the end of the hold.
+	isEndConfirmed bool
 	// completeInfo describes the complete burst while its end may still play.
 	completeInfo *wire.BurstInfo
 }

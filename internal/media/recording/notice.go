@@ -81,17 +81,23 @@ func (b *burst) addWatchingServer(server wire.ID) {
 	}
 }
 
-// notifyWatchers runs when the burst has changed. It answers the listeners' requests again.
+// notifyWatchers runs when the burst has changed on this server. A notice is not passed on to watching
+// servers: those that watch each other would answer each one with a query and a further notice.
 func (b *burst) notifyWatchers() {
-	s, listeners, servers := b.service, b.watchingListeners, b.watchingServers
-	b.watchingListeners, b.watchingServers = nil, nil
-	s.invalidateListing(newBurstKey(b.group.id, b.token, askIndexedStores))
-	for _, server := range servers {
+	for _, server := range b.watchingServers {
 		notice := &wire.BurstNotice{Group: b.group.id.Bytes(), Token: b.token, IsForWatchers: true}
-		s.layers.Overlay.SendProto(server, wire.KindBurstNotice, notice)
+		b.service.layers.Overlay.SendProto(server, wire.KindBurstNotice, notice)
 	}
+	b.watchingServers = nil
+	b.answerWatchingListeners()
+}
+
+func (b *burst) answerWatchingListeners() {
+	listeners := b.watchingListeners
+	b.watchingListeners = nil
+	b.service.invalidateListing(newBurstKey(b.group.id, b.token, askIndexedStores))
 	for _, listener := range listeners {
-		s.handleListRequest(listener.session, listener.request)
+		b.service.handleListRequest(listener.session, listener.request)
 	}
 }
 
@@ -111,7 +117,7 @@ func (b *burst) announce(isAmendment bool) {
 
 func (s *Service) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {
 	b := s.useBurst(wire.ParseID(notice.Group), notice.Token)
-	b.notifyWatchers()
+	b.answerWatchingListeners()
 	if !notice.IsForWatchers && (b.noticedAt == 0 || s.env.Scheduler.Since(b.noticedAt) > noticeInterval) {
 		b.noticedAt = s.getTime()
 		s.layers.Forwarder.SendToSubscribers(b.group.id, wire.KindBurstNotice, notice)

@@ -219,7 +219,7 @@ func TestUploadNeitherOverwritesNorExceedsItsHold(t *testing.T) {
 	}
 	upload(f.members[2], press.Token, len(live)+5, handset.EventBurstNotStored)
 	upload(talker, press.Token+1, 5, handset.EventBurstNotStored)
-	upload(talker, press.Token, 4000, handset.EventBurstNotStored)
+	upload(talker, press.Token, int(63*time.Second/wire.FrameDuration)+1, handset.EventBurstNotStored) // 60 s and a lease.
 	upload(talker, press.Token, len(live)+5, handset.EventBurstStored)
 	upload(talker, press.Token, len(live)+6, handset.EventBurstNotStored)
 

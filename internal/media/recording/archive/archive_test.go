@@ -334,3 +334,24 @@ func BenchmarkSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestPagesCoverEachExpiredRecordOnce(t *testing.T) {
+	archive := New(openVolume(t, DiskConfig{Directory: t.TempDir()}))
+	for _, selection := range []Selection{{ToMs: math.MaxInt64}, {Group: north}} {
+		for token := range uint64(10) {
+			requireWrite(t, archive, newWrite("north", "ada", token+1), newReportWrite(&wire.Receipt{Token: token + 1}))
+		}
+		selection.MaxCount, selection.MaxBytes = 3, 1000
+		removedCount := 0
+		for hasMore := true; hasMore; {
+			records, cursor, err := archive.ListRecords(selection)
+			require.NoError(t, err)
+			for _, record := range records {
+				requireWrite(t, archive, &Write{Action: ActionRemove, Record: record})
+			}
+			selection.Cursor, hasMore, removedCount = cursor, cursor != nil, removedCount+len(records)
+		}
+		assert.Equal(t, 20, removedCount)
+		assert.Empty(t, listDigests(t, archive, 0))
+	}
+}
