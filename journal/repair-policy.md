@@ -58,3 +58,12 @@ That run also had 14 violations of P1. The overloaded generator handled 300 ms o
 | Queues at all servers do not double the traffic | It passed only because one late batch weakened repair, which was the fault | The same workload and limit with servers that say they are busy; a second test bounds the traffic without that |
 | Stalls cause no copies | The policy always copies | Byte limits that a second path would exceed; the limit on lost frames is unchanged |
 | Exact NACK counts | They had followed the code four times | Limits from the loss model and the uplink's rate |
+
+## The third cause: wall clocks
+
+On 60 quiet machines the policy still missed 0.34%, with 81 violations, where 69fb68a missed 0.022%. A log of the events before each skipped frame showed copies from
+another site whose capture times were 45 ms older than those of the batch before. Sessions above 100 ms of round trip take wall clocks as evidence of an asymmetric
+link. The round trip to another site was just above that, and the machines' wall clocks differed by tens of milliseconds, so those listeners lost a third of their time for repair.
+The jump also looked like lateness and lowered the intensity. 69fb68a had no such correction, and one host or the simulator has one wall clock.
+
+The correction now grows from zero with the round trip of the handset's own link above 100 ms. Simulated workloads give the servers wall clock errors of up to 40 ms.

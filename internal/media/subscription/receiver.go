@@ -135,7 +135,7 @@ func (r *Receiver) observeArrival(now clock.Time, batch *wire.FrameBatch, batchS
 	if origin == FromRelay {
 		age -= r.relayDelay
 	}
-	if r.minArrival == 0 || age < r.minArrival {
+	if r.minArrival == 0 || age < r.minArrival && origin != FromRelay {
 		r.minArrival = age
 	}
 	r.arrival.Observe(min(age, r.minArrival+maxArrivalExcess))

@@ -5,6 +5,9 @@ import "time"
 // maxSymmetricUncertainty is the half round trip up to which both directions are assumed equally slow.
 const maxSymmetricUncertainty = 50 * time.Millisecond
 
+// maxSiteRoundTrip is the part of a round trip that may lie between sites, where both directions are equally fast.
+const maxSiteRoundTrip = 60 * time.Millisecond
+
 // The midpoint of ConvertPeerTime is wrong by half the difference between the two directions' delays,
 // which no exchange of messages can measure. On a slow session the wall clocks therefore serve as
 // evidence. They can only make frames count as older, and expiry does not depend on them.
@@ -38,8 +41,7 @@ func (s *Session) ObserveWallClock(peerOffset time.Duration) {
 		return
 	}
 	// A wall clock is wrong, so either direction may be the slow one.
-	bias := min(max(2*(uncertainty-maxSymmetricUncertainty), 0), uncertainty)
-	s.asymmetry = asymmetry{bias, bias}
+	s.asymmetry = asymmetry{uncertainty, uncertainty}
 }
 
 // EstimateSendBias returns by how much the peer may underestimate the age of a local time.
@@ -52,10 +54,13 @@ func (s *Session) EstimateReceiveBias() time.Duration {
 	return max(s.EstimateClockBias(), s.limitBias(s.asymmetry.receiveBias))
 }
 
-// limitBias removes a bias once faster datagrams have narrowed the bounds that it was derived from.
+// limitBias lets a bias grow from zero with the round trip of the node's own link. Wall clocks commonly
+// differ by tens of milliseconds, which would otherwise cost a fast link most of its time for repair.
 func (s *Session) limitBias(bias time.Duration) time.Duration {
-	if bias == 0 || s.MinRoundTripTime() <= 2*maxSymmetricUncertainty {
+	if bias == 0 {
 		return 0
 	}
-	return min(bias, s.MinRoundTripTime()/2)
+	roundTrip := s.MinRoundTripTime()
+	ownRoundTrip := min(max(s.endpoint.leastRoundTrip.value, roundTrip-maxSiteRoundTrip), roundTrip)
+	return max(min(bias, roundTrip/2, ownRoundTrip-2*maxSymmetricUncertainty), 0)
 }

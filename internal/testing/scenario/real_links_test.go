@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/sim"
@@ -144,6 +145,24 @@ func TestAsymmetricDelayPlaysNoLateFrame(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The round trip to another site exceeds 100 ms, from which wall clocks count as evidence of asymmetry.
+func TestOrdinaryWallClockErrorLeavesTimeForRepair(t *testing.T) {
+	link := netem.Profile{Delay: 37 * time.Millisecond}
+	f := startGroupOnLinks(t, sim.Config{HandsetLink: link, SiteDelay: 15 * time.Millisecond}, 3)
+	listener := f.members[1]
+	listener.StepWallClock(45 * time.Millisecond)
+	f.RunFor(2 * subscription.RefreshInterval)
+	f.startTalking(f.members[0])
+	for phase := range time.Duration(16) {
+		f.RunFor(time.Second + phase*5*time.Millisecond)
+		listener.Downlink.Blocked = true
+		f.RunFor(215 * time.Millisecond)
+		listener.Downlink.Blocked = false
+	}
+	f.RunFor(time.Second)
+	f.requireEveryFrame()
 }
 
 func TestTalkerIsToldWhetherItIsLive(t *testing.T) {
