@@ -103,7 +103,9 @@ func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 	for _, violation := range report.Violations {
 		require.Contains(t, subsecondRules, violation.Rule, violation.Description)
 	}
-	require.Positive(t, report.Counts["alarms"])
+	for _, name := range []string{"alarms", "burst_stored", "fetched", "downloaded", "heard:live"} {
+		require.Positive(t, report.Counts[name], name)
+	}
 	// The frames without a fault are those after the recovery from the outage.
 	for _, name := range []string{"crash", "no_fault"} {
 		require.Contains(t, report.Impacts, name)

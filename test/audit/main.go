@@ -21,9 +21,11 @@ func main() {
 	root := &cobra.Command{Use: "audit", SilenceUsage: true}
 	root.AddCommand(buildDriveCommand(), &cobra.Command{
 		Use:   "check FAULTS < RECORD",
-		Short: `Check a record; each line of FAULTS is "UNIX_START UNIX_END planned|failure|quorum_loss|outage NAME [GROUP...]"`,
-		Args:  cobra.ExactArgs(1),
-		RunE:  func(_ *cobra.Command, arguments []string) error { return checkRecord(arguments[0]) },
+		Short: `Check a record; each line of FAULTS is "UNIX_START UNIX_END SEVERITY NAME [GROUP...]"`,
+		Long: "Check a record. Each line of FAULTS is\n" +
+			"UNIX_START UNIX_END overload|planned|failure|quorum_loss|outage NAME [GROUP...]",
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error { return checkRecord(arguments[0]) },
 	})
 	if root.Execute() != nil {
 		os.Exit(1)

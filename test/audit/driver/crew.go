@@ -18,6 +18,7 @@ func (d *driver) runCrewHandset(load, listening context.Context, memberIndex int
 	m := d.members[memberIndex]
 	recorder, talkers := newObserver(d, m.name), map[string]*talker{}
 	var handset *client.Handset
+	var tasks sync.WaitGroup
 	config := d.buildClientConfig(memberIndex)
 	config.Selection = client.Selection{MixesAudio: true}
 	config.OnFrame = func(frame client.Frame) { recorder.recordFrame(handset.CallbackTime(), frame) }
@@ -25,6 +26,13 @@ func (d *driver) runCrewHandset(load, listening context.Context, memberIndex int
 		recorder.recordEvent(handset.CallbackTime(), event)
 		if t := talkers[event.Group]; t != nil {
 			t.notifyEvent(event)
+		}
+		switch burst := (burstKey{event.Group, event.Token}); event.Type {
+		case client.EventBurstStored:
+			d.storedBursts.addBurst(burst)
+		case client.EventBurstMissed:
+			tasks.Go(func() { d.downloadBurst(listening, handset, m.name, burst) })
+		default:
 		}
 	}
 	handset, err := client.Connect(config)
@@ -38,8 +46,10 @@ func (d *driver) runCrewHandset(load, listening context.Context, memberIndex int
 	} else if m.name == outsiderName {
 		meanIdleTimes[incidentGroup] = m.meanIdleTime
 	}
-	var talking sync.WaitGroup
-	defer talking.Wait()
+	defer tasks.Wait()
+	if m.name == outsiderName || m.name == removedName || m.name == revokedName {
+		tasks.Go(func() { d.downloadRandomBursts(load, handset, m) })
+	}
 	for group, meanIdleTime := range meanIdleTimes {
 		if group == m.group || m.name == outsiderName {
 			if err := handset.Join(group); err != nil {
@@ -51,7 +61,7 @@ func (d *driver) runCrewHandset(load, listening context.Context, memberIndex int
 			random: rand.New(rand.NewPCG(d.Seed+uint64(meanIdleTime), uint64(memberIndex))),
 		}
 		talkers[group] = t
-		talking.Go(func() { t.repeatPresses(load, meanIdleTime) })
+		tasks.Go(func() { t.repeatPresses(load, meanIdleTime) })
 	}
 	defer recorder.flushBursts()
 	return handset.Run(listening)

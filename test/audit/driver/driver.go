@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// settleTime lets the last outcomes and frames arrive.
-	settleTime = 3 * time.Second
+	// settleTime lets the last outcomes, notices of missed bursts and delivery reports arrive.
+	settleTime = 25 * time.Second
 	// minRecordedStall is the shortest pause of the driver's own process that is recorded.
 	minRecordedStall = 80 * time.Millisecond
 )
@@ -48,6 +48,8 @@ type driver struct {
 	workDirectory string
 	origin        client.Time
 	writer        *record.Writer
+	// sentBursts have at least one frame. storedBursts were confirmed to their talkers.
+	sentBursts, storedBursts burstList
 }
 
 // Run enrolls the handsets, drives them for config.Duration and writes the record to output.
@@ -57,14 +59,18 @@ func Run(ctx context.Context, config Config, workDirectory string, output io.Wri
 	if err := d.enrollRoster(ctx); err != nil {
 		return err
 	}
-	err := errors.Join(d.runLoad(ctx), d.recordFinalMembers(ctx))
+	reader, err := newRecordingReader(ctx, d)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(d.runLoad(ctx, reader), d.recordFinalMembers(ctx), reader.readAllBursts(ctx))
 	// The record of a failed run is the one that needs checking most.
 	d.writer.WriteEntry(record.Entry{Kind: record.Finish, Time: d.getTime()})
 	return errors.Join(err, d.writer.Flush())
 }
 
 // runLoad ends early, with that error, when any of its tasks fails.
-func (d *driver) runLoad(ctx context.Context) error {
+func (d *driver) runLoad(ctx context.Context, reader *recordingReader) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	load, stopLoad := context.WithTimeout(ctx, d.Duration)
@@ -90,9 +96,12 @@ func (d *driver) runLoad(ctx context.Context) error {
 	startTask(func() error { return d.changeMembers(ctx, load) })
 	startTask(func() error { return d.revokeHandset(ctx, load) })
 	startTask(func() error { return d.repeatHandoffs(ctx, load) })
+	for _, server := range d.URLs {
+		tasks.Go(func() { reader.fetchRandomBursts(load, server) })
+	}
 	if d.IncidentSize > 0 {
 		startTask(func() error { return d.repeatIncidents(ctx, load) })
-		startTask(func() error { return d.runRelays(listening) })
+		startTask(func() error { return d.runRelays(load, listening) })
 	}
 	d.recordStalls(listening)
 	tasks.Wait()

@@ -38,6 +38,7 @@ func (o *observer) recordEvent(callbackTime client.Time, event client.Event) {
 	o.driver.writer.WriteEntry(record.Entry{
 		Kind: record.Kind(event.Type), Time: callbackTime.Sub(o.driver.origin), Handset: o.handset, Group: event.Group,
 		Request: uint64(event.Request), Token: event.Token, Reason: string(event.Reason), Duration: event.Lease,
+		FrameCount: event.FrameCount, PlayedCount: event.PlayedFrameCount,
 	})
 }
 

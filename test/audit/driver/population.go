@@ -3,10 +3,12 @@ package driver
 import (
 	"fmt"
 	"time"
+
+	"ringtalk/test/audit/record"
 )
 
 const (
-	incidentGroup = "incident"
+	incidentGroup = record.IncidentGroup
 	incidentTag   = "responder"
 	// busiestGroup always has a queue, and has the members whose permissions are tested.
 	busiestGroup    = "group-0"

@@ -22,7 +22,7 @@ type relay struct {
 }
 
 // runRelays makes one relay after another depart and return, alternately with and without notice.
-func (d *driver) runRelays(listening context.Context) error {
+func (d *driver) runRelays(load, listening context.Context) error {
 	loop, err := client.StartLoop(client.LoopConfig{})
 	if err != nil {
 		return err
@@ -40,7 +40,7 @@ func (d *driver) runRelays(listening context.Context) error {
 			relays, err = append(relays, r), loop.Call(r.connect)
 		}
 	}
-	for index := 0; err == nil && len(relays) > 0 && sleepFor(listening, relayDepartureInterval/2); index++ {
+	for index := 0; err == nil && len(relays) > 0 && sleepFor(load, relayDepartureInterval/2); index++ {
 		r := relays[index%len(relays)]
 		err = loop.Call(func() error {
 			r.depart(index%2 == 0)
@@ -49,6 +49,9 @@ func (d *driver) runRelays(listening context.Context) error {
 		if err == nil && sleepFor(listening, relayDepartureInterval/2) {
 			err = loop.Call(r.connect)
 		}
+	}
+	if err == nil {
+		<-listening.Done()
 	}
 	return err
 }

@@ -115,4 +115,7 @@ func (t *talker) sendBurst(load context.Context, token uint64) {
 		}
 	}
 	t.driver.writer.WriteEntry(burst)
+	if len(burst.Times) > 0 {
+		t.driver.sentBursts.addBurst(burstKey{t.group, token})
+	}
 }

@@ -34,7 +34,7 @@ func (c *checker) checkAlarms(sender participant, entries []record.Entry) {
 // checkAlarmDelivery checks the press with the given number, which counts from 1.
 func (c *checker) checkAlarmDelivery(sender participant, pressedAt time.Duration, pressNumber int, entries []record.Entry) {
 	c.report.Counts["alarms"]++
-	deadline := c.computeAlarmDeadline(pressedAt)
+	deadline := c.computeDeadline(pressedAt, alarmTimeout)
 	if member := c.findMembership(sender, deadline); member != nil && member.isRevoked && member.expulsion.start <= deadline {
 		return
 	}
@@ -46,21 +46,6 @@ func (c *checker) checkAlarmDelivery(sender participant, pressedAt time.Duration
 			c.addViolation(RuleAlarmDelay, sender, pressedAt, "%s saw emergency press %d after %v", dispatcher, pressNumber, seenAt-pressedAt)
 		}
 	}
-}
-
-// computeAlarmDeadline allows for failures, any of which may separate the sender from a dispatcher.
-func (c *checker) computeAlarmDeadline(pressedAt time.Duration) time.Duration {
-	deadline := pressedAt + alarmTimeout
-	for isExtended := true; isExtended; {
-		isExtended = false
-		for _, fault := range c.faults {
-			influence := fault.getInfluence()
-			if fault.Severity >= Failure && influence.start <= deadline && influence.end+alarmTimeout > deadline {
-				deadline, isExtended = influence.end+alarmTimeout, true
-			}
-		}
-	}
-	return deadline
 }
 
 // findDisplayTime returns when the alarms that dispatcher had seen first covered pressCount presses, or never.

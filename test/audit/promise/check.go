@@ -25,6 +25,9 @@ const (
 	RuleFrameOrder       Rule = "P3.frame_order"
 	RuleGrantInOutage    Rule = "P5.grant_in_outage"
 	RuleAlarmState       Rule = "P6.alarm_state"
+	RuleStoredBurst      Rule = "P7.stored_burst"
+	RuleHeardAnswer      Rule = "P7.heard_answer"
+	RuleProtectedRequest Rule = "P8.protected_request"
 	RuleAuthenticFrames  Rule = "access.authentic_frames"
 	RuleTalkPermission   Rule = "access.talk"
 	RuleDurableDirectory Rule = "directory.durable"
@@ -41,6 +44,12 @@ const (
 	RuleAnswerTime       Rule = "P5.answer_time"
 	RuleAlarmDelivery    Rule = "P6.alarm_delivery"
 	RuleAlarmDelay       Rule = "P6.alarm_delay"
+	RuleTalkerNotice     Rule = "P7.talker_notice"
+	RuleMissedNotice     Rule = "P7.missed_notice"
+	RuleReplay           Rule = "P7.replay"
+	RuleHeardKnown       Rule = "P7.heard_known"
+	RuleRefusalOrder     Rule = "P8.refusal_order"
+	RuleFetchPermission  Rule = "access.fetch"
 	RuleListenPermission Rule = "access.listen"
 	RuleJoin             Rule = "directory.join"
 	RulePreemption       Rule = "floor.preemption"
@@ -74,7 +83,13 @@ func CheckRecord(entries []record.Entry, faults []Fault) *Report {
 	for sender, entries := range c.alarms {
 		c.checkAlarms(sender, entries)
 	}
+	for _, holds := range c.holds {
+		for _, hold := range holds {
+			c.checkRecording(hold)
+		}
+	}
 	c.checkDirectory()
+	c.checkOverload()
 	slices.SortFunc(c.report.Violations, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
 	return c.report
 }

@@ -43,6 +43,8 @@ func buildExecution() *execution {
 			{Kind: record.Release, Time: grantedAt + 3*time.Second},
 			{Kind: record.FloorEnded, Time: grantedAt + 3*time.Second, Reason: "released"},
 			{Kind: record.Listed, Time: time.Minute},
+			{Kind: record.Stored, Time: grantedAt + 4*time.Second, Token: token, FrameCount: 150},
+			{Kind: record.Fetched, Time: time.Minute, Until: time.Minute, Token: token, FrameCount: 150, IsFinal: true},
 			burst,
 		} {
 			e.addEntry(talker, entry)
@@ -53,6 +55,9 @@ func buildExecution() *execution {
 				played.Sequences, played.Times = append(played.Sequences, uint32(sequence)), append(played.Times, capturedAt+100*millisecond)
 			}
 			e.addEntry(listener, played)
+			e.addEntry(listener, record.Entry{
+				Kind: record.Heard, Time: time.Minute, Token: token, Reason: "live", PlayedCount: 150, FrameCount: 150,
+			})
 		}
 	}
 	e.addEntry("", record.Entry{Kind: record.Finish, Time: time.Minute})
@@ -77,10 +82,33 @@ func (e *execution) removeEntries(handset string, kind record.Kind) {
 	e.entries = slices.DeleteFunc(e.entries, func(entry record.Entry) bool { return entry.Handset == handset && entry.Kind == kind })
 }
 
-// dropFrames removes frames of token 1 from the playout of b.
+// dropFrames removes frames of token 1 from the playout of b, which is told so and downloads the burst.
 func (e *execution) dropFrames(first, count int) {
 	played := e.findEntry("b", record.Played)
 	played.Sequences, played.Times = slices.Delete(played.Sequences, first, first+count), slices.Delete(played.Times, first, first+count)
+	heard := e.findEntry("b", record.Heard)
+	heard.Reason, heard.PlayedCount = "frames_lost", len(played.Times)
+	e.addEntry("b", record.Entry{Kind: record.Missed, Time: 7 * time.Second, Token: 1, PlayedCount: heard.PlayedCount})
+	e.addDownload("b", 7*time.Second)
+}
+
+// addDownload adds a complete download of token 1.
+func (e *execution) addDownload(handset string, start time.Duration) {
+	e.addEntry(handset, record.Entry{Kind: record.Downloaded, Time: start, Token: 1, FrameCount: 150})
+}
+
+// addFailedFetch adds a request for token 1 at 20 s, which fails with reason.
+func (e *execution) addFailedFetch(reason string) {
+	const start = 20 * time.Second
+	e.addEntry("", record.Entry{Kind: record.Fetched, Time: start, Until: start, Token: 1, Reason: reason})
+}
+
+// addOverloadRefusal adds a press of a with priority, which is refused during an overload.
+func (e *execution) addOverloadRefusal(priority int, reason string) {
+	e.addFault(Overload, 19*time.Second, 25*time.Second)
+	pressIndex := len(e.entries)
+	e.addRefusal(false, millisecond, reason)
+	e.entries[pressIndex].Priority = priority
 }
 
 // addRefusal adds a press of a at 20 s.
@@ -206,6 +234,54 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 			e.addAlarm(time.Second)
 			e.findEntry("a", record.AlarmChanged).Time -= millisecond
 		}},
+		{RuleStoredBurst, "incomplete", func(e *execution) { e.findEntry("a", record.Fetched).FrameCount-- }},
+		{RuleStoredBurst, "never_fetched", func(e *execution) { e.removeEntries("a", record.Fetched) }},
+		{RuleStoredBurst, "error_without_fault", func(e *execution) { e.addFailedFetch("503") }},
+		{RuleStoredBurst, "denied_during_fault", func(e *execution) {
+			e.addFault(Outage, 19*time.Second, 25*time.Second)
+			e.addFailedFetch("404")
+		}},
+		{RuleStoredBurst, "error_after_loss_of_site", func(e *execution) {
+			e.addFault(Failure, 30*time.Second, time.Hour)
+			fetch := e.findEntry("a", record.Fetched)
+			fetch.FrameCount, fetch.Reason = 0, "503"
+		}},
+		{RuleTalkerNotice, "no_outcome", func(e *execution) { e.removeEntries("a", record.Stored) }},
+		{RuleTalkerNotice, "not_stored", func(e *execution) { e.findEntry("a", record.Stored).Kind = record.NotStored }},
+		{RuleTalkerNotice, "not_live", func(e *execution) {
+			e.removeEntries("b", record.Played)
+			e.removeEntries("c", record.Played)
+		}},
+		{RuleMissedNotice, "absent", func(e *execution) {
+			e.dropFrames(0, 1)
+			e.removeEntries("b", record.Missed)
+		}},
+		{RuleMissedNotice, "false", func(e *execution) { e.addEntry("b", record.Entry{Kind: record.Missed, Token: 1}) }},
+		{RuleReplay, "incomplete", func(e *execution) {
+			e.dropFrames(0, 1)
+			e.findEntry("b", record.Downloaded).FrameCount--
+		}},
+		{RuleHeardAnswer, "false_live", func(e *execution) {
+			e.dropFrames(0, 1)
+			e.findEntry("b", record.Heard).Reason = "live"
+		}},
+		{RuleHeardAnswer, "false_offline", func(e *execution) { e.findEntry("b", record.Heard).Reason = "offline" }},
+		{RuleHeardAnswer, "false_other_group", func(e *execution) { e.findEntry("b", record.Heard).Reason = "other_group" }},
+		{RuleHeardAnswer, "false_not_member", func(e *execution) { e.findEntry("b", record.Heard).Reason = "not_member" }},
+		{RuleHeardKnown, "report_lost", func(e *execution) { e.findEntry("b", record.Heard).Reason = "unknown" }},
+		{RuleFetchPermission, "non_member", func(e *execution) { e.addDownload("d", 7*time.Second) }},
+		{RuleFetchPermission, "removed", func(e *execution) {
+			e.addEntry("b", record.Entry{Kind: record.Expel, Time: 30 * time.Second, Until: 31 * time.Second})
+			e.addDownload("b", 36001*millisecond)
+		}},
+		{RuleRefusalReason, "no_overload", func(e *execution) { e.addRefusal(false, time.Second, "overloaded") }},
+		{RuleProtectedRequest, "acknowledged", func(e *execution) { e.addRefusal(true, time.Second, "overloaded") }},
+		{RuleProtectedRequest, "emergency", func(e *execution) { e.addOverloadRefusal(3, "overloaded") }},
+		{RuleProtectedRequest, "emergency_queue_full", func(e *execution) { e.addOverloadRefusal(3, "queue_full") }},
+		{RuleRefusalOrder, "high_priority_first", func(e *execution) {
+			e.addFault(Overload, 0, time.Minute)
+			e.addOverloadRefusal(2, "overloaded")
+		}},
 		{RuleAuthenticFrames, "altered", func(e *execution) { e.addEntry("b", record.Entry{Kind: record.Altered, Time: time.Second}) }},
 		{RuleAuthenticFrames, "never_sent", func(e *execution) { e.findEntry("b", record.Played).Sequences[149] = 150 }},
 		{RuleTalkPermission, "non_member", func(e *execution) { e.removeEntries("b", record.Admit) }},
@@ -244,11 +320,16 @@ func TestExecutionAtTheLimitsHasNoViolation(t *testing.T) {
 	e.findEntry("a", record.Played).Times[149] += 200 * millisecond
 	e.addFault(Outage, 19*time.Second, 25*time.Second)
 	e.addRefusal(false, 2*time.Second, "no_quorum")
+	e.addFailedFetch("503")
+	require.Empty(t, e.listViolatedRules(t))
+
+	e = buildExecution()
+	e.addOverloadRefusal(1, "overloaded")
 	require.Empty(t, e.listViolatedRules(t))
 }
 
 func TestTruncatedRecordIsRejected(t *testing.T) {
-	_, err := record.ReadEntries(strings.NewReader(`{"kind":"start","format_version":1}`))
+	_, err := record.ReadEntries(strings.NewReader(`{"kind":"start","format_version":2}`))
 	require.ErrorContains(t, err, "finish")
 }
 

@@ -16,6 +16,8 @@ type Severity int
 const (
 	// None is the absence of a fault. It has the limits of Planned.
 	None Severity = iota
+	// Overload is more load than the servers can carry. It has the limits of Planned, but may cost new presses.
+	Overload
 	// Planned is an addition, drain or graceful restart of a server.
 	Planned
 	// Failure leaves every range a majority.
@@ -26,7 +28,10 @@ const (
 	Outage
 )
 
-var severityNames = []string{"none", "planned", "failure", "quorum_loss", "outage"}
+// relayCrashName names the failures that the driver injects itself.
+const relayCrashName = "relay_crash"
+
+var severityNames = []string{"none", "overload", "planned", "failure", "quorum_loss", "outage"}
 
 const (
 	// injectionUncertainty covers the time that a fault takes to reach all of its hosts.
@@ -94,4 +99,19 @@ func (c *checker) findFault(group string, span interval) Fault {
 		}
 	}
 	return found
+}
+
+// computeDeadline returns when timeout has first passed after start without a failure.
+func (c *checker) computeDeadline(start, timeout time.Duration) time.Duration {
+	deadline := start + timeout
+	for isExtended := true; isExtended; {
+		isExtended = false
+		for _, fault := range c.faults {
+			influence := fault.getInfluence()
+			if fault.Severity >= Failure && influence.start <= deadline && influence.end+timeout > deadline {
+				deadline, isExtended = influence.end+timeout, true
+			}
+		}
+	}
+	return deadline
 }

@@ -39,10 +39,12 @@ func (c *checker) addEntry(entry record.Entry) {
 	case record.JoinRefused, record.Left:
 		c.isJoined[member] = false
 	case record.Depart:
-		c.isJoined[member] = false
+		c.isJoined[member], c.hasRestarted[member] = false, true
 		c.endConnection(member, entry.Time)
 		if entry.IsAbrupt {
-			c.faults = append(c.faults, Fault{Name: "relay_crash", Severity: Failure, Start: entry.Time, End: entry.Time, Group: entry.Group})
+			c.faults = append(c.faults, Fault{
+				Name: relayCrashName, Severity: Failure, Start: entry.Time, End: entry.Time, Group: entry.Group,
+			})
 		}
 	case record.Sent:
 		c.bursts[burst] = entry
@@ -55,6 +57,12 @@ func (c *checker) addEntry(entry record.Entry) {
 		c.addViolation(RuleAuthenticFrames, member, entry.Time, "a frame of token %d has an altered payload", entry.Token)
 	case record.Emergency, record.AlarmChanged, record.AlarmSeen:
 		c.alarms[member] = append(c.alarms[member], entry)
+	case record.LiveLost, record.Stored, record.NotStored, record.Missed, record.Downloaded, record.Fetched, record.Heard:
+		if c.recordings[burst] == nil {
+			c.recordings[burst] = map[record.Kind][]record.Entry{}
+		}
+		c.recordings[burst][entry.Kind] = append(c.recordings[burst][entry.Kind], entry)
+		c.report.Counts[string(entry.Kind)]++
 	case record.Watch:
 		c.dispatchers = append(c.dispatchers, entry.Dispatcher)
 	case record.Listed:

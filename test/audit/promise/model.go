@@ -70,15 +70,18 @@ type model struct {
 	memberships map[participant][]*membership
 	// connections has the periods from a handset's first join to its departure or expulsion. An
 	// interruption does not end one, because the system must not excuse itself.
-	connections map[participant][]interval
-	bursts      map[burstKey]record.Entry
-	playouts    map[playoutKey][]record.Entry
-	isJoined    map[participant]bool
-	isListed    map[participant]bool
+	connections  map[participant][]interval
+	bursts       map[burstKey]record.Entry
+	playouts     map[playoutKey][]record.Entry
+	isJoined     map[participant]bool
+	hasRestarted map[participant]bool
+	isListed     map[participant]bool
 	// alarms has the emergency presses of each sender, and what it and the dispatchers saw of them.
 	alarms      map[participant][]record.Entry
 	dispatchers []string
-	finishedAt  time.Duration
+	// recordings has what handsets and the operator were told about each burst, by kind.
+	recordings map[burstKey]map[record.Kind][]record.Entry
+	finishedAt time.Duration
 }
 
 func newModel() model {
@@ -87,6 +90,7 @@ func newModel() model {
 		memberships: map[participant][]*membership{}, connections: map[participant][]interval{},
 		bursts: map[burstKey]record.Entry{}, playouts: map[playoutKey][]record.Entry{},
 		isJoined: map[participant]bool{}, isListed: map[participant]bool{}, alarms: map[participant][]record.Entry{},
+		recordings: map[burstKey]map[record.Kind][]record.Entry{}, hasRestarted: map[participant]bool{},
 	}
 }
 

@@ -48,14 +48,17 @@ func (c *checker) isRefusalJustified(r *request) bool {
 	case "receive_only":
 		return member != nil && member.isReceiveOnly
 	case "queue_full":
-		return r.queuedAt == never && c.countConcurrentPresses(r) >= queueLimit
+		return r.queuedAt == never && c.countConcurrentPresses(r, 0) >= queueLimit
+	case "overloaded":
+		return c.isOverloaded(r)
 	}
 	return false
 }
 
-func (c *checker) countConcurrentPresses(r *request) (count int) {
+func (c *checker) countConcurrentPresses(r *request, minPriority int) (count int) {
 	for _, other := range c.presses[r.group] {
-		if other != r && (interval{other.pressedAt, other.endedAt + answerTimeout}).overlaps(interval{r.pressedAt, r.endedAt}) {
+		span := interval{other.pressedAt, other.endedAt + answerTimeout}
+		if other != r && other.priority >= minPriority && span.overlaps(interval{r.pressedAt, r.endedAt}) {
 			count++
 		}
 	}

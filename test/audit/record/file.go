@@ -12,7 +12,7 @@ import (
 )
 
 // FormatVersion is the version in the Start entry of the records that this package reads.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // Writer writes entries as JSON lines. It is safe for concurrent use.
 type Writer struct {

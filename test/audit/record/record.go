@@ -3,6 +3,9 @@ package record
 
 import "time"
 
+// IncidentGroup is the name of the only incident.
+const IncidentGroup = "incident"
+
 // Kind says what an Entry records. An event of package client has its EventType as its kind.
 type Kind string
 
@@ -39,9 +42,25 @@ const (
 	Played       Kind = "played"  // Sequences and Times list frames of Token in playout order.
 	Altered      Kind = "altered" // A frame of Token had another payload than the talker's.
 
+	LiveLost  Kind = "live_lost"        // The talker was told that its frames do not go out live.
+	Stored    Kind = "burst_stored"     // The talker was told that FrameCount frames of Token are stored.
+	NotStored Kind = "burst_not_stored" // The talker was told that Token is not stored, for Reason.
+	Missed    Kind = "burst_missed"     // The listener was told that it played only PlayedCount frames of Token.
+
 	// Alarm covers PressCount presses of Handset in Group, and Reason is its state.
 	AlarmChanged Kind = "alarm_changed" // On the sender's screen.
 	AlarmSeen    Kind = "alarm_seen"    // On the console of Dispatcher.
+)
+
+// What the servers answered about the recording of Token. The request lasted from Time until Until.
+const (
+	// FrameCount counts the frames up to the first that is missing or not the talker's. Reason is the error.
+	Downloaded Kind = "downloaded" // By Handset.
+	Fetched    Kind = "fetched"    // By the operator, through Server. IsFinal is set after the load.
+
+	// Heard says that the outcome for Handset is Reason, with PlayedCount of FrameCount frames. Without
+	// Handset, Reason is the error.
+	Heard Kind = "heard"
 )
 
 // Entry is one line of a record. All times are on the driver's monotonic clock, from Start.
@@ -65,6 +84,10 @@ type Entry struct {
 	Alarm         string          `json:"alarm,omitempty"`
 	PressCount    int             `json:"press_count,omitempty"`
 	Dispatcher    string          `json:"dispatcher,omitempty"`
+	FrameCount    int             `json:"frame_count,omitempty"`
+	PlayedCount   int             `json:"played_count,omitempty"`
+	Server        string          `json:"server,omitempty"`
+	IsFinal       bool            `json:"is_final,omitempty"`
 	FormatVersion int             `json:"format_version,omitempty"`
 	UnixTime      float64         `json:"unix_time,omitempty"`
 }
