@@ -105,15 +105,19 @@ func (s *Service) isArchiveCopied(archivists []wire.ID) bool {
 }
 
 func (s *Service) isArchivistBehind(archivist wire.ID) bool {
+	return s.lacksArrival(archivist, s.Archive.LastArrival())
+}
+
+func (s *Service) lacksArrival(archivist wire.ID, arrival uint64) bool {
 	var cursor uint64
 	if progress := s.findAuditCopy(archivist); progress != nil {
 		cursor = progress.cursor
 	}
-	return archivist != s.Overlay.SelfID() && cursor < s.Archive.LastArrival()
+	return archivist != s.Overlay.SelfID() && cursor < arrival
 }
 
-// isArchiveHandedOver reports whether a drain may end without the loss of a copy.
-func (s *Service) isArchiveHandedOver() bool {
+// isArchiveHandedOver reports whether the archivists have this server's records up to the number arrival.
+func (s *Service) isArchiveHandedOver(arrival uint64) bool {
 	if s.Overlay.IsDiskStalled(s.Overlay.SelfID()) {
 		return true
 	}
@@ -125,7 +129,11 @@ func (s *Service) isArchiveHandedOver() bool {
 		progress := s.findAuditCopy(id)
 		return progress != nil && progress.isRefused
 	})
-	return s.isArchiveCopied(archivists) || len(working) > 0 && s.isArchiveCopied(working)
+	if len(working) > 0 {
+		archivists = working
+	}
+	isStored := s.Archive.IsFlushed() || s.Archive.LastArrival() > arrival
+	return isStored && !slices.ContainsFunc(archivists, func(id wire.ID) bool { return s.lacksArrival(id, arrival) })
 }
 
 func (s *Service) copyArchive() {

@@ -128,3 +128,16 @@ func TestDrainWaitsUntilTheAuditArchiveIsCopied(t *testing.T) {
 	require.True(t, f.WaitUntil(func() bool { return others[0].IsRemoved }, time.Minute))
 	assert.Equal(t, entryCount, len(f.listDetails(audit.Filter{})))
 }
+
+// Each request of an export adds an audit entry on the server that takes it.
+func TestDrainEndsWhileAuditEntriesKeepArriving(t *testing.T) {
+	f := startAuditFixture(t)
+	_, others := f.splitServers()
+	f.DrainServer(others[0])
+	for index := 0; !others[0].IsRemoved; index++ {
+		require.Less(t, index, 400, "the drain has not ended after 20 s")
+		others[0].Call(func() { others[0].Node.Directory.RecordAudit(audit.Entry{Target: fmt.Sprint(index)}) })
+		f.RunFor(50 * time.Millisecond)
+	}
+	assert.Len(t, f.listDetails(audit.Filter{Target: "0"}), 1)
+}

@@ -25,7 +25,11 @@ var errDrainCancelled = errors.New("a later request cancelled the drain")
 type handover struct {
 	handoverTimer *clock.Timer
 	// emptySince is since when the server has held nothing that its state requires it to hand over.
-	emptySince    clock.Time
+	emptySince clock.Time
+	// busyAt is when the server last held anything but audit records. A drain waits for those up to finalArrival,
+	// the newest settlePeriod after that, since API requests may add further ones for as long as the server runs.
+	busyAt        clock.Time
+	finalArrival  uint64
 	isGatewayIdle func() bool
 	// drainWaiters share the probe that probeTimer ends.
 	drainWaiters []func(ServerStatus, error)
@@ -63,6 +67,8 @@ func (s *Service) CheckReadiness() error {
 func (s *Service) BeginStop() {
 	if s.Overlay.Self().State == overlay.StateActive {
 		s.changeState(overlay.StateStopping)
+	} else if s.isLeaving() && !s.isArchiveHandedOver(s.Archive.LastArrival()) {
+		s.restartHandover()
 	}
 }
 
@@ -95,7 +101,11 @@ func (s *Service) isLeaving() bool {
 func (s *Service) changeState(state overlay.State) {
 	s.env.Logger.Info("server state changed", "state", state.String())
 	s.Overlay.SetState(state)
-	s.emptySince = 0
+	s.restartHandover()
+}
+
+func (s *Service) restartHandover() {
+	s.emptySince, s.busyAt = 0, s.env.Scheduler.Now()
 	s.handoverTimer.ResetAfter(handoverPollInterval)
 }
 
@@ -105,10 +115,16 @@ func (s *Service) pollHandover() {
 		return
 	}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
-	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.isArchiveHandedOver() && s.Recordings.IsDrained()
+	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained()
 	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && isDrained
+	if !isEmpty {
+		s.busyAt = s.env.Scheduler.Now()
+	}
+	if s.env.Scheduler.Since(s.busyAt) <= settlePeriod {
+		s.finalArrival = s.Archive.LastArrival()
+	}
 	switch {
-	case !isEmpty:
+	case !isEmpty, s.isLeaving() && !s.isArchiveHandedOver(s.finalArrival):
 		s.emptySince = 0
 	case s.emptySince == 0:
 		s.emptySince = s.env.Scheduler.Now()
