@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -90,6 +91,38 @@ func TestIncidentFollowsRemovalsFromItsSources(t *testing.T) {
 	s.runCommand(0, "incident close storm")
 	s.runCommand(0, "member remove north imported")
 	s.waitForMembers("flood", "excluded", "kept", "named")
+}
+
+func TestIncidentFollowsPermissionsInItsSources(t *testing.T) {
+	s := startOperatorShell(t)
+	s.writeRoster("name,groups,tags\nalice,north,\nboth,north;south,\nlimited,north,\ntagged,west,line\n")
+	s.runCommand(0, "roster import crews.csv")
+	s.runCommand(0, "incident open storm --group north,south --tag line --wait 0s")
+	s.runCommand(0, "member add storm limited --max-priority 1")
+	for _, step := range [][2]string{
+		{"north alice both limited --receive-only", "(?s)alice +true.*both +false.*limited +true +1"},
+		{"north alice --receive-only=false --max-priority 2", "alice +false +2"},
+		{"south both --receive-only", "both +true"},
+		{"west tagged --receive-only", "tagged +true"},
+	} {
+		s.runCommand(0, "member add "+step[0])
+		expected := regexp.MustCompile(step[1])
+		s.waitUntil("storm matches "+step[1], func() bool { return expected.MatchString(s.runCommand(0, "member list storm")) })
+	}
+}
+
+func TestMemberThatMovesBetweenSourcesIsInTheIncident(t *testing.T) {
+	s := startOperatorShell(t)
+	s.writeRoster("name,groups,tags\nearly,north,\nexcluded,north,\nimported,south,\nlate,north,\ntagged,,line\n")
+	s.runCommand(0, "roster import crews.csv")
+	s.runCommand(0, "incident open storm --group north,south --tag line --wait 0s")
+	s.runCommand(0, "member remove storm excluded")
+	s.runCommand(0, "member add south early excluded newcomer")
+	s.runCommand(0, "member remove north early late")
+	s.waitForMembers("storm", "early", "imported", "tagged")
+	s.writeRoster("name,groups,tags\nimported,,line\nlate,south,\ntagged,west,\n")
+	s.runCommand(0, "roster import crews.csv")
+	s.waitForMembers("storm", "early", "imported", "late")
 }
 
 func TestImportReportsAndRevokesHandsetsWithoutARow(t *testing.T) {

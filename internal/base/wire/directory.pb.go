@@ -372,11 +372,12 @@ type GroupRecord struct {
 	Members         []*MemberRecord        `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
 	MemberCount     uint32                 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`             // Also set when a query omits the members.
 	ExcludedMembers []string               `protobuf:"bytes,10,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"` // Were removed from an incident by name. Sorted.
-	// The next three are only in snapshots.
-	RemovalVersion    uint64          `protobuf:"varint,11,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"` // Of the creation or the latest removal of a member. 0 means version.
-	FormerMembers     []*FormerMember `protobuf:"bytes,12,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
-	LongestRetentionS int64           `protobuf:"varint,13,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"`
-	RetentionS        *int64          `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"` // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
+	// The next four are only in snapshots.
+	RemovalVersion    uint64           `protobuf:"varint,11,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"` // Of the creation or the latest removal of a member. 0 means version.
+	FormerMembers     []*FormerMember  `protobuf:"bytes,12,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
+	LongestRetentionS int64            `protobuf:"varint,13,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"`
+	Sources           *MemberSelection `protobuf:"bytes,14,opt,name=sources,proto3" json:"sources,omitempty"`                                // The union of an incident's selections, with the version of the first.
+	RetentionS        *int64           `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"` // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -502,6 +503,13 @@ func (x *GroupRecord) GetLongestRetentionS() int64 {
 	return 0
 }
 
+func (x *GroupRecord) GetSources() *MemberSelection {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 func (x *GroupRecord) GetRetentionS() int64 {
 	if x != nil && x.RetentionS != nil {
 		return *x.RetentionS
@@ -517,7 +525,8 @@ type Assignment struct {
 	ReceiveOnly        bool                   `protobuf:"varint,3,opt,name=receive_only,json=receiveOnly,proto3" json:"receive_only,omitempty"`
 	IncidentOpenedAtMs int64                  `protobuf:"varint,4,opt,name=incident_opened_at_ms,json=incidentOpenedAtMs,proto3" json:"incident_opened_at_ms,omitempty"` // 0 for a standing group.
 	RemovedAtMs        int64                  `protobuf:"varint,5,opt,name=removed_at_ms,json=removedAtMs,proto3" json:"removed_at_ms,omitempty"`                        // Not 0 in the tombstone of a former membership.
-	Selection          *MemberSelection       `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`
+	Selection          *MemberSelection       `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`                                                  // A tombstone keeps that of the membership.
+	MaxPriority        uint32                 `protobuf:"varint,7,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`                          // 0 is unknown.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -592,6 +601,13 @@ func (x *Assignment) GetSelection() *MemberSelection {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *Assignment) GetMaxPriority() uint32 {
+	if x != nil {
+		return x.MaxPriority
+	}
+	return 0
 }
 
 type HandsetRecord struct {
@@ -1232,8 +1248,12 @@ type SelectionLapse struct {
 	Handset          string                 `protobuf:"bytes,2,opt,name=handset,proto3" json:"handset,omitempty"`
 	SelectionVersion uint64                 `protobuf:"varint,3,opt,name=selection_version,json=selectionVersion,proto3" json:"selection_version,omitempty"`
 	Version          uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // Of the handset's range.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What the handset has at that version.
+	StandingGroups []*Assignment `protobuf:"bytes,5,rep,name=standing_groups,json=standingGroups,proto3" json:"standing_groups,omitempty"`
+	Tags           []string      `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
+	Role           string        `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SelectionLapse) Reset() {
@@ -1292,6 +1312,27 @@ func (x *SelectionLapse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *SelectionLapse) GetStandingGroups() []*Assignment {
+	if x != nil {
+		return x.StandingGroups
+	}
+	return nil
+}
+
+func (x *SelectionLapse) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *SelectionLapse) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
 }
 
 type CodeRedemption struct {
@@ -3352,7 +3393,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fFormerMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\radded_version\x18\x02 \x01(\x04R\faddedVersion\x12'\n" +
-	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xb0\x04\n" +
+	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xe5\x04\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -3371,10 +3412,11 @@ const file_directory_proto_rawDesc = "" +
 	" \x03(\tR\x0fexcludedMembers\x12'\n" +
 	"\x0fremoval_version\x18\v \x01(\x04R\x0eremovalVersion\x12=\n" +
 	"\x0eformer_members\x18\f \x03(\v2\x16.ringtalk.FormerMemberR\rformerMembers\x12.\n" +
-	"\x13longest_retention_s\x18\r \x01(\x03R\x11longestRetentionS\x12$\n" +
+	"\x13longest_retention_s\x18\r \x01(\x03R\x11longestRetentionS\x123\n" +
+	"\asources\x18\x0e \x01(\v2\x19.ringtalk.MemberSelectionR\asources\x12$\n" +
 	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
 	"retentionS\x88\x01\x01B\x0e\n" +
-	"\f_retention_s\"\xef\x01\n" +
+	"\f_retention_s\"\x92\x02\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
@@ -3382,7 +3424,8 @@ const file_directory_proto_rawDesc = "" +
 	"\freceive_only\x18\x03 \x01(\bR\vreceiveOnly\x121\n" +
 	"\x15incident_opened_at_ms\x18\x04 \x01(\x03R\x12incidentOpenedAtMs\x12\"\n" +
 	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\x127\n" +
-	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\"\xeb\x05\n" +
+	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
+	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\"\xeb\x05\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3465,12 +3508,15 @@ const file_directory_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x124\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x14.ringtalk.AssignmentR\n" +
-	"assignment\"\x8d\x01\n" +
+	"assignment\"\xf4\x01\n" +
 	"\x0eSelectionLapse\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\tR\bincident\x12\x18\n" +
 	"\ahandset\x18\x02 \x01(\tR\ahandset\x12+\n" +
 	"\x11selection_version\x18\x03 \x01(\x04R\x10selectionVersion\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"H\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12=\n" +
+	"\x0fstanding_groups\x18\x05 \x03(\v2\x14.ringtalk.AssignmentR\x0estandingGroups\x12\x12\n" +
+	"\x04tags\x18\x06 \x03(\tR\x04tags\x12\x12\n" +
+	"\x04role\x18\a \x01(\tR\x04role\"H\n" +
 	"\x0eCodeRedemption\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\fR\akeyHash\"\x8b\x01\n" +
@@ -3700,64 +3746,66 @@ var file_directory_proto_depIdxs = []int32{
 	39, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,  // 2: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	4,  // 3: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
-	3,  // 4: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
-	6,  // 5: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	8,  // 6: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	9,  // 7: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	0,  // 8: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 9: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	40, // 10: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 11: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 12: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	11, // 13: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	12, // 14: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	13, // 15: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 16: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	15, // 17: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	16, // 18: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	14, // 19: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	17, // 20: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	18, // 21: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 22: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 23: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	20, // 24: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	21, // 25: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 26: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	24, // 27: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 28: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 29: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 30: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	41, // 31: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	42, // 32: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	27, // 33: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	43, // 34: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 35: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 36: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 37: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	28, // 38: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	44, // 39: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	28, // 40: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 41: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 42: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 43: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	17, // 44: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	23, // 45: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	22, // 46: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 47: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	5,  // 48: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	30, // 49: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	30, // 50: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 51: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	32, // 52: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	33, // 53: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	30, // 54: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	30, // 55: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 56: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	3,  // 4: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
+	3,  // 5: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
+	6,  // 6: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
+	8,  // 7: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	9,  // 8: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	0,  // 9: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 10: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	40, // 11: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 12: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 13: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 14: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	11, // 15: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	12, // 16: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	13, // 17: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 18: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	15, // 19: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	16, // 20: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	14, // 21: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	17, // 22: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	18, // 23: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 24: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 25: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	20, // 26: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	21, // 27: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 28: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	24, // 29: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 30: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 31: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 32: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	41, // 33: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	42, // 34: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	27, // 35: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	43, // 36: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 37: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 38: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 39: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	28, // 40: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	44, // 41: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	28, // 42: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 43: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 44: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 45: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	17, // 46: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	23, // 47: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	22, // 48: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 49: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	5,  // 50: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	30, // 51: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	30, // 52: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 53: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	32, // 54: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	33, // 55: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	30, // 56: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	30, // 57: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 58: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

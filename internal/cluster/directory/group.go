@@ -44,6 +44,8 @@ type Group struct {
 	longestRetention Retention
 	// selections has the members of an incident that were not added by name.
 	selections map[wire.ID]*wire.MemberSelection
+	// sources is the union of all selections so far, with the version of the first.
+	sources *wire.MemberSelection
 	// isExcluded has the handsets that were removed from an incident by name.
 	isExcluded map[string]bool
 }
@@ -81,6 +83,7 @@ func decodeGroup(record *wire.GroupRecord) *Group {
 		Retention:        Retention(record.GetRetentionS()),
 		removalVersion:   record.RemovalVersion,
 		formerMembers:    record.FormerMembers,
+		sources:          record.Sources,
 		longestRetention: Retention(max(record.LongestRetentionS, record.GetRetentionS())),
 	}
 	if group.IsIncident {
@@ -132,6 +135,6 @@ func (g *Group) encode(withMembers bool) *wire.GroupRecord {
 func (g *Group) encodeWithHistory() *wire.GroupRecord {
 	record := g.encode(true)
 	record.RemovalVersion, record.FormerMembers = g.removalVersion, g.formerMembers
-	record.LongestRetentionS = int64(g.longestRetention)
+	record.LongestRetentionS, record.Sources = int64(g.longestRetention), g.sources
 	return record
 }

@@ -83,12 +83,19 @@ func (s *incidentSelection) addWarning(format string, arguments ...any) {
 
 // grantPermissions adds a member, or raises its permissions to those given.
 func (s *incidentSelection) grantPermissions(granted MemberSpec) {
-	known, isKnown := s.members[granted.Name]
-	// The priority of a receive-only membership permits nothing.
-	isHigher := known.ReceiveOnly == granted.ReceiveOnly && granted.MaxPriority > known.MaxPriority
-	if !isKnown || isHigher || known.ReceiveOnly && !granted.ReceiveOnly {
+	if known, isKnown := s.members[granted.Name]; !isKnown || permitsMore(granted, known) {
 		s.members[granted.Name] = granted
 	}
+}
+
+func permitsMore(granted, known MemberSpec) bool {
+	// The priority of a receive-only membership permits nothing.
+	isHigher := known.ReceiveOnly == granted.ReceiveOnly && granted.MaxPriority > known.MaxPriority
+	return isHigher || known.ReceiveOnly && !granted.ReceiveOnly
+}
+
+func listStandingGroups(record *wire.HandsetRecord) []*wire.Assignment {
+	return slices.DeleteFunc(listMemberships(record), func(a *wire.Assignment) bool { return a.IncidentOpenedAtMs != 0 })
 }
 
 // grantAssignment stands in for a group that cannot be read. A handset's record does not have its
@@ -190,7 +197,7 @@ func (s *incidentSelection) selectConnected(names []string, done func()) {
 func (s *incidentSelection) addIndividuals(done func()) {
 	assignments, groupNames := map[string][]*wire.Assignment{}, []string{}
 	for name, record := range s.individuals {
-		standing := slices.DeleteFunc(listMemberships(record), func(a *wire.Assignment) bool { return a.IncidentOpenedAtMs != 0 })
+		standing := listStandingGroups(record)
 		// A dispatcher can change its own permissions anyway.
 		role, _ := identity.ParseRole(record.Role)
 		if _, isSelected := s.members[name]; isSelected {

@@ -133,7 +133,7 @@ func (t *transaction) applyChange(change *wire.DirectoryChange) *Error {
 	case *wire.DirectoryChange_Renewal:
 		return t.renewCertificate(change.Renewal)
 	case *wire.DirectoryChange_Lapse:
-		return t.removeLapsedMember(change.Lapse)
+		return t.applyLapse(change.Lapse)
 	case *wire.DirectoryChange_Assignment:
 		t.storeAssignment(change.Assignment)
 		return nil

@@ -191,13 +191,20 @@ func (t *transaction) sendAssignments(group *Group, edit memberEdit) {
 	if group.IsIncident {
 		openedAtMillis = group.createdAtMillis
 	}
-	byReceiveOnly := map[bool]*wire.Assignment{
-		false: {Group: group.Name, Version: t.version, IncidentOpenedAtMs: openedAtMillis},
-		true:  {Group: group.Name, Version: t.version, IncidentOpenedAtMs: openedAtMillis, ReceiveOnly: true},
-	}
+	byPermissions := map[Member]*wire.Assignment{}
 	tombstone := &wire.Assignment{Group: group.Name, Version: t.version, RemovedAtMs: t.timeMillis}
 	for _, member := range edit.stored {
-		assignment := byReceiveOnly[member.ReceiveOnly]
+		permissions := Member{ReceiveOnly: member.ReceiveOnly}
+		if t.isUpgraded {
+			permissions.MaxPriority = member.MaxPriority
+		}
+		if byPermissions[permissions] == nil {
+			byPermissions[permissions] = &wire.Assignment{
+				Group: group.Name, Version: t.version, IncidentOpenedAtMs: openedAtMillis,
+				ReceiveOnly: permissions.ReceiveOnly, MaxPriority: uint32(permissions.MaxPriority),
+			}
+		}
+		assignment := byPermissions[permissions]
 		if member.selection != nil {
 			assignment = proto.CloneOf(assignment)
 			assignment.Selection = member.selection

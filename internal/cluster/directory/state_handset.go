@@ -59,7 +59,7 @@ func (t *transaction) defineHandset(record *wire.HandsetRecord, change *wire.Han
 	}
 	if change.ReplacesTags && !slices.Equal(record.Tags, change.Tags) {
 		record.Tags = change.Tags
-		t.sendLapses(record)
+		t.sendLapses(record, true)
 		details = append(details, "tags ["+strings.Join(change.Tags, ", ")+"]")
 	}
 	if len(change.CodeHash) > 0 {
@@ -168,11 +168,12 @@ func (t *transaction) storeRevocation(revocation *wire.Revocation) {
 func (t *transaction) storeAssignment(change *wire.AssignmentChange) {
 	record := t.ensureHandset(change.Handset)
 	assignment := change.Assignment
-	if assignment.GetVersion() <= findAssignment(record, assignment.GetGroup()).GetVersion() {
+	previous := findAssignment(record, assignment.GetGroup())
+	if assignment.GetVersion() <= previous.GetVersion() {
 		return
 	}
 	if assignment.RemovedAtMs != 0 {
-		assignment.RemovedAtMs = t.timeMillis
+		assignment.RemovedAtMs, assignment.Selection = t.timeMillis, previous.GetSelection()
 	}
 	record.Assignments = slices.DeleteFunc(record.Assignments, func(existing *wire.Assignment) bool {
 		isExpired := existing.RemovedAtMs != 0 && t.timeMillis-existing.RemovedAtMs > tombstoneLifetime.Milliseconds()
@@ -180,9 +181,7 @@ func (t *transaction) storeAssignment(change *wire.AssignmentChange) {
 	})
 	index, _ := slices.BinarySearchFunc(record.Assignments, assignment.Group, compareAssignment)
 	record.Assignments = slices.Insert(record.Assignments, index, assignment)
-	if assignment.RemovedAtMs != 0 || assignment.Selection != nil {
-		t.sendLapses(record)
-	}
+	t.sendLapses(record, assignment.IncidentOpenedAtMs == 0 && previous.GetIncidentOpenedAtMs() == 0)
 	t.touchProfile(record)
 }
 

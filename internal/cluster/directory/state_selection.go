@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 )
 
-// A member that a group or a tag brought into an incident leaves it together with the last of those. Its
-// selection is copied to its handset's record, which sees every change of its groups and tags, and reports the
-// lapse to the incident through its own outbox.
+// A member that a group or a tag brought into an incident follows the incident's groups and tags: it stays while
+// it has one of them, with the permissions that they give. Its selection is copied to its handset's record, which
+// sees every change of its groups and tags, and reports it as a lapse of that selection through its own outbox.
 
 // lapseActor is the actor of a lapse's audit entry. No handset can have this name.
-const lapseActor = "(left its sources)"
+const lapseActor = "(its groups or tags)"
 
 // mergeSelections returns the union of known, which may be nil, and added.
 func mergeSelections(known, added *wire.MemberSelection, version uint64) *wire.MemberSelection {
@@ -20,8 +21,7 @@ func mergeSelections(known, added *wire.MemberSelection, version uint64) *wire.M
 		Version: version, Groups: slices.Clip(added.Groups), Tags: sortUnique(slices.Concat(known.GetTags(), added.Tags)),
 	}
 	for _, group := range known.GetGroups() {
-		isSame := func(other *wire.MemberSelection_Group) bool { return other.Name == group.Name }
-		if !slices.ContainsFunc(added.Groups, isSame) {
+		if !selectsGroup(added, group.Name) {
 			merged.Groups = append(merged.Groups, group)
 		}
 	}
@@ -38,6 +38,8 @@ func (t *transaction) planIncidentMember(
 	isLowered := member.ReceiveOnly && !previous.ReceiveOnly ||
 		member.MaxPriority < cmp.Or(previous.MaxPriority, DefaultMaxPriority)
 	switch {
+	case t.actor == lapseActor:
+		member.selection = added
 	case added != nil && (!isMember || known != nil):
 		member.selection = mergeSelections(known, added, t.version)
 	case isLowered:
@@ -46,7 +48,8 @@ func (t *transaction) planIncidentMember(
 	}
 	member.isRestricted = previous.isRestricted || isLowered && !hasDerivedPermissions
 	if added != nil && previous.isRestricted {
-		member.Member = previous
+		member.ReceiveOnly = member.ReceiveOnly || previous.ReceiveOnly
+		member.MaxPriority = min(member.MaxPriority, previous.MaxPriority)
 	}
 }
 
@@ -64,6 +67,9 @@ func (t *transaction) trackSelections(group *Group, edit memberEdit) {
 	for _, member := range edit.stored {
 		group.selections[member.id] = member.selection
 		delete(group.isExcluded, member.Name)
+		if added := member.selection; added != nil && countSources(group.filterSources(added)) < countSources(added) {
+			group.sources = mergeSelections(group.sources, added, cmp.Or(group.sources.GetVersion(), t.version))
+		}
 	}
 	for _, member := range edit.removed {
 		delete(group.selections, member.id)
@@ -71,43 +77,98 @@ func (t *transaction) trackSelections(group *Group, edit memberEdit) {
 	}
 }
 
-// sendLapses runs after a handset's record has lost a group or a tag, or has gained a selection.
-func (t *transaction) sendLapses(record *wire.HandsetRecord) {
-	hasTag := func(tag string) bool { return slices.Contains(record.Tags, tag) }
+func selectsGroup(selection *wire.MemberSelection, name string) bool {
+	return slices.ContainsFunc(selection.GetGroups(), func(g *wire.MemberSelection_Group) bool { return g.Name == name })
+}
+
+func countSources(selection *wire.MemberSelection) int {
+	return len(selection.Groups) + len(selection.Tags)
+}
+
+// filterSources returns the part of selection that has selected any member of the incident g.
+func (g *Group) filterSources(selection *wire.MemberSelection) *wire.MemberSelection {
+	isOtherGroup := func(group *wire.MemberSelection_Group) bool { return !selectsGroup(g.sources, group.Name) }
+	isOtherTag := func(tag string) bool { return !slices.Contains(g.sources.GetTags(), tag) }
+	return &wire.MemberSelection{
+		Version: selection.Version, Groups: slices.DeleteFunc(slices.Clone(selection.Groups), isOtherGroup),
+		Tags: slices.DeleteFunc(slices.Clone(selection.Tags), isOtherTag),
+	}
+}
+
+// sendLapses reports the selections of record that are outdated, as all are if its groups or tags haveChanged.
+func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
+	isLost := func(tag string) bool { return !slices.Contains(record.Tags, tag) }
+	isOutdated := func(source *wire.MemberSelection_Group) bool {
+		return findAssignment(record, source.Name).GetVersion() > source.Version
+	}
 	// The assignment of a source may arrive after the incident's, so only a later tombstone proves a removal.
-	isMember := func(source *wire.MemberSelection_Group) bool {
+	isInTransit := func(source *wire.MemberSelection_Group) bool {
 		assignment := findAssignment(record, source.Name)
-		return assignment.GetRemovedAtMs() == 0 || assignment.Version <= source.Version
+		return assignment == nil || assignment.RemovedAtMs != 0 && !isOutdated(source)
 	}
 	for _, assignment := range record.Assignments {
 		selection := assignment.Selection
-		if selection == nil || slices.ContainsFunc(selection.Tags, hasTag) ||
-			slices.ContainsFunc(selection.Groups, isMember) {
+		if selection == nil || slices.ContainsFunc(selection.Groups, isInTransit) {
 			continue
 		}
-		t.outbox.add(wire.GroupID(assignment.Group).Range(t.rangeCount), outboxEntry{lapse: &wire.SelectionLapse{
-			Incident: assignment.Group, Handset: record.Name, SelectionVersion: selection.Version, Version: t.version,
-		}})
+		if haveChanged || slices.ContainsFunc(selection.Tags, isLost) || slices.ContainsFunc(selection.Groups, isOutdated) {
+			t.outbox.add(wire.GroupID(assignment.Group).Range(t.rangeCount), outboxEntry{lapse: &wire.SelectionLapse{
+				Incident: assignment.Group, Handset: record.Name, SelectionVersion: selection.Version, Version: t.version,
+				StandingGroups: listStandingGroups(record), Tags: slices.Clone(record.Tags), Role: record.Role,
+			}})
+		}
 	}
 }
 
 // isSelectionSource reports whether group brought the handset into an incident, so that its tombstone must stay.
 func isSelectionSource(record *wire.HandsetRecord, group string) bool {
-	isGroup := func(source *wire.MemberSelection_Group) bool { return source.Name == group }
 	return slices.ContainsFunc(record.Assignments, func(assignment *wire.Assignment) bool {
-		return slices.ContainsFunc(assignment.GetSelection().GetGroups(), isGroup)
+		return selectsGroup(assignment.GetSelection(), group)
 	})
 }
 
-// removeLapsedMember does nothing if the member has been added by name or selected again since.
-func (t *transaction) removeLapsedMember(lapse *wire.SelectionLapse) *Error {
-	incident := t.groups[wire.GroupID(lapse.Incident)]
-	if incident == nil || incident.selections[wire.HandsetID(lapse.Handset)].GetVersion() != lapse.SelectionVersion {
+// applyLapse selects a member anew, removes it, or takes back one that an earlier lapse removed. It does nothing
+// if the handset has been added or removed by name, or selected again, since.
+func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
+	incident, id := t.groups[wire.GroupID(lapse.Incident)], wire.HandsetID(lapse.Handset)
+	if incident == nil || incident.isExcluded[lapse.Handset] || lapse.SelectionVersion < incident.sources.GetVersion() {
+		return nil
+	}
+	selection := &wire.MemberSelection{Version: lapse.SelectionVersion, Tags: lapse.Tags}
+	for _, group := range lapse.StandingGroups {
+		selection.Groups = append(selection.Groups, &wire.MemberSelection_Group{Name: group.Group, Version: group.Version})
+	}
+	selection = incident.filterSources(selection)
+	change := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, IsIncident: true}
+	switch previous, isMember := incident.members[id]; {
+	case isMember && incident.selections[id].GetVersion() != lapse.SelectionVersion:
+		return nil
+	case countSources(selection) > 0:
+		change.Members = []MemberSpec{derivePermissions(lapse, selection, previous)}
+		change.selections = map[string]*wire.MemberSelection{lapse.Handset: selection}
+	case isMember:
+		change.RemovedMembers = []string{lapse.Handset}
+	default:
 		return nil
 	}
 	t.actor = lapseActor
-	removal := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, RemovedMembers: []string{lapse.Handset}}
-	err := t.changeGroup(removal.encode().GetGroup())
+	err := t.changeGroup(change.encodeForActor(lapseActor).GetGroup())
 	delete(incident.isExcluded, lapse.Handset)
 	return err
+}
+
+// derivePermissions applies the rule of incidentSelection. What no group determines stays as in previous.
+func derivePermissions(lapse *wire.SelectionLapse, selection *wire.MemberSelection, previous Member) MemberSpec {
+	previousPriority := int(cmp.Or(previous.MaxPriority, DefaultMaxPriority))
+	derived := MemberSpec{Name: lapse.Handset, ReceiveOnly: previous.ReceiveOnly, MaxPriority: previousPriority}
+	role, _ := identity.ParseRole(lapse.Role)
+	countsAllGroups, isFirst := len(selection.Groups) == 0 && role < identity.RoleDispatcher, true
+	for _, group := range lapse.StandingGroups {
+		priority := cmp.Or(int(group.MaxPriority), previousPriority)
+		granted := MemberSpec{Name: lapse.Handset, ReceiveOnly: group.ReceiveOnly, MaxPriority: priority}
+		if (countsAllGroups || selectsGroup(selection, group.Group)) && (isFirst || permitsMore(granted, derived)) {
+			derived, isFirst = granted, false
+		}
+	}
+	return derived
 }
