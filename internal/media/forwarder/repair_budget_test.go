@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/network/transport"
 )
 
 func TestRepairBudgetFollowsDeliveriesAndTime(t *testing.T) {
@@ -21,4 +22,14 @@ func TestRepairBudgetFollowsDeliveriesAndTime(t *testing.T) {
 	budget.recordDeliveries(1000)
 	require.InDelta(t, 1000*repairsPerDelivery, countRepairs(time.Second), 1)
 	require.InDelta(t, minRepairsPerSecond, countRepairs(2*time.Second), 1)
+}
+
+func TestOnlyAServerNearItsCapacityAppliesTheRepairBudget(t *testing.T) {
+	now := clock.Time(time.Hour)
+	for _, isNearCapacity := range []bool{false, true} {
+		service := &Service{endpoint: &transport.Endpoint{}, repairBudget: repairBudget{debt: maxRepairDebt, updatedAt: now}}
+		service.SetCapacityCheck(func() bool { return isNearCapacity })
+		child := &subscriber{stream: &stream{service: service}}
+		require.Equal(t, !isNearCapacity, child.tryUseRepair(now))
+	}
 }

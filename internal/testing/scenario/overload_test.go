@@ -46,7 +46,7 @@ func TestQueuesAtBusyServersDoNotDoubleTheTraffic(t *testing.T) {
 func TestSustainedQueuesReduceRepairWithoutAStatementOfTheServers(t *testing.T) {
 	f, idleRate := startBurstForSixty(t)
 	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 4.5)
-	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 2.5)
+	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 2.0)
 }
 
 func TestQueueDuringReconnectionCausesNoLateFrame(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/netem"
+	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -52,6 +53,18 @@ func TestTalkerStopsSendingToAnOvertakenReplica(t *testing.T) {
 	nearest.Uplink.Profile.Delay += 250 * time.Millisecond
 	f.RunFor(2 * time.Second)
 	require.Zero(t, f.measureGrowth(2*time.Second, func() uint64 { return nearest.Node.Forwarder.Stats().FramesSent }))
+	f.requireEveryFrame()
+}
+
+// The near replica answers promptly, but cannot learn of the grant.
+func TestTalkerPrefersAFarReplicaToOneThatIsCutOff(t *testing.T) {
+	f := startSmallGroup(t)
+	nearest := f.findNearestReplica(f.members[0])
+	f.isolateSite(nearest.Site())
+	f.RunFor(2 * time.Second)
+	f.members[0].PressButton(f.group, sim.PressConfig{})
+	countRefused := func() uint64 { return nearest.Node.Endpoint.Stats().Drops[transport.DropUnauthorized] }
+	require.Zero(t, f.measureGrowth(2*time.Second, countRefused))
 	f.requireEveryFrame()
 }
 

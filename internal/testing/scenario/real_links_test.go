@@ -100,7 +100,7 @@ func TestStallsCauseFewCopiesAndNoFailover(t *testing.T) {
 	// A second path, or a copy of every fourth batch, would exceed these limits.
 	require.Less(t, int(talker.Core.Stats().BytesSent-talkerStats.BytesSent)/frameCount, 155)
 	require.Less(t, int(listener.Core.Stats().BytesReceived-listenerStats.BytesReceived)/frameCount, 135)
-	require.Less(t, int(listener.Core.Stats().BytesSent-listenerStats.BytesSent)/frameCount, 20)
+	require.Less(t, int(listener.Core.Stats().BytesSent-listenerStats.BytesSent)/frameCount, 5)
 	report := f.checkHistory()
 	require.Less(t, report.LostFrameRate, 1.25*report.LostFrameBound, report.FormatSummary())
 }

@@ -19,6 +19,7 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	}
 	listener.Downlink.Blocked = true
 	f.RunFor(420 * time.Millisecond)
+	totalCount := 0
 	for _, replica := range f.ListReplicas(f.group) {
 		nackCount := int(replica.Node.Forwarder.Stats().NacksReceived - initialCounts[replica.Site()])
 		minCount := 2
@@ -26,8 +27,9 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 			minCount = 13 // An uplink that loses 1% in runs of three loses that many in one gap of 10^4.
 		}
 		require.GreaterOrEqual(t, nackCount, minCount)
-		require.LessOrEqual(t, nackCount, 22, "2 kB of NACKs take 20 ms on a slow cellular uplink")
+		totalCount += nackCount
 	}
+	require.LessOrEqual(t, totalCount, 28, "2.5 kB of NACKs take 25 ms on a slow cellular uplink")
 }
 
 // Real links both lose and delay, so neither may switch off the repair of the other.
