@@ -28,7 +28,7 @@ The other guess made every poll of every listener a broadcast. The simulator saw
 | When is a receipt acknowledged? | Always after the commit | Rejected: a further datagram per listener and burst |
 | | At once if it says "played live" | Chosen: its loss gives `unknown`. The loss of a join or a replay would give a false answer |
 
-A killed talker and a cancelled press cost 371 to 380 calls in 41 s before, and polling went on. They now cost 60 to 69 on 6, 30 and 300 servers, and then none.
+A killed talker and a cancelled press cost 371 to 380 calls in 41 s before, and polling went on. They now cost 54 on 6 servers and 46 on 300, and then none.
 
 ## What the check of `heard` found
 
@@ -75,6 +75,9 @@ candidates are those datagrams, the wake-ups of two syncs per second, and collec
 
 ## Not done
 
-- The second copy is 13 datagrams and their acknowledgements per burst. A stream with segmentation offload would save most of that.
+- About one random seed in 3,000 still gets `offline` for a handset that had played the burst. The two that were traced earlier had a restart,
+  a first parent with outdated tokens, and no usable date.
+- The second copy is 13 datagrams per burst. Delaying their acknowledgements by 2 ms cut those from 3.38 to 0.30 per listener and burst,
+  after the CPU was measured. A stream with segmentation offload would save most of that.
 - The index keeps one entry for each group and each server that ever stored it.
 - No scrub reads old audio in the background.

@@ -4,15 +4,20 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
 
+// maxFragmentAckDelay is how long an acknowledgement waits for the further fragments of a message. It is
+// well below retransmissionMargin.
+const maxFragmentAckDelay = 2 * time.Millisecond
+
 // fragmentReceiver reassembles large messages in order. Its memory grows only with the bytes received.
 type fragmentReceiver struct {
 	session *Session
-	// ackTimer fires in the next Advance, so that one acknowledgement covers a batch of datagrams.
+	// ackTimer lets one acknowledgement cover several fragments.
 	ackTimer     *clock.Timer
 	nextExpected uint64
 	outOfOrder   map[uint64]fragment
@@ -35,7 +40,11 @@ func (s *Session) handleFragment(payload []byte) {
 }
 
 func (r *fragmentReceiver) insert(received fragment) {
-	r.ackTimer.ResetIfEarlier(r.session.endpoint.now())
+	ackAt := r.session.endpoint.now()
+	if received.flags&flagLastFragment == 0 {
+		ackAt = ackAt.Add(maxFragmentAckDelay)
+	}
+	r.ackTimer.ResetIfEarlier(ackAt)
 	if oldest := received.sequence - uint64(received.windowOffset); oldest > r.nextExpected {
 		// The sender will not retransmit the missing fragments.
 		r.nextExpected, r.message = oldest, nil

@@ -77,7 +77,8 @@ func TestInterruptedMessageIsNeverDeliveredInPart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)
 			f.connectHandset().Send(kindText, make([]byte, MaxHandsetMessageSize))
-			f.waitUntil(func() bool { return f.handset.session.fragmentSender.queuedBytes < MaxHandsetMessageSize })
+			f.waitUntil(func() bool { return f.server.session != nil && f.server.session.fragmentReceiver != nil })
+			require.NotEmpty(t, f.server.session.fragmentReceiver.message)
 			interrupt(f)
 			f.RunFor(2 * fragmentTimeout)
 			require.Empty(t, f.server.texts)

@@ -40,7 +40,7 @@ var (
 		"in Talk":               7.3,
 		"out TalkAck":           7.0,
 		"between ArchiveCall":   4.2,
-		"between FragmentAck":   3.1,
+		"between FragmentAck":   0.5,
 		"in Subscribe":          2.9,
 		"out SubscribeReply":    2.9,
 		"out FloorStatus":       2.5,

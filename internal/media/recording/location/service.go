@@ -128,8 +128,10 @@ func (s *Service) AddRecord(group wire.ID, token uint64) {
 	interval.Include(token)
 	p.intervals[group] = interval
 	if local := s.host.GetRange(p.rangeID); local != nil && !s.isMoving(local) {
-		p.addPending(group, 0, 0)
-		s.schedulePublication(p, replicaPublishDelay)
+		// The joins of an idle group do not wake its range.
+		if p.addPending(group, 0, 0); token != 0 {
+			s.schedulePublication(p, replicaPublishDelay)
+		}
 	} else {
 		s.AddAmendment(group, nil) // A listener may have been told that the burst does not exist.
 	}
