@@ -30,6 +30,7 @@ type handover struct {
 	// the newest settlePeriod after that, since API requests may add further ones for as long as the server runs.
 	busyAt        clock.Time
 	finalArrival  uint64
+	hasBegunStop  bool
 	isGatewayIdle func() bool
 	// drainWaiters share the probe that probeTimer ends.
 	drainWaiters []func(ServerStatus, error)
@@ -67,9 +68,10 @@ func (s *Service) CheckReadiness() error {
 func (s *Service) BeginStop() {
 	if s.Overlay.Self().State == overlay.StateActive {
 		s.changeState(overlay.StateStopping)
-	} else if s.isLeaving() && !s.isArchiveHandedOver(s.Archive.LastArrival()) {
+	} else if s.isLeaving() && !s.hasBegunStop && !s.isArchiveHandedOver(s.Archive.LastArrival()) {
 		s.restartHandover()
 	}
+	s.hasBegunStop = true
 }
 
 // BeginDrain hands over everything, and then announces that the server has left. It refuses if a
