@@ -113,14 +113,20 @@ func (s *burstSender) proveLoss(sequence uint32) {
 // repeatFrames makes an attempt. The paths take turns, so that their number does not multiply the bytes.
 func (s *burstSender) repeatFrames(targets []path.Candidate, attempt repair.Attempt, flags wire.BatchFlags) {
 	s.attemptCount++
-	session := targets[s.attemptCount%len(targets)].Session()
+	best, session := targets[0].Session(), targets[s.attemptCount%len(targets)].Session()
 	session.Flush()
 	for range attempt.ProbeCount {
 		subscription.SendLinkProbe(session, wire.NewLinkProbe(s.batch.Group, s.acknowledgedEnd))
 	}
 	span := subscription.Span{First: s.acknowledgedEnd, End: s.sentEnd}.SelectCopy(attempt)
-	if !span.IsEmpty() {
-		s.sendFrames(session, span, flags, transport.SendOptions{})
+	if span.IsEmpty() {
+		return
+	}
+	s.sendFrames(session, span, flags, transport.SendOptions{})
+	// After an outage of the uplink, the best path is still the fastest.
+	budget := s.call.handset.link.GetBudget(path.Uplink)
+	if session != best && attempt.ProbeCount > 0 && budget.TryCharge(span.End-span.First) {
+		s.sendFrames(best, span, flags, transport.SendOptions{})
 	}
 }
 
