@@ -11,12 +11,12 @@ const (
 )
 
 const (
-	// smallBudgetSize suffices for the first frames of a silence. A slow cellular link passes it in 60 ms.
-	smallBudgetSize = 6000
-	// largeBudgetSize also suffices for the later frames, and for a second group.
-	largeBudgetSize = 24_000
-	// reserveSize is the part of a budget that only a final phase may use.
-	reserveSize = 3500
+	// reserveSize is the part of a budget that only final phases may use. It suffices for two of them,
+	// in two groups or toward two parents.
+	reserveSize = 11_000
+	// smallSurplusSize suffices for the attempts before a final phase, and largeSurplusSize also for those after it.
+	smallSurplusSize = 2500
+	largeSurplusSize = 20_000
 )
 
 // Budget bounds the bytes that attempts may add to the queue of one direction of a link. The zero
@@ -49,9 +49,9 @@ func (b *Budget) charge(probeCount int, frameCount uint32) {
 
 func (b *Budget) getRemainingBytes() int {
 	if b.IsLarge {
-		return largeBudgetSize - b.spentBytes
+		return reserveSize + largeSurplusSize - b.spentBytes
 	}
-	return smallBudgetSize - b.spentBytes
+	return reserveSize + smallSurplusSize - b.spentBytes
 }
 
 func (b *Budget) hasSurplus() bool { return b.getRemainingBytes() > reserveSize }

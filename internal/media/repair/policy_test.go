@@ -63,7 +63,7 @@ func TestLowerIntensityTakesFewerDatagramsButStillCopies(t *testing.T) {
 
 func TestProofLiftsTheBoundOncePerRoundTrip(t *testing.T) {
 	var episode Episode
-	now, budget := clock.Time(time.Hour), Budget{spentBytes: smallBudgetSize}
+	now, budget := clock.Time(time.Hour), Budget{spentBytes: reserveSize + smallSurplusSize}
 	situation := Situation{Slack: -time.Second, RoundTrip: 100 * time.Millisecond}
 	require.Zero(t, episode.PlanAttempt(now, situation, &budget).FrameCount)
 	for _, expected := range []uint32{allFrames, 0, allFrames} {
