@@ -610,8 +610,10 @@ type ListRequest struct {
 	// Is also answered if the only burst is complete and has more frames than played_frame_count.
 	Prefetch         *DownloadRequest `protobuf:"bytes,6,opt,name=prefetch,proto3" json:"prefetch,omitempty"`
 	PlayedFrameCount uint32           `protobuf:"varint,7,opt,name=played_frame_count,json=playedFrameCount,proto3" json:"played_frame_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Also lists the bursts of closed incidents of that name that precede the handset's latest membership.
+	IncludesEarlierMemberships bool `protobuf:"varint,8,opt,name=includes_earlier_memberships,json=includesEarlierMemberships,proto3" json:"includes_earlier_memberships,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -691,6 +693,13 @@ func (x *ListRequest) GetPlayedFrameCount() uint32 {
 		return x.PlayedFrameCount
 	}
 	return 0
+}
+
+func (x *ListRequest) GetIncludesEarlierMemberships() bool {
+	if x != nil {
+		return x.IncludesEarlierMemberships
+	}
+	return false
 }
 
 type ListReply struct {
@@ -2673,7 +2682,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x121\n" +
 	"\amissing\x18\x03 \x03(\v2\x17.ringtalk.SequenceRangeR\amissing\x12+\n" +
-	"\x06stored\x18\x04 \x01(\v2\x13.ringtalk.BurstInfoR\x06stored\"\xf6\x01\n" +
+	"\x06stored\x18\x04 \x01(\v2\x13.ringtalk.BurstInfoR\x06stored\"\xb8\x02\n" +
 	"\vListRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x1f\n" +
@@ -2684,7 +2693,8 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"max_age_ms\x18\x05 \x01(\rR\bmaxAgeMs\x125\n" +
 	"\bprefetch\x18\x06 \x01(\v2\x19.ringtalk.DownloadRequestR\bprefetch\x12,\n" +
-	"\x12played_frame_count\x18\a \x01(\rR\x10playedFrameCount\"\xbc\x01\n" +
+	"\x12played_frame_count\x18\a \x01(\rR\x10playedFrameCount\x12@\n" +
+	"\x1cincludes_earlier_memberships\x18\b \x01(\bR\x1aincludesEarlierMemberships\"\xbc\x01\n" +
 	"\tListReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +

@@ -67,7 +67,9 @@ func (c *Client) List(group string, beforeToken uint64, done func(*wire.ListRepl
 	state, lastToken := c.findGroup(group), cmp.Or(beforeToken, math.MaxUint64)-1
 	var e *exchange
 	transmit := func(session *transport.Session) {
-		session.SendProto(wire.KindListRequest, &wire.ListRequest{Id: e.id, Group: state.id.Bytes(), LastToken: lastToken})
+		session.SendProto(wire.KindListRequest, &wire.ListRequest{
+			Id: e.id, Group: state.id.Bytes(), LastToken: lastToken, IncludesEarlierMemberships: true,
+		})
 	}
 	e = newExchange(state, transmit, func(reply *wire.ListReply) {
 		e.stop()

@@ -1,6 +1,7 @@
 package recordingclient
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type listener struct {
 	earlierToken   uint64
 	// assignedAt is when the group was added to the profile of the running handset, or zero.
 	assignedAt clock.Time
+	// The tokens up to assignmentToken precede the join that followed it, and those up to leftToken the last Leave.
+	assignmentToken, leftToken uint64
 	// Every token up to latestToken is resolved, is in tokenRanges, or precedes the join.
 	latestToken    uint64
 	hasLatestToken bool
@@ -91,7 +94,7 @@ func (c *Client) Leave(group wire.ID) {
 	if latest != nil && !latest.hasEnd && latest.reason == "" && !c.isClosing {
 		latest.reason = ReasonOtherGroup
 	}
-	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false
+	state.joinedAt, state.hasLatestToken, state.isResumed, state.leftToken = 0, false, false, state.latestToken
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 	state.queryEnded(state.latestToken)
 }
@@ -227,7 +230,10 @@ func (g *groupState) queryAmended(token uint64) {
 func (g *groupState) reportMissedSinceAssignment() {
 	if g.assignedAt != 0 && g.joinedAt != 0 && g.client.env.Scheduler.Since(g.assignedAt) < assignmentWindow {
 		g.assignedAt = 0
-		g.reportMissedAfter(0)
+		if g.assignmentToken = math.MaxUint64; g.hasLatestToken {
+			g.assignmentToken = g.firstToken
+		}
+		g.reportMissedAfter(g.leftToken)
 	}
 }
 
@@ -254,12 +260,15 @@ func (g *groupState) noteGrantedToken(token uint64) {
 // up to baseline precede the join.
 func (g *groupState) advanceTo(token, baseline uint64) {
 	g.noteGrantedToken(baseline)
+	if g.assignmentToken == math.MaxUint64 {
+		g.assignmentToken = token
+	}
 	if !g.hasLatestToken {
 		resolvedToken := g.latestToken
 		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
 		if baseline > resolvedToken && g.client.env.Scheduler.Since(g.joinedAt) > slowJoinDuration {
 			duringJoin := g.addTokenRange(resolvedToken, baseline)
-			duringJoin.notBefore = g.joinedAt
+			duringJoin.notBefore, duringJoin.mayPrecedeAssignment = g.joinedAt, true
 			duringJoin.queryAfter(0)
 		}
 	}
@@ -325,6 +334,7 @@ func (g *groupState) addTokenRange(afterToken, lastToken uint64) *tokenRange {
 		g.reduceTokenRanges()
 	}
 	added := &tokenRange{group: g, afterToken: afterToken, lastToken: lastToken}
+	added.mayPrecedeAssignment = lastToken <= g.assignmentToken
 	added.exchange = newExchange(g, added.transmit, added.handleReply)
 	g.tokenRanges = append(g.tokenRanges, added)
 	return added

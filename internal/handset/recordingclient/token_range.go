@@ -50,10 +50,12 @@ type tokenRange struct {
 	group                 *groupState
 	afterToken, lastToken uint64
 	// notBefore, if not zero, excludes the bursts that ended earlier.
-	notBefore  clock.Time
-	state      rangeState
-	exchange   *exchange
-	retryCount int
+	notBefore clock.Time
+	state     rangeState
+	exchange  *exchange
+	// mayPrecedeAssignment limits the range to the bursts of the present membership.
+	mayPrecedeAssignment bool
+	retryCount           int
 	burstOutcome
 }
 
@@ -145,6 +147,7 @@ func (r *tokenRange) transmit(session *transport.Session) {
 	default:
 		request := &wire.ListRequest{
 			Id: r.exchange.id, Group: r.group.id.Bytes(), AfterToken: r.afterToken, LastToken: r.lastToken,
+			IncludesEarlierMemberships: !r.mayPrecedeAssignment,
 		}
 		if r.notBefore != 0 && r.lastArrival == 0 {
 			request.MaxAgeMs = uint32(min(c.env.Scheduler.Since(r.notBefore).Milliseconds()+1, math.MaxUint32))
@@ -188,7 +191,7 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 // copyRange adds a range for some of the tokens of r.
 func (r *tokenRange) copyRange(afterToken, lastToken uint64) *tokenRange {
 	added := r.group.addTokenRange(afterToken, lastToken)
-	added.notBefore, added.retryCount = r.notBefore, r.retryCount
+	added.notBefore, added.mayPrecedeAssignment, added.retryCount = r.notBefore, r.mayPrecedeAssignment, r.retryCount
 	return added
 }
 

@@ -34,6 +34,9 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 			send(refusal)
 			return
 		}
+		if !request.IncludesEarlierMemberships {
+			access = access[len(access)-1:]
+		}
 		s.listBursts(listingKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}, func(l *listing) {
 			recent := s.selectRecent(id, l.bursts, request.MaxAgeMs)
 			s.selectEntitled(peer, access, recent, func(bursts []*wire.BurstInfo, err error) {

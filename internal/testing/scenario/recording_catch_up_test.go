@@ -280,3 +280,30 @@ func TestBurstThatEndedLiveIsCompleteWithoutAnUpload(t *testing.T) {
 	assert.Empty(t, f.listEvents(talker, handset.EventBurstStored, press.Token))
 	f.requireDownload(f.members[1], press)
 }
+
+func TestReopenedIncidentReportsNoEarlierBurstAsMissed(t *testing.T) {
+	f := &recordingFixture{startCluster(t, 6), map[*sim.Handset][]handset.Event{}}
+	f.createGroup(true, f.AddHandsets(4, handset.RelayConfig{}))
+	f.observe(f.members...)
+	restarted, presses := f.members[3], []*sim.Press{f.storeBurst(f.members[0]), f.storeBurst(f.members[0])}
+	f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete, IsIncident: true})
+	for _, member := range f.members {
+		member.Call(func() { member.Core.Leave(f.group.Name) })
+	}
+	f.InjectHandsetFault(workload.ActionKill, restarted).End()
+	f.RunFor(2 * time.Second)
+	require.NoError(t, f.StoreGroups(f.group))
+	for _, member := range f.members[:3] { // The first join before their assignment arrives, and the last after it.
+		member.Call(func() { require.NoError(t, member.Core.Join(f.group.Name)) })
+		f.RunFor(time.Duration(slices.Index(f.members, member)) * time.Second)
+	}
+	f.flushCaches()
+	for _, press := range presses {
+		for _, member := range f.members[1:] {
+			assert.Empty(t, f.listEvents(member, handset.EventBurstMissed, press.Token), member.Name())
+			if member != restarted {
+				assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, member.Name()).Outcome)
+			}
+		}
+	}
+}
