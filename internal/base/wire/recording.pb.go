@@ -164,7 +164,7 @@ func (ReceiptType) EnumDescriptor() ([]byte, []int) {
 }
 
 // BurstInfo is the definition of a burst, which its grant fixes, and what one server has of it: has_ended and
-// the last three fields.
+// the fields from frame_count on.
 type BurstInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Group       string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -185,8 +185,10 @@ type BurstInfo struct {
 	IsFinal bool `protobuf:"varint,11,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// How many of the frames the server has.
 	PresentFrameCount uint32 `protobuf:"varint,12,opt,name=present_frame_count,json=presentFrameCount,proto3" json:"present_frame_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In the answer to a lookup or a ListRequest: the time since the grant on a replica's monotonic clock, if known.
+	AgeMs         uint32 `protobuf:"varint,13,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BurstInfo) Reset() {
@@ -299,6 +301,13 @@ func (x *BurstInfo) GetIsFinal() bool {
 func (x *BurstInfo) GetPresentFrameCount() uint32 {
 	if x != nil {
 		return x.PresentFrameCount
+	}
+	return 0
+}
+
+func (x *BurstInfo) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
 	}
 	return 0
 }
@@ -2644,7 +2653,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\x82\x03\n" +
+	"\x0frecording.proto\x12\bringtalk\"\x99\x03\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -2660,7 +2669,8 @@ const file_recording_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"frameCount\x12\x19\n" +
 	"\bis_final\x18\v \x01(\bR\aisFinal\x12.\n" +
-	"\x13present_frame_count\x18\f \x01(\rR\x11presentFrameCount\"y\n" +
+	"\x13present_frame_count\x18\f \x01(\rR\x11presentFrameCount\x12\x15\n" +
+	"\x06age_ms\x18\r \x01(\rR\x05ageMs\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +

@@ -67,7 +67,7 @@ type burstOutcome struct {
 	firstExpiry      clock.Time
 	hasStart, hasEnd bool
 	frameCount       uint32
-	// precedesRun says that, by its batches, the burst may have begun before this run of the handset.
+	// precedesRun says that, by its batches or its age, the burst may have begun before this run of the handset.
 	precedesRun bool
 	// deliveredCount includes the frames that ReportUnheard has counted in unheardCount.
 	deliveredCount, unheardCount uint32
@@ -218,6 +218,8 @@ func (r *tokenRange) split(reply *wire.ListReply) {
 // applyInfo resolves a range of one token, or selects what it waits for.
 func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	c := r.group.client
+	age := time.Duration(info.AgeMs) * time.Millisecond
+	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt) && !r.group.knowsEarlierRuns
 	if info.HasEnded && r.endedAt == 0 {
 		r.endedAt = c.getTime()
 	}

@@ -38,7 +38,7 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 			access = access[len(access)-1:]
 		}
 		s.listBursts(listingKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}, func(l *listing) {
-			recent := s.selectRecent(id, l.bursts, request.MaxAgeMs)
+			recent := s.selectRecent(l.bursts, request.MaxAgeMs)
 			s.selectEntitled(peer, access, recent, func(bursts []*wire.BurstInfo, err error) {
 				if err != nil {
 					send(unavailable)
@@ -75,12 +75,13 @@ func (s *Service) followListReply(session *transport.Session, request *wire.List
 	}
 }
 
-func (s *Service) selectRecent(id wire.ID, bursts []*wire.BurstInfo, maxAgeMillis uint32) []*wire.BurstInfo {
+func (s *Service) selectRecent(bursts []*wire.BurstInfo, maxAgeMillis uint32) []*wire.BurstInfo {
 	return slices.DeleteFunc(slices.Clone(bursts), func(info *wire.BurstInfo) bool {
-		ageMillis := s.getWallMillis() - getEndMillis(info)
-		if b := s.findBurst(id, info.Token); b != nil && b.isGrantObserved { // It needs no wall clock.
-			ageMillis = s.env.Scheduler.Since(b.grantedAt).Milliseconds() - (getEndMillis(info) - info.StartedAtMs)
+		now := s.getWallMillis()
+		if info.AgeMs != 0 { // It does not depend on two wall clocks.
+			now = info.StartedAtMs + int64(info.AgeMs)
 		}
+		ageMillis := now - getEndMillis(info)
 		return maxAgeMillis != 0 && ageMillis > int64(maxAgeMillis)
 	})
 }

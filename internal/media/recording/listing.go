@@ -72,7 +72,7 @@ func (s *Service) listBursts(key listingKey, done func(*listing)) {
 	case key.afterToken >= key.lastToken:
 		done(&listing{})
 	case key.afterToken+1 == key.lastToken && b != nil && b.info.IsComplete() && !s.hasExpired(b.info):
-		done(&listing{bursts: []*wire.BurstInfo{b.info}})
+		done(&listing{bursts: []*wire.BurstInfo{s.addAge(key.group, b.info)}})
 	case isRunning && len(l.waiters) < maxWaiterCount:
 		l.waiters = append(l.waiters, done)
 	case l != nil && !isRunning && !l.isOutdated(s.getTime()):
@@ -117,6 +117,7 @@ func (l *listing) addResult(server wire.ID, result *wire.ArchiveResult) (isFinis
 		slices.SortStableFunc(sources, func(a, b source) int { return compareProgress(b.info, a.info) })
 		for _, other := range sources {
 			sources[0].info.HasEnded = sources[0].info.HasEnded || other.info.HasEnded
+			sources[0].info.AgeMs = max(sources[0].info.AgeMs, other.info.AgeMs)
 		}
 	}
 	l.bursts = l.bursts[:0]
@@ -154,7 +155,8 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 	id := wire.ParseID(query.Group)
 	finish := func(result *wire.ArchiveResult) {
 		result.Bursts = s.mergeLocalBursts(query, result.Bursts)
-		for _, info := range result.Bursts {
+		for index, info := range result.Bursts {
+			result.Bursts[index] = s.addAge(id, info)
 			if b := s.findBurst(id, info.Token); b != nil && !info.IsComplete() && caller != s.layers.Overlay.SelfID() {
 				b.addWatchingServer(caller)
 			}
@@ -172,6 +174,15 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 		result.Bursts, err = s.archive.Lookup(query, listingLimit, now)
 		return err
 	}, finish)
+}
+
+// addAge returns info, or a copy with its age if the local replica observed the grant.
+func (s *Service) addAge(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
+	if b := s.findBurst(id, info.Token); b != nil && b.isGrantObserved {
+		info = proto.CloneOf(info)
+		info.AgeMs = uint32(s.env.Scheduler.Since(b.grantedAt).Milliseconds())
+	}
+	return info
 }
 
 // isInMemory reports whether the disk has nothing to add to a lookup.

@@ -286,6 +286,7 @@ func TestReopenedIncidentReportsNoEarlierBurstAsMissed(t *testing.T) {
 	f.createGroup(true, f.AddHandsets(4, handset.RelayConfig{}))
 	f.observe(f.members...)
 	restarted, presses := f.members[3], []*sim.Press{f.storeBurst(f.members[0]), f.storeBurst(f.members[0])}
+	f.RunFor(time.Second) // The last frames play.
 	f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete, IsIncident: true})
 	for _, member := range f.members {
 		member.Call(func() { member.Core.Leave(f.group.Name) })
