@@ -35,8 +35,11 @@ type listener struct {
 	earlierToken   uint64
 	// assignedAt is when the group was added to the profile of the running handset, or zero.
 	assignedAt clock.Time
-	// The tokens up to assignmentToken precede the join that followed it, and those up to leftToken the last Leave.
-	assignmentToken, leftToken uint64
+	// The tokens up to assignmentToken precede the join that followed it.
+	assignmentToken uint64
+	// The handset had left the group for the tokens with leftToken < token <= rejoinToken.
+	leftToken, rejoinToken uint64
+	hasLeft                bool
 	// Every token up to latestToken is resolved, is in tokenRanges, or precedes the join.
 	latestToken    uint64
 	hasLatestToken bool
@@ -94,7 +97,8 @@ func (c *Client) Leave(group wire.ID) {
 	if latest != nil && !latest.hasEnd && latest.reason == "" && !c.isClosing {
 		latest.reason = ReasonOtherGroup
 	}
-	state.joinedAt, state.hasLatestToken, state.isResumed, state.leftToken = 0, false, false, state.latestToken
+	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false
+	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 	state.queryEnded(state.latestToken)
 }
@@ -141,7 +145,7 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 	}
 	if observed.lastArrival == 0 && isInProgressAtJoin {
 		observed.reason = ReasonOtherGroup
-		if state.isResumed {
+		if state.isResumed && !state.hasLeft {
 			observed.reason = ReasonOffline
 		}
 	}
@@ -260,6 +264,9 @@ func (g *groupState) noteGrantedToken(token uint64) {
 // up to baseline precede the join.
 func (g *groupState) advanceTo(token, baseline uint64) {
 	g.noteGrantedToken(baseline)
+	if g.rejoinToken == math.MaxUint64 {
+		g.rejoinToken = token
+	}
 	if g.assignmentToken == math.MaxUint64 {
 		g.assignmentToken = token
 	}

@@ -276,6 +276,9 @@ func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
 }
 
 func (r *tokenRange) getReason() Reason {
+	if r.reason == "" && r.group.leftToken < r.lastToken && r.lastToken <= r.group.rejoinToken {
+		return ReasonOtherGroup
+	}
 	if r.reason == "" && (!r.hasStart || !r.isPlayedCountKnown()) && r.getPlayedCount() == 0 {
 		return ReasonOffline
 	}

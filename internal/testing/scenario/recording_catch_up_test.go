@@ -308,3 +308,21 @@ func TestReopenedIncidentReportsNoEarlierBurstAsMissed(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstsBetweenLeaveAndJoinWereOnAnotherGroup(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	listener.Call(func() { listener.Core.Leave(f.group.Name) })
+	unheard, partlyHeard := f.storeBurst(f.members[0]), f.startTalking(f.members[0])
+	f.RunFor(2 * time.Second)
+	listener.Call(func() {
+		listener.Core.Recordings().ReportMissedAfter(f.group.Name, 0)
+		require.NoError(t, listener.Core.Join(f.group.Name))
+	})
+	f.RunFor(time.Second)
+	partlyHeard.ReleaseButton()
+	for _, press := range []*sim.Press{unheard, partlyHeard} {
+		event := f.requireEvent(listener, handset.EventBurstMissed, press.Token, 3*time.Second)
+		assert.EqualValues(t, recordingclient.ReasonOtherGroup, event.Reason)
+	}
+}
