@@ -67,3 +67,13 @@ link. The round trip to another site was just above that, and the machines' wall
 The jump also looked like lateness and lowered the intensity. 69fb68a had no such correction, and one host or the simulator has one wall clock.
 
 The correction now grows from zero with the round trip of the handset's own link above 100 ms. Simulated workloads give the servers wall clock errors of up to 40 ms.
+
+With that, two runs missed 0.029 and 0.044% (0.026 and 0.019% of admitted bursts). Their gap logs showed two more faults:
+
+| Fault | Change |
+|---|---|
+| A second parent or group used up the 6 kB budget, so a final phase had no copy | 11 kB are reserved for final phases. delay_spikes 0.018 to 0.010%; lte_trace 45 to 78 violations per run |
+| One server's host was slow for 1.5 s. At the lowest intensity, seven listeners' runs of losses exceeded 200 ms | The second attempt of a gap is half a train. busy_stalls 4.1 to 3.6% of admitted bursts. After 80 instead of 130 ms: 3.0%, but 2.3 times the traffic under sustained queues |
+
+Not kept: holding a burst's first frame while its successor is missing (ear p99 355 to 388 ms); two-frame batches after any delay of 50 ms (LTE 1.28 to 1.25 times the bound,
+for 10% more datagrams on delay_spikes).

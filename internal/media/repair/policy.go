@@ -28,6 +28,7 @@ const (
 	finalInterval = 13 * time.Millisecond
 	// minimalInterval is the audio of one copy.
 	minimalInterval = copyFrameCount * wire.FrameDuration
+	escalationDelay = 130 * time.Millisecond
 	// trainInterval gives the consecutive gaps of one run of losses a single train.
 	trainInterval = 250 * time.Millisecond
 )
@@ -54,7 +55,7 @@ type Intensity uint8
 const (
 	Full    Intensity = iota // About 50 datagrams per gap.
 	Reduced                  // About 15.
-	Minimal                  // One NACK and one copy per minimalInterval.
+	Minimal                  // One NACK and one copy per minimalInterval, unless the silence lasts.
 )
 
 // Situation is what a node knows when a frame is overdue.
@@ -99,8 +100,9 @@ func (s *Situation) GetTimeUntilFinalPhase() time.Duration {
 type Episode struct {
 	// NextAttempt is when the next attempt is due, or zero before the first.
 	NextAttempt clock.Time
-	// NotBefore delays the attempts for later gaps too, while the intensity is Minimal.
-	NotBefore clock.Time
+	// NotBefore delays the first attempt for a later gap, while the intensity is Minimal.
+	NotBefore           clock.Time
+	minimalAttemptCount int
 	// nextTrainAt is when another final phase may start with a train.
 	nextTrainAt clock.Time
 	// isLossProven lifts the bounds of one attempt only, since the link may stall afterwards.
@@ -131,7 +133,7 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 	attempt.SkippedCount = uint32(lateness / wire.FrameDuration)
 	switch {
 	case situation.Intensity == Minimal:
-		attempt.ProbeCount, e.NotBefore = 0, now.Add(minimalInterval)
+		interval = e.limitToMinimal(now, &attempt, situation.IsPrecaution)
 	case situation.IsPrecaution:
 		attempt.ProbeCount, interval = 0, max(interval, 2*lateness)
 	case situation.Intensity == Reduced:
@@ -144,8 +146,23 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 		attempt.ProbeCount = max(attempt.ProbeCount, 1)
 	}
 	budget.charge(attempt.ProbeCount, attempt.FrameCount)
-	e.NextAttempt = max(now.Add(interval), e.NotBefore)
+	e.NextAttempt = now.Add(interval)
 	return attempt
+}
+
+// limitToMinimal reduces attempt, and returns the time until the next. The second attempt of a gap is half
+// a train, because a server's queue rarely explains so long a silence, and single copies would not end a
+// run of losses before the gap exceeds 200 ms.
+func (e *Episode) limitToMinimal(now clock.Time, attempt *Attempt, isPrecaution bool) time.Duration {
+	attempt.ProbeCount, e.NotBefore = 0, now.Add(minimalInterval)
+	switch e.minimalAttemptCount++; {
+	case e.minimalAttemptCount == 1:
+		return escalationDelay
+	case e.minimalAttemptCount == 2 && !isPrecaution:
+		attempt.ProbeCount, attempt.RequestCount = trainRequestCount-1, trainRequestCount/2
+		attempt.FrameCount = outageFrameCount
+	}
+	return time.Duration(e.minimalAttemptCount-1) * minimalInterval
 }
 
 func (e *Episode) hasProof() bool { return e.isLossProven || e.provableAt != 0 }
@@ -175,7 +192,7 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 		if attempt.ProbeCount = 1; budget.hasSurplus() {
 			attempt.FrameCount = outageFrameCount
 		}
-		return attempt, wire.FrameDuration
+		return attempt, 2 * finalInterval
 	}
 	attempt.FrameCount = copyFrameCount
 	if situation.Intensity != Full || situation.IsPrecaution {

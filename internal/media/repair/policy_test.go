@@ -61,6 +61,16 @@ func TestLowerIntensityTakesFewerDatagramsButStillCopies(t *testing.T) {
 	}
 }
 
+func TestMinimalIntensityEscalatesOnceInALongSilence(t *testing.T) {
+	var episode Episode
+	var probeCounts []int
+	for range 4 {
+		situation := Situation{Intensity: Minimal, Slack: -time.Duration(episode.NextAttempt)}
+		probeCounts = append(probeCounts, episode.PlanAttempt(episode.NextAttempt, situation, &Budget{}).ProbeCount)
+	}
+	require.Equal(t, []int{0, 9, 1, 1}, probeCounts)
+}
+
 func TestProofLiftsTheBoundOncePerRoundTrip(t *testing.T) {
 	var episode Episode
 	now, budget := clock.Time(time.Hour), Budget{spentBytes: reserveSize + smallSurplusSize}

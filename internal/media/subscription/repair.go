@@ -99,15 +99,17 @@ func (r *Receiver) requestRepair() {
 			wakeAt = min(wakeAt, r.sendDueNack(now, parent, missing))
 		}
 	}
-	state.timer.ResetAt(wakeAt)
 	// A busy replica delays all of its listeners at once, and their probes would cost it more than their frames.
 	maxSilence := probeSilence
 	if r.config.Link.GetIntensity() != repair.Full && !r.route.GetDelegated() {
 		maxSilence *= 2
 	}
-	if now.Sub(r.buffer.lastArrival) > maxSilence {
+	if probeAt := r.buffer.lastArrival.Add(maxSilence); now < probeAt {
+		wakeAt = min(wakeAt, probeAt)
+	} else {
 		r.ProbeParents()
 	}
+	state.timer.ResetAt(wakeAt)
 }
 
 func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
@@ -161,7 +163,7 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		// player skips the gap before the last useful instant.
 		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*computeRoundTime(r.repairTime)))
 	}
-	if !missing.hasSuccessor {
+	if !missing.hasSuccessor && episode.NextAttempt == 0 {
 		dueAt = max(dueAt, episode.NotBefore)
 	}
 	if now < dueAt {
@@ -179,8 +181,10 @@ func computeRoundTime(roundTrip time.Duration) time.Duration {
 
 // sendNacks asks the peer of session for the probes and then for the copy of attempt.
 func (r *Receiver) sendNacks(session *transport.Session, missing Span, attempt repair.Attempt) {
+	span := missing.SelectCopy(attempt)
+	// With a fast answer, the frame before the span may still be in time.
 	nack := wire.FrameRange{
-		Group: r.config.Group, Token: r.repair.token, First: missing.First, End: missing.SelectCopy(attempt).End,
+		Group: r.config.Group, Token: r.repair.token, First: max(span.First, missing.First+1) - 1, End: span.End,
 	}
 	probeCount := attempt.ProbeCount
 	for remainingCount := attempt.RequestCount; remainingCount > 1; remainingCount-- {
