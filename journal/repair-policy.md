@@ -74,6 +74,7 @@ With that, two runs missed 0.029 and 0.044% (0.026 and 0.019% of admitted bursts
 |---|---|
 | A second parent or group used up the 6 kB budget, so a final phase had no copy | 11 kB are reserved for final phases. delay_spikes 0.018 to 0.010%; lte_trace 45 to 78 violations per run |
 | One server's host was slow for 1.5 s. At the lowest intensity, seven listeners' runs of losses exceeded 200 ms | The second attempt of a gap is half a train. busy_stalls 4.1 to 3.6% of admitted bursts. After 80 instead of 130 ms: 3.0%, but 2.3 times the traffic under sustained queues |
+| In a third run, 49 of 56 missed pairs lost a burst's last two or three frames. A copy to a second replica shortened their lifetime for the first too | The limit applies per path, and the end of a burst is repeated without waiting |
 
 Not kept: holding a burst's first frame while its successor is missing (ear p99 355 to 388 ms); two-frame batches after any delay of 50 ms (LTE 1.28 to 1.25 times the bound,
 for 10% more datagrams on delay_spikes).

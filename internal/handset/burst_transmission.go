@@ -51,8 +51,9 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 	if isOverdue {
 		flags |= wire.BatchRequestsAck
 	}
-	// The start of a burst, late frames, and frames with further hops ahead have no time to spare.
-	hasSlack := s.acknowledgedEnd > 0 && !isOverdue && len(targets) == 1 && !s.call.receiver.Route().GetDelegated()
+	// Both ends of a burst, late frames, and frames with further hops ahead have no time to spare.
+	isMidBurst := s.acknowledgedEnd > 0 && !s.buffer.HasEnded()
+	hasSlack := isMidBurst && !isOverdue && len(targets) == 1 && !s.call.receiver.Route().GetDelegated()
 	if link.IsStalled() {
 		requiredCount = 1
 	}
@@ -123,9 +124,9 @@ func (s *burstSender) repeatFrames(targets []path.Candidate, attempt repair.Atte
 		return
 	}
 	s.sendFrames(session, span, flags, transport.SendOptions{})
-	// After an outage of the uplink, the best path is still the fastest.
+	// After an outage of the uplink, the best path is still the fastest, and the last frames last longest on it.
 	budget := s.call.handset.link.GetBudget(path.Uplink)
-	if session != best && attempt.ProbeCount > 0 && budget.TryCharge(span.End-span.First) {
+	if session != best && attempt.ProbeCount > 0 && (s.buffer.HasEnded() || budget.TryCharge(span.End-span.First)) {
 		s.sendFrames(best, span, flags, transport.SendOptions{})
 	}
 }
@@ -134,10 +135,11 @@ func (s *burstSender) sendFrames(
 	session *transport.Session, span subscription.Span, flags wire.BatchFlags, sendOptions transport.SendOptions,
 ) {
 	forwarder := getForwarderID(session)
-	s.prepareFrames(forwarder)
 	s.paths[forwarder] = pathProgress{max(span.End, s.paths[forwarder].end), s.sentExpiry}
 	// Only this end of the session knows that the server's estimate of the capture time may be late.
-	options := subscription.EncodeOptions{Flags: flags, AddedAge: session.EstimateSendBias()}
+	options := subscription.EncodeOptions{
+		Flags: flags, AddedAge: session.EstimateSendBias(), MaxExpiry: s.getMaxExpiry(forwarder),
+	}
 	s.call.handset.codec.EncodeSpan(s.call.getTime(), &s.buffer, span, options, func(message []byte) {
 		session.SendWithOptions(wire.KindTalk, message, sendOptions)
 		if flags&wire.BatchRequestsAck != 0 {

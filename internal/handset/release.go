@@ -32,10 +32,6 @@ type pathProgress struct {
 func (s *burstSender) shortenTail(now clock.Time) {
 	limit := max(s.sentExpiry, now.Add(s.frameLifetime-(steadyFramesPerDatagram-1)*wire.FrameDuration))
 	s.lastExpiry = min(s.lastExpiry, limit)
-	s.limitExpiries(now, limit)
-}
-
-func (s *burstSender) limitExpiries(now clock.Time, limit clock.Time) {
 	for frame := s.buffer.FindPlayable(now, 0); frame != nil; frame = s.buffer.FindPlayable(now, frame.Sequence+1) {
 		frame.Expiry = min(frame.Expiry, limit)
 	}
@@ -56,12 +52,13 @@ func (s *burstSender) selectSoleForwarder(now clock.Time) {
 	}
 }
 
-// prepareFrames runs before frames go to forwarder. After a release, only the sole forwarder's fence
-// can keep frames with the full lifetime out of the next hold.
-func (s *burstSender) prepareFrames(forwarder forwarderID) {
-	if !s.soleForwarder.server.IsZero() && forwarder != s.soleForwarder {
-		s.limitExpiries(s.call.getTime(), s.lastExpiry.Add(-s.maxSaving))
+// getMaxExpiry returns the limit of the expiries that forwarder may get. After a release, only the sole
+// forwarder's fence can keep frames with the full lifetime out of the next hold.
+func (s *burstSender) getMaxExpiry(forwarder forwarderID) clock.Time {
+	if s.soleForwarder.server.IsZero() || forwarder == s.soleForwarder {
+		return clock.Never
 	}
+	return s.lastExpiry.Add(-s.maxSaving)
 }
 
 // completeRelease tells the controller when the frames expire. It returns the session that the first

@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -51,6 +52,8 @@ type EncodeOptions struct {
 	Flags wire.BatchFlags
 	// AddedAge moves the capture times earlier, but not the expiries.
 	AddedAge time.Duration
+	// MaxExpiry, unless it is zero, limits the expiries.
+	MaxExpiry clock.Time
 }
 
 // EncodeSpan passes to send the messages that carry the playable frames of buffer within span, and
@@ -72,7 +75,10 @@ func (c *Codec) EncodeSpan(now clock.Time, buffer *Buffer, span Span, options En
 	}
 	for slot := buffer.FindPlayable(now, span.First); slot != nil && slot.Sequence < span.End; slot = buffer.FindPlayable(now, slot.Sequence+1) {
 		reserve(slot.Sequence, wire.FrameHeaderSize+len(slot.Payload))
-		batch.Frames = append(batch.Frames, wire.Frame{Capture: slot.Capture.Add(-options.AddedAge), Expiry: slot.Expiry, Payload: slot.Payload})
+		batch.Frames = append(batch.Frames, wire.Frame{
+			Capture: slot.Capture.Add(-options.AddedAge), Payload: slot.Payload,
+			Expiry: min(slot.Expiry, cmp.Or(options.MaxExpiry, clock.Never)),
+		})
 	}
 	includesEnd := buffer.HasEnded() && span.First <= buffer.nextSequence && buffer.nextSequence < span.End
 	if includesEnd {

@@ -70,3 +70,19 @@ func TestNackThatCrossesItsFramesGetsFewerCopies(t *testing.T) {
 	require.Less(t, final.RepairsSent-initial.RepairsSent, 2*(final.NacksReceived-initial.NacksReceived))
 	f.requireEveryFrame()
 }
+
+// The last frames have a shorter lifetime, which a copy to a second replica must not shorten further.
+func TestOutageAtTheReleaseCostsNoFrame(t *testing.T) {
+	f := startSmallGroup(t)
+	talker := f.members[0]
+	for phase := range time.Duration(8) {
+		press := f.startTalking(talker)
+		f.RunFor(time.Second + phase*10*time.Millisecond)
+		talker.Uplink.Blocked = true
+		press.ReleaseButton()
+		f.RunFor(170 * time.Millisecond)
+		talker.Uplink.Blocked = false
+		f.RunFor(time.Second)
+	}
+	f.requireEveryFrame()
+}
