@@ -73,6 +73,9 @@ func (m *membership) captureFrame() {
 		burst.capturedCount++
 		m.observeTalker(talker, burst.token, captureTime)
 	}
+	if m.burst != burst {
+		return // A page reports the end of its hold during SendFrame.
+	}
 	if now := talker.instance.Now(); now.Sub(burst.nextCapture) > maxCaptureBacklog {
 		burst.nextCapture = now
 	}
