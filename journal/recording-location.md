@@ -48,7 +48,9 @@ Ordering those states by token fails when no burst lies between a close and the 
 - Servers passed a notice on to the servers that watched the burst. Three that watched each other queried and notified without end. Only
   the server on which the burst changes now sends one.
 - A server that lost its replica called a hold ended, and a listener stopped waiting too early. The settling time now counts from the
-  refresh or token that confirms the end.
+  refresh or token that confirms the end, and from the last live frame.
+- One seed in 3,000 had a restarted handset whose first parent named an outdated token. Listings now carry the age of a burst on a
+  replica's monotonic clock, which the handset compares with its own run time.
 
 ## The window
 
@@ -75,8 +77,6 @@ candidates are those datagrams, the wake-ups of two syncs per second, and collec
 
 ## Not done
 
-- About one random seed in 3,000 still gets `offline` for a handset that had played the burst. The two that were traced earlier had a restart,
-  a first parent with outdated tokens, and no usable date.
 - The second copy is 13 datagrams per burst. Delaying their acknowledgements by 2 ms cut those from 3.38 to 0.30 per listener and burst,
   after the CPU was measured. A stream with segmentation offload would save most of that.
 - The index keeps one entry for each group and each server that ever stored it.

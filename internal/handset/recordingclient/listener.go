@@ -149,6 +149,9 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 			observed.reason = ReasonOffline
 		}
 	}
+	if batch.EndSequence() > observed.frameCount {
+		observed.endedAt = 0 // The burst settles only after its last live frame.
+	}
 	observed.lastArrival, observed.frameCount = now, max(observed.frameCount, batch.EndSequence())
 	maxAge := time.Duration(batch.EndSequence())*wire.FrameDuration + floor.MaxFrameLifetime
 	observed.precedesRun = observed.precedesRun || now.Sub(c.startedAt) < maxAge
