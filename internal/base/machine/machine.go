@@ -59,8 +59,6 @@ type Environment struct {
 type Load struct {
 	// Utilization is the share of the time, from 0 to 1, for which the scarcest of them was busy.
 	Utilization float64
-	// LongestIteration is the longest time for which the driver worked without reading its queues anew.
-	LongestIteration time.Duration
 	// NominalDatagramRate is the number of datagrams per second, sent plus received, that a slow
 	// host of this size can handle. It stands in for the capacity that a low Utilization cannot show.
 	NominalDatagramRate float64

@@ -4,4 +4,6 @@ package wire
 const (
 	KindLoadReport      = firstFloorKind + 12 + iota // LoadReport
 	KindLoadReservation                              // LoadReservation
+	KindTrainMarker                                  // One byte
+	KindTrainEcho                                    // The same byte
 )

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -10,63 +11,117 @@ import (
 const (
 	// sampleInterval is a multiple of the period at which the handsets' refreshes arrive together.
 	sampleInterval = 250 * time.Millisecond
-	// sampleWeight is the weight of the newest sample in the moving averages.
-	sampleWeight = 0.5
-	// typicalBurstDuration is how long the rate at which bursts end lags behind that at which they start.
-	typicalBurstDuration = 5 * time.Second
+	// windowSize is twice the samples that a garbage collection, or a stall and its repairs, can distort.
+	windowSize = 13
+	// datagramsPerStream is about what one listener stream costs per second. The overhead corrects any error.
+	datagramsPerStream = 20
+	// endingShare of the streams end between two samples, since a typical burst lasts 5 s.
+	endingShare = 0.05
 	// minNominalShare is the least share of the nominal rate that counts as capacity. A server that is
 	// busy at a lower rate is busy with something else than calls, and refusing presses would not help.
 	minNominalShare = 0.2
-	// Large groups and garbage collection come in long steps, which delay frames enough to draw NACKs
-	// well before the server saturates. Each sample with an iteration above maxIterationTime therefore
-	// takes deratingStep off the capacity, up to maxDerating, and each other one returns half as much.
-	maxIterationTime = 25 * time.Millisecond
-	deratingStep     = 0.04
-	maxDerating      = 0.3
 	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
 
-// gauge estimates this server's load. Rates are datagrams per second, sent plus received.
+// sample describes one sampleInterval. Rates are datagrams per second, sent plus received.
+type sample struct {
+	machine.Load
+	elapsed      time.Duration
+	datagramRate float64
+	// bulkRate is the part of datagramRate that is no load, since refusing a press would not reduce it.
+	bulkRate float64
+	// streamCount is the mean number of listeners to which the server sent audio.
+	streamCount float64
+	// isDisturbed means that frames may have been lost on their way, so that streamCount is too low.
+	isDisturbed bool
+}
+
+// window holds the latest values of a measurement. The zero value is empty.
+type window struct {
+	values     [windowSize]float64
+	addedCount int
+	// sustained is the least of the latest sustainedSampleCount values.
+	latest, median, sustained float64
+}
+
+func (w *window) add(value float64) {
+	w.values[w.addedCount%windowSize] = value
+	w.addedCount++
+	copied := w.values
+	sorted := copied[:min(w.addedCount, windowSize)]
+	slices.Sort(sorted)
+	w.latest, w.median, w.sustained = value, sorted[len(sorted)/2], value
+	for age := range min(w.addedCount, sustainedSampleCount) {
+		w.sustained = min(w.sustained, w.values[(w.addedCount-1-age)%windowSize])
+	}
+}
+
+// gauge keeps this server's budget. It counts the listener streams at once, and takes everything else
+// as a median, so that only a sustained change moves the budget.
 type gauge struct {
-	utilization, measuredRate float64
-	// bulkRate is the part of measuredRate that is administration. It is no load, since refusing a press would not reduce it.
-	bulkRate           float64
-	capacity, derating float64
-	// A reserved rate is in freshRate until the next sample, which is about when its burst starts. It
-	// then fades from fadingRate as fast as the moving average takes it up.
-	freshRate, fadingRate float64
-	// endingRate estimates the rate of the bursts that end between two samples, which new ones replace.
-	endingRate float64
+	latest sample
+	// overhead is the datagram rate that the streams do not explain.
+	utilization, processorCapacity, overhead window
+	// streamRate is the part of the budget that streams use, and measuredStreamRate what the samples show.
+	streamRate         float64
+	measuredStreamRate window
+	// linkCapacity is zero unless the link is known to have a limit.
+	linkCapacity float64
+	// A reserved rate is in freshRate until the next sample, and in startingRate until the one after
+	// that, which counts its streams.
+	freshRate, startingRate float64
 
 	headroomRate  float64
 	headroomUntil clock.Time
 }
 
-func (g *gauge) addSample(now clock.Time, sample machine.Load, datagramRate float64) {
-	g.utilization += sampleWeight * (sample.Utilization - g.utilization)
-	g.measuredRate += sampleWeight * (datagramRate - g.measuredRate)
-	g.fadingRate = max(g.fadingRate*(1-sampleWeight)+g.freshRate-g.endingRate, 0)
-	g.endingRate += (g.freshRate - g.endingRate) * sampleInterval.Seconds() / typicalBurstDuration.Seconds()
-	g.freshRate = 0
+func (g *gauge) addSample(now clock.Time, next sample) {
 	// Wake-ups dominate the time of an idle server, so its utilization understates its capacity.
-	g.capacity = sample.NominalDatagramRate * max(1-g.utilization, minNominalShare)
-	if g.utilization > 0 {
-		g.capacity = max(g.capacity, g.measuredRate/g.utilization)
+	capacity := next.NominalDatagramRate * max(1-next.Utilization, minNominalShare)
+	if next.Utilization > 0 {
+		capacity = max(capacity, next.datagramRate/next.Utilization)
 	}
-	if sample.LongestIteration > maxIterationTime {
-		g.derating = min(g.derating+deratingStep, maxDerating)
-	} else {
-		g.derating = max(g.derating-deratingStep/2, 0)
+	g.countStreams(next)
+	g.latest = next
+	g.processorCapacity.add(capacity)
+	if next.elapsed > sampleInterval*3/2 { // A server that falls behind takes fewer samples.
+		g.processorCapacity.add(capacity)
 	}
-	g.capacity *= 1 - g.derating
+	g.utilization.add(next.Utilization)
+	g.overhead.add(next.datagramRate - next.bulkRate - g.streamRate)
+	g.startingRate, g.freshRate = max(g.freshRate-endingShare*g.streamRate, 0), 0
 	if now >= g.headroomUntil {
 		g.headroomRate = 0
 	}
 }
 
-func (g *gauge) addBulkSample(datagramRate float64) {
-	g.bulkRate += sampleWeight * (datagramRate - g.bulkRate)
+// countStreams follows a rise at once only as far as reservations explain it. After any delay, talkers
+// briefly send through a second server as well.
+func (g *gauge) countStreams(next sample) {
+	measured := next.streamCount * datagramsPerStream
+	g.measuredStreamRate.add(measured)
+	if next.isDisturbed {
+		measured = max(measured, g.streamRate*(1-endingShare))
+	}
+	explained := g.streamRate + g.startingRate + g.freshRate/2
+	g.streamRate = max(min(measured, explained), g.measuredStreamRate.sustained)
+}
+
+// selectLimit returns the lower of two limits, where zero means none.
+func selectLimit(first, second float64) float64 {
+	if first == 0 || second == 0 {
+		return first + second
+	}
+	return min(first, second)
+}
+
+func (g *gauge) getCapacity() float64 { return selectLimit(g.processorCapacity.median, g.linkCapacity) }
+
+// hasReached reports whether the latest sample, repairs included, reached that share of the capacity.
+func (g *gauge) hasReached(share float64) bool {
+	capacity := g.getCapacity()
+	return capacity > 0 && g.latest.datagramRate >= share*capacity
 }
 
 func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
@@ -74,13 +129,15 @@ func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
 }
 
 func (g *gauge) getLoadEstimate() loadEstimate {
-	if g.capacity == 0 {
+	capacity := g.getCapacity()
+	if capacity == 0 {
 		return loadEstimate{}
 	}
+	overhead := max(g.overhead.median, g.overhead.sustained)
 	return loadEstimate{
-		load:     (max(g.measuredRate-g.bulkRate, 0) + g.freshRate + g.fadingRate) / g.capacity,
-		capacity: g.capacity,
-		startup:  g.freshRate / g.capacity,
-		headroom: g.headroomRate / g.capacity,
+		load:     (g.streamRate + overhead + g.freshRate + g.startingRate) / capacity,
+		capacity: capacity,
+		startup:  g.freshRate / capacity,
+		headroom: g.headroomRate / capacity,
 	}
 }

@@ -12,11 +12,25 @@ import (
 
 const nominalRate = 50_000
 
+// buildSample describes a server whose listener streams cause four fifths of datagramRate.
+func buildSample(utilization, datagramRate float64) sample {
+	return sample{
+		Load:         machine.Load{Utilization: utilization, NominalDatagramRate: nominalRate},
+		datagramRate: datagramRate, streamCount: 0.8 * datagramRate / datagramsPerStream,
+	}
+}
+
+func (g *gauge) addSamples(duration time.Duration, repeated sample) {
+	for range duration / sampleInterval {
+		g.addSample(0, repeated)
+	}
+}
+
+func (g *gauge) admitsOrdinaryPress() bool { return g.getLoadEstimate().canFit(200, ClassOrdinary) }
+
 func buildSettledGauge(utilization, datagramRate float64) *gauge {
 	settled := &gauge{}
-	for range 20 {
-		settled.addSample(0, machine.Load{Utilization: utilization, NominalDatagramRate: nominalRate}, datagramRate)
-	}
+	settled.addSamples(5*time.Second, buildSample(utilization, datagramRate))
 	return settled
 }
 
@@ -49,22 +63,31 @@ func TestOrdinaryPressesLeaveRoomForAWaitingPreferredBurst(t *testing.T) {
 
 	busy.reserveHeadroom(0, largeCost)
 	require.False(t, busy.getLoadEstimate().canFit(200, ClassOrdinary))
-	busy.addSample(clock.Time(headroomDuration), machine.Load{Utilization: 0.7}, 0.7*capacity)
+	busy.addSample(clock.Time(headroomDuration), buildSample(0.7, 0.7*capacity))
 	require.True(t, busy.getLoadEstimate().canFit(200, ClassOrdinary))
 }
 
-func TestLongIterationsLowerTheLimitOnlyOfABusyServer(t *testing.T) {
-	const capacity = 100_000
-	for utilization, canFit := range map[float64]bool{0.5: true, 0.7: false} {
-		delayed := buildSettledGauge(utilization, utilization*capacity)
-		addSamples := func(longestIteration time.Duration) {
-			for range 20 {
-				delayed.addSample(0, machine.Load{Utilization: utilization, LongestIteration: longestIteration}, utilization*capacity)
-			}
-		}
-		addSamples(2 * maxIterationTime)
-		require.Equal(t, canFit, delayed.getLoadEstimate().canFit(200, ClassOrdinary), "utilization %v", utilization)
-		addSamples(maxIterationTime / 2)
-		require.True(t, delayed.getLoadEstimate().canFit(200, ClassOrdinary), "utilization %v", utilization)
+func TestOnlyASustainedSlowdownLowersTheBudget(t *testing.T) {
+	for duration, admits := range map[time.Duration]bool{time.Second: true, 2 * time.Second: false} {
+		slowed := buildSettledGauge(0.7, 70_000)
+		slowed.addSamples(duration, buildSample(1, 70_000))
+		require.Equal(t, admits, slowed.admitsOrdinaryPress(), "busy for %v", duration)
 	}
+}
+
+func TestBriefRepairsAndFailoversSaturateButRefuseNothing(t *testing.T) {
+	for duration, admits := range map[time.Duration]bool{time.Second / 2: true, time.Second: false} {
+		busy := buildSettledGauge(0.7, 70_000)
+		require.False(t, busy.hasReached(preferredLimit))
+		busy.addSamples(duration, buildSample(1, 100_000))
+		require.True(t, busy.hasReached(preferredLimit))
+		require.Equal(t, admits, busy.admitsOrdinaryPress(), "a peak of %v", duration)
+	}
+}
+
+func TestLostFramesFreeNoBudget(t *testing.T) {
+	full, stalled := buildSettledGauge(0.88, 88_000), buildSample(0.3, 30_000)
+	stalled.isDisturbed = true
+	full.addSample(0, stalled)
+	require.False(t, full.admitsOrdinaryPress())
 }

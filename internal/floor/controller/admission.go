@@ -50,7 +50,11 @@ func (a *arbiter) tryAdmitPress(request transmission, requestedPriority uint32, 
 	s, key := a.floors.service, proxyKey{getRequester(request.Entry), a.group}
 	if refused, isFound := s.refusals.find(key); !isFound || refused != request.Entry.Request {
 		class, talker := a.classifyPress(requestedPriority, request.Entry.Priority), wire.HandsetID(request.Entry.Handset)
-		if startsNow && s.admission.TryStartBurst(a.group, talker, class) || !startsNow && s.admission.CanQueue(a.group, talker, class) {
+		if startsNow && s.admission.TryStartBurst(a.group, talker, class) {
+			a.reportImminentGrant()
+			return true
+		}
+		if !startsNow && s.admission.CanQueue(a.group, talker, class) {
 			return true
 		}
 		s.refusals.store(a.getTime(), refusalRetention, key, request.Entry.Request)
@@ -68,8 +72,11 @@ func (a *arbiter) tryAdmitPress(request transmission, requestedPriority uint32, 
 func (a *arbiter) tryStartQueuedBurst(head *wire.FloorEntry) bool {
 	class := max(a.classifyPress(head.Priority, head.Priority), admission.ClassPreferred)
 	if a.floors.service.admission.TryStartBurst(a.group, wire.HandsetID(head.Handset), class) {
+		a.reportImminentGrant()
 		return true
 	}
+	// The radios may be asleep again by the time of the grant.
+	a.isWaitingForCapacity, a.imminentToken = true, 0
 	a.timer.ResetIfEarlier(a.getTime().Add(capacityPollInterval))
 	return false
 }

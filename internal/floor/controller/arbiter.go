@@ -60,6 +60,8 @@ type leaderState struct {
 	// ticket is that of the burst with ticketToken.
 	ticket      []byte
 	ticketToken uint64
+	// isWaitingForCapacity means that the latest head of the queue was not admitted at its turn.
+	isWaitingForCapacity bool
 }
 
 func newArbiter(floors *rangeFloors, group wire.ID) *arbiter {
@@ -185,7 +187,8 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 		return a.selectHolderCommand(state)
 	}
 	a.isGrantDue = false
-	if len(state.GetQueue()) > 0 && a.checkOrArmDeadline(a.getEarliestHold().Add(-imminentGrantLead)) {
+	isGrantForeseeable := len(state.GetQueue()) > 0 && !a.isWaitingForCapacity
+	if isGrantForeseeable && a.checkOrArmDeadline(a.getEarliestHold().Add(-imminentGrantLead)) {
 		a.reportImminentGrant()
 	}
 	if len(state.GetQueue()) == 0 || !a.checkOrArmDeadline(a.getEarliestHold().Add(-grantLeadTime)) {

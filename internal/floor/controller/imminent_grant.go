@@ -16,7 +16,7 @@ func (s *Service) OnGrantImminent(observer func(group wire.ID)) { s.imminentGran
 func (a *arbiter) reportImminentGrant() {
 	nextToken, observer := a.getState().GetToken()+1, a.floors.service.imminentGrantObserver
 	if a.imminentToken != nextToken && observer != nil {
-		a.imminentToken = nextToken
+		a.imminentToken, a.isWaitingForCapacity = nextToken, false
 		observer(a.group)
 	}
 }

@@ -203,7 +203,6 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	}
 	if !state.GetHeld() && a.getTime() >= a.getEarliestHold().Add(-grantLeadTime) {
 		command.Operation = wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT
-		a.reportImminentGrant()
 	}
 	if !a.tryAdmitPress(request, requestedPriority, command.Operation == wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT) {
 		return

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"slices"
+	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor/admission"
@@ -49,4 +50,9 @@ func (s *Service) ListControllers() []wire.ID {
 	}
 	delete(servers, s.ring.SelfID())
 	return wire.SortedIDs(servers)
+}
+
+// GetSentAudio implements admission.Topology.
+func (s *Service) GetSentAudio() time.Duration {
+	return time.Duration(s.stats.FramesSent) * wire.FrameDuration
 }

@@ -1,11 +1,13 @@
 package eventloop
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"ringtalk/internal/base/affinity"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 )
@@ -70,20 +72,22 @@ func (u usage) computeUtilization(earlier usage) (loop, workers float64) {
 type meter struct {
 	loopTime time.Duration
 	// busySince is the end of the latest wait, or the time up to which loopTime is complete.
-	busySince clock.Time
-	// longestStep is the longest busy time without a wait since the latest sampleLoad.
-	longestStep time.Duration
+	busySince   clock.Time
 	workerCount int
+	// processorCount is GOMAXPROCS before any loop has raised it.
+	processorCount int
+	isPrioritized  bool
 	// scaled and sampled are the readings of the latest scaleWorkers and sampleLoad.
 	scaled, sampled    usage
 	sampledProcessTime time.Duration
+	quota              quotaMeter
+	neighbors          neighborMeter
 }
 
 func limitBusyTime(step time.Duration) time.Duration { return min(step, maxBusyStep) }
 
 func (m *meter) recordBusyUntil(now clock.Time) {
-	step := limitBusyTime(now.Sub(m.busySince))
-	m.loopTime, m.longestStep, m.busySince = m.loopTime+step, max(m.longestStep, step), now
+	m.loopTime, m.busySince = m.loopTime+limitBusyTime(now.Sub(m.busySince)), now
 }
 
 func (l *Loop) measureUsage() usage {
@@ -92,13 +96,18 @@ func (l *Loop) measureUsage() usage {
 }
 
 // countCores returns how many threads of this process can run at once.
-func countCores() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
+func (m *meter) countCores() int { return min(countAllowedCores(), m.processorCount) }
+
+func countAllowedCores() int {
+	cores, _ := affinity.ListCores()
+	return cmp.Or(len(cores), runtime.NumCPU())
+}
 
 func (l *Loop) getMaxWorkerCount() int {
 	if !l.config.UsesWorkers || !supportsWorkers {
 		return 0
 	}
-	return min(countCores()-1, maxWorkerCount)
+	return min(l.meter.countCores()-1, maxWorkerCount)
 }
 
 // scaleWorkers starts or stops the workers according to the load since its previous call.
@@ -109,6 +118,10 @@ func (l *Loop) scaleWorkers() {
 	switch total := loop + workers; {
 	case total >= startWorkersUtilization:
 		m.workerCount = l.getMaxWorkerCount()
+		if l.config.UsesWorkers && !m.isPrioritized && countAllowedCores() == 1 {
+			m.isPrioritized = true
+			prioritizeThread()
+		}
 	case total < stopWorkersUtilization:
 		m.workerCount = 0
 	}
@@ -120,12 +133,15 @@ func (l *Loop) scaleWorkers() {
 func (l *Loop) sampleLoad() machine.Load {
 	m, current, processTime := &l.meter, l.measureUsage(), readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
 	loop, workers := current.computeUtilization(m.sampled)
-	process := float64(processTime-m.sampledProcessTime) / float64(max(current.measuredAt.Sub(m.sampled.measuredAt), 1))
-	longestStep := m.longestStep
-	m.sampled, m.sampledProcessTime, m.longestStep = current, processTime, 0
+	elapsed, usedTime := max(current.measuredAt.Sub(m.sampled.measuredAt), 1), processTime-m.sampledProcessTime
+	m.sampled, m.sampledProcessTime = current, processTime
+	process := usedTime.Seconds() / elapsed.Seconds() / float64(m.countCores())
+	quota := m.quota.sampleUtilization(current.measuredAt, elapsed, usedTime)
+	cores, _ := affinity.ListCores()
+	shared := m.neighbors.sampleUtilization(cores, elapsed, usedTime)
+	usableCores := min(float64(1+l.getMaxWorkerCount()), 2, cmp.Or(m.quota.quota.coreCount, 2))
 	return machine.Load{
-		LongestIteration:    longestStep,
-		Utilization:         min(max(loop, workers/float64(max(m.workerCount, 1)), process/float64(countCores())), 1),
-		NominalDatagramRate: float64(nominalDatagramRate * min(1+l.getMaxWorkerCount(), 2)),
+		Utilization:         min(max(loop, workers/float64(max(m.workerCount, 1)), process, quota, shared), 1),
+		NominalDatagramRate: nominalDatagramRate * usableCores,
 	}
 }

@@ -13,6 +13,8 @@ package eventloop
 import (
 	"context"
 	"errors"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,10 +76,14 @@ func New(config Config) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
+	root := os.DirFS("/")
 	return &Loop{
-		config:    config,
-		poller:    poller,
-		meter:     meter{busySince: Now()},
+		config: config,
+		poller: poller,
+		meter: meter{
+			busySince: Now(), processorCount: runtime.GOMAXPROCS(0),
+			quota: quotaMeter{root: root}, neighbors: neighborMeter{root: root},
+		},
 		scheduler: clock.NewScheduler(Now()),
 		pacer:     pacer{interval: config.CoalesceInterval},
 		posted:    make(chan func(), maxPostedCalls),

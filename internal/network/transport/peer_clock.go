@@ -138,6 +138,11 @@ func (c *peerClock) handleRecord(record []byte, now clock.Time) {
 	}
 }
 
+// getExcessDelay returns how much longer the latest record took than the fastest recent one.
+func (c *peerClock) getExcessDelay() time.Duration {
+	return c.latest.local.Sub(c.upper.projectUpper(c.latest.peer))
+}
+
 // addRoundTripSample averages the first samples with equal weights, and later ones exponentially.
 // Samples are rare, so it limits the effect of a paused peer and corrects an overestimate quickly.
 func (c *peerClock) addRoundTripSample(sample time.Duration) {

@@ -21,12 +21,13 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 		e.CountDrop(DropReplayed)
 		return
 	}
-	e.stats.DatagramsMissing += skippedCount
 	s := keys.session
+	e.stats.countAccepted(s.peer.IsServer(), skippedCount)
 	s.lastReceived = e.now()
 	if parsePacketType(datagram) == packetDataWithClock {
 		clockOffset := len(records) - clockRecordSize
 		s.peerClock.handleRecord(records[clockOffset:], e.now())
+		e.stats.countTimed(s.peerClock.getExcessDelay())
 		e.leastRoundTrip.observe(e.now(), s.MinRoundTripTime())
 		records = records[:clockOffset]
 	}

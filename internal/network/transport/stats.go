@@ -1,5 +1,10 @@
 package transport
 
+import "time"
+
+// queueingDelay is more than the usual jitter of a link and the deferral of a datagram together.
+const queueingDelay = 40 * time.Millisecond
+
 // DropReason says why a datagram or a message was discarded.
 type DropReason uint8
 
@@ -46,6 +51,12 @@ type Stats struct {
 	DatagramsReceived   uint64
 	// DatagramsMissing counts those that peers have sent before a received one, and that have not arrived.
 	DatagramsMissing int64
+	// ServerDatagrams and ServerDatagramsMissing count those of the sessions with servers.
+	ServerDatagrams        uint64
+	ServerDatagramsMissing int64
+	// DatagramsTimed counts the received ones with a send time, and DatagramsDelayed those of them that
+	// took queueingDelay longer than the fastest one of their session.
+	DatagramsTimed, DatagramsDelayed uint64
 	// BulkFragments counts the fragments of wire.Kind.IsBulk messages, sent plus received. Nearly each fills a datagram.
 	BulkFragments uint64
 	BytesSent     uint64
@@ -57,6 +68,21 @@ type Stats struct {
 func (s *Stats) countSent(datagramSize int) {
 	s.DatagramsSent++
 	s.BytesSent += uint64(datagramSize)
+}
+
+func (s *Stats) countAccepted(isFromServer bool, skippedCount int64) {
+	s.DatagramsMissing += skippedCount
+	if isFromServer {
+		s.ServerDatagrams++
+		s.ServerDatagramsMissing += skippedCount
+	}
+}
+
+func (s *Stats) countTimed(excessDelay time.Duration) {
+	s.DatagramsTimed++
+	if excessDelay >= queueingDelay {
+		s.DatagramsDelayed++
+	}
 }
 
 // Stats returns a copy of the counters.

@@ -32,7 +32,10 @@ const (
 )
 
 func startSurgeCluster(t *testing.T) *surgeFixture {
-	config := sim.Config{ServerPacketsPerSecond: surgePacketRate}
+	return startLimitedCluster(t, sim.Config{ServerPacketsPerSecond: surgePacketRate})
+}
+
+func startLimitedCluster(t *testing.T, config sim.Config) *surgeFixture {
 	config.StubsCryptography = true
 	f := &surgeFixture{fixture: startConfiguredCluster(t, config)}
 	for index := range surgeGroupCount {
@@ -169,7 +172,7 @@ func TestLargeGroupIsRefusedForTheLoadOfItsFanoutServers(t *testing.T) {
 	fanoutServer := f.findFanoutServer()
 	// The server can just carry the burst in progress.
 	f.RunFor(2 * time.Second)
-	fanoutServer.SetCapacity(int(fanoutServer.Node.Admission.Stats().Load * 100_000 / 0.9))
+	fanoutServer.SetCapacity(int(fanoutServer.Node.Admission.Stats().Load * 100_000 / 0.97))
 	f.RunFor(2 * time.Second)
 	press := f.members[1].PressButton(f.group, sim.PressConfig{})
 	f.requireWithin(300*time.Millisecond, press.IsEnded)

@@ -22,8 +22,6 @@ type processor struct {
 	limiter      machine.BacklogLimiter
 	// workTime is the cost of the datagrams since sampledAt. A stall does not count.
 	workTime, sampledAt time.Duration
-	// iterationTime is the cost of the latest iteration, and longestIteration its maximum since sampledAt.
-	iterationTime, longestIteration time.Duration
 	// calls are those that arrived while the host was busy.
 	calls []func()
 }
@@ -81,8 +79,7 @@ func (h *Host) chargeDatagram() time.Duration {
 	}
 	p := h.processor
 	h.Stall(p.datagramCost)
-	p.workTime, p.iterationTime = p.workTime+p.datagramCost, p.iterationTime+p.datagramCost
-	p.longestIteration = max(p.longestIteration, p.iterationTime)
+	p.workTime += p.datagramCost
 	return p.busyUntil - h.shard.now
 }
 
@@ -99,7 +96,6 @@ func (h *Host) runIteration() {
 		h.scheduleWakeup(p.busyUntil)
 		return
 	}
-	p.iterationTime = 0
 	for _, name := range machine.QueueOrder {
 		queue := &p.queues[name]
 		for count := 0; count < name.GetReadLimit() && len(queue.datagrams) > 0; count++ {
@@ -132,10 +128,7 @@ func (h *Host) sampleLoad() machine.Load {
 	if p == nil {
 		return machine.Load{}
 	}
-	load := machine.Load{
-		Utilization:      float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1)),
-		LongestIteration: p.longestIteration,
-	}
-	p.workTime, p.longestIteration, p.sampledAt = 0, 0, h.shard.now
+	load := machine.Load{Utilization: float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1))}
+	p.workTime, p.sampledAt = 0, h.shard.now
 	return load
 }

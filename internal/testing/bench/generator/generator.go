@@ -7,6 +7,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"net/netip"
+	"os"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -73,6 +76,8 @@ const (
 	// heapBytesPerHandset includes the garbage between two collections.
 	heapBytesPerHandset = 256 << 10
 	maxHugePageBytes    = 4 << 30
+	// gcPercent makes collections rare. Each delays all handsets at once, which no real fleet experiences.
+	gcPercent = 800
 )
 
 // New starts the event loops and issues the handsets' credentials.
@@ -107,6 +112,10 @@ func (g *Generator) Connect(ctx context.Context, rampDuration time.Duration) {
 	g.startDispatchers()
 	g.callShards(func(s *shard) { s.startSchedule(client.Now(), s.planStarts(rampDuration)) })
 	g.waitUntil(ctx, func(s *shard) bool { return len(s.schedule) == 0 && s.counters.UnjoinedMemberships == 0 })
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+		runtime.GC()
+	}
 }
 
 // Run executes the plan from loadStart, lets the open presses end, and completes the history.

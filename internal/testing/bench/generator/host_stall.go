@@ -48,7 +48,7 @@ func (l stallList) intersect(others []stall) (parts []stall) {
 // startIdleProbes runs an idle thread on each core until stop, which returns the stalls of all of them.
 func startIdleProbes(ctx context.Context) (stop func() []stall) {
 	ctx, cancel := context.WithCancel(ctx)
-	cores, _ := affinity.ListCores() // Without probes no stall is excused.
+	cores, _ := affinity.ListCores() // Without cores, as outside Linux, no stall is excused.
 	stalls := make([]stallList, len(cores))
 	var probes sync.WaitGroup
 	for index, core := range cores {

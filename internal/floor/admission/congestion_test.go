@@ -1,0 +1,56 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/network/transport"
+)
+
+// addSamples adds samples of 10,000 datagrams per second with the other counts of stats.
+func (d *congestionDetector) addSamples(now *clock.Time, duration time.Duration, stats transport.Stats) {
+	stats.DatagramsSent, stats.DatagramsReceived, stats.ServerDatagrams = 1500, 1000, 200
+	for range duration / sampleInterval {
+		*now = now.Add(sampleInterval)
+		d.addSample(*now, &transport.Stats{}, &stats, sampleInterval)
+	}
+}
+
+var queueStats = transport.Stats{DatagramsTimed: 100, DatagramsDelayed: 95}
+
+func TestOnlySustainedDelayOrLossOfMostPeersSetsALimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		stats         transport.Stats
+		duration      time.Duration
+		expectedLimit float64
+	}{
+		"standing queue":     {queueStats, time.Second, 10_000},
+		"short queue":        {queueStats, time.Second / 2, 0},
+		"half of the peers":  {transport.Stats{DatagramsTimed: 100, DatagramsDelayed: 50}, time.Minute, 0},
+		"few peers":          {transport.Stats{DatagramsTimed: 3, DatagramsDelayed: 3}, time.Minute, 0},
+		"loss of all":        {transport.Stats{DatagramsMissing: 250, ServerDatagramsMissing: 50}, time.Second, 8800},
+		"loss of handsets":   {transport.Stats{DatagramsMissing: 250}, time.Minute, 0},
+		"loss of one server": {transport.Stats{DatagramsMissing: 30, ServerDatagramsMissing: 30}, time.Minute, 0},
+	} {
+		var detector congestionDetector
+		var now clock.Time
+		detector.addSamples(&now, time.Second, transport.Stats{})
+		detector.addSamples(&now, test.duration, test.stats)
+		assert.InDelta(t, test.expectedLimit, detector.limit, 1, name)
+	}
+}
+
+func TestLimitOutlastsTheCongestionAndThenGrows(t *testing.T) {
+	var detector congestionDetector
+	var now clock.Time
+	detector.addSamples(&now, time.Second, transport.Stats{})
+	detector.addSamples(&now, time.Second, queueStats)
+	detector.addSamples(&now, limitDuration, transport.Stats{})
+	assert.False(t, detector.isCongested())
+	assert.InDelta(t, 10_000, detector.limit, 1)
+	detector.addSamples(&now, 2*time.Minute, transport.Stats{})
+	assert.Greater(t, detector.limit, 30_000.0)
+}

@@ -1,0 +1,51 @@
+package eventloop
+
+import (
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// minFairShare is the part of a core that a process can expect beside neighbors that leave no idle time.
+	minFairShare = 0.3
+	// statTick is the unit of /proc/stat.
+	statTick = 10 * time.Millisecond
+)
+
+// neighborMeter measures what other processes leave of this process's cores. A loop's busy time
+// hardly grows until the cores have no idle time left.
+type neighborMeter struct {
+	root fs.FS
+	// idleTime is the previous result of readIdleTime, or zero.
+	idleTime time.Duration
+}
+
+// readIdleTime returns the total time for which cores were idle, or ran threads of low priority.
+func (m *neighborMeter) readIdleTime(cores []int) (total time.Duration) {
+	content, _ := fs.ReadFile(m.root, "proc/stat")
+	for line := range strings.Lines(string(content)) {
+		var core, user, nice, system, idle, waiting int
+		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d", &core, &user, &nice, &system, &idle, &waiting)
+		if err == nil && !strings.HasPrefix(line, "cpu ") && slices.Contains(cores, core) {
+			total += time.Duration(nice+idle+waiting) * statTick
+		}
+	}
+	return total
+}
+
+// sampleUtilization returns processTime over the time that the process could have had on cores during
+// elapsed. It is zero unless the neighbors are busier than the process.
+func (m *neighborMeter) sampleUtilization(cores []int, elapsed, processTime time.Duration) float64 {
+	own, previous := processTime.Seconds()/elapsed.Seconds(), m.idleTime
+	if m.idleTime = 0; own >= minFairShare/3 { // An idle process saves the reading.
+		m.idleTime = m.readIdleTime(cores)
+	}
+	idle := (m.idleTime - previous).Seconds() / elapsed.Seconds()
+	if previous == 0 || idle < 0 || float64(len(cores))-idle-own < own {
+		return 0
+	}
+	return own / max(own+idle/2, minFairShare) // The neighbors may be servers that want the idle time too.
+}

@@ -1,0 +1,33 @@
+package eventloop
+
+import (
+	"os"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// prioritizedProcessorCount is the least GOMAXPROCS at which the collector takes no time slices from the loop's processor.
+	prioritizedProcessorCount = 4
+	backgroundNiceIncrement   = 10
+)
+
+// prioritizeThread gives the calling goroutine a thread that the kernel prefers to all others of the process.
+//
+// On one core the Go scheduler lets the garbage collector, or a goroutine in fsync, keep a loop waiting for
+// 10 to 20 ms at a time. With further processors the kernel schedules them instead, in the loop's idle time.
+func prioritizeThread() {
+	runtime.LockOSThread() // New threads now inherit from another thread.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), prioritizedProcessorCount))
+	const priorityOfNiceZero = 20 // The system call returns 20 - nice.
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil && id != unix.Gettid() {
+			// A thread that keeps its priority only shares the core evenly.
+			_ = unix.Setpriority(unix.PRIO_PROCESS, id, priorityOfNiceZero-priority+backgroundNiceIncrement)
+		}
+	}
+}
