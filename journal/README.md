@@ -1,0 +1,113 @@
+# Decisions
+
+Each entry records one decision: the problem, the options with their figures, and the failures. It describes the code of its
+time; [docs/](../docs/architecture.md) describes today's. The last column names the later entry that replaced a decision.
+
+## Overlay and replication
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [overlay](overlay.md) | Every server knows all servers, so a lookup takes one hop; virtual nodes are computed, not stored | |
+| [replica-elections](replica-elections.md) | Followers are never ticked: the overlay's failure detector starts an election | |
+| [replica-recovery](replica-recovery.md) | A restarted voter checks its state with other voters first, so an old disk cannot repeat a token | |
+| [raft-messages](raft-messages.md) | Omitting redundant messages cut a grant from 73 Raft messages to 43 | |
+| [control-plane-scale](control-plane-scale.md) | At 1,000 simulated servers, a large incident's controller and the sessions between servers grow worst | |
+
+## Floor, alarms and overload
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [floor-control](floor-control.md) | A Raft leader grants leases, and one idempotent message requests, polls, renews and releases | |
+| [alarms](alarms.md) | An alarm has a random ID, is stored on every server and merges without consensus | |
+| [admission](admission.md) | The leader refuses a press from the load that the carrying servers report | |
+| [overload](overload.md) | Repairs lengthened the queues that caused them, so they are limited under congestion | [media-paths](media-paths.md), in part |
+
+## Media
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [media-topology](media-topology.md) | Batching saves 29% of the CPU time; a home server per handset costs 32% more | [layout](layout.md), in part |
+| [loss-repair](loss-repair.md) | NACKs instead of redundancy; talkers and listeners fail over without a failure detector | [media-paths](media-paths.md), in part |
+| [media-paths](media-paths.md) | One estimate per server, and evidence against a server counts only if another one answers | [repair-policy](repair-policy.md), in part |
+| [repair-policy](repair-policy.md) | One policy for links that drop and links that queue: many small probes, few copies | |
+| [playout](playout.md) | The target delay is at most 280 ms, and a frame whose successor is missing waits | |
+| [relay-nat](relay-nat.md) | The server tells relay and child each other's address, and each opens its own NAT | |
+| [stale-replicas](stale-replicas.md) | A replica that is behind stops vouching for memberships | [removal-stamps](removal-stamps.md), in part |
+| [removal-stamps](removal-stamps.md) | A frame states how recent a membership check must be; servers no longer infer it | |
+
+## Recording
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [recording-storage](recording-storage.md) | A burst stays on the servers of its time, and is copied to a second site once, after its end | [recording-location](recording-location.md), in part |
+| [recording-catch-up](recording-catch-up.md) | A listener downloads a missed burst whole; prefetching is an option | [recording-location](recording-location.md), in part |
+| [recording-location](recording-location.md) | A ticket from the grant defines a burst, and a replicated index locates it | |
+
+## Directory and security
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [incident-delivery](incident-delivery.md) | A group's range copies versioned assignments to the handsets' ranges, and alone decides access | |
+| [incidents](incidents.md) | An incident inherits its members' permissions; "reached" means subscribed | |
+| [roster-import](roster-import.md) | The command computes the difference and sends batches of 1,000 changes | |
+| [background-administration](background-administration.md) | Scans are paged and run in the background, so they cause no election | |
+| [directory-history](directory-history.md) | The directory keeps past memberships and names for recordings, behind one flag per range | |
+| [revocation](revocation.md) | Range 0 pushes the revocation list, and every server stores a copy | |
+| [access-after-restore](access-after-restore.md) | Revocations survive a restore or a forced recovery | |
+| [ca-key-custody](ca-key-custody.md) | Each site stores one share of the CA key, which exists whole only in servers' memory | |
+| [audit-archive](audit-archive.md) | The audit log is an archive outside the ranges, whose copies merge in any order | |
+
+## Transport and CPU cost
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [transport-sessions](transport-sessions.md) | Noise XX over our own datagrams, with clock offsets as intervals | |
+| [reply-source-address](reply-source-address.md) | A server replies from the address that the peer used, learned from `IP_PKTINFO` | |
+| [reachability](reachability.md) | One selector below the protocol chooses IPv4, IPv6 or a WebSocket tunnel | |
+| [wake-up-cost](wake-up-cost.md) | Wake-ups dominate at low load, so the event loop coalesces them and has two ways to wait | |
+| [cost-reduction](cost-reduction.md) | Datagrams that can wait go to a second socket, which does not wake the loop | |
+| [cores](cores.md) | Workers seal and send, which at most doubles a server's load; a loop per shard was not built | |
+
+## Browser and SIP
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [browser-failover](browser-failover.md) | A page keeps two gateways, numbers its own presses and alone releases the floor | [browser-gateway](browser-gateway.md), in part |
+| [browser-gateway](browser-gateway.md) | A page no longer listens through both gateways at all times; its frame costs about five times a UDP handset's | |
+| [browser-state](browser-state.md) | One pure function derives what the page claims about a group | [page-visibility-and-notices](page-visibility-and-notices.md), in part |
+| [page-visibility-and-notices](page-visibility-and-notices.md) | An alarm counts as shown only when it is visible; notices store facts, not sentences | |
+| [sip-gateway](sip-gateway.md) | A separate process runs one handset per SIP account | |
+| [sip-negotiation](sip-negotiation.md) | The RTP source port follows the SSRC, and each SDP stream is parsed alone | |
+
+## Operation and releases
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [operations](operations.md) | Only `init` creates ranges, `status` asks every server, and HTTPS has its own CA | |
+| [packaging](packaging.md) | One script builds static binaries and Debian packages, which never start or restart the service | [hosts](hosts.md), in part |
+| [hosts](hosts.md) | One command runs a host's servers, and their names tell placement which share a host | |
+| [upgrade](upgrade.md) | A rolling upgrade is tested with real processes and handsets of both versions | [protocol-version](protocol-version.md), in part |
+| [protocol-version](protocol-version.md) | One version number, in the handshake and the boot ID, replaces the detection of old peers | |
+| [layout](layout.md) | 42 sibling packages became enforced layers, and `client` declares its own types | |
+
+## Testing
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [simulator](simulator.md) | Seeded fault scenarios run the production code, and removed safety mechanisms prove that they can fail | |
+| [stricter-checks](stricter-checks.md) | The checker excuses a loss only for a failure that is still pending | |
+| [link-models](link-models.md) | Simulator and benchmark share one model of outages, traces, DRX and NAT, with an oracle's bound | |
+| [audit](audit.md) | A second checker, written from the documentation alone, runs under faults on separate machines | |
+| [audit-recordings](audit-recordings.md) | The audit judges recordings and overload only by what users receive | |
+| [test-review](test-review.md) | An independent review of changed test limits, with the values behind each | |
+
+## Measurement
+
+| Entry | Outcome | Replaced by |
+|---|---|---|
+| [load-generator](load-generator.md) | Real `client` handsets share event loops and follow an open-loop plan | |
+| [multi-host-benchmark](multi-host-benchmark.md) | Each host derives its part from the workload and a start time, without a coordinator | |
+| [peer-benchmark](peer-benchmark.md) | Cost is compared with Mumble and NATS only within one run | |
+| [baseline](baseline.md) | The tag `baseline`, and the first comparison with it | |
+| [measurements](measurements.md) | Every series of runs on one machine, and the defects that each found | |
+| [full-scale](full-scale.md) | Every series of storm runs on separate machines, and what each taught | |
