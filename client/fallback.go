@@ -61,7 +61,7 @@ func (f *fallback) HandleDatagram(now clock.Time, source netip.AddrPort, datagra
 }
 
 func (f *fallback) handlePathChange() {
-	f.SuspendRelay(f.selector.UsesTunnel())
+	f.SetUsesTunnel(f.selector.UsesTunnel())
 	f.NotifyNetworkChange()
 }
 
@@ -84,7 +84,7 @@ func (f *fallback) openTunnel(address netip.AddrPort, url string) reachability.T
 		f.post(func() {
 			delete(f.tunnels, opened)
 			f.selector.HandleTunnelEnd(address, opened)
-			f.SuspendRelay(f.selector.UsesTunnel())
+			f.SetUsesTunnel(f.selector.UsesTunnel())
 		})
 	}()
 	return opened

@@ -8,6 +8,31 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Replicas reach no majority, so groups may refuse the floor. `ringtalk status` names them.
+      - alert: RingtalkMissedBursts
+        expr: >-
+          sum by (handset_site) (rate(ringtalk_handset_missed_bursts_total[5m]))
+          / sum by (handset_site) (rate(ringtalk_handset_bursts_total[5m])) > 0.01
+          and sum by (handset_site) (increase(ringtalk_handset_missed_bursts_total[5m])) > 20
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Handsets of site {{ $labels.handset_site }} miss over 1% of bursts.
+      - alert: RingtalkSlowGrants
+        expr: >-
+          histogram_quantile(0.9, sum by (handset_site, le) (rate(ringtalk_handset_press_to_grant_seconds_bucket[5m])))
+          > 0.6 and sum by (handset_site) (increase(ringtalk_handset_press_to_grant_seconds_count[5m])) > 20
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 10% of the grants to handsets of site {{ $labels.handset_site }} take over 600 ms.
+      - alert: RingtalkHighFrameDelay
+        expr: >-
+          histogram_quantile(0.9, sum by (handset_site, le) (rate(ringtalk_handset_frame_delay_seconds_bucket[5m])))
+          > 0.35 and sum by (handset_site) (increase(ringtalk_handset_frame_delay_seconds_count[5m])) > 5000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Handsets of site {{ $labels.handset_site }} play over 10% of frames later than 350 ms.
       - alert: RingtalkDiskStalled
         expr: ringtalk_disk_stalled == 1
         for: 30s

@@ -92,7 +92,10 @@ func showHandset(s *adminSession, args []string) error {
 	if err != nil {
 		return err
 	}
-	return s.printResult(handset, func(w io.Writer) { printHandsets(w, handset) })
+	return s.printResult(handset, func(w io.Writer) {
+		printHandsets(w, handset)
+		printConnections(w, handset.Connections)
+	})
 }
 
 func newHandsetListCommand() *cobra.Command {

@@ -51,6 +51,7 @@ func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
 	printSection(w, "Ranges without a majority", status.WithoutMajority, formatRange)
 	printSection(w, "Under-replicated ranges", status.UnderReplicated, formatRange)
 	printSection(w, "Handoffs", status.Handoffs, formatRange)
+	printQuality(w, status.Quality)
 }
 
 func listStoreFaults(servers []operations.ServerStatus) (faults []string) {

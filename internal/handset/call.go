@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/quality"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/playout"
 	"ringtalk/internal/media/subscription"
@@ -185,6 +186,9 @@ func (c *call) StartBurst(burst *wire.FrameBatch) {
 // PlayFrame implements playout.Output.
 func (c *call) PlayFrame(token uint64, frame *subscription.Slot) {
 	c.handset.stats.FramesPlayed++
+	if !c.handset.config.ReportsPlayout { // A gateway does not know when its page plays a frame.
+		c.handset.quality.counters.ObserveDuration(quality.FrameDelay, c.getTime().Sub(frame.Capture))
+	}
 	c.handset.recordings.ObservePlayout(c.group, token)
 	if onFrame := c.handset.config.OnFrame; onFrame != nil {
 		now := c.getTime()

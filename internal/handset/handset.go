@@ -53,6 +53,8 @@ type Handset struct {
 	// handleFrames processes a batch from a parent, also one inside a relay bundle.
 	handleFrames   func(*transport.Session, []byte)
 	stats          Stats
+	quality        qualityReporter
+	usesTunnel     bool
 	wakeUpObserver func(group string)
 	isPassive      bool
 	isClosed       bool
@@ -76,7 +78,8 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 		Bootstrap: config.Servers, RefreshBootstrap: config.RefreshServers, OnRediscovered: h.handleRediscovered,
 	})
 	h.link = path.NewLink(env.Scheduler, endpoint, h.pool.GetSession)
-	h.registration = registration.New(env, endpoint, h.pool, h.handleProfile)
+	h.quality.handset = h
+	h.registration = registration.New(env, endpoint, h.pool, &h.quality, h.handleProfile)
 	h.startRecordingClient()
 	h.startConnectionMonitor()
 	h.registerHandlers()

@@ -101,6 +101,7 @@ func (p *press) remove() {
 func (p *press) emitEvent(event Event) {
 	event.Request, event.Token, event.Priority = p.id, p.token, Priority(p.entry.Priority)
 	if !p.isEndReported {
+		p.call.handset.quality.countPressEvent(p, event)
 		p.call.emitEvent(event)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"ringtalk/internal/base/quality"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/server/node"
@@ -48,6 +49,7 @@ func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	samples := c.server.sampleGateway()
+	var qualityTotals map[string]quality.Counters
 	// After the loop has stopped, the node's metrics are absent.
 	_ = c.server.port.Call(func() {
 		for _, read := range []func(*node.Node) []sample{
@@ -57,7 +59,11 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 			samples = append(samples, read(c.server.node)...)
 		}
 		samples = append(samples, sampleLoop(c.server.loop)...)
+		qualityTotals = c.server.node.Operations.GetQualityTotals()
 	})
+	for site, totals := range qualityTotals {
+		collectQuality(metrics, site, totals)
+	}
 	if certificate := c.server.keys.tlsCertificate.Load(); certificate != nil {
 		samples = append(samples, newSample("tls_certificate_expiry_timestamp_seconds", certificate.Leaf.NotAfter.Unix(), "Expiry of the HTTPS certificate."))
 	}

@@ -43,7 +43,7 @@ func TestMonitoringEndpointsAndDefaults(t *testing.T) {
 	metrics := fetchPage(t, server.URL+"/metrics", http.StatusOK)
 	for _, name := range regexp.MustCompile(`(ringtalk|process)_\w+`).FindAllString(readFile(t, alertRulesPath), -1) {
 		if !strings.Contains(name, "_tls_") {
-			assert.Contains(t, metrics, "# TYPE "+name+" ")
+			assert.Regexp(t, "(?m)^"+name+"[{ ]", metrics)
 		}
 	}
 	assert.Contains(t, metrics, `ringtalk_drops_total{reason="overloaded"} 0`)
@@ -51,7 +51,9 @@ func TestMonitoringEndpointsAndDefaults(t *testing.T) {
 		if _, err := exec.LookPath("promtool"); err != nil {
 			t.Skip("promtool is not installed")
 		}
-		for _, arguments := range [][]string{{"check", "metrics"}, {"check", "rules", alertRulesPath}} {
+		for _, arguments := range [][]string{
+			{"check", "metrics"}, {"check", "rules", alertRulesPath}, {"test", "rules", "../../deploy/alerts_test.yml"},
+		} {
 			command := exec.Command("promtool", arguments...)
 			command.Stdin = strings.NewReader(metrics)
 			output, err := command.CombinedOutput()

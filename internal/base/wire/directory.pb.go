@@ -2718,6 +2718,7 @@ type RegistrationRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	ProfileRevision   *DirectoryRevision     `protobuf:"bytes,1,opt,name=profile_revision,json=profileRevision,proto3" json:"profile_revision,omitempty"`
 	IsAcknowledgement bool                   `protobuf:"varint,2,opt,name=is_acknowledgement,json=isAcknowledgement,proto3" json:"is_acknowledgement,omitempty"` // No RegistrationResponse is expected.
+	Quality           *QualityReport         `protobuf:"bytes,3,opt,name=quality,proto3" json:"quality,omitempty"`                                               // Absent in an acknowledgement.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2766,6 +2767,196 @@ func (x *RegistrationRequest) GetIsAcknowledgement() bool {
 	return false
 }
 
+func (x *RegistrationRequest) GetQuality() *QualityReport {
+	if x != nil {
+		return x.Quality
+	}
+	return nil
+}
+
+// Also the payload of a deregistration.
+type QualityReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	UsesTunnel    bool                   `protobuf:"varint,2,opt,name=uses_tunnel,json=usesTunnel,proto3" json:"uses_tunnel,omitempty"`
+	Intervals     []*QualityInterval     `protobuf:"bytes,3,rep,name=intervals,proto3" json:"intervals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QualityReport) Reset() {
+	*x = QualityReport{}
+	mi := &file_directory_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QualityReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QualityReport) ProtoMessage() {}
+
+func (x *QualityReport) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
+func (*QualityReport) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *QualityReport) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *QualityReport) GetUsesTunnel() bool {
+	if x != nil {
+		return x.UsesTunnel
+	}
+	return false
+}
+
+func (x *QualityReport) GetIntervals() []*QualityInterval {
+	if x != nil {
+		return x.Intervals
+	}
+	return nil
+}
+
+// Repeated unchanged until a RegistrationResponse acknowledges it.
+type QualityInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Server        []byte                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`         // The registrar to which it was first sent.
+	Counts        []uint64               `protobuf:"varint,3,rep,packed,name=counts,proto3" json:"counts,omitempty"` // Indexed like quality.Counters.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QualityInterval) Reset() {
+	*x = QualityInterval{}
+	mi := &file_directory_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QualityInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QualityInterval) ProtoMessage() {}
+
+func (x *QualityInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
+func (*QualityInterval) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *QualityInterval) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *QualityInterval) GetServer() []byte {
+	if x != nil {
+		return x.Server
+	}
+	return nil
+}
+
+func (x *QualityInterval) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// From a later registrar to the server that the interval names.
+type ForwardedInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handset       []byte                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
+	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Interval      *QualityInterval       `protobuf:"bytes,3,opt,name=interval,proto3" json:"interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedInterval) Reset() {
+	*x = ForwardedInterval{}
+	mi := &file_directory_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedInterval) ProtoMessage() {}
+
+func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
+func (*ForwardedInterval) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ForwardedInterval) GetHandset() []byte {
+	if x != nil {
+		return x.Handset
+	}
+	return nil
+}
+
+func (x *ForwardedInterval) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ForwardedInterval) GetInterval() *QualityInterval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
 type RegistrarAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2776,7 +2967,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2979,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2992,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -2829,7 +3020,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3032,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3045,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{31}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -2880,17 +3071,18 @@ func (x *HandsetProfile) GetAssignments() []*Assignment {
 
 // Server to handset, in response to a request or after a change of the profile.
 type RegistrationResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsRegistered  bool                   `protobuf:"varint,1,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
-	Registrars    []*RegistrarAddress    `protobuf:"bytes,2,rep,name=registrars,proto3" json:"registrars,omitempty"` // Where to register instead.
-	Profile       *HandsetProfile        `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`       // Absent if the handset's is current.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	IsRegistered          bool                   `protobuf:"varint,1,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
+	Registrars            []*RegistrarAddress    `protobuf:"bytes,2,rep,name=registrars,proto3" json:"registrars,omitempty"`                                                             // Where to register instead.
+	Profile               *HandsetProfile        `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`                                                                   // Absent if the handset's is current.
+	AcknowledgedIntervals []uint64               `protobuf:"fixed64,4,rep,packed,name=acknowledged_intervals,json=acknowledgedIntervals,proto3" json:"acknowledged_intervals,omitempty"` // QualityInterval.id
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3094,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3107,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{32}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -2939,6 +3131,13 @@ func (x *RegistrationResponse) GetProfile() *HandsetProfile {
 	return nil
 }
 
+func (x *RegistrationResponse) GetAcknowledgedIntervals() []uint64 {
+	if x != nil {
+		return x.AcknowledgedIntervals
+	}
+	return nil
+}
+
 type PresenceRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	RequestId        uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2953,7 +3152,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3164,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3177,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{33}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -3026,7 +3225,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3237,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3250,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{34}
+	return file_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -3079,7 +3278,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3290,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3303,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{35}
+	return file_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -3139,7 +3338,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3350,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3363,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{36}
+	return file_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -3198,7 +3397,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3409,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3451,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3463,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3518,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3530,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,23 +3840,38 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbf\x01\n" +
 	"\x13RegistrationRequest\x12F\n" +
 	"\x10profile_revision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x0fprofileRevision\x12-\n" +
-	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"<\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\x121\n" +
+	"\aquality\x18\x03 \x01(\v2\x17.ringtalk.QualityReportR\aquality\"}\n" +
+	"\rQualityReport\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
+	"\vuses_tunnel\x18\x02 \x01(\bR\n" +
+	"usesTunnel\x127\n" +
+	"\tintervals\x18\x03 \x03(\v2\x19.ringtalk.QualityIntervalR\tintervals\"Q\n" +
+	"\x0fQualityInterval\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\fR\x06server\x12\x16\n" +
+	"\x06counts\x18\x03 \x03(\x04R\x06counts\"x\n" +
+	"\x11ForwardedInterval\x12\x18\n" +
+	"\ahandset\x18\x01 \x01(\fR\ahandset\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x125\n" +
+	"\binterval\x18\x03 \x01(\v2\x19.ringtalk.QualityIntervalR\binterval\"<\n" +
 	"\x10RegistrarAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x95\x01\n" +
 	"\x0eHandsetProfile\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x126\n" +
-	"\vassignments\x18\x03 \x03(\v2\x14.ringtalk.AssignmentR\vassignments\"\xab\x01\n" +
+	"\vassignments\x18\x03 \x03(\v2\x14.ringtalk.AssignmentR\vassignments\"\xe2\x01\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +
 	"registrars\x18\x02 \x03(\v2\x1a.ringtalk.RegistrarAddressR\n" +
 	"registrars\x122\n" +
-	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\"\xb1\x01\n" +
+	"\aprofile\x18\x03 \x01(\v2\x18.ringtalk.HandsetProfileR\aprofile\x125\n" +
+	"\x16acknowledged_intervals\x18\x04 \x03(\x06R\x15acknowledgedIntervals\"\xb1\x01\n" +
 	"\x0fPresenceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -3693,7 +3907,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -3727,23 +3941,26 @@ var file_directory_proto_goTypes = []any{
 	(*DirectorySnapshot)(nil),       // 29: ringtalk.DirectorySnapshot
 	(*DirectoryRevision)(nil),       // 30: ringtalk.DirectoryRevision
 	(*RegistrationRequest)(nil),     // 31: ringtalk.RegistrationRequest
-	(*RegistrarAddress)(nil),        // 32: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 33: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 34: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 35: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 36: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 37: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 38: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 39: ringtalk.MemberSelection.Group
-	nil,                             // 40: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 41: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 42: ringtalk.DirectoryQuery.Handsets
-	(*SearchQuery)(nil),             // 43: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 44: ringtalk.SearchAnswer
+	(*QualityReport)(nil),           // 32: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 33: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 34: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 35: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 36: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 37: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 38: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 39: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 40: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 41: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 42: ringtalk.MemberSelection.Group
+	nil,                             // 43: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 44: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 45: ringtalk.DirectoryQuery.Handsets
+	(*SearchQuery)(nil),             // 46: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 47: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
-	39, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	42, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,  // 2: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	4,  // 3: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
 	3,  // 4: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
@@ -3753,7 +3970,7 @@ var file_directory_proto_depIdxs = []int32{
 	9,  // 8: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
 	0,  // 9: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
 	5,  // 10: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	40, // 11: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	43, // 11: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
 	1,  // 12: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
 	6,  // 13: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
 	6,  // 14: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
@@ -3775,15 +3992,15 @@ var file_directory_proto_depIdxs = []int32{
 	2,  // 30: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
 	2,  // 31: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
 	2,  // 32: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	41, // 33: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	42, // 34: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	44, // 33: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	45, // 34: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
 	27, // 35: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	43, // 36: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	46, // 36: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
 	5,  // 37: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
 	7,  // 38: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
 	10, // 39: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
 	28, // 40: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	44, // 41: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	47, // 41: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
 	28, // 42: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
 	5,  // 43: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
 	7,  // 44: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
@@ -3794,18 +4011,21 @@ var file_directory_proto_depIdxs = []int32{
 	5,  // 49: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
 	5,  // 50: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
 	30, // 51: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	30, // 52: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 53: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	32, // 54: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	33, // 55: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	30, // 56: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	30, // 57: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 58: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	32, // 52: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	33, // 53: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	33, // 54: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	30, // 55: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 56: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	35, // 57: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	36, // 58: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	30, // 59: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	30, // 60: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 61: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -3839,7 +4059,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ package wire
 const (
 	KindOperationRequest Kind = firstOperationKind + iota
 	KindOperationReply
+	KindForwardedInterval
 )
 
 // Kinds by which a handset renews its certificate inside its session, which proves its current key.

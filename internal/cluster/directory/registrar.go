@@ -25,9 +25,19 @@ const (
 // registrar tracks the connected handsets whose records this server replicates, and pushes their
 // profiles to them. Its state is soft: handsets refresh it.
 type registrar struct {
-	service  *Service
-	bindings map[wire.ID][]*binding
+	service       *Service
+	bindings      map[wire.ID][]*binding
+	handleQuality QualityHandler
 }
+
+// QualityHandler gets the report of each registration request and deregistration, which is nil if the handset sends
+// none. isRegistered says that this server has accepted the request.
+type QualityHandler func(
+	session *transport.Session, report *wire.QualityReport, isRegistered bool,
+) (acknowledgedIDs []uint64)
+
+// OnQualityReport sets the only QualityHandler.
+func (s *Service) OnQualityReport(handle QualityHandler) { s.registrar.handleQuality = handle }
 
 // binding is the registration of one session.
 type binding struct {
@@ -42,20 +52,29 @@ type binding struct {
 
 func newRegistrar(service *Service) *registrar {
 	r := &registrar{service: service, bindings: map[wire.ID][]*binding{}}
+	r.handleQuality = func(*transport.Session, *wire.QualityReport, bool) []uint64 { return nil }
 	transport.HandleProto(service.endpoint, wire.KindRegistrationRequest, transport.FromHandsets, r.handleRequest)
-	service.endpoint.Handle(wire.KindDeregistration, transport.FromHandsets,
-		func(session *transport.Session, _ []byte) { r.removeBinding(session) })
+	transport.HandleProto(service.endpoint, wire.KindDeregistration, transport.FromHandsets,
+		func(session *transport.Session, report *wire.QualityReport) {
+			r.handleQuality(session, report, false)
+			r.removeBinding(session)
+		})
 	service.endpoint.OnClosed(r.removeBinding)
 	return r
 }
 
 func (r *registrar) handleRequest(session *transport.Session, request *wire.RegistrationRequest) {
 	rangeID := r.service.findRange(session.Peer().ID)
-	if !r.canServe(rangeID) {
+	canServe := r.canServe(rangeID)
+	var acknowledgedIDs []uint64
+	if !request.IsAcknowledgement {
+		acknowledgedIDs = r.handleQuality(session, request.Quality, canServe)
+	}
+	if !canServe {
 		if local := r.service.shards[rangeID]; local != nil && !local.replica.IsCurrent() {
 			local.replica.SuspectLeader()
 		}
-		r.redirect(session, rangeID)
+		r.redirect(session, rangeID, acknowledgedIDs)
 		return
 	}
 	b := r.ensureBinding(session)
@@ -64,7 +83,8 @@ func (r *registrar) handleRequest(session *transport.Session, request *wire.Regi
 		b.pushCount = 0
 		r.pushProfile(b)
 	} else if !request.IsAcknowledgement && !session.IsValidatingAddress() {
-		session.SendProto(wire.KindRegistrationResponse, &wire.RegistrationResponse{IsRegistered: true})
+		session.SendProto(wire.KindRegistrationResponse,
+			&wire.RegistrationResponse{IsRegistered: true, AcknowledgedIntervals: acknowledgedIDs})
 	}
 }
 
@@ -107,9 +127,9 @@ func (r *registrar) removeBinding(session *transport.Session) {
 }
 
 // redirect ends the session's registration and names the other replicas of its record.
-func (r *registrar) redirect(session *transport.Session, rangeID wire.RangeID) {
+func (r *registrar) redirect(session *transport.Session, rangeID wire.RangeID, acknowledgedIDs []uint64) {
 	r.removeBinding(session)
-	ring, response := r.service.overlay, &wire.RegistrationResponse{}
+	ring, response := r.service.overlay, &wire.RegistrationResponse{AcknowledgedIntervals: acknowledgedIDs}
 	others := slices.DeleteFunc(ring.LocateRange(rangeID).ListVoters(), func(server wire.ID) bool { return server == ring.SelfID() })
 	// If all seem to be down, it is probably this server that is cut off from them.
 	isAnyAlive := slices.ContainsFunc(others, ring.IsAlive)
@@ -130,7 +150,7 @@ func (r *registrar) redirectUnservedHandsets() {
 func (r *registrar) redirectRanges(isSelected func(wire.RangeID) bool) {
 	for _, handsetID := range r.selectHandsets(func(id wire.ID) bool { return isSelected(r.service.findRange(id)) }) {
 		for _, b := range slices.Clone(r.bindings[handsetID]) {
-			r.redirect(b.session, r.service.findRange(handsetID))
+			r.redirect(b.session, r.service.findRange(handsetID), nil)
 		}
 	}
 }

@@ -44,6 +44,7 @@ type link struct {
 	watchCount int
 	liveness
 	processes
+	attachments []attachment
 }
 
 type linkTable struct {

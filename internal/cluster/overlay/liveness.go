@@ -182,6 +182,7 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 	if session == nil || !session.IsEstablished() {
 		return
 	}
+	link.sendAttachments(session)
 	o.pingSequence++
 	o.stats.PingsSent++
 	link.sentSequence = o.pingSequence

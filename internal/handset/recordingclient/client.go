@@ -68,6 +68,8 @@ type Config struct {
 	OnUploadEnded func(UploadOutcome)
 	// OnMissed reports a burst that was not played whole; again if info was not complete at first.
 	OnMissed func(info *wire.BurstInfo, playedFrameCount int, reason Reason)
+	// OnOutcome, if not nil, is called once for each burst that the user should have heard live in this run.
+	OnOutcome func(isMissed bool)
 }
 
 // Client holds the recording state of one handset.
@@ -108,6 +110,8 @@ type groupState struct {
 	// hold is the upload of the hold in progress, or nil.
 	hold           *upload
 	completeTokens []uint64
+	// outcomeTokens has the latest bursts of Config.OnOutcome, whose ranges the application can reopen.
+	outcomeTokens [8]uint64
 	listener
 	receiptQueue
 }

@@ -157,9 +157,9 @@ func (g *groupState) sendLastReceipts() {
 		case open.isPlayedWhole():
 			open.resolveAsLive()
 		case open.completeInfo != nil:
-			open.addMissedReceipt(open.mayPrecedeRun(open.completeInfo))
+			open.addMissedReceipt(open.completeInfo.FrameCount, open.mayPrecedeRun(open.completeInfo))
 		case open.getPlayedCount() > 0:
-			open.addMissedReceipt(open.precedesRun || !open.hasEnd || open.isPlaying())
+			open.addMissedReceipt(open.frameCount, open.precedesRun || !open.hasEnd || open.isPlaying())
 		}
 	}
 	g.reportState(wire.ReceiptType_RECEIPT_TYPE_CLOSED)

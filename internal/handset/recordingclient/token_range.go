@@ -76,6 +76,7 @@ type burstOutcome struct {
 	// endedAt is when a server first said that the hold had ended.
 	endedAt                          clock.Time
 	isReported, isCompletionReported bool
+	isOutcomeReported                bool
 	receipt                          *wire.Receipt
 	// isEndConfirmed says that a refresh or a later token has shown the end of the hold.
 	isEndConfirmed bool
@@ -160,6 +161,7 @@ func (r *tokenRange) transmit(session *transport.Session) {
 }
 
 func (r *tokenRange) resolveAsLive() {
+	r.reportOutcome(r.frameCount)
 	r.group.addReceipt(&wire.Receipt{
 		Type: wire.ReceiptType_RECEIPT_TYPE_LIVE, Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
 	})
@@ -169,6 +171,9 @@ func (r *tokenRange) resolveAsLive() {
 func (r *tokenRange) handleReply(reply *wire.ListReply) {
 	if len(reply.Bursts) != 1 || !reply.Bursts[0].IsComplete() {
 		r.group.client.releasePrefetch(r.group, r.lastToken)
+	}
+	if len(reply.Bursts) == 0 && r.hasEnd { // The group may have recording turned off.
+		r.reportOutcome(r.frameCount)
 	}
 	switch isOneBurst := r.isSingle() && len(reply.Bursts) == 1; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
@@ -230,7 +235,7 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.resolveAsLive()
 	case info.IsComplete() && r.isCompletionReported:
 		r.remove()
-		r.addMissedReceipt(r.mayPrecedeRun(info))
+		r.addMissedReceipt(info.FrameCount, r.mayPrecedeRun(info))
 	case info.IsComplete():
 		r.queryAfter(floor.MaxFrameLifetime)
 		r.state, r.completeInfo, r.isCompletionReported = awaitingLastFrames, info, true
@@ -245,7 +250,7 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.exchange.postpone(untilSettlement)
 	default:
 		if r.awaitAmendment(isPartial); !r.isReported && info.FrameCount > 0 {
-			r.addMissedReceipt(r.mayPrecedeRun(info))
+			r.addMissedReceipt(info.FrameCount, r.mayPrecedeRun(info))
 			r.reportMissed(info)
 		}
 	}
@@ -289,7 +294,10 @@ func (r *tokenRange) getReason() Reason {
 }
 
 // addMissedReceipt reports the played count if that is new. The servers compare it with whatever the burst has later.
-func (r *tokenRange) addMissedReceipt(isLowerBound bool) {
+func (r *tokenRange) addMissedReceipt(frameCount uint32, isLowerBound bool) {
+	if !isLowerBound {
+		r.reportOutcome(frameCount)
+	}
 	if r.isPlayedCountKnown() && (r.receipt == nil || r.receipt.PlayedFrameCount != r.getPlayedCount()) {
 		r.receipt = &wire.Receipt{
 			Type: missedReceiptTypes[r.getReason()], Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),

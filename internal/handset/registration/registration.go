@@ -23,10 +23,20 @@ const (
 	attemptsPerServer = 3
 )
 
+// Reporter supplies the call quality that requests carry.
+type Reporter interface {
+	// EndInterval adds the counts since the previous interval to the report, unless server has yet to acknowledge one.
+	EndInterval(server wire.ID)
+	BuildReport() *wire.QualityReport
+	// RemoveIntervals removes the acknowledged intervals from the report.
+	RemoveIntervals(ids []uint64)
+}
+
 // Registration is one handset's registration.
 type Registration struct {
 	env       machine.Environment
 	pool      *sessionpool.Pool
+	reporter  Reporter
 	onProfile func(Profile)
 	timer     *clock.Timer
 
@@ -47,8 +57,11 @@ type Registration struct {
 }
 
 // New starts to register. onProfile receives the first profile and each newer one.
-func New(env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, onProfile func(Profile)) *Registration {
-	r := &Registration{env: env, pool: pool, onProfile: onProfile}
+func New(
+	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool,
+	reporter Reporter, onProfile func(Profile),
+) *Registration {
+	r := &Registration{env: env, pool: pool, reporter: reporter, onProfile: onProfile}
 	r.timer = env.Scheduler.AfterFunc(0, r.sendRequest)
 	transport.HandleProto(endpoint, wire.KindRegistrationResponse, transport.FromServers, r.handleResponse)
 	endpoint.Handle(wire.KindRegistrarHint, transport.FromServers, r.handleHint)
@@ -73,7 +86,14 @@ func (r *Registration) Refresh() {
 func (r *Registration) Close() {
 	r.isClosed = true
 	r.timer.Stop()
+	r.endInterval()
 	r.replaceRegistrar(nil)
+}
+
+func (r *Registration) endInterval() {
+	if r.isRegistered && r.registrar != nil {
+		r.reporter.EndInterval(r.registrar.Peer().ID)
+	}
 }
 
 func (r *Registration) sendRequest() {
@@ -90,7 +110,9 @@ func (r *Registration) sendRequest() {
 	}
 	r.lacksSession = session == nil
 	if session != nil && session.IsEstablished() {
-		session.SendProtoWithOptions(wire.KindRegistrationRequest, &wire.RegistrationRequest{ProfileRevision: r.revision},
+		r.endInterval()
+		request := &wire.RegistrationRequest{ProfileRevision: r.revision, Quality: r.reporter.BuildReport()}
+		session.SendProtoWithOptions(wire.KindRegistrationRequest, request,
 			transport.SendOptions{IsDeferrable: r.isRegistered})
 		r.attemptCount++
 	}
@@ -114,7 +136,7 @@ func (r *Registration) acquireCandidate() *transport.Session {
 func (r *Registration) replaceRegistrar(session *transport.Session) {
 	if previous := r.registrar; previous != nil {
 		if previous != session {
-			previous.Send(wire.KindDeregistration, nil)
+			previous.SendProto(wire.KindDeregistration, r.reporter.BuildReport())
 		}
 		r.pool.Release(previous)
 	}
@@ -125,6 +147,7 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 	if r.isClosed {
 		return
 	}
+	r.reporter.RemoveIntervals(response.AcknowledgedIntervals)
 	if r.registrar == nil || r.registrar == session {
 		if response.IsRegistered {
 			r.handleSuccess(session)

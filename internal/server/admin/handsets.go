@@ -9,6 +9,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 type Handset struct {
 	directory.HandsetInfo
 	IsConnected bool `json:"is_connected"`
+	// Connections is absent in listings.
+	Connections []operations.Connection `json:"connections,omitempty"`
 }
 
 func (h *Handler) addHandsetRoutes() {
@@ -63,7 +66,13 @@ func (h *Handler) getHandset(r *request) (any, error) {
 		return nil, err
 	}
 	presence, err := awaitValue(r, func(done func(directory.Presence)) { h.config.Directory.FetchHandsetPresence(record.Name, done) })
-	return Handset{HandsetInfo: record, IsConnected: presence.Contains(record.Name)}, err
+	if err != nil {
+		return nil, err
+	}
+	connections, err := awaitValue(r, func(done func([]operations.Connection)) {
+		h.config.Operations.FetchConnections(record.Name, done)
+	})
+	return Handset{HandsetInfo: record, IsConnected: presence.Contains(record.Name), Connections: connections}, err
 }
 
 func (h *Handler) fetchHandset(r *request) (directory.HandsetInfo, error) {

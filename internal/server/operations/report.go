@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/quality"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
@@ -22,6 +23,8 @@ type report struct {
 	Available []wire.RangeID `json:"available,omitempty"`
 	// UnavailableGroups names the groups of each other local range.
 	UnavailableGroups map[wire.RangeID][]string `json:"unavailable_groups,omitempty"`
+	// Quality has the counts of the last QualityWindowMinutes by site.
+	Quality map[string]quality.Counters `json:"quality,omitempty"`
 }
 
 func (s *Service) buildReport(includesRanges bool) (report, error) {
@@ -29,6 +32,7 @@ func (s *Service) buildReport(includesRanges bool) (report, error) {
 	if !includesRanges {
 		return result, nil
 	}
+	result.Quality = s.sumQualityWindow()
 	result.UnavailableGroups = map[wire.RangeID][]string{}
 	for _, local := range s.Host.ListLocalRanges() {
 		if hasMajority, _ := s.AssessRange(local); hasMajority {

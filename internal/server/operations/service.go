@@ -35,8 +35,10 @@ type Layers struct {
 // Service executes operator requests. A refusal is a *directory.Error.
 type Service struct {
 	Layers
-	env          machine.Environment
-	datagramRate int
+	env           machine.Environment
+	datagramRate  int
+	qualityBySite map[string]*siteCounters
+	histories     historyTable
 	methodTable
 	handover
 	auditReplication
@@ -51,6 +53,7 @@ func New(env machine.Environment, layers Layers) *Service {
 	s := &Service{Layers: layers, env: env}
 	s.initializeMethods()
 	s.initializeHandover()
+	s.initializeQuality()
 	s.startRateSampling()
 	reportMethod.register(s, s.buildReport)
 	treeNodeMethod.register(s, s.describeTreeNode)

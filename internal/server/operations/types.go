@@ -31,6 +31,8 @@ type ClusterStatus struct {
 	// UnlistedRangeCount counts the ranges of WithoutMajority whose groups no replica has reported. Unless it is
 	// zero, more groups than those of GroupsWithoutMajority may be affected.
 	UnlistedRangeCount int `json:"unlisted_range_count"`
+	// Quality is ordered by site, and omits the sites without reports.
+	Quality []SiteQuality `json:"quality"`
 }
 
 // ServerStatus describes one server. The fields after IsReachable are set only if it is true.

@@ -1,0 +1,175 @@
+package operations
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/quality"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// NoSite is the site of the handsets that name none of the overlay's sites.
+	NoSite = "(none)"
+	// QualityWindowMinutes is the period of a SiteQuality, the current minute included.
+	QualityWindowMinutes = 5
+)
+
+// SiteQuality is what the handsets of one site have reported within QualityWindowMinutes.
+type SiteQuality struct {
+	Site             string      `json:"site"`
+	BurstCount       uint64      `json:"burst_count"`
+	MissedBurstCount uint64      `json:"missed_burst_count"`
+	FailedPressCount uint64      `json:"failed_press_count"`
+	PressToGrant     Percentiles `json:"press_to_grant_ms"`
+	FrameDelay       Percentiles `json:"frame_delay_ms"`
+}
+
+// Percentiles has upper bounds in milliseconds. A bound is zero without samples, and -1 above the last bucket bound.
+type Percentiles struct {
+	Count uint64 `json:"count"`
+	P50   int64  `json:"p50"`
+	P99   int64  `json:"p99"`
+}
+
+type siteCounters struct {
+	total quality.Counters
+	// minutes starts with the current minute.
+	minutes [QualityWindowMinutes]quality.Counters
+}
+
+func (s *Service) initializeQuality() {
+	s.qualityBySite = map[string]*siteCounters{NoSite: {}}
+	s.histories.current = map[wire.ID]*handsetHistory{}
+	s.Directory.OnQualityReport(s.handleQualityReport)
+	transport.HandleProto(s.Endpoint, wire.KindForwardedInterval, transport.FromServers, s.handleForwardedInterval)
+	connectionsMethod.register(s, s.listConnections)
+	s.advanceQualityWindow()
+}
+
+func (s *Service) advanceQualityWindow() {
+	for _, site := range s.qualityBySite {
+		copy(site.minutes[1:], site.minutes[:])
+		site.minutes[0] = quality.Counters{}
+	}
+	s.env.Scheduler.AfterFunc(time.Minute, s.advanceQualityWindow)
+}
+
+// handleQualityReport is a directory.QualityHandler. Only the server that an interval names knows whether it has
+// been counted, so another registrar forwards it there unless that server is down.
+func (s *Service) handleQualityReport(
+	session *transport.Session, report *wire.QualityReport, isRegistered bool,
+) (acknowledgedIDs []uint64) {
+	if len(report.GetIntervals()) > quality.MaxPendingIntervals {
+		s.Endpoint.CountDrop(transport.DropMalformed)
+		return nil
+	}
+	if isRegistered {
+		s.histories.getOrCreate(session.Peer().ID).observeConnection(session, report, s.env.WallClock().UTC())
+	}
+	for _, interval := range report.GetIntervals() {
+		server, handset, site := wire.ParseID(interval.Server), session.Peer().ID, s.selectSite(report.Site)
+		counters, isValid := quality.ParseCounters(interval.Counts)
+		switch {
+		case !isValid:
+			s.Endpoint.CountDrop(transport.DropMalformed)
+		case server == s.Overlay.SelfID(), isRegistered && !s.Overlay.IsAlive(server):
+			s.countInterval(handset, site, interval.Id, counters)
+		case !isRegistered: // This server may be cut off.
+			continue
+		case !s.Overlay.SendWithPing(server, wire.KindForwardedInterval, &wire.ForwardedInterval{
+			Handset: handset.Bytes(), Site: site, Interval: &wire.QualityInterval{Id: interval.Id, Counts: counters[:]},
+		}):
+			continue
+		}
+		acknowledgedIDs = append(acknowledgedIDs, interval.Id)
+	}
+	return acknowledgedIDs
+}
+
+func (s *Service) handleForwardedInterval(_ *transport.Session, message *wire.ForwardedInterval) {
+	if counters, isValid := quality.ParseCounters(message.Interval.GetCounts()); isValid {
+		s.countInterval(wire.ParseID(message.Handset), s.selectSite(message.Site), message.Interval.GetId(), counters)
+	}
+}
+
+func (s *Service) countInterval(handset wire.ID, site string, id uint64, counters quality.Counters) {
+	if s.histories.getOrCreate(handset).addInterval(id, counters) {
+		s.qualityBySite[site].total.Add(counters)
+		s.qualityBySite[site].minutes[0].Add(counters)
+	}
+}
+
+// selectSite returns the key of qualityBySite for the site that a handset names.
+func (s *Service) selectSite(site string) string {
+	if s.qualityBySite[site] == nil {
+		if !slices.Contains(s.Overlay.Sites(), site) {
+			return NoSite
+		}
+		s.qualityBySite[site] = &siteCounters{}
+	}
+	return site
+}
+
+// GetQualityTotals returns what handsets have reported to this server since its start, for every site and NoSite.
+func (s *Service) GetQualityTotals() map[string]quality.Counters {
+	totals := map[string]quality.Counters{NoSite: s.qualityBySite[NoSite].total}
+	for _, site := range s.Overlay.Sites() {
+		totals[site] = s.qualityBySite[s.selectSite(site)].total
+	}
+	return totals
+}
+
+func (s *Service) sumQualityWindow() map[string]quality.Counters {
+	sums := map[string]quality.Counters{}
+	for site, counters := range s.qualityBySite {
+		for _, minute := range counters.minutes {
+			addToSite(sums, site, minute)
+		}
+	}
+	return sums
+}
+
+func addToSite(sums map[string]quality.Counters, site string, counters quality.Counters) {
+	if counters != (quality.Counters{}) {
+		counters.Add(sums[site])
+		sums[site] = counters
+	}
+}
+
+func combineQuality(reports map[wire.ID]report) []SiteQuality {
+	sums, sites := map[string]quality.Counters{}, []SiteQuality{}
+	for _, result := range reports {
+		for site, counters := range result.Quality {
+			addToSite(sums, site, counters)
+		}
+	}
+	for _, site := range slices.Sorted(maps.Keys(sums)) {
+		sum := sums[site]
+		sites = append(sites, SiteQuality{
+			Site: site, BurstCount: sum[quality.Bursts], MissedBurstCount: sum[quality.MissedBursts],
+			FailedPressCount: sum[quality.FailedPresses],
+			PressToGrant:     computePercentiles(sum, quality.PressToGrant),
+			FrameDelay:       computePercentiles(sum, quality.FrameDelay),
+		})
+	}
+	return sites
+}
+
+func computePercentiles(counters quality.Counters, histogram int) Percentiles {
+	cumulative, sampleCount := counters.AccumulateBuckets(histogram)
+	if sampleCount == 0 {
+		return Percentiles{}
+	}
+	findBound := func(percent uint64) int64 {
+		for bucket, count := range cumulative {
+			if 100*count >= percent*sampleCount {
+				return quality.BucketBounds[bucket].Milliseconds()
+			}
+		}
+		return -1
+	}
+	return Percentiles{Count: sampleCount, P50: findBound(50), P99: findBound(99)}
+}
