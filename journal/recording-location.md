@@ -77,6 +77,8 @@ candidates are those datagrams, the wake-ups of two syncs per second, and collec
 
 ## Not done
 
+- Two of the last 12,457 seeds, 9002465 and 9006483, still had such a restarted handset: no replica had a true age. Asking the leader
+  for the first token would close that, at the cost of a read per join.
 - The second copy is 13 datagrams per burst. Delaying their acknowledgements by 2 ms cut those from 3.38 to 0.30 per listener and burst,
   after the CPU was measured. A stream with segmentation offload would save most of that.
 - The index keeps one entry for each group and each server that ever stored it.

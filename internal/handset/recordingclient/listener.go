@@ -94,7 +94,7 @@ func (c *Client) Leave(group wire.ID) {
 		return
 	}
 	latest := state.findTokenRange(state.latestToken)
-	if latest != nil && !latest.hasEnd && latest.reason == "" && !c.isClosing {
+	if latest != nil && latest.isPlaying() && !latest.hasEnd && latest.reason == "" && !c.isClosing {
 		latest.reason = ReasonOtherGroup
 	}
 	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false

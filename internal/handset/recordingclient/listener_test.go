@@ -126,3 +126,13 @@ func TestStandbyTracksNoBurst(t *testing.T) {
 func TestDamagedSavedBurstsAreAnError(t *testing.T) {
 	assert.ErrorContains(t, newFixture(t, Config{}).RestoreUploads([]byte("damaged")), "saved bursts")
 }
+
+func TestLeaveExplainsOnlyABurstThatIsPlaying(t *testing.T) {
+	for silence, expected := range map[time.Duration]Reason{0: ReasonOtherGroup, time.Second: ReasonFramesLost} {
+		f := newFixture(t, Config{})
+		f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1})
+		f.advanceTime(silence)
+		f.Leave(f.group.id)
+		assert.Equal(t, expected, f.group.findTokenRange(1).getReason())
+	}
+}
