@@ -71,8 +71,10 @@ func (p *linkProbe) getLimit(neededRate float64) float64 {
 
 func (p *linkProbe) recordCarriedRate(rate float64) { p.provenRate = max(p.provenRate, rate) }
 
-func (p *linkProbe) isAttemptDue(neededRate float64) bool {
-	return p.provenRate < neededRate && p.env.Scheduler.Now() >= p.nextAttemptAt
+// isAttemptDue is false for a busy link with a confirmed limit, which even a short train can fill.
+func (p *linkProbe) isAttemptDue(neededRate float64, isBusy bool) bool {
+	isSafe := !isBusy || p.resultCount <= conclusiveTrainCount
+	return isSafe && p.provenRate < neededRate && p.env.Scheduler.Now() >= p.nextAttemptAt
 }
 
 // startAttempt asks one of peers, which must not be empty, for the echoes.
@@ -109,9 +111,7 @@ func (p *linkProbe) handleEcho(session *transport.Session, marker []byte) {
 			p.nextAttemptAt = p.env.Scheduler.Now().Add(interval)
 		}
 		p.sendTrain(min(int(p.provenRate*p.plannedDuration.Seconds()), maxTrainLength))
-		if p.plannedDuration == trainDuration { // On a busy link the first echo may have waited longer than the second.
-			p.echoDueAt = p.echoDueAt.Add(min(lateness, timingError) / 2)
-		}
+		p.echoDueAt = p.echoDueAt.Add(min(lateness, 0)) // An early echo shows a shorter round trip.
 	}
 }
 

@@ -33,15 +33,15 @@ func (f *fault) isPlanned() bool {
 
 func (f *fault) isServerFailure() bool { return len(f.handsets) == 0 && !f.isPlanned() }
 
-// isPermanentCrash reports whether the targets stop and never start again, and so serve nobody.
-func (f *fault) isPermanentCrash() bool {
-	return f.EndTime == 0 && slices.Contains([]string{"kill", "power_loss", "wipe", "rollback"}, f.Action)
+// separatesServers reports whether the targets may go on serving handsets without hearing other servers.
+func (f *fault) separatesServers() bool {
+	return f.isServerFailure() &&
+		(strings.HasPrefix(f.Action, "isolate") || slices.Contains([]string{"partition", "cut_links", "degrade"}, f.Action))
 }
 
-// isIntermittent reports whether a path can fail at any time while the fault lasts. No server can
-// detect cut_access, so any change of a handset's route may lead to the server that it cannot reach.
+// isIntermittent reports whether a path can fail at any time while the fault lasts.
 func (f *fault) isIntermittent() bool {
-	return slices.Contains([]string{"stall", "degrade", "cut_access"}, f.Action) || strings.HasPrefix(f.Action, "relay_")
+	return slices.Contains([]string{"stall", "degrade"}, f.Action) || strings.HasPrefix(f.Action, "relay_")
 }
 
 // isCauseDuring reports whether the fault counts as a cause at some time in period. A server that

@@ -77,7 +77,7 @@ func (a *analysis) mayBePreempted(preempted *request, endTime history.Time) bool
 func (a *analysis) countWaiting(own *request, period interval, isSelected func(*request) bool) int {
 	period = period.extend(a.clockError, a.clockError)
 	return countElements(own.group.requests, func(other *request) bool {
-		return other != own && other.getQueuePeriod().overlaps(period) && isSelected(other)
+		return other != own && a.getQueuePeriod(other).overlaps(period) && isSelected(other)
 	})
 }
 

@@ -103,6 +103,27 @@ var reasonCases = []ruleCase{
 		b.addRestriction(-5000, 0, history.ActionExclude, "c")
 		b.records[len(b.records)-1].Group = ""
 	}},
+	{"a restart excuses no late revocation", ruleRemovedListener, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(0)
+		b.addFault(-6000, 0, selectValue(violates, "kill", "isolate")).EndTime = second
+		b.addRestriction(-5000, 0, history.ActionExclude, "c")
+		b.records[len(b.records)-1].Group = ""
+	}},
+	{"a revoked requester loses its turn", ruleQueueOrder, func(b *historyBuilder, violates bool) {
+		b.addQueuedPress(0, "a", 1)
+		b.addRestriction(1000, 0, history.ActionRemove, selectValue(violates, "c", "a"))
+		b.addPressedHold(2000, 3000, "b", 1)
+		b.addRecord(history.TypeOffline, 4000, "a")
+	}},
+	{"a cancellation waits for a majority", ruleRefusalReason, func(b *historyBuilder, violates bool) {
+		b.addRecord(history.TypeGroupLimits, -9000, "").QueueLimit = 1
+		b.addQueuedPress(0, "b", 1)
+		b.addRecord(history.TypeCancel, 1000, "b")
+		b.addRecord(history.TypeRefused, 1000, "b").Reason = "cancelled"
+		b.addQuorumLoss(900, 6000, selectValue(violates, "other", "g"))
+		b.addRecord(history.TypeRequest, 6000, "a")
+		b.addRefusal(6100, "queue_full")
+	}},
 	{"removed member talks", ruleRemovedTalker, func(b *historyBuilder, violates bool) {
 		b.addPressedHold(0, 4000, "a", 1)
 		b.addRestriction(-9000, selectValue[history.Time](violates, 1000, -200), history.ActionExclude, "a")

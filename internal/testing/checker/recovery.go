@@ -28,11 +28,11 @@ func (a *analysis) checkRecoveries(group *groupHistory, listener *member) {
 	}
 }
 
-// hasTalkerDeparted reports whether the talker lost its state, its membership, or its connection for
+// hasTalkerDeparted reports whether the talker lost its state, its certificate, or its connection for
 // good, before it had recoveryAllowance to hand over the end of the burst.
 func (a *analysis) hasTalkerDeparted(hold *request) bool {
 	upload := findFreePeriod(a.listDisconnections(hold), hold.endTime, recoveryAllowance)
-	removals := a.listRestrictions(hold.handset, hold.group, history.ActionRemove, history.ActionExclude)
+	removals := a.listRevocations(hold.handset, history.ActionRemove)
 	departures := slices.Concat(hold.handset.resets, removals)
 	return upload.end >= never || slices.ContainsFunc(departures, interval{hold.grantTime, upload.end}.overlaps)
 }

@@ -49,13 +49,14 @@ func (r *request) isEmergency() bool { return r.priority >= int(handset.Priority
 
 // getQueuePeriod returns when the request may have been in the controller's queue. The handset
 // decides on some refusals alone, and then cancels the request. A delayed copy may follow a refusal.
-func (r *request) getQueuePeriod() interval {
+func (a *analysis) getQueuePeriod(r *request) interval {
 	period := interval{r.pressTime, r.getOutcomeTime()}
 	switch r.refusalReason {
 	case handset.ReasonNoQuorum, handset.ReasonOffline:
 		period.end += maxCancellationDelay
 	case handset.ReasonCancelled, handset.ReasonNotMember, handset.ReasonNoSuchGroup, handset.ReasonReceiveOnly:
-		period.end += silentHolderTimeout
+		// The cancellation needs a majority.
+		period.end = findFreePeriod(a.listDisconnections(r), period.end, silentHolderTimeout).end
 	case handset.ReasonQueueFull, handset.ReasonOverloaded:
 		period.end += second
 	}

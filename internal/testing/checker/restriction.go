@@ -28,8 +28,12 @@ func (a *analysis) listRevocations(handset *handsetHistory, action string) []int
 // mayBeRestricted reports whether the requester may have lacked the permission to talk during the
 // lifetime of request, or was subject to one of otherActions.
 func (a *analysis) mayBeRestricted(request *request, otherActions ...string) bool {
+	period := request.getLifetime()
+	if request.getOutcomeTime() == never { // A revoked handset never learns the outcome.
+		period.end = never
+	}
 	actions := append([]string{history.ActionMute, history.ActionRemove, history.ActionExclude}, otherActions...)
-	return slices.ContainsFunc(a.listRestrictions(request.handset, request.group, actions...), request.getLifetime().overlaps)
+	return slices.ContainsFunc(a.listRestrictions(request.handset, request.group, actions...), period.overlaps)
 }
 
 // computeRemovalDeadline returns when a handset must be silent. A server that is cut off stops
@@ -38,7 +42,7 @@ func (a *analysis) computeRemovalDeadline(removed *handsetHistory, exclusion int
 	var outages []interval
 	if slices.Contains(a.listRevocations(removed, history.ActionExclude), exclusion) {
 		for _, fault := range a.faults.scheduled {
-			if fault.isServerFailure() && !fault.isPermanentCrash() {
+			if fault.separatesServers() {
 				outages = append(outages, newInterval(&fault.Record))
 			}
 		}

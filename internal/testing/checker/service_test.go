@@ -45,10 +45,11 @@ var serviceCases = []ruleCase{
 		b.addLossyBurst(5)
 		b.addRecord(history.TypeOffline, selectValue[history.Time](violates, 20_000, 4100), "a")
 	}},
-	{"talker is removed", ruleUnrecoveredBurst, func(b *historyBuilder, violates bool) {
+	{"talker is revoked, not only removed", ruleUnrecoveredBurst, func(b *historyBuilder, violates bool) {
 		b.records[2].CatchUp = true
 		b.addLossyBurst(5)
-		b.addRestriction(selectValue[history.Time](violates, 20_000, 4100), 0, history.ActionRemove, "a")
+		b.addRestriction(4100, 0, history.ActionRemove, "a")
+		b.records[len(b.records)-1].Group = selectValue(violates, "g", "")
 	}},
 	{"listener was offline when it asked to join", ruleUnrecoveredBurst, func(b *historyBuilder, violates bool) {
 		b.records[2].CatchUp = true
