@@ -16,6 +16,7 @@ Three servers of 10,000 packets/s, 3,000 handsets, a surge to 240 presses/s. Sim
 | Packet trains before the load, which found 9,992 packets/s | 70% |
 | 85% of the limit as capacity, short trains while busy, overhead counted sooner | 0% |
 | The new repair policy, five seeds | 0.16 to 66%: a train under load overestimated the link and removed the limit |
+| No train on a busy link with a confirmed limit, and 80% of it as capacity; eight seeds | 0.03 to 0.17%, and no `no_quorum` |
 
 A first echo that left with the train waited behind it, so the train now follows that echo. A train to the echoing peer crossed two
 links and read 6,300 on real servers, so it goes to the other peers. Subtracting half of the first echo's lateness overestimated
@@ -39,4 +40,5 @@ The two changes of the last row were not measured apart.
 ## Quota and neighbors
 
 A quarter of a core, emulated with SIGSTOP and a `cpu.max` file, missed 0.25 and 0.34% at 2 and 5 times its capacity. No real cgroup
-was tested. Three servers on one core showed a utilization of 0.26 and missed 33%; reading the core's idle time was added for that.
+was tested. Three servers on one core showed a utilization of 0.26 and missed 33%; with the core's idle time and the new
+repair policy they missed 15%, still with `no_quorum` (one run each).
