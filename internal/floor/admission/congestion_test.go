@@ -34,6 +34,7 @@ func TestOnlySustainedDelayOrLossOfMostPeersSetsALimit(t *testing.T) {
 		"loss of all":        {transport.Stats{DatagramsMissing: 250, ServerDatagramsMissing: 50}, time.Second, 8800},
 		"loss of handsets":   {transport.Stats{DatagramsMissing: 250}, time.Minute, 0},
 		"loss of one server": {transport.Stats{DatagramsMissing: 30, ServerDatagramsMissing: 30}, time.Minute, 0},
+		"healed partition":   {transport.Stats{DatagramsMissing: 900, ServerDatagramsMissing: 900}, time.Minute, 0},
 	} {
 		var detector congestionDetector
 		var now clock.Time
@@ -47,10 +48,20 @@ func TestLimitOutlastsTheCongestionAndThenGrows(t *testing.T) {
 	var detector congestionDetector
 	var now clock.Time
 	detector.addSamples(&now, time.Second, transport.Stats{})
-	detector.addSamples(&now, time.Second, queueStats)
+	detector.addSamples(&now, 2*time.Second, queueStats)
 	detector.addSamples(&now, limitDuration, transport.Stats{})
 	assert.False(t, detector.isCongested())
 	assert.InDelta(t, 10_000, detector.limit, 1)
 	detector.addSamples(&now, 2*time.Minute, transport.Stats{})
 	assert.Greater(t, detector.limit, 30_000.0)
+}
+
+func TestLimitOfAShortCongestionEndsWithIt(t *testing.T) {
+	var detector congestionDetector
+	var now clock.Time
+	detector.addSamples(&now, time.Second, transport.Stats{})
+	detector.addSamples(&now, time.Second, queueStats)
+	assert.Positive(t, detector.limit)
+	detector.addSamples(&now, sampleInterval, transport.Stats{})
+	assert.Zero(t, detector.limit)
 }
