@@ -42,3 +42,11 @@ The two changes of the last row were not measured apart.
 A quarter of a core, emulated with SIGSTOP and a `cpu.max` file, missed 0.25 and 0.34% at 2 and 5 times its capacity. No real cgroup
 was tested. Three servers on one core showed a utilization of 0.26 and missed 33%; with the core's idle time and the new
 repair policy they missed 15%, still with `no_quorum` (one run each).
+
+## False link limits at full scale
+
+The first `storm.json` run on 240 machines with the budget refused 6,153 presses as `overloaded`, most of them after the isolated site
+returned, and missed 24.4% of bursts. The counters that the partition had skipped looked like loss on every server, and the limit then held
+for 30 s. Two changes: loss counts only if the handsets' datagrams show it too, and a limit outlasts its congestion only after six samples
+have set it. The same seed on the same machines then refused none and missed 0.076%.
+`TestLimitOutlastsTheCongestionAndThenGrows` needs 2 s of congestion instead of 1 s, and a new test covers the shorter one.
