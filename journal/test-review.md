@@ -12,8 +12,8 @@ the values behind each changed limit. Most changes are renames. The others:
 | `repair/schedule_test.go` | Replaced by `policy_test.go` | Justified: it listed the intervals of a deleted function | |
 | `budget` | 5.0 instead of 2.1 NACKs per pair, and 9.3 probes | Raised to follow the code. The total of 129 still holds because Raft's row fell by 7.7 | Accepted as a stated trade-off, not as equally strict |
 | `TestOldBurstWithoutFramesCausesNoBroadcast` | Deleted | Justified: it asserted the rule that made bursts unfetchable | |
-| `TestUploadNeitherOverwritesNorExceedsItsHold` | 4,000 instead of 1,000 frames | Justified by the ticket, but not at its limit | Sent to the author |
-| `TestExpiryLeavesNothingBehind` | Two records instead of more than a page | Stricter on extension, but no longer covers a long pass | Sent to the author |
+| `TestUploadNeitherOverwritesNorExceedsItsHold` | 4,000 instead of 1,000 frames | Justified by the ticket, but not at its limit | Now one frame above the limit |
+| `TestExpiryLeavesNothingBehind` | Two records instead of more than a page | Stricter on extension, but no longer covers a long pass | The author added a test |
 | `TestConsoleRepeatsAcknowledgementThatNoServerStored` | The alarm stays open until the acknowledgement is stored | Stricter | |
 | Pages of protocol 1; servers without a protection offer | Expect a refusal; replaced | Justified: a release talks only to the previous one | |
 | `testRecordingAPI` | 4 files and 3 audit entries instead of 2 and 2 | As strict: an export now has `heard.csv` and checksums | |
@@ -21,3 +21,12 @@ the values behind each changed limit. Most changes are renames. The others:
 Of the earlier changes in 8b01360, `TestTalkerPrefersAFarReplicaToOneThatIsCutOff` is restored unchanged and passes. Its limit of 60
 datagrams replaced "fewer than 1", which no handset that refreshes can meet. Its change of `TestSlowPathsGetSmallerBatches` from three
 frames per batch to two kept the tolerance.
+
+Later changes, up to 218477c, were read and not measured:
+
+| Test | Change | Finding |
+|---|---|---|
+| `TestInterruptedMessageIsNeverDeliveredInPart` | Interrupts when the receiver has a part, instead of at the first acknowledgement | As strict, and asserts its precondition |
+| `TestEveryServerFindsBurstsAfterServersAreAdded` | 12 groups and 3 new servers instead of 1 and 9 | Accepted: these are the steps of the reported fault |
+| `TestLargeGroupIsRefusedForTheLoadOfItsFanoutServers` | A load of 0.97 instead of 0.9 | Justified, since 0.9 is the limit itself, but looser: a limit of 0.96 would pass |
+| `TestLongIterationsLowerTheLimitOnlyOfABusyServer` | Replaced with its mechanism | Justified by the design |
