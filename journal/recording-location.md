@@ -75,10 +75,15 @@ large buffers. In `storm_small.json` on 6 servers, recording's own call stacks a
 7 to 17% more CPU and 3.5% more datagrams than a build without recording, so the target of 5% is missed. The rest was not traced; the
 candidates are those datagrams, the wake-ups of two syncs per second, and collections.
 
+## Restarts under a wrong wall clock
+
+Seeds 9002465 and 9006483 (2 of 12,457) had a restarted handset that reported `offline` for a burst that its earlier run had played:
+the first parent's token was outdated, no replica had a true age, and a wall clock was an hour off, beyond the minute that the date check
+covered. The check now asks for evidence instead: a count is exact only if the burst is dated within this run or follows its first live audio.
+Asking the leader for the first token would also do, at the cost of a read per join.
+
 ## Not done
 
-- Two of the last 12,457 seeds, 9002465 and 9006483, still had such a restarted handset: no replica had a true age. Asking the leader
-  for the first token would close that, at the cost of a read per join.
 - The second copy is 13 datagrams per burst. Delaying their acknowledgements by 2 ms cut those from 3.38 to 0.30 per listener and burst,
   after the CPU was measured. A stream with segmentation offload would save most of that.
 - The index keeps one entry for each group and each server that ever stored it.

@@ -33,6 +33,8 @@ type listener struct {
 	firstJoinDelay time.Duration
 	firstTokenAt   clock.Time
 	earlierToken   uint64
+	// firstLiveToken is that of the first frames received in this run, or zero.
+	firstLiveToken uint64
 	// assignedAt is when the group was added to the profile of the running handset, or zero.
 	assignedAt clock.Time
 	// The tokens up to assignmentToken precede the join that followed it.
@@ -135,6 +137,9 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 	isInProgressAtJoin := now.Sub(state.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
 	state.advanceTo(batch.Token, batch.Token-1)
 	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > now
+	if len(batch.Frames) > 0 && state.firstLiveToken == 0 {
+		state.firstLiveToken = batch.Token
+	}
 	if isPlayable && batch.Token <= min(state.earlierToken, state.firstToken) { // Its hold ended before the join.
 		state.addTokenRange(batch.Token-1, state.firstToken).queryAfter(0)
 		state.firstToken = batch.Token - 1

@@ -136,3 +136,30 @@ func TestLeaveExplainsOnlyABurstThatIsPlaying(t *testing.T) {
 		assert.Equal(t, expected, f.group.findTokenRange(1).getReason())
 	}
 }
+
+func TestBurstThatAnEarlierRunMayHavePlayedGetsALowerBound(t *testing.T) {
+	for name, test := range map[string]struct {
+		age                  time.Duration
+		followsLiveAudio     bool
+		expectedIsLowerBound bool
+	}{
+		"dated in this run":    {10 * time.Second, false, false},
+		"dated an hour before": {time.Hour, false, true},
+		"dated in the future":  {-time.Hour, false, true},
+		"after a live burst":   {time.Hour, true, false},
+	} {
+		f := newFixture(t, Config{})
+		if test.followsLiveAudio {
+			f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1, Frames: make([]wire.Frame, 4)})
+		}
+		f.deliverRefresh(2, 0, 0)
+		f.advanceTime(time.Second)
+		missed := f.deliverInfo(&wire.BurstInfo{
+			Token: 2, ExpiresAtMs: 1, IsFinal: true, FrameCount: 100, PresentFrameCount: 100,
+			StartedAtMs: f.env.WallClock().Add(-test.age).UnixMilli(),
+		})
+		missed.transmit(nil)
+		require.NotNil(t, missed.receipt, name)
+		assert.Equal(t, test.expectedIsLowerBound, missed.receipt.IsLowerBound, name)
+	}
+}

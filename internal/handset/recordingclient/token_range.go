@@ -274,10 +274,11 @@ func (r *tokenRange) mayPrecedeRun(info *wire.BurstInfo) bool {
 	g, c := r.group, r.group.client
 	duration := time.Duration(info.FrameCount)*wire.FrameDuration + wire.SettleDelay
 	precedesJoin := info.Token <= g.earlierToken && g.firstJoinDelay < duration
-	// This covers a first parent with outdated tokens. A wrong wall clock affects one minute of bursts.
-	lead := c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs)) - c.env.Scheduler.Since(c.startedAt)
-	isDatedEarlier := lead > 0 && lead < time.Minute && !g.knowsEarlierRuns
-	return r.precedesRun || precedesJoin || isDatedEarlier
+	// The first parent's tokens may be outdated. Until this run has live audio, only the date shows a later burst.
+	age := c.env.WallClock().Sub(time.UnixMilli(info.StartedAtMs))
+	isDatedInRun := age >= 0 && age <= c.env.Scheduler.Since(c.startedAt)
+	followsLiveAudio := g.firstLiveToken != 0 && info.Token >= g.firstLiveToken
+	return r.precedesRun || precedesJoin || !isDatedInRun && !followsLiveAudio && !g.knowsEarlierRuns
 }
 
 func (r *tokenRange) getReason() Reason {
