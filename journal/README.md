@@ -19,14 +19,15 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 |---|---|---|
 | [floor-control](floor-control.md) | A Raft leader grants leases, and one idempotent message requests, polls, renews and releases | |
 | [alarms](alarms.md) | An alarm has a random ID, is stored on every server and merges without consensus | |
-| [admission](admission.md) | The leader refuses a press from the load that the carrying servers report | |
+| [admission](admission.md) | The leader refuses a press from the load that the carrying servers report | [admission-budget](admission-budget.md), in part |
+| [admission-budget](admission-budget.md) | Listener streams spend one budget, which also reflects packet limits, CPU quotas and busy neighbors | |
 | [overload](overload.md) | Repairs lengthened the queues that caused them, so they are limited under congestion | [media-paths](media-paths.md), in part |
 
 ## Media
 
 | Entry | Outcome | Replaced by |
 |---|---|---|
-| [media-topology](media-topology.md) | Batching saves 29% of the CPU time; a home server per handset costs 32% more | [layout](layout.md), in part |
+| [media-topology](media-topology.md) | Batching saves 29% of the CPU time; a home server per handset costs 32% more | |
 | [loss-repair](loss-repair.md) | NACKs instead of redundancy; talkers and listeners fail over without a failure detector | [media-paths](media-paths.md), in part |
 | [media-paths](media-paths.md) | One estimate per server, and evidence against a server counts only if another one answers | [repair-policy](repair-policy.md), in part |
 | [repair-policy](repair-policy.md) | One policy for links that drop and links that queue: many small probes, few copies | |
@@ -84,6 +85,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | Entry | Outcome | Replaced by |
 |---|---|---|
 | [operations](operations.md) | Only `init` creates ranges, `status` asks every server, and HTTPS has its own CA | |
+| [call-quality](call-quality.md) | Handsets report what they heard inside their registration refresh, which adds no datagram | |
 | [packaging](packaging.md) | One script builds static binaries and Debian packages, which never start or restart the service | [hosts](hosts.md), in part |
 | [hosts](hosts.md) | One command runs a host's servers, and their names tell placement which share a host | |
 | [upgrade](upgrade.md) | A rolling upgrade is tested with real processes and handsets of both versions | [protocol-version](protocol-version.md), in part |

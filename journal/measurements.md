@@ -1,6 +1,6 @@
 # Measurements on one machine
 
-The last section has the runs of the rebuilt media path. The others are about the code that it replaced. Their raw reports
+The sections are in order of time. Those before "The rebuilt media path" are about the first release. Their raw reports
 (`benchmarks/results/single-host.jsonl`), the plots with their program, and the tables of `docs/performance.md` are in commit `69fb68a`.
 
 ## All handoffs started at once
@@ -180,3 +180,26 @@ planned changes and 110 ms outside them.
 
 Simulated at `8edad10`, seeds 21 and 22: `storm_small` missed 0.0072% and 0, `storm_stalls` 0.0072% and 0.0036%, and `storm_cellular` 0.149% and 0.104%,
 the last with one P3 and one P4 violation.
+
+## One repair policy, and admission by streams
+
+Real processes at `969e71e`, on a 32-vCPU machine whose host was contended. Its vCPUs waited 2,163, 830 and 89 s for the host
+during the 300 s of seeds 21, 22 and 23. A generator lag above 50 ms invalidates a run. Times are p99 in ms.
+
+| Workload | Seed | Lag | Missed | Violations | Grant | Ear | µs per frame |
+|---|---|---|---|---|---|---|---|
+| `storm_small` | 21 | 157 | 9.4% | 2 P3 | 540 | 646 | 10.4 |
+| | 22 | 89 | 10.7% | 907 P3, 1,922 P4 | 398 | 647 | 13.2 |
+| | 23 | 1 | 0.053% | 0 | 181 | 369 | 11.4 |
+| `storm_stalls` | 21 | 1,547 | 93% | 817 P2, 6,545 P3, 580 P5, 793 P8 | 2,000 | 2,188 | 83.5 |
+| | 22 | 112 | 12.8% | 146 P3 | 446 | 655 | 14.2 |
+| | 23 | 3 | 2.0% | 0 | 303 | 463 | 11.9 |
+| `storm_cellular` | 21 | 146 | 23% | 4,235 P3, 2,216 P4 | 508 | 694 | 15.5 |
+| | 22 | 29 | 3.3% | 384 P3, 637 P4 | 297 | 462 | 13.2 |
+| | 23 | 1 | 0.31% | 9 P4 | 290 | 421 | 11.5 |
+
+Five of these were repeated at `41d8223` on a quiet host, and are in docs/performance.md. Seed 23 of `storm_stalls` then missed 0.036%.
+Its 2.0% were admitted bursts, with no press refused for load. Both the host and the code changed, so the cause is not established.
+
+The capacity runs of docs/cost.md alternated with `69fb68a`, which does not record. It used 1.76, 1.59 and 1.60 cores for 359,000
+listener-frames/s, at 0.55 to 0.56 datagrams each, and missed 0.135, 0.0075 and 0.0019%. Its own, more lenient checker found no violation.

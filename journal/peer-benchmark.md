@@ -2,7 +2,7 @@
 
 Problem: the same bare `sendmmsg` loop costs 7.4 to 8.2 µs per datagram on the shared development machine and 5.9 on an
 idle one, so a target such as "half of the best peer" means something only within one run. The results are in
-`docs/cost.md`; the figures here predate [cost-reduction.md](cost-reduction.md).
+`docs/cost.md` of commit `e83e423` and in `benchmarks/results/peers.json`; the figures here predate [cost-reduction.md](cost-reduction.md).
 Figures marked (loaded) are single runs on the shared machine and show only direction.
 
 ## Choices that change the answer
