@@ -70,7 +70,7 @@ refusal, and a P4 gap whose cause was a route to a server that the listener coul
 
 ## Open failures
 
-From 8,000 fresh seeds and the first 800, and seeds 60000 to 65999 at ccec51c. A seed reproduces a failure only at its commit.
+From 8,000 fresh seeds and the first 800, and seeds 60000 to 65999 at ccec51c, and 31000000 to 31019999 at 71ede40. Seed 65489 led to [removal stamps](removal-stamps.md). A seed reproduces a failure only at its commit.
 
 | Commit | Seed | Failure |
 |---|---|---|
@@ -83,6 +83,9 @@ From 8,000 fresh seeds and the first 800, and seeds 60000 to 65999 at ccec51c. A
 | ccec51c | 65489 | A removed member hears under 0.2 s: its server's only reporter had been cut off, and caught up while that server was disconnected |
 | ccec51c | 54520 | Error of the checker: a later copy of a refused request stayed queued for over 1 s, because the majority was lost |
 | ccec51c | 61331 | Error of the checker: it expects a revoked talker, whom no server answers, to stop at the maximum burst |
+| 71ede40 | 31010752 | P4: all listeners lose the last 600 ms of a burst. A removal commits then, between two full disks, and the talker starts a second hold. Not traced |
+| 71ede40 | 31004996, 31006192, 31012417, 31017635 | P4: a gap of 247 to 373 ms during a drain or an addition. Not traced |
+| 71ede40 | 31014174 | P7: a listener plays all 3 frames of a burst and fetches nothing, but the first played after 401.5 ms, which the checker counts as lost |
 
 Seed 32518 at 1bc26d1 was an error of the checker, which expected a hold to be revoked without a majority.
 
