@@ -139,7 +139,25 @@ in its busiest second, 20 times the mean.
 
 ## Fourth series: the rebuilt media path, recording, alarms and admission
 
-The figures are in `docs/full-scale.md`. The series cost about 350 core-hours. Every set-up succeeded, with 74 to 88 s of lead.
+| | Target | Seed 3 | Seed 4 | Seed 5 | Seed 3, patched |
+|---|---|---|---|---|---|
+| Commit | | `e5541dd` | `e5541dd` | `e5541dd` | `e1bef24` and one line |
+| Valid | | Yes | Yes | **No**: generator lag p99 53, limit 50 | Yes |
+| Violations of P2, P3, P4, P8 | None | **4, 47, 22, 7** | **51, 267, 20, 16** | **2, 54, 33, 4** | 0, **34, 17**, 0 |
+| Missed bursts | 0.1% | **6.4%** | **14.4%** | **9.2%** | 0.048% |
+| Of those granted, without killed talkers | 0.01% | **0.36%** | **0.95%** | **0.45%** | **0.043%** |
+| Presses refused as `overloaded` | | 420 | 979 | 600 | 0 |
+| Press to grant p99 | 200 | **276** | **365** | **302** | 193 |
+| Press to ear p99 | 400 | **463** | **550** | **487** | 387 |
+| Join to audio p99 | 350 | **452** | **455** | **441** | **406** |
+| Alarm p99 | 2,000 at most | 256 | 270 | 185 | 139 |
+| Server cores | 30 | **48** | **50** | **49** | **39** |
+| Idle CPU per server | 2% | **2.5%** | **2.2%** | **2.2%** | **2.3%** |
+| Largest server RSS | 100 MB | **120** | **123** | **117** | **121** |
+| Busiest server over the mean | 3 | 2.2 | 2.1 | 2.0 | 2.0 |
+| Worst host's steal time | | 26% | 35% | 47% | 31% |
+
+Reports: `benchmarks/results/full-scale/fourth-series`. The series cost about 350 core-hours. Every set-up succeeded, with 74 to 88 s of lead.
 Seed 4 is the only run with instruments: eight metrics scrapes of one server per host, and an 8 s CPU profile of five servers.
 
 ### Lookups that ask every server
@@ -174,6 +192,29 @@ The patch does not end the polling, nor the broadcasts for a killed talker's bur
 
 A grant and its pre-emption within one loop iteration were recorded 2 to 3 µs out of order, and `merge` refused the history. Two records of seed 3 and one of seed 4
 were moved to their grant's time before merging. `bccebcc` fixed the recorder.
+
+## Fifth series: one repair policy, removal stamps and admission by streams
+
+The figures are in `docs/full-scale.md`. The series cost about 730 core-hours. These runs came before them:
+
+| Workload | Code | Missed | Violations |
+|---|---|---|---|
+| Quarter | 69fb68a | 0.134%; 1.13% (invalid); 0.022% | 25; not noted; 3 |
+| Quarter | e83e423 with the two patches | 0.158% | 147 |
+| Quarter | The first repair policy, on noisy hosts | 5.9 and 1.14% (both invalid) | See [repair-policy](repair-policy.md) |
+| Quarter | With its traffic limit | 0.34 and 0.376% | 81 and 106 |
+| Quarter | With the wall clock fix, on the hosts of 69fb68a's 0.022% | 0.029, 0.044 and 0.022% | 0, 7 and 0 |
+| Quarter, all pages | The generator panicked | | |
+| Full | The first admission budget | 24.4%: see [admission-budget](admission-budget.md) | 45 |
+
+A second run with pages has no result, because a generator host was lost.
+
+Open:
+
+- Four in five misses of the full storm are frames in the middle of a burst. The simulator does not reproduce their rate.
+- Seed 21 of the quarter and seed 5 of the full storm, the two worst runs, also had the highest generator lag of their kind. That is a
+  correlation only. Both are of 71ede40, so a regression since f4c951b is not excluded.
+- Handsets need a fifth more CPU than at 69fb68a, which a starved generator host feels first.
 
 ## Simulator seeds in the first series
 
