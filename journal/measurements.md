@@ -203,3 +203,18 @@ Its 2.0% were admitted bursts, with no press refused for load. Both the host and
 
 The capacity runs of docs/cost.md alternated with `69fb68a`, which does not record. It used 1.76, 1.59 and 1.60 cores for 359,000
 listener-frames/s, at 0.55 to 0.56 datagrams each, and missed 0.135, 0.0075 and 0.0019%. Its own, more lenient checker found no violation.
+
+### Capacity, d26d14d against ef2025d
+
+Alternating runs on another quiet machine, where d26d14d itself did worse than above.
+
+| | d26d14d | ef2025d |
+|---|---|---|
+| Refused as `overloaded` | 480, 0, 424 | 361, 1,791, 90 |
+| Admitted bursts missed, % | 0.16, 0.008, 0.12 | 0.17, 0.16, 0.048 |
+| P3 violations | 22, 0, 14 | 23, 17, 1 |
+| Server cores | 1.92, 1.63, 1.98 | 1.93, 2.05, 1.86 |
+| Generator cores | 5.65, 4.84, 5.98 | 5.95, 6.22, 5.69 |
+
+The ranges overlap, and the servers' CPU time follows the generator's, so the host's speed varies more than the commits differ.
+Three runs cannot exclude a small regression.
