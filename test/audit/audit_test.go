@@ -3,8 +3,6 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -12,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/testing/clustertest"
 	"ringtalk/test/audit/driver"
 	"ringtalk/test/audit/promise"
 	"ringtalk/test/audit/record"
@@ -20,17 +19,6 @@ import (
 func runCommand(t *testing.T, name string, arguments ...string) {
 	output, err := exec.Command(name, arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-}
-
-// findFreeAddress avoids ephemeral ports, which another socket could take while a server is down.
-func findFreeAddress() string {
-	for {
-		address := fmt.Sprintf("127.0.0.1:%d", 10000+rand.IntN(6000))
-		if listener, err := net.Listen("tcp", address); err == nil {
-			listener.Close()
-			return address
-		}
-	}
 }
 
 // subsecondRules have limits that a slow test host can exceed by itself. The test requires all other
@@ -42,14 +30,13 @@ var subsecondRules = []promise.Rule{
 func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 	directory, loadStarted := t.TempDir(), make(chan struct{})
 	config := driver.Config{
-		Binary: filepath.Join(directory, "ringtalk"), OverlayDirectory: filepath.Join(directory, "overlay"), Sites: []string{"a", "b", "c"},
+		Binary: clustertest.BuildBinary(t), OverlayDirectory: filepath.Join(directory, "overlay"), Sites: []string{"a", "b", "c"},
 		GroupCount: 2, IncidentSize: 16, Duration: 30 * time.Second, Seed: 1, OnLoadStart: func() { close(loadStarted) },
 	}
 	t.Setenv("RINGTALK", config.Binary)
-	runCommand(t, "go", "build", "-o", config.Binary, "ringtalk/cmd/ringtalk")
 	initArguments := []string{"init", "--ranges", "8", "--overlay", config.OverlayDirectory}
 	for _, site := range config.Sites {
-		address := findFreeAddress()
+		address := clustertest.ReserveAddress(t)
 		config.Servers, config.URLs = append(config.Servers, address), append(config.URLs, "http://"+address)
 		initArguments = append(initArguments, site+","+site+","+address)
 	}

@@ -18,9 +18,7 @@ func TestCopyOfRunningServerExitsWithTheCause(t *testing.T) {
 	original, directory := cluster.Servers()[0], t.TempDir()
 	config, err := serverconfig.Load(original.ConfigPath)
 	require.NoError(t, err)
-	address, reservation, err := localcluster.ReserveAddress()
-	require.NoError(t, err)
-	defer reservation.Close()
+	address := clustertest.ReserveAddress(t)
 	config.Address, config.HTTP = address, serverconfig.HTTP{URL: "http://" + address}
 	config.DataDirectory, config.RuntimeDirectory = filepath.Join(directory, "data"), filepath.Join(directory, "run")
 	configPath := filepath.Join(directory, "server.yaml")

@@ -40,9 +40,7 @@ func newRunbook(t *testing.T) *runbook {
 	book := &runbook{t: t, binary: clustertest.BuildBinary(t), directory: t.TempDir(), isExecuted: map[string]bool{}}
 	replacements := []string{"n3.example.org", "localhost"} // Its servers are never started.
 	for _, host := range []string{"n1", "n2", "s1", "w1"} {
-		address, reservation, err := localcluster.ReserveAddress()
-		require.NoError(t, err)
-		t.Cleanup(func() { reservation.Close() })
+		address := clustertest.ReserveAddress(t)
 		replacements = append(replacements, host+".example.org:7400", strings.Replace(address, "127.0.0.1", "localhost", 1))
 	}
 	book.hostReplacer = strings.NewReplacer(replacements...)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/clustertest"
 )
@@ -36,9 +35,7 @@ func TestServersOfOneHostShareNoRangeAndAreManagedTogether(t *testing.T) {
 	// Reserved ports are not adjacent, so each range has one port.
 	arguments, hosts := []string{"init", "--ranges", fmt.Sprint(rangeCount)}, []string{"a", "b", "c"}
 	for _, host := range []string{"a", "a", "b", "b", "c"} {
-		address, reservation, err := localcluster.ReserveAddress()
-		require.NoError(t, err)
-		defer reservation.Close()
+		address := clustertest.ReserveAddress(t)
 		url = "http://" + address
 		arguments = append(arguments, fmt.Sprintf("%s,north,%s-%d", host, address, netip.MustParseAddrPort(address).Port()))
 	}

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Upgrades six servers on loopback, one at a time, during calls between handsets of both versions.
-# Usage, from the repository root: [RELAYS=1] [BASE_PORT=27400] test/upgrade/run.sh OLD_CHECKOUT NEW_DIRECTORY
+# Usage, from the repository root: [RELAYS=1] [BASE_PORT=9400] test/upgrade/run.sh OLD_CHECKOUT NEW_DIRECTORY
 # OLD_CHECKOUT has the previous release, e83e423. The exit status is 0 if nothing was lost; the table also counts late audio.
 set -euo pipefail
 repository=$PWD
 mkdir "$2" && output_directory=$(realpath "$2") && cd "$output_directory"
-base_port=${BASE_PORT:-27400}
+base_port=${BASE_PORT:-9400}
 old=$output_directory/ringtalk-old new=$output_directory/ringtalk-new
 
 build_program() { # CHECKOUT SOURCE_DIRECTORY OUTPUT: compiles the sources against the checkout's packages.

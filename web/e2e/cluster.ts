@@ -2,11 +2,11 @@ import { execFile, spawn, type ChildProcess } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
-import net from "node:net";
 import os from "node:os";
 import path from "node:path";
 import { promisify } from "node:util";
 import { vi } from "vitest";
+import { reservePort, type Reservation } from "./ports";
 
 const runProgram = promisify(execFile);
 /** One way, between the servers of different sites. */
@@ -33,10 +33,12 @@ export class Cluster {
   tlsAuthorityPath: string | undefined;
   private readonly urls = new Map<string, string>();
   private readonly processes = new Map<string, ChildProcess>();
+  private reservations: Reservation[] = [];
 
   async start(serverCount: number, { usesTls = false, rangeCount = 32 }: ClusterOptions): Promise<void> {
     if (usesTls) this.tlsAuthorityPath = path.join(this.directory, "overlay", "tls-ca.pem");
-    const specs = (await findFreePorts(serverCount)).map((port, index) => {
+    this.reservations = await Promise.all(Array.from({ length: serverCount }, reservePort));
+    const specs = this.reservations.map(({ port }, index) => {
       const site = ["north", "south", "west"][index % 3] ?? "";
       const name = `${site}-${Math.floor(index / 3) + 1}`;
       this.urls.set(name, `${usesTls ? "https" : "http"}://127.0.0.1:${port}`);
@@ -165,14 +167,7 @@ export class Cluster {
 
   async close(): Promise<void> {
     await Promise.all(this.listServers().map((name) => this.stopServer(name, "SIGKILL")));
+    for (const { lock } of this.reservations) lock.close();
     fs.rmSync(this.directory, { recursive: true });
   }
-}
-
-async function findFreePorts(count: number): Promise<number[]> {
-  const listeners = Array.from({ length: count }, () => net.createServer().listen(0, "127.0.0.1"));
-  await Promise.all(listeners.map((listener) => once(listener, "listening")));
-  const ports = listeners.map((listener) => (listener.address() as net.AddressInfo).port);
-  await Promise.all(listeners.map((listener) => once(listener.close(), "close")));
-  return ports;
 }

@@ -9,27 +9,20 @@ import (
 	"os/exec"
 	"path/filepath"
 	"time"
+
+	"ringtalk/internal/deployment/localcluster"
 )
 
 const serverStartTimeout = 20 * time.Second
 
-// FindFreeAddress returns a loopback address whose TCP and UDP ports were both unused just now.
-func FindFreeAddress() (address netip.AddrPort, err error) {
-	const attemptLimit = 10
-	for range attemptLimit {
-		var listener *net.TCPListener
-		if listener, err = net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}); err != nil {
-			break
-		}
-		address = listener.Addr().(*net.TCPAddr).AddrPort()
-		var socket *net.UDPConn
-		socket, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
-		listener.Close()
-		if err == nil {
-			return address, socket.Close()
-		}
+// ReserveAddress reserves a loopback address for UDP and TCP until the deployment ends.
+func (d *Deployment) ReserveAddress() (netip.AddrPort, error) {
+	reservation, err := localcluster.ReservePorts(1)
+	if err != nil {
+		return netip.AddrPort{}, err
 	}
-	return netip.AddrPort{}, fmt.Errorf("find a free loopback port: %w", err)
+	d.AddCleanup(reservation.Release)
+	return netip.ParseAddrPort(reservation.Address())
 }
 
 // StartServer starts command as a server of the deployment and waits until it accepts TCP

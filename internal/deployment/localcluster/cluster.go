@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -64,7 +63,7 @@ type Cluster struct {
 	startedCount     atomic.Int32
 	mutex            sync.Mutex
 	servers          []*Server
-	portReservations []io.Closer
+	portReservations []*Reservation
 	nextServerIndex  int
 	isClosed         bool
 }
@@ -182,11 +181,11 @@ func (c *Cluster) completeSpec(spec deployment.ServerSpec) (deployment.ServerSpe
 	spec.Site = cmp.Or(spec.Site, FormatSiteName(c.nextServerIndex%cmp.Or(c.config.SiteCount, 3)))
 	c.nextServerIndex++
 	if spec.Address == "" {
-		address, reservation, err := ReserveAddress()
+		reservation, err := ReservePorts(1)
 		if err != nil {
 			return spec, err
 		}
-		spec.Address, c.portReservations = address, append(c.portReservations, reservation)
+		spec.Address, c.portReservations = reservation.Address(), append(c.portReservations, reservation)
 	}
 	if c.config.UsesTLS {
 		spec.URL = cmp.Or(spec.URL, "https://"+spec.Address)
@@ -264,7 +263,7 @@ func (c *Cluster) Close() {
 	}
 	group.Wait()
 	for _, reservation := range c.portReservations {
-		reservation.Close()
+		reservation.Release()
 	}
 	c.portReservations = nil
 }

@@ -3,35 +3,64 @@ package localcluster
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"syscall"
 )
 
-// The ports lie below the ephemeral range, so no outgoing socket takes one while its server restarts.
+// Reserved ports lie below the ephemeral range and below the RTP range, which starts at 16384, so that no
+// outgoing socket or SIP call takes one while its server is not running. web/e2e/ports.ts has the same values.
 const (
-	firstPort       = 12000
-	portPairCount   = 10000
+	firstPort = 10000
+	lastPort  = 16383
+	// A TCP listener on a port plus lockPortOffset is the lock that reserves the port among processes.
+	lockPortOffset  = 10000
 	maxPortAttempts = 1000
 )
 
-// ReserveAddress returns a loopback address with an odd port that is free for UDP and TCP. The
-// reservation is a listener on the preceding even port, which keeps other clusters from choosing it.
-func ReserveAddress() (address string, reservation io.Closer, err error) {
-	for range maxPortAttempts {
-		port := firstPort + 2*rand.IntN(portPairCount)
-		if reservation, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err != nil {
-			continue
-		}
-		address = fmt.Sprint("127.0.0.1:", port+1)
-		if err = checkAddressIsFree(address); err == nil {
-			return address, reservation, nil
-		}
-		reservation.Close()
-	}
-	return "", nil, fmt.Errorf("no free loopback port in %d attempts: %w", maxPortAttempts, err)
+// Reservation is a range of consecutive loopback ports that no other Reservation on this host includes.
+type Reservation struct {
+	FirstPort int
+	locks     []net.Listener
 }
+
+// ReservePorts reserves portCount consecutive ports that are free for UDP and TCP.
+func ReservePorts(portCount int) (reservation *Reservation, err error) {
+	for range maxPortAttempts {
+		if reservation, err = reserveRange(firstPort+rand.IntN(lastPort-firstPort+2-portCount), portCount); err == nil {
+			return reservation, nil
+		}
+	}
+	return nil, fmt.Errorf("no %d free loopback ports in %d attempts: %w", portCount, maxPortAttempts, err)
+}
+
+func reserveRange(start, portCount int) (*Reservation, error) {
+	reservation := &Reservation{FirstPort: start}
+	for port := start; port < start+portCount; port++ {
+		lock, err := net.Listen("tcp", formatLoopbackAddress(port+lockPortOffset))
+		if err == nil {
+			reservation.locks = append(reservation.locks, lock)
+			err = checkAddressIsFree(formatLoopbackAddress(port))
+		}
+		if err != nil {
+			reservation.Release()
+			return nil, err
+		}
+	}
+	return reservation, nil
+}
+
+// Address returns the address of the first port.
+func (r *Reservation) Address() string { return formatLoopbackAddress(r.FirstPort) }
+
+// Release ends the reservation.
+func (r *Reservation) Release() {
+	for _, lock := range r.locks {
+		lock.Close()
+	}
+}
+
+func formatLoopbackAddress(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
 func checkAddressIsFree(address string) error {
 	// A child process that is forked meanwhile would keep the sockets bound until its exec.

@@ -14,7 +14,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
-	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/testing/clustertest"
 )
 
 // issueCredentials returns credentials of testUser in an overlay without servers.
@@ -29,9 +29,7 @@ func issueCredentials(t testing.TB) *client.Credentials {
 // startIsolatedGateway starts a gateway whose only server never answers.
 func startIsolatedGateway(t *testing.T) *Gateway {
 	t.Parallel()
-	address, reservation, err := localcluster.ReserveAddress()
-	require.NoError(t, err)
-	t.Cleanup(func() { reservation.Close() })
+	address := clustertest.ReserveAddress(t)
 	gateway, _ := startGateway(t, issueCredentials(t), []string{address})
 	return gateway
 }

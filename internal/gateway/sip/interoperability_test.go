@@ -20,6 +20,7 @@ import (
 	"github.com/zaf/g711"
 
 	"ringtalk/client"
+	"ringtalk/internal/testing/clustertest"
 )
 
 const (
@@ -30,8 +31,10 @@ const (
 )
 
 // baresipConfig sends a sine wave and records the received audio in the working directory.
+// The default of rtp_ports would include the ports that are reserved for servers.
 const baresipConfig = `sip_listen 127.0.0.1:0
 net_interface 127.0.0.1
+rtp_ports 16384-32767
 module_path /usr/lib/baresip/modules
 audio_source ausine,%d
 audio_player aubridge,output
@@ -201,11 +204,10 @@ func TestSIPpTalksWithInfoRequests(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "tone.alaw"), g711.EncodeAlaw(samples), 0o600))
 	scenario, err := filepath.Abs("testdata/sipp_talk.xml")
 	require.NoError(t, err)
-	reserved := openTestSocket(t)
-	require.NoError(t, reserved.Close())
+	port := strconv.Itoa(clustertest.ReservePorts(t, 1).FirstPort)
 	command := exec.CommandContext(t.Context(), "sipp", network.gateway.Address().String(), "-sf", scenario, "-s", testGroup,
 		"-au", testUser, "-ap", testPassword, "-m", "1", "-nostdin", "-timeout", "30s", "-timeout_error",
-		"-i", "127.0.0.1", "-p", strconv.Itoa(int(getLocalPort(reserved.UDPConn))), "-bind_local", "-mi", "127.0.0.1", "-ci", "127.0.0.1")
+		"-i", "127.0.0.1", "-p", port, "-bind_local", "-mi", "127.0.0.1", "-ci", "127.0.0.1")
 	command.Dir = directory
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

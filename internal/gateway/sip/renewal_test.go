@@ -50,9 +50,7 @@ func TestDocumentedAccountIsRenewedByDefault(t *testing.T) { testRenewal(t, fals
 func testRenewal(t *testing.T, usesHTTPS bool) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{Options: serverconfig.Options{CertificateLifetime: 10 * time.Second}})
-	address, reservation, err := localcluster.ReserveAddress()
-	require.NoError(t, err)
-	defer reservation.Close()
+	address := clustertest.ReserveAddress(t)
 	server, err := cluster.AddServer(t.Context(), deployment.ServerSpec{Address: address, URL: "https://" + address})
 	require.NoError(t, err)
 	path := runDocumentedSetup(t, cluster, server.URL)

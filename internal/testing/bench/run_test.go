@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -177,9 +176,10 @@ func runHosts(t *testing.T, options Options, layout Layout, overlayDirectory str
 	return hostOptions.OutputDirectory
 }
 
-// newLoopbackLayout uses ports below those of package localcluster.
-func newLoopbackLayout() Layout {
-	return Layout{GeneratorHosts: []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, BasePort: 10_000 + 10*rand.IntN(100)}
+// newLoopbackLayout reserves the ports of the reference clock and of serverCount servers.
+func newLoopbackLayout(t *testing.T, serverCount int) Layout {
+	basePort := clustertest.ReservePorts(t, 1+serverCount).FirstPort
+	return Layout{GeneratorHosts: []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, BasePort: basePort}
 }
 
 func TestRunOnSeveralHosts(t *testing.T) {
@@ -189,7 +189,7 @@ func TestRunOnSeveralHosts(t *testing.T) {
 		{"at_s": 2, "action": "roam", "count": 4},
 		{"at_s": 3, "action": "roam", "target": "talker"},
 		{"at_s": 4, "action": "add", "count": 3}]`)
-	layout, overlayDirectory := newLoopbackLayout(), t.TempDir()
+	layout, overlayDirectory := newLoopbackLayout(t, 9), t.TempDir()
 	layout.ServerHosts = layout.GeneratorHosts
 	require.NoError(t, Prepare(options.Workload, layout, overlayDirectory))
 	outputDirectory := runHosts(t, options, layout, overlayDirectory)
@@ -224,8 +224,7 @@ func TestRunOnSeveralHosts(t *testing.T) {
 func TestRunAgainstAnExistingCluster(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{})
-	layout := newLoopbackLayout()
-	layout.BasePort += 1000
+	layout := newLoopbackLayout(t, 0)
 	outputDirectory := runHosts(t, buildOptions(t, `"duration_s": 2`), layout, cluster.Deployment.Directory)
 	report, err := Merge(MergeOptions{Directories: []string{outputDirectory}})
 	require.NoError(t, err)

@@ -4,6 +4,7 @@ package clustertest
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,9 +25,9 @@ const (
 	defaultRangeCount = 16
 )
 
-// The handsets of tests keep their alarm files out of the user's configuration directory.
+// The handsets of each test process keep their state files in a directory of their own, which they create on demand.
 func init() {
-	_ = os.Setenv("STATE_DIRECTORY", filepath.Join(os.TempDir(), fmt.Sprint("ringtalk-tests-", os.Getuid()))) // The name is valid.
+	_ = os.Setenv("STATE_DIRECTORY", filepath.Join(os.TempDir(), "ringtalk-tests-"+rand.Text())) // The name is valid.
 }
 
 // The output path is stable, so the go command skips the link step if nothing has changed.
@@ -56,6 +57,21 @@ func BuildBinary(t testing.TB) string {
 	path, err := buildOnce()
 	require.NoError(t, err)
 	return path
+}
+
+// ReservePorts reserves portCount consecutive loopback ports until the end of the test.
+func ReservePorts(t testing.TB, portCount int) *localcluster.Reservation {
+	t.Helper()
+	reservation, err := localcluster.ReservePorts(portCount)
+	require.NoError(t, err)
+	t.Cleanup(reservation.Release)
+	return reservation
+}
+
+// ReserveAddress reserves a loopback address for UDP and TCP until the end of the test.
+func ReserveAddress(t testing.TB) string {
+	t.Helper()
+	return ReservePorts(t, 1).Address()
 }
 
 // Start starts a cluster that ends with the test, which fails if a server crashed. The zero Config

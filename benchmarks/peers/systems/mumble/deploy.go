@@ -102,7 +102,7 @@ func Deploy(ctx context.Context, scenario *harness.Scenario, deployment *harness
 
 // startServer starts mumble-server and returns its administrator's account.
 func startServer(ctx context.Context, scenario *harness.Scenario, deployment *harness.Deployment) (account, error) {
-	address, err := harness.FindFreeAddress()
+	address, err := deployment.ReserveAddress()
 	if err != nil {
 		return account{}, err
 	}

@@ -26,7 +26,7 @@ func PrepareProgram(ctx context.Context, _ string) (program harness.Program, err
 
 // Deploy is the harness.DeployFunc of nats-server.
 func Deploy(ctx context.Context, scenario *harness.Scenario, deployment *harness.Deployment) error {
-	address, err := harness.FindFreeAddress()
+	address, err := deployment.ReserveAddress()
 	if err != nil {
 		return err
 	}
