@@ -54,6 +54,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | [background-administration](background-administration.md) | Scans are paged and run in the background, so they cause no election | |
 | [directory-history](directory-history.md) | The directory keeps past memberships and names for recordings, behind one flag per range | |
 | [revocation](revocation.md) | Range 0 pushes the revocation list, and every server stores a copy | |
+| [revocation-stamps](revocation-stamps.md) | Every datagram between servers states the revocation list that its receiver must have | |
 | [access-after-restore](access-after-restore.md) | Revocations survive a restore or a forced recovery | |
 | [ca-key-custody](ca-key-custody.md) | Each site stores one share of the CA key, which exists whole only in servers' memory | |
 | [audit-archive](audit-archive.md) | The audit log is an archive outside the ranges, whose copies merge in any order | |

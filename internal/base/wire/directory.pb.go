@@ -3271,7 +3271,6 @@ type RevocationStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Revision        *DirectoryRevision     `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	ExpectsResponse bool                   `protobuf:"varint,2,opt,name=expects_response,json=expectsResponse,proto3" json:"expects_response,omitempty"`
-	IsCatchingUp    bool                   `protobuf:"varint,3,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"` // The sender has just started, so its list may be old.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3316,13 +3315,6 @@ func (x *RevocationStatus) GetRevision() *DirectoryRevision {
 func (x *RevocationStatus) GetExpectsResponse() bool {
 	if x != nil {
 		return x.ExpectsResponse
-	}
-	return false
-}
-
-func (x *RevocationStatus) GetIsCatchingUp() bool {
-	if x != nil {
-		return x.IsCatchingUp
 	}
 	return false
 }
@@ -3884,11 +3876,10 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
 	"\vhandset_ids\x18\x02 \x01(\fR\n" +
-	"handsetIds\"\x9c\x01\n" +
+	"handsetIds\"v\n" +
 	"\x10RevocationStatus\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x12)\n" +
-	"\x10expects_response\x18\x02 \x01(\bR\x0fexpectsResponse\x12$\n" +
-	"\x0eis_catching_up\x18\x03 \x01(\bR\fisCatchingUp\"\xa4\x01\n" +
+	"\x10expects_response\x18\x02 \x01(\bR\x0fexpectsResponse\"\xa4\x01\n" +
 	"\x0eRevocationList\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x126\n" +
 	"\vrevocations\x18\x02 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12!\n" +

@@ -9,4 +9,11 @@ const (
 	KindFragment
 	KindFragmentAck
 	KindAcceptsProtected
+	KindStamp
 )
+
+// IgnoresStamp reports whether a server accepts a message of kind k although its revocation list is older than the
+// datagram's stamp. These kinds keep sessions and liveness, carry the list, or are alarms, which wait for nothing.
+func (k Kind) IgnoresStamp() bool {
+	return k < firstReplicaKind || k == KindRevocationStatus || k == KindRevocationList || k.IsProtected()
+}

@@ -72,9 +72,7 @@ type revocationCache struct {
 	serverVersion uint64
 	// provisionalUntil is the end of the grace period of a restored list.
 	provisionalUntil clock.Time
-	// comparedServers is nil once this server has caught up after its start. Until then it has those whose lists
-	// are not newer.
-	comparedServers map[wire.ID]bool
+	nextCatchUpAt    clock.Time
 }
 
 func newRevocationCache(service *Service) *revocationCache {
@@ -95,7 +93,7 @@ func newRevocationCache(service *Service) *revocationCache {
 		delete(c.confirmed, server)
 		c.schedulePush()
 	})
-	c.beginCatchUp()
+	service.endpoint.SetStampCheck(c.checkStamp)
 	return c
 }
 
@@ -129,13 +127,16 @@ func (c *revocationCache) gossipRevision() {
 	c.gossipInterval = min(2*c.gossipInterval, maxRevocationGossipInterval)
 }
 
+func (c *revocationCache) newStatus(expectsResponse bool) *wire.RevocationStatus {
+	return &wire.RevocationStatus{Revision: c.revision, ExpectsResponse: expectsResponse}
+}
+
 func (c *revocationCache) requestStatus(server wire.ID) {
 	c.service.overlay.SendProto(server, wire.KindRevocationStatus, c.newStatus(true))
 }
 
 func (c *revocationCache) handleStatus(session *transport.Session, status *wire.RevocationStatus) {
 	c.confirmed[session.Peer().ID] = status.Revision
-	c.continueCatchUp(session.Peer().ID, status)
 	if c.revision.IsAfter(status.Revision) {
 		session.SendProto(wire.KindRevocationList, encodeDifference(c.entries, c.revision, status.Revision))
 	} else if status.ExpectsResponse {
@@ -160,7 +161,7 @@ func encodeDifference(entries map[wire.ID]*wire.Revocation, revision, base *wire
 
 func (c *revocationCache) handleList(session *transport.Session, list *wire.RevocationList) {
 	c.adoptList(list)
-	session.SendProto(wire.KindRevocationStatus, c.newStatus(c.isCatchingUp()))
+	session.SendProto(wire.KindRevocationStatus, c.newStatus(false))
 }
 
 func (c *revocationCache) adoptList(list *wire.RevocationList) {
@@ -186,6 +187,7 @@ func (c *revocationCache) adoptList(list *wire.RevocationList) {
 	}
 	if isAdvancing {
 		c.revision, c.provisionalUntil = list.Revision, 0
+		c.scheduleStamp()
 	}
 	if isChanged {
 		for _, observer := range c.observers {

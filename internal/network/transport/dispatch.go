@@ -3,7 +3,6 @@ package transport
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,9 +28,8 @@ type handlerEntry struct {
 // handlerTable is a sparse array, because a load generator holds thousands of endpoints.
 type handlerTable struct {
 	// positions holds, for each kind, 1 + its index in entries, or 0.
-	positions      [math.MaxUint8 + 1]uint8
-	entries        []handlerEntry
-	suspendedKinds []wire.Kind
+	positions [math.MaxUint8 + 1]uint8
+	entries   []handlerEntry
 }
 
 // Handle registers the only handler of kind. Messages from peers outside access are dropped and
@@ -62,6 +60,7 @@ func HandleProto[T any, P interface {
 
 // dispatchRecords delivers the messages of one decrypted datagram.
 func (s *Session) dispatchRecords(records []byte) {
+	s.isStampAhead = false
 	for len(records) > 0 && s.IsEstablished() {
 		kind, payload, rest, ok := parseRecord(records)
 		if !ok {
@@ -72,9 +71,6 @@ func (s *Session) dispatchRecords(records []byte) {
 		records = rest
 	}
 }
-
-// SuspendHandsetKinds drops the handsets' messages of these kinds until the next call. Their senders repeat them.
-func (e *Endpoint) SuspendHandsetKinds(kinds ...wire.Kind) { e.handlers.suspendedKinds = kinds }
 
 func (s *Session) dispatchMessage(kind wire.Kind, payload []byte) {
 	e := s.endpoint
@@ -88,7 +84,7 @@ func (s *Session) dispatchMessage(kind wire.Kind, payload []byte) {
 		required = FromServers
 	}
 	entry := e.handlers.entries[position-1]
-	if entry.access&required == 0 || required == FromHandsets && slices.Contains(e.handlers.suspendedKinds, kind) {
+	if entry.access&required == 0 || s.isStampAhead && !kind.IgnoresStamp() {
 		e.CountDrop(DropUnauthorized)
 		return
 	}

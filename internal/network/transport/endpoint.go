@@ -48,6 +48,9 @@ type Endpoint struct {
 	closedObservers      []func(*Session)
 	rejectedObservers    []func(*Session, error)
 
+	stamp       Stamp
+	hasRevision func(*Session, Stamp) bool
+
 	leastRoundTrip roundTripRecord
 	// sessions maps every open session to its creation order.
 	sessions       map[*Session]uint64
@@ -96,6 +99,7 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 	e.Handle(wire.KindSessionReject, FromAnyone, (*Session).handleReject)
 	e.Handle(wire.KindPathChallenge, FromAnyone, (*Session).handlePathChallenge)
 	e.Handle(wire.KindPathResponse, FromAnyone, (*Session).handlePathResponse)
+	e.Handle(wire.KindStamp, FromServers, (*Session).handleStamp)
 	e.Handle(wire.KindFragment, FromAnyone, (*Session).handleFragment)
 	e.Handle(wire.KindFragmentAck, FromAnyone, (*Session).handleFragmentAck)
 	e.Handle(wire.KindAcceptsProtected, FromServers, func(*Session, []byte) {})

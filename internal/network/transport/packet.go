@@ -56,7 +56,7 @@ const (
 )
 
 // MaxUnfragmentedSize is the largest payload that travels in a single datagram, in bytes.
-const MaxUnfragmentedSize = maxUnsealedSize - dataHeaderSize - maxRecordHeaderSize
+const MaxUnfragmentedSize = maxUnsealedSize - dataHeaderSize - stampRecordSize - maxRecordHeaderSize
 
 var minPacketSizes = [...]int{
 	packetInitiation:     initiationSize,

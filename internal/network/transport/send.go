@@ -121,6 +121,7 @@ func (s *Session) beginDatagram() {
 	} else {
 		s.buffer = newDatagramBuffer()
 	}
+	s.buffer = s.appendStamp(s.buffer)
 }
 
 func newDatagramBuffer() []byte { return make([]byte, dataHeaderSize, machine.MaxDatagramSize) }

@@ -42,6 +42,8 @@ type Session struct {
 	// expiryTimer checks for idleness and for expiry of the peer's certificate.
 	expiryTimer *clock.Timer
 	isClosed    bool
+	// isStampAhead says that this server lacks the revision in the Stamp of the datagram being dispatched.
+	isStampAhead bool
 
 	// dialSecret is chosen by Dial and sent in every handshake. It identifies the session.
 	dialSecret [dialSecretSize]byte

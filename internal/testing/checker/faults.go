@@ -33,12 +33,6 @@ func (f *fault) isPlanned() bool {
 
 func (f *fault) isServerFailure() bool { return len(f.handsets) == 0 && !f.isPlanned() }
 
-// separatesServers reports whether the targets may go on serving handsets without hearing other servers.
-func (f *fault) separatesServers() bool {
-	return f.isServerFailure() &&
-		(strings.HasPrefix(f.Action, "isolate") || slices.Contains([]string{"partition", "cut_links", "degrade"}, f.Action))
-}
-
 // isIntermittent reports whether a path can fail at any time while the fault lasts.
 func (f *fault) isIntermittent() bool {
 	return slices.Contains([]string{"stall", "degrade"}, f.Action) || strings.HasPrefix(f.Action, "relay_")

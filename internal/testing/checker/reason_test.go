@@ -91,24 +91,10 @@ var reasonCases = []ruleCase{
 		b.addLossyBurst(0)
 		b.addRestriction(selectValue[history.Time](violates, -1000, -800), 0, history.ActionExclude, "c")
 	}},
-	{"a server that is cut off excuses only a late revocation", ruleRemovedListener, func(b *historyBuilder, violates bool) {
-		b.addLossyBurst(0)
-		b.addFault(-6000, 0, "isolate").EndTime = second
-		b.addRestriction(-5000, 0, history.ActionExclude, "c")
-		b.records[len(b.records)-1].Group = selectValue(violates, "g", "")
-	}},
-	{"a server that stays down excuses no late revocation", ruleRemovedListener, func(b *historyBuilder, violates bool) {
-		b.addLossyBurst(0)
-		b.addFault(-6000, 0, selectValue(violates, "kill", "isolate"))
-		b.addRestriction(-5000, 0, history.ActionExclude, "c")
-		b.records[len(b.records)-1].Group = ""
-	}},
-	{"a restart excuses no late revocation", ruleRemovedListener, func(b *historyBuilder, violates bool) {
-		b.addLossyBurst(0)
-		b.addFault(-6000, 0, selectValue(violates, "kill", "isolate")).EndTime = second
-		b.addRestriction(-5000, 0, history.ActionExclude, "c")
-		b.records[len(b.records)-1].Group = ""
-	}},
+	{"a server that is cut off excuses no late removal", ruleRemovedListener, buildLateExclusion("isolate", second, "g")},
+	{"a server that is cut off excuses no late revocation", ruleRemovedListener, buildLateExclusion("isolate", second, "")},
+	{"a server that stays down excuses no late revocation", ruleRemovedListener, buildLateExclusion("kill", 0, "")},
+	{"a restart excuses no late revocation", ruleRemovedListener, buildLateExclusion("kill", second, "")},
 	{"a revoked requester loses its turn", ruleQueueOrder, func(b *historyBuilder, violates bool) {
 		b.addQueuedPress(0, "a", 1)
 		b.addRestriction(1000, 0, history.ActionRemove, selectValue(violates, "c", "a"))
@@ -146,4 +132,14 @@ func TestHoldThatEndsDuringOverloadAlsoViolatesP8(t *testing.T) {
 	builder.addRecord(history.TypeRequest, 2000, "a")
 	builder.addRefusal(2100, "overloaded")
 	assert.Equal(t, map[string]int{"call_ended": 1, "overload_cost": 1}, builder.requireReport(t).ViolationsByRule)
+}
+
+// buildLateExclusion excludes a listener from group, or from all groups if it is empty, during a server fault.
+func buildLateExclusion(action string, faultEndTime history.Time, group string) func(*historyBuilder, bool) {
+	return func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(0)
+		b.addFault(-6000, 0, action).EndTime = faultEndTime
+		b.addRestriction(selectValue[history.Time](violates, -1000, -800), 0, history.ActionExclude, "c")
+		b.records[len(b.records)-1].Group = group
+	}
 }

@@ -36,24 +36,10 @@ func (a *analysis) mayBeRestricted(request *request, otherActions ...string) boo
 	return slices.ContainsFunc(a.listRestrictions(request.handset, request.group, actions...), period.overlaps)
 }
 
-// computeRemovalDeadline returns when a handset must be silent. A server that is cut off stops
-// serving a group by itself, but learns that a certificate is revoked only once it is connected.
-func (a *analysis) computeRemovalDeadline(removed *handsetHistory, exclusion interval) history.Time {
-	var outages []interval
-	if slices.Contains(a.listRevocations(removed, history.ActionExclude), exclusion) {
-		for _, fault := range a.faults.scheduled {
-			if fault.separatesServers() {
-				outages = append(outages, newInterval(&fault.Record))
-			}
-		}
-	}
-	return findFreePeriod(outages, exclusion.start, maxRemovalDelay).end
-}
-
 // checkExclusions checks that a removed member neither listens nor talks.
 func (a *analysis) checkExclusions(group *groupHistory, removed *member) {
 	for _, exclusion := range a.listRestrictions(removed.handset, group, history.ActionExclude) {
-		forbidden := interval{a.computeRemovalDeadline(removed.handset, exclusion) + a.clockError, exclusion.end - a.clockError}
+		forbidden := interval{exclusion.start + maxRemovalDelay + a.clockError, exclusion.end - a.clockError}
 		if forbidden.start > forbidden.end {
 			continue
 		}
