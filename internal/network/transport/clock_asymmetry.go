@@ -44,9 +44,11 @@ func (s *Session) ObserveWallClock(peerOffset time.Duration) {
 	s.asymmetry = asymmetry{uncertainty, uncertainty}
 }
 
-// EstimateSendBias returns by how much the peer may underestimate the age of a local time.
+// EstimateSendBias returns by how much the peer may underestimate the age of a local time. The peer converts with
+// its own bounds. They lack the sample of the initiation, so its midpoint can be later than the local one.
 func (s *Session) EstimateSendBias() time.Duration {
-	return max(s.EstimateClockBias(), s.limitBias(s.asymmetry.sendBias))
+	midpointDifference := max(s.peerClock.peerBoundExcess-roundTripTolerance, 0) / 2
+	return max(s.EstimateClockBias(), s.limitBias(s.asymmetry.sendBias)) + midpointDifference
 }
 
 // EstimateReceiveBias returns by how much ConvertPeerTime may underestimate the age of a peer's time.

@@ -47,6 +47,8 @@ type peerClock struct {
 	initialRecordsLeft   int32
 	roundTripSampleCount int32
 	lower, upper         clockBound
+	// peerBoundExcess is by how much the peer's upper bound, in its latest record, was looser than the mirrored lower.
+	peerBoundExcess time.Duration
 	// latest holds the send and arrival times of the peer's latest record; zero before the first.
 	latest                          clockBound
 	roundTripTime, maxRoundTripTime time.Duration
@@ -125,6 +127,7 @@ func (c *peerClock) handleRecord(record []byte, now clock.Time) {
 	if isContradicted || upper.local < knownUpper {
 		c.upper = upper
 	}
+	c.peerBoundExcess = c.lower.projectLower(sentAt).Sub(lower.local)
 	if knownUpper.Sub(upper.local) > significantCorrection {
 		c.nextRecordAt = now // The peer's lower bound is as loose as this upper bound was.
 	}

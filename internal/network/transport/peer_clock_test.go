@@ -105,3 +105,18 @@ func TestAlignedMessagesOfAllHandsetsArriveTogether(t *testing.T) {
 		require.InDelta(t, phases[0], phases[index], float64(time.Millisecond))
 	}
 }
+
+func TestSendBiasCoversAnUplinkThatSlowsAfterTheInitiation(t *testing.T) {
+	f := newFixture(t, 1)
+	f.BaseDelay = 10 * time.Millisecond
+	session := f.dialServer()
+	f.RunFor(f.BaseDelay)
+	f.handset.host.Uplink.Profile.Delay = 300 * time.Millisecond
+	f.waitUntil(func() bool { return f.server.session != nil })
+	f.exchangeTexts(5)
+
+	converted, _ := f.server.session.ConvertPeerTime(f.handset.host.Now())
+	offsetError := converted.Sub(f.server.host.Now())
+	require.Greater(t, offsetError, 100*time.Millisecond)
+	require.InDelta(t, offsetError, session.EstimateSendBias(), float64(10*time.Millisecond))
+}
