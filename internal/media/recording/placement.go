@@ -23,10 +23,20 @@ const (
 // storageServerTable has what the choice of the servers that keep a record depends on.
 type storageServerTable struct {
 	storeStatuses map[wire.ID]storeStatus
-	// permanentCount is the number of servers that are not leaving, or zero if it must be counted
-	// again. Failed servers count, so an outage never lowers what "stored" means.
-	permanentCount  int
-	hasSeveralSites bool
+	// rule.copyCount is zero if the rule must be derived again.
+	rule separationRule
+}
+
+// separationRule says what "stored" means. It follows from the servers that are not leaving. Failed servers
+// count, so an outage never weakens it.
+type separationRule struct {
+	copyCount                      int
+	separatesSites, separatesHosts bool
+}
+
+func (r separationRule) permits(first, second *overlay.Member) bool {
+	return r.copyCount == copyCount && first.ID != second.ID &&
+		(!r.separatesSites || first.Site != second.Site) && (!r.separatesHosts || !first.SharesHost(second))
 }
 
 // storeStatus is what a server said after the latest write. An unknown server counts as empty.
@@ -64,28 +74,27 @@ func isLeaving(member overlay.Member) bool {
 	return member.State == overlay.StateDraining || member.State == overlay.StateLeft
 }
 
-// countRequiredCopies returns copyCount, unless the overlay has a single server.
-func (s *Service) countRequiredCopies() int {
-	if s.permanentCount == 0 {
-		members := slices.DeleteFunc(s.layers.Overlay.Members(), isLeaving)
-		isInOtherSite := func(member overlay.Member) bool { return member.Site != members[0].Site }
-		s.permanentCount, s.hasSeveralSites = len(members), slices.ContainsFunc(members, isInOtherSite)
+// getSeparationRule returns the strictest rule under which every server has a partner.
+func (s *Service) getSeparationRule() separationRule {
+	if s.rule.copyCount != 0 {
+		return s.rule
 	}
-	return min(max(s.permanentCount, 1), copyCount)
+	members := slices.DeleteFunc(s.layers.Overlay.Members(), isLeaving)
+	isInOtherSite := func(member overlay.Member) bool { return member.Site != members[0].Site }
+	s.rule = separationRule{min(max(len(members), 1), copyCount), slices.ContainsFunc(members, isInOtherSite), true}
+	s.rule.separatesHosts = !slices.ContainsFunc(members, func(first overlay.Member) bool {
+		return !slices.ContainsFunc(members, func(second overlay.Member) bool { return s.rule.permits(&first, &second) })
+	})
+	return s.rule
 }
+
+func (s *Service) countRequiredCopies() int { return s.getSeparationRule().copyCount }
 
 // areSeparate reports whether two servers may hold the two copies of a record.
 func (s *Service) areSeparate(first, second wire.ID) bool {
 	firstMember, _ := s.layers.Overlay.GetMember(first)
 	secondMember, _ := s.layers.Overlay.GetMember(second)
-	return s.countRequiredCopies() == copyCount && first != second &&
-		(!s.hasSeveralSites || firstMember.Site != secondMember.Site)
-}
-
-func (s *Service) sharesHost(first, second wire.ID) bool {
-	firstMember, _ := s.layers.Overlay.GetMember(first)
-	secondMember, _ := s.layers.Overlay.GetMember(second)
-	return firstMember.SharesHost(&secondMember)
+	return s.getSeparationRule().permits(&firstMember, &secondMember)
 }
 
 // isAvailable reports whether server can commit now, as far as the overlay knows.
@@ -104,37 +113,37 @@ func (s *Service) getRecentRefusal(server wire.ID) wire.RecordingRefusal {
 
 // selectStorageServers returns up to countRequiredCopies separate servers that satisfy isEligible.
 func (s *Service) selectStorageServers(p placement, isEligible func(wire.ID) bool) (selected []wire.ID) {
-	selectFrom := func(candidates []wire.ID) (isComplete bool) {
-		for _, mayShareHost := range []bool{false, true} {
-			for _, server := range candidates {
-				isSecond := len(selected) == 1 && s.areSeparate(selected[0], server) &&
-					(mayShareHost || !s.sharesHost(selected[0], server))
-				if (len(selected) == 0 || isSecond) && isEligible(server) {
-					selected = append(selected, server)
-				}
-			}
-		}
-		return len(selected) == s.countRequiredCopies()
+	maySelect := func(server wire.ID) bool {
+		return (len(selected) == 0 || len(selected) == 1 && s.areSeparate(selected[0], server)) && isEligible(server)
 	}
 	compareFill := func(a, b wire.ID) int {
 		return cmp.Compare(s.storeStatuses[a].fillRatio, s.storeStatuses[b].fillRatio)
 	}
-	isNearlyFull := func(server wire.ID) bool { return s.storeStatuses[server].fillRatio > maxReplicaFill }
-	replicas := slices.DeleteFunc(s.listReplicas(p.group), isNearlyFull)
+	var replicas []wire.ID
+	if p.policy != placeReplacement {
+		isNearlyFull := func(server wire.ID) bool { return s.storeStatuses[server].fillRatio > maxReplicaFill }
+		replicas = slices.DeleteFunc(s.listReplicas(p.group), isNearlyFull)
+	}
 	if p.policy == placeNewBurst {
 		slices.SortStableFunc(replicas, compareFill)
 	}
-	if selectFrom(p.preferred) || p.policy != placeReplacement && selectFrom(replicas) {
-		return selected
-	}
-	candidates := s.listReplicas(p.group)
-	for _, site := range s.layers.Overlay.Sites() {
-		for _, spare := range s.layers.Overlay.ListSuccessorsWhere(p.group, site, spareCountPerSite, isEligible) {
-			candidates = append(candidates, spare.ID)
+	for _, server := range slices.Concat(p.preferred, replicas) {
+		if maySelect(server) {
+			selected = append(selected, server)
 		}
 	}
-	slices.SortStableFunc(candidates, compareFill)
-	selectFrom(candidates)
+	for len(selected) < s.countRequiredCopies() {
+		candidates := slices.DeleteFunc(s.listReplicas(p.group), func(server wire.ID) bool { return !maySelect(server) })
+		for _, site := range s.layers.Overlay.Sites() {
+			for _, spare := range s.layers.Overlay.ListSuccessorsWhere(p.group, site, spareCountPerSite, maySelect) {
+				candidates = append(candidates, spare.ID)
+			}
+		}
+		if len(candidates) == 0 {
+			break
+		}
+		selected = append(selected, slices.MinFunc(candidates, compareFill))
+	}
 	return selected
 }
 

@@ -76,11 +76,13 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	if current == previous {
 		return
 	}
-	isInFirstOtherSite := !s.hasSeveralSites && member.Site != s.layers.Overlay.Self().Site
-	switch s.permanentCount = 0; {
+	self := s.layers.Overlay.Self()
+	mayTightenRule := !s.rule.separatesSites && member.Site != self.Site ||
+		!s.rule.separatesHosts && !isSelf && !member.SharesHost(&self)
+	switch s.rule.copyCount = 0; {
 	case isSelf && current.isDraining:
 		s.scheduleRepair(allPartners, 0)
-	case isInFirstOtherSite:
+	case mayTightenRule:
 		s.scheduleRepair(allPartners, repairDelay)
 	case current.bootID != previous.bootID || current.isGone:
 		delete(s.storeStatuses, server)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/recordingclient"
 	"ringtalk/internal/media/recording"
@@ -49,6 +50,38 @@ func TestBurstIsNotConfirmedWhileOnlyOneSiteHasIt(t *testing.T) {
 	outage.End()
 	f.requireEvent(talker, handset.EventBurstStored, press.Token, 20*time.Second)
 	assert.True(t, f.isInTwoSites(press))
+}
+
+func (f *recordingFixture) isOnTwoHosts(press *sim.Press) bool {
+	hosts := map[string]bool{}
+	for _, server := range f.listStorageServers(press) {
+		hosts[overlay.ParseHostName(server.Name())] = true
+	}
+	return len(hosts) > 1
+}
+
+func TestBurstIsNotConfirmedWhileOnlyOneHostHasIt(t *testing.T) {
+	const serversPerHost = 6
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3 * serversPerHost, SiteCount: 1, ServersPerHost: serversPerHost})
+	for _, server := range f.Servers[serversPerHost:] {
+		server.Recordings.SetFull(true)
+	}
+	refusal := f.requireEvent(f.members[0], handset.EventBurstNotStored, f.talk(f.members[0]).Token, time.Minute)
+	assert.EqualValues(t, recordingclient.ReasonDiskFull, refusal.Reason)
+
+	f.Servers[len(f.Servers)-1].Recordings.SetFull(false)
+	f.RunFor(10 * time.Second)
+	press := f.talk(f.members[0])
+	f.requireEvent(f.members[0], handset.EventBurstStored, press.Token, time.Minute)
+	assert.True(t, f.isOnTwoHosts(press))
+}
+
+func TestCopiesSpreadWhenASecondHostJoins(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 2, SiteCount: 1, ServersPerHost: 2})
+	press := f.storeBurst(f.members[0])
+	require.Len(t, f.listStorageServers(press), 2)
+	f.AddServer(0)
+	f.requireWithin(20*time.Second, func() bool { return f.isOnTwoHosts(press) })
 }
 
 func TestRecordingSurvivesTheLossOfEitherSite(t *testing.T) {

@@ -61,6 +61,8 @@ type Config struct {
 	ServerCount int // Default 3.
 	SiteCount   int // Default 3. Servers are assigned to sites in turn.
 	RangeCount  int // Default 4.
+	// ServersPerHost, if not zero, gives that many consecutive servers the name of one host.
+	ServersPerHost int
 
 	HandsetLink, ServerLink netem.Profile
 	SiteDelay               time.Duration

@@ -46,6 +46,9 @@ type Server struct {
 
 func (c *Cluster) createServer(site int) *Server {
 	name := fmt.Sprintf("server-%d", len(c.Servers))
+	if count := c.config.ServersPerHost; count > 0 {
+		name = overlay.FormatServerName(fmt.Sprintf("server-%d", len(c.Servers)/count), len(c.Servers)%count)
+	}
 	server := &Server{
 		Host:        c.createHost(name, site, c.config.ServerLink),
 		ID:          wire.ServerID(name),
