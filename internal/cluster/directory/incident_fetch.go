@@ -11,8 +11,8 @@ import (
 	"ringtalk/internal/cluster/replica"
 )
 
-// majorityCheckInterval is how often a read for an incident checks whether to give up.
-const majorityCheckInterval = time.Second
+// majorityCheckInterval is how often a read of several ranges checks whether to give up.
+const majorityCheckInterval = 500 * time.Millisecond
 
 // fetchUnlessMajorityIsDown is fetchAnswer, but does not wait for the whole timeout once most of the
 // range's voters are known to be down.

@@ -4,18 +4,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
 
 const (
 	// MaxSearchLimit is the largest number of matches in one SearchResult.
 	MaxSearchLimit = 200
-	// searchStallTimeout is how long a search waits, with no range answering, before it continues
-	// without the awaited ones. Busy servers that still answer therefore cause no gaps.
-	searchStallTimeout = 500 * time.Millisecond
 	// maxAwaitedSearchRanges covers the smallest default overlay in one round trip.
 	maxAwaitedSearchRanges = 256
 	maxSearchWords         = 16
@@ -56,28 +51,25 @@ type SearchResult struct {
 	UnansweredRangeCount int `json:"unanswered_range_count"`
 }
 
-// Search finds names in all ranges that answer promptly. It omits revoked handsets.
+// Search finds names in all ranges that have a majority. It omits revoked handsets.
 func (s *Service) Search(query SearchQuery, done func(SearchResult, error)) {
 	request, err := query.encode()
 	if err != nil {
 		done(SearchResult{}, err)
 		return
 	}
-	search := &rangeSearch{
-		service: s, request: request, unasked: s.listRanges(), awaited: map[wire.RangeID]bool{}, matches: matchSet{},
-	}
-	search.done = func() {
+	matches := matchSet{}
+	s.fetchAvailableRanges(request, func(answer *wire.DirectoryAnswer) {
+		for _, match := range answer.Search.GetMatches() {
+			matches.add(match)
+		}
+	}, func(unansweredCount int) {
 		done(SearchResult{
-			Matches:              convertAll(search.matches.listFirst(query.Limit), describeMatch),
-			HasMore:              len(search.matches) > query.Limit,
-			UnansweredRangeCount: s.overlay.RangeCount() - search.answerCount,
+			Matches:              convertAll(matches.listFirst(query.Limit), describeMatch),
+			HasMore:              len(matches) > query.Limit,
+			UnansweredRangeCount: unansweredCount,
 		}, nil)
-	}
-	search.stallTimer = s.env.Scheduler.NewTimer(func() {
-		clear(search.awaited)
-		search.advance()
 	})
-	search.advance()
 }
 
 func describeMatch(match *wire.SearchAnswer_Match) SearchMatch {
@@ -98,49 +90,6 @@ func (q SearchQuery) encode() (*wire.DirectoryQuery, error) {
 	// One further match shows whether there is a next page.
 	search := &wire.SearchQuery{Kind: string(q.Kind), Words: words, After: q.After, Limit: uint32(q.Limit + 1)}
 	return &wire.DirectoryQuery{Query: &wire.DirectoryQuery_Search{Search: search}}, nil
-}
-
-// rangeSearch is a search in progress.
-type rangeSearch struct {
-	service     *Service
-	request     *wire.DirectoryQuery
-	unasked     []wire.RangeID
-	awaited     map[wire.RangeID]bool
-	matches     matchSet
-	answerCount int
-	stallTimer  *clock.Timer
-	done        func()
-}
-
-func (r *rangeSearch) advance() {
-	if len(r.unasked) == 0 && len(r.awaited) == 0 {
-		r.stallTimer.Stop()
-		r.done()
-		return
-	}
-	r.stallTimer.ResetAfter(searchStallTimeout)
-	for len(r.unasked) > 0 && len(r.awaited) < maxAwaitedSearchRanges {
-		rangeID := r.unasked[0]
-		r.unasked, r.awaited[rangeID] = r.unasked[1:], true
-		r.service.fetchAnswer(rangeID, r.request, func(answer *wire.DirectoryAnswer, _ error) {
-			r.handleAnswer(rangeID, answer.Search)
-		})
-	}
-}
-
-// handleAnswer gets nil if the range failed, or is led by a release without search.
-func (r *rangeSearch) handleAnswer(rangeID wire.RangeID, answer *wire.SearchAnswer) {
-	if !r.awaited[rangeID] {
-		return
-	}
-	delete(r.awaited, rangeID)
-	if answer != nil {
-		r.answerCount++
-	}
-	for _, match := range answer.GetMatches() {
-		r.matches.add(match)
-	}
-	r.advance()
 }
 
 // search evaluates query in one range.
