@@ -7,9 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
+	"ringtalk/internal/base/inputfile"
 	"ringtalk/internal/deployment"
 	"ringtalk/internal/server/serverconfig"
 )
@@ -115,10 +114,7 @@ func (f *serverListFlags) addTo(command *cobra.Command) *cobra.Command {
 
 func (f *serverListFlags) parseServers(args []string) ([]deployment.ServerSpec, error) {
 	if f.listPath != "" {
-		content, err := os.ReadFile(f.listPath)
-		if err == nil {
-			content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-		}
+		content, err := inputfile.ReadText(f.listPath)
 		if err != nil {
 			return nil, err
 		}

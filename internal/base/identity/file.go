@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"ringtalk/internal/base/inputfile"
 )
 
 // PEM block types.
@@ -40,7 +42,7 @@ func findSingleBlock(text []byte, blockType string) ([]byte, error) {
 }
 
 func loadFile[T any](path, description string, parse func([]byte) (*T, error)) (*T, error) {
-	text, err := os.ReadFile(path)
+	text, err := inputfile.ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", description, err)
 	}

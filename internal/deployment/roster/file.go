@@ -3,8 +3,8 @@ package roster
 import (
 	"bytes"
 	"fmt"
-	"io"
-	"os"
+
+	"ringtalk/internal/base/inputfile"
 )
 
 // Limits on one file, which is held in memory.
@@ -17,27 +17,11 @@ const (
 
 // ReadFile returns the content of a roster or of a file of codes, unless it exceeds a limit.
 func ReadFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	var content []byte
-	if err == nil && info.Size() <= maxFileSize {
-		// A pipe has no size.
-		content, err = io.ReadAll(io.LimitReader(file, maxFileSize+1))
-	}
-	if err != nil {
-		return nil, err
-	}
-	if max(info.Size(), int64(len(content))) > maxFileSize {
-		return nil, fmt.Errorf("%s exceeds the limit of %d MiB; split it, or remove unused columns", path, maxFileSize>>20)
-	}
+	content, err := inputfile.Read(path, maxFileSize)
 	for line := range bytes.FieldsFuncSeq(content, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		if len(line) > maxLineSize {
 			return nil, fmt.Errorf("%s has a line of %d bytes, the limit is %d; expected CSV", path, len(line), maxLineSize)
 		}
 	}
-	return content, nil
+	return content, err
 }

@@ -1,6 +1,7 @@
 package sip
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+
+	"ringtalk/internal/base/inputfile"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -54,12 +57,11 @@ type Account struct {
 
 // LoadConfig reads a YAML file. An unknown key is an error, and paths are relative to the file.
 func LoadConfig(path string) (config Config, err error) {
-	file, err := os.Open(path)
+	content, err := inputfile.ReadText(path)
 	if err != nil {
 		return config, fmt.Errorf("read SIP configuration: %w", err)
 	}
-	defer file.Close()
-	decoder := yaml.NewDecoder(file)
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&config); err != nil {
 		return config, fmt.Errorf("SIP configuration %s: %w", path, err)

@@ -5,12 +5,13 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
-	"os"
+
+	"ringtalk/internal/base/inputfile"
 )
 
 // LoadHTTPSClient returns a client that trusts only the CAs in the PEM file at caPath.
 func LoadHTTPSClient(caPath string) (*http.Client, error) {
-	content, err := os.ReadFile(caPath)
+	content, err := inputfile.ReadText(caPath)
 	if err != nil {
 		return nil, fmt.Errorf("read the TLS CA file: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"ringtalk/internal/base/inputfile"
 	"ringtalk/internal/cluster/directory"
 )
 
@@ -91,7 +92,7 @@ type FaultInjection struct {
 
 // Load reads and validates the file at path, and resolves its relative paths.
 func Load(path string) (Config, error) {
-	content, err := os.ReadFile(path)
+	content, err := inputfile.ReadText(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("read configuration: %w", err)
 	}
