@@ -146,6 +146,8 @@ func TestInvestigatorExportsSeveralGroups(t *testing.T) {
 	}
 	heard := s.runCommand(0, fmt.Sprint("recording heard north ", second.Recordings[0].Token))
 	assert.Regexp(t, "bob +Bob Ray +unknown", heard)
+	misspelled := s.runCommand(2, fmt.Sprint("recording heard north ", second.Recordings[0].Token, " bbo"))
+	assert.Contains(t, misspelled, `handset "bbo" does not exist`)
 
 	for _, filter := range []string{"--group north --group suoth", "--talker alise", "--group="} {
 		s.runCommand(2, "recording export case "+filter)

@@ -63,16 +63,23 @@ func (s recordingSource) checkNames(query recording.Query) (err error) {
 		return httpapi.NewError(http.StatusNotFound, "group %q does not exist, and has no such recording", query.Group)
 	}
 	if query.Talker != "" && err == nil {
-		isUnknown, err = awaitValue(s.request, func(done func(bool)) {
-			service.FetchNameHistory([]string{query.Talker}, func(names directory.NameHistory) {
-				done(names.IsUnknown(query.Talker))
-			})
-		})
-	}
-	if isUnknown {
-		return httpapi.NewError(http.StatusNotFound, "handset %q does not exist", query.Talker)
+		return s.request.checkHandsetName(query.Talker)
 	}
 	return err
+}
+
+// checkHandsetName refuses a name that no handset or member has ever had.
+func (r *request) checkHandsetName(name string) error {
+	history, err := r.fetchNameHistory([]string{name})
+	if err == nil && history.IsUnknown(name) {
+		return httpapi.NewError(http.StatusNotFound, "handset %q does not exist", name)
+	}
+	return err
+}
+
+func (r *request) fetchNameHistory(handsets []string) (directory.NameHistory, error) {
+	service := r.handler.config.Directory
+	return awaitValue(r, func(done func(directory.NameHistory)) { service.FetchNameHistory(handsets, done) })
 }
 
 func (s recordingSource) Fetch(group string, token uint64) (recording.Recording, error) {
@@ -118,9 +125,7 @@ func (r *request) fillDisplayNames(fields []displayNameField) error {
 	for _, field := range fields {
 		handsets = append(handsets, field.handset)
 	}
-	names, err := awaitValue(r, func(done func(directory.NameHistory)) {
-		r.handler.config.Directory.FetchNameHistory(handsets, done)
-	})
+	names, err := r.fetchNameHistory(handsets)
 	for _, field := range fields {
 		*field.value = names.GetDisplayName(field.handset, field.instant)
 	}

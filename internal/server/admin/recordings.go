@@ -80,6 +80,9 @@ func (h *Handler) addRecordingRoutes() {
 		delivery, err := awaitAudited(r, entry, func(service *recording.Service, done func(recording.Delivery, error)) {
 			service.FetchDelivery(group, token, handset, done)
 		})
+		if err == nil && delivery.Outcome == recording.OutcomeNotMember {
+			err = r.checkHandsetName(handset)
+		}
 		if err != nil {
 			return nil, err
 		}
