@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -64,6 +63,6 @@ func printAlarms(w io.Writer, alarms ...alarm.Info) {
 			state += ", withdrawn"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", info.Handset, info.ID, info.Sequence, info.PressCount,
-			cmp.Or(info.Group, "-"), info.ReceivedAt.Format(time.RFC3339), location, state)
+			cmp.Or(info.Group, "-"), formatLocalTime(info.ReceivedAt), location, state)
 	}
 }

@@ -13,17 +13,19 @@ import (
 
 func init() {
 	var filter audit.Filter
-	var maxAge time.Duration
 	template := cobra.Command{Use: "audit", Short: "List changes and events, and who caused them, newest first", Args: cobra.NoArgs}
 	command := newAdminCommand(template, func(s *adminSession, _ []string) error {
-		if maxAge != 0 {
-			filter.Since = time.Now().Add(-maxAge)
+		if err := checkNonzeroFlags(s.command, "actor", "target"); err != nil {
+			return err
 		}
 		return printAudit(s, filter)
 	})
 	command.Flags().StringVar(&filter.Actor, "actor", "", "list only what this handset did")
 	command.Flags().StringVar(&filter.Target, "target", "", "list only the entries about this group, handset or server")
-	command.Flags().DurationVar(&maxAge, "since", 0, "list only the entries within this duration, such as 24h")
+	command.Flags().Func("since", "list only the entries in or after this "+periodFormats, func(text string) (err error) {
+		filter.Since, _, err = parsePeriod(text, time.Local)
+		return err
+	})
 	command.Flags().StringVar((*string)(&filter.Before), "before", "", "list only the entries older than the one with this `id`")
 	command.Flags().IntVar(&filter.Limit, "limit", admin.DefaultAuditLimit, "most entries to list, or 0 for all")
 	rootCommand.AddCommand(command)
@@ -45,7 +47,7 @@ func printAudit(s *adminSession, filter audit.Filter) error {
 	return s.printResult(entries, func(w io.Writer) {
 		fmt.Fprintln(w, "TIME\tACTOR\tACTION\tTARGET\tDETAIL")
 		for _, entry := range entries {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", entry.Time.Format(time.RFC3339), entry.Actor, entry.Action, entry.Target, entry.Detail)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", formatLocalTime(entry.Time), entry.Actor, entry.Action, entry.Target, entry.Detail)
 		}
 	})
 }

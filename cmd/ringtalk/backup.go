@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -74,7 +73,7 @@ func restoreBackup(s *adminSession, path string, options backup.RestoreOptions) 
 		admin.AccessReport
 	}{decoded.Manifest, report}
 	return s.printResult(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Restored the state of %s.\n", decoded.CreatedAt.Format(time.RFC3339))
+		fmt.Fprintf(w, "Restored the state of %s.\n", formatLocalTime(decoded.CreatedAt))
 		printAccessReport(w, report)
 	})
 }

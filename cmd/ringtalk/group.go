@@ -34,7 +34,7 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 		}
 		change.Name, change.Members = args[0], directory.NewMembers(args[1:]...)
 		change.MaxBurstMillis = int(maxBurst.Milliseconds())
-		return s.confirmChange(s.client.ChangeGroup(s.ctx, change), "group", change.Name, outcome)
+		return changeGroup(s, change, outcome)
 	})
 	command.Flags().DurationVar(&maxBurst, "max-burst", 0, fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))
 	command.Flags().IntVar(&change.QueueLimit, "queue-limit", 0, fmt.Sprintf("most queued floor requests (initially %d)", directory.DefaultQueueLimit))

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -79,7 +78,7 @@ func changeHandset(s *adminSession, change directory.HandsetChange, outcome stri
 	}
 	return s.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "enrollment code of handset %q: %s (single use, valid until %s)\n",
-			change.Name, result.EnrollmentCode, result.CodeExpiresAt.Format(time.RFC3339))
+			change.Name, result.EnrollmentCode, formatLocalTime(result.CodeExpiresAt))
 	})
 }
 
@@ -116,7 +115,7 @@ func printHandsets(w io.Writer, handsets ...admin.Handset) {
 	for _, handset := range handsets {
 		var expiresAt string
 		if !handset.ExpiresAt.IsZero() {
-			expiresAt = handset.ExpiresAt.Local().Format(time.RFC3339)
+			expiresAt = formatLocalTime(handset.ExpiresAt)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%s\t%s\t%s\t%s\n", handset.Name, handset.Role, handset.State, handset.IsConnected,
 			strings.Join(handset.Tags, ", "), strings.Join(handset.Groups, ", "), handset.DisplayName, expiresAt)

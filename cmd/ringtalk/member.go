@@ -35,7 +35,7 @@ func newMemberAddCommand() *cobra.Command {
 		for _, member.Name = range args[1:] {
 			change.Members = append(change.Members, member)
 		}
-		return s.confirmChange(s.client.ChangeGroup(s.ctx, change), "group", change.Name, "updated")
+		return changeGroup(s, change, "updated")
 	})
 	command.Flags().BoolVar(&member.ReceiveOnly, "receive-only", false,
 		"let the members listen but not talk; --receive-only=false lets them talk again")
@@ -57,7 +57,7 @@ func removeMembers(s *adminSession, args []string) error {
 		}
 	}
 	change := directory.GroupChange{Mode: directory.ModeUpdate, Name: group.Name, RemovedMembers: args[1:]}
-	return s.confirmChange(s.client.ChangeGroup(s.ctx, change), "group", group.Name, "updated")
+	return changeGroup(s, change, "updated")
 }
 
 func listMembers(s *adminSession, args []string) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,9 +26,12 @@ func init() {
 
 // parseFutureExpiry converts the value of --expires.
 func parseFutureExpiry(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, errors.New(`the value is empty, expected a date, a time or "never"`)
+	}
 	expiresAt, err := roster.ParseExpiry(text, time.Local)
 	if err == nil && !expiresAt.IsZero() && expiresAt.Before(time.Now()) {
-		err = fmt.Errorf("%s has passed", expiresAt.Local().Format(time.RFC3339))
+		err = fmt.Errorf("%s has passed", formatLocalTime(expiresAt))
 	}
 	return expiresAt, err
 }

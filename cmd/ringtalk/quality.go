@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"time"
 
 	"ringtalk/internal/base/quality"
 	"ringtalk/internal/server/operations"
@@ -28,8 +27,8 @@ func printConnections(w io.Writer, connections []operations.Connection) {
 		fmt.Fprintln(w, "\nFIRST SEEN\tLAST SEEN\tSERVER\tADDRESS\tTRANSPORT\tDATAGRAMS LOST\tBURSTS\tMISSED")
 	}
 	for _, c := range connections {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", c.FirstSeenAt.Local().Format(time.RFC3339),
-			c.LastSeenAt.Local().Format(time.RFC3339), c.Server, c.Address, c.Transport,
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", formatLocalTime(c.FirstSeenAt),
+			formatLocalTime(c.LastSeenAt), c.Server, c.Address, c.Transport,
 			formatShare(c.DatagramsMissing, c.DatagramsMissing+c.DatagramsReceived),
 			c.BurstCount, formatShare(c.MissedBurstCount, c.BurstCount))
 	}

@@ -77,7 +77,7 @@ func newRecordingListCommand() *cobra.Command {
 			fmt.Fprintln(w, "STARTED\tGROUP\tTOKEN\tTALKER\tPRIORITY\tDURATION\tCOMPLETE\tDISPLAY NAME")
 			for _, entry := range page.Recordings {
 				fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%t\t%s\n",
-					entry.StartedAt.Local().Format(time.RFC3339), entry.Group, entry.Token, entry.Talker, entry.Priority,
+					formatLocalTime(entry.StartedAt), entry.Group, entry.Token, entry.Talker, entry.Priority,
 					time.Duration(entry.FrameCount)*wire.FrameDuration, entry.IsComplete, entry.TalkerDisplayName)
 			}
 		})
@@ -188,5 +188,5 @@ func formatExplanation(delivery recording.Delivery) string {
 	if delivery.Since.IsZero() {
 		return delivery.Explanation
 	}
-	return fmt.Sprintf("%s Since %s.", delivery.Explanation, delivery.Since.Local().Format(time.RFC3339))
+	return fmt.Sprintf("%s Since %s.", delivery.Explanation, formatLocalTime(delivery.Since))
 }

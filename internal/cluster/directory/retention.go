@@ -3,9 +3,10 @@ package directory
 import (
 	"cmp"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
+
+	"ringtalk/internal/base/clock"
 )
 
 // Retention is how long recordings are kept, in seconds, or one of the constants. As text it is
@@ -19,9 +20,8 @@ const (
 )
 
 const (
-	day          = 24 * time.Hour
 	minRetention = time.Minute
-	maxRetention = 36_500 * day
+	maxRetention = 36_500 * clock.Day
 )
 
 // NewRetention converts a duration, of which zero means that recording is off.
@@ -44,8 +44,8 @@ func (r Retention) String() string {
 		return "default"
 	case duration == 0:
 		return "off"
-	case duration%day == 0:
-		return fmt.Sprintf("%dd", duration/day)
+	case duration%clock.Day == 0:
+		return fmt.Sprintf("%dd", duration/clock.Day)
 	case duration%time.Hour == 0:
 		return fmt.Sprintf("%dh", duration/time.Hour)
 	default:
@@ -63,12 +63,7 @@ func (r *Retention) UnmarshalText(text []byte) error {
 		*r = named
 		return nil
 	}
-	duration, err := time.ParseDuration(value)
-	if digits, isInDays := strings.CutSuffix(value, "d"); isInDays {
-		var dayCount uint64
-		dayCount, err = strconv.ParseUint(digits, 10, 16)
-		duration = time.Duration(dayCount) * day
-	}
+	duration, err := clock.ParseDuration(value)
 	if err != nil || duration < minRetention || duration > maxRetention {
 		return fmt.Errorf("retention is %.40q, expected off, default, or a duration from 1m to 36500d such as 36h or 90d", text)
 	}

@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
 
 func TestRetentionText(t *testing.T) {
-	for text, expected := range map[string]time.Duration{"90d": 90 * day, "36h": 36 * time.Hour, "1m30s": 90 * time.Second, "off": 0, "default": time.Hour} {
+	for text, expected := range map[string]time.Duration{"90d": 90 * clock.Day, "36h": 36 * time.Hour, "1m30s": 90 * time.Second, "off": 0, "default": time.Hour} {
 		var retention Retention
 		require.NoError(t, retention.UnmarshalText([]byte(text)))
 		assert.Equal(t, expected, retention.Resolve(time.Hour))

@@ -6,11 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
 
 // historyMargin is how long a group's history outlasts its bursts. It covers long holds and clock errors.
-const historyMargin = day
+const historyMargin = clock.Day
 
 // hasOutlivedBursts reports whether every burst that group had at version has expired.
 func (t *transaction) hasOutlivedBursts(group *Group, version uint64) bool {

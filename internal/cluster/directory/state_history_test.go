@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
 
@@ -46,7 +47,7 @@ func TestHistoryLastsAsLongAsTheBursts(t *testing.T) {
 	f := newStateFixture()
 	f.upgrade()
 	openedVersion := f.changeGroup(t, GroupChange{
-		Name: "storm", IsIncident: true, Members: NewMembers("alice", "bob"), Retention: new(NewRetention(90 * day)),
+		Name: "storm", IsIncident: true, Members: NewMembers("alice", "bob"), Retention: new(NewRetention(90 * clock.Day)),
 	})
 	removalVersion := f.changeGroup(t, GroupChange{
 		Name: "storm", RemovedMembers: []string{"bob"}, Retention: new(RetentionOff),
@@ -54,7 +55,7 @@ func TestHistoryLastsAsLongAsTheBursts(t *testing.T) {
 	f.changeGroup(t, GroupChange{Name: "storm", Mode: ModeDelete})
 	closeDailyIncidents := func(dayCount int) {
 		for range dayCount {
-			f.timeMillis += day.Milliseconds()
+			f.timeMillis += clock.Day.Milliseconds()
 			f.changeGroup(t, GroupChange{Name: "storm", IsIncident: true, Members: NewMembers("carol")})
 			f.changeGroup(t, GroupChange{Name: "storm", Mode: ModeDelete})
 		}

@@ -2,6 +2,10 @@ package admin
 
 import (
 	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
 	"strconv"
 
 	"ringtalk/internal/base/identity"
@@ -23,4 +27,10 @@ func (h *Handler) addSearchRoutes() {
 		}
 		return await(r, func(done func(directory.SearchResult, error)) { h.config.Directory.Search(query, done) })
 	})
+}
+
+// SearchHandsets returns the first handsets whose name or display name contains every word of text.
+func (c *Client) SearchHandsets(ctx context.Context, text string) (directory.SearchResult, error) {
+	path := fmt.Sprint("/v1/search?kind=handset&limit=", directory.MaxSearchLimit, "&text=", url.QueryEscape(text))
+	return callForResult[directory.SearchResult](ctx, c, http.MethodGet, path, nil)
 }
