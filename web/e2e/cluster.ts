@@ -78,9 +78,13 @@ export class Cluster {
     return benchmark;
   }
 
+  private getLogPath(name: string): string {
+    return path.join(this.directory, `${name}.log`);
+  }
+
   spawnServers(names: string[]): void {
     for (const name of names) {
-      const log = fs.openSync(path.join(this.directory, `${name}.log`), "a");
+      const log = fs.openSync(this.getLogPath(name), "a");
       const cwd = path.join(this.directory, "overlay", "servers", name);
       this.processes.set(
         name,
@@ -98,7 +102,12 @@ export class Cluster {
         runProgram("curl", ["--fail-with-body", "--silent", `${this.getUrl(name)}/readyz`], {
           env: { ...process.env, CURL_CA_BUNDLE: this.tlsAuthorityPath },
         });
-      await vi.waitFor(checkReadiness, { timeout: READY_TIMEOUT_MS, interval: 200 });
+      await vi
+        .waitFor(checkReadiness, { timeout: READY_TIMEOUT_MS, interval: 200 })
+        .catch((cause: unknown) => {
+          const logs = this.listServers().map((server) => fs.readFileSync(this.getLogPath(server), "utf8"));
+          throw new Error(`${name} is not ready. The servers' logs:\n${logs.join("\n")}`, { cause });
+        });
     }
   }
 
