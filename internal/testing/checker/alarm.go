@@ -103,6 +103,7 @@ func (a *analysis) computeAlarmDeadline(raiseTime history.Time, sender, dispatch
 		isOneStoppedServer := len(fault.Targets) == 1 && (fault.Action == "kill" || fault.Action == "pause") &&
 			a.faults.countRecentChanges(fault.window, isServerFault) == 1
 		switch {
+		case fault.Action == "stall": // It waives no limit.
 		case fault.isServerFailure() && isOneStoppedServer:
 			obstacles = append(obstacles, interval{fault.Time, fault.Time + electionAllowance})
 		case fault.isServerFailure(), fault.Action == history.ActionRestart && len(fault.Targets) > 1:

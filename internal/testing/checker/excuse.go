@@ -106,6 +106,10 @@ func (a *analysis) subtractExcuses(gaps []gap, excuses []excuse) []gap {
 	for _, excuse := range excuses {
 		var remaining []gap
 		for _, whole := range gaps {
+			if whole.lostCount == 0 && excuse.reason == excuseHostStall { // It excuses frames, and no pause.
+				remaining = append(remaining, whole)
+				continue
+			}
 			var excusedCount int
 			remaining, excusedCount = whole.appendPartsOutside(remaining, excuse.interval)
 			a.countExcusedFrames(excuse.reason, excusedCount)

@@ -34,19 +34,3 @@ func listHostStallExcuses(hold *request, listener *member) (excuses []excuse) {
 	}
 	return excuses
 }
-
-// subtractHostStalls shortens each pause in gaps by the time for which the host of listener could
-// play nothing. The lost audio of a gap remains.
-func (a *analysis) subtractHostStalls(gaps []gap, listener *member) {
-	for index := range gaps {
-		paused := &gaps[index]
-		pause, duration := interval{paused.playedTime, paused.playedTime + paused.duration}, paused.duration
-		for _, stall := range listener.handset.host.findStalls(pause) {
-			duration = max(duration-stall.measureOverlap(pause), paused.getLostAudio())
-		}
-		if paused.duration > maxPlannedGap && duration <= maxPlannedGap {
-			a.report.PausesExcusedByHostStall++
-		}
-		paused.duration = duration
-	}
-}

@@ -39,8 +39,8 @@ func TestOnlyDeadlinesDuringAStallOfTheListenerAreExcused(t *testing.T) {
 	}
 }
 
-func TestStallOfTheListenerIsNoPlannedGap(t *testing.T) {
-	for stallEnd, violationCount := range map[history.Time]int{1170: 1, 1300: 0} {
+func TestStallOfTheListenerExcusesNoPause(t *testing.T) {
+	for _, stallEnd := range []history.Time{1170, 1300, 1400} {
 		builder := newHistory()
 		builder.addBurst()
 		builder.addFault(0, 4000, history.ActionDrain)
@@ -49,7 +49,6 @@ func TestStallOfTheListenerIsNoPlannedGap(t *testing.T) {
 		resumed.Time, resumed.EndTime = resumed.Time+220*millisecond, resumed.EndTime+220*millisecond
 		builder.addHostStall("c", 1150, stallEnd)
 		report := builder.requireReport(t)
-		assert.Equal(t, violationCount, report.Violations["P4"])
-		assert.Equal(t, 1-violationCount, report.PausesExcusedByHostStall)
+		assert.Equal(t, 1, report.Violations["P4"])
 	}
 }

@@ -29,7 +29,6 @@ func (l *lossAccount) checkBurst(hold *request, runs []playRun, gaps []gap) {
 			l.measureGap(gap, l.listener)
 		}
 		gaps = l.subtractForcedPauses(gaps, l.listener)
-		l.subtractHostStalls(gaps, l.listener)
 		l.checkUnexplainedLoss(slices.DeleteFunc(l.subtractExcuses(gaps, l.listExcuses(hold, l.listener)), l.chargeGap))
 	}
 	if len(runs) > 0 {

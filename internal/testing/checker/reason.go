@@ -118,9 +118,8 @@ func (a *analysis) isRefusalPermitted(refused *request) bool {
 		return a.mayBePreempted(refused, refused.refusalTime)
 	case handset.ReasonOverloaded:
 		return !isAcknowledged && (!refused.isEmergency() || a.mayBeRestricted(refused))
-	case handset.ReasonNoQuorum: // Neither one failure nor a handoff is a reason. A revoked handset gets no answer.
-		hasSeveralFailures := a.faults.countRecentChanges(wait, (*fault).isServerFailure) > 1
-		return !isAcknowledged && (hasSeveralFailures || a.mayBeDisconnected(refused, wait) || a.mayBeRestricted(refused))
+	case handset.ReasonNoQuorum: // A revoked handset gets no answer.
+		return !isAcknowledged && (a.mayBeDisconnected(refused, wait) || a.mayBeRestricted(refused))
 	case handset.ReasonCancelled:
 		return refused.cancelTime <= refused.refusalTime || !refused.isByMemberDuring(wait.extend(0, 1))
 	case handset.ReasonOffline:

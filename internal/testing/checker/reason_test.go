@@ -16,9 +16,10 @@ var reasonCases = []ruleCase{
 			b.addRecord(history.TypeQueued, 100, "a")
 		}
 	}},
-	{"one crash causes no_quorum", ruleUnansweredPress, func(b *historyBuilder, violates bool) {
+	{"crashes that leave the group a majority cause no_quorum", ruleUnansweredPress, func(b *historyBuilder, violates bool) {
 		b.addFault(0, 9000, "kill")
-		b.addFault(100, 9000, selectValue(violates, "drain", "kill"))
+		b.addFault(100, 9000, "kill")
+		b.addQuorumLoss(100, 9000, selectValue(violates, "other", "g"))
 		b.addRecord(history.TypeRequest, 0, "a")
 		b.addRefusal(1850, "no_quorum")
 	}},

@@ -17,9 +17,7 @@ type Report struct {
 	// ExcusedFrames counts the lost listener-frames that are no violation, by their excuse.
 	ExcusedFrames map[string]int `json:"excused_frames"`
 	ExcusedByLink LinkExcuses    `json:"excused_by_link"`
-	// PausesExcusedByHostStall counts the gaps that exceed the limit of P4 only by a stall of the listener.
-	PausesExcusedByHostStall int         `json:"pauses_excused_by_host_stall"`
-	Enforcement              Enforcement `json:"enforcement"`
+	Enforcement   Enforcement    `json:"enforcement"`
 
 	// LostAlarmCount counts the alarms that some dispatcher never saw. Alarm has a sample per dispatcher.
 	AlarmCount     int          `json:"alarm_count"`

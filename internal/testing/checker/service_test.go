@@ -30,6 +30,10 @@ var serviceCases = []ruleCase{
 		b.addFault(0, 9000, selectValue(violates, "kill", "isolate"))
 		b.addAlarm(0, 1, 9000)
 	}},
+	{"alarm waits for a stalling server", ruleLateAlarm, func(b *historyBuilder, violates bool) {
+		b.addFault(0, 9000, selectValue(violates, "stall", "isolate"))
+		b.addAlarm(0, 1, 9000)
+	}},
 	{"alarm was not raised", ruleUnraisedAlarm, func(b *historyBuilder, violates bool) {
 		b.addAlarm(0, 1, 100)
 		b.records[len(b.records)-1].Sequence = selectValue[uint64](violates, 2, 1)
