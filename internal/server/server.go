@@ -183,6 +183,7 @@ func (s *server) handOver() {
 	for s.port.Call(poll) == nil && !isHandedOver && time.Since(start) < handoverTimeout {
 		time.Sleep(handoverPollInterval)
 	}
+	_ = s.port.Call(s.node.Operations.AnnounceExit) // It fails only if the loop has stopped.
 	if isHandedOver {
 		s.logger.Info("handover complete; exiting", "duration_ms", time.Since(start).Milliseconds())
 	} else {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/overlay"
 )
 
@@ -93,6 +94,12 @@ func (s *Service) BeginDrain() error {
 // IsHandedOver reports whether the handover of BeginStop or BeginDrain has finished.
 func (s *Service) IsHandedOver() bool {
 	return s.emptySince != 0 && s.env.Scheduler.Since(s.emptySince) >= settlePeriod
+}
+
+// AnnounceExit tells the remaining handsets that this server exits now. An idle handset would otherwise
+// send its next join here, and wait for the timeout.
+func (s *Service) AnnounceExit() {
+	s.Endpoint.CloseSessions(func(peer identity.Identity) bool { return !peer.IsServer() })
 }
 
 func (s *Service) isLeaving() bool {

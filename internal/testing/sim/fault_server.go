@@ -82,6 +82,7 @@ func (s *Server) stopGracefully() (restart func()) {
 	s.Call(stopping.Operations.BeginStop)
 	s.cluster.pollUntil(func() bool {
 		if s.Node == stopping && stopping.Operations.IsHandedOver() {
+			s.Call(stopping.Operations.AnnounceExit)
 			s.stopNode()
 		}
 		return s.Node != stopping || !s.IsRunning()
@@ -152,6 +153,7 @@ func (c *Cluster) DrainServer(server *Server) *Fault {
 		case overlay.StateActive:
 			server.Call(func() { _ = server.Node.Operations.BeginDrain() })
 		case overlay.StateLeft:
+			server.Call(server.Node.Operations.AnnounceExit)
 			server.stopNode()
 			server.IsRemoved = true
 			fault.End()
