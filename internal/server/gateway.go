@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -67,6 +68,11 @@ type gatewayNode struct{ *node.Node }
 
 func (n gatewayNode) FetchFloor(group string, done func(*wire.FloorDescription, error)) {
 	n.Controller.FetchFloor(wire.GroupID(group), done)
+}
+
+func (n gatewayNode) ReachesMajority(group string) bool {
+	voters := n.Overlay.LocateRange(wire.GroupID(group).Range(n.Overlay.RangeCount())).ListVoters()
+	return 2*len(slices.DeleteFunc(slices.Clone(voters), n.Overlay.IsAlive)) < len(voters)
 }
 
 func (n gatewayNode) GetCredentials() *identity.Credentials { return n.Endpoint.Credentials() }

@@ -3,9 +3,11 @@ package browser
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -17,9 +19,8 @@ const (
 	// A read costs a round of its range's replicas, so a floor that only crews watch is read every
 	// quietFloorInterval, and busyFloorInterval after a sign of a change that the frames do not show.
 	quietFloorInterval = 8 * time.Second
-	// idleFloorInterval applies to consoles, to an unavailable floor, and for alertDuration after a server's change.
+	// idleFloorInterval applies to consoles and to an unavailable floor.
 	idleFloorInterval = time.Second
-	alertDuration     = 3 * time.Second
 	// A held floor is read more often, so that its release shows promptly, unless its burst shows that.
 	busyFloorInterval = 250 * time.Millisecond
 	floorTickInterval = 125 * time.Millisecond
@@ -67,8 +68,9 @@ type floorMonitor struct {
 	// signalMutex is separate because event loops must not wait while a floor is sent to thousands of pages.
 	signalMutex sync.Mutex
 	// signals has the latest argument of signalChange for each group since the previous tick.
-	signals    map[string]bool
-	alertUntil time.Time
+	signals map[string]bool
+	// hasServerChanged is set by NotifyServerChange until the next tick.
+	hasServerChanged atomic.Bool
 }
 
 type floorWatch struct {
@@ -133,21 +135,32 @@ func (m *floorMonitor) signalChange(group string, isPlaying bool) {
 }
 
 // NotifyServerChange says that a server has failed, joined or left, so that groups may have lost their majority.
-func (g *Gateway) NotifyServerChange() {
-	g.floors.signalMutex.Lock()
-	defer g.floors.signalMutex.Unlock()
-	g.floors.alertUntil = time.Now().Add(alertDuration)
+func (g *Gateway) NotifyServerChange() { g.floors.hasServerChanged.Store(true) }
+
+// signalLostMajorities signals only those floors. Reading all would load the servers when they can least afford it.
+func (m *floorMonitor) signalLostMajorities() {
+	m.mutex.Lock()
+	groups := slices.Collect(maps.Keys(m.watches))
+	m.mutex.Unlock()
+	_ = m.config.CallNode(func() { // After an error the periodic reads time out.
+		for _, group := range slices.DeleteFunc(groups, m.config.Node.ReachesMajority) {
+			m.signalChange(group, false)
+		}
+	})
 }
 
-func (m *floorMonitor) takeSignals() (signals map[string]bool, alertUntil time.Time) {
+func (m *floorMonitor) takeSignals() (signals map[string]bool) {
 	m.signalMutex.Lock()
 	defer m.signalMutex.Unlock()
 	signals, m.signals = m.signals, map[string]bool{}
-	return signals, m.alertUntil
+	return signals
 }
 
 // pollFloors publishes the reads that have ended, and starts those that are due.
 func (m *floorMonitor) pollFloors() {
+	if m.hasServerChanged.Swap(false) {
+		m.signalLostMajorities()
+	}
 	reads := m.advanceWatches(time.Now())
 	if len(reads) == 0 {
 		return
@@ -170,7 +183,7 @@ func (m *floorMonitor) advanceWatches(now time.Time) map[string]chan<- *wire.Flo
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	reads := map[string]chan<- *wire.FloorDescription{}
-	signals, alertUntil := m.takeSignals()
+	signals := m.takeSignals()
 	for group, watch := range m.watches {
 		if isPlaying, isSignaled := signals[group]; isSignaled {
 			watch.isPlaying, watch.signaledAt = isPlaying, now
@@ -181,7 +194,7 @@ func (m *floorMonitor) advanceWatches(now time.Time) map[string]chan<- *wire.Flo
 		case watch.answers != nil && now.Sub(watch.readAt) >= floorAnswerTimeout:
 			watch.finishRead(describeFloor(group, nil))
 		}
-		if watch.answers == nil && watch.isDue(now, now.Before(alertUntil)) {
+		if watch.answers == nil && watch.isDue(now) {
 			watch.answers, watch.readAt = make(chan *wire.FloorDescription, 1), now
 			reads[group] = watch.answers
 		}
@@ -189,14 +202,14 @@ func (m *floorMonitor) advanceWatches(now time.Time) map[string]chan<- *wire.Flo
 	return reads
 }
 
-func (w *floorWatch) isDue(now time.Time, isAlert bool) bool {
+func (w *floorWatch) isDue(now time.Time) bool {
 	interval, signalDueAt := quietFloorInterval, w.signaledAt.Add(busyFloorInterval)
 	switch {
 	case !w.isPlaying && w.readAt.Before(signalDueAt) && now.After(signalDueAt):
 		return true
 	case w.latest.Holder != nil && (!w.isPlaying || w.consoleCount > 0):
 		interval = busyFloorInterval
-	case w.consoleCount > 0 || !w.latest.IsAvailable || isAlert:
+	case w.consoleCount > 0 || !w.latest.IsAvailable:
 		interval = idleFloorInterval
 	}
 	return !now.Add(w.phase).Truncate(interval).Equal(w.readAt.Add(w.phase).Truncate(interval))

@@ -40,6 +40,8 @@ type Node interface {
 	ListServers() []Server
 	// FetchFloor reads a group's floor from its controller.
 	FetchFloor(group string, done func(*wire.FloorDescription, error))
+	// ReachesMajority reports whether this server regards a majority of the group's voters as alive.
+	ReachesMajority(group string) bool
 	// GetCredentials returns the server's own, which say whose certificates the overlay trusts.
 	GetCredentials() *identity.Credentials
 	// IsDispatcher reports whether peer is not revoked, and has the role of a dispatcher or operator.
