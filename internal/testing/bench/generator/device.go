@@ -56,8 +56,10 @@ func (h *simulatedHandset) startDevice() (_ device, err error) {
 		return h.udp, err
 	}
 	config := &h.shard.generator.config
-	var servers []browser.Server
-	for _, url := range selectBootstrap(config.ServerURLs, h.index) {
+	// The pages of one origin have their standbys on all servers of another site, as after a gateway's random list.
+	servers := []browser.Server{{URL: config.ServerURLs[h.index%len(config.ServerURLs)]}}
+	standbyIndex := h.index + 1 + h.index/len(config.ServerURLs)*config.Plan.Workload.Sites
+	for _, url := range selectBootstrap(config.ServerURLs, standbyIndex) {
 		servers = append(servers, browser.Server{URL: url})
 	}
 	return page.Start(page.Config{
