@@ -40,6 +40,12 @@ func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Dur
 	return h.callInline(func() error { return h.inline.SendFrameCapturedAt(group, payload, age) })
 }
 
+// ForwardFrame sends a frame, captured frame.Delay ago, of a hold that the user has through another gateway. The
+// user enforces the lease, and frame.Delay must not be less than the time since the user's release.
+func (h *InlineHandset) ForwardFrame(frame Frame) {
+	h.core.ForwardFrame(frame.Group, frame.Token, frame.Sequence, frame.Payload, frame.Delay)
+}
+
 // Post runs operation on the loop's goroutine without waiting for it, in order with the handset's other methods.
 // operation must not block or use h. It does not run after the loop has stopped.
 func (h *Handset) Post(operation func(*InlineHandset)) {
@@ -75,11 +81,15 @@ func (h *InlineHandset) setReception(reception Reception) {
 type FrameSink interface {
 	// ExpectBurst says that the floor of group is about to be granted.
 	ExpectBurst(group string)
+	// ConfirmFrames says that a server has acknowledged the user's frames before endSequence.
+	ConfirmFrames(group string, token uint64, endSequence uint32)
+	// GetOutputDelay returns how long a frame takes from the sink to the user. It counts in Frame.Delay.
+	GetOutputDelay() time.Duration
 	// WriteFrame gets a frame whose Delay and Lifetime count from now.
 	WriteFrame(now Time, frame Frame)
 	// Flush follows the frames that arrived together. Unless repeatAfter is zero or further frames arrive, it is
 	// called again after that time.
-	Flush() (repeatAfter time.Duration)
+	Flush(now Time) (repeatAfter time.Duration)
 }
 
 type frameOutput struct {
@@ -92,10 +102,10 @@ func newFrameOutput(inline *InlineHandset, sink FrameSink) *frameOutput {
 	if sink == nil {
 		return nil
 	}
-	inline.core.OnWakeUp(sink.ExpectBurst)
+	inline.core.SetRemoteUser(sink)
 	output := &frameOutput{sink: sink}
 	output.flushTimer = inline.NewTimer(func() {
-		if repeatAfter := sink.Flush(); repeatAfter > 0 {
+		if repeatAfter := sink.Flush(inline.Now()); repeatAfter > 0 {
 			output.flushTimer.ResetAfter(repeatAfter)
 		}
 	})

@@ -1,21 +1,59 @@
 package handset
 
 import (
+	"time"
+
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
 
-// OnWakeUp sets the only observer of the datagram that precedes each grant in a joined group.
-func (h *Handset) OnWakeUp(observer func(group string)) { h.wakeUpObserver = observer }
+// RemoteUser is the user for whom a gateway runs a handset. Its methods must not use the handset.
+type RemoteUser interface {
+	// ExpectBurst says that the floor of a joined group is about to be granted.
+	ExpectBurst(group string)
+	// ConfirmFrames says that a server has acknowledged the user's frames before endSequence.
+	ConfirmFrames(group string, token uint64, endSequence uint32)
+	// GetOutputDelay returns how long a frame takes from the handset to the user. It counts in Frame.Delay.
+	GetOutputDelay() time.Duration
+}
+
+// SetRemoteUser makes this the handset of a gateway.
+func (h *Handset) SetRemoteUser(user RemoteUser) { h.remoteUser = user }
 
 // handleWakeUp has nothing to do for most handsets, because the datagram's arrival has woken the radio.
 func (h *Handset) handleWakeUp(_ *transport.Session, group []byte) {
-	if h.wakeUpObserver == nil {
+	if woken := h.findCall(wire.ParseID(group)); woken != nil && h.remoteUser != nil {
+		h.remoteUser.ExpectBurst(woken.name)
+	}
+}
+
+// addOutputDelay moves the deadlines of batch earlier, so that repaired frames still reach a remote user in time.
+func (h *Handset) addOutputDelay(batch *wire.FrameBatch) {
+	if h.remoteUser == nil {
 		return
 	}
-	if woken := h.findCall(wire.ParseID(group)); woken != nil {
-		h.wakeUpObserver(woken.name)
+	delay := h.remoteUser.GetOutputDelay()
+	for index := range batch.Frames {
+		batch.Frames[index].Capture = batch.Frames[index].Capture.Add(-delay)
 	}
+}
+
+// ForwardFrame transmits a frame of a hold that the user has through another gateway, and so needs neither a grant
+// nor a controller. The replicas check the token, and the user enforces the lease. age must not be less than the
+// time since the user's release. It has no effect if this handset has or had that hold itself.
+func (h *Handset) ForwardFrame(group string, token uint64, sequence uint32, payload []byte, age time.Duration) {
+	c, err := h.findJoinedCall(group)
+	if err != nil || len(payload) > wire.MaxFramePayloadSize || token == 0 || sequence >= wire.SequenceLimit {
+		return
+	}
+	hasToken := c.sender != nil && c.sender.batch.Token == token
+	if open := c.getOpenPress(); open != nil && open.phase == phaseHolding || hasToken && c.sender.buffer.HasEnded() {
+		return
+	}
+	if !hasToken || c.sender.batch.FirstSequence != sequence {
+		c.startSender(&press{token: token, firstSequence: sequence, entry: &wire.FloorEntry{}})
+	}
+	_ = c.sender.addFrame(payload, c.getTime().Add(-max(age, 0))) // Frames above the permitted rate are dropped.
 }
 
 // SetPassive makes the servers send only the start of each burst, in present and future groups. When that ends,

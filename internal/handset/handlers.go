@@ -53,8 +53,12 @@ func (h *Handset) registerHandlers() {
 	subscription.HandleLinkProbe(h.endpoint, transport.FromServers, h.handleLinkProbe)
 	subscription.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
 		if c := h.findCall(ack.Group); c != nil && c.sender != nil {
+			previousEnd := c.sender.acknowledgedEnd
 			c.sender.handleAck(session.Peer().ID, ack)
 			h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
+			if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd {
+				h.remoteUser.ConfirmFrames(c.name, ack.Token, c.sender.acknowledgedEnd)
+			}
 		}
 	})
 }
@@ -92,6 +96,7 @@ func (h *Handset) handleRediscovered(server wire.ID, address netip.AddrPort) {
 func (h *Handset) receiveParentBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	c := h.findCall(batch.Group)
 	if c != nil {
+		h.addOutputDelay(batch)
 		c.receiveBatch(session, batch, subscription.FromParent)
 	}
 	return c != nil

@@ -51,14 +51,14 @@ type Handset struct {
 	connection         connectionMonitor
 	codec              subscription.Codec
 	// handleFrames processes a batch from a parent, also one inside a relay bundle.
-	handleFrames   func(*transport.Session, []byte)
-	stats          Stats
-	quality        qualityReporter
-	usesTunnel     bool
-	wakeUpObserver func(group string)
-	isPassive      bool
-	isClosed       bool
-	closedAt       clock.Time
+	handleFrames func(*transport.Session, []byte)
+	stats        Stats
+	quality      qualityReporter
+	usesTunnel   bool
+	remoteUser   RemoteUser
+	isPassive    bool
+	isClosed     bool
+	closedAt     clock.Time
 
 	// Events wait here until the protocol code has returned, so that callbacks see a consistent state.
 	pendingEvents []Event

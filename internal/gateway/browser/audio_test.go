@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,6 +83,23 @@ func TestStandbyAnnouncesBurstAndSendsFramesOnlyWhileListening(t *testing.T) {
 	require.IsIncreasing(t, sequences)
 	require.Less(t, sequences[0], uint32(50), "the frames from before the request that can still play")
 	require.Greater(t, sequences[0], uint32(25), "no expired frame")
+}
+
+func TestStandbyForwardsFramesWithoutAGrant(t *testing.T) {
+	cluster, talkerCredentials, listenerCredentials := startCall(t)
+	primary := attachPageOfVersion(t, 3, cluster.ListURLs()[0], talkerCredentials)
+	standby := attachPageOfVersion(t, 3, cluster.ListURLs()[1], talkerCredentials)
+	listener := attachPage(t, cluster.ListURLs()[2], listenerCredentials)
+	primary.press(1, client.PriorityNormal)
+	primary.readUntil(`"granted"`)
+	primary.sendFrames(1, 0, 10)
+	primary.readUntil(`"type":"frames_confirmed","group":"north","token":"1","frameCount":10`)
+	listener.sendFrames(1, 10, 15) // It does not hold the floor.
+	standby.sendFrames(1, 15, 50)
+	standby.readUntil(`"frameCount":50`)
+	sequences := listener.synchronize()
+	require.Greater(t, slices.Max(sequences), uint32(15))
+	require.NotContains(t, sequences, uint32(12))
 }
 
 func TestOnlyThePageCanReportABurstAsHeard(t *testing.T) {

@@ -46,6 +46,8 @@ func (g *Gateway) AddLoad(load machine.Load) machine.Load {
 
 func (g *Gateway) getLatestSample() float64 { return math.Float64frombits(g.sampleBits.Load()) }
 
+func (g *Gateway) isSaturated() bool { return g.getLatestSample() >= busyUtilization }
+
 func (g *Gateway) sampleLoad() { g.applyLoadSample(g.loops.sampleUtilization()) }
 
 // applyLoadSample asks pages to move, or to stay after all. A page leaves only once another gateway serves it.

@@ -33,6 +33,7 @@ type page struct {
 	version   int
 	// linkDelay is the time.Duration that getLinkDelay returns.
 	linkDelay  atomic.Int64
+	isProbing  atomic.Bool
 	disconnect context.CancelCauseFunc
 	// delegationRequest is the latest one that was sent. It belongs to the goroutine that reads.
 	delegationRequest     *identity.DelegationRequest

@@ -26,6 +26,9 @@ const (
 	ModePrimary   = "primary"   // It also finds the bursts that the page has missed.
 )
 
+// EventFramesConfirmed says that a server has acknowledged the first FrameCount frames of the page's hold.
+const EventFramesConfirmed client.EventType = "frames_confirmed"
+
 // pageMessage is a control message from a page. Type selects which embedded struct is set.
 type pageMessage struct {
 	Type string `json:"type"`
@@ -48,6 +51,8 @@ type pageMessage struct {
 	Mode       string `json:"mode"`
 	// LinkDelay belongs to "ping". It is half of the least round trip.
 	LinkDelay float64 `json:"linkDelay"`
+	// IsLate marks the "ping" with which the page says that audio has become overdue.
+	IsLate bool `json:"isLate"`
 	helloFields
 	selectionFields
 	pressFields

@@ -124,6 +124,9 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	switch message.Type {
 	case "ping":
 		s.page.sendPong(message.SentAt)
+		if message.IsLate && !s.page.gateway.isSaturated() {
+			s.page.sendProbes()
+		}
 		s.setLinkDelay(message.LinkDelay)
 		if time.Since(s.page.delegationRequestedAt) >= delegationInterval {
 			return s.page.requestDelegation()
@@ -175,7 +178,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 
 func (s *session) setMode(mode string, lastTokens [][2]string) error {
 	// Load makes audio late, and a second copy would add to the load. The page can still make this its primary.
-	if mode == ModeListening && s.audio.isWithholding() && s.page.gateway.getLatestSample() >= busyUtilization {
+	if mode == ModeListening && s.audio.isWithholding() && s.page.gateway.isSaturated() {
 		return nil
 	}
 	reception, isKnown := receptionsByMode[mode]

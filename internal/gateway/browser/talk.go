@@ -17,8 +17,8 @@ const (
 	maxLinkDelay = 50 * time.Millisecond
 )
 
-// pressInput numbers the frames of one press as the page does, by dropping none that precedes an accepted one. A page
-// sends frames right after it has moved its hold here, since waiting for the grant would cost a further round trip.
+// pressInput numbers the frames of one press as the page does, by dropping none that precedes an accepted one. After
+// a move of the hold, the frames that precede the grant are forwarded at once, and wait here for the recording.
 // It belongs to the loop's goroutine.
 type pressInput struct {
 	// token is zero until the grant.
@@ -66,42 +66,49 @@ func (s *session) receiveFrame(message []byte) error {
 	if frame.Sequence == 0 {
 		s.page.gateway.floors.signalChange(frame.Group, true)
 	}
-	s.updatePressInput(frame.Group, func(input *pressInput) {
-		input.waitingFrames = append(input.waitingFrames, frame)
+	s.handset.Post(func(inline *client.InlineHandset) {
+		inline.ForwardFrame(client.Frame{
+			Group: frame.Group, Token: frame.Token, Sequence: frame.Sequence, Payload: frame.Payload,
+			Delay: s.page.estimateAge(inline.Now(), frame),
+		})
+		if input := s.pressInputs[frame.Group]; input != nil {
+			input.waitingFrames = append(input.waitingFrames, frame)
+			s.transmitFrames(inline, input)
+		}
 	})
 	return nil
+}
+
+// estimateAge returns the age of one of the page's frames. The page's conversion to this clock errs early by the
+// delay of its downlink.
+func (p *page) estimateAge(now client.Time, frame Frame) time.Duration {
+	return time.Duration(now) - time.Duration(frame.TimeMillis)*time.Millisecond - p.getLinkDelay()
 }
 
 func (s *session) handleGrant(grant client.Event) {
-	s.updatePressInput(grant.Group, func(input *pressInput) { input.token = grant.Token })
-}
-
-// updatePressInput applies change to the open press in group, if any, and transmits what the hold accepts.
-func (s *session) updatePressInput(group string, change func(*pressInput)) {
 	s.handset.Post(func(inline *client.InlineHandset) {
-		if input := s.pressInputs[group]; input != nil {
-			change(input)
-			if err := input.transmitFrames(inline, s.page.getLinkDelay()); err != nil {
-				s.page.disconnect(err)
-			}
+		if input := s.pressInputs[grant.Group]; input != nil {
+			input.token = grant.Token
+			s.transmitFrames(inline, input)
 		}
 	})
 }
 
-func (p *pressInput) transmitFrames(inline *client.InlineHandset, linkDelay time.Duration) error {
-	if len(p.waitingFrames) > maxWaitingFrames {
-		return fmt.Errorf("the page has sent more than %d frames without a hold", maxWaitingFrames)
+// transmitFrames sends the waiting frames of input that its hold accepts.
+func (s *session) transmitFrames(inline *client.InlineHandset, input *pressInput) {
+	if len(input.waitingFrames) > maxWaitingFrames {
+		s.page.disconnect(fmt.Errorf("the page has sent more than %d frames without a hold", maxWaitingFrames))
+		return
 	}
-	for ; len(p.waitingFrames) > 0 && p.waitingFrames[0].Token == p.token; p.waitingFrames = p.waitingFrames[1:] {
-		frame := p.waitingFrames[0]
-		// The page's conversion to this clock errs early by the delay of its downlink.
-		capturedAt := client.Time(0).Add(time.Duration(frame.TimeMillis)*time.Millisecond + linkDelay)
-		switch err := inline.SendFrameCapturedAt(frame.Group, frame.Payload, inline.Now().Sub(capturedAt)); {
+	for len(input.waitingFrames) > 0 && input.waitingFrames[0].Token == input.token {
+		frame := input.waitingFrames[0]
+		switch err := inline.SendFrameCapturedAt(frame.Group, frame.Payload, s.page.estimateAge(inline.Now(), frame)); {
 		case errors.Is(err, client.ErrNotHolder):
-			return nil // The frame was in transit when the hold ended, or the grant was that of an earlier move.
+			return // The frame was in transit when the hold ended, or the grant was that of an earlier move.
 		case err != nil:
-			return err
+			s.page.disconnect(err)
+			return
 		}
+		input.waitingFrames = input.waitingFrames[1:]
 	}
-	return nil
 }

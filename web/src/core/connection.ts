@@ -73,6 +73,8 @@ export class Connection {
   /** Whether the gateway's handset has a session with a server. */
   isAttached = false;
   isResponsive = true;
+  /** Until then the page prefers another gateway, because this one has left a press unanswered. */
+  stalledUntil = 0;
   /** Smoothed, in milliseconds. Zero until the first pong. */
   roundTripTime = 0;
   isClosed = false;
@@ -185,11 +187,12 @@ export class Connection {
     if (readClock() - this.lastPingAt >= pingInterval) this.sendPing();
   }
 
-  sendPing(): void {
+  /** isLate says that audio has just become overdue. The gateway then makes TCP retransmit sooner. */
+  sendPing(isLate = false): void {
     this.lastPingAt = readClock();
     this.unansweredTime ??= 0;
     this.reportedDelay = this.offset.estimateDelay();
-    this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay });
+    this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay, isLate });
   }
 
   close(): void {

@@ -1,5 +1,6 @@
 import { readClock } from "./clock";
 import { CallError, Connection, type ConnectionListener } from "./connection";
+import type { Press } from "./press";
 import type { Call, PageMessage, Server } from "./protocol";
 import { StandbyPolicy } from "./standby";
 
@@ -8,7 +9,8 @@ const CONNECTION_COUNT = 2;
 /** Pings are most of an idle page's cost. A gateway of the previous release needs one every 5 s. */
 const IDLE_PING_INTERVAL_MS = 4000;
 const STANDBY_PING_INTERVAL_MS = 8000;
-/** Applies to a connection that carries a press, and to a primary one whose audio is late. */
+const PRESS_PING_INTERVAL_MS = 500;
+/** Applies to a primary connection whose audio is late, or whose answer a press awaits. */
 const URGENT_PING_INTERVAL_MS = 80;
 /** A longer interval between ticks means that the page stalled, which must not count against a gateway. */
 const MAX_TICK_INTERVAL_MS = 100;
@@ -17,6 +19,8 @@ const DEGRADED_TIMEOUT_MS = 5000;
 const REDIAL_WINDOW_MS = 30_000;
 /** Servers that a gateway no longer lists are remembered, because they may return before the others. */
 const MAX_KNOWN_SERVERS = 32;
+/** The mean wait before a standby is replaced. At once, the handshakes of many pages would delay their audio. */
+const SPARE_DIAL_DELAY_MS = 1000;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
 
@@ -30,6 +34,7 @@ export class ConnectionPool {
   private readonly standbyPolicy = new StandbyPolicy();
   private lastTickAt = readClock();
   private nextDialAt = 0;
+  private nextSpareDialAt = 0;
   private backoff = MIN_BACKOFF_MS;
 
   constructor(
@@ -38,22 +43,19 @@ export class ConnectionPool {
     private readonly listener: ConnectionListener,
   ) {}
 
-  /** Detects failures and replaces connections. carriesPress tells which connections an open press uses. */
-  maintainConnections(carriesPress: (connection: Connection) => boolean): void {
+  /** Detects failures and replaces connections. press is the latest one. */
+  maintainConnections(press: Press | undefined): void {
+    const carriesPress = (connection: Connection) => press?.usesConnection(connection) ?? false;
     const now = readClock();
     const elapsedTime = Math.min(now - this.lastTickAt, MAX_TICK_INTERVAL_MS);
     this.lastTickAt = now;
     for (const connection of this.connections) {
-      const isBusy = carriesPress(connection);
-      const isStandby =
-        connection.mode === "standby" && connection.hasCurrentVersion && this.primary?.isUsable;
-      const idleInterval = isStandby ? STANDBY_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS;
-      const isLate = connection === this.primary && this.standbyPolicy.isPrimaryLate;
-      connection.checkLiveness(elapsedTime, isBusy || isLate ? URGENT_PING_INTERVAL_MS : idleInterval);
+      connection.checkLiveness(elapsedTime, this.selectPingInterval(connection, press));
+      if (press?.isStalledAt(connection)) connection.stalledUntil = now + DEGRADED_TIMEOUT_MS;
       if (connection.server.url === this.origin.url) this.origin = connection.server;
       if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
       const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
-      if (!isBusy && (isDegraded || this.isReplaced(connection))) connection.close();
+      if (!carriesPress(connection) && (isDegraded || this.isReplaced(connection))) connection.close();
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
     // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
@@ -64,6 +66,7 @@ export class ConnectionPool {
       this.dialServer(now);
     } else if (available.every((connection) => connection.isUsable)) {
       this.backoff = MIN_BACKOFF_MS;
+      this.nextSpareDialAt = now + SPARE_DIAL_DELAY_MS * (0.5 + Math.random());
       if (available.length === CONNECTION_COUNT) return;
       available.findLast((connection) => connection !== this.primary && !carriesPress(connection))?.close();
     }
@@ -73,7 +76,9 @@ export class ConnectionPool {
   assignModes(group: string): void {
     this.choosePrimary(group);
     const { primary, connections } = this;
+    const wasLate = this.standbyPolicy.isPrimaryLate;
     const standbyMode = this.standbyPolicy.selectStandbyMode(primary, connections, readClock());
+    if (this.standbyPolicy.isPrimaryLate && !wasLate) primary?.sendPing(true);
     for (const connection of connections)
       connection.setMode(connection === primary ? "primary" : standbyMode);
   }
@@ -134,6 +139,14 @@ export class ConnectionPool {
     this.connections.forEach((connection) => connection.close());
   }
 
+  private selectPingInterval(connection: Connection, press: Press | undefined): number {
+    const isUrgent = this.standbyPolicy.isPrimaryLate || press?.awaitsGateway;
+    if (connection === this.primary && isUrgent) return URGENT_PING_INTERVAL_MS;
+    if (press?.usesConnection(connection)) return PRESS_PING_INTERVAL_MS;
+    const isStandby = connection.mode === "standby" && connection.hasCurrentVersion && this.primary?.isUsable;
+    return isStandby ? STANDBY_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS;
+  }
+
   private isHealthy(connection: Connection): boolean {
     return connection.isAttached && this.connections.every((other) => hasAllGroups(connection, other));
   }
@@ -147,6 +160,8 @@ export class ConnectionPool {
   /** Prefers a server that was not dialed within REDIAL_WINDOW_MS, and among those one in an unused site. */
   private dialServer(now: number): void {
     if (now < this.nextDialAt || this.connections.length >= 2 * CONNECTION_COUNT) return;
+    const isSpare = this.findConnection(false) !== undefined;
+    if (isSpare && now < this.nextSpareDialAt) return;
     const isUsed = (server: Server, key: keyof Server) =>
       this.connections.some((connection) => connection.server[key] === server[key]);
     const getDialTime = (server: Server) =>
@@ -159,7 +174,7 @@ export class ConnectionPool {
         (a, b) => getDialTime(a) - getDialTime(b) || Number(isUsed(a, "site")) - Number(isUsed(b, "site")),
       );
     if (!server) return;
-    const connection = new Connection(server, this.listener, this.findConnection(false) !== undefined);
+    const connection = new Connection(server, this.listener, isSpare);
     this.connections.push(connection);
     this.lastHealthyAt.set(connection, now);
     this.lastDialedAt.set(server.url, now);
@@ -174,5 +189,6 @@ function hasAllGroups(connection: Connection, other: Connection): boolean {
 
 function rankConnection(connection: Connection | undefined, group: string): number {
   if (!connection?.isUsable) return 0;
-  return 1 + (connection.joinedGroups.has(group) ? 2 : 0) + (connection.isLeaving ? 0 : 1);
+  const isAvoided = connection.isLeaving || readClock() < connection.stalledUntil;
+  return 1 + (connection.joinedGroups.has(group) ? 2 : 0) + (isAvoided ? 0 : 1);
 }

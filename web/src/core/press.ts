@@ -6,6 +6,15 @@ import type { HandsetEvent, Priority } from "./protocol";
 const ANSWER_TIMEOUT_MS = 1900;
 /** Frames younger than this are sent again when the press moves; listeners discard the duplicates. */
 const RESEND_WINDOW_MS = 300;
+/** A frame is confirmed within a round trip plus this, which covers its batch, the servers and jitter. */
+const CONFIRMATION_ALLOWANCE_MS = 115;
+/**
+ * A gateway can overestimate a capture time by this much. Each copy is therefore at least this much older than the
+ * release, which takes another connection, and so expires before the next hold.
+ */
+const MIN_COPY_AGE_MS = 50;
+/** A gateway that reaches the controller renews a lease every 700 ms. */
+const STALL_TIMEOUT_MS = 1000;
 /** A frame's age at the gateway counts as the whole round trip, so beyond this no listener can play it in time. */
 const MAX_LIVE_ROUND_TRIP_MS = 320;
 
@@ -47,6 +56,10 @@ export class Press {
   grantedPriority: Priority | undefined;
   private leaseExpiry = -Infinity;
   private phaseStartedAt = readClock();
+  /** When the target last answered, or became the target. */
+  private answeredAt = 0;
+  private confirmedCount = 0;
+  private copiedCount = 0;
   private target: PressConnection | undefined;
   /** The target and, until it answers, its predecessors: a planned move is make-before-break. */
   private readonly routes = new Map<PressConnection, Route>();
@@ -73,6 +86,25 @@ export class Press {
     );
   }
 
+  /** Whether only pings can show in time that the target has failed. */
+  get awaitsGateway(): boolean {
+    if (this.phase === "holding") return !this.target?.hasCurrentVersion || this.hasOverdueFrame;
+    return this.phase === "requesting" || this.phase === "releasing";
+  }
+
+  private get hasOverdueFrame(): boolean {
+    const oldest = this.frames[this.confirmedCount];
+    if (!oldest || !this.target?.hasCurrentVersion) return false;
+    return readClock() - oldest.capturedAt > this.target.roundTripTime + CONFIRMATION_ALLOWANCE_MS;
+  }
+
+  /** Returns whether connection owes an answer or a renewal, as a gateway that is cut off does. */
+  isStalledAt(connection: PressConnection): boolean {
+    const isAnswerDue =
+      connection === this.target && (this.phase === "requesting" || this.phase === "holding");
+    return isAnswerDue && readClock() - this.answeredAt > STALL_TIMEOUT_MS;
+  }
+
   usesConnection(connection: PressConnection): boolean {
     return this.routes.has(connection);
   }
@@ -82,6 +114,7 @@ export class Press {
     this.checkDeadlines();
     if (this.phase === "ended" || connection === this.target) return;
     this.target = connection;
+    this.answeredAt = readClock();
     if (!this.routes.has(connection)) this.openRoute(connection);
     this.sendPendingFrames();
     this.sendPendingRelease();
@@ -93,6 +126,20 @@ export class Press {
     if (this.phase !== "holding") return;
     this.frames.push({ sequence: this.frames.length, capturedAt, payload });
     this.sendPendingFrames();
+  }
+
+  /** Sends the unconfirmed frames through standby too, for as long as the oldest is overdue. */
+  copyOverdueFrames(standby: PressConnection | undefined): void {
+    if (!standby?.hasCurrentVersion || this.routes.has(standby)) return;
+    if (this.phase === "ended" || !this.hasOverdueFrame) return;
+    const now = readClock();
+    const latestCapture = (this.isOpen ? now : this.phaseStartedAt) - MIN_COPY_AGE_MS;
+    for (const frame of this.frames.slice(Math.max(this.copiedCount, this.confirmedCount))) {
+      if (now - frame.capturedAt < MIN_COPY_AGE_MS) return;
+      this.copiedCount = frame.sequence + 1;
+      if (now - frame.capturedAt < RESEND_WINDOW_MS)
+        this.transmitFrame(standby, { ...frame, capturedAt: Math.min(frame.capturedAt, latestCapture) });
+    }
   }
 
   /** Releases the floor or cancels the request. This is final: a later grant does not start a hold. */
@@ -127,7 +174,10 @@ export class Press {
     const isLiveEvent = event.type === "live_lost" || event.type === "live_restored";
     const isOwnToken = event.group === this.group && BigInt(event.token) === this.token;
     if (route && isLiveEvent && isOwnToken) route.isLate = event.type === "live_lost";
+    if (route && isOwnToken && event.type === "frames_confirmed")
+      this.confirmedCount = Math.max(this.confirmedCount, event.frameCount ?? 0);
     if (!route || event.request !== this.request) return;
+    if (connection === this.target) this.answeredAt = readClock();
     if (event.leaseExpiry !== undefined) {
       this.leaseExpiry = Math.max(this.leaseExpiry, connection.offset.convertToLocal(event.leaseExpiry));
     }
@@ -172,12 +222,14 @@ export class Press {
     for (const [connection, route] of this.routes) {
       // A gateway of the previous release discards the frames that precede its grant.
       if (!route.isGranted && !connection.hasCurrentVersion) continue;
-      for (const { sequence, capturedAt, payload } of this.frames.slice(route.nextSequence)) {
-        const time = connection.offset.convertToGateway(capturedAt);
-        connection.sendFrame({ group: this.group, token: this.token, sequence, time, payload });
-      }
+      for (const frame of this.frames.slice(route.nextSequence)) this.transmitFrame(connection, frame);
       route.nextSequence = this.frames.length;
     }
+  }
+
+  private transmitFrame(connection: PressConnection, { sequence, capturedAt, payload }: CapturedFrame): void {
+    const time = connection.offset.convertToGateway(capturedAt);
+    connection.sendFrame({ group: this.group, token: this.token, sequence, time, payload });
   }
 
   /** The release follows the last frame, which during a move waits for the target's grant. */

@@ -115,6 +115,7 @@ export interface HandsetEvent {
     | "floor_ended"
     | "burst_started"
     | "burst_ended"
+    | "frames_confirmed"
     | "live_lost"
     | "live_restored"
     | "burst_stored"
@@ -197,7 +198,7 @@ export interface Hello {
 export type PageMessage =
   | ({ type: "hello"; version: number; sentAt: number; delegation: Delegation } & Hello)
   | { type: "delegation"; delegation: Delegation }
-  | { type: "ping"; sentAt: number; linkDelay: number }
+  | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean }
   | ({ type: "mode"; mode: Mode } & Pick<Hello, "lastTokens">)
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }

@@ -203,6 +203,7 @@ export class Session implements ConnectionListener, MembershipListener {
     this.pool.assignModes((press?.isOpen ? press.group : this.membership.selection.selected) ?? "");
     if (!this.pool.primary) return;
     press?.moveTo(this.pool.primary);
+    press?.copyOverdueFrames(this.pool.findConnection(true));
     // Only the primary's profile counts, because a standby that is cut off has an outdated one.
     const profile = this.pool.primary.takeProfile();
     if (profile) this.membership.applyProfile(profile);
@@ -210,7 +211,7 @@ export class Session implements ConnectionListener, MembershipListener {
 
   private handleTick(): void {
     const { press, isButtonDown } = this.transmitter;
-    this.pool.maintainConnections((connection) => press?.usesConnection(connection) ?? false);
+    this.pool.maintainConnections(press);
     this.updatePrimary();
     this.transmitter.checkDeadlines();
     this.updateStatus();

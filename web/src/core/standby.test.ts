@@ -18,10 +18,24 @@ test("a standby listens from a silence during a burst until the primary has been
   const { primary, listModes } = createPolicy();
   expect(listModes([1000])).toEqual(["standby"]);
   primary.activeGroups.add("north");
-  primary.receivedAt = 1000;
+  primary.activityAt.set("north", (primary.receivedAt = 1000));
   expect(listModes([1100, 1140])).toEqual(["standby", "listening"]);
-  primary.receivedAt = 1600;
+  primary.activityAt.set("north", (primary.receivedAt = 1600));
   expect(listModes([1600, 1660])).toEqual(["listening", "standby"]);
+});
+
+test("keepalives excuse an overdue batch only while they continue, and for a limited time", () => {
+  for (const [receivedAt, now, expectedMode] of [
+    [1140, 1180, "standby"],
+    [1100, 1180, "listening"],
+    [1400, 1420, "listening"],
+  ] as const) {
+    const { primary, listModes } = createPolicy();
+    primary.activeGroups.add("north").add("muted");
+    primary.activityAt.set("north", 1000).set("muted", 0);
+    primary.receivedAt = receivedAt;
+    expect(listModes([now])).toEqual([expectedMode]);
+  }
 });
 
 test("a standby listens if it alone announces a burst", () => {

@@ -1,8 +1,11 @@
 import type { Connection } from "./connection";
 import type { Mode } from "./protocol";
 
-/** During a burst, a gateway writes at least every 100 ms, if only a keepalive. The rest is for jitter. */
-const MAX_SILENCE_MS = 120;
+/** Batches are at most 80 ms apart. Once one is overdue, a gateway writes every 40 ms. The rest is for jitter. */
+const MAX_BATCH_INTERVAL_MS = 115;
+const MAX_KEEPALIVE_INTERVAL_MS = 60;
+/** A gateway that has no frames for this long may be cut off from the talker. */
+const MAX_BURST_SILENCE_MS = 400;
 /** How much sooner a standby may announce a burst than the primary gateway delivers it. */
 const ANNOUNCEMENT_GRACE_MS = 40;
 /** A standby carries audio until the primary gateway has been on time for this long. */
@@ -28,8 +31,14 @@ export class StandbyPolicy {
   }
 }
 
-function isSilent({ hasCurrentVersion, activeGroups, receivedAt }: AudioSource, now: number): boolean {
-  return hasCurrentVersion && activeGroups.size > 0 && now - receivedAt > MAX_SILENCE_MS;
+function isSilent(source: AudioSource, now: number): boolean {
+  if (!source.hasCurrentVersion || source.activeGroups.size === 0) return false;
+  // A gateway sends no frames of a burst that the scan has muted.
+  const silences = [...source.activeGroups]
+    .map((group) => now - (source.activityAt.get(group) ?? -Infinity))
+    .filter((silence) => silence < MAX_BURST_SILENCE_MS);
+  const isBatchOverdue = silences.some((silence) => silence > MAX_BATCH_INTERVAL_MS);
+  return silences.length === 0 || (isBatchOverdue && now - source.receivedAt > MAX_KEEPALIVE_INTERVAL_MS);
 }
 
 function lacksBurstOf(primary: AudioSource, standby: AudioSource, now: number): boolean {
@@ -37,6 +46,6 @@ function lacksBurstOf(primary: AudioSource, standby: AudioSource, now: number): 
     ([group, activityAt]) =>
       now - activityAt >= ANNOUNCEMENT_GRACE_MS &&
       now - activityAt < LISTENING_DURATION_MS &&
-      activityAt - (primary.activityAt.get(group) ?? -Infinity) > MAX_SILENCE_MS,
+      activityAt - (primary.activityAt.get(group) ?? -Infinity) > MAX_BATCH_INTERVAL_MS,
   );
 }

@@ -104,6 +104,35 @@ test("lease expiry on the local clock is final", async () => {
   expect(microphone.stopCapture).toHaveBeenCalled();
 });
 
+test("frames go through the standby too while the oldest unconfirmed one is overdue", async () => {
+  first.hasCurrentVersion = second.hasCurrentVersion = true;
+  await first.grantFloor();
+  captureFrames(0, 20, 40, 120);
+  await first.emitEvent("frames_confirmed", { request: undefined, frameCount: 1 });
+  press.copyOverdueFrames(second);
+  expect(second.log).toEqual([]);
+  now = 140;
+  press.copyOverdueFrames(second);
+  expect(second.log).toEqual([1, 2]);
+
+  const sendFrame = vi.spyOn(second, "sendFrame");
+  press.release();
+  now = 200;
+  press.copyOverdueFrames(second);
+  expect(second.log).toEqual([1, 2, 3]);
+  expect(sendFrame.mock.lastCall?.[0].time, "50 ms before the release").toBeLessThanOrEqual(90);
+});
+
+test("a gateway that renews no lease is stalled while the hold can still move", async () => {
+  await first.grantFloor();
+  now = 800;
+  await first.emitEvent("lease_renewed", { leaseExpiry: 3700 });
+  now = 1600;
+  expect(press.isStalledAt(first)).toBe(false);
+  now = 1900;
+  expect([press.isStalledAt(first), press.isStalledAt(second)]).toEqual([true, false]);
+});
+
 test("a move keeps the token, resends recent frames and is make-before-break", async () => {
   await first.grantFloor();
   captureFrames(100, 800, 900);

@@ -56,10 +56,10 @@ type connection struct {
 	isAttached, isResponsive, isDraining, isBusy bool
 	joinedGroups, activeGroups                   map[string]bool
 	// activityAt is when the gateway last sent anything of each group's bursts, and receivedAt anything at all.
-	activityAt                                   map[string]client.Time
-	receivedAt, pingedAt, healthyAt              client.Time
-	isAwaitingPong                               bool
-	unansweredTime, roundTripTime, reportedDelay time.Duration
+	activityAt                                    map[string]client.Time
+	receivedAt, pingedAt, healthyAt, stalledUntil client.Time
+	isAwaitingPong                                bool
+	unansweredTime, roundTripTime, reportedDelay  time.Duration
 	// The gateway's clock minus the local one was between minOffset and maxOffset at measuredAt.
 	minOffset, maxOffset time.Duration
 	measuredAt           client.Time
@@ -115,13 +115,13 @@ func (c *connection) checkLiveness(now client.Time, elapsedTime, pingInterval ti
 		}
 	}
 	if now.Sub(c.pingedAt) >= pingInterval {
-		c.sendPing(now)
+		c.sendPing(now, false)
 	}
 }
 
-func (c *connection) sendPing(now client.Time) {
+func (c *connection) sendPing(now client.Time, isLate bool) {
 	c.pingedAt, c.isAwaitingPong, c.reportedDelay = now, true, c.estimateDelay()
-	c.send(message{"type": "ping", "sentAt": now / 1000, "linkDelay": c.reportedDelay.Milliseconds()})
+	c.send(message{"type": "ping", "sentAt": now / 1000, "linkDelay": c.reportedDelay.Milliseconds(), "isLate": isLate})
 }
 
 func (c *connection) receiveMessages(messages []receivedMessage) {
@@ -227,7 +227,7 @@ func (c *connection) applyPong(sentAt, gatewayTime client.Time) {
 	c.minOffset, c.maxOffset, c.measuredAt, c.roundTripTime = minOffset, maxOffset, now, roundTripTime
 	c.isAwaitingPong, c.unansweredTime, c.isResponsive = false, 0, true
 	if (c.estimateDelay() - c.reportedDelay).Abs() > maxDelayError {
-		c.sendPing(now)
+		c.sendPing(now, false)
 	}
 }
 

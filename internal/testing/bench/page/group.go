@@ -70,6 +70,13 @@ func (g *group) isCutOff(c *connection) bool {
 	return isReported && !isAvailable
 }
 
+// awaitsGateway reports whether the user or the listeners are waiting for the gateway of the press.
+func (g *group) awaitsGateway() bool {
+	p := g.press
+	return p != nil &&
+		(p.phase == phaseRequesting || p.phase == phaseReleasing || p.phase == phaseHolding && p.hasOverdueFrame())
+}
+
 func (g *group) emitEvent(event client.Event) {
 	event.Group = g.name
 	g.page.config.OnEvent(event)

@@ -66,6 +66,7 @@ func Start(config Config) *Page {
 	p := &Page{config: config, instance: rand.Uint64(), alarm: client.Alarm{Sequence: config.AlarmSequence}}
 	p.knownNames = map[string]bool{}
 	p.pool = pool{page: p, servers: config.Servers, dialedAt: map[string]client.Time{}, backoff: minBackoff}
+	p.spareDelay = spareDialDelay/2 + rand.N(spareDialDelay)
 	p.lifetime, p.abort = context.WithCancel(context.Background())
 	var ticker *client.Timer
 	ticker = p.NewTimer(func() {
@@ -86,12 +87,18 @@ func (p *Page) handleTick() {
 }
 
 func (p *Page) updateRoutes() {
+	for _, g := range p.groups {
+		if g.press != nil && g.press.isStalled() {
+			g.press.target.stalledUntil = client.Now().Add(degradedTimeout)
+		}
+	}
 	p.choosePrimary()
 	p.assignModes()
 	for _, g := range p.groups {
 		g.updateJoinState()
 		if g.press != nil {
 			g.press.moveTo(p.primary)
+			g.press.copyOverdueFrames(p.findBulkConnection())
 		}
 	}
 }

@@ -12,31 +12,36 @@ import (
 
 // The constants of web/src/core/connection_pool.ts and standby.ts.
 const (
-	connectionCount     = 2
-	idlePingInterval    = 4 * time.Second
-	standbyPingInterval = 8 * time.Second
-	pressPingInterval   = 80 * time.Millisecond
-	maxTickInterval     = 100 * time.Millisecond
-	degradedTimeout     = 5 * time.Second
-	redialWindow        = 30 * time.Second
-	maxKnownServers     = 32
-	minBackoff          = 50 * time.Millisecond
-	maxBackoff          = 3 * time.Second
-	maxSilence          = 120 * time.Millisecond
-	announcementGrace   = 40 * time.Millisecond
-	listeningDuration   = 500 * time.Millisecond
+	connectionCount      = 2
+	idlePingInterval     = 4 * time.Second
+	standbyPingInterval  = 8 * time.Second
+	pressPingInterval    = 500 * time.Millisecond
+	urgentPingInterval   = 80 * time.Millisecond
+	maxTickInterval      = 100 * time.Millisecond
+	degradedTimeout      = 5 * time.Second
+	redialWindow         = 30 * time.Second
+	maxKnownServers      = 32
+	minBackoff           = 50 * time.Millisecond
+	maxBackoff           = 3 * time.Second
+	spareDialDelay       = time.Second
+	maxBurstSilence      = 400 * time.Millisecond
+	maxBatchInterval     = 115 * time.Millisecond
+	maxKeepaliveInterval = 60 * time.Millisecond
+	announcementGrace    = 40 * time.Millisecond
+	listeningDuration    = 500 * time.Millisecond
 )
 
 // pool keeps connections to two gateways, and decides which of them carry presses and audio.
 type pool struct {
-	page        *Page
-	connections []*connection
-	primary     *connection
-	servers     []browser.Server
-	dialedAt    map[string]client.Time
-	backoff     time.Duration
-	// lateAt is when the primary connection was last late.
-	tickedAt, nextDialAt, lateAt client.Time
+	page                *Page
+	connections         []*connection
+	primary             *connection
+	servers             []browser.Server
+	dialedAt            map[string]client.Time
+	backoff, spareDelay time.Duration
+	isLate              bool
+	// lateAt is when the primary connection was last late, and completeAt when no connection was missing.
+	tickedAt, nextDialAt, lateAt, completeAt client.Time
 }
 
 func (p *pool) broadcast(fields message) {
@@ -71,6 +76,7 @@ func (p *pool) maintainConnections() {
 	if availableCount < connectionCount {
 		p.dialServer(now)
 	} else if usableCount == availableCount {
+		p.completeAt = now
 		if p.backoff = minBackoff; availableCount > connectionCount && surplus != nil {
 			surplus.close()
 		}
@@ -80,7 +86,9 @@ func (p *pool) maintainConnections() {
 func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.Duration) {
 	carriesPress, pingInterval := p.carriesPress(c), idlePingInterval
 	switch {
-	case carriesPress || c == p.primary && p.isPrimaryLate(now):
+	case c == p.primary && (p.isLate || carriesPress && slices.ContainsFunc(p.page.groups, (*group).awaitsGateway)):
+		pingInterval = urgentPingInterval
+	case carriesPress:
 		pingInterval = pressPingInterval
 	case c.mode == browser.ModeStandby && p.primary.isUsable():
 		pingInterval = standbyPingInterval
@@ -130,15 +138,26 @@ func (c *connection) computeRank(selected *group) (rank int) {
 	if selected != nil && c.joinedGroups[selected.name] {
 		rank = 2
 	}
-	if c.isLeaving() {
+	if c.isLeaving() || client.Now() < c.stalledUntil {
 		return rank + 1
 	}
 	return rank + 2
 }
 
+// isSilent reports whether a batch is overdue without a keepalive, or no burst makes progress.
+func (c *connection) isSilent(now client.Time) bool {
+	var hasProgress, isOverdue bool
+	for name := range c.activeGroups {
+		if silence := now.Sub(c.activityAt[name]); silence < maxBurstSilence {
+			hasProgress, isOverdue = true, isOverdue || silence > maxBatchInterval
+		}
+	}
+	return isOverdue && now.Sub(c.receivedAt) > maxKeepaliveInterval || len(c.activeGroups) > 0 && !hasProgress
+}
+
 // isPrimaryLate reports whether the primary connection is silent during a burst, or lacks one that another has.
 func (p *pool) isPrimaryLate(now client.Time) bool {
-	if len(p.primary.activeGroups) > 0 && now.Sub(p.primary.receivedAt) > maxSilence {
+	if p.primary.isSilent(now) {
 		return true
 	}
 	for _, c := range p.connections {
@@ -147,7 +166,7 @@ func (p *pool) isPrimaryLate(now client.Time) bool {
 		}
 		for name, activityAt := range c.activityAt {
 			age, lead := now.Sub(activityAt), activityAt.Sub(p.primary.activityAt[name])
-			if age >= announcementGrace && age < listeningDuration && lead > maxSilence {
+			if age >= announcementGrace && age < listeningDuration && lead > maxBatchInterval {
 				return true
 			}
 		}
@@ -157,8 +176,11 @@ func (p *pool) isPrimaryLate(now client.Time) bool {
 
 func (p *pool) assignModes() {
 	now, selected := client.Now(), p.page.findSelectedGroup()
-	if p.primary != nil && p.isPrimaryLate(now) {
-		p.lateAt = now
+	wasLate := p.isLate
+	if p.isLate = p.primary != nil && p.isPrimaryLate(now); p.isLate {
+		if p.lateAt = now; !wasLate {
+			p.primary.sendPing(now, true)
+		}
 	}
 	for _, c := range p.connections {
 		switch {
@@ -222,6 +244,9 @@ func (p *pool) dialServer(now client.Time) {
 		return
 	}
 	isSpare, windowStart := slices.ContainsFunc(p.connections, (*connection).isUsable), now.Add(-redialWindow)
+	if isSpare && now.Sub(p.completeAt) < p.spareDelay {
+		return
+	}
 	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
 	candidates, siteCounts := slices.Clone(p.servers), map[string]int{}
 	for _, c := range p.connections {

@@ -13,9 +13,12 @@ import (
 
 // The constants of web/src/core/press.ts and own_bursts.ts.
 const (
-	answerTimeout = 1900 * time.Millisecond
-	resendWindow  = 300 * time.Millisecond
-	uploadDelay   = 3 * time.Second
+	answerTimeout         = 1900 * time.Millisecond
+	resendWindow          = 300 * time.Millisecond
+	uploadDelay           = 3 * time.Second
+	confirmationAllowance = 115 * time.Millisecond
+	minCopyAge            = 50 * time.Millisecond
+	stallTimeout          = time.Second
 )
 
 type pressPhase uint8
@@ -39,6 +42,9 @@ type press struct {
 	ticket                  []byte
 	payloads                [][]byte
 	captureTimes            []client.Time
+	// answeredAt is when the target last answered, or became the target.
+	answeredAt                  client.Time
+	confirmedCount, copiedCount int
 	// routes has target and, until that answers, its predecessors.
 	routes                  map[*connection]*route
 	target, uploadedThrough *connection
@@ -63,14 +69,14 @@ func (p *press) moveTo(c *connection) {
 	if p.checkDeadlines(); p.phase == phaseEnded || c == nil || c == p.target {
 		return
 	}
-	if p.target = c; p.routes[c] == nil {
+	if p.target, p.answeredAt = c, client.Now(); p.routes[c] == nil {
 		p.openRoute(c)
 	}
 	p.sendPendingData()
 }
 
 func (p *press) openRoute(c *connection) {
-	nextSequence, _ := slices.BinarySearch(p.captureTimes, client.Now().Add(-resendWindow))
+	nextSequence := p.countFramesOlderThan(resendWindow)
 	p.routes[c] = &route{firstSequence: nextSequence, nextSequence: nextSequence}
 	c.send(message{
 		"type": "press", "group": p.group.name, "request": p.request, "priority": p.priority,
@@ -99,15 +105,51 @@ func (p *press) sendFrame(payload []byte) error {
 func (p *press) sendPendingData() {
 	for c, r := range p.routes {
 		for ; r.nextSequence < len(p.payloads); r.nextSequence++ {
-			c.sendData(websocket.MessageBinary, browser.Frame{
-				Group: p.group.name, Token: p.token, Sequence: uint32(r.nextSequence),
-				TimeMillis: c.convertToGateway(p.captureTimes[r.nextSequence]), Payload: p.payloads[r.nextSequence],
-			}.Append(nil))
+			p.transmitFrame(c, r.nextSequence, p.captureTimes[r.nextSequence])
 		}
 		if p.phase == phaseReleasing && c == p.target && (r.isGranted || r.firstSequence == len(p.payloads)) {
 			c.send(message{"type": "release", "group": p.group.name})
 		}
 	}
+}
+
+func (p *press) transmitFrame(c *connection, sequence int, capturedAt client.Time) {
+	c.sendData(websocket.MessageBinary, browser.Frame{
+		Group: p.group.name, Token: p.token, Sequence: uint32(sequence),
+		TimeMillis: c.convertToGateway(capturedAt), Payload: p.payloads[sequence],
+	}.Append(nil))
+}
+
+// hasOverdueFrame reports whether a gateway should have confirmed another frame by now.
+func (p *press) hasOverdueFrame() bool {
+	return p.confirmedCount < len(p.payloads) &&
+		client.Now().Sub(p.captureTimes[p.confirmedCount]) > p.target.roundTripTime+confirmationAllowance
+}
+
+// isStalled reports whether the target owes an answer or a renewal, as one that is cut off does.
+func (p *press) isStalled() bool {
+	isAnswerDue := p.phase == phaseRequesting || p.phase == phaseHolding
+	return isAnswerDue && p.target != nil && client.Now().Sub(p.answeredAt) > stallTimeout
+}
+
+// copyOverdueFrames sends the unconfirmed frames through standby, which may be nil, while the oldest is overdue.
+func (p *press) copyOverdueFrames(standby *connection) {
+	if p.phase == phaseEnded || standby == nil || p.routes[standby] != nil || !p.hasOverdueFrame() {
+		return
+	}
+	p.copiedCount = max(p.copiedCount, p.confirmedCount, p.countFramesOlderThan(resendWindow))
+	for ; p.copiedCount < p.countFramesOlderThan(minCopyAge); p.copiedCount++ {
+		capturedAt := p.captureTimes[p.copiedCount]
+		if p.phase == phaseReleasing {
+			capturedAt = min(capturedAt, p.phaseStart.Add(-minCopyAge))
+		}
+		p.transmitFrame(standby, p.copiedCount, capturedAt)
+	}
+}
+
+func (p *press) countFramesOlderThan(age time.Duration) int {
+	frameCount, _ := slices.BinarySearch(p.captureTimes, client.Now().Add(-age))
+	return frameCount
 }
 
 func (p *press) release() {
@@ -149,8 +191,14 @@ func (p *press) checkDeadlines() {
 }
 
 func (p *press) handleEvent(c *connection, event browser.EventFields) {
+	if event.Type == browser.EventFramesConfirmed && event.Token == p.token && p.routes[c] != nil {
+		p.confirmedCount = max(p.confirmedCount, event.FrameCount)
+	}
 	if p.checkDeadlines(); p.routes[c] == nil || event.Request != p.request {
 		return
+	}
+	if c == p.target {
+		p.answeredAt = client.Now()
 	}
 	if event.LeaseExpiry != 0 {
 		p.leaseExpiry = max(p.leaseExpiry, c.convertToLocal(event.LeaseExpiry))
