@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,7 +27,7 @@ func (s *Service) FetchHandset(name string, done func(HandsetInfo, error)) {
 // FetchDisplayNames maps each of the handsets that has a display name to it. It omits those whose
 // range does not answer.
 func (s *Service) FetchDisplayNames(handsets []string, done func(map[string]string)) {
-	s.fetchHandsetsByName(handsets, func(records map[string]*wire.HandsetRecord, _ map[string]error) {
+	s.fetchHandsetsByName(handsets, false, func(records map[string]*wire.HandsetRecord, _ map[string]error) {
 		displayNames := map[string]string{}
 		for name, record := range records {
 			if record.DisplayName != "" {
@@ -64,14 +63,9 @@ func (h NameHistory) GetDisplayName(handset string, instant time.Time) string {
 
 // FetchNameHistory reads the display names of handsets, deleted ones included.
 func (s *Service) FetchNameHistory(handsets []string, done func(NameHistory)) {
-	records := map[string]*wire.HandsetRecord{}
-	s.fetchByName(handsets, wire.HandsetID, func(names []string) *wire.DirectoryQuery {
-		return newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: names, WithDeleted: true})
-	}, func(answer *wire.DirectoryAnswer) {
-		for _, record := range answer.Handsets {
-			records[record.Name] = record
-		}
-	}, func(errs map[string]error) { done(NameHistory{records, errs}) })
+	s.fetchHandsetsByName(handsets, true, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
+		done(NameHistory{records, errs})
+	})
 }
 
 // ListHandsets reads the handsets that have one of the tags, or all if there are no tags, in no
@@ -79,11 +73,8 @@ func (s *Service) FetchNameHistory(handsets []string, done func(NameHistory)) {
 // receives the results of the others together with the error.
 func (s *Service) ListHandsets(tags []string, done func([]HandsetInfo, error)) {
 	handsets := []HandsetInfo{}
-	s.fetchAllRanges(newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}),
-		func(answer *wire.DirectoryAnswer) {
-			handsets = append(handsets, convertAll(answer.Handsets, s.describeHandset)...)
-		},
-		func(err error) { done(handsets, err) })
+	collect := func(record *wire.HandsetRecord) { handsets = append(handsets, s.describeHandset(record)) }
+	s.searchHandsets(tags, collect, func(errs rangeErrors) { done(handsets, errs.getFirst()) })
 }
 
 func newGroupQuery(query *wire.DirectoryQuery_Groups) *wire.DirectoryQuery {
@@ -131,16 +122,4 @@ func isScan(query *wire.DirectoryQuery) bool {
 	return query.GetSearch() != nil || query.GetRecordingAccess().GetMembersAtVersion() != 0 ||
 		handsets != nil && len(handsets.Names) == 0 ||
 		groups != nil && (len(groups.Names) == 0 || groups.WithMembers)
-}
-
-// fetchAllRanges passes the answer of each available range to collect, and the first error to done.
-func (s *Service) fetchAllRanges(query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(error)) {
-	var firstErr error
-	visitConcurrently(s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
-		s.fetchAnswer(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
-			firstErr = cmp.Or(firstErr, err)
-			collect(answer)
-			finishRange()
-		})
-	}, func() { done(firstErr) })
 }

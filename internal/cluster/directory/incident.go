@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
 )
 
 // incidentNameCount is how many names an incident can take: its own, then NAME~2, NAME~3 and so on.
@@ -108,7 +109,7 @@ func (s *Service) changeIncident(
 			finish()
 		})
 	}
-	runConcurrently([]func(func()){locate, selection.selectMembers}, func() {
+	rpc.RunAll([]func(func()){locate, selection.selectMembers}, func() {
 		if err := cmp.Or(checkLocation(location), selection.getError()); err != nil {
 			done(IncidentChange{}, err)
 			return
@@ -214,15 +215,15 @@ type IncidentList struct {
 func (s *Service) ListIncidents(done func(IncidentList)) {
 	query := newGroupQuery(&wire.DirectoryQuery_Groups{SelectsIncidents: true})
 	list := IncidentList{Incidents: []GroupInfo{}}
-	s.fetchAvailableRanges(query, func(answer *wire.DirectoryAnswer) {
+	s.fetchAllRanges(query, func(answer *wire.DirectoryAnswer) {
 		for _, record := range answer.Groups {
 			// A leader of the previous release also returns standing groups.
 			if record.IsIncident {
 				list.Incidents = append(list.Incidents, describeGroup(record))
 			}
 		}
-	}, func(unansweredCount int) {
-		list.UnansweredRangeCount = unansweredCount
+	}, func(errs rangeErrors) {
+		list.UnansweredRangeCount = len(errs)
 		slices.SortFunc(list.Incidents, func(a, b GroupInfo) int { return cmp.Compare(a.Name, b.Name) })
 		done(list)
 	})

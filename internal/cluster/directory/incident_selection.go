@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
 )
 
 // incidentSelection finds the members of an incident and their permissions. A member of selected groups
@@ -39,7 +40,7 @@ func newIncidentSelection(service *Service, spec IncidentSpec) *incidentSelectio
 }
 
 func (s *incidentSelection) selectMembers(done func()) {
-	runConcurrently([]func(func()){s.selectGroups, s.selectTags, s.selectNames}, func() {
+	rpc.RunAll([]func(func()){s.selectGroups, s.selectTags, s.selectNames}, func() {
 		for _, name := range slices.Concat(s.spec.Handsets, s.inheritedNames) {
 			delete(s.sources, name)
 		}
@@ -126,7 +127,7 @@ func (s *incidentSelection) selectGroups(done func()) {
 					s.addSources(record.Name, cmp.Or(assignment.Selection, newGroupSelection(assignment.Group, assignment.Version)))
 				}
 			}
-		}, func(bool) { done() })
+		}, func(rangeErrors) { done() })
 	})
 }
 
@@ -145,8 +146,8 @@ func (s *incidentSelection) selectTags(done func()) {
 			s.individuals[record.Name] = record
 			s.addSources(record.Name, &wire.MemberSelection{Tags: slices.DeleteFunc(record.Tags, isUnselected)})
 		}
-	}, func(isComplete bool) {
-		if !isComplete {
+	}, func(errs rangeErrors) {
+		if len(errs) > 0 {
 			s.addWarning("the search for tags was incomplete")
 		} else if len(unusedTags) > 0 {
 			s.refuse(CodeNotFound, "no handset has the tag %q", unusedTags[0])
@@ -156,9 +157,10 @@ func (s *incidentSelection) selectTags(done func()) {
 }
 
 func (s *incidentSelection) selectNames(done func()) {
-	s.service.fetchHandsetsByName(s.spec.Handsets, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
+	names := s.spec.Handsets
+	s.service.fetchHandsetsByName(names, false, func(records map[string]*wire.HandsetRecord, errs map[string]error) {
 		var unknown []string
-		for _, name := range s.spec.Handsets {
+		for _, name := range names {
 			switch record := records[name]; {
 			case record.GetIsRevoked():
 				s.refuse(CodeInvalid, "handset %q is revoked", name)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
 )
 
 // maxPageCount is how many pages a listing has, unless there are fewer ranges.
@@ -67,7 +68,7 @@ func (s *Service) fetchPage(index int, query *wire.DirectoryQuery, done func(Pag
 func (s *Service) fetchSpan(span rangeSpan, query *wire.DirectoryQuery, done func(Page, error)) {
 	page := Page{Count: s.countPages(), answers: map[wire.RangeID][]byte{}, nowMillis: s.env.WallClock().UnixMilli()}
 	var firstErr error
-	visitConcurrently(span.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
+	rpc.VisitWithLimit(maxRangeRequests, span.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
 		s.fetchEncodedAnswer(rangeID, query, func(encoded []byte, err error) {
 			page.answers[rangeID], firstErr = encoded, cmp.Or(firstErr, wrapRangeError(rangeID, err))
 			finishRange()

@@ -11,9 +11,7 @@ import (
 const (
 	// MaxSearchLimit is the largest number of matches in one SearchResult.
 	MaxSearchLimit = 200
-	// maxAwaitedSearchRanges covers the smallest default overlay in one round trip.
-	maxAwaitedSearchRanges = 256
-	maxSearchWords         = 16
+	maxSearchWords = 16
 )
 
 // SearchKind is the kind of name that a search selects.
@@ -59,15 +57,15 @@ func (s *Service) Search(query SearchQuery, done func(SearchResult, error)) {
 		return
 	}
 	matches := matchSet{}
-	s.fetchAvailableRanges(request, func(answer *wire.DirectoryAnswer) {
+	s.fetchAllRanges(request, func(answer *wire.DirectoryAnswer) {
 		for _, match := range answer.Search.GetMatches() {
 			matches.add(match)
 		}
-	}, func(unansweredCount int) {
+	}, func(errs rangeErrors) {
 		done(SearchResult{
 			Matches:              convertAll(matches.listFirst(query.Limit), describeMatch),
 			HasMore:              len(matches) > query.Limit,
-			UnansweredRangeCount: unansweredCount,
+			UnansweredRangeCount: len(errs),
 		}, nil)
 	})
 }

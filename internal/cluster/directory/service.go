@@ -18,6 +18,7 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
 )
 
@@ -36,7 +37,8 @@ type Service struct {
 
 	outboxSender     *outboxSender
 	registrar        *registrar
-	presence         *presenceCollector
+	presenceCalls    *rpc.Table[*wire.PresenceRequest, *wire.PresenceResponse]
+	listListeners    func(group wire.ID) []wire.ID
 	revocations      *revocationCache
 	serversValidFrom time.Time
 }
@@ -55,7 +57,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	s.outboxSender = newOutboxSender(s)
 	s.registrar = newRegistrar(s)
 	startRegistrarMonitor(s)
-	s.presence = newPresenceCollector(s)
+	s.initializePresenceCalls()
 	s.revocations = newRevocationCache(s)
 	host.Register(wire.ModuleDirectory, s.createShard)
 	return s

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
 )
 
 // maxRangeRequests bounds the requests to ranges that one operation has in progress.
@@ -91,10 +92,10 @@ func (s *Service) removeFromAllGroups(actor string, handsets []string, done func
 			}
 			removals = append(removals, removal)
 		}
-	}, func(searchErr error) {
+	}, func(searchErrs rangeErrors) {
 		s.ChangeGroups(actor, removals, func(outcomes []Outcome) {
 			outcomes = slices.DeleteFunc(outcomes, func(outcome Outcome) bool { return hasErrorCode(outcome.Err, CodeNotFound) })
-			done(wasMember, cmp.Or(searchErr, FindError(outcomes)))
+			done(wasMember, cmp.Or(searchErrs.getFirst(), FindError(outcomes)))
 		})
 	})
 }
@@ -138,7 +139,7 @@ func (b *batch) addForHandset(index int, handset string, change *wire.DirectoryC
 }
 
 func (b *batch) submit(done func([]Outcome)) {
-	visitConcurrently(slices.Sorted(maps.Keys(b.parts)), b.submitPart, func() { done(b.outcomes) })
+	rpc.VisitWithLimit(maxRangeRequests, slices.Sorted(maps.Keys(b.parts)), b.submitPart, func() { done(b.outcomes) })
 }
 
 func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
@@ -218,28 +219,4 @@ func wrapRangeError(rangeID wire.RangeID, err error) error {
 		return fmt.Errorf("range %d: %w", rangeID, err)
 	}
 	return nil
-}
-
-// visitConcurrently runs the asynchronous visit for each item, at most maxRangeRequests at a time,
-// and calls done after the last has finished.
-func visitConcurrently[T any](items []T, visit func(item T, done func()), done func()) {
-	visitWithLimit(maxRangeRequests, items, visit, done)
-}
-
-// visitWithLimit is visitConcurrently with at most limit visits at a time.
-func visitWithLimit[T any](limit int, items []T, visit func(item T, done func()), done func()) {
-	workerCount := limit
-	var visitNext func()
-	visitNext = func() {
-		if len(items) > 0 {
-			item := items[0]
-			items = items[1:]
-			visit(item, visitNext)
-		} else if workerCount--; workerCount == 0 {
-			done()
-		}
-	}
-	for range limit {
-		visitNext()
-	}
 }

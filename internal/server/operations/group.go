@@ -5,6 +5,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/rpc"
 )
 
 // FetchGroupStatus describes a group. Without a majority it returns what is known, not an error.
@@ -20,10 +21,8 @@ func (s *Service) FetchGroupStatus(name string, done func(GroupStatus, error)) {
 		if err == nil {
 			steps = append(steps, s.fillFloor, s.fillConnected)
 		}
-		countDown := newCountdown(len(steps), func() { done(*status, nil) })
-		for _, step := range steps {
-			step(status, countDown)
-		}
+		runStep := func(step func(*GroupStatus, func()), finish func()) { step(status, finish) }
+		rpc.VisitAll(steps, runStep, func() { done(*status, nil) })
 	})
 }
 

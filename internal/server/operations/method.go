@@ -86,25 +86,14 @@ func (m method[Argument, Result]) call(s *Service, server wire.ID, argument Argu
 // callAll calls every server, and passes the results of those that answered to done.
 func (m method[Argument, Result]) callAll(s *Service, servers []wire.ID, argument Argument, done func(map[wire.ID]Result)) {
 	results := make(map[wire.ID]Result, len(servers))
-	countDown := newCountdown(len(servers)+1, func() { done(results) })
-	for _, server := range servers {
+	rpc.VisitAll(servers, func(server wire.ID, finish func()) {
 		m.call(s, server, argument, func(result Result, err error) {
 			if err == nil {
 				results[server] = result
 			}
-			countDown()
+			finish()
 		})
-	}
-	countDown()
-}
-
-// newCountdown returns a function whose call number count runs done.
-func newCountdown(count int, done func()) func() {
-	return func() {
-		if count--; count == 0 {
-			done()
-		}
-	}
+	}, func() { done(results) })
 }
 
 func (s *Service) serveRequest(

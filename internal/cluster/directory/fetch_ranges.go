@@ -9,10 +9,14 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/replica"
+	"ringtalk/internal/cluster/rpc"
 )
 
 // majorityCheckInterval is how often a read of several ranges checks whether to give up.
 const majorityCheckInterval = 500 * time.Millisecond
+
+// maxRangeReads bounds the reads of one operation. It covers the smallest default overlay in one round trip.
+const maxRangeReads = 256
 
 // fetchUnlessMajorityIsDown is fetchAnswer, but does not wait for the whole timeout once most of the
 // range's voters are known to be down.
@@ -59,17 +63,15 @@ func (s *Service) fetchByName(
 		rangeID := s.findRange(computeID(name))
 		namesByRange[rangeID] = append(namesByRange[rangeID], name)
 	}
-	visitConcurrently(slices.Sorted(maps.Keys(namesByRange)), func(rangeID wire.RangeID, finishRange func()) {
-		s.fetchUnlessMajorityIsDown(rangeID, buildQuery(namesByRange[rangeID]), func(answer *wire.DirectoryAnswer, err error) {
-			collect(answer)
-			if err != nil {
-				for _, name := range namesByRange[rangeID] {
-					errs[name] = err
-				}
+	buildRangeQuery := func(rangeID wire.RangeID) *wire.DirectoryQuery { return buildQuery(namesByRange[rangeID]) }
+	s.fetchRanges(slices.Sorted(maps.Keys(namesByRange)), buildRangeQuery, collect, func(rangeErrs rangeErrors) {
+		for rangeID, err := range rangeErrs {
+			for _, name := range namesByRange[rangeID] {
+				errs[name] = err
 			}
-			finishRange()
-		})
-	}, func() { done(errs) })
+		}
+		done(errs)
+	})
 }
 
 // fetchGroupsByName reads groups with their members. A name in neither result does not exist.
@@ -86,11 +88,11 @@ func (s *Service) fetchGroupsByName(names []string, done func(groups map[string]
 
 // fetchHandsetsByName is like fetchGroupsByName for the records of handsets.
 func (s *Service) fetchHandsetsByName(
-	names []string, done func(records map[string]*wire.HandsetRecord, errs map[string]error),
+	names []string, withDeleted bool, done func(records map[string]*wire.HandsetRecord, errs map[string]error),
 ) {
 	records := map[string]*wire.HandsetRecord{}
 	s.fetchByName(names, wire.HandsetID, func(names []string) *wire.DirectoryQuery {
-		return newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: names})
+		return newHandsetQuery(&wire.DirectoryQuery_Handsets{Names: names, WithDeleted: withDeleted})
 	}, func(answer *wire.DirectoryAnswer) {
 		for _, record := range answer.Handsets {
 			records[record.Name] = record
@@ -99,31 +101,43 @@ func (s *Service) fetchHandsetsByName(
 }
 
 // searchHandsets visits the handsets that have one of the tags, or all if there are no tags.
-func (s *Service) searchHandsets(tags []string, visit func(*wire.HandsetRecord), done func(isComplete bool)) {
-	s.fetchAvailableRanges(newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}), func(answer *wire.DirectoryAnswer) {
+func (s *Service) searchHandsets(tags []string, visit func(*wire.HandsetRecord), done func(rangeErrors)) {
+	s.fetchAllRanges(newHandsetQuery(&wire.DirectoryQuery_Handsets{Tags: tags}), func(answer *wire.DirectoryAnswer) {
 		for _, record := range answer.Handsets {
 			visit(record)
 		}
-	}, func(unansweredCount int) { done(unansweredCount == 0) })
+	}, done)
 }
 
-// fetchAvailableRanges passes the answer of each range to collect. That of a range without a majority is empty.
-func (s *Service) fetchAvailableRanges(
-	query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(unansweredCount int),
+// rangeErrors has the error of each range that did not answer.
+type rangeErrors map[wire.RangeID]error
+
+// getFirst returns the error of the lowest range, or nil.
+func (e rangeErrors) getFirst() error {
+	if len(e) == 0 {
+		return nil
+	}
+	return e[slices.Min(slices.Collect(maps.Keys(e)))]
+}
+
+// fetchRanges passes the answer of each range to collect. That of a range without a majority is empty.
+func (s *Service) fetchRanges(
+	rangeIDs []wire.RangeID, buildQuery func(wire.RangeID) *wire.DirectoryQuery,
+	collect func(*wire.DirectoryAnswer), done func(rangeErrors),
 ) {
-	unansweredCount := 0
-	visitWithLimit(maxAwaitedSearchRanges, s.listRanges(), func(rangeID wire.RangeID, finishRange func()) {
-		s.fetchUnlessMajorityIsDown(rangeID, query, func(answer *wire.DirectoryAnswer, err error) {
-			if err != nil {
-				unansweredCount++
+	errs := rangeErrors{}
+	rpc.VisitWithLimit(maxRangeReads, rangeIDs, func(rangeID wire.RangeID, finishRange func()) {
+		s.fetchUnlessMajorityIsDown(rangeID, buildQuery(rangeID), func(answer *wire.DirectoryAnswer, err error) {
+			if collect(answer); err != nil {
+				errs[rangeID] = err
 			}
-			collect(answer)
 			finishRange()
 		})
-	}, func() { done(unansweredCount) })
+	}, func() { done(errs) })
 }
 
-// runConcurrently starts the asynchronous steps, and calls done after the last has finished.
-func runConcurrently(steps []func(finish func()), done func()) {
-	visitConcurrently(steps, func(step func(func()), finish func()) { step(finish) }, done)
+func (s *Service) fetchAllRanges(
+	query *wire.DirectoryQuery, collect func(*wire.DirectoryAnswer), done func(rangeErrors),
+) {
+	s.fetchRanges(s.listRanges(), func(wire.RangeID) *wire.DirectoryQuery { return query }, collect, done)
 }
