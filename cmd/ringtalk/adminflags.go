@@ -100,12 +100,17 @@ func (s *adminSession) printResult(value any, printText func(w io.Writer)) error
 	return table.Flush()
 }
 
-// confirmChange reports a change that has no result of its own, unless err is set.
-func (s *adminSession) confirmChange(err error, kind, name, outcome string) error {
+// printResponse is printResult for the value of a request, unless that failed with err.
+func (s *adminSession) printResponse(err error, value any, printText func(w io.Writer)) error {
 	if err != nil {
 		return err
 	}
-	return s.printResult(map[string]string{kind: name, "outcome": outcome}, func(w io.Writer) {
+	return s.printResult(value, printText)
+}
+
+// confirmChange reports a change that has no result of its own, unless err is set.
+func (s *adminSession) confirmChange(err error, kind, name, outcome string) error {
+	return s.printResponse(err, map[string]string{kind: name, "outcome": outcome}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s %q %s\n", kind, name, outcome)
 	})
 }

@@ -18,10 +18,7 @@ func init() {
 		Use: "list", Short: "List the unacknowledged alarms, oldest first", Args: cobra.NoArgs,
 	}, func(s *adminSession, _ []string) error {
 		alarms, err := s.client.ListAlarms(s.ctx, includesAcknowledged)
-		if err != nil {
-			return err
-		}
-		return s.printResult(alarms, func(w io.Writer) { printAlarms(w, alarms...) })
+		return s.printResponse(err, alarms, func(w io.Writer) { printAlarms(w, alarms...) })
 	})
 	list.Flags().BoolVar(&includesAcknowledged, "all", false, "also list the alarms acknowledged within the last week")
 	command := newParentCommand("alarm", "List and acknowledge emergency alarms")

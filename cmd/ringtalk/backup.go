@@ -41,10 +41,7 @@ func writeBackup(s *adminSession, args []string) error {
 		created, err = backup.Write(s.ctx, s.client, output)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return s.printResult(created, func(w io.Writer) {
+	return s.printResponse(err, created, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %d ranges to %s. It does not hold the CA key; keep a copy of authority.key too.\n", created.RangeCount, args[0])
 		fmt.Fprintln(w, recordingBackupAdvice)
 	})

@@ -59,10 +59,7 @@ func deleteGroup(s *adminSession, args []string) error {
 
 func listGroups(s *adminSession, _ []string) error {
 	groups, err := s.client.ListGroups(s.ctx)
-	if err != nil {
-		return err
-	}
-	return s.printResult(groups, func(w io.Writer) {
+	return s.printResponse(err, groups, func(w io.Writer) {
 		fmt.Fprintln(w, "GROUP\tMEMBERS\tMAX BURST\tQUEUE LIMIT\tINCIDENT\tRETENTION")
 		for _, group := range groups {
 			maxBurst := time.Duration(group.MaxBurstMillis) * time.Millisecond

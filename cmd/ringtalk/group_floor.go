@@ -36,10 +36,7 @@ func acknowledgeGroup(s *adminSession, args []string) error {
 
 func showGroup(s *adminSession, args []string) error {
 	status, err := s.client.ShowGroup(s.ctx, args[0])
-	if err != nil {
-		return err
-	}
-	return s.printResult(status, func(w io.Writer) {
+	return s.printResponse(err, status, func(w io.Writer) {
 		fmt.Fprintf(w, "Group:\t%s\nReplicas:\t%s\n", status.Name, formatRange(status.Range))
 		if status.HasMajority {
 			printFloor(w, status)

@@ -88,10 +88,7 @@ func deleteHandset(s *adminSession, args []string) error {
 
 func showHandset(s *adminSession, args []string) error {
 	handset, err := s.client.GetHandset(s.ctx, args[0])
-	if err != nil {
-		return err
-	}
-	return s.printResult(handset, func(w io.Writer) {
+	return s.printResponse(err, handset, func(w io.Writer) {
 		printHandsets(w, handset)
 		printConnections(w, handset.Connections)
 	})
@@ -101,10 +98,7 @@ func newHandsetListCommand() *cobra.Command {
 	var tags []string
 	command := newAdminCommand(cobra.Command{Use: "list", Short: "List the handsets", Args: cobra.NoArgs}, func(s *adminSession, _ []string) error {
 		handsets, err := s.client.ListHandsets(s.ctx, tags...)
-		if err != nil {
-			return err
-		}
-		return s.printResult(handsets, func(w io.Writer) { printHandsets(w, handsets...) })
+		return s.printResponse(err, handsets, func(w io.Writer) { printHandsets(w, handsets...) })
 	})
 	command.Flags().StringSliceVar(&tags, "tag", nil, "list only the handsets with one of these tags")
 	return command

@@ -62,10 +62,7 @@ func removeMembers(s *adminSession, args []string) error {
 
 func listMembers(s *adminSession, args []string) error {
 	group, err := s.client.GetGroup(s.ctx, args[0])
-	if err != nil {
-		return err
-	}
-	return s.printResult(group, func(w io.Writer) {
+	return s.printResponse(err, group, func(w io.Writer) {
 		fmt.Fprintln(w, "HANDSET\tRECEIVE ONLY\tMAX PRIORITY")
 		for _, member := range group.Members {
 			fmt.Fprintf(w, "%s\t%t\t%d\n", member.Name, member.ReceiveOnly, member.MaxPriority)

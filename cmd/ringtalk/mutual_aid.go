@@ -69,10 +69,7 @@ func newMutualAidStartCommand() *cobra.Command {
 
 func endMutualAid(s *adminSession, args []string) error {
 	result, err := s.client.EndMutualAid(s.ctx, args[0])
-	if err != nil {
-		return err
-	}
-	return s.printResult(result, func(w io.Writer) {
+	return s.printResponse(err, result, func(w io.Writer) {
 		fmt.Fprintf(w, "%d handsets are revoked, deleted and removed from their groups\n", len(result.Deleted))
 		if len(result.Kept) > 0 {
 			fmt.Fprintln(w, "kept, because they have no expiry date:", strings.Join(result.Kept, ", "))

@@ -115,10 +115,7 @@ func showOrSetRetention(s *adminSession, args []string) (err error) {
 	} else if err = setting.Retention.UnmarshalText([]byte(args[0])); err == nil {
 		err = s.client.SetDefaultRetention(s.ctx, setting)
 	}
-	if err != nil {
-		return err
-	}
-	return s.printResult(setting, func(w io.Writer) {
+	return s.printResponse(err, setting, func(w io.Writer) {
 		fmt.Fprintln(w, "retention of the groups without their own:", setting.Retention)
 	})
 }
@@ -159,10 +156,7 @@ func printDelivery(s *adminSession, args []string) error {
 		return printDeliveries(s, args[0], token)
 	}
 	delivery, err := s.client.FetchDelivery(s.ctx, args[0], token, args[2])
-	if err != nil {
-		return err
-	}
-	return s.printResult(delivery, func(w io.Writer) {
+	return s.printResponse(err, delivery, func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s\n", delivery.Outcome, formatExplanation(delivery))
 	})
 }

@@ -25,10 +25,7 @@ func init() {
 		if err == nil && len(lostServers) > 0 {
 			recovery, err = s.client.ApplyRecovery(s.ctx, recovery, lostServers)
 		}
-		if err != nil {
-			return err
-		}
-		return s.printResult(recovery, func(w io.Writer) { printRecovery(w, recovery) })
+		return s.printResponse(err, recovery, func(w io.Writer) { printRecovery(w, recovery) })
 	})
 	command.Flags().StringSliceVar(&lostServers, "lost", nil, "`names` of the servers that you confirm to be stopped and lost")
 	rootCommand.AddCommand(command)

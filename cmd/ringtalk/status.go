@@ -21,10 +21,7 @@ func init() {
 		Use: "status", Short: "Show the servers, handoffs, under-replicated ranges and groups without a majority", Args: cobra.NoArgs,
 	}, func(s *adminSession, _ []string) error {
 		status, err := s.client.GetStatus(s.ctx)
-		if err != nil {
-			return err
-		}
-		return s.printResult(status, func(w io.Writer) { printClusterStatus(w, status) })
+		return s.printResponse(err, status, func(w io.Writer) { printClusterStatus(w, status) })
 	}))
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ringtalk/internal/base/quality"
-	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/server/node"
 	"ringtalk/internal/server/operations"
@@ -97,12 +96,10 @@ func sampleTransport(n *node.Node) []sample {
 
 func sampleOverlay(n *node.Node) []sample {
 	var memberCount, downCount, failedCount int
-	for _, member := range n.Overlay.Members() {
-		if member.State != overlay.StateLeft {
-			memberCount++
-			downCount += countIf(!n.Overlay.IsAlive(member.ID))
-			failedCount += countIf(member.IsFailed)
-		}
+	for _, member := range n.Overlay.ListCurrentMembers() {
+		memberCount++
+		downCount += countIf(!n.Overlay.IsAlive(member.ID))
+		failedCount += countIf(member.IsFailed)
 	}
 	stats := n.Overlay.Stats()
 	return []sample{

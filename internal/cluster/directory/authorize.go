@@ -89,8 +89,8 @@ func (s *Service) RevokeServer(name string, done func(validFrom time.Time)) {
 func (s *Service) announceRevocations(entries []*wire.Revocation) {
 	list := &wire.RevocationList{Revocations: entries}
 	s.revocations.adoptList(list)
-	for _, server := range s.listOtherServers() {
-		s.overlay.SendProto(server.ID, wire.KindRevocationList, list)
+	for _, server := range s.overlay.ListPeers() {
+		s.overlay.SendProto(server, wire.KindRevocationList, list)
 	}
 }
 

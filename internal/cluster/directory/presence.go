@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
 )
@@ -48,7 +47,7 @@ func (s *Service) FetchHandsetPresence(name string, done func(Presence)) {
 // listPresenceServers returns the other servers that can have a selected handset. A handset registers at a replica of its range.
 func (s *Service) listPresenceServers(request *wire.PresenceRequest) (servers []wire.ID) {
 	if request.EndRange == 0 {
-		return convertAll(s.listOtherServers(), func(server overlay.Member) wire.ID { return server.ID })
+		return s.overlay.ListPeers()
 	}
 	for rangeID := request.FirstRange; rangeID < request.EndRange; rangeID++ {
 		servers = append(servers, s.overlay.LocateRange(wire.RangeID(rangeID)).ListServers()...)

@@ -110,9 +110,9 @@ func (c *revocationCache) pushList() {
 	if revision := local.newRevision(local.revocationsVersion); revision.IsAfter(c.revision) {
 		c.adoptList(encodeDifference(local.revocations, revision, c.revision))
 	}
-	for _, server := range c.service.listOtherServers() {
-		if c.revision.IsAfter(c.confirmed[server.ID]) {
-			c.requestStatus(server.ID)
+	for _, server := range c.service.overlay.ListPeers() {
+		if c.revision.IsAfter(c.confirmed[server]) {
+			c.requestStatus(server)
 			c.pushTimer.ResetAfter(revocationPushInterval)
 		}
 	}
@@ -120,8 +120,8 @@ func (c *revocationCache) pushList() {
 
 func (c *revocationCache) gossipRevision() {
 	env := c.service.env
-	if servers := c.service.listOtherServers(); len(servers) > 0 {
-		c.requestStatus(servers[env.Random.IntN(len(servers))].ID)
+	if servers := c.service.overlay.ListPeers(); len(servers) > 0 {
+		c.requestStatus(servers[env.Random.IntN(len(servers))])
 	}
 	c.gossipTimer.ResetAfter(env.AddJitter(c.gossipInterval))
 	c.gossipInterval = min(2*c.gossipInterval, maxRevocationGossipInterval)

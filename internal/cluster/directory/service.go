@@ -132,13 +132,3 @@ func (s *Service) notifyGroupObservers(groupIDs []wire.ID) {
 }
 
 func (s *Service) findRange(id wire.ID) wire.RangeID { return id.Range(s.overlay.RangeCount()) }
-
-// listOtherServers returns the other servers that have not left the overlay.
-func (s *Service) listOtherServers() (servers []overlay.Member) {
-	for _, member := range s.overlay.Members() {
-		if member.ID != s.overlay.SelfID() && member.State != overlay.StateLeft {
-			servers = append(servers, member)
-		}
-	}
-	return servers
-}

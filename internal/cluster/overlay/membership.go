@@ -261,3 +261,18 @@ func compareBool(left, right bool) int {
 		return -1
 	}
 }
+
+// ListCurrentMembers is Members without the servers that have left.
+func (o *Overlay) ListCurrentMembers() []Member {
+	return slices.DeleteFunc(o.Members(), func(member Member) bool { return member.State == StateLeft })
+}
+
+// ListPeers returns the Node-IDs of the other current members.
+func (o *Overlay) ListPeers() (peers []wire.ID) {
+	for _, member := range o.ListCurrentMembers() {
+		if member.ID != o.self.ID {
+			peers = append(peers, member.ID)
+		}
+	}
+	return peers
+}

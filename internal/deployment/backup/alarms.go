@@ -3,9 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/json"
-	"net/http"
 
-	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/admin"
 )
 
@@ -14,9 +12,6 @@ const alarmsName = "alarms.json"
 
 func (m *Manifest) addAlarms(ctx context.Context, client *admin.Client, file *fileWriter) error {
 	alarms, err := client.ListAlarms(ctx, false)
-	if httpapi.GetStatus(err) == http.StatusNotFound {
-		return nil // A server without alarms keeps the emergencies in the ranges.
-	}
 	if m.AlarmCount = len(alarms); err != nil || m.AlarmCount == 0 {
 		return err
 	}

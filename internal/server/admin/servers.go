@@ -129,9 +129,6 @@ func (c *Client) CancelDrain(ctx context.Context, name string) error {
 func (c *Client) RemoveServer(ctx context.Context, name string, isForced bool) (validFrom time.Time, err error) {
 	path := joinPath(serversPath, name) + "?force=" + strconv.FormatBool(isForced)
 	response, err := callForResult[revocationResponse](ctx, c, http.MethodDelete, path, nil)
-	if err == nil && response.ValidFrom.IsZero() {
-		err = fmt.Errorf("server %s is removed, but not revoked, because the server that answered needs an upgrade", name)
-	}
 	return response.ValidFrom, err
 }
 

@@ -11,7 +11,6 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/cluster/overlay"
 )
 
 // Every server archives the audit records that it sees, and copies its archive to the archivists:
@@ -183,12 +182,9 @@ func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
 // what they have not yet copied, and then the archivists, so it misses no entry that is in transit.
 func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, error)) {
 	archivists := s.listArchivists()
-	var others []wire.ID
-	for _, member := range s.Overlay.Members() {
-		if member.State != overlay.StateLeft && s.Overlay.IsAlive(member.ID) && !slices.Contains(archivists, member.ID) {
-			others = append(others, member.ID)
-		}
-	}
+	others := slices.DeleteFunc(s.Overlay.ListPeers(), func(peer wire.ID) bool {
+		return !s.Overlay.IsAlive(peer) || slices.Contains(archivists, peer)
+	})
 	auditPageMethod.callAll(s, others, auditQuery{filter, archivists}, func(pages map[wire.ID]audit.Page) {
 		auditPageMethod.callAll(s, archivists, auditQuery{Filter: filter}, func(archivistPages map[wire.ID]audit.Page) {
 			if len(archivistPages) == 0 {

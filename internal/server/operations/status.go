@@ -12,11 +12,7 @@ func (s *Service) FetchStatus(done func(ClusterStatus)) {
 	if s.statusWaiters = append(s.statusWaiters, done); len(s.statusWaiters) > 1 {
 		return
 	}
-	members := slices.DeleteFunc(s.Overlay.Members(), func(member overlay.Member) bool { return member.State == overlay.StateLeft })
-	servers := make([]wire.ID, len(members))
-	for index, member := range members {
-		servers[index] = member.ID
-	}
+	members, servers := s.Overlay.ListCurrentMembers(), append(s.Overlay.ListPeers(), s.Overlay.SelfID())
 	reportMethod.callAll(s, servers, true, func(reports map[wire.ID]report) {
 		status, waiters := s.combineReports(members, reports), s.statusWaiters
 		s.statusWaiters = nil
