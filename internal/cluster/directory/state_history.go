@@ -40,7 +40,7 @@ func (t *transaction) trackIncarnations(group *Group, change *wire.GroupChange) 
 		// The previous release would give the members of an earlier incarnation the bursts of a later one.
 		delete(t.closedGroups, wire.GroupID(group.Name))
 	}
-	if isRetentionChange(change) {
+	if setsRetention(change) {
 		t.extendClosedRetention(change.Group)
 	}
 	if change.Mode != wire.GroupChange_MODE_DELETE || !t.isUpgraded && !group.IsIncident {
@@ -57,11 +57,16 @@ func (t *transaction) trackIncarnations(group *Group, change *wire.GroupChange) 
 	}
 }
 
+// setsRetention reports whether change sets the retention of a group that may exist already.
+func setsRetention(change *wire.GroupChange) bool {
+	isUpdate := change.Mode != wire.GroupChange_MODE_CREATE && change.Mode != wire.GroupChange_MODE_DELETE
+	return isUpdate && change.Group != nil && change.Group.RetentionS != nil
+}
+
 // isRetentionChange reports whether change sets the retention of an existing group, and none of its members.
 func isRetentionChange(change *wire.GroupChange) bool {
 	hasMembers := len(change.Group.GetMembers())+len(change.RemovedMembers) > 0
-	hasRetention := change.Group != nil && change.Group.RetentionS != nil
-	return change.Mode == wire.GroupChange_MODE_UPDATE && hasRetention && !hasMembers
+	return change.Mode == wire.GroupChange_MODE_UPDATE && setsRetention(change) && !hasMembers
 }
 
 // extendClosedRetention gives the retention of settings to the closed incarnations that have a shorter one.

@@ -132,3 +132,15 @@ func TestRestoredReplicaKeepsAnIdenticalHistory(t *testing.T) {
 	}
 	assert.Positive(t, lapseCount)
 }
+
+func TestRaisedRetentionReachesClosedIncarnationsInEveryMode(t *testing.T) {
+	for _, mode := range []Mode{ModeMerge, ModeUpdate, ModeReplace} {
+		f, retention := newStateFixture(), NewRetention(90*clock.Day)
+		f.upgrade()
+		f.changeGroup(t, GroupChange{Name: "storm", IsIncident: true})
+		f.changeGroup(t, GroupChange{Name: "storm", Mode: ModeDelete})
+		f.changeGroup(t, GroupChange{Name: "storm", IsIncident: true})
+		f.changeGroup(t, GroupChange{Name: "storm", Mode: mode, Retention: &retention, Members: NewMembers("bob")})
+		assert.Equal(t, retention, f.closedGroups[wire.GroupID("storm")][0].Retention, mode)
+	}
+}
