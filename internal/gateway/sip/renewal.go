@@ -18,17 +18,18 @@ const (
 	renewalGroup = "\x00renewal"
 )
 
-// configureRenewal gives each account its renewal settings.
+// configureRenewal gives each account its settings for renewal_urls. Without those, the client's default applies.
 func (g *Gateway) configureRenewal() (err error) {
 	enrollment := client.EnrollmentConfig{URLs: g.config.RenewalURLs}
-	if len(enrollment.URLs) > 0 {
-		if _, err := httpapi.NewCaller(httpapi.CallerConfig{URLs: enrollment.URLs}); err != nil {
-			return fmt.Errorf("renewal_urls: %w", err)
-		}
-		if g.config.TLSAuthorityFile != "" {
-			if enrollment.HTTPClient, err = httpapi.LoadHTTPSClient(g.config.TLSAuthorityFile); err != nil {
-				return fmt.Errorf("tls_ca_file: %w", err)
-			}
+	if len(enrollment.URLs) == 0 {
+		return nil
+	}
+	if _, err := httpapi.NewCaller(httpapi.CallerConfig{URLs: enrollment.URLs}); err != nil {
+		return fmt.Errorf("renewal_urls: %w", err)
+	}
+	if g.config.TLSAuthorityFile != "" {
+		if enrollment.HTTPClient, err = httpapi.LoadHTTPSClient(g.config.TLSAuthorityFile); err != nil {
+			return fmt.Errorf("tls_ca_file: %w", err)
 		}
 	}
 	for _, account := range g.handsets {

@@ -73,3 +73,24 @@ func testRenewal(t *testing.T, usesHTTPS bool) {
 	}, testTimeout, 50*time.Millisecond)
 	connectCaller(t, gateway, testGroup)
 }
+
+func TestAccountWhoseFileCannotBeReplacedIsRenewed(t *testing.T) {
+	stateDirectory := t.TempDir()
+	t.Setenv("STATE_DIRECTORY", stateDirectory)
+	options := serverconfig.Options{CertificateLifetime: 10 * time.Second}
+	cluster := clustertest.Start(t, localcluster.Config{Options: options})
+	// Permissions do not restrict root. With this name, that of the temporary file exceeds NAME_MAX.
+	path := filepath.Join(t.TempDir(), strings.Repeat("x", 255))
+	require.NoError(t, os.Rename(runDocumentedSetup(t, cluster, cluster.ListURLs()[0]), path))
+	gateway, err := Listen(Config{
+		Listen: netip.MustParseAddrPort("127.0.0.1:0"), Servers: cluster.ListAddressStrings(),
+		Accounts: []Account{{CredentialsFile: path, Password: testPassword}},
+	}, slog.Default())
+	require.NoError(t, err)
+	runGateway(t, gateway)
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(stateDirectory, "*.certificate"))
+		return len(paths) > 0
+	}, testTimeout, 50*time.Millisecond)
+	connectCaller(t, gateway, testGroup)
+}
