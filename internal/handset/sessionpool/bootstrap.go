@@ -85,7 +85,7 @@ func (p *Pool) pollBootstrapAddresses() {
 }
 
 func (p *Pool) needsNewAddress() bool {
-	return len(p.bootstrapDials) > 0 || len(p.listUnusedAddresses()) == 0
+	return p.config.RefreshBootstrap != nil && (len(p.bootstrapDials) > 0 || len(p.listUnusedAddresses()) == 0)
 }
 
 func (p *Pool) listUnusedAddresses() []netip.AddrPort {
@@ -94,7 +94,7 @@ func (p *Pool) listUnusedAddresses() []netip.AddrPort {
 
 // refreshBootstrapAddresses closes the unanswered dials if there is a new address, and reports whether it did.
 func (p *Pool) refreshBootstrapAddresses() bool {
-	if !p.needsNewAddress() || p.config.RefreshBootstrap == nil {
+	if !p.needsNewAddress() {
 		return false
 	}
 	latest := p.config.RefreshBootstrap()
