@@ -81,3 +81,37 @@ test("refilling after an underrun leaves a gap of 160 ms at most", () => {
   mixer.render(output, (5 + 8) * FRAME_SAMPLES, 0);
   expect(output[0]).toBe(2);
 });
+
+/** Renders 3 s of a 200 Hz tone, whose frames arrive getDelay(sequence) frames after their capture. */
+function renderTone(getDelay: (sequence: number) => number): Float32Array {
+  const [mixer, output] = [new Mixer(), new Float32Array(170 * FRAME_SAMPLES)];
+  const samples = Float32Array.from(
+    { length: FRAME_SAMPLES },
+    (_, index) => 2 + Math.sin((index * Math.PI) / 120),
+  );
+  for (let period = 0, sequence = 0; period < 170; period++) {
+    for (; sequence < 150 && sequence + getDelay(sequence) <= period; sequence++) {
+      const expiry = { expiryIndex: (sequence + 20) * FRAME_SAMPLES, expiryWallTime: 1 };
+      mixer.addFrame(
+        { group: "north", token: 1n, sequence, gain: 1, samples, ...expiry },
+        period * FRAME_SAMPLES,
+      );
+    }
+    mixer.render(
+      output.subarray(period * FRAME_SAMPLES, (period + 1) * FRAME_SAMPLES),
+      period * FRAME_SAMPLES,
+      0,
+    );
+  }
+  return output.subarray(output.findIndex(Boolean), output.findLastIndex(Boolean) + 1);
+}
+
+test("on a mobile link the delay grows smoothly until a retransmission causes no gap", () => {
+  const output = renderTone((sequence) => (sequence === 100 ? 13 : 5));
+  const steps = output.subarray(1).map((sample, index) => Math.abs(sample - (output[index] ?? 0)));
+  expect(steps.reduce((a, b) => Math.max(a, b))).toBeLessThan(0.03);
+});
+
+test("on a local network the delay stays short", () => {
+  expect(renderTone(() => 1)).toHaveLength(150 * FRAME_SAMPLES);
+});

@@ -1,4 +1,5 @@
 import { FRAME_SAMPLES } from "./format";
+import { stretchFrame } from "./stretch";
 
 /** Playout starts 80 ms after the first frame of a burst or an underrun, or sooner if its expiry requires. */
 const JITTER_BUFFER_SAMPLES = 4 * FRAME_SAMPLES;
@@ -6,6 +7,12 @@ const JITTER_BUFFER_SAMPLES = 4 * FRAME_SAMPLES;
 const MAX_REFILL_GAP_SAMPLES = 8 * FRAME_SAMPLES;
 /** Playout starts this much before it must, because the expiry of successive frames varies. */
 const EXPIRY_MARGIN_SAMPLES = FRAME_SAMPLES;
+// A frame's slack is how much later it could start. With more on arrival, the network is local and recovers quickly.
+const LOCAL_SLACK_SAMPLES = 16 * FRAME_SAMPLES;
+/** With at most this slack, a late frame that still plays causes no gap of 200 ms. */
+const MAX_INITIAL_SLACK_SAMPLES = 8.5 * FRAME_SAMPLES;
+/** With this slack, a retransmission timeout of TCP causes none either. Every other frame is stretched until then. */
+const TARGET_SLACK_SAMPLES = 5 * FRAME_SAMPLES;
 
 export interface DecodedFrame {
   group: string;
@@ -26,6 +33,7 @@ interface Stream {
   nextSequence: number;
   /** The sample index at which frame nextSequence starts. */
   nextIndex: number;
+  isLocal: boolean;
   /** Bounded by the frame lifetime: frames do not overlap, and each ends before its expiry. */
   queue: (DecodedFrame & { startIndex: number })[];
 }
@@ -42,27 +50,34 @@ export class Mixer {
 
   /** Schedules frame at or after the sample index currentIndex, unless it cannot end in time. */
   addFrame(frame: DecodedFrame, currentIndex: number): void {
+    const latestIndex = frame.expiryIndex - frame.samples.length;
     let stream = this.streams.get(frame.group);
     if (!stream || frame.token > stream.token) {
-      stream = { token: frame.token, nextSequence: frame.sequence, nextIndex: -Infinity, queue: [] };
+      const isLocal = latestIndex - currentIndex > LOCAL_SLACK_SAMPLES;
+      stream = { token: frame.token, nextSequence: frame.sequence, nextIndex: -Infinity, isLocal, queue: [] };
       this.streams.set(frame.group, stream);
     }
     if (frame.token < stream.token) return;
-    const latestIndex = frame.expiryIndex - frame.samples.length;
     let startIndex = stream.nextIndex + (frame.sequence - stream.nextSequence) * FRAME_SAMPLES;
     if (startIndex < currentIndex || startIndex > latestIndex) {
       const gapEndIndex = stream.nextIndex + MAX_REFILL_GAP_SAMPLES;
       const preferredIndex = Math.min(
         currentIndex < gapEndIndex + 2 * FRAME_SAMPLES ? gapEndIndex : Infinity,
-        currentIndex + JITTER_BUFFER_SAMPLES,
+        Math.max(
+          currentIndex + JITTER_BUFFER_SAMPLES,
+          stream.isLocal ? 0 : latestIndex - MAX_INITIAL_SLACK_SAMPLES,
+        ),
         latestIndex - EXPIRY_MARGIN_SAMPLES,
       );
       startIndex = Math.max(currentIndex, stream.nextIndex, preferredIndex);
     }
     stream.nextSequence = frame.sequence + 1;
     if (startIndex > latestIndex) return;
-    stream.nextIndex = startIndex + frame.samples.length;
-    stream.queue.push({ ...frame, startIndex });
+    const needsDelay = !stream.isLocal && latestIndex - startIndex > TARGET_SLACK_SAMPLES;
+    const isStretched = needsDelay && frame.sequence % 2 === 1 && frame.samples.length === FRAME_SAMPLES;
+    const samples = isStretched ? stretchFrame(frame.samples) : frame.samples;
+    stream.nextIndex = startIndex + samples.length;
+    stream.queue.push({ ...frame, samples, startIndex });
   }
 
   /** Adds the samples from currentIndex onward to output. wallTime is Date.now(). */

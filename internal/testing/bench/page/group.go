@@ -13,7 +13,12 @@ const (
 	jitterBufferDelay = 4 * client.FrameDuration
 	maxRefillGap      = 8 * client.FrameDuration
 	expiryMargin      = client.FrameDuration
-	burstSettleDelay  = 600 * time.Millisecond
+	localSlack        = 16 * client.FrameDuration
+	maxInitialSlack   = 170 * time.Millisecond
+	targetSlack       = 5 * client.FrameDuration
+	// pitchPeriod is the mean by which a stretched frame is longer.
+	pitchPeriod      = 6 * time.Millisecond
+	burstSettleDelay = 600 * time.Millisecond
 )
 
 // group merges what the gateways deliver for one group, and is its jitter buffer.
@@ -35,6 +40,7 @@ type group struct {
 	nextSequence uint32
 	// nextStart is when frame nextSequence starts to play, or zero before the first frame of a burst.
 	nextStart client.Time
+	isLocal   bool
 	queue     []scheduledFrame
 	timer     *client.Timer
 }
@@ -151,8 +157,13 @@ func (g *group) acceptFrame(frame browser.Frame, expiry client.Time) {
 	}
 	start := g.nextStart.Add(time.Duration(frame.Sequence-g.nextSequence) * client.FrameDuration)
 	latestStart := expiry.Add(-client.FrameDuration)
+	if g.nextStart == 0 {
+		g.isLocal = latestStart.Sub(now) > localSlack
+	}
 	if g.nextStart == 0 || start < now || start > latestStart {
-		start = min(now.Add(jitterBufferDelay), latestStart.Add(-expiryMargin))
+		if start = min(now.Add(jitterBufferDelay), latestStart.Add(-expiryMargin)); !g.isLocal {
+			start = max(start, latestStart.Add(-maxInitialSlack))
+		}
 		if gapEnd := g.nextStart.Add(maxRefillGap); now < gapEnd.Add(2*client.FrameDuration) {
 			start = min(start, gapEnd)
 		}
@@ -163,6 +174,9 @@ func (g *group) acceptFrame(frame browser.Frame, expiry client.Time) {
 	}
 	played := client.Frame{Group: g.name, Token: frame.Token, Sequence: frame.Sequence, Payload: frame.Payload}
 	g.nextStart, g.queue = start.Add(client.FrameDuration), append(g.queue, scheduledFrame{played, start, expiry})
+	if !g.isLocal && latestStart.Sub(start) > targetSlack && frame.Sequence%2 == 1 {
+		g.nextStart = g.nextStart.Add(pitchPeriod)
+	}
 	if len(g.queue) == 1 {
 		g.timer.ResetAt(start)
 	}
