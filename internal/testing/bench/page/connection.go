@@ -90,7 +90,7 @@ func (c *connection) isUsable() bool {
 
 func (c *connection) sendData(messageType websocket.MessageType, content []byte) {
 	if c.hasSentHello && !c.isClosed() {
-		c.uplink.send(client.Now(), len(content), func() {
+		c.uplink.send(c.page.invokedAt, len(content), func() {
 			_ = c.socket.Write(context.Background(), messageType, content) // The reader notices a failure.
 		})
 	}
@@ -125,7 +125,7 @@ func (c *connection) sendPing(now client.Time, isLate bool) {
 }
 
 func (c *connection) receiveMessages(messages []receivedMessage) {
-	c.receivedAt = client.Now()
+	c.receivedAt = c.page.invokedAt
 	for _, received := range messages {
 		var parsed gatewayMessage
 		switch {

@@ -75,7 +75,7 @@ func (l *tcpLink) transmitPacket(now client.Time, index int) {
 }
 
 func (l *tcpLink) advance() {
-	now := client.Now()
+	now := l.page.invokedAt
 	for index := range l.packets {
 		if l.packets[index].isLost && l.packets[index].dueAt <= now {
 			l.transmitPacket(now, index)

@@ -46,6 +46,8 @@ type Page struct {
 	lifetime context.Context
 	abort    context.CancelFunc
 	isPaused bool
+	// invokedAt is the start of the current callback. It saves clock readings, except for leases and playout.
+	invokedAt client.Time
 	// deferred has the callbacks that became due during a pause.
 	deferred    []func()
 	groups      []*group
@@ -89,7 +91,7 @@ func (p *Page) handleTick() {
 func (p *Page) updateRoutes() {
 	for _, g := range p.groups {
 		if g.press != nil && g.press.isStalled() {
-			g.press.target.stalledUntil = client.Now().Add(degradedTimeout)
+			g.press.target.stalledUntil = p.invokedAt.Add(degradedTimeout)
 		}
 	}
 	p.choosePrimary()
@@ -108,6 +110,7 @@ func (p *Page) Invoke(operation func()) {
 	if p.isPaused {
 		p.deferred = append(p.deferred, operation)
 	} else if p.lifetime.Err() == nil {
+		p.invokedAt = client.Now()
 		operation()
 	}
 }

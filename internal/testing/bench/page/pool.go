@@ -55,7 +55,7 @@ func (p *pool) carriesPress(c *connection) bool {
 }
 
 func (p *pool) maintainConnections() {
-	now := client.Now()
+	now := p.page.invokedAt
 	elapsedTime := min(now.Sub(p.tickedAt), maxTickInterval)
 	p.tickedAt = now
 	var availableCount, usableCount int
@@ -126,7 +126,7 @@ func (p *pool) choosePrimary() {
 		}
 	}
 	if previous != nil && previous != p.primary {
-		p.lateAt = client.Now()
+		p.lateAt = p.page.invokedAt
 	}
 }
 
@@ -138,7 +138,7 @@ func (c *connection) computeRank(selected *group) (rank int) {
 	if selected != nil && c.joinedGroups[selected.name] {
 		rank = 2
 	}
-	if c.isLeaving() || client.Now() < c.stalledUntil {
+	if c.isLeaving() || c.page.invokedAt < c.stalledUntil {
 		return rank + 1
 	}
 	return rank + 2
@@ -175,7 +175,7 @@ func (p *pool) isPrimaryLate(now client.Time) bool {
 }
 
 func (p *pool) assignModes() {
-	now, selected := client.Now(), p.page.findSelectedGroup()
+	now, selected := p.page.invokedAt, p.page.findSelectedGroup()
 	wasLate := p.isLate
 	if p.isLate = p.primary != nil && p.isPrimaryLate(now); p.isLate {
 		if p.lateAt = now; !wasLate {

@@ -123,13 +123,13 @@ func (p *press) transmitFrame(c *connection, sequence int, capturedAt client.Tim
 // hasOverdueFrame reports whether a gateway should have confirmed another frame by now.
 func (p *press) hasOverdueFrame() bool {
 	return p.confirmedCount < len(p.payloads) &&
-		client.Now().Sub(p.captureTimes[p.confirmedCount]) > p.target.roundTripTime+confirmationAllowance
+		p.group.page.invokedAt.Sub(p.captureTimes[p.confirmedCount]) > p.target.roundTripTime+confirmationAllowance
 }
 
 // isStalled reports whether the target owes an answer or a renewal, as one that is cut off does.
 func (p *press) isStalled() bool {
 	isAnswerDue := p.phase == phaseRequesting || p.phase == phaseHolding
-	return isAnswerDue && p.target != nil && client.Now().Sub(p.answeredAt) > stallTimeout
+	return isAnswerDue && p.target != nil && p.group.page.invokedAt.Sub(p.answeredAt) > stallTimeout
 }
 
 // copyOverdueFrames sends the unconfirmed frames through standby, which may be nil, while the oldest is overdue.
