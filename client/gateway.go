@@ -77,7 +77,7 @@ func (h *InlineHandset) setReception(reception Reception) {
 }
 
 // FrameSink receives frames on the loop's goroutine, without a queue or a copy. Its methods must not block or
-// use the handset. The frames can precede the callback for their EventBurstStarted.
+// use the handset.
 type FrameSink interface {
 	// ExpectBurst says that the floor of group is about to be granted.
 	ExpectBurst(group string)
@@ -85,9 +85,11 @@ type FrameSink interface {
 	ConfirmFrames(group string, token uint64, endSequence uint32)
 	// GetOutputDelay returns how long a frame takes from the sink to the user. It counts in Frame.Delay.
 	GetOutputDelay() time.Duration
+	// WriteEvent gets EventBurstStarted and EventBurstEnded in place of Config.OnEvent, and EventLeft before it.
+	WriteEvent(now Time, event Event)
 	// WriteFrame gets a frame whose Delay and Lifetime count from now.
 	WriteFrame(now Time, frame Frame)
-	// Flush follows the frames that arrived together. Unless repeatAfter is zero or further frames arrive, it is
+	// Flush follows the writes that belong together. Unless repeatAfter is zero or further writes follow, it is
 	// called again after that time.
 	Flush(now Time) (repeatAfter time.Duration)
 }
@@ -110,6 +112,16 @@ func newFrameOutput(inline *InlineHandset, sink FrameSink) *frameOutput {
 		}
 	})
 	return output
+}
+
+// writeEvent reports whether event concerns only the sink.
+func (o *frameOutput) writeEvent(now Time, event Event) bool {
+	isBurstEvent := event.Type == EventBurstStarted || event.Type == EventBurstEnded
+	if isBurstEvent || event.Type == EventLeft {
+		o.sink.WriteEvent(now, event)
+		o.flushTimer.timer.ResetIfEarlier(0)
+	}
+	return isBurstEvent
 }
 
 func (o *frameOutput) writeFrame(now Time, frame Frame) {

@@ -53,6 +53,9 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 			return err
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
+		if config.FrameSink != nil {
+			share.loop.sharing.AddHandset(h.inline.core, h.inline.port.Activate)
+		}
 		h.inline.Invoke(func() {
 			h.frameOutput = newFrameOutput(h.inline, config.FrameSink)
 			h.inline.setReception(config.Reception)
@@ -169,6 +172,9 @@ func (h *Handset) closeWithCause(cause error) {
 }
 
 func (h *Handset) queueEvent(event Event) {
+	if h.frameOutput != nil && h.frameOutput.writeEvent(h.inline.Now(), event) {
+		return
+	}
 	if !h.hasOverflowed && !h.callbacks.pushEvent(h.inline.Now(), event) {
 		h.hasOverflowed = true
 		go h.closeWithCause(ErrSlowConsumer)

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"time"
@@ -29,6 +31,9 @@ type LoopConfig struct {
 	// CoalesceInterval is the longest time by which a busy loop delays an event in order to handle
 	// several in one wake-up. A lightly loaded loop never delays. Zero disables coalescing.
 	CoalesceInterval time.Duration
+	// IsDedicated lets a busy loop keep one of the GOMAXPROCS processors while it waits, which makes its
+	// wake-ups cheaper. Raise GOMAXPROCS by one for each such loop.
+	IsDedicated bool
 }
 
 // Link says how an InlineHandset reaches the network.
@@ -40,6 +45,8 @@ type Link struct {
 // Loop runs any number of handsets on one goroutine.
 type Loop struct {
 	events *eventloop.Loop
+	// sharing has the handsets with a FrameSink.
+	sharing *handset.Sharing
 	// lifetime ends when the loop has stopped.
 	lifetime context.Context
 	runErr   error
@@ -47,7 +54,9 @@ type Loop struct {
 
 // StartLoop starts a loop without handsets.
 func StartLoop(config LoopConfig) (*Loop, error) {
-	return startLoop(eventloop.Config{CoalesceInterval: config.CoalesceInterval})
+	return startLoop(eventloop.Config{
+		CoalesceInterval: config.CoalesceInterval, CoalescesCalls: true, IsDedicated: config.IsDedicated,
+	})
 }
 
 func startLoop(config eventloop.Config) (*Loop, error) {
@@ -56,7 +65,10 @@ func startLoop(config eventloop.Config) (*Loop, error) {
 		return nil, err
 	}
 	lifetime, markStopped := context.WithCancel(context.Background())
-	loop := &Loop{events: events, lifetime: lifetime}
+	var sharingKey [8]byte
+	_, _ = rand.Read(sharingKey[:]) // It never returns an error.
+	sharing := handset.NewSharing(binary.BigEndian.Uint64(sharingKey[:]) | 1)
+	loop := &Loop{events: events, sharing: sharing, lifetime: lifetime}
 	go func() {
 		defer markStopped()
 		loop.runErr = events.Run(context.Background())
@@ -101,7 +113,9 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 	if err != nil {
 		return nil, err
 	}
-	coreConfig.Servers, coreConfig.RefreshServers = servers.literals, servers.refreshAddresses
+	if coreConfig.Servers = servers.literals; len(servers.resolvers) > 0 {
+		coreConfig.RefreshServers = servers.refreshAddresses
+	}
 	portConfig.Logger = config.Logger
 	port, err := l.events.Listen(portConfig)
 	if err != nil {

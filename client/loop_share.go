@@ -35,6 +35,7 @@ func (s *loopShare) Close(handset *InlineHandset) error {
 	err := s.loop.Call(func() error {
 		if handset != nil {
 			handset.Abort()
+			s.loop.sharing.RemoveHandset(handset.core)
 		}
 		s.stop()
 		return nil

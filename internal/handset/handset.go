@@ -56,6 +56,7 @@ type Handset struct {
 	quality      qualityReporter
 	usesTunnel   bool
 	remoteUser   RemoteUser
+	sharing      sharingMembership
 	isPassive    bool
 	isClosed     bool
 	closedAt     clock.Time

@@ -109,7 +109,7 @@ func (s *server) sampleGateway() []sample {
 	samples := []sample{
 		newSample("websocket_limit", stats.Limit, "Most WebSockets of pages and tunnels that this server accepts."),
 		newSample("gateway_utilization_ratio", s.gateway.Load().Utilization(),
-			"Share of the time for which the busiest event loop of the browser gateway is busy."),
+			"Average utilization of a server with pages, including the reserve for their standby connections."),
 	}
 	for kind, count := range stats.OpenCounts {
 		open := newSample("websockets", count, "Open WebSockets.")

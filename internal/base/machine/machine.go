@@ -62,6 +62,8 @@ type Load struct {
 	// NominalDatagramRate is the number of datagrams per second, sent plus received, that a slow
 	// host of this size can handle. It stands in for the capacity that a low Utilization cannot show.
 	NominalDatagramRate float64
+	// SocketWriteRate is the number of writes to WebSockets per second. They count as datagrams.
+	SocketWriteRate float64
 }
 
 // CryptographyStub replaces key agreement and encryption, and disables the check of certificate

@@ -27,4 +27,5 @@ const (
 	KindWakeUp                                    // The group's ID, toward the listeners, shortly before a burst
 	KindStampedFrames                             // generation[8] version[8] and a FrameBatch, from a server to a server
 	KindLinkProbe                                 // LinkProbe
+	KindSharedFrames                              // SharedBatch, from a server to one of its recipients
 )

@@ -2,7 +2,6 @@ package browser
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/coder/websocket"
@@ -43,23 +42,23 @@ func (p *page) sendProbes() {
 	}()
 }
 
-// audioOutput is the client.FrameSink of a page. It is safe for concurrent use.
+// audioOutput is the client.FrameSink of a page. It belongs to the loop's goroutine.
 type audioOutput struct {
-	page *page
-
-	mutex     sync.Mutex
+	page      *page
 	isStandby bool
-	// hasQueuedFrames says that WriteFrame has queued something since the latest Flush.
-	hasQueuedFrames bool
-	flushedAt       client.Time
-	encoded         []byte
-	// activeGroups has the bursts in progress.
-	activeGroups   map[string]*activeBurst
+	// hasQueuedData says that something has been queued since flushedAt.
+	hasQueuedData bool
+	flushedAt     client.Time
+	// encoded is the loop's buffer for one frame.
+	encoded        *[]byte
+	bursts         []activeBurst
 	withheldFrames []withheldFrame
 }
 
+// activeBurst is a burst in progress.
 type activeBurst struct {
-	start EventFields
+	group string
+	start *EventFields
 	// isReported says that the page has been sent start since it last selected ModeStandby.
 	isReported bool
 	// writtenAt is the time of start or of the latest frame.
@@ -91,15 +90,13 @@ func (a *audioOutput) WriteFrame(now client.Time, frame client.Frame) {
 	// its conversion errs early by that of its uplink.
 	maxAge := subscription.PlayoutDeadline + client.FrameDuration + 2*a.page.getLinkDelay()
 	expiry := now.Add(min(frame.Lifetime, maxAge-frame.Delay))
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	sent := Frame{frame.Group, frame.Token, frame.Sequence, convertToMillis(expiry), frame.Payload}
-	a.encoded = sent.Append(a.encoded[:0])
+	*a.encoded = sent.Append((*a.encoded)[:0])
 	if a.isStandby {
 		a.discardExpiredFrames(now)
-		a.withheldFrames = append(a.withheldFrames, withheldFrame{frame.Group, expiry, slices.Clone(a.encoded)})
+		a.withheldFrames = append(a.withheldFrames, withheldFrame{frame.Group, expiry, slices.Clone(*a.encoded)})
 	} else {
-		a.queueFrame(now, frame.Group, a.encoded)
+		a.queueFrame(now, frame.Group, *a.encoded)
 	}
 }
 
@@ -107,41 +104,69 @@ func (a *audioOutput) discardExpiredFrames(now client.Time) {
 	a.withheldFrames = slices.DeleteFunc(a.withheldFrames, func(old withheldFrame) bool { return old.expiry <= now })
 }
 
+func (a *audioOutput) findBurst(group string) *activeBurst {
+	for index := range a.bursts {
+		if a.bursts[index].group == group {
+			return &a.bursts[index]
+		}
+	}
+	return nil
+}
+
 func (a *audioOutput) queueFrame(now client.Time, group string, encoded []byte) {
-	if burst := a.activeGroups[group]; burst != nil {
+	if burst := a.findBurst(group); burst != nil {
 		if !burst.isReported {
-			a.page.sendEvent(burst.start)
+			a.queueMessage(eventMessage{"event", burst.start})
+			a.page.gateway.floors.signalChange(group, true)
 		}
 		burst.isReported, burst.writtenAt = true, now
 	}
-	a.hasQueuedFrames = true
+	a.hasQueuedData = true
 	a.page.socket.Queue(websocket.MessageBinary, encoded)
+}
+
+func (a *audioOutput) queueMessage(message any) {
+	a.hasQueuedData = true
+	a.page.queueMessage(message)
+}
+
+// WriteEvent implements client.FrameSink.
+func (a *audioOutput) WriteEvent(now client.Time, event client.Event) {
+	isStart, fields := event.Type == client.EventBurstStarted, describeEvent(event, now)
+	switch previous := a.findBurst(event.Group); {
+	case isStart && a.isStandby:
+		a.queueMessage(gatewayMessage{"type": "announcement", "group": event.Group})
+	case isStart, event.Type == client.EventBurstEnded && previous != nil && previous.isReported:
+		a.queueMessage(eventMessage{"event", &fields})
+		a.page.gateway.floors.signalChange(event.Group, isStart)
+	}
+	a.bursts = slices.DeleteFunc(a.bursts, func(burst activeBurst) bool { return burst.group == event.Group })
+	if isStart {
+		a.bursts = append(a.bursts, activeBurst{event.Group, &fields, !a.isStandby, now})
+	}
 }
 
 // Flush implements client.FrameSink.
 func (a *audioOutput) Flush(now client.Time) time.Duration {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if dueAt := a.computeKeepaliveTime(now); !a.hasQueuedFrames && dueAt != 0 && dueAt <= now {
+	needsKeepalives := len(a.bursts) > 0 && !a.isStandby && a.page.version == protocolVersion
+	if needsKeepalives && !a.hasQueuedData && now >= a.computeKeepaliveTime(now) {
 		a.page.socket.Queue(websocket.MessageText, keepaliveMessage)
-		a.hasQueuedFrames = true
+		a.hasQueuedData = true
 	}
-	if a.hasQueuedFrames {
-		a.hasQueuedFrames, a.flushedAt = false, now
+	if a.hasQueuedData {
+		a.hasQueuedData, a.flushedAt = false, now
 		a.page.socket.Flush()
 	}
-	return max(a.computeKeepaliveTime(now).Sub(now), 0)
-}
-
-// computeKeepaliveTime returns when the page needs a keepalive if no frame arrives, or zero for never.
-func (a *audioOutput) computeKeepaliveTime(now client.Time) client.Time {
-	// The first frames of a burst precede its start.
-	isActive := len(a.activeGroups) > 0 || a.flushedAt == now
-	if !isActive || a.isStandby || a.page.version < protocolVersion {
+	if !needsKeepalives {
 		return 0
 	}
+	return a.computeKeepaliveTime(now).Sub(now)
+}
+
+// computeKeepaliveTime returns when the page needs a keepalive if no frame arrives.
+func (a *audioOutput) computeKeepaliveTime(now client.Time) client.Time {
 	writtenAt := a.flushedAt
-	for _, burst := range a.activeGroups {
+	for _, burst := range a.bursts {
 		if now.Sub(burst.writtenAt) < maxBurstSilence {
 			writtenAt = min(writtenAt, burst.writtenAt)
 		}
@@ -149,48 +174,18 @@ func (a *audioOutput) computeKeepaliveTime(now client.Time) client.Time {
 	return max(writtenAt.Add(overdueDelay), a.flushedAt.Add(keepaliveInterval))
 }
 
-func (a *audioOutput) isWithholding() bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.isStandby
-}
-
 // setStandby starts to withhold frames, or sends those that can still play.
-func (a *audioOutput) setStandby(isStandby bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+func (a *audioOutput) setStandby(now client.Time, isStandby bool) {
 	if a.isStandby = isStandby; isStandby {
-		for _, burst := range a.activeGroups {
-			burst.isReported = false
+		for index := range a.bursts {
+			a.bursts[index].isReported = false
 		}
 		return
 	}
-	now := client.Now()
 	a.discardExpiredFrames(now)
 	for _, frame := range a.withheldFrames {
 		a.queueFrame(now, frame.group, frame.encoded)
 	}
 	a.withheldFrames = nil
-	a.page.socket.Flush()
-}
-
-func (a *audioOutput) startBurst(start EventFields) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.activeGroups[start.Group] = &activeBurst{start, !a.isStandby, client.Now()}
-	if a.isStandby {
-		a.page.sendMessage(gatewayMessage{"type": "announcement", "group": start.Group})
-	} else {
-		a.page.sendEvent(start)
-	}
-}
-
-// endBurst takes an EventBurstEnded or an EventLeft.
-func (a *audioOutput) endBurst(end EventFields) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if burst := a.activeGroups[end.Group]; end.Type == client.EventLeft || burst != nil && burst.isReported {
-		a.page.sendEvent(end)
-	}
-	delete(a.activeGroups, end.Group)
+	a.Flush(now)
 }

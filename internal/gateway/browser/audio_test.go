@@ -19,6 +19,8 @@ import (
 	"ringtalk/internal/testing/clustertest"
 )
 
+const payloadSize = 200
+
 // startCall returns a cluster with the group "north", and the credentials of its members "talker" and "listener".
 func startCall(t testing.TB) (cluster *localcluster.Cluster, talker, listener *client.Credentials) {
 	cluster = clustertest.Start(t, localcluster.Config{})
@@ -44,7 +46,7 @@ func (p testPage) sendFrames(token uint64, firstSequence, endSequence uint32) {
 	for sequence := firstSequence; sequence < endSequence; sequence++ {
 		frame := browser.Frame{
 			Group: "north", Token: token, Sequence: sequence,
-			TimeMillis: time.Duration(client.Now()).Milliseconds(), Payload: []byte{byte(sequence)},
+			TimeMillis: time.Duration(client.Now()).Milliseconds(), Payload: make([]byte, payloadSize),
 		}
 		require.NoError(p.t, p.socket.Write(p.ctx, websocket.MessageBinary, frame.Append(nil)))
 		time.Sleep(client.FrameDuration)

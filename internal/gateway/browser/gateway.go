@@ -72,9 +72,8 @@ type Gateway struct {
 	downloads        sync.Map
 	displayNameCalls singleflight.Group
 	servers          atomic.Pointer[[]Server]
-	// utilizationBits is the float64 that Utilization returns, and sampleBits its latest sample.
-	utilizationBits, sampleBits atomic.Uint64
-	isBusy, isDraining          atomic.Bool
+	load             loadMeter
+	isDraining       atomic.Bool
 
 	sessionMutex sync.Mutex
 	// sessions has those whose credentials a server has accepted.
@@ -182,7 +181,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case g.isDraining.Load():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
-	case isSpare && g.isBusy.Load():
+	case isSpare && g.load.isBusy.Load():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
 	case isSpare && acceptor.IsNearLimit():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)

@@ -1,8 +1,9 @@
 package browser
 
 import (
-	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringtalk/internal/base/machine"
@@ -13,54 +14,82 @@ const (
 	// sampleWeight is that of the newest sample in the average. One collection or stall then makes no gateway busy.
 	sampleWeight = 0.2
 	// A gateway is busy from busyUtilization until it is below recoveredUtilization.
-	busyUtilization      = 0.6
-	recoveredUtilization = 0.5
+	// Admission keeps a server below that, unless it is much busier than those that carry its pages' groups.
+	busyUtilization      = 0.9
+	recoveredUtilization = 0.8
+	// From a sample of saturatedUtilization on, a gateway sends nothing that late audio would otherwise cause.
+	saturatedUtilization = 0.85
 	// While its utilization is above busyUtilization, one in sheddingDivisor pages is asked to move at each sample.
 	sheddingDivisor = 100
 	// At most one in maxMovingDivisor is trying to, because each attempt costs a server a TLS handshake.
 	maxMovingDivisor = 20
-	// reserveShare of the gateway's utilization is kept free for what comes in bursts: collecting its large heap,
-	// and the standbys that start to listen when audio is late.
-	reserveShare = 0.5
-	// If all handsets are pages, a datagram costs relativePageCost times as much, and the gateway's loops take at
-	// least minLoopShare of the process's time.
-	relativePageCost = 4
-	minLoopShare     = 0.35
+	// From dominantSocketCount WebSockets per core on, their traffic can fill a server, and a slow core handles
+	// nominalSocketRate of their writes and datagrams per second.
+	dominantSocketCount = 100
+	nominalSocketRate   = 16_000
 )
 
-// Utilization returns the average share of the time for which the gateway's busiest event loop is busy.
-func (g *Gateway) Utilization() float64 { return math.Float64frombits(g.utilizationBits.Load()) }
+// loadMeter holds the load of a gateway's server.
+type loadMeter struct {
+	mutex sync.Mutex
+	// loopShare is the busy share of the gateway's busiest loop.
+	loopShare float64
+	// latest is the server's utilization with the gateway's reserve, and average its moving average.
+	latest, average float64
+	sampledAt       time.Time
+	sampledWrites   uint64
 
-// AddLoad returns the load of the server with this gateway, given that of its node and process.
-func (g *Gateway) AddLoad(load machine.Load) machine.Load {
-	sample := g.getLatestSample()
-	if sample == 0 {
-		return load
-	}
-	pageShare := min(sample/max(load.Utilization, sample)/minLoopShare, 1)
-	load.NominalDatagramRate /= 1 + (relativePageCost-1)*pageShare
-	reserve := reserveShare * min(sample, load.Utilization) // Idle cores are a reserve already.
-	load.Utilization = min(max(load.Utilization+reserve, sample), 1)
-	return load
+	isBusy, isSaturated atomic.Bool
+	// standbyCount is the number of sessions that are not their page's primary one.
+	standbyCount atomic.Int64
 }
 
-func (g *Gateway) getLatestSample() float64 { return math.Float64frombits(g.sampleBits.Load()) }
+// Utilization returns the average utilization of the server, with the gateway's reserve.
+func (g *Gateway) Utilization() float64 {
+	g.load.mutex.Lock()
+	defer g.load.mutex.Unlock()
+	return g.load.average
+}
 
-func (g *Gateway) isSaturated() bool { return g.getLatestSample() >= busyUtilization }
+// AddLoad returns the load of the server with its pages and tunnels, given that of its node and process.
+func (g *Gateway) AddLoad(load machine.Load) machine.Load {
+	socketCount, writeCount := g.config.Acceptor.GetUsage()
+	return g.load.addLoad(time.Now(), load, socketCount, writeCount)
+}
+
+func (m *loadMeter) addLoad(now time.Time, load machine.Load, socketCount int, writeCount uint64) machine.Load {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	load.SocketWriteRate = float64(writeCount-m.sampledWrites) / max(now.Sub(m.sampledAt), time.Millisecond).Seconds()
+	m.sampledAt, m.sampledWrites = now, writeCount
+
+	socketShare := min(float64(socketCount)/float64(dominantSocketCount*coreCount), 1)
+	load.NominalDatagramRate -= socketShare * max(load.NominalDatagramRate-float64(nominalSocketRate*coreCount), 0)
+
+	utilization := max(load.Utilization, m.loopShare)
+	m.isSaturated.Store(utilization >= saturatedUtilization)
+	// If one of three sites fails, half of the standbys become primary. Idle cores are a reserve already.
+	standbyShare := min(float64(m.standbyCount.Load())/float64(max(socketCount, 1)), 0.5)
+	reserve := standbyShare * min(m.loopShare, load.Utilization)
+	m.latest = min(max(load.Utilization+reserve, utilization), 1)
+	load.Utilization = m.latest
+	return load
+}
 
 func (g *Gateway) sampleLoad() { g.applyLoadSample(g.loops.sampleUtilization()) }
 
 // applyLoadSample asks pages to move, or to stay after all. A page leaves only once another gateway serves it.
-func (g *Gateway) applyLoadSample(sample float64) {
-	g.sampleBits.Store(math.Float64bits(sample))
-	utilization := g.Utilization() + sampleWeight*(sample-g.Utilization())
-	g.utilizationBits.Store(math.Float64bits(utilization))
-	if utilization < recoveredUtilization && g.isBusy.Swap(false) {
+func (g *Gateway) applyLoadSample(loopShare float64) {
+	m := &g.load
+	m.mutex.Lock()
+	m.loopShare, m.average = loopShare, m.average+sampleWeight*(m.latest-m.average)
+	m.mutex.Unlock()
+	if utilization := g.Utilization(); utilization < recoveredUtilization && m.isBusy.Swap(false) {
 		for _, s := range g.listSessions() {
 			s.reportBusy(false)
 		}
 	} else if utilization >= busyUtilization {
-		g.isBusy.Store(true)
+		m.isBusy.Store(true)
 		shedSessions(g.listSessions())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,13 +22,14 @@ func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 	}
 	applySamples := func(utilization float64, count int) {
 		for range count {
-			gateway.applyLoadSample(utilization)
+			gateway.AddLoad(machine.Load{Utilization: utilization})
+			gateway.applyLoadSample(0)
 		}
 	}
 	applySamples(0.3, 20)
 	applySamples(1, 2)
 	require.False(t, isRefused("?spare"))
-	applySamples(0.9, 20)
+	applySamples(0.95, 20)
 	require.True(t, isRefused("?spare"))
 	require.False(t, isRefused(""))
 	applySamples(0.4, 20)
@@ -37,11 +39,21 @@ func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 }
 
 func TestOneBusyLoopFillsAServerWithIdleCores(t *testing.T) {
-	gateway, nodeLoad := New(Config{}), machine.Load{Utilization: 0.1, NominalDatagramRate: 100_000}
+	gateway := New(Config{Acceptor: wsconn.NewAcceptor(100)})
+	nodeLoad := machine.Load{Utilization: 0.1, NominalDatagramRate: 100_000}
 	require.Equal(t, nodeLoad, gateway.AddLoad(nodeLoad))
 	gateway.applyLoadSample(0.9)
 	require.Greater(t, gateway.AddLoad(nodeLoad).Utilization, 0.8)
-	require.Less(t, gateway.AddLoad(nodeLoad).NominalDatagramRate, nodeLoad.NominalDatagramRate/2)
-	gateway.applyLoadSample(0.4)
-	require.InDelta(t, 0.8, gateway.AddLoad(machine.Load{Utilization: 0.6}).Utilization, 0.01, "the reserve")
+	require.True(t, gateway.load.isSaturated.Load())
+}
+
+func TestWebSocketsCountInTheLoad(t *testing.T) {
+	start, socketCount := time.Now(), dominantSocketCount*coreCount
+	meter := loadMeter{loopShare: 0.4, sampledAt: start}
+	meter.standbyCount.Store(int64(socketCount / 2))
+	nodeLoad := machine.Load{Utilization: 0.6, NominalDatagramRate: 50_000 * float64(coreCount)}
+	load := meter.addLoad(start.Add(time.Second), nodeLoad, socketCount, 3000)
+	require.InDelta(t, 3000, load.SocketWriteRate, 1)
+	require.Less(t, load.NominalDatagramRate, nodeLoad.NominalDatagramRate/2)
+	require.InDelta(t, 0.8, load.Utilization, 0.01, "the reserve")
 }

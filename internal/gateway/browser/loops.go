@@ -26,6 +26,7 @@ type loopPool struct {
 
 type pageLoop struct {
 	*client.Loop
+	encodedFrame    []byte
 	pageCount       int
 	sampledBusyTime time.Duration
 }
@@ -35,7 +36,9 @@ func (p *loopPool) acquireLoop() (*pageLoop, error) {
 	defer p.mutex.Unlock()
 	hasCapacity := func(loop *pageLoop) bool { return loop.pageCount < minPagesPerLoop }
 	if len(p.loops) < coreCount && !slices.ContainsFunc(p.loops, hasCapacity) {
-		started, err := client.StartLoop(client.LoopConfig{CoalesceInterval: eventloop.DefaultCoalesceInterval})
+		started, err := client.StartLoop(client.LoopConfig{
+			CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true,
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -94,24 +94,22 @@ func (p *page) receiveMessage(ctx context.Context, session *session) error {
 	return session.handleMessage(ctx, message)
 }
 
-func (p *page) sendEvent(event EventFields) {
-	p.sendMessage(gatewayMessage{"type": "event", "event": event})
-	switch event.Type {
-	case client.EventBurstStarted, client.EventBurstEnded,
-		client.EventInterrupted, client.EventRefused, client.EventFloorEnded:
-		p.gateway.floors.signalChange(event.Group, event.Type == client.EventBurstStarted)
-	}
-}
+func (p *page) sendEvent(event EventFields) { p.sendMessage(eventMessage{"event", &event}) }
 
 func (p *page) sendPong(sentAt float64) {
 	p.sendMessage(gatewayMessage{"type": "pong", "sentAt": sentAt, "now": convertToMillis(client.Now())})
 }
 
-func (p *page) sendMessage(message gatewayMessage) {
+func (p *page) sendMessage(message any) {
+	p.queueMessage(message)
+	p.socket.Flush()
+}
+
+func (p *page) queueMessage(message any) {
 	content, err := json.Marshal(message)
 	if err != nil {
 		p.disconnect(err)
 		return
 	}
-	p.socket.Send(websocket.MessageText, content)
+	p.socket.Queue(websocket.MessageText, content)
 }

@@ -102,6 +102,12 @@ func parsePageMessage(content []byte) (pageMessage, error) {
 // gatewayMessage is a control message to a page, with a "type" key.
 type gatewayMessage map[string]any
 
+// eventMessage is the most frequent control message, and cheaper to encode than a gatewayMessage.
+type eventMessage struct {
+	Type  string       `json:"type"`
+	Event *EventFields `json:"event"`
+}
+
 // EventFields is a client.Event whose lease is an absolute time.
 type EventFields struct {
 	Type        client.EventType `json:"type"`

@@ -33,21 +33,17 @@ func (s *session) reportEvent(event client.Event) {
 		s.isConnected.Store(false)
 	case client.EventGranted:
 		s.handleGrant(event)
+	case client.EventInterrupted, client.EventRefused, client.EventFloorEnded:
+		s.page.gateway.floors.signalChange(event.Group, false)
 	case client.EventJoined, client.EventJoinRefused, client.EventLeft:
 		s.floors.setJoined(event.Group, event.Type == client.EventJoined)
-	}
-	switch fields := describeEvent(event, s.handset.CallbackTime()); event.Type {
 	case client.EventProfileChanged:
 		s.reportProfile()
-	case client.EventBurstStarted:
-		s.audio.startBurst(fields)
-	case client.EventBurstEnded, client.EventLeft:
-		s.audio.endBurst(fields)
+		return
 	case client.EventSelectionChanged:
-		// Its only causes are a profile and the page's command, and both report the selection.
-	default:
-		s.page.sendEvent(fields)
+		return // Its only causes are a profile and the page's command, and both report the selection.
 	}
+	s.page.sendEvent(describeEvent(event, s.handset.CallbackTime()))
 }
 
 // reportProfile sends the profile with the selection that results from it.

@@ -25,6 +25,8 @@ type session struct {
 	handset *client.Handset
 	admin   *adminProxy
 	calls   errgroup.Group
+	// reception belongs to the goroutine that reads.
+	reception client.Reception
 	// downloadID is that of the latest prepared download.
 	downloadID string
 	floors     floorSubscription
@@ -63,9 +65,8 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		admin:       &adminProxy{handler: gateway.config.AdminHandler, remoteAddress: page.remoteAddress},
 		floors:      floorSubscription{page: page},
 		pressInputs: map[string]*pressInput{},
-		audio: audioOutput{
-			page: page, isStandby: reception == client.ReceptionStandby, activeGroups: map[string]*activeBurst{},
-		},
+		audio:       audioOutput{page: page, isStandby: reception == client.ReceptionStandby, encoded: &loop.encodedFrame},
+		reception:   reception,
 	}
 	s.admin.credentials.Store(credentials)
 	var addresses []string
@@ -103,6 +104,8 @@ func (s *session) run(ctx context.Context) {
 	s.authenticationTimer = time.AfterFunc(authenticationTimeout, func() {
 		page.disconnect(fmt.Errorf("no server accepted the credentials within %s", authenticationTimeout))
 	})
+	s.countStandby(1)
+	defer s.countStandby(-1)
 	var callbacks sync.WaitGroup
 	callbacks.Go(func() { page.disconnect(s.handset.Run(ctx)) })
 	for ctx.Err() == nil {
@@ -124,7 +127,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	switch message.Type {
 	case "ping":
 		s.page.sendPong(message.SentAt)
-		if message.IsLate && !s.page.gateway.isSaturated() {
+		if message.IsLate && !s.page.gateway.load.isSaturated.Load() {
 			s.page.sendProbes()
 		}
 		s.setLinkDelay(message.LinkDelay)
@@ -178,19 +181,28 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 
 func (s *session) setMode(mode string, lastTokens [][2]string) error {
 	// Load makes audio late, and a second copy would add to the load. The page can still make this its primary.
-	if mode == ModeListening && s.audio.isWithholding() && s.page.gateway.isSaturated() {
+	if mode == ModeListening && s.reception == client.ReceptionStandby && s.page.gateway.load.isSaturated.Load() {
 		return nil
 	}
 	reception, isKnown := receptionsByMode[mode]
 	if !isKnown {
 		return fmt.Errorf("unexpected mode %q", mode)
 	}
-	s.audio.setStandby(mode == ModeStandby)
+	s.countStandby(-1)
+	s.reception = reception
+	s.countStandby(1)
+	s.handset.Post(func(inline *client.InlineHandset) { s.audio.setStandby(inline.Now(), mode == ModeStandby) })
 	s.handset.SetReception(reception)
 	if mode != ModePrimary {
 		return nil
 	}
 	return s.reportMissedBursts(lastTokens)
+}
+
+func (s *session) countStandby(change int64) {
+	if s.reception != client.ReceptionFull {
+		s.page.gateway.load.standbyCount.Add(change)
+	}
 }
 
 // resumeAlarm passes on the page's own alarm. A refusal must not disconnect the page, which would

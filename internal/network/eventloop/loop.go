@@ -37,6 +37,8 @@ type Config struct {
 	// its wake-ups cheaper (journal/wake-up-cost.md). Set it only in a program whose main job is this
 	// loop: in a library it would take that processor from the application.
 	IsDedicated bool
+	// CoalescesCalls lets posted calls wait for the CoalesceInterval too.
+	CoalescesCalls bool
 	// UsesWorkers lets a busy loop encrypt and send on the other cores. It has an effect only on Linux.
 	UsesWorkers bool
 }
@@ -128,6 +130,9 @@ func (l *Loop) receiveDatagrams() error {
 	if l.hasBacklog {
 		deadline = now
 	} else if delay := l.pacer.computeDelay(now); delay > 0 {
+		if l.config.CoalescesCalls {
+			l.isWakePending.Store(true) // The next iteration follows the sleep.
+		}
 		l.poller.sleep(delay)
 		now = Now()
 		deadline = now

@@ -117,6 +117,17 @@ func (p *Port) Invoke(call func()) {
 	p.markPending()
 }
 
+// Activate lets another machine's HandleDatagram pass input to this port's machine, which is advanced in the same
+// iteration of the loop. It returns false if that machine is not running.
+func (p *Port) Activate() bool {
+	if !p.isRunnable() {
+		return false
+	}
+	p.env.Scheduler.SetTime(p.loop.scheduler.Now())
+	p.markPending()
+	return true
+}
+
 // Post is Loop.Post of Invoke(call). It is safe for concurrent use.
 func (p *Port) Post(call func()) error { return p.loop.Post(func() { p.Invoke(call) }) }
 

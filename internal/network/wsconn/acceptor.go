@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/coder/websocket"
 )
@@ -47,8 +48,9 @@ type Stats struct {
 
 // Acceptor accepts, limits and counts the WebSockets of one server. It is safe for concurrent use.
 type Acceptor struct {
-	mutex sync.Mutex
-	stats Stats
+	mutex      sync.Mutex
+	stats      Stats
+	writeCount atomic.Uint64
 }
 
 // NewAcceptor returns an acceptor of at most limit simultaneous WebSockets.
@@ -67,6 +69,13 @@ func (a *Acceptor) Stats() Stats {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return Stats{a.stats.Limit, maps.Clone(a.stats.OpenCounts), maps.Clone(a.stats.RefusalCounts)}
+}
+
+// GetUsage returns the number of open WebSockets, and that of all writes so far.
+func (a *Acceptor) GetUsage() (openCount int, writeCount uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.stats.Limit - a.countFreeSlots(), a.writeCount.Load()
 }
 
 // IsNearLimit reports whether at most a tenth of the limit is free.
@@ -107,7 +116,7 @@ func (a *Acceptor) Accept(w http.ResponseWriter, r *http.Request, kind Kind) (*S
 		a.Refuse(w, kind, ReasonLimit)
 		return nil, errors.New("the limit of WebSockets is reached")
 	}
-	socket := &Socket{onClose: func() { a.changeOpenCount(kind, -1) }}
+	socket := &Socket{writeCount: &a.writeCount, onClose: func() { a.changeOpenCount(kind, -1) }}
 	var options websocket.AcceptOptions
 	if kind == KindPage {
 		// Pages that any server of the overlay served connect here. Allowing every origin is safe

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -21,6 +22,8 @@ type Socket struct {
 	connection net.Conn
 	stream     *Stream
 	onClose    func()
+	// writeCount is that of the Acceptor.
+	writeCount *atomic.Uint64
 
 	mutex  sync.Mutex
 	queued []byte
@@ -62,6 +65,7 @@ func (s *Socket) Flush() {
 	if len(s.queued) == 0 {
 		return
 	}
+	s.writeCount.Add(1)
 	if _, err := s.connection.Write(s.queued); err != nil {
 		s.Abort()
 	}

@@ -3,8 +3,10 @@
 package wsconn
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -55,6 +57,21 @@ func NewStream(connection net.Conn) (*Stream, error) {
 
 // SetNonBlocking makes each later Write queue what the kernel does not accept at once.
 func (s *Stream) SetNonBlocking() { s.isNonBlocking.Store(true) }
+
+// Read implements net.Conn.
+func (s *Stream) Read(buffer []byte) (count int, err error) {
+	if !s.isNonBlocking.Load() || len(buffer) == 0 {
+		return s.Conn.Read(buffer)
+	}
+	waitErr := s.raw.Read(func(descriptor uintptr) bool {
+		count, err = readAvailable(descriptor, buffer)
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	if count <= 0 {
+		return 0, cmp.Or(waitErr, err, io.EOF)
+	}
+	return count, nil
+}
 
 // Write implements net.Conn. If a non-blocking write fails later, the connection is closed.
 func (s *Stream) Write(content []byte) (int, error) {

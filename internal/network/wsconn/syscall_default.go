@@ -9,3 +9,7 @@ func writeAvailable(descriptor uintptr, content []byte) int {
 	count, _ := unix.Write(int(descriptor), content)
 	return max(count, 0)
 }
+
+func readAvailable(descriptor uintptr, buffer []byte) (int, error) {
+	return unix.Read(int(descriptor), buffer)
+}

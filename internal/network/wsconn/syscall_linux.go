@@ -13,3 +13,13 @@ func writeAvailable(descriptor uintptr, content []byte) int {
 		descriptor, uintptr(unsafe.Pointer(&content[0])), uintptr(len(content)), unix.MSG_NOSIGNAL, 0, 0)
 	return max(int(count), 0)
 }
+
+// readAvailable is unix.Read for a non-blocking socket, and wakes no monitor thread either.
+func readAvailable(descriptor uintptr, buffer []byte) (int, error) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM,
+		descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
