@@ -26,6 +26,10 @@ func main() {
 			"UNIX_START UNIX_END overload|planned|failure|quorum_loss|outage NAME [GROUP...]",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error { return checkRecord(arguments[0]) },
+	}, &cobra.Command{
+		Use:    driver.PeerCommand,
+		Hidden: true,
+		RunE:   func(*cobra.Command, []string) error { return driver.RunPeer(context.Background(), os.Stdin, os.Stdout) },
 	})
 	if root.Execute() != nil {
 		os.Exit(1)
@@ -59,6 +63,7 @@ func buildDriveCommand() *cobra.Command {
 	flags.IntVar(&config.GroupCount, "groups", 60, "number of small groups")
 	flags.IntVar(&config.IncidentSize, "incident-size", 0, "handsets in the incident; relays need more than 96")
 	flags.StringSliceVar(&config.HandoffServers, "handoff-servers", nil, "servers to drain and return to service in turn")
+	flags.StringVar(&config.PeerDriver, "peer-driver", "", "a build with the previous client, for every second handset")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "duration of the load")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the presses")
 	return command

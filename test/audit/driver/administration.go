@@ -14,6 +14,16 @@ const (
 	memberChangePeriod = 13 * time.Second
 )
 
+func (d *driver) startOperator(tasks taskGroup) {
+	d.OnLoadStart()
+	tasks.Go(func() error { return d.changeMembers(tasks.running, tasks.load) })
+	tasks.Go(func() error { return d.revokeHandset(tasks.running, tasks.load) })
+	tasks.Go(func() error { return d.repeatHandoffs(tasks.running, tasks.load) })
+	if d.IncidentSize > 0 {
+		tasks.Go(func() error { return d.repeatIncidents(tasks.running, tasks.load) })
+	}
+}
+
 // recordChange records change as confirmed now, for each of the handsets.
 func (d *driver) recordChange(change record.Entry, handsets ...string) {
 	change.Until, change.Duration = d.getTime(), defaultMaxBurst
@@ -21,7 +31,7 @@ func (d *driver) recordChange(change record.Entry, handsets ...string) {
 		change.Duration = busiestMaxBurst
 	}
 	for _, change.Handset = range handsets {
-		d.writer.WriteEntry(change)
+		d.recordEntry(change)
 	}
 }
 

@@ -27,12 +27,8 @@ func (d *driver) runCrewHandset(load, listening context.Context, memberIndex int
 		if t := talkers[event.Group]; t != nil {
 			t.notifyEvent(event)
 		}
-		switch burst := (burstKey{event.Group, event.Token}); event.Type {
-		case client.EventBurstStored:
-			d.storedBursts.addBurst(burst)
-		case client.EventBurstMissed:
-			tasks.Go(func() { d.downloadBurst(listening, handset, m.name, burst) })
-		default:
+		if event.Type == client.EventBurstMissed {
+			tasks.Go(func() { d.downloadBurst(listening, handset, m.name, burstKey{event.Group, event.Token}) })
 		}
 	}
 	handset, err := client.Connect(config)

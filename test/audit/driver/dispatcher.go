@@ -29,7 +29,7 @@ func (d *driver) runDispatcher(listening context.Context, memberIndex int) error
 	if err := console.WatchAlarms(); err != nil {
 		return err
 	}
-	d.writer.WriteEntry(record.Entry{Kind: record.Watch, Time: d.getTime(), Dispatcher: d.members[memberIndex].name})
+	d.recordEntry(record.Entry{Kind: record.Watch, Time: d.getTime(), Dispatcher: d.members[memberIndex].name})
 	tasks, running := errgroup.WithContext(listening)
 	tasks.Go(func() error { return console.Run(running) })
 	tasks.Go(func() error {
@@ -51,7 +51,7 @@ func (d *driver) displayAlarms(console *client.Handset, dispatcher string, ackno
 	for _, alarm := range console.TakeAlarmChanges().Alarms {
 		entry := buildAlarmEntry(record.AlarmSeen, &alarm)
 		entry.Time, entry.Dispatcher = d.getTime(), dispatcher
-		d.writer.WriteEntry(entry)
+		d.recordEntry(entry)
 		if alarm.State == client.AlarmAcknowledged {
 			continue
 		}

@@ -75,11 +75,11 @@ func (d *driver) recordFrames(entry record.Entry, burst burstKey, frames [][]byt
 		if isIntact && entry.FrameCount == sequence {
 			entry.FrameCount++
 		} else if !isIntact && payload != nil {
-			d.writer.WriteEntry(record.Entry{Kind: record.Altered, Time: entry.Until, Group: burst.group, Token: burst.token})
+			d.recordEntry(record.Entry{Kind: record.Altered, Time: entry.Until, Group: burst.group, Token: burst.token})
 		}
 	}
 	if err != nil {
 		entry.Reason = err.Error()
 	}
-	d.writer.WriteEntry(entry)
+	d.recordEntry(entry)
 }

@@ -7,8 +7,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ringtalk/client"
 	"ringtalk/test/audit/record"
@@ -38,15 +39,20 @@ type Config struct {
 	Duration       time.Duration
 	Seed           uint64
 	// OnLoadStart is called when the roster is enrolled and the first press is due.
-	OnLoadStart func()
+	OnLoadStart func() `json:"-"`
+	// PeerDriver, unless empty, is the path of this program as built against the previous release. It runs
+	// every second handset, so that handsets of two releases share each group.
+	PeerDriver string
 }
 
+// driver is one process of a run. Its exported fields are passed to the peer.
 type driver struct {
 	Config
 	members       []member
 	credentials   []*client.Credentials // By member index.
-	workDirectory string
-	origin        client.Time
+	WorkDirectory string
+	isPeer        bool
+	Origin        client.Time
 	writer        *record.Writer
 	// sentBursts have at least one frame. storedBursts were confirmed to their talkers.
 	sentBursts, storedBursts burstList
@@ -54,8 +60,11 @@ type driver struct {
 
 // Run enrolls the handsets, drives them for config.Duration and writes the record to output.
 func Run(ctx context.Context, config Config, workDirectory string, output io.Writer) error {
-	d := &driver{Config: config, members: buildPopulation(config), workDirectory: workDirectory, origin: client.Now(), writer: record.NewWriter(output)}
-	d.writer.WriteEntry(record.Entry{Kind: record.Start, FormatVersion: record.FormatVersion, UnixTime: float64(time.Now().UnixMicro()) / 1e6})
+	d := &driver{
+		Config: config, members: buildPopulation(config), WorkDirectory: workDirectory,
+		Origin: client.Now(), writer: record.NewWriter(output),
+	}
+	d.recordEntry(record.Entry{Kind: record.Start, FormatVersion: record.FormatVersion, UnixTime: float64(time.Now().UnixMicro()) / 1e6})
 	if err := d.enrollRoster(ctx); err != nil {
 		return err
 	}
@@ -63,61 +72,73 @@ func Run(ctx context.Context, config Config, workDirectory string, output io.Wri
 	if err != nil {
 		return err
 	}
-	err = errors.Join(d.runLoad(ctx, reader), d.recordFinalMembers(ctx), reader.readAllBursts(ctx))
+	err = d.runTasks(ctx, d.startHandsets, d.startOperator, reader.startFetches)
+	err = errors.Join(err, d.recordFinalMembers(ctx), reader.readAllBursts(ctx))
 	// The record of a failed run is the one that needs checking most.
-	d.writer.WriteEntry(record.Entry{Kind: record.Finish, Time: d.getTime()})
+	d.recordEntry(record.Entry{Kind: record.Finish, Time: d.getTime()})
 	return errors.Join(err, d.writer.Flush())
 }
 
-// runLoad ends early, with that error, when any of its tasks fails.
-func (d *driver) runLoad(ctx context.Context, reader *recordingReader) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	load, stopLoad := context.WithTimeout(ctx, d.Duration)
+// taskGroup is the concurrent tasks of a run. The failure of any task ends all three contexts.
+type taskGroup struct {
+	*errgroup.Group
+	// load ends after Config.Duration, and listening settleTime later.
+	running, load, listening context.Context
+}
+
+// runTasks waits for the tasks that each of starters adds, and returns their first error.
+func (d *driver) runTasks(ctx context.Context, starters ...func(taskGroup)) error {
+	if err := d.loadCredentials(); err != nil {
+		return err
+	}
+	group, running := errgroup.WithContext(ctx)
+	load, stopLoad := context.WithTimeout(running, d.Duration)
 	defer stopLoad()
-	listening, stopListening := context.WithTimeout(ctx, d.Duration+settleTime)
+	listening, stopListening := context.WithTimeout(running, d.Duration+settleTime)
 	defer stopListening()
-	var tasks sync.WaitGroup
-	startTask := func(task func() error) {
-		tasks.Go(func() {
-			if err := task(); err != nil {
-				fail(err)
-			}
-		})
-	}
-	d.OnLoadStart()
-	for index, m := range d.members {
-		if m.isDispatcher {
-			startTask(func() error { return d.runDispatcher(listening, index) })
-		} else if !m.isRelay {
-			startTask(func() error { return d.runCrewHandset(load, listening, index) })
-		}
-	}
-	startTask(func() error { return d.changeMembers(ctx, load) })
-	startTask(func() error { return d.revokeHandset(ctx, load) })
-	startTask(func() error { return d.repeatHandoffs(ctx, load) })
-	for _, server := range d.URLs {
-		tasks.Go(func() { reader.fetchRandomBursts(load, server) })
-	}
-	if d.IncidentSize > 0 {
-		startTask(func() error { return d.repeatIncidents(ctx, load) })
-		startTask(func() error { return d.runRelays(load, listening) })
+	for _, start := range starters {
+		start(taskGroup{group, running, load, listening})
 	}
 	d.recordStalls(listening)
-	tasks.Wait()
-	return context.Cause(ctx)
+	return group.Wait()
+}
+
+func (d *driver) startHandsets(tasks taskGroup) {
+	for index, m := range d.members {
+		switch {
+		case !d.isLocal(index) || m.isRelay:
+		case m.isDispatcher:
+			tasks.Go(func() error { return d.runDispatcher(tasks.listening, index) })
+		default:
+			tasks.Go(func() error { return d.runCrewHandset(tasks.load, tasks.listening, index) })
+		}
+	}
+	tasks.Go(func() error { return d.runRelays(tasks.load, tasks.listening) })
+	if d.PeerDriver != "" && !d.isPeer {
+		tasks.Go(func() error { return d.runPeerProcess(tasks.running) })
+	}
+}
+
+// recordEntry writes entry, and notes the bursts that can be fetched.
+func (d *driver) recordEntry(entry record.Entry) {
+	d.writer.WriteEntry(entry)
+	if burst := (burstKey{entry.Group, entry.Token}); entry.Kind == record.Stored {
+		d.storedBursts.addBurst(burst)
+	} else if entry.Kind == record.Sent && len(entry.Times) > 0 {
+		d.sentBursts.addBurst(burst)
+	}
 }
 
 func (d *driver) recordStalls(ctx context.Context) {
 	for previous := d.getTime(); sleepFor(ctx, 10*time.Millisecond); previous = d.getTime() {
 		if now := d.getTime(); now-previous >= minRecordedStall {
 			slog.Warn("the driver was not scheduled", "duration", now-previous)
-			d.writer.WriteEntry(record.Entry{Kind: record.Stall, Time: previous, Until: now})
+			d.recordEntry(record.Entry{Kind: record.Stall, Time: previous, Until: now})
 		}
 	}
 }
 
-func (d *driver) getTime() time.Duration { return client.Now().Sub(d.origin) }
+func (d *driver) getTime() time.Duration { return client.Now().Sub(d.Origin) }
 
 func (d *driver) buildClientConfig(memberIndex int) client.Config {
 	return client.Config{

@@ -31,23 +31,23 @@ func newObserver(d *driver, handset string) *observer {
 func (o *observer) recordEvent(callbackTime client.Time, event client.Event) {
 	if event.Type == client.EventAlarmChanged {
 		entry := buildAlarmEntry(record.AlarmChanged, event.Alarm)
-		entry.Time = callbackTime.Sub(o.driver.origin)
-		o.driver.writer.WriteEntry(entry)
+		entry.Time = callbackTime.Sub(o.driver.Origin)
+		o.driver.recordEntry(entry)
 		return
 	}
-	o.driver.writer.WriteEntry(record.Entry{
-		Kind: record.Kind(event.Type), Time: callbackTime.Sub(o.driver.origin), Handset: o.handset, Group: event.Group,
+	o.driver.recordEntry(record.Entry{
+		Kind: record.Kind(event.Type), Time: callbackTime.Sub(o.driver.Origin), Handset: o.handset, Group: event.Group,
 		Request: uint64(event.Request), Token: event.Token, Reason: string(event.Reason), Duration: event.Lease,
 		FrameCount: event.FrameCount, PlayedCount: event.PlayedFrameCount,
 	})
 }
 
 func (o *observer) recordFrame(callbackTime client.Time, frame client.Frame) {
-	entry := record.Entry{Kind: record.Played, Time: callbackTime.Sub(o.driver.origin), Handset: o.handset, Group: frame.Group, Token: frame.Token}
+	entry := record.Entry{Kind: record.Played, Time: callbackTime.Sub(o.driver.Origin), Handset: o.handset, Group: frame.Group, Token: frame.Token}
 	burst := o.bursts[frame.Group]
 	if burst == nil || burst.Token != frame.Token {
 		if burst != nil {
-			o.driver.writer.WriteEntry(*burst)
+			o.driver.recordEntry(*burst)
 		}
 		burst = new(entry)
 		o.bursts[frame.Group] = burst
@@ -58,17 +58,17 @@ func (o *observer) recordFrame(callbackTime client.Time, frame client.Frame) {
 	}
 	if !bytes.Equal(frame.Payload, buildPayload(frame.Group, frame.Token, frame.Sequence)) {
 		entry.Kind = record.Altered
-		o.driver.writer.WriteEntry(entry)
+		o.driver.recordEntry(entry)
 	}
 }
 
 func (o *observer) recordDeparture(departureTime time.Duration, isAbrupt bool) {
-	o.driver.writer.WriteEntry(record.Entry{Kind: record.Depart, Time: departureTime, Handset: o.handset, Group: incidentGroup, IsAbrupt: isAbrupt})
+	o.driver.recordEntry(record.Entry{Kind: record.Depart, Time: departureTime, Handset: o.handset, Group: incidentGroup, IsAbrupt: isAbrupt})
 }
 
 func (o *observer) flushBursts() {
 	for _, burst := range o.bursts {
-		o.driver.writer.WriteEntry(*burst)
+		o.driver.recordEntry(*burst)
 	}
 	clear(o.bursts)
 }

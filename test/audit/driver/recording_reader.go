@@ -78,6 +78,12 @@ func (r *recordingReader) fetchBurst(ctx context.Context, server string, burst b
 	r.recordFrames(entry, burst, recording.Frames, err)
 }
 
+func (r *recordingReader) startFetches(tasks taskGroup) {
+	for _, server := range r.URLs {
+		tasks.Go(func() error { r.fetchRandomBursts(tasks.load, server); return nil })
+	}
+}
+
 // fetchRandomBursts starts when server is first ready, since it may join during the run.
 func (r *recordingReader) fetchRandomBursts(load context.Context, server string) {
 	for r.getJSON(load, server+"/readyz", nil) != nil {
@@ -99,12 +105,12 @@ func (r *recordingReader) fetchDeliveries(ctx context.Context, server string, bu
 	}
 	if err := r.getJSON(ctx, burst.formatURL(server)+"/delivery", &answer); err != nil {
 		entry.Reason = err.Error()
-		r.writer.WriteEntry(entry)
+		r.recordEntry(entry)
 	}
 	for _, delivery := range answer.Deliveries {
 		entry.Handset, entry.Reason = delivery.Handset, delivery.Outcome
 		entry.PlayedCount, entry.FrameCount = delivery.PlayedCount, delivery.FrameCount
-		r.writer.WriteEntry(entry)
+		r.recordEntry(entry)
 	}
 }
 

@@ -35,7 +35,7 @@ func (d *driver) runRelays(load, listening context.Context) error {
 		}
 	}()
 	for index, m := range d.members {
-		if m.isRelay && err == nil {
+		if m.isRelay && d.isLocal(index) && err == nil {
 			r := &relay{observer: newObserver(d, m.name), loop: loop, memberIndex: index}
 			relays, err = append(relays, r), loop.Call(r.connect)
 		}

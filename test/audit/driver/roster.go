@@ -22,7 +22,7 @@ func (d *driver) enrollRoster(ctx context.Context) error {
 	for _, m := range d.members {
 		roster = append(roster, m.formatRosterRow()...)
 	}
-	rosterPath, codesPath := filepath.Join(d.workDirectory, "roster.csv"), filepath.Join(d.workDirectory, "codes.csv")
+	rosterPath, codesPath := filepath.Join(d.WorkDirectory, "roster.csv"), filepath.Join(d.WorkDirectory, "codes.csv")
 	if err := os.WriteFile(rosterPath, roster, 0o600); err != nil {
 		return err
 	}
@@ -58,20 +58,30 @@ func (d *driver) enrollHandsets(ctx context.Context, codesPath string) error {
 	for _, row := range rows {
 		codes[row[0]] = row[1]
 	}
-	d.credentials = make([]*client.Credentials, len(d.members))
 	enrollments, ctx := errgroup.WithContext(ctx)
 	enrollments.SetLimit(maxConcurrentEnrollments)
-	for index, m := range d.members {
+	for _, m := range d.members {
 		enrollments.Go(func() error {
-			path := filepath.Join(d.workDirectory, m.name+".credentials")
-			_, err := d.runCommand(ctx, "enroll", codes[m.name], path)
-			if err == nil {
-				d.credentials[index], err = client.LoadCredentials(path)
-			}
+			_, err := d.runCommand(ctx, "enroll", codes[m.name], d.getCredentialsPath(m))
 			return err
 		})
 	}
 	return enrollments.Wait()
+}
+
+func (d *driver) getCredentialsPath(m member) string {
+	return filepath.Join(d.WorkDirectory, m.name+".credentials")
+}
+
+func (d *driver) loadCredentials() error {
+	for _, m := range d.members {
+		credentials, err := client.LoadCredentials(d.getCredentialsPath(m))
+		if err != nil {
+			return err
+		}
+		d.credentials = append(d.credentials, credentials)
+	}
+	return nil
 }
 
 // recordFinalMembers reads back what the confirmed changes should have left.
@@ -87,7 +97,7 @@ func (d *driver) recordFinalMembers(ctx context.Context) error {
 			return err
 		}
 		for _, listed := range definition.Members {
-			d.writer.WriteEntry(record.Entry{Kind: record.Listed, Time: d.getTime(), Group: group.Name, Handset: listed.Name})
+			d.recordEntry(record.Entry{Kind: record.Listed, Time: d.getTime(), Group: group.Name, Handset: listed.Name})
 		}
 	}
 	return nil

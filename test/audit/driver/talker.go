@@ -67,20 +67,20 @@ func (t *talker) pressButton(load context.Context) {
 	priority := t.drawPriority()
 	entry := record.Entry{Kind: record.Press, Time: t.driver.getTime(), Handset: t.name, Group: t.group, Priority: int(priority)}
 	if priority == client.PriorityEmergency {
-		t.driver.writer.WriteEntry(record.Entry{Kind: record.Emergency, Time: entry.Time, Handset: t.name, Group: t.group})
+		t.driver.recordEntry(record.Entry{Kind: record.Emergency, Time: entry.Time, Handset: t.name, Group: t.group})
 	}
 	request, err := t.handset.Press(t.group, priority)
 	if err != nil {
 		return // The incident is closed.
 	}
 	entry.Request = uint64(request)
-	t.driver.writer.WriteEntry(entry)
+	t.driver.recordEntry(entry)
 	if token := t.waitForGrant(load, request); token != 0 {
 		t.sendBurst(load, token)
 	}
 	entry.Kind, entry.Time = record.Release, t.driver.getTime()
 	t.handset.Release(t.group)
-	t.driver.writer.WriteEntry(entry)
+	t.driver.recordEntry(entry)
 }
 
 // waitForGrant returns the token, or zero if request is refused or the user gives up.
@@ -114,8 +114,5 @@ func (t *talker) sendBurst(load context.Context, token uint64) {
 			break
 		}
 	}
-	t.driver.writer.WriteEntry(burst)
-	if len(burst.Times) > 0 {
-		t.driver.sentBursts.addBurst(burstKey{t.group, token})
-	}
+	t.driver.recordEntry(burst)
 }

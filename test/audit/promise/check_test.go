@@ -328,6 +328,15 @@ func TestExecutionAtTheLimitsHasNoViolation(t *testing.T) {
 	require.Empty(t, e.listViolatedRules(t))
 }
 
+func TestFalseNoticeIsOnlyCountedForAHandsetOfThePreviousRelease(t *testing.T) {
+	for peer, expected := range map[string][]Rule{"b": nil, "c": {RuleMissedNotice}} {
+		e := buildExecution()
+		e.addEntry(peer, record.Entry{Kind: record.Peer})
+		e.addEntry("b", record.Entry{Kind: record.Missed, Token: 1})
+		require.ElementsMatch(t, expected, e.listViolatedRules(t))
+	}
+}
+
 func TestTruncatedRecordIsRejected(t *testing.T) {
 	_, err := record.ReadEntries(strings.NewReader(`{"kind":"start","format_version":2}`))
 	require.ErrorContains(t, err, "finish")

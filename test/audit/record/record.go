@@ -17,6 +17,7 @@ const (
 	Release Kind = "release" // Handset is about to release or cancel Request.
 	Sent    Kind = "sent"    // Times has the capture time of each frame of Token, by sequence number.
 	Depart  Kind = "depart"  // Handset closes, or vanishes if IsAbrupt.
+	Peer    Kind = "peer"    // Handset runs in the peer driver, and so on the previous release.
 	Stall   Kind = "stall"   // The driver's process did not run from Time until Until.
 
 	Emergency Kind = "emergency" // Handset is about to press Emergency in Group, which need not exist.
