@@ -77,56 +77,56 @@ const (
 type Record struct {
 	Type       Type   `json:"type"`
 	Time       Time   `json:"t"`
-	EndTime    Time   `json:"end_t"`
-	Handset    string `json:"handset"`
-	Group      string `json:"group"`
-	Request    string `json:"request"`
-	Reason     string `json:"reason"`
-	Priority   int    `json:"priority"`
-	Token      uint64 `json:"token"`
-	FrameCount int    `json:"frame_count"`
+	EndTime    Time   `json:"end_t,omitzero"`
+	Handset    string `json:"handset,omitzero"`
+	Group      string `json:"group,omitzero"`
+	Request    string `json:"request,omitzero"`
+	Reason     string `json:"reason,omitzero"`
+	Priority   int    `json:"priority,omitzero"`
+	Token      uint64 `json:"token,omitzero"`
+	FrameCount int    `json:"frame_count,omitzero"`
 	// Incident marks Group as an incident group.
-	Incident bool `json:"incident"`
+	Incident bool `json:"incident,omitzero"`
 	// Suspended means that the offline handset keeps its state, so its requests must still end.
-	Suspended bool `json:"suspended"`
+	Suspended bool `json:"suspended,omitzero"`
 	// CatchUp means that the member fetches each burst that it missed.
-	CatchUp     bool `json:"catch_up"`
-	CaptureTime Time `json:"capture_t"`
+	CatchUp     bool `json:"catch_up,omitzero"`
+	CaptureTime Time `json:"capture_t,omitzero"`
 
 	// Sequence numbers the alarms of Handset.
-	Sequence   uint64 `json:"sequence"`
-	Dispatcher string `json:"dispatcher"`
+	Sequence   uint64 `json:"sequence,omitzero"`
+	Dispatcher string `json:"dispatcher,omitzero"`
 
-	MaxBurst   Time `json:"max_burst_us"`
-	QueueLimit int  `json:"queue_limit"`
+	MaxBurst   Time `json:"max_burst_us,omitzero"`
+	QueueLimit int  `json:"queue_limit,omitzero"`
 	// Groups may have no majority from Time to EndTime. If Certain is set, they have none.
-	Groups  []string `json:"groups"`
-	Certain bool     `json:"certain"`
+	Groups  []string `json:"groups,omitzero"`
+	Certain bool     `json:"certain,omitzero"`
 
-	Model *LinkModel `json:"model"`
-	Site  string     `json:"site"`
+	Model *LinkModel `json:"model,omitzero"`
+	Site  string     `json:"site,omitzero"`
 	// Seed is the argument of netem.NewRadio.
-	Seed uint64 `json:"seed"`
+	Seed uint64 `json:"seed,omitzero"`
 
 	// Host names a set of handsets that stall together.
-	Host string `json:"host"`
+	Host string `json:"host,omitzero"`
 
-	FirstSequence uint32 `json:"first_seq"`
-	LastSequence  uint32 `json:"last_seq"`
+	FirstSequence uint32 `json:"first_seq,omitzero"`
+	LastSequence  uint32 `json:"last_seq,omitzero"`
 	// MaxDelay is the longest time from capture to playout among the frames of the run.
-	MaxDelay Time `json:"max_delay_us"`
+	MaxDelay Time `json:"max_delay_us,omitzero"`
 	// RelayedFrames counts the frames of the run that a relay delivered.
-	RelayedFrames uint32 `json:"relayed_frames"`
+	RelayedFrames uint32 `json:"relayed_frames,omitzero"`
 	// Corrupt means that a payload of the run differed from what the talker sent.
-	Corrupt bool `json:"corrupt"`
+	Corrupt bool `json:"corrupt,omitzero"`
 
-	Action string `json:"action"`
+	Action string `json:"action,omitzero"`
 	// Targets names servers, or handsets.
-	Targets []string `json:"targets"`
+	Targets []string `json:"targets,omitzero"`
 	// Churn marks a routine relay departure, which does not open a fault window in the report.
-	Churn bool `json:"churn"`
+	Churn bool `json:"churn,omitzero"`
 	// NoQuorumGroups names groups that certainly have no majority from Time to EndTime.
-	NoQuorumGroups []string `json:"no_quorum_groups"`
+	NoQuorumGroups []string `json:"no_quorum_groups,omitzero"`
 }
 
 // Sink receives records in any order.

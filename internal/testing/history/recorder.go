@@ -26,9 +26,7 @@ type openPress struct {
 	isQueued, isGranted bool
 	grantTime           Time
 	leaseDeadline       Time
-	// captureTime is that of frame 0 if it precedes the grant, and otherwise zero.
-	captureTime Time
-	frameCount  int
+	frameCount          int
 }
 
 // NewRecorder returns a recorder for the named handset.
@@ -78,13 +76,6 @@ func (r *Recorder) RecordCancel(now Time, group string) {
 	}
 }
 
-// RecordEarlyCapture notes that frame 0 of the open press in group is captured before its grant.
-func (r *Recorder) RecordEarlyCapture(now Time, group string) {
-	if press := r.findPress(group); press != nil {
-		press.captureTime = now
-	}
-}
-
 // CountCapturedFrame counts a frame that Handset.SendFrame accepted. The count is used if the hold
 // ends while the handset is offline, and therefore without an event.
 func (r *Recorder) CountCapturedFrame(group string) {
@@ -107,7 +98,7 @@ func (r *Recorder) RecordEvent(now Time, event handset.Event) {
 		}
 	case handset.EventGranted:
 		press.isGranted, press.grantTime, press.leaseDeadline = true, now, now+ConvertDuration(event.Lease)
-		r.sink.Add(&Record{Type: TypeGranted, Time: now, Request: press.request, Token: event.Token, CaptureTime: press.captureTime})
+		r.sink.Add(&Record{Type: TypeGranted, Time: now, Request: press.request, Token: event.Token})
 	case handset.EventLeaseRenewed:
 		press.leaseDeadline = now + ConvertDuration(event.Lease)
 	case handset.EventRefused:

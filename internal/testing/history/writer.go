@@ -42,9 +42,10 @@ func Create(path string) (*Writer, error) {
 
 // Add writes one record. Close returns the first write error.
 func (w *Writer) Add(record *Record) {
+	line := record.AppendLine(nil)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	_, _ = w.buffer.Write(record.AppendLine(w.buffer.AvailableBuffer()))
+	_, _ = w.buffer.Write(line)
 }
 
 // Close flushes and closes the file.
