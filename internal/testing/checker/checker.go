@@ -91,7 +91,7 @@ func (c *Checker) Check(options Options) (*Report, error) {
 	run.checkAlarms(c.handsets)
 	duration := options.Duration
 	if duration == 0 && run.presses.start < run.presses.end {
-		duration = time.Duration(run.presses.end-run.presses.start) * time.Microsecond
+		duration = (run.presses.end - run.presses.start).Duration()
 	}
 	run.finishReport(duration)
 	return run.report, nil

@@ -140,7 +140,7 @@ func (a *analysis) mergeFaultWindows() (periods []Period, length time.Duration) 
 		}
 	}
 	for _, period := range periods {
-		length += time.Duration(period.End-period.Start) * time.Microsecond
+		length += (period.End - period.Start).Duration()
 	}
 	return periods, length
 }

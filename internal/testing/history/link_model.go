@@ -34,7 +34,7 @@ func NewLinkModel(link netem.Profile, access netem.AccessProfile, siteDelay time
 // BuildSchedule returns the argument of netem.NewRadio.
 func (m *LinkModel) BuildSchedule() netem.Schedule {
 	return netem.Schedule{
-		OutageMean: time.Duration(m.OutageMean) * time.Microsecond, OutageFraction: m.OutageFraction,
+		OutageMean: m.OutageMean.Duration(), OutageFraction: m.OutageFraction,
 		Traces: [...]netem.Trace{netem.Uplink: m.UplinkTrace, netem.Downlink: m.DownlinkTrace},
 	}
 }

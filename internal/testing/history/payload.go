@@ -1,6 +1,10 @@
 package history
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // A payload is the low 32 bits of its capture time, followed by a pattern that depends on that
 // time and on the FrameKey. A listener thus detects an altered or misattributed frame by itself.
@@ -12,13 +16,13 @@ const (
 
 // FrameKey identifies a frame within a run.
 type FrameKey struct {
-	Group    int
+	Group    string
 	Token    uint64
 	Sequence uint32
 }
 
 func (k FrameKey) computePatternSeed(captureBits uint32) uint64 {
-	seed := uint64(k.Group)
+	seed := xxhash.Sum64String(k.Group)
 	for _, input := range [...]uint64{0, k.Token, uint64(k.Sequence)<<32 | uint64(captureBits), 0} {
 		seed = (seed + input + 1) * patternIncrement
 		seed ^= seed >> 32
@@ -57,13 +61,12 @@ func VerifyPayload(payload []byte, key FrameKey, now Time) (captureTime Time, is
 	return now - Time(int32(uint32(now)-captureBits)), true
 }
 
-// VerifyBurst reports whether every frame of a recording is intact. first identifies frames[0].
-func VerifyBurst(frames [][]byte, first FrameKey, now Time) bool {
-	for _, payload := range frames {
-		if _, isIntact := VerifyPayload(payload, first, now); !isIntact {
+// VerifyBurst reports whether every frame of a recording is intact.
+func VerifyBurst(frames [][]byte, group string, token uint64, now Time) bool {
+	for sequence, payload := range frames {
+		if _, isIntact := VerifyPayload(payload, FrameKey{group, token, uint32(sequence)}, now); !isIntact {
 			return false
 		}
-		first.Sequence++
 	}
 	return true
 }

@@ -14,6 +14,9 @@ type Time int64
 // ConvertDuration returns duration in the unit of Time.
 func ConvertDuration(duration time.Duration) Time { return Time(duration.Microseconds()) }
 
+// Duration reverses ConvertDuration.
+func (t Time) Duration() time.Duration { return time.Duration(t) * time.Microsecond }
+
 // String formats t in seconds.
 func (t Time) String() string { return fmt.Sprintf("%.6fs", float64(t)/1e6) }
 

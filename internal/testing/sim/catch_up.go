@@ -11,19 +11,19 @@ import (
 
 // catchUp downloads the burst of an EventBurstMissed, and records it if every payload is intact.
 func (h *Handset) catchUp(event handset.Event) {
-	if !h.recorder.CatchUp || event.Type != handset.EventBurstMissed || !event.Recording.IsComplete() {
+	if !h.user.CatchUp || event.Type != handset.EventBurstMissed || !event.Recording.IsComplete() {
 		return
 	}
 	h.Core.Recordings().Download(event.Group, event.Token, func(info *wire.BurstInfo, frames [][]byte, err error) {
-		if err == nil && info.IsComplete() && h.VerifyRecording(event.Group, event.Token, frames) {
-			h.recorder.RecordRecovered(h.getHistoryTime(), event.Group, event.Token, len(frames))
+		if err == nil && info.IsComplete() {
+			h.user.HandleDownload(h.getHistoryTime(), event.Group, event.Token, frames)
 		}
 	})
 }
 
 // VerifyRecording reports whether each of frames is what the talker of the burst captured.
 func (h *Handset) VerifyRecording(group string, token uint64, frames [][]byte) bool {
-	return history.VerifyBurst(frames, buildFrameKey(group, token, 0), h.getHistoryTime())
+	return history.VerifyBurst(frames, group, token, h.getHistoryTime())
 }
 
 // WaitForCatchUp runs until every handset has had time to learn of the last burst and has finished

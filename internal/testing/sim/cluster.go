@@ -209,7 +209,7 @@ func (c *Cluster) CheckHistory(options checker.Options) (*checker.Report, error)
 	c.releasePresses()
 	c.RunFor(time.Second)
 	for _, handset := range c.Handsets {
-		handset.recorder.Flush()
+		handset.user.Flush()
 	}
 	for _, server := range c.Servers {
 		server.requireNoRaftError()
@@ -222,7 +222,7 @@ func (c *Cluster) releasePresses() {
 	const outcomeTimeout = 15 * time.Second
 	pressing := selectElements(c.Handsets, (*Handset).hasOpenPress)
 	for _, handset := range pressing {
-		handset.releaseAll()
+		handset.user.ReleaseAll()
 	}
 	c.WaitUntil(func() bool { return !slices.ContainsFunc(pressing, (*Handset).hasOpenPress) }, outcomeTimeout)
 }
@@ -234,8 +234,8 @@ func (c *Cluster) createHost(name string, site int, link netem.Profile) *simnet.
 	return c.AddHost(simnet.HostConfig{Name: name, Site: workload.FormatSiteName(site), Link: link, RateErrorPPM: rateError})
 }
 
-func (c *Cluster) issueCredentials(name string, kind identity.Kind) *identity.Credentials {
-	return requireValue(c.authority.Issue(c.entropy, c.WallClock().Add(-c.config.CertificateAge), identity.Request{Name: name, Kind: kind}))
+func (c *Cluster) issueCredentials(request identity.Request) *identity.Credentials {
+	return requireValue(c.authority.Issue(c.entropy, c.WallClock().Add(-c.config.CertificateAge), request))
 }
 
 func (c *Cluster) getHistoryTime() history.Time { return history.ConvertDuration(c.Now()) }

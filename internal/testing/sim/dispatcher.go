@@ -7,7 +7,6 @@ import (
 	"ringtalk/internal/handset"
 	"ringtalk/internal/handset/alarmclient"
 	"ringtalk/internal/testing/dispatcher"
-	"ringtalk/internal/testing/history"
 )
 
 // Dispatcher is a console that watches the alarms, and its user. It is not among Cluster.Handsets. Its
@@ -20,14 +19,8 @@ type Dispatcher struct {
 // AddDispatcher starts a console in site. Its user acknowledges each alarm after reactionTime, or
 // never if that is zero.
 func (c *Cluster) AddDispatcher(name string, site int, reactionTime time.Duration) *Dispatcher {
-	request := identity.Request{Name: name, Kind: identity.KindHandset, Role: identity.RoleDispatcher}
-	added := &Dispatcher{Handset: &Handset{
-		Host:        c.createHost(name, site, c.config.HandsetLink),
-		Credentials: requireValue(c.authority.Issue(c.entropy, c.WallClock(), request)),
-		cluster:     c,
-		recorder:    history.NewRecorder(name, &c.sink),
-	}}
-	added.Dispatcher = &dispatcher.Dispatcher{Recorder: added.recorder}
+	added := &Dispatcher{Handset: c.createHandset(HandsetConfig{Name: name, Site: site}, identity.RoleDispatcher)}
+	added.Dispatcher = &dispatcher.Dispatcher{Recorder: added.user.Recorder}
 	if reactionTime > 0 {
 		added.AfterReaction = func(acknowledge func()) { added.CallAfter(reactionTime, acknowledge) }
 	}
@@ -44,9 +37,12 @@ func (c *Cluster) AddDispatcher(name string, site int, reactionTime time.Duratio
 // AddSiteDispatchers starts one dispatcher per site, which the checker expects to see every later alarm.
 func (c *Cluster) AddSiteDispatchers() (dispatchers []*Dispatcher) {
 	c.recordsAlarms = true
+	for _, existing := range c.Handsets {
+		existing.user.RecordsAlarms = true
+	}
 	for site := range c.config.SiteCount {
 		added := c.AddDispatcher(dispatcher.FormatName(site), site, dispatcher.GetReactionTime(site))
-		added.recorder.RecordDispatcher(added.getHistoryTime())
+		added.user.RecordDispatcher(added.getHistoryTime())
 		dispatchers = append(dispatchers, added)
 	}
 	return dispatchers
@@ -54,19 +50,11 @@ func (c *Cluster) AddSiteDispatchers() (dispatchers []*Dispatcher) {
 
 // RaiseAlarm raises an alarm without a floor request. The handset must run.
 func (h *Handset) RaiseAlarm(group string) {
-	h.recordAlarm(handset.PriorityEmergency)
+	h.user.RecordAlarm()
 	h.CallAlarms(func(sender *alarmclient.Sender) { sender.RaiseAlarm(group) })
 }
 
 // CallAlarms runs operation inside the handset's machine.
 func (h *Handset) CallAlarms(operation func(*alarmclient.Sender)) {
 	h.Call(func() { operation(requireValue(h.Core.Alarms())) })
-}
-
-// recordAlarm records the alarm that a press of the given priority raises, if any.
-func (h *Handset) recordAlarm(priority handset.Priority) {
-	if priority == handset.PriorityEmergency && h.cluster.recordsAlarms {
-		h.alarmCount++
-		h.recorder.RecordAlarmRaised(h.getHistoryTime(), h.alarmCount)
-	}
 }

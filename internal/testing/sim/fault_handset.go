@@ -1,9 +1,6 @@
 package sim
 
 import (
-	"slices"
-	"time"
-
 	"ringtalk/internal/testing/workload"
 )
 
@@ -25,12 +22,12 @@ func (h *Handset) applyAction(action workload.Action) (revert func()) {
 		h.Call(h.Core.NotifyNetworkChange)
 		return func() {}
 	case workload.ActionRelayDrop, workload.ActionRelayDelay, workload.ActionRelayReplay, workload.ActionRelayAlter:
-		h.Core.SetRelayFilter(func(message []byte, forward func([]byte)) { h.corruptRelaying(action, message, forward) })
+		h.Core.SetRelayFilter(workload.NewRelayFilter(action, h.Random(), h.CallAfter))
 		return func() { h.Core.SetRelayFilter(nil) }
 	default:
 		reconnect := h.takeOffline(action)
 		return func() {
-			h.recorder.RecordOnline(h.cluster.getHistoryTime())
+			h.user.RecordOnline(h.cluster.getHistoryTime())
 			reconnect()
 		}
 	}
@@ -49,26 +46,11 @@ func (h *Handset) takeOffline(action workload.Action) (reconnect func()) {
 		h.Call(func() { h.Core.Close(func() { h.CallAfter(0, h.Crash) }) })
 		return h.startCore
 	case workload.ActionPause:
-		h.recorder.RecordSuspend(h.cluster.getHistoryTime())
+		h.user.RecordSuspend(h.cluster.getHistoryTime())
 		h.Pause()
 		return h.Resume
 	default:
-		h.recorder.RecordSuspend(h.cluster.getHistoryTime())
+		h.user.RecordSuspend(h.cluster.getHistoryTime())
 		return h.cluster.impairLink(h.Host, action)
-	}
-}
-
-// corruptRelaying handles one message that a faulty relay should forward unchanged.
-func (h *Handset) corruptRelaying(action workload.Action, message []byte, forward func([]byte)) {
-	random, retained := h.Random(), slices.Clone(message)
-	switch action {
-	case workload.ActionRelayReplay:
-		forward(message)
-		fallthrough
-	case workload.ActionRelayDelay:
-		h.CallAfter(sampleDuration(random, 100*time.Millisecond, 2*time.Second), func() { forward(retained) })
-	case workload.ActionRelayAlter:
-		retained[random.IntN(len(retained))] ^= 1 << random.IntN(8)
-		forward(retained)
 	}
 }

@@ -34,10 +34,10 @@ func (c *Cluster) InjectPartition(servers []*Server, handsets []*Handset) *Fault
 	}
 	for _, insider := range handsets {
 		insider.faultCount++
-		insider.recorder.RecordSuspend(c.getHistoryTime())
+		insider.user.RecordSuspend(c.getHistoryTime())
 		fault.reverts = append(fault.reverts, func() {
 			insider.faultCount--
-			insider.recorder.RecordOnline(c.getHistoryTime())
+			insider.user.RecordOnline(c.getHistoryTime())
 		})
 	}
 	return fault

@@ -102,7 +102,7 @@ func (c *Cluster) FindController(group *Group) *Server { return c.ListReplicas(g
 // FindTalker returns the handset that holds the floor of group, or nil.
 func (c *Cluster) FindTalker(group *Group) *Handset {
 	for _, candidate := range c.Handsets {
-		if joined := candidate.findMembership(group.Name); joined != nil && joined.press != nil && joined.press.IsGranted() {
+		if press := candidate.user.FindPress(group.Name); press != nil && press.IsGranted() {
 			return candidate
 		}
 	}

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/simnet"
+	"ringtalk/internal/testing/user"
 )
 
 // HandsetConfig describes a handset.
@@ -35,11 +35,10 @@ type Handset struct {
 
 	cluster     *Cluster
 	relay       handset.RelayConfig
-	recorder    *history.Recorder
+	user        *user.User
 	memberships []*membership
 	bootstrap   []netip.AddrPort
 	faultCount  int
-	alarmCount  uint64
 	isRevoked   bool
 	isClosing   bool
 	// storedBursts has each EventBurstStored.
@@ -51,24 +50,27 @@ type Handset struct {
 type membership struct {
 	group       string
 	isReceiving bool
-	// press is the open press, or nil.
-	press *Press
 }
 
 // AddHandset starts a handset.
 func (c *Cluster) AddHandset(config HandsetConfig) *Handset {
-	added := &Handset{
-		Host:        c.createHost(config.Name, config.Site, c.config.HandsetLink),
-		cluster:     c,
-		relay:       config.Relay,
-		Credentials: c.issueCredentials(config.Name, identity.KindHandset),
-		recorder:    history.NewRecorder(config.Name, &c.sink),
-	}
-	added.recorder.CatchUp = c.config.CatchUp
+	added := c.createHandset(config, identity.RoleCrew)
 	c.Handsets = append(c.Handsets, added)
 	c.attachAccess(added)
 	added.startCore()
 	return added
+}
+
+func (c *Cluster) createHandset(config HandsetConfig, role identity.Role) *Handset {
+	created := &Handset{
+		Host:        c.createHost(config.Name, config.Site, c.config.HandsetLink),
+		cluster:     c,
+		relay:       config.Relay,
+		Credentials: c.issueCredentials(identity.Request{Name: config.Name, Kind: identity.KindHandset, Role: role}),
+	}
+	created.user = user.New(device{created}, history.NewRecorder(config.Name, &c.sink), c.config.FrameBytes)
+	created.user.CatchUp, created.user.RecordsAlarms = c.config.CatchUp, c.recordsAlarms
+	return created
 }
 
 // AddHandsets starts count handsets with generated names, and assigns them to the sites in turn.
@@ -83,7 +85,7 @@ func (c *Cluster) AddHandsets(count int, relay handset.RelayConfig) []*Handset {
 
 // JoinGroup asks to receive group, also after each restart of the handset.
 func (h *Handset) JoinGroup(group *Group) {
-	h.recorder.RecordJoin(h.getHistoryTime(), group.Name, group.IsIncident)
+	h.user.RecordJoin(h.getHistoryTime(), group.Name, group.IsIncident)
 	h.memberships = append(h.memberships, &membership{group: group.Name})
 	if !h.isClosing {
 		h.Call(func() { requireSuccess(h.Core.Join(group.Name)) })
@@ -136,11 +138,8 @@ func (h *Handset) resolveBootstrapAddresses() []netip.AddrPort {
 
 // discardState records that the handset is offline and ends its presses.
 func (h *Handset) discardState() {
-	h.recorder.RecordOffline(h.getHistoryTime())
+	h.user.DiscardState()
 	for _, joined := range h.memberships {
-		if joined.press != nil {
-			joined.press.finish(handset.ReasonOffline)
-		}
 		joined.isReceiving = false
 	}
 }
@@ -158,16 +157,13 @@ func (h *Handset) handleEvent(event handset.Event) {
 	if h.cluster.config.Log != nil {
 		h.cluster.Logger().Debug(string(event.Type), "host", h.Name(), "group", event.Group, "token", event.Token, "reason", event.Reason)
 	}
-	h.recorder.RecordEvent(h.getHistoryTime(), event)
+	h.user.HandleEvent(h.getHistoryTime(), event)
 	h.catchUp(event)
 	h.noteStoredBurst(event)
 	if joined := h.findMembership(event.Group); joined != nil {
 		switch event.Type {
 		case handset.EventJoined, handset.EventInterrupted, handset.EventJoinRefused:
 			joined.isReceiving = event.Type == handset.EventJoined
-		}
-		if joined.press != nil {
-			joined.press.handleEvent(event)
 		}
 	}
 	if h.OnEvent != nil {
@@ -176,9 +172,7 @@ func (h *Handset) handleEvent(event handset.Event) {
 }
 
 func (h *Handset) handleFrame(frame handset.Frame) {
-	now := h.getHistoryTime()
-	captureTime, isIntact := history.VerifyPayload(frame.Payload, buildFrameKey(frame.Group, frame.Token, frame.Sequence), now)
-	h.recorder.RecordFrame(now, frame, time.Duration(now-captureTime)*time.Microsecond, isIntact)
+	h.user.PlayFrame(h.getHistoryTime(), frame)
 	h.PlayedFrames++
 	h.notePlayedFrame(frame)
 	if frame.Relayed {

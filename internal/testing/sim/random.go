@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 )
@@ -141,7 +142,7 @@ func (s *scenario) sampleUser() *Handset { return sampleElement(s.random, s.Hand
 func (s *scenario) pressRandomly() {
 	config := PressConfig{
 		Priority:    sampleElement[handset.Priority](s.random, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3),
-		Duration:    sampleDuration(s.random, frameDuration, sampleElement(s.random, 300*time.Millisecond, 2*time.Second, 10*time.Second)),
+		Duration:    sampleDuration(s.random, wire.FrameDuration, sampleElement(s.random, 300*time.Millisecond, 2*time.Second, 10*time.Second)),
 		CancelAfter: sampleElement(s.random, 50*time.Millisecond, 2*time.Second, 10*time.Second, 0, 0),
 	}
 	group := sampleElement(s.random, s.groups...)

@@ -139,7 +139,7 @@ func (s *scenario) revokeHold(group *Group) {
 		return
 	}
 	s.coverage["revoke_hold"]++
-	token := talker.findMembership(group.Name).press.Token
+	token := talker.user.FindPress(group.Name).Token
 	restriction := s.BeginRestriction(history.ActionRevokeHold, talker.Name(), group.Name)
 	s.runOperation(func(server *Server, done func(error)) {
 		server.Node.Controller.RevokeHolder(wire.GroupID(group.Name), token, func(_ string, err error) { done(err) })

@@ -85,7 +85,7 @@ func (s *scenario) verifyCopies(stored handset.Event) error {
 func (s *scenario) verifyFetch(server *Server, stored handset.Event, done func(error)) {
 	server.Node.Recordings.Fetch(stored.Group, stored.Token, func(fetched recording.Recording, err error) {
 		now := history.ConvertDuration(server.TrueTime())
-		isIntact := history.VerifyBurst(fetched.Frames, buildFrameKey(stored.Group, stored.Token, 0), now)
+		isIntact := history.VerifyBurst(fetched.Frames, stored.Group, stored.Token, now)
 		if err == nil && (!fetched.IsComplete || len(fetched.Frames) != stored.FrameCount || !isIntact) {
 			err = fmt.Errorf("the recording is %+v, expected %d intact frames", fetched.Entry, stored.FrameCount)
 		}

@@ -54,7 +54,7 @@ func (c *Cluster) createServer(site int) *Server {
 		ID:          wire.ServerID(name),
 		Disk:        storage.NewMemoryDisk(),
 		cluster:     c,
-		credentials: c.issueCredentials(name, identity.KindServer),
+		credentials: c.issueCredentials(identity.Request{Name: name, Kind: identity.KindServer}),
 		diskCopy:    storage.NewMemoryDisk(),
 
 		Recordings:     archive.NewMemoryVolume(),

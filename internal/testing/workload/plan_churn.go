@@ -12,8 +12,8 @@ type Departure struct {
 	At          time.Duration
 	Handset     int
 	Replacement int
-	// IsSilent means that the relay gives no notice.
-	IsSilent bool
+	// Action is ActionDrain, or ActionKill if the relay gives no notice.
+	Action Action
 }
 
 func (w *Workload) countRelays() int {
@@ -39,8 +39,10 @@ func (p *Plan) planChurn() {
 	slices.Sort(departureTimes)
 	for _, at := range departureTimes {
 		relayIndex := random.IntN(len(relays))
-		departure := Departure{At: at, Handset: relays[relayIndex]}
-		departure.IsSilent = random.Float64() < p.Workload.RelayChurn.SilentFraction
+		departure := Departure{At: at, Handset: relays[relayIndex], Action: ActionDrain}
+		if random.Float64() < p.Workload.RelayChurn.SilentFraction {
+			departure.Action = ActionKill
+		}
 		departure.Replacement = p.replaceRelay(departure.Handset, at)
 		relays[relayIndex] = departure.Replacement
 		p.Departures = append(p.Departures, departure)

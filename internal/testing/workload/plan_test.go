@@ -78,7 +78,7 @@ func TestChurnReplacesEachDepartedRelay(t *testing.T) {
 		require.True(t, departed.CanRelay && replacement.CanRelay)
 		require.Equal(t, departed.DepartAt, replacement.StartAt)
 		require.Len(t, replacement.Memberships, len(departed.Memberships))
-		if departure.IsSilent {
+		if departure.Action == ActionKill {
 			silentCount++
 		}
 	}

@@ -9,16 +9,13 @@ import (
 )
 
 // catchUp downloads the burst of an EventBurstMissed, and records it if every payload is intact.
-func (m *membership) catchUp(event client.Event) {
-	handset := m.handset
-	if !handset.recorder.CatchUp || !event.Recording.IsComplete {
+func (h *simulatedHandset) catchUp(event client.Event) {
+	if !h.user.CatchUp || !event.Recording.IsComplete {
 		return
 	}
-	handset.instance.FetchRecording(m.groupName, event.Token, func(recording client.Recording, err error) {
-		now := handset.readArrivalTime()
-		isWhole := err == nil && recording.IsComplete && history.VerifyBurst(recording.Frames, m.getFrameKey(event.Token, 0), now)
-		if isWhole && handset.state == stateOnline {
-			handset.recorder.RecordRecovered(now, m.groupName, event.Token, len(recording.Frames))
+	h.instance.FetchRecording(event.Group, event.Token, func(recording client.Recording, err error) {
+		if err == nil && recording.IsComplete && h.state == stateOnline {
+			h.user.HandleDownload(h.readArrivalTime(), event.Group, event.Token, recording.Frames)
 		}
 	})
 }

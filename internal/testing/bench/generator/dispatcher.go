@@ -54,9 +54,3 @@ func (s *shard) startDispatcher(site int) error {
 	})
 	return err
 }
-
-// recordAlarm records the alarm that an emergency press is about to raise.
-func (h *simulatedHandset) recordAlarm() {
-	h.alarmCount++
-	h.recorder.RecordAlarmRaised(h.readTime(), h.alarmCount)
-}

@@ -2,6 +2,7 @@ package generator
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,7 @@ func planHandsetFaults(plan *workload.Plan) []*handsetFault {
 		}
 		fault := &handsetFault{Fault: planned, index: index}
 		if planned.Target == workload.TargetTalker {
-			fault.talkers = newTalkerSelector(plan.FindBusiestGroup(planned.At.Duration()), planned.Count)
+			fault.talkers = newTalkerSelector(plan.Groups[plan.FindBusiestGroup(planned.At.Duration())].Name, planned.Count)
 		}
 		faults = append(faults, fault)
 	}
@@ -102,6 +103,19 @@ func selectOperations(fault workload.Fault, isTemporary bool) (apply, revert fun
 		return (*simulatedHandset).roam, nil
 	default:
 		return func(h *simulatedHandset) { h.impairRelay(action) }, (*simulatedHandset).restoreRelay
+	}
+}
+
+func (h *simulatedHandset) impairRelay(action workload.Action) {
+	if h.udp != nil { // A page relays nothing.
+		random := rand.New(rand.NewPCG(uint64(h.shard.generator.config.Plan.Workload.Seed), uint64(h.index)))
+		h.udp.parts.Core.SetRelayFilter(workload.NewRelayFilter(action, random, h.CallAfter))
+	}
+}
+
+func (h *simulatedHandset) restoreRelay() {
+	if h.udp != nil {
+		h.udp.parts.Core.SetRelayFilter(nil)
 	}
 }
 

@@ -52,11 +52,20 @@ func (g *Generator) selectStalledMembers(fault *handsetFault) (targets []*simula
 	return targets
 }
 
+// observeFrame reports a frame to the faults that target a talker of group. talker is nil if the frame was played.
+func (g *Generator) observeFrame(talker *simulatedHandset, group string, token uint64, captureTime history.Time) {
+	for _, fault := range g.faults {
+		if fault.talkers != nil && fault.talkers.group == group {
+			fault.talkers.observeFrame(talker, token, captureTime)
+		}
+	}
+}
+
 // talkerSelector selects the first talkers of a group that capture a frame after a start time.
 // Every host counts the same tokens, from its own talkers and from what its listeners play, so
 // each talker is selected by its own host without any message between hosts.
 type talkerSelector struct {
-	group    int
+	group    string
 	selected chan *simulatedHandset
 	// startTime is a history.Time. It is in the far future unless the selector is armed.
 	startTime atomic.Int64
@@ -66,7 +75,7 @@ type talkerSelector struct {
 	lastToken      uint64
 }
 
-func newTalkerSelector(group, count int) *talkerSelector {
+func newTalkerSelector(group string, count int) *talkerSelector {
 	selector := &talkerSelector{group: group, remainingCount: count, selected: make(chan *simulatedHandset, count)}
 	selector.arm(math.MaxInt64)
 	return selector

@@ -8,7 +8,7 @@ import (
 
 func TestTalkerSelectorCountsTalkersOfOtherHosts(t *testing.T) {
 	early, expected, surplus := &simulatedHandset{}, &simulatedHandset{}, &simulatedHandset{}
-	selector := newTalkerSelector(0, 2)
+	selector := newTalkerSelector("group", 2)
 	selector.observeFrame(early, 1, 500)
 	selector.arm(1000)
 	selector.observeFrame(early, 1, 999)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -145,7 +146,8 @@ func (g *Generator) finishPresses(ctx context.Context) {
 	waitForPresses := func(timeout time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		g.waitUntil(ctx, func(s *shard) bool { return len(s.schedule) == 0 && len(s.openPresses) == 0 })
+		isPressing := func(h *simulatedHandset) bool { return h.user.HasOpenPress() }
+		g.waitUntil(ctx, func(s *shard) bool { return len(s.schedule) == 0 && !slices.ContainsFunc(s.handsets, isPressing) })
 	}
 	finishDeadline := g.config.Plan.Workload.GetFinishDeadline()
 	if g.config.HostCount > 1 {

@@ -6,6 +6,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/user"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -28,7 +29,7 @@ type simulatedHandset struct {
 	instance    device
 	udp         *udpDevice
 	shard       *shard
-	recorder    *history.Recorder
+	user        *user.User
 	memberships []*membership
 	traffic     trafficMeter
 	link        *handsetLink
@@ -37,7 +38,6 @@ type simulatedHandset struct {
 	plan        *workload.Handset
 	credentials *client.Credentials
 	alarmStore  client.MemoryAlarmStore
-	alarmCount  uint64
 }
 
 func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
@@ -49,10 +49,10 @@ func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
 	}
 	h := &simulatedHandset{
 		shard: shard, index: index, plan: plan, credentials: credentials,
-		recorder: history.NewRecorder(plan.Name, config.History),
-		link:     newHandsetLink(config.Plan.Workload, index, plan.Name),
+		link: newHandsetLink(config.Plan.Workload, index, plan.Name),
 	}
-	h.recorder.CatchUp = config.Plan.Workload.CatchUp
+	h.user = user.New(h, history.NewRecorder(plan.Name, config.History), config.Plan.Workload.Talk.FrameBytes)
+	h.user.CatchUp, h.user.RecordsAlarms = config.Plan.Workload.CatchUp, true
 	for _, planned := range plan.Memberships {
 		h.memberships = append(h.memberships, newMembership(h, planned))
 	}
@@ -69,7 +69,7 @@ func (h *simulatedHandset) start() {
 		return
 	}
 	if h.instance != nil {
-		h.recorder.RecordOnline(h.shard.generator.convertTime(instance.Now()))
+		h.user.RecordOnline(h.shard.generator.convertTime(instance.Now()))
 	}
 	h.instance, h.state = instance, stateOnline
 	h.joinRequestedGroups()
@@ -99,22 +99,13 @@ func (h *simulatedHandset) buildConfig() client.Config {
 func (h *simulatedHandset) joinRequestedGroups() {
 	for _, membership := range h.memberships {
 		if membership.state == joinRequested {
-			h.invoke(membership.join)
+			h.Call(membership.join)
 		}
 	}
 }
 
-// invoke runs operation, which may use the instance, unless the handset is offline.
-func (h *simulatedHandset) invoke(operation func()) {
-	if h.state == stateOnline {
-		h.instance.Invoke(operation)
-	}
-}
-
 // readTime returns the clock reading on which the instance based its latest decision.
-func (h *simulatedHandset) readTime() history.Time {
-	return h.shard.generator.convertTime(h.instance.Now())
-}
+func (h *simulatedHandset) readTime() history.Time { return history.ConvertDuration(h.ReadTime()) }
 
 // readArrivalTime reads the clock, for something that reaches the user now. The loop may have done
 // much other work since the reading that readTime returns.
@@ -137,7 +128,7 @@ func (h *simulatedHandset) handleEvent(event client.Event) {
 		if event.Type == client.EventFloorEnded { // The handset accepts no frame after its decision.
 			eventTime = h.readTime()
 		}
-		h.recorder.RecordEvent(eventTime, handset.Event{
+		h.user.HandleEvent(eventTime, handset.Event{
 			Type: handset.EventType(event.Type), Group: event.Group, Token: event.Token,
 			Reason: handset.Reason(event.Reason), Lease: event.Lease, FrameCount: event.FrameCount,
 		})
@@ -146,7 +137,13 @@ func (h *simulatedHandset) handleEvent(event client.Event) {
 }
 
 func (h *simulatedHandset) handleFrame(frame client.Frame) {
-	if h.state == stateOnline {
-		h.findMembership(frame.Group).playFrame(frame)
+	if h.state != stateOnline {
+		return
 	}
+	now := h.readArrivalTime()
+	captureTime := h.user.PlayFrame(now, handset.Frame(frame))
+	h.traffic.quietSeconds = 0
+	h.shard.counters.ListenerFrames++
+	h.shard.frameDelays.AddSample((now - captureTime).Duration())
+	h.shard.generator.observeFrame(nil, frame.Group, frame.Token, captureTime)
 }

@@ -36,10 +36,10 @@ func (h *simulatedHandset) goOffline() bool {
 	if h.state != stateOnline {
 		return false
 	}
-	h.instance.Invoke(func() { h.recorder.RecordOffline(h.readTime()) })
+	h.instance.Invoke(h.user.DiscardState)
 	h.state, h.traffic.relayedBytes = stateStopped, 0
 	for _, membership := range h.memberships {
-		membership.reset()
+		membership.setState(min(membership.state, joinRequested))
 	}
 	return true
 }
@@ -51,8 +51,8 @@ func (h *simulatedHandset) restart() {
 }
 
 func (h *simulatedHandset) pause() {
-	h.invoke(func() {
-		h.recorder.RecordSuspend(h.readTime())
+	h.Call(func() {
+		h.user.RecordSuspend(h.readTime())
 		h.state = statePaused
 		h.instance.SetPaused(true)
 	})
@@ -60,7 +60,7 @@ func (h *simulatedHandset) pause() {
 
 func (h *simulatedHandset) resume() {
 	if h.state == statePaused {
-		h.recorder.RecordOnline(h.shard.generator.convertTime(client.Now()))
+		h.user.RecordOnline(h.shard.generator.convertTime(client.Now()))
 		h.state = stateOnline
 		h.instance.SetPaused(false)
 		h.joinRequestedGroups()
@@ -68,16 +68,14 @@ func (h *simulatedHandset) resume() {
 }
 
 // depart removes a relay as part of the workload's churn.
-func (h *simulatedHandset) depart(isSilent bool) {
+func (h *simulatedHandset) depart(action workload.Action) {
 	generator := h.shard.generator
-	action, stop := workload.ActionDrain, h.drain
-	if isSilent {
-		action, stop = workload.ActionKill, h.kill
-	}
 	generator.config.History.Add(&history.Record{
 		Type: history.TypeFault, Time: generator.convertTime(client.Now()),
 		Action: string(action), Targets: []string{h.plan.Name}, Churn: true,
 	})
-	stop()
-	h.state = stateRemoved
+	if action == workload.ActionKill {
+		h.kill()
+	}
+	h.drain() // After a kill, this only prevents a restart.
 }

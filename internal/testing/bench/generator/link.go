@@ -96,7 +96,7 @@ func (h *simulatedHandset) roam() {
 		h.shard.recordFailure(h.udp.parts.Port.Rebind(h.shard.generator.allocateAddress()))
 		h.registerAddress(h.udp.Address())
 	}
-	h.invoke(func() { h.instance.NotifyNetworkChange() })
+	h.Call(func() { h.instance.NotifyNetworkChange() })
 }
 
 // buildPortConfig allocates an address for a binding of the handset's NAT.

@@ -2,11 +2,8 @@ package generator
 
 import (
 	"fmt"
-	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/handset"
-	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -24,11 +21,7 @@ type membership struct {
 	groupName string
 	handset   *simulatedHandset
 	plan      workload.Membership
-	// talkerFaults are the faults that target a talker of this group.
-	talkerFaults []*handsetFault
-	state        joinState
-	// burst is nil unless a press is open.
-	burst *burst
+	state     joinState
 }
 
 func newMembership(handset *simulatedHandset, plan workload.Membership) *membership {
@@ -36,11 +29,6 @@ func newMembership(handset *simulatedHandset, plan workload.Membership) *members
 	m := &membership{handset: handset, plan: plan, groupName: generator.config.Plan.Groups[plan.Group].Name}
 	if plan.JoinAt == workload.BeforeStart {
 		m.state = joinRequested
-	}
-	for _, fault := range generator.faults {
-		if fault.talkers != nil && fault.talkers.group == plan.Group {
-			m.talkerFaults = append(m.talkerFaults, fault)
-		}
 	}
 	return m
 }
@@ -57,7 +45,7 @@ func (m *membership) setState(state joinState) {
 
 func (m *membership) requestJoin() {
 	m.setState(joinRequested)
-	m.handset.invoke(m.join)
+	m.handset.Call(m.join)
 }
 
 func (m *membership) join() {
@@ -65,16 +53,10 @@ func (m *membership) join() {
 	m.setState(joinPending)
 	handset.traffic.quietSeconds = 0
 	isIncident := handset.shard.generator.config.Plan.Groups[m.plan.Group].IsIncident
-	handset.recorder.RecordJoin(handset.readTime(), m.groupName, isIncident)
+	handset.user.RecordJoin(handset.readTime(), m.groupName, isIncident)
 	if err := handset.instance.Join(m.groupName); err != nil {
 		handset.shard.recordFailure(fmt.Errorf("%s cannot join %s: %w", handset.plan.Name, m.groupName, err))
 	}
-}
-
-// reset discards what the stopped instance knew.
-func (m *membership) reset() {
-	m.setState(min(m.state, joinRequested))
-	m.closePress()
 }
 
 func (m *membership) handleEvent(event client.Event) {
@@ -84,33 +66,8 @@ func (m *membership) handleEvent(event client.Event) {
 	case client.EventInterrupted, client.EventJoinRefused:
 		m.setState(joinPending)
 	case client.EventBurstMissed:
-		m.catchUp(event)
+		m.handset.catchUp(event)
 	case client.EventGranted:
-		m.startTalking(event.Token)
-	case client.EventRefused, client.EventFloorEnded:
-		m.closePress()
-	}
-}
-
-func (m *membership) getFrameKey(token uint64, sequence uint32) history.FrameKey {
-	return history.FrameKey{Group: m.plan.Group, Token: token, Sequence: sequence}
-}
-
-// playFrame runs once per listener-frame, and allocates only when a play record ends.
-func (m *membership) playFrame(frame client.Frame) {
-	shard, now := m.handset.shard, m.handset.readArrivalTime()
-	captureTime, isIntact := history.VerifyPayload(frame.Payload, m.getFrameKey(frame.Token, frame.Sequence), now)
-	delay := time.Duration(max(now-captureTime, 0)) * time.Microsecond
-	m.handset.recorder.RecordFrame(now, handset.Frame(frame), delay, isIntact && len(frame.Payload) == len(shard.payload))
-	m.handset.traffic.quietSeconds = 0
-	shard.counters.ListenerFrames++
-	shard.frameDelays.AddSample(delay)
-	m.observeTalker(nil, frame.Token, captureTime)
-}
-
-// observeTalker reports a frame to the talker faults. talker is nil for a frame that was played.
-func (m *membership) observeTalker(talker *simulatedHandset, token uint64, captureTime history.Time) {
-	for _, fault := range m.talkerFaults {
-		fault.talkers.observeFrame(talker, token, captureTime)
+		m.handset.shard.counters.Grants++
 	}
 }

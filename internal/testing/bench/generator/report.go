@@ -45,7 +45,7 @@ func (g *Generator) collectReport() Report {
 			if handset.traffic.peakRelayRate > 0 {
 				report.PeakRelayRates = append(report.PeakRelayRates, handset.traffic.peakRelayRate)
 			}
-			handset.recorder.Flush()
+			handset.user.Flush()
 			handset.state = stateRemoved
 		}
 	})

@@ -42,11 +42,11 @@ func (g *Generator) planLoad() map[*shard][]step {
 	}
 	for _, press := range plan.Presses {
 		handset := g.handsets[press.Handset]
-		addStep(handset, press.At, func() { handset.findMembership(plan.Groups[press.Group].Name).press(press) })
+		addStep(handset, press.At, func() { handset.executePress(press) })
 	}
 	for _, departure := range plan.Departures {
 		handset := g.handsets[departure.Handset]
-		addStep(handset, departure.At, func() { handset.depart(departure.IsSilent) })
+		addStep(handset, departure.At, func() { handset.depart(departure.Action) })
 	}
 	for _, steps := range schedules {
 		slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })

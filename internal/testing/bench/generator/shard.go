@@ -21,11 +21,9 @@ type shard struct {
 	loop      *client.Loop
 	handsets  []*simulatedHandset
 	// schedule holds the steps that have not run, in order.
-	schedule    []step
-	openPresses map[*membership]struct{}
+	schedule []step
 	// siteCache has an entry for each remote address that the shard's handsets have used.
 	siteCache map[netip.AddrPort]int
-	payload   []byte
 
 	counters       Counters
 	skippedPresses int64
@@ -43,11 +41,9 @@ func startShard(generator *Generator) (*shard, error) {
 		return nil, err
 	}
 	return &shard{
-		generator:   generator,
-		loop:        loop.(*client.Loop),
-		openPresses: map[*membership]struct{}{},
-		siteCache:   map[netip.AddrPort]int{},
-		payload:     make([]byte, generator.config.Plan.Workload.Talk.FrameBytes),
+		generator: generator,
+		loop:      loop.(*client.Loop),
+		siteCache: map[netip.AddrPort]int{},
 	}, nil
 }
 
@@ -102,7 +98,7 @@ func (s *shard) startTicker(deadline client.Time, interval time.Duration, callba
 }
 
 func (s *shard) releaseOpenPresses() {
-	for membership := range s.openPresses {
-		membership.handset.invoke(membership.release)
+	for _, handset := range s.handsets {
+		handset.user.ReleaseAll()
 	}
 }

@@ -32,9 +32,6 @@ type trafficMeter struct {
 
 func (s *shard) startTrafficMeters(start client.Time) {
 	s.startTicker(start, time.Second, func(client.Time) {
-		for membership := range s.openPresses {
-			membership.handset.traffic.quietSeconds = 0
-		}
 		for _, handset := range s.handsets {
 			handset.measureTraffic()
 		}
@@ -46,6 +43,9 @@ func (h *simulatedHandset) measureTraffic() {
 	if h.state != stateOnline {
 		meter.quietSeconds = 0
 		return
+	}
+	if h.user.HasOpenPress() {
+		meter.quietSeconds = 0
 	}
 	if meter.quietSeconds++; meter.quietSeconds > minQuietSeconds {
 		h.shard.idleTraffic.Add(IdleTraffic{Seconds: 1, Datagrams: meter.datagramCount})

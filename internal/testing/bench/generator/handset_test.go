@@ -8,6 +8,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/testing/history"
+	"ringtalk/internal/testing/user"
 )
 
 type recordList []history.Record
@@ -17,14 +18,14 @@ func (l *recordList) Add(record *history.Record) { *l = append(*l, *record) }
 func TestWorkBeforeAFrameInTheSameLoopIterationCountsAsDelay(t *testing.T) {
 	const workDuration = 20 * time.Millisecond
 	var records recordList
-	loop := &shard{generator: &Generator{}, payload: make([]byte, 60)}
-	listener := &membership{handset: &simulatedHandset{shard: loop, recorder: history.NewRecorder("listener", &records)}}
+	listener, payload := &simulatedHandset{state: stateOnline, shard: &shard{generator: &Generator{}}}, make([]byte, 60)
+	listener.user = user.New(listener, history.NewRecorder("listener", &records), len(payload))
 	for sequence := range uint32(2) {
-		history.FillPayload(loop.payload, listener.getFrameKey(1, sequence), loop.generator.convertTime(client.Now()))
+		history.FillPayload(payload, history.FrameKey{Token: 1, Sequence: sequence}, listener.readArrivalTime())
 		time.Sleep(workDuration)
-		listener.playFrame(client.Frame{Token: 1, Sequence: sequence, Payload: loop.payload})
+		listener.handleFrame(client.Frame{Token: 1, Sequence: sequence, Payload: payload})
 	}
-	listener.handset.recorder.Flush()
+	listener.user.Flush()
 	last := records[len(records)-1]
 	require.False(t, last.Corrupt)
 	require.GreaterOrEqual(t, last.MaxDelay, history.ConvertDuration(workDuration))
