@@ -19,6 +19,7 @@ func (p AccessProfile) IsZero() bool {
 }
 
 // Access is the radio of one handset and the NAT behind it. It is not safe for concurrent use.
+// Send, Receive and Transmit of a nil Access apply only the link.
 type Access struct {
 	// Seed is the argument of NewAccess.
 	Seed  uint64
@@ -54,7 +55,7 @@ func (a *Access) HoldUntil(end time.Duration) { a.heldUntil = max(a.heldUntil, e
 // the source that destination sees.
 func (a *Access) Send(link *Link, now time.Duration, destination netip.AddrPort, size int) (Delivery, Binding) {
 	delivery := a.Transmit(Uplink, link, now, size)
-	if delivery.Count == 0 {
+	if a == nil || delivery.Count == 0 {
 		return delivery, 0
 	}
 	return delivery, a.NAT.MapOutbound(destination, now+delivery.Delays[0])
@@ -62,7 +63,7 @@ func (a *Access) Send(link *Link, now time.Duration, destination netip.AddrPort,
 
 // Receive returns the outcome of a datagram of size bytes that reaches the NAT's binding at now.
 func (a *Access) Receive(link *Link, now time.Duration, source netip.AddrPort, binding Binding, size int) Delivery {
-	if !a.NAT.AcceptsInbound(source, binding, now) {
+	if a != nil && !a.NAT.AcceptsInbound(source, binding, now) {
 		return Delivery{}
 	}
 	return a.Transmit(Downlink, link, now, size)
@@ -70,6 +71,9 @@ func (a *Access) Receive(link *Link, now time.Duration, source netip.AddrPort, b
 
 // Transmit is like Send and Receive for a packet that the NAT lets pass.
 func (a *Access) Transmit(direction Direction, link *Link, now time.Duration, size int) Delivery {
+	if a == nil {
+		return link.Transmit()
+	}
 	holdTime := max(a.heldUntil-now, 0)
 	wait, isDelivered := a.radio.Transmit(direction, now+holdTime-a.scheduleStart, size)
 	if !isDelivered {

@@ -13,8 +13,6 @@ import (
 	"runtime"
 	"time"
 
-	"ringtalk/client"
-	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/serverconfig"
 	"ringtalk/internal/testing/bench/adminpool"
@@ -118,12 +116,7 @@ func (h *host) selectLoopCount(handsetCount int, coreShare float64) int {
 // startGenerator completes config with what does not depend on the number of hosts.
 func (h *host) startGenerator(config generator.Config) (err error) {
 	config.Plan, config.Origin, config.History, config.Logf = h.plan, h.clock.Origin, h.history, h.logf
-	config.IssueCredentials = func(name string) (*client.Credentials, error) {
-		return h.cluster.IssueHandset(name, identity.RoleCrew)
-	}
-	config.IssueDispatcher = func(name string) (*client.Credentials, error) {
-		return h.cluster.IssueHandset(name, identity.RoleDispatcher)
-	}
+	config.IssueCredentials = h.cluster.IssueHandset
 	for _, founder := range h.cluster.Deployment.Founders {
 		config.ServerURLs = append(config.ServerURLs, founder.GetURL())
 	}

@@ -26,8 +26,7 @@ const histogramResolution history.Time = 10
 
 // histogram counts samples by value. The zero value is empty.
 type histogram struct {
-	weights     map[history.Time]int64
-	totalWeight int64
+	weights map[history.Time]int64
 }
 
 func (h *histogram) addSample(value history.Time, weight int) {
@@ -35,22 +34,31 @@ func (h *histogram) addSample(value history.Time, weight int) {
 		h.weights = map[history.Time]int64{}
 	}
 	h.weights[(max(value, 0)+histogramResolution-1)/histogramResolution*histogramResolution] += int64(weight)
-	h.totalWeight += int64(weight)
 }
 
-// computeDistribution returns nearest-rank percentiles.
 func (h *histogram) computeDistribution() Distribution {
 	values := slices.Sorted(maps.Keys(h.weights))
-	findQuantile := func(permille int64) float64 {
-		var cumulativeWeight int64
-		for _, value := range values {
-			if cumulativeWeight += h.weights[value]; cumulativeWeight*1000 >= h.totalWeight*permille {
-				return convertToMilliseconds(value)
-			}
-		}
-		return 0
+	return ComputeDistribution(len(values), func(index int) (float64, int64) {
+		return convertToMilliseconds(values[index]), h.weights[values[index]]
+	})
+}
+
+// ComputeDistribution returns the nearest-rank percentiles of a histogram whose buckets are in increasing order.
+func ComputeDistribution(bucketCount int, getBucket func(index int) (milliseconds float64, count int64)) Distribution {
+	var totalCount int64
+	for index := range bucketCount {
+		_, count := getBucket(index)
+		totalCount += count
 	}
-	return Distribution{findQuantile(500), findQuantile(990), findQuantile(999), findQuantile(1000), h.totalWeight}
+	findQuantile := func(permille int64) (milliseconds float64) {
+		var count, cumulativeCount int64
+		for index := 0; cumulativeCount*1000 < totalCount*permille; index++ {
+			milliseconds, count = getBucket(index)
+			cumulativeCount += count
+		}
+		return milliseconds
+	}
+	return Distribution{findQuantile(500), findQuantile(990), findQuantile(999), findQuantile(1000), totalCount}
 }
 
 func convertToMilliseconds(duration history.Time) float64 {

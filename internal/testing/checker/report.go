@@ -131,16 +131,12 @@ func (a *analysis) finishReport(duration time.Duration) {
 
 // mergeFaultWindows returns the union of the fault windows and its length.
 func (a *analysis) mergeFaultWindows() (periods []Period, length time.Duration) {
+	var windows []interval
 	for _, fault := range a.faults.scheduled {
-		end := min(fault.window.end, a.endTime)
-		if last := len(periods) - 1; last >= 0 && fault.window.start <= periods[last].End {
-			periods[last].End = max(periods[last].End, end)
-		} else {
-			periods = append(periods, Period{fault.window.start, end})
-		}
+		windows = append(windows, interval{fault.window.start, min(fault.window.end, a.endTime)})
 	}
-	for _, period := range periods {
-		length += (period.End - period.Start).Duration()
+	for _, window := range mergeIntervals(windows) {
+		periods, length = append(periods, Period{window.start, window.end}), length+(window.end-window.start).Duration()
 	}
 	return periods, length
 }

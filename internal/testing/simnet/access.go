@@ -22,9 +22,6 @@ func (n *Network) findDestination(address netip.AddrPort) *Host {
 
 // passUplink returns the outcome of a datagram of size bytes, and the source that destination sees.
 func (h *Host) passUplink(destination netip.AddrPort, size int) (netem.Delivery, netip.AddrPort) {
-	if h.Access == nil {
-		return h.Uplink.Transmit(), h.address
-	}
 	delivery, binding := h.Access.Send(h.Uplink, h.shard.now, destination, size)
 	return delivery, netip.AddrPortFrom(h.address.Addr(), h.address.Port()+uint16(binding))
 }
@@ -33,11 +30,7 @@ func (h *Host) passUplink(destination netip.AddrPort, size int) (netem.Delivery,
 func (h *Host) passAccess(arrival *event) {
 	now := h.shard.now
 	wait, isWithinLimit := h.PacketLimit.Transmit(now)
-	switch {
-	case !isWithinLimit || arrival.destination.Addr() != h.address.Addr():
-	case h.Access == nil:
-		h.scheduleArrivals(h.Downlink.Transmit(), arrival.source, h.address, arrival.datagram, now+wait)
-	default:
+	if isWithinLimit && arrival.destination.Addr() == h.address.Addr() {
 		binding := netem.Binding(arrival.destination.Port() - h.address.Port())
 		delivery := h.Access.Receive(h.Downlink, now, arrival.source, binding, len(arrival.datagram))
 		h.scheduleArrivals(delivery, arrival.source, h.address, arrival.datagram, now+wait)

@@ -87,8 +87,5 @@ func (h *simulatedHandset) transmitTCPPacket(
 	if isRetransmission {
 		link = &netem.Link{Profile: netem.Profile{Delay: link.Profile.Delay + link.Profile.Jitter/2}}
 	}
-	if h.link.access == nil {
-		return h.finishDelivery(link.Transmit(), server)
-	}
 	return h.finishDelivery(h.link.access.Transmit(direction, link, time.Duration(client.Now()), size), server)
 }

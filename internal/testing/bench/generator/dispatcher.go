@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/testing/dispatcher"
-	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -23,18 +23,13 @@ func (g *Generator) startDispatchers() {
 }
 
 func (s *shard) startDispatcher(site int) error {
-	config, name := &s.generator.config, dispatcher.FormatName(site)
-	credentials, err := config.IssueDispatcher(name)
+	plan := &workload.Handset{Name: dispatcher.FormatName(site), Site: site}
+	h, err := newSimulatedHandset(s, len(s.generator.handsets)+site, plan, identity.RoleDispatcher)
 	if err != nil {
 		return err
 	}
-	index := len(config.Plan.Handsets) + site
-	h := &simulatedHandset{
-		shard: s, index: index, plan: &workload.Handset{Name: name, Site: site}, credentials: credentials,
-		link: newHandsetLink(config.Plan.Workload, index, name),
-	}
 	h.link.access = nil
-	user := &dispatcher.Dispatcher{Recorder: history.NewRecorder(name, config.History), AfterReaction: func(acknowledge func()) {
+	user := &dispatcher.Dispatcher{Recorder: h.user.Recorder, AfterReaction: func(acknowledge func()) {
 		h.instance.NewTimer(acknowledge).ResetAfter(dispatcher.GetReactionTime(site))
 	}}
 	clientConfig := h.buildConfig()

@@ -17,6 +17,7 @@ import (
 	"ringtalk/client"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/hugepage"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/testing/bench/runclock"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/workload"
@@ -51,8 +52,7 @@ type Config struct {
 	TLS        *tls.Config
 	// FindSite returns the site of a server or of another host's handset, or -1.
 	FindSite         func(netip.AddrPort) int
-	IssueCredentials func(handsetName string) (*client.Credentials, error)
-	IssueDispatcher  func(handsetName string) (*client.Credentials, error)
+	IssueCredentials func(handsetName string, role identity.Role) (*client.Credentials, error)
 	// Origin is the local clock reading at history time zero.
 	Origin clock.Time
 	// History must be safe for concurrent use.
@@ -98,11 +98,12 @@ func New(config Config) (*Generator, error) {
 	}
 	g.faults = planHandsetFaults(config.Plan)
 	for order, index := range config.Handsets {
-		handset, err := newSimulatedHandset(g.shards[order%len(g.shards)], index)
+		shard := g.shards[order%len(g.shards)]
+		handset, err := newSimulatedHandset(shard, index, &config.Plan.Handsets[index], identity.RoleCrew)
 		if err != nil {
 			return nil, errors.Join(err, g.Close())
 		}
-		g.handsets[index] = handset
+		g.handsets[index], shard.handsets = handset, append(shard.handsets, handset)
 	}
 	return g, nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/user"
@@ -40,10 +41,9 @@ type simulatedHandset struct {
 	alarmStore  client.MemoryAlarmStore
 }
 
-func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
+func newSimulatedHandset(shard *shard, index int, plan *workload.Handset, role identity.Role) (*simulatedHandset, error) {
 	config := &shard.generator.config
-	plan := &config.Plan.Handsets[index]
-	credentials, err := config.IssueCredentials(plan.Name)
+	credentials, err := config.IssueCredentials(plan.Name, role)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,6 @@ func newSimulatedHandset(shard *shard, index int) (*simulatedHandset, error) {
 	for _, planned := range plan.Memberships {
 		h.memberships = append(h.memberships, newMembership(h, planned))
 	}
-	shard.handsets = append(shard.handsets, h)
 	return h, nil
 }
 

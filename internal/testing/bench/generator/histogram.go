@@ -34,20 +34,5 @@ func (h *Histogram) addCount(milliseconds int, count int64) {
 
 // ComputeDistribution returns nearest-rank percentiles.
 func (h Histogram) ComputeDistribution() checker.Distribution {
-	var distribution checker.Distribution
-	for _, count := range h {
-		distribution.Count += count
-	}
-	var countBelow int64
-	for milliseconds, count := range h {
-		for permille, quantile := range map[int64]*float64{
-			500: &distribution.P50, 990: &distribution.P99, 999: &distribution.P999, 1000: &distribution.Max,
-		} {
-			if countBelow*1000 < distribution.Count*permille {
-				*quantile = float64(milliseconds)
-			}
-		}
-		countBelow += count
-	}
-	return distribution
+	return checker.ComputeDistribution(len(h), func(index int) (float64, int64) { return float64(index), h[index] })
 }

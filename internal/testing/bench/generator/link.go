@@ -103,9 +103,6 @@ func (h *simulatedHandset) roam() {
 func (h *simulatedHandset) buildPortConfig(binding netem.Binding) eventloop.PortConfig {
 	generator := h.shard.generator
 	impairInbound := func(source netip.AddrPort, size int) netem.Delivery {
-		if h.link.access == nil {
-			return h.finishDelivery(h.link.downlink.Transmit(), source)
-		}
 		now := time.Duration(client.Now())
 		return h.finishDelivery(h.link.access.Receive(h.link.downlink, now, source, binding, size), source)
 	}
@@ -118,9 +115,6 @@ func (h *simulatedHandset) buildPortConfig(binding netem.Binding) eventloop.Port
 
 func (h *simulatedHandset) impairOutbound(destination netip.AddrPort, size int) (netem.Delivery, *eventloop.Port) {
 	link := h.link
-	if link.access == nil {
-		return h.finishDelivery(link.uplink.Transmit(), destination), nil
-	}
 	delivery, binding := link.access.Send(link.uplink, time.Duration(client.Now()), destination, size)
 	if binding != 0 && link.aliases[binding] == nil {
 		alias, err := h.udp.parts.Port.OpenAlias(h.buildPortConfig(binding))
