@@ -11,13 +11,23 @@ const FRAMES_AFTER_FAULT = 200;
 const fixture = new Fixture(5);
 const { cluster } = fixture;
 
+/** A page keeps whichever gateway first serves its group. That is usually the one that it was loaded from. */
+async function signInAt(server: string, name: string) {
+  const user = await fixture.signIn(name, { server });
+  while ((await user.findPrimaryServer()) !== server) {
+    await user.page.reload();
+    await user.waitUntilReady();
+  }
+  return user;
+}
+
 /** Signs in a talker and a listener, both attached to the server that controls their group. */
 async function startCall(group: string) {
   await cluster.runCommand("group", "create", group, `${group} talker`, `${group} listener`);
   const server = (await cluster.showGroup(group)).controller;
   const [talker, listener] = await Promise.all([
-    fixture.signIn(`${group} talker`, { server }),
-    fixture.signIn(`${group} listener`, { server }),
+    signInAt(server, `${group} talker`),
+    signInAt(server, `${group} listener`),
   ]);
   expect([await talker.findPrimaryServer(), await listener.findPrimaryServer()]).toEqual([server, server]);
   await talker.pressTalkKey();
