@@ -30,3 +30,17 @@ Later changes, up to 218477c, were read and not measured:
 | `TestEveryServerFindsBurstsAfterServersAreAdded` | 12 groups and 3 new servers instead of 1 and 9 | Accepted: these are the steps of the reported fault |
 | `TestLargeGroupIsRefusedForTheLoadOfItsFanoutServers` | A load of 0.97 instead of 0.9 | Justified, since 0.9 is the limit itself, but looser: a limit of 0.96 would pass |
 | `TestLongIterationsLowerTheLimitOnlyOfABusyServer` | Replaced with its mechanism | Justified by the design |
+
+## Second review, at 048c0a9
+
+Another model, which wrote none of these changes, measured the values again and mutated the constants behind them.
+
+| Test | Measured | Verdict |
+|---|---|---|
+| `TestLimitOutlastsTheCongestionAndThenGrows`: 2 s of congestion instead of 1 (c4ea6f5) | With its new counterpart for 1 s, it fails for a `confirmingSampleCount` of 2 and of 7 | Accepted. The behavior changed on purpose, and both sides of the threshold are asserted. The commit should have said so. No test covers short congestions that add up |
+| Unannounced queues, first 4 s: limit 4.5, was 2 | 3.29; the next 4 s 1.87 | Not as strict. It records a regression of the product, with a third of slack on top |
+| Queues at busy servers: limit 2 | 1.998 | As strict, and any change of the random sequence can fail it |
+| Stall bytes: 135 down, was 125; 5 up | 130 and 3; the talker 148 of 155 | Accepted: 4% above the old limit, for copies that the design requires. The lower bounds were dropped unmentioned, but the limit on lost frames covers them |
+| NACKs of one gap: at most 28 | 28 | As strict in total. The other replicas need only 2 each, and had 7 |
+| Budget: 5.0 NACKs and 9.3 probes per pair | 4.31 and 7.86; total 115.7 of 129 | Not as strict: the rows follow the code. They detect only a further regression above 16% |
+| Fan-out load of 0.97, was 0.9 | The server's own load is 0.896, 0.778 and 0.803 for a nominal 0.90, 0.95 and 0.97. Only the last passes | Rejected as explained above: the nominal load is not the actual one, so 0.97 is a value that happens to pass. No test of `admission` or `scenario` fails with a `preferredLimit` of 0.96 |
