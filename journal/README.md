@@ -89,7 +89,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | [call-quality](call-quality.md) | Handsets report what they heard inside their registration refresh, which adds no datagram | |
 | [packaging](packaging.md) | One script builds static binaries and Debian packages, which never start or restart the service | [hosts](hosts.md), in part |
 | [hosts](hosts.md) | One command runs a host's servers, and their names tell placement which share a host | |
-| [upgrade](upgrade.md) | A rolling upgrade is tested with real processes and handsets of both versions | [protocol-version](protocol-version.md), in part |
+| [upgrade](upgrade.md) | A rolling upgrade is tested with real processes and handsets of both versions | [protocol-version](protocol-version.md) and [test-harness](test-harness.md), in part |
 | [protocol-version](protocol-version.md) | One version number, in the handshake and the boot ID, replaces the detection of old peers | |
 | [layout](layout.md) | 42 sibling packages became enforced layers, and `client` declares its own types | |
 
@@ -103,6 +103,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | [audit](audit.md) | A second checker, written from the documentation alone, runs under faults on separate machines | |
 | [audit-recordings](audit-recordings.md) | The audit judges recordings and overload only by what users receive | |
 | [test-review](test-review.md) | An independent review of changed test limits, with the values behind each | |
+| [test-harness](test-harness.md) | One port reservation and one simulated user; the audit also tests upgrades; three excuses of the checker are gone | |
 
 ## Measurement
 
