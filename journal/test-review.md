@@ -43,4 +43,4 @@ Another model, which wrote none of these changes, measured the values again and 
 | Stall bytes: 135 down, was 125; 5 up | 130 and 3; the talker 148 of 155 | Accepted: 4% above the old limit, for copies that the design requires. The lower bounds were dropped unmentioned, but the limit on lost frames covers them |
 | NACKs of one gap: at most 28 | 28 | As strict in total. The other replicas need only 2 each, and had 7 |
 | Budget: 5.0 NACKs and 9.3 probes per pair | 4.31 and 7.86; total 115.7 of 129 | Not as strict: the rows follow the code. They detect only a further regression above 16% |
-| Fan-out load of 0.97, was 0.9 | The server's own load is 0.896, 0.778 and 0.803 for a nominal 0.90, 0.95 and 0.97. Only the last passes | Rejected as explained above: the nominal load is not the actual one, so 0.97 is a value that happens to pass. No test of `admission` or `scenario` fails with a `preferredLimit` of 0.96 |
+| Fan-out load of 0.97, was 0.9 | The server's own load is 0.896, 0.778 and 0.803 for a nominal 0.90, 0.95 and 0.97. Only the last passes | Rejected as explained above: the nominal load is not the actual one, so 0.97 is a value that happens to pass. No test of `admission` or `scenario` fails with a `preferredLimit` of 0.96. Replaced by a test that sets the actual load, and requires a queued press at 0.7 and a refusal at 0.9; it passes 30 of 30 seeds |

@@ -164,17 +164,23 @@ func TestStallingServersRefuseNoPress(t *testing.T) {
 	}
 }
 
-// Its controller has room, but the servers that would send to its listeners have none.
 func TestLargeGroupIsRefusedForTheLoadOfItsFanoutServers(t *testing.T) {
-	f := startConfiguredCluster(t, sim.Config{ServerCount: 12, ServerPacketsPerSecond: 100_000})
+	f := startCluster(t, 12)
 	f.createGroup(false, f.AddHandsets(100, handset.RelayConfig{}))
 	first := f.startTalking(f.members[0])
 	fanoutServer := f.findFanoutServer()
-	// The server can just carry the burst in progress.
-	f.RunFor(2 * time.Second)
-	fanoutServer.SetCapacity(int(fanoutServer.Node.Admission.Stats().Load * 100_000 / 0.97))
-	f.RunFor(2 * time.Second)
-	press := f.members[1].PressButton(f.group, sim.PressConfig{})
+	fanoutServer.NominalDatagramRate = 100_000
+	const settleDuration = 4 * time.Second // The estimates are medians of 3.25 s.
+	f.RunFor(settleDuration)
+	pressAtLoad := func(load float64, requester *sim.Handset) *sim.Press {
+		fanoutServer.NominalDatagramRate *= fanoutServer.Node.Admission.Stats().Load / load
+		f.RunFor(settleDuration)
+		return requester.PressButton(f.group, sim.PressConfig{})
+	}
+	queued := pressAtLoad(0.7, f.members[2])
+	f.requireWithin(300*time.Millisecond, queued.IsQueued)
+	queued.ReleaseButton()
+	press := pressAtLoad(0.9, f.members[1])
 	f.requireWithin(300*time.Millisecond, press.IsEnded)
 	require.Equal(t, handset.ReasonOverloaded, press.Reason)
 

@@ -36,6 +36,8 @@ type Host struct {
 	Access *netem.Access
 	// PacketLimit applies to both directions, outside the host's sockets. A test may change its rate.
 	PacketLimit netem.PacketLimit
+	// NominalDatagramRate is reported in machine.Load. Unlike SetCapacity, it slows nothing.
+	NominalDatagramRate float64
 
 	network  *Network
 	shard    *shard

@@ -124,11 +124,10 @@ func (h *Host) runIteration() {
 // sampleLoad implements machine.Environment.SampleLoad. An iteration is charged at its start, so one
 // sample can exceed 1.
 func (h *Host) sampleLoad() machine.Load {
-	p := h.processor
-	if p == nil {
-		return machine.Load{}
+	load := machine.Load{NominalDatagramRate: h.NominalDatagramRate}
+	if p := h.processor; p != nil {
+		load.Utilization = float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1))
+		p.workTime, p.sampledAt = 0, h.shard.now
 	}
-	load := machine.Load{Utilization: float64(p.workTime) / float64(max(h.shard.now-p.sampledAt, 1))}
-	p.workTime, p.sampledAt = 0, h.shard.now
 	return load
 }
