@@ -8,6 +8,7 @@ const fixture = new Fixture(3);
 const { cluster } = fixture;
 /** A removed member loses its access within this time. */
 const REMOVAL_DELAY_MS = 5000;
+const FRAME_LIFETIME_MS = 400;
 
 async function expectReplayedSpeech(user: User) {
   await expect
@@ -21,6 +22,7 @@ test("a burst that was missed in a dead zone is listed after a reload, and its r
   await listener.waitForSilence();
   await listener.page.evaluate(() => window.setCoverage(false));
   await talker.talkAndStore(200);
+  await listener.page.waitForTimeout(FRAME_LIFETIME_MS); // A fast reload would still receive the last frames.
   await listener.page.reload();
   await listener.waitUntilReady();
   await listener.waitForText(".notice", "You missed 1 burst.");
