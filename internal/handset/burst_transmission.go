@@ -44,7 +44,7 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 	situation := repair.Situation{
 		Slack: deadline.Sub(now) - best.RoundTrip()/2 - listenerAllowance, RoundTrip: best.RoundTrip(),
 		RoundTime: repeatInterval, TimerLateness: s.call.handset.env.Scheduler.PeakLateness(),
-		IsUrgent: true, Intensity: link.GetIntensity(),
+		IsUrgent: true, Intensity: best.GetIntensity(),
 	}
 	untilOverdue := min(s.computeAckDueTime(best.RoundTrip()).Sub(now), situation.GetTimeUntilFinalPhase())
 	isOverdue := best.IsOverdue() || untilOverdue <= 0
@@ -67,10 +67,15 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		}
 		s.sendFrames(target.Session(), span, flags|spanFlags, transport.SendOptions{IsDeferrable: hasSlack})
 	}
+	// The next path must start as soon as the last one is overdue.
+	interval := repeatInterval
+	if last := targets[len(targets)-1]; !last.IsOverdue() {
+		interval = min(interval, last.GetOverdueTime().Sub(now))
+	}
 	switch isNewBatch := flags&wire.BatchIsRepair == 0; {
 	case hasSlack:
 		s.repair.Restart()
-		return min(untilOverdue, repeatInterval)
+		return min(untilOverdue, interval)
 	case isNewBatch && !isOverdue:
 		s.repair.Restart()
 		s.repair.NextAttempt = now.Add(repeatInterval)
@@ -78,13 +83,13 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		situation.IsPrecaution = !isOverdue
 		s.repeatFrames(targets, s.repair.PlanAttempt(now, situation, link.GetBudget(path.Uplink)), flags|wire.BatchIsRepair)
 	}
-	return min(s.repair.NextAttempt.Sub(now), repeatInterval)
+	return min(s.repair.NextAttempt.Sub(now), interval)
 }
 
 // computeAckDueTime returns when the oldest unacknowledged frame should be acknowledged.
 func (s *burstSender) computeAckDueTime(roundTrip time.Duration) clock.Time {
 	batchingDelay := subscription.GetBatchingDelay(max(s.batch.FramesPerDatagram, maxFramesPerAck))
-	requestedAt := min(s.estimateCapture(s.acknowledgedEnd).Add(batchingDelay), s.lastFlush)
+	requestedAt := min(s.estimateCapture(s.acknowledgedEnd).Add(batchingDelay+s.inputDelay), s.lastFlush)
 	if s.call.receiver.Route().GetDelegated() {
 		roundTrip += subscription.ProxyAllowance
 	}

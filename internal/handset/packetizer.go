@@ -33,7 +33,7 @@ func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
 		return relayFramesPerDatagram
 	case configured != 0:
 		return uint8(configured)
-	case c.handset.link.IsProneToStalls() && c.handset.link.GetIntensity() != repair.Minimal:
+	case c.handset.link.IsProneToStalls() && c.receiver.GetIntensity() != repair.Minimal:
 		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
 	}
 	transitTime, repairTime := c.receiver.EstimateWorstListener()

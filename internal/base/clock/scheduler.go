@@ -5,7 +5,6 @@ import "time"
 const (
 	// minStallDuration is the lateness of a timer that counts as a stall.
 	minStallDuration = 50 * time.Millisecond
-	stallMemory      = 15 * time.Second
 	// minPauseDuration is the lateness that counts as a pause of the process.
 	minPauseDuration = 2 * time.Second
 )
@@ -16,10 +15,10 @@ type Scheduler struct {
 	now      Time
 	timers   timerHeap
 	armCount uint64
-	// stallTimes are the ends of the last two stalls, the older first.
-	stallTimes [2]Time
-	resumedAt  Time
-	lateness   Peak
+	// stalledUntil is the end of the latest stall.
+	stalledUntil Time
+	resumedAt    Time
+	lateness     Peak
 }
 
 // NewScheduler returns a Scheduler whose current time is now.
@@ -37,7 +36,7 @@ func (s *Scheduler) SetTime(now Time) {
 		s.lateness.Observe(now, now.Sub(dueAt))
 	}
 	if now.Add(-minStallDuration) >= max(s.now, s.NextDeadline()) {
-		s.stallTimes = [2]Time{s.stallTimes[1], now}
+		s.stalledUntil = now
 	}
 	if now.Add(-minPauseDuration) >= max(s.now, s.NextDeadline()) {
 		s.resumedAt = now
@@ -54,13 +53,7 @@ func (s *Scheduler) PeakLateness() time.Duration { return s.lateness.Get(s.now) 
 
 // HasStalled reports whether a timer has been late by minStallDuration within the last period.
 func (s *Scheduler) HasStalled(period time.Duration) bool {
-	return s.stallTimes[1] != 0 && s.Since(s.stallTimes[1]) < period
-}
-
-// IsStalling reports whether timers have recently been late more than once, as on a host that is
-// short of CPU time.
-func (s *Scheduler) IsStalling() bool {
-	return s.stallTimes[0] != 0 && s.Since(s.stallTimes[0]) < stallMemory
+	return s.stalledUntil != 0 && s.Since(s.stalledUntil) < period
 }
 
 // Advance moves the current time forward and runs every due timer, ordered by deadline and then

@@ -34,18 +34,19 @@ func TestMaxDriftCoversOppositeRateErrors(t *testing.T) {
 	}
 }
 
-func TestOnlyRepeatedLateTimersCountAsStalling(t *testing.T) {
+func TestOnlyLateTimersCountAsStalls(t *testing.T) {
 	scheduler := NewScheduler(Time(time.Hour))
 	runTimerLate := func(lateness time.Duration) {
 		scheduler.AfterFunc(time.Second, func() {})
 		scheduler.Advance(scheduler.Now().Add(time.Second + lateness))
 	}
-	runTimerLate(minStallDuration)
 	runTimerLate(minStallDuration - 1)
 	scheduler.Advance(scheduler.Now().Add(time.Second)) // No timer is armed.
-	require.False(t, scheduler.IsStalling())
+	require.False(t, scheduler.HasStalled(time.Minute))
+	require.Equal(t, minStallDuration-1, scheduler.PeakLateness())
 	runTimerLate(minStallDuration)
-	require.True(t, scheduler.IsStalling())
-	scheduler.Advance(scheduler.Now().Add(stallMemory))
-	require.False(t, scheduler.IsStalling())
+	require.True(t, scheduler.HasStalled(time.Minute))
+	scheduler.Advance(scheduler.Now().Add(time.Minute))
+	require.False(t, scheduler.HasStalled(time.Minute))
+	require.Zero(t, scheduler.PeakLateness())
 }

@@ -28,8 +28,15 @@ func TestOnlyAServerNearItsCapacityAppliesTheRepairBudget(t *testing.T) {
 	now := clock.Time(time.Hour)
 	for _, isNearCapacity := range []bool{false, true} {
 		service := &Service{endpoint: &transport.Endpoint{}, repairBudget: repairBudget{debt: maxRepairDebt, updatedAt: now}}
-		service.SetCapacityCheck(func() bool { return isNearCapacity })
+		service.SetLoad(fixedLoad{isSaturated: isNearCapacity})
 		child := &subscriber{stream: &stream{service: service}}
 		require.Equal(t, !isNearCapacity, child.tryUseRepair(now))
 	}
 }
+
+type fixedLoad struct {
+	zeroLoad
+	isSaturated bool
+}
+
+func (l fixedLoad) IsSaturated() bool { return l.isSaturated }

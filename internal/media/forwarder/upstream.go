@@ -68,7 +68,9 @@ func (t *stream) needsUpstream(child *subscriber) bool {
 	if child.isServer && !child.isEntry {
 		return child.requestedMode == subscription.ModeAll && t.isSource() && !t.layout.descriptor.HasReplica(child.id)
 	}
-	return !t.isSource() || child.requestedMode != subscription.ModeSource
+	// A handset that has every replica as a standby gets the start of a burst from the one that accepts it.
+	isReplicaStandby := child.requestedMode == subscription.ModeStandby && !child.isEntry && !t.isDelegated(child)
+	return !t.isSource() || child.requestedMode != subscription.ModeSource && !isReplicaStandby
 }
 
 // canDeliver reports whether frames of the group reach this server. One that is cut off from the

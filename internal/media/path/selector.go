@@ -2,7 +2,16 @@ package path
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
+)
+
+const (
+	// MinReportedStall is the shortest stall that a server reports. Every host has shorter ones.
+	MinReportedStall = 30 * time.Millisecond
+	// A host is avoided if it has stalled stallRatio times as long as another.
+	stallRatio = 2
 )
 
 // Candidate is one way to reach a group, with the facts that depend on that group.
@@ -16,13 +25,13 @@ type Candidate struct {
 	rank      int
 }
 
-func (c Candidate) computeRank() int {
+func (c Candidate) computeRank(leastStall time.Duration) int {
 	switch state := c.State(); {
 	case state == Failed:
 		return 3
 	case c.IsCutOff:
 		return 2
-	case state == Degraded:
+	case state == Degraded, c.stall/stallRatio > leastStall:
 		return 1
 	}
 	return 0 // An overdue peer keeps its rank, because the node's own link may be the cause.
@@ -32,16 +41,33 @@ func (c Candidate) computeRank() int {
 // best first, or all of them if there are not enough. candidates is in order of preference, and is
 // sorted in place.
 func Select(candidates []Candidate, requiredCount int) []Candidate {
+	// Short stalls are the only warning of the long ones of a contended host.
+	leastStall := time.Duration(math.MaxInt64)
+	for _, candidate := range candidates {
+		if !candidate.isBusy && candidate.computeRank(candidate.stall) == 0 {
+			leastStall = min(leastStall, candidate.stall)
+		}
+	}
 	for index := range candidates {
-		candidates[index].rank = candidates[index].computeRank()
+		candidates[index].rank = candidates[index].computeRank(leastStall)
 	}
 	slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.rank, b.rank) })
-	for index, candidate := range candidates {
-		if !candidate.IsCutOff && !candidate.IsPartial && !candidate.IsOverdue() {
+	for index := range len(candidates) - 1 {
+		if !candidates[index].needsSubstitute(candidates[index+1]) {
 			if requiredCount--; requiredCount == 0 {
 				return candidates[:index+1]
 			}
 		}
 	}
 	return candidates
+}
+
+// needsSubstitute reports whether a message on this path should take that of substitute too. While both
+// seem to be slow it waits longer, since a second stream would double the load and gain nothing.
+func (c Candidate) needsSubstitute(substitute Candidate) bool {
+	now := c.link.scheduler.Now()
+	if c.link.IsDelayed() && substitute.mayBeCongested() {
+		now = now.Add(-maxTimeoutMargin)
+	}
+	return c.IsCutOff || c.IsPartial || now >= c.GetOverdueTime()
 }

@@ -14,6 +14,8 @@ const (
 	// reserveSize is the part of a budget that only final phases may use. It suffices for two of them,
 	// in two groups or toward two parents.
 	reserveSize = 11_000
+	// smallUplinkReserveSize replaces it on an uplink that may queue, where each byte delays every listener.
+	smallUplinkReserveSize = 3000
 	// smallSurplusSize suffices for the attempts before a final phase, and largeSurplusSize also for those after it.
 	smallSurplusSize = 2500
 	largeSurplusSize = 20_000
@@ -25,6 +27,7 @@ type Budget struct {
 	// IsLarge suits a link whose latest long silence was a loss. Either size repairs both kinds of link:
 	// the wrong one costs a few frames of a burst that is missed anyway.
 	IsLarge    bool
+	IsUplink   bool
 	spentBytes int
 }
 
@@ -51,7 +54,12 @@ func (b *Budget) getRemainingBytes() int {
 	if b.IsLarge {
 		return reserveSize + largeSurplusSize - b.spentBytes
 	}
+	if b.IsUplink {
+		return smallUplinkReserveSize + smallSurplusSize - b.spentBytes
+	}
 	return reserveSize + smallSurplusSize - b.spentBytes
 }
 
-func (b *Budget) hasSurplus() bool { return b.getRemainingBytes() > reserveSize }
+func (b *Budget) hasSurplus() bool {
+	return b.spentBytes < smallSurplusSize || b.IsLarge && b.spentBytes < largeSurplusSize
+}

@@ -39,8 +39,12 @@ const (
 	urgentProbeCount = 6
 	// The final phase starts with a train of probes. On a link that loses runs of three datagrams on
 	// average, one run in 10^5 outlasts 30, and an episode has more than that before the last useful instant.
-	trainProbeCount   = 19
-	trainRequestCount = 10
+	trainProbeCount     = 17
+	trainRequestCount   = 9
+	trainExtraCopyCount = 3
+	// A short train follows a proof that the downlink works, or a long silence at the least intensity.
+	shortTrainProbeCount   = 9
+	shortTrainRequestCount = 5
 
 	// copyFrameCount is two batches, because the second could not be requested after the answer.
 	copyFrameCount   = 8
@@ -85,6 +89,8 @@ type Attempt struct {
 	SkippedCount, FrameCount uint32
 	// RequestCount is among how many NACKs a listener divides them, since its uplink loses datagrams too.
 	RequestCount int
+	// ExtraCopyCount further NACKs ask for the copy. Jitter reorders them, so a single copy could precede the probes.
+	ExtraCopyCount int
 }
 
 // GetTimeUntilFinalPhase returns when the attempts stop waiting for answers. It is negative afterwards.
@@ -146,6 +152,9 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 		attempt.ProbeCount = max(attempt.ProbeCount, 1)
 	}
 	budget.charge(attempt.ProbeCount, attempt.FrameCount)
+	for range attempt.ExtraCopyCount {
+		budget.charge(0, attempt.FrameCount)
+	}
 	e.NextAttempt = now.Add(interval)
 	return attempt
 }
@@ -159,7 +168,7 @@ func (e *Episode) limitToMinimal(now clock.Time, attempt *Attempt, isPrecaution 
 	case e.minimalAttemptCount == 1:
 		return escalationDelay
 	case e.minimalAttemptCount == 2 && !isPrecaution:
-		attempt.ProbeCount, attempt.RequestCount = trainRequestCount-1, trainRequestCount/2
+		attempt.ProbeCount, attempt.RequestCount = shortTrainProbeCount, shortTrainRequestCount
 		attempt.FrameCount = outageFrameCount
 	}
 	return time.Duration(e.minimalAttemptCount-1) * minimalInterval
@@ -200,8 +209,11 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 	}
 	if now >= e.nextTrainAt && !situation.IsUrgent {
 		attempt.ProbeCount, attempt.RequestCount, e.nextTrainAt = trainProbeCount, trainRequestCount, now.Add(trainInterval)
+		if budget.IsLarge {
+			attempt.ExtraCopyCount = trainExtraCopyCount
+		}
 		if e.hasProof() {
-			attempt.ProbeCount = trainRequestCount - 1 // The downlink works, so the NACKs matter more.
+			attempt.ProbeCount = shortTrainProbeCount // The downlink works, so the NACKs matter more.
 		}
 	}
 	return attempt, finalInterval

@@ -83,11 +83,12 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	}
 	if sender == nil {
 		Unsubscribe(r.issueNonce(), session, batch.Group)
+		r.requestRepair() // The parents may never send this burst's start.
 		return insertion
 	}
 	sender.deliveredAt = now
 	if batch.Flags&wire.BatchSenderIsNearCapacity != 0 {
-		r.config.Link.ObserveNearCapacity()
+		sender.ObserveNearCapacity()
 	}
 	if batch.Flags&wire.BatchRequestsAck != 0 || batch.FirstSequence == 0 && sender.acknowledgedToken != batch.Token {
 		sender.acknowledgedToken = batch.Token
@@ -102,7 +103,7 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	isLatest := batch.Token == r.buffer.burst.Token && batch.EndSequence() == r.buffer.nextSequence
 	isOriginal := batch.Flags&(wire.BatchIsRepair|wire.BatchEndsBurst) == 0 && len(batch.Frames) > 0
 	if isOriginal && sender.Peer() == r.source && isLatest {
-		r.observeArrival(now, batch, batchSize, origin)
+		r.observeArrival(now, sender, batch, batchSize, origin)
 	}
 	if isNew {
 		r.requestRepair()
@@ -129,7 +130,7 @@ func GetBatchingDelay(framesPerDatagram uint8) time.Duration {
 
 // observeArrival records how long the latest batchSize of frames took on the direct path, apart from
 // their wait for each other.
-func (r *Receiver) observeArrival(now clock.Time, batch *wire.FrameBatch, batchSize uint8, origin Origin) {
+func (r *Receiver) observeArrival(now clock.Time, source *parent, batch *wire.FrameBatch, batchSize uint8, origin Origin) {
 	frames := batch.Frames[max(len(batch.Frames)-int(max(batchSize, 1)), 0):]
 	age := max(now.Sub(frames[0].Capture)-GetBatchingDelay(batchSize), now.Sub(frames[len(frames)-1].Capture))
 	if origin == FromRelay {
@@ -143,7 +144,7 @@ func (r *Receiver) observeArrival(now clock.Time, batch *wire.FrameBatch, batchS
 	case excess <= path.MinQueueingDelay:
 		r.config.Link.GetBudget(path.Downlink).Refill()
 	case origin != FromRelay:
-		r.config.Link.ObserveQueue(len(frames), excess, batch.Flags&wire.BatchIsDelayed == 0)
+		source.ObserveQueue(len(frames), excess, batch.Flags&wire.BatchIsDelayed == 0)
 		if r.route.GetDelegated() {
 			r.ProbeParents() // The fan-out server may be the cause.
 		}

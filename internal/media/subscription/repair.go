@@ -101,7 +101,7 @@ func (r *Receiver) requestRepair() {
 	}
 	// A busy replica delays all of its listeners at once, and their probes would cost it more than their frames.
 	maxSilence := probeSilence
-	if r.config.Link.GetIntensity() != repair.Full && !r.route.GetDelegated() {
+	if r.getSourceIntensity() != repair.Full && !r.route.GetDelegated() {
 		maxSilence *= 2
 	}
 	if probeAt := r.buffer.lastArrival.Add(maxSilence); now < probeAt {
@@ -110,6 +110,13 @@ func (r *Receiver) requestRepair() {
 		r.ProbeParents()
 	}
 	state.timer.ResetAt(wakeAt)
+}
+
+func (r *Receiver) getSourceIntensity() repair.Intensity {
+	if source := r.findParent(r.source); source != nil {
+		return source.GetIntensity()
+	}
+	return repair.Full
 }
 
 func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
@@ -132,11 +139,11 @@ func (r *Receiver) HandleLinkProbe(server wire.ID, sequence uint32) {
 func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) clock.Time {
 	link, episode, roundTrip := r.config.Link, &target.repair, target.RoundTrip()
 	isStandby := target.requestedMode == ModeStandby
-	isSource := target.Peer() == r.source || !isStandby && r.buffer.lastArrival.Sub(target.deliveredAt) < PlayoutDeadline
+	isSource := target.Peer() == r.source || !isStandby && r.buffer.lastArrival.Sub(target.deliveredAt) < maxDeliveryInterval
 	situation := repair.Situation{
 		Slack: missing.deadline.Sub(now) - roundTrip, RoundTrip: roundTrip,
 		RoundTime: min(computeRoundTime(roundTrip), maxRoundTime), TimerLateness: r.env.Scheduler.PeakLateness(),
-		IsPrecaution: !isSource, Intensity: link.GetIntensity(),
+		IsPrecaution: !isSource, Intensity: max(target.GetIntensity(), r.getSourceIntensity()),
 	}
 	budget, dueAt := link.GetBudget(path.Downlink), now.Add(situation.GetTimeUntilFinalPhase())
 	if !isSource && !isStandby {
@@ -190,6 +197,9 @@ func (r *Receiver) sendNacks(session *transport.Session, missing Span, attempt r
 	for remainingCount := attempt.RequestCount; remainingCount > 1; remainingCount-- {
 		nack.ProbeCount = uint8((probeCount + 1) / remainingCount)
 		probeCount -= int(nack.ProbeCount)
+		if remainingCount <= attempt.ExtraCopyCount+1 {
+			nack.CopyCount = 1
+		}
 		SendRange(session, wire.KindNack, nack)
 		session.Flush()
 	}

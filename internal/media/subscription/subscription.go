@@ -203,7 +203,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		isSelfAssigned: reply.Route.GetDelegated() && hasParent(reply.Route, server),
 		warmAt:         now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond),
 	}
-	parent.ReportStalling(reply.IsStalling)
+	parent.ReportHost(time.Duration(reply.StallMs)*time.Millisecond, reply.IsBusy)
 	s.refusalCount = 0
 	if !reply.MayBeCutOff {
 		s.discoveryAttempt, s.standbySearchCount = 0, 0

@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
+	"ringtalk/internal/media/repair"
 	"ringtalk/internal/network/transport"
 )
 
@@ -97,13 +98,13 @@ func (s *Subscription) ExpectTalkAck(server wire.ID, end uint32) {
 func (s *Subscription) HandleTalkAck(server wire.ID, ack wire.FrameRange, batchSize int) {
 	if parent := s.findParent(server); parent != nil {
 		if ack.CopyCount == wire.AckNearCapacity {
-			s.config.Link.ObserveNearCapacity()
+			parent.ObserveNearCapacity()
 		}
 		excess := parent.Confirm(s.buildKey(wire.KindTalk, uint64(ack.End)))
 		if excess > path.MinQueueingDelay && ack.CopyCount != wire.AckOfRetransmission {
-			s.config.Link.ObserveQueue(batchSize, excess, ack.CopyCount == wire.AckOfOriginal)
-			if ack.CopyCount == wire.AckAfterServerDelay {
-				s.ProbeParents() // The server may report that it keeps stalling.
+			parent.ObserveQueue(batchSize, excess, ack.CopyCount == wire.AckOfOriginal)
+			if ack.CopyCount != wire.AckOfOriginal {
+				s.ProbeParents() // The replies show whether another server would be better.
 			}
 		}
 	}
@@ -159,4 +160,12 @@ func (s *Subscription) ProbeParents() {
 			}
 		}
 	}
+}
+
+// GetIntensity returns the lowest intensity of repair that any parent calls for.
+func (s *Subscription) GetIntensity() (intensity repair.Intensity) {
+	for _, parent := range s.parents {
+		intensity = max(intensity, parent.GetIntensity())
+	}
+	return intensity
 }

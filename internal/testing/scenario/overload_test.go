@@ -32,11 +32,16 @@ func startBurstForSixty(t *testing.T) (f *fixture, packetRate float64) {
 	return f, f.MeasureTraffic(func() { f.RunFor(2 * time.Second) }).ServerPacketRate
 }
 
+type fullLoad struct{}
+
+func (fullLoad) IsBusy() bool      { return true }
+func (fullLoad) IsSaturated() bool { return true }
+
 // Retransmissions that multiply the load of servers which have fallen behind keep them behind.
 func TestQueuesAtBusyServersDoNotDoubleTheTraffic(t *testing.T) {
 	f, idleRate := startBurstForSixty(t)
 	for _, server := range f.Servers {
-		server.Node.Forwarder.SetCapacityCheck(func() bool { return true })
+		server.Node.Forwarder.SetLoad(fullLoad{})
 	}
 	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 2.0)
 }

@@ -43,7 +43,7 @@ func TestListenersLeaveAFanoutServerThatFallsBehind(t *testing.T) {
 func TestTalkerDoesNotReturnToAReplicaWithSecondsOfJitter(t *testing.T) {
 	f := startSmallGroup(t)
 	follower := f.ListReplicas(f.group)[1]
-	f.startTalking(f.members[slices.IndexFunc(f.members, func(member *sim.Handset) bool { return member.Site() == follower.Site() })])
+	f.startTalking(f.findMemberNear(follower))
 	for range 4 {
 		fault := f.InjectServerFault(sim.ActionDegrade, follower)
 		follower.SetLink(netem.Profile{Jitter: time.Second})
@@ -97,7 +97,7 @@ func TestLossOnTheTalkersUplinkDoesNotMoveItToAnotherReplica(t *testing.T) {
 func TestTalkersAvoidAReplicaThatKeepsStalling(t *testing.T) {
 	f := startSmallGroup(t)
 	follower := f.ListReplicas(f.group)[1]
-	talker := f.members[slices.IndexFunc(f.members, func(member *sim.Handset) bool { return member.Site() == follower.Site() })]
+	talker := f.findMemberNear(follower)
 	random := rand.New(rand.NewPCG(1, 2))
 	runWithStalls := func(stallCount int) {
 		for range stallCount {
@@ -115,4 +115,58 @@ func TestTalkersAvoidAReplicaThatKeepsStalling(t *testing.T) {
 	}
 	f.RunFor(time.Second)
 	f.requireEveryFrame()
+}
+
+func (f *fixture) findMemberNear(server *sim.Server) *sim.Handset {
+	return f.members[slices.IndexFunc(f.members, func(member *sim.Handset) bool { return member.Site() == server.Site() })]
+}
+
+// The queue of a starved host's network grows and drains within two seconds. Its timers stay punctual.
+func TestQueueThatGrowsQuicklyAtTheTalkersReplicaCostsNoFrame(t *testing.T) {
+	for _, delayStep := range []time.Duration{4 * time.Millisecond, 8 * time.Millisecond, 16 * time.Millisecond} {
+		t.Run(delayStep.String(), func(t *testing.T) {
+			f := startSmallGroup(t)
+			follower := f.ListReplicas(f.group)[1]
+			f.startTalking(f.findMemberNear(follower))
+			f.RunFor(time.Second)
+			for step := range 61 {
+				follower.SetLink(netem.Profile{Delay: time.Duration(min(step, 60-step)) * delayStep})
+				f.RunFor(20 * time.Millisecond)
+			}
+			f.RunFor(time.Second)
+			f.requireEveryFrame()
+		})
+	}
+}
+
+// measureShareAfterShortStalls returns the share of a burst that the talker's nearest replica delivers.
+func (f *fixture) measureShareAfterShortStalls() float64 {
+	nearest := f.ListReplicas(f.group)[1]
+	for range 20 {
+		nearest.Pause()
+		f.RunFor(45 * time.Millisecond)
+		nearest.Resume()
+		f.RunFor(64 * time.Millisecond)
+	}
+	f.RunFor(15 * time.Second)
+	f.startTalking(f.findMemberNear(nearest))
+	f.RunFor(2 * time.Second)
+	f.requireEveryFrame()
+	var frameCount uint64
+	for _, server := range f.Servers {
+		frameCount += server.Node.Forwarder.Stats().FramesSent
+	}
+	return float64(nearest.Node.Forwarder.Stats().FramesSent) / float64(frameCount)
+}
+
+func TestTalkerAvoidsAReplicaAfterShortStalls(t *testing.T) {
+	require.Zero(t, startSmallGroup(t).measureShareAfterShortStalls())
+}
+
+func TestShortStallsMoveNoTalkerToABusyReplica(t *testing.T) {
+	f := startSmallGroup(t)
+	for _, server := range f.Servers {
+		server.Node.Forwarder.SetLoad(fullLoad{})
+	}
+	require.InDelta(t, 1, f.measureShareAfterShortStalls(), 0)
 }

@@ -1,0 +1,78 @@
+package path
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/repair"
+)
+
+const (
+	// minCostlyDelay is the excess delay from which a batch has caused a needless final phase.
+	minCostlyDelay = 80 * time.Millisecond
+	// One part in lateShareInverse of the audio may be late without consequence. An excess of
+	// reducedLateDuration takes more than one late batch.
+	lateShareInverse    = 10
+	reducedLateDuration = 120 * time.Millisecond
+	minimalLateDuration = 320 * time.Millisecond
+	maxLateDuration     = 2 * minimalLateDuration
+)
+
+// lateAudio is a leaky bucket of the audio that has arrived late.
+type lateAudio struct{ emptyAt clock.Time }
+
+func (a *lateAudio) addBatch(now clock.Time, frameCount int, excess time.Duration) {
+	if excess > minCostlyDelay {
+		duration := min(a.getDuration(now)+time.Duration(frameCount)*wire.FrameDuration, maxLateDuration)
+		a.emptyAt = now.Add(lateShareInverse * duration)
+	}
+}
+
+func (a *lateAudio) getDuration(now clock.Time) time.Duration {
+	return max(a.emptyAt.Sub(now), 0) / lateShareInverse
+}
+
+// congestion is the evidence of queues on the path to one peer. It says nothing about the other peers.
+type congestion struct {
+	// delayedUntil and nearCapacityUntil are congestionMemory after the latest ObserveQueue and ObserveNearCapacity.
+	delayedUntil, nearCapacityUntil clock.Time
+	lateAudio                       lateAudio
+}
+
+// ObserveQueue records that a batch of frameCount frames was late by excess, which is above MinQueueingDelay.
+// mayBeOwn says that the peer knows no cause.
+func (e *Estimator) ObserveQueue(frameCount int, excess time.Duration, mayBeOwn bool) {
+	now, state := e.link.scheduler.Now(), &e.congestion
+	state.delayedUntil, e.link.delayedUntil = now.Add(congestionMemory), now.Add(congestionMemory)
+	state.lateAudio.addBatch(now, frameCount, excess)
+	if mayBeOwn && e.stall == 0 && e.degradedUntil == 0 {
+		e.link.observeOwnDelay(frameCount, excess)
+	}
+}
+
+// ObserveNearCapacity records the peer's statement that it is near its capacity.
+func (e *Estimator) ObserveNearCapacity() {
+	e.congestion.nearCapacityUntil = e.link.scheduler.Now().Add(congestionMemory)
+}
+
+// GetIntensity returns how many datagrams a repair may take. Attempts for frames that are merely late add
+// to the load that delays them, so sustained lateness lowers it, as does the peer's statement.
+func (e *Estimator) GetIntensity() repair.Intensity {
+	now, state := e.link.scheduler.Now(), &e.congestion
+	lateDuration := max(state.lateAudio.getDuration(now), e.link.lateAudio.getDuration(now))
+	isNearCapacity := now < state.nearCapacityUntil
+	switch {
+	case lateDuration > minimalLateDuration || isNearCapacity && now < state.delayedUntil:
+		return repair.Minimal
+	case lateDuration > reducedLateDuration || isNearCapacity:
+		return repair.Reduced
+	}
+	return repair.Full
+}
+
+// mayBeCongested reports whether a further stream on this path would probably be late, or delay others.
+func (e *Estimator) mayBeCongested() bool {
+	congestedUntil := max(e.congestion.delayedUntil, e.congestion.nearCapacityUntil)
+	return e.isBusy || e.link.scheduler.Now() < congestedUntil || e.link.IsProneToStalls()
+}
