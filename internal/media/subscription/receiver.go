@@ -139,6 +139,9 @@ func (r *Receiver) observeArrival(now clock.Time, source *parent, batch *wire.Fr
 	if r.minArrival == 0 || age < r.minArrival && origin != FromRelay {
 		r.minArrival = age
 	}
+	if r.arrival.Mean() > r.minArrival+maxArrivalExcess {
+		r.arrival.Restart(0, 0) // The burst began during a stall, which must not count as jitter.
+	}
 	r.arrival.Observe(min(age, r.minArrival+maxArrivalExcess))
 	switch excess := age - r.minArrival; {
 	case excess <= path.MinQueueingDelay:
@@ -168,8 +171,12 @@ func (r *Receiver) activateStandby(now clock.Time, sender *parent) {
 // answers, another one forwards the burst.
 func (r *Receiver) HandleBurstHint(hint *wire.BurstHint) {
 	now, replica := r.env.Scheduler.Now(), r.findParent(wire.ParseID(hint.Replica))
-	isStalled := hint.Token == r.buffer.burst.Token && !r.buffer.HasEnded() && now.Sub(r.buffer.lastArrival) > maxDeliveryInterval
-	if replica != nil && !r.isPassive && replica.isResponsive() && (hint.Token > r.buffer.burst.Token || isStalled) {
+	if replica == nil || r.isPassive || !replica.isResponsive() {
+		return
+	}
+	// Repairs from other parents show nothing about this one.
+	isSilent := now.Sub(replica.deliveredAt) > maxDeliveryInterval
+	if hint.Token > r.buffer.burst.Token || hint.Token == r.buffer.burst.Token && !r.buffer.HasEnded() && isSilent {
 		replica.unansweredCount = maxUnansweredCount + 1
 		r.RefreshParent(replica.Peer())
 	}

@@ -165,9 +165,9 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	case isStandby:
 		dueAt = dueAt.Add(-standbyLead)
 	}
-	if episode.NextAttempt == 0 && missing.hasSuccessor {
-		// The source delivers later frames but not these, so it may lack them too. On a fast link, the
-		// player skips the gap before the last useful instant.
+	if episode.NextAttempt == 0 && (missing.hasSuccessor || isStandby && r.isPrimarySilent()) {
+		// The source delivers later frames but not these, so it may lack them too; or it may have failed.
+		// On a fast link, the player skips the gap before the last useful instant.
 		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*computeRoundTime(r.repairTime)))
 	}
 	if !missing.hasSuccessor && episode.NextAttempt == 0 {
@@ -179,6 +179,12 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	r.sendNacks(target.Session(), missing.Span, episode.PlanAttempt(now, situation, budget))
 	target.nackedAt = now
 	return episode.NextAttempt
+}
+
+// isPrimarySilent reports whether only a standby has sent the start of the burst.
+func (r *Receiver) isPrimarySilent() bool {
+	primary := r.getPrimary()
+	return primary != nil && primary.deliveredAt < r.burstStartedAt
 }
 
 // computeRoundTime returns how long a NACK needs to show its result.
