@@ -39,8 +39,8 @@ const (
 	urgentProbeCount = 6
 	// The final phase starts with a train of probes. On a link that loses runs of three datagrams on
 	// average, one run in 10^5 outlasts 30, and an episode has more than that before the last useful instant.
-	trainProbeCount     = 17
-	trainRequestCount   = 9
+	trainProbeCount     = 15
+	trainRequestCount   = 8
 	trainExtraCopyCount = 3
 	// A short train follows a proof that the downlink works, or a long silence at the least intensity.
 	shortTrainProbeCount   = 9
@@ -50,6 +50,8 @@ const (
 	copyFrameCount   = 8
 	outageFrameCount = 12
 	allFrames        = wire.SequenceLimit
+	// ExtraCopyFrameCount is the size of the copies of Attempt.ExtraCopyCount.
+	ExtraCopyFrameCount = 4
 )
 
 // Intensity limits the datagrams of attempts that may be needless. Proof of a loss raises it by one step.
@@ -89,7 +91,8 @@ type Attempt struct {
 	SkippedCount, FrameCount uint32
 	// RequestCount is among how many NACKs a listener divides them, since its uplink loses datagrams too.
 	RequestCount int
-	// ExtraCopyCount further NACKs ask for the copy. Jitter reorders them, so a single copy could precede the probes.
+	// ExtraCopyCount of the other NACKs ask for a short copy. Jitter reorders the NACKs, so a single copy
+	// could precede the probes and be lost in their place.
 	ExtraCopyCount int
 }
 
@@ -98,6 +101,8 @@ func (s *Situation) GetTimeUntilFinalPhase() time.Duration {
 	lead := finalPhase + min(s.TimerLateness/4, maxMargin)
 	if s.IsUrgent {
 		lead += urgentLead
+	} else if !s.IsPrecaution && s.Intensity == Full {
+		lead += finalInterval // Only the last answers to a train may outlast a run of losses.
 	}
 	return s.Slack - lead
 }
@@ -153,7 +158,7 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 	}
 	budget.charge(attempt.ProbeCount, attempt.FrameCount)
 	for range attempt.ExtraCopyCount {
-		budget.charge(0, attempt.FrameCount)
+		budget.charge(0, ExtraCopyFrameCount)
 	}
 	e.NextAttempt = now.Add(interval)
 	return attempt
@@ -193,7 +198,10 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 		if budget.hasSurplus() && situation.IsUrgent {
 			attempt.ProbeCount = urgentProbeCount
 		}
-		return attempt, min(situation.RoundTime, untilFinalPhase)
+		if untilFinalPhase < situation.RoundTime+finalInterval {
+			return attempt, untilFinalPhase
+		}
+		return attempt, situation.RoundTime
 	case lateness >= maxOutageLateness || budget.getRemainingBytes() <= 0:
 		attempt.ProbeCount = 1
 		return attempt, max(lateness/3, wire.FrameDuration)
@@ -207,11 +215,12 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 	if situation.Intensity != Full || situation.IsPrecaution {
 		return attempt, 2 * finalInterval
 	}
+	if lateness > 0 && !situation.IsUrgent {
+		attempt.ProbeCount = 0 // The train is still under way.
+	}
 	if now >= e.nextTrainAt && !situation.IsUrgent {
-		attempt.ProbeCount, attempt.RequestCount, e.nextTrainAt = trainProbeCount, trainRequestCount, now.Add(trainInterval)
-		if budget.IsLarge {
-			attempt.ExtraCopyCount = trainExtraCopyCount
-		}
+		attempt.ProbeCount, attempt.RequestCount = trainProbeCount, trainRequestCount
+		attempt.ExtraCopyCount, e.nextTrainAt = trainExtraCopyCount, now.Add(trainInterval)
 		if e.hasProof() {
 			attempt.ProbeCount = shortTrainProbeCount // The downlink works, so the NACKs matter more.
 		}

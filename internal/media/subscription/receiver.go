@@ -99,6 +99,9 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		r.activateStandby(now, sender)
 		r.updateSource(sender, insertion.StartsBurst)
 	}
+	if isNew && batch.Flags&wire.BatchIsRepair != 0 {
+		r.config.Link.GetBudget(path.Downlink).Refill() // No queue of this link held the originals.
+	}
 	// The source's latest batch counts even if it has expired. Earlier ones may have waited for the radio to wake.
 	isLatest := batch.Token == r.buffer.burst.Token && batch.EndSequence() == r.buffer.nextSequence
 	isOriginal := batch.Flags&(wire.BatchIsRepair|wire.BatchEndsBurst) == 0 && len(batch.Frames) > 0

@@ -196,9 +196,8 @@ func computeRoundTime(roundTrip time.Duration) time.Duration {
 func (r *Receiver) sendNacks(session *transport.Session, missing Span, attempt repair.Attempt) {
 	span := missing.SelectCopy(attempt)
 	// With a fast answer, the frame before the span may still be in time.
-	nack := wire.FrameRange{
-		Group: r.config.Group, Token: r.repair.token, First: max(span.First, missing.First+1) - 1, End: span.End,
-	}
+	nack := wire.FrameRange{Group: r.config.Group, Token: r.repair.token, First: max(span.First, missing.First+1) - 1}
+	nack.End = min(span.End, span.First+repair.ExtraCopyFrameCount)
 	probeCount := attempt.ProbeCount
 	for remainingCount := attempt.RequestCount; remainingCount > 1; remainingCount-- {
 		nack.ProbeCount = uint8((probeCount + 1) / remainingCount)
@@ -209,6 +208,6 @@ func (r *Receiver) sendNacks(session *transport.Session, missing Span, attempt r
 		SendRange(session, wire.KindNack, nack)
 		session.Flush()
 	}
-	nack.ProbeCount, nack.CopyCount = uint8(probeCount), uint8(min(attempt.FrameCount, 1))
+	nack.End, nack.ProbeCount, nack.CopyCount = span.End, uint8(probeCount), uint8(min(attempt.FrameCount, 1))
 	SendRange(session, wire.KindNack, nack)
 }

@@ -39,7 +39,7 @@ func (f *fixture) sendShortBursts(burstCount int) {
 func TestReportedQualityMatchesChecker(t *testing.T) {
 	t.Parallel()
 	lossyLink := wideAreaLink
-	lossyLink.LossPercent, lossyLink.LossBurst = 10, 8
+	lossyLink.LossPercent, lossyLink.LossBurst = 10, 12
 	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 6, HandsetLink: lossyLink})
 	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t}
