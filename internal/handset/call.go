@@ -138,6 +138,9 @@ func (c *call) emitEvent(event Event) {
 func (c *call) completeSubscribe(server wire.ID, request *wire.Subscribe) {
 	request.Site, request.UseHomeServer = c.handset.config.Site, c.handset.config.UseHomeServer
 	request.RelayCapacity = uint32(c.handset.relay.getCapacity(c))
+	if sharing := c.handset.sharing; sharing.Sharing != nil {
+		request.SharingKey, request.SharingIndex = sharing.key, sharing.index
+	}
 	c.relayLink.completeSubscribe(server, request)
 	c.handset.recordings.SendReceipts(server, c.group)
 }

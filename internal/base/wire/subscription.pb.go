@@ -95,6 +95,10 @@ type Subscribe struct {
 	UseHomeServer bool `protobuf:"varint,8,opt,name=use_home_server,json=useHomeServer,proto3" json:"use_home_server,omitempty"`
 	// The sender is a server that takes frames and membership checks from a fan-out server.
 	IsEntry bool `protobuf:"varint,15,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
+	// A secret of the handsets on one event loop of a gateway, which pass each other the batches of a SharedBatch.
+	SharingKey uint64 `protobuf:"fixed64,40,opt,name=sharing_key,json=sharingKey,proto3" json:"sharing_key,omitempty"`
+	// Identifies the handset among those.
+	SharingIndex uint32 `protobuf:"varint,41,opt,name=sharing_index,json=sharingIndex,proto3" json:"sharing_index,omitempty"`
 	// The handset's RelayVersion. A server uses it as a relay or as a child only if that is its own.
 	RelayVersion  uint32 `protobuf:"varint,35,opt,name=relay_version,json=relayVersion,proto3" json:"relay_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -192,6 +196,20 @@ func (x *Subscribe) GetIsEntry() bool {
 		return x.IsEntry
 	}
 	return false
+}
+
+func (x *Subscribe) GetSharingKey() uint64 {
+	if x != nil {
+		return x.SharingKey
+	}
+	return 0
+}
+
+func (x *Subscribe) GetSharingIndex() uint32 {
+	if x != nil {
+		return x.SharingIndex
+	}
+	return 0
 }
 
 func (x *Subscribe) GetRelayVersion() uint32 {
@@ -1050,7 +1068,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xca\x02\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\x90\x03\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1060,7 +1078,10 @@ const file_subscription_proto_rawDesc = "" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12%\n" +
 	"\x0erejected_relay\x18\a \x01(\fR\rrejectedRelay\x12&\n" +
 	"\x0fuse_home_server\x18\b \x01(\bR\ruseHomeServer\x12\x19\n" +
-	"\bis_entry\x18\x0f \x01(\bR\aisEntry\x12#\n" +
+	"\bis_entry\x18\x0f \x01(\bR\aisEntry\x12\x1f\n" +
+	"\vsharing_key\x18( \x01(\x06R\n" +
+	"sharingKey\x12#\n" +
+	"\rsharing_index\x18) \x01(\rR\fsharingIndex\x12#\n" +
 	"\rrelay_version\x18# \x01(\rR\frelayVersionJ\x04\b\t\x10\n" +
 	"\"h\n" +
 	"\x06Parent\x12\x0e\n" +

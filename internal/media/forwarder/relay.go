@@ -96,7 +96,8 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 	if address := child.session.RemoteAddress(); address != child.traversal.address {
 		child.traversal = traversalHistory{address: address}
 	}
-	child.canUseRelays = !child.isServer && request.RelayVersion == wire.RelayVersion
+	// A gateway's user has a further link, and so no time for the two of a relay.
+	child.canUseRelays = !child.isServer && child.sharingKey == 0 && request.RelayVersion == wire.RelayVersion
 	isEligible := t.layout.usesRelays && child.canUseRelays && request.Mode == subscription.ModeAll
 	capacity := 0
 	if isEligible {
