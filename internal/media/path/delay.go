@@ -34,5 +34,8 @@ func (d *Delay) Observe(sample time.Duration) {
 // Mean returns the moving mean.
 func (d *Delay) Mean() time.Duration { return d.mean }
 
+// Deviation returns the mean deviation.
+func (d *Delay) Deviation() time.Duration { return d.deviation }
+
 // UpperBound returns a delay that few samples exceed.
 func (d *Delay) UpperBound() time.Duration { return d.mean + 3*d.deviation }

@@ -24,6 +24,8 @@ const (
 	maxTargetDelay = 280 * time.Millisecond
 	// maxHoldDelay is the age until which a frame may wait for a missing successor.
 	maxHoldDelay = maxDelay - wire.FrameDuration
+	// holdExtension lets such a frame use part of the margin for late timers, since it risks only itself.
+	holdExtension = 3 * wire.FrameDuration
 	// latenessFactor allows for a timer that is later than the recent ones.
 	latenessFactor = 3
 	// adaptationStep is the most that the delay changes per frame.
@@ -166,7 +168,8 @@ func (p *Player) computeHoldEnd(frame *subscription.Slot) clock.Time {
 	if p.pauseEnd == clock.Never {
 		return frame.Capture.Add(safeDelay) // A longer wait would delay the start of the burst.
 	}
-	return min(frame.Capture.Add(min(maxHoldDelay, p.getDelayLimit())), max(p.pauseEnd, frame.Capture.Add(safeDelay)))
+	holdDelay := min(maxHoldDelay, p.getDelayLimit()+holdExtension)
+	return min(frame.Capture.Add(holdDelay), max(p.pauseEnd, frame.Capture.Add(safeDelay)))
 }
 
 func (p *Player) startBurst(now clock.Time, first *subscription.Slot) {

@@ -39,8 +39,8 @@ const (
 	urgentProbeCount = 6
 	// The final phase starts with a train of probes. On a link that loses runs of three datagrams on
 	// average, one run in 10^5 outlasts 30, and an episode has more than that before the last useful instant.
-	trainProbeCount     = 15
-	trainRequestCount   = 8
+	trainProbeCount     = 16
+	trainRequestCount   = 9
 	trainExtraCopyCount = 3
 	// A short train follows a proof that the downlink works, or a long silence at the least intensity.
 	shortTrainProbeCount   = 9
@@ -214,9 +214,6 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 	attempt.FrameCount = copyFrameCount
 	if situation.Intensity != Full || situation.IsPrecaution {
 		return attempt, 2 * finalInterval
-	}
-	if lateness > 0 && !situation.IsUrgent {
-		attempt.ProbeCount = 0 // The train is still under way.
 	}
 	if now >= e.nextTrainAt && !situation.IsUrgent {
 		attempt.ProbeCount, attempt.RequestCount = trainProbeCount, trainRequestCount

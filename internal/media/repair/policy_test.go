@@ -26,7 +26,7 @@ func runSilence(situation Situation, budget Budget, duration time.Duration) (tot
 		attempt := episode.PlanAttempt(now, situation, &budget)
 		totals.lastAttemptSlack = situation.Slack
 		if situation.Slack >= 0 {
-			totals.answerCount += attempt.ProbeCount + int(min(attempt.FrameCount, 1))
+			totals.answerCount += attempt.ProbeCount + attempt.ExtraCopyCount + int(min(attempt.FrameCount, 1))
 			totals.requestCount += attempt.RequestCount
 		}
 		if situation.Slack >= 0 && attempt.FrameCount > 0 {

@@ -19,6 +19,8 @@ const (
 	maxRoundTime = 50 * time.Millisecond
 	// maxPostponement keeps a short delay at the talker or a server from making every listener ask.
 	maxPostponement = 25 * time.Millisecond
+	// minInitialSlack is the slack with which the first attempt still starts a whole final phase.
+	minInitialSlack = 50 * time.Millisecond
 	// standbyLead is how long before the final phase a standby is first asked, because the frames may expire
 	// earlier on its path.
 	standbyLead = 14 * time.Millisecond
@@ -68,8 +70,11 @@ func (r *Receiver) findGap(now clock.Time) (gap, bool) {
 	if !buffer.HasEnded() {
 		*cursor = buffer.nextSequence // The frames before it have expired.
 	}
+	deadline := buffer.lastDeadline.Add(wire.FrameDuration)
 	overdueAt := buffer.lastCapture.Add(wire.FrameDuration + r.ArrivalDelay())
-	return gap{SpanFrom(*cursor), overdueAt, buffer.lastDeadline.Add(wire.FrameDuration), false}, now.Sub(buffer.lastArrival) < BurstTimeout
+	// The allowance for jitter yields to the time that a repair needs.
+	overdueAt = max(min(overdueAt, deadline.Add(-r.repairTime-minInitialSlack)), overdueAt.Add(-2*r.arrival.Deviation()))
+	return gap{SpanFrom(*cursor), overdueAt, deadline, false}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
 
 // requestRepair sends the NACKs that are due, and arms the timer for the next one.
