@@ -6,8 +6,7 @@ import "ringtalk/internal/base/wire"
 type gathering struct {
 	gatherWaiters []func(wire.RecordingRefusal)
 	// mergedCounts has how many frames each server had when it was last read.
-	mergedCounts         map[wire.ID]uint32
-	wasCompleteElsewhere bool
+	mergedCounts map[wire.ID]uint32
 	// hasSilentSource says that a server which may have frames did not answer the last listing.
 	hasSilentSource bool
 }
@@ -33,7 +32,6 @@ func (b *burst) mergeListing(l *listing) {
 	b.hasSilentSource = l.isPartial
 	for _, found := range sources {
 		b.mergeInfo(found.info)
-		b.wasCompleteElsewhere = b.wasCompleteElsewhere || found.info.IsComplete()
 	}
 	switch {
 	case len(sources) == 0 && l.isPartial:

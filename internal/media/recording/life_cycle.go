@@ -191,17 +191,28 @@ func (b *burst) needsStoring() bool {
 	return b.info.IsRecorded() && !b.isStored() && (b.isUploadAdmitted || !b.info.IsComplete())
 }
 
-// settle stores the frames of all servers, because the talker has not uploaded the burst in time.
+// settle runs when the talker has not uploaded the burst here in time. Unless it has done so at another server,
+// this one stores the frames of all servers.
 func (b *burst) settle() {
-	b.gather(askIndexedStores, func(wire.RecordingRefusal) {
-		if b.phase != phaseSettling {
-			return
-		}
-		if b.phase = phaseSettled; b.needsStoring() && !b.wasCompleteElsewhere {
-			b.info.IsFinal = b.info.IsFinal || b.liveFrameCount > 0 && b.liveFrameCount == b.info.FrameCount
-			b.store()
+	b.service.listBursts(newBurstKey(b.group.id, b.token, askIndexedStores), func(l *listing) {
+		switch {
+		case b.phase != phaseSettling:
+		case len(l.bursts) > 0 && l.bursts[0].IsComplete() && !b.info.IsComplete():
+			b.phase = phaseSettled
+		default:
+			b.gather(askIndexedStores, func(wire.RecordingRefusal) { b.storeGathered() })
 		}
 	})
+}
+
+func (b *burst) storeGathered() {
+	if b.phase != phaseSettling {
+		return
+	}
+	if b.phase = phaseSettled; b.needsStoring() {
+		b.info.IsFinal = b.info.IsFinal || b.liveFrameCount > 0 && b.liveFrameCount == b.info.FrameCount
+		b.store()
+	}
 }
 
 // mayHaveSettled reports whether a listener may have stopped waiting for a further version of the burst.
