@@ -186,7 +186,9 @@ type BurstInfo struct {
 	// How many of the frames the server has.
 	PresentFrameCount uint32 `protobuf:"varint,12,opt,name=present_frame_count,json=presentFrameCount,proto3" json:"present_frame_count,omitempty"`
 	// In the answer to a lookup or a ListRequest: the time since the grant on a replica's monotonic clock, if known.
-	AgeMs         uint32 `protobuf:"varint,13,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint32 `protobuf:"varint,13,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// In the answer to a lookup: the burst went out live, and its listeners wait for its completion for another second.
+	IsAwaited     bool `protobuf:"varint,14,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *BurstInfo) GetAgeMs() uint32 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *BurstInfo) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
+	}
+	return false
 }
 
 // UploadFrames carries consecutive frames that an UploadReply asked for. It has no reply.
@@ -2653,7 +2662,7 @@ var File_recording_proto protoreflect.FileDescriptor
 
 const file_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x0frecording.proto\x12\bringtalk\"\x99\x03\n" +
+	"\x0frecording.proto\x12\bringtalk\"\xb8\x03\n" +
 	"\tBurstInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -2670,7 +2679,9 @@ const file_recording_proto_rawDesc = "" +
 	"frameCount\x12\x19\n" +
 	"\bis_final\x18\v \x01(\bR\aisFinal\x12.\n" +
 	"\x13present_frame_count\x18\f \x01(\rR\x11presentFrameCount\x12\x15\n" +
-	"\x06age_ms\x18\r \x01(\rR\x05ageMs\"y\n" +
+	"\x06age_ms\x18\r \x01(\rR\x05ageMs\x12\x1d\n" +
+	"\n" +
+	"is_awaited\x18\x0e \x01(\bR\tisAwaited\"y\n" +
 	"\fUploadFrames\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12%\n" +

@@ -69,7 +69,7 @@ func (b *burst) mergeInfo(other *wire.BurstInfo) {
 	if own.StartedAtMs == other.StartedAtMs {
 		merged.ExpiresAtMs = max(own.ExpiresAtMs, other.ExpiresAtMs)
 	}
-	merged.PresentFrameCount, merged.AgeMs = b.frames.presentCount, 0
+	merged.PresentFrameCount, merged.AgeMs, merged.IsAwaited = b.frames.presentCount, 0, false
 	b.info = merged
 }
 

@@ -101,7 +101,7 @@ func fillListReply(reply *wire.ListReply, bursts []*wire.BurstInfo) {
 // describeForHandset omits what a handset knows or does not need.
 func describeForHandset(info *wire.BurstInfo) *wire.BurstInfo {
 	reduced := proto.CloneOf(info)
-	reduced.Group, reduced.GroupVersion, reduced.FrameLimit = "", 0, 0
+	reduced.Group, reduced.GroupVersion, reduced.FrameLimit, reduced.IsAwaited = "", 0, 0, false
 	return reduced
 }
 

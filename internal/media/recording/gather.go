@@ -31,7 +31,9 @@ func (b *burst) mergeListing(l *listing) {
 	sources := l.sources[b.token]
 	b.hasSilentSource = l.isPartial
 	for _, found := range sources {
-		b.mergeInfo(found.info)
+		if b.mergeInfo(found.info); found.info.IsAwaited {
+			b.hasTimelyFrame, b.awaitedUntil = true, l.startedAt.Add(awaitedLifetime)
+		}
 	}
 	switch {
 	case len(sources) == 0 && l.isPartial:

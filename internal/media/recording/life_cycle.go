@@ -37,6 +37,8 @@ const (
 	timelyFrameAge = 250 * time.Millisecond
 	// maxReplicaLag bounds how much later than the others a current replica applies a command.
 	maxReplicaLag = time.Second
+	// awaitedLifetime is how long BurstInfo.IsAwaited stays true.
+	awaitedLifetime = time.Second
 )
 
 type lifeCycle struct {
@@ -46,6 +48,8 @@ type lifeCycle struct {
 	// isGrantObserved says that grantedAt is accurate. The disk then has nothing that memory lacks.
 	isGrantObserved bool
 	hasTimelyFrame  bool
+	// awaitedUntil is awaitedLifetime after the start of the latest lookup whose answer had BurstInfo.IsAwaited.
+	awaitedUntil clock.Time
 	// liveFrameCount is the length that the burst's last live batch stated, or zero.
 	liveFrameCount uint32
 	settleTimer    *clock.Timer
@@ -215,17 +219,17 @@ func (b *burst) storeGathered() {
 	}
 }
 
-// mayHaveSettled reports whether a listener may have stopped waiting for a further version of the burst.
-func (b *burst) mayHaveSettled() bool {
+// isAwaitedFor reports whether, by the local replica, listeners wait for a further version for at least duration.
+func (b *burst) isAwaitedFor(duration time.Duration) bool {
 	s := b.service
-	return !b.isGrantObserved || !s.hasCurrentReplica(b.group.id) ||
-		b.endedAt != 0 && s.env.Scheduler.Since(b.endedAt) > wire.SettleDelay-maxReplicaLag
+	return b.isGrantObserved && s.hasCurrentReplica(b.group.id) &&
+		(b.endedAt == 0 || s.env.Scheduler.Since(b.endedAt)+duration <= wire.SettleDelay-maxReplicaLag)
 }
 
 // store enters phaseStoring: it makes the present version durable in two sites, and tells the uploader.
 func (b *burst) store() {
 	s := b.service
-	isAmendment := b.info.PresentFrameCount > 0 && b.mayHaveSettled()
+	isAmendment := b.info.PresentFrameCount > 0 && !b.isAwaitedFor(0) && s.getTime() >= b.awaitedUntil
 	b.announce(isAmendment)
 	if b.phase == phaseStoring {
 		return

@@ -38,9 +38,9 @@ func newBurstKey(id wire.ID, token uint64, scope scope) listingKey {
 type listing struct {
 	listingKey
 	// sources has the answers for each token, the best first.
-	sources    map[uint64][]source
-	waiters    []func(*listing)
-	finishedAt clock.Time
+	sources               map[uint64][]source
+	waiters               []func(*listing)
+	startedAt, finishedAt clock.Time
 	// isStale says that a burst has changed since the servers were asked.
 	isStale bool
 	// bursts has the best description of the newest bursts, newest first.
@@ -72,7 +72,7 @@ func (s *Service) listBursts(key listingKey, done func(*listing)) {
 	case key.afterToken >= key.lastToken:
 		done(&listing{})
 	case key.afterToken+1 == key.lastToken && b != nil && b.info.IsComplete() && !s.hasExpired(b.info):
-		done(&listing{bursts: []*wire.BurstInfo{s.addAge(key.group, b.info)}})
+		done(&listing{bursts: []*wire.BurstInfo{s.addTiming(key.group, b.info)}})
 	case isRunning && len(l.waiters) < maxWaiterCount:
 		l.waiters = append(l.waiters, done)
 	case l != nil && !isRunning && !l.isOutdated(s.getTime()):
@@ -87,7 +87,7 @@ func (s *Service) listBursts(key listingKey, done func(*listing)) {
 }
 
 func (s *Service) runListing(l *listing) {
-	l.sources, l.bursts, l.isStale = map[uint64][]source{}, nil, false
+	l.sources, l.bursts, l.isStale, l.startedAt = map[uint64][]source{}, nil, false, s.getTime()
 	lookup := &wire.ArchiveCall_Lookup{Group: l.group.Bytes(), AfterToken: l.afterToken, LastToken: l.lastToken}
 	// The replicas have the best version of a recent burst in memory.
 	isKnown := func(info *wire.BurstInfo) bool {
@@ -156,7 +156,7 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 	finish := func(result *wire.ArchiveResult) {
 		result.Bursts = s.mergeLocalBursts(query, result.Bursts)
 		for index, info := range result.Bursts {
-			result.Bursts[index] = s.addAge(id, info)
+			result.Bursts[index] = s.addTiming(id, info)
 			if b := s.findBurst(id, info.Token); b != nil && !info.IsComplete() && caller != s.layers.Overlay.SelfID() {
 				b.addWatchingServer(caller)
 			}
@@ -176,11 +176,12 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 	}, finish)
 }
 
-// addAge returns info, or a copy with its age if the local replica observed the grant.
-func (s *Service) addAge(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
+// addTiming returns info, or a copy with AgeMs and IsAwaited if the local replica observed the grant.
+func (s *Service) addTiming(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
 	if b := s.findBurst(id, info.Token); b != nil && b.isGrantObserved {
 		info = proto.CloneOf(info)
 		info.AgeMs = uint32(s.env.Scheduler.Since(b.grantedAt).Milliseconds())
+		info.IsAwaited = b.hasTimelyFrame && b.isAwaitedFor(awaitedLifetime)
 	}
 	return info
 }
