@@ -18,6 +18,8 @@ type burst struct {
 	frames      frameBuffer
 	memoryBytes int
 	isTooLarge  bool
+	// archived describes the complete burst if the local disk has it, and is otherwise nil.
+	archived *wire.BurstInfo
 
 	lifeCycle
 	gathering
@@ -34,11 +36,25 @@ func (b *burst) evict() {
 	b.service.burstCount--
 }
 
+// dropUnrequestedFrames frees the audio of a burst that a disk or another server has whole. Audio that was
+// fetched stays, since the other listeners may fetch it too.
+func (b *burst) dropUnrequestedFrames() {
+	if !b.isInUse() && b.frames.readerCount == 0 && b.info != nil {
+		b.frames.release()
+		b.info = proto.CloneOf(b.info) // A pending request may refer to the description.
+		b.mergedCounts, b.isUploadAdmitted = nil, false
+		b.updateCounts()
+	}
+}
+
 // addFrames copies the frames that are missing. The caller has checked them against the definition.
 func (b *burst) addFrames(first uint32, frames [][]byte) {
 	if end := first + uint32(len(frames)); len(frames) > 0 && end > b.info.FrameCount {
 		// Everything that went out live is recorded, whatever count the talker has stated.
 		b.info.FrameCount, b.info.IsFinal = end, false
+		if b.archived != nil {
+			b.archived, b.stored, b.isGrantObserved = nil, nil, false
+		}
 	}
 	if b.info.IsRecorded() && b.service.stats.MemoryBytes <= maxMemoryBytes {
 		b.isTooLarge = b.isTooLarge || !b.frames.addFrames(first, frames)
@@ -47,8 +63,8 @@ func (b *burst) addFrames(first uint32, frames [][]byte) {
 }
 
 func (b *burst) updateCounts() {
-	b.service.stats.MemoryBytes += len(b.frames.audio) - b.memoryBytes
-	b.memoryBytes, b.info.PresentFrameCount = len(b.frames.audio), b.frames.presentCount
+	b.service.stats.MemoryBytes += cap(b.frames.audio) - b.memoryBytes
+	b.memoryBytes, b.info.PresentFrameCount = cap(b.frames.audio), b.frames.presentCount
 }
 
 // mergeInfo adds what another server knows of the burst.

@@ -45,7 +45,7 @@ func (s *Service) call(server wire.ID, request *wire.ArchiveCall, done replyFunc
 		Server: server, Request: &wire.ArchiveCall{Method: request.Method, Locate: request.Locate}, Timeout: queryTimeout,
 	}
 	switch s.stats.Calls++; {
-	case isWrite(request) && server == s.layers.Overlay.SelfID():
+	case (isWrite(request) || request.GetRead() != nil) && server == s.layers.Overlay.SelfID():
 		s.serveCall(server, request, done) // The loopback would copy the audio three times.
 		return
 	case !s.layers.Overlay.IsAlive(server):

@@ -105,7 +105,8 @@ func describeForHandset(info *wire.BurstInfo) *wire.BurstInfo {
 	return reduced
 }
 
-// loadBurst passes the burst to done with every frame that exists, unless its hold is in progress.
+// loadBurst passes the burst to done with every frame that exists, unless its hold is in progress. The audio
+// is acquired.
 func (s *Service) loadBurst(id wire.ID, token uint64, scope scope, done func(*burst, wire.RecordingRefusal)) {
 	if token == 0 {
 		done(nil, notFound)
@@ -131,6 +132,7 @@ func (s *Service) loadBurst(id wire.ID, token uint64, scope scope, done func(*bu
 		case b.info.PresentFrameCount == 0:
 			refusal = notFound
 		}
+		b.frames.acquireAudio()
 		done(b, refusal)
 	})
 }
@@ -168,7 +170,7 @@ func (s *Service) handleDownloadRequest(session *transport.Session, request *wir
 func (s *Service) sendChunks(
 	session *transport.Session, request *wire.DownloadRequest, b *burst,
 ) wire.RecordingRefusal {
-	audio := b.frames.sealAudio()
+	audio := b.frames.audio
 	isBeyondEnd := func(index uint32) bool { return int(index)*wire.AudioChunkSize >= len(audio) }
 	indexes := slices.DeleteFunc(request.ChunkIndexes, isBeyondEnd)
 	indexes = indexes[:min(len(indexes), wire.MaxChunksPerRequest)]
@@ -180,7 +182,7 @@ func (s *Service) sendChunks(
 		s.stats.DownloadsDelayed++
 		return unavailable
 	}
-	reply := &wire.DownloadReply{Id: request.Id, AudioSize: uint32(len(audio)), AudioChecksum: b.frames.checksum}
+	reply := &wire.DownloadReply{Id: request.Id, AudioSize: uint32(len(audio)), AudioChecksum: b.frames.getChecksum()}
 	if len(indexes) == 0 || indexes[0] == 0 {
 		reply.Info = describeForHandset(b.info)
 		session.SendProto(wire.KindDownloadReply, reply)

@@ -1,9 +1,9 @@
 package recording
 
 import (
-	"bytes"
 	"slices"
 
+	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 )
 
@@ -14,8 +14,12 @@ const (
 	maxPooledBuffers    = 256
 )
 
-// bufferPool has the buffers in which bursts grow, so that each allocates its audio only once.
-type bufferPool struct{ free [][]byte }
+// bufferPool has the buffers in which bursts grow, so that one which nobody fetches allocates no audio.
+type bufferPool struct {
+	free [][]byte
+	// scratch has the capacity for the frames of one datagram.
+	scratch [2 * machine.MaxDatagramSize]byte
+}
 
 func (p *bufferPool) take() []byte {
 	if len(p.free) == 0 {
@@ -37,8 +41,10 @@ func (p *bufferPool) put(buffer []byte) {
 type frameBuffer struct {
 	pool  *bufferPool
 	audio []byte
-	// isPooled says that audio is private and may change. Otherwise it is immutable, and has checksum.
-	isPooled bool
+	// isPooled says that audio came from pool. It is immutable while readerCount is not zero.
+	isPooled    bool
+	readerCount int
+	// checksum is that of audio, or zero if it must be computed.
 	checksum uint32
 	// frameCount includes the missing frames.
 	frameCount, presentCount uint32
@@ -69,9 +75,14 @@ func (f *frameBuffer) addFrames(first uint32, frames [][]byte) bool {
 	if len(frames) == 0 || end <= f.frameCount && f.presentCount == f.frameCount {
 		return true
 	}
+	if f.presentCount == f.frameCount {
+		// The next frames are appended, or fill a gap that follows. Neither needs a scan of the earlier audio.
+		frames, first = frames[f.frameCount-min(first, f.frameCount):], max(first, f.frameCount)
+		f.cursorSequence, f.cursorOffset = f.frameCount, len(f.audio)
+	}
 	start := f.seek(first)
 	rest, addedCount := f.audio[start:], uint32(0)
-	replacement := append(f.pool.take(), make([]byte, first-min(first, f.frameCount))...)
+	replacement := append(f.pool.scratch[:0], make([]byte, first-min(first, f.frameCount))...)
 	for _, payload := range frames {
 		var present []byte
 		if present, rest, _ = wire.CutAudioFrame(rest); present != nil {
@@ -83,19 +94,18 @@ func (f *frameBuffer) addFrames(first uint32, frames [][]byte) bool {
 	}
 	isWithinLimit := start+len(replacement)+len(rest) <= wire.MaxAudioSize
 	if addedCount > 0 && isWithinLimit {
-		if !f.isPooled {
-			f.audio, f.isPooled = append(f.pool.take(), f.audio...), true
+		if !f.isPooled || f.readerCount > 0 {
+			f.audio, f.isPooled, f.readerCount = append(f.pool.take(), f.audio...), true, 0
 		}
-		f.audio = slices.Replace(f.audio, start, len(f.audio)-len(rest), replacement...)
+		f.audio, f.checksum = slices.Replace(f.audio, start, len(f.audio)-len(rest), replacement...), 0
 		f.frameCount, f.presentCount = max(f.frameCount, end), f.presentCount+addedCount
 	}
-	f.pool.put(replacement)
 	return isWithinLimit
 }
 
 // addAudio adds the frames of another server's audio, which it may keep.
 func (f *frameBuffer) addAudio(audio []byte) error {
-	other := frameBuffer{pool: f.pool, audio: audio, checksum: wire.ComputeAudioChecksum(audio)}
+	other := frameBuffer{pool: f.pool, audio: audio}
 	for rest := audio; len(rest) > 0; other.frameCount++ {
 		payload, following, err := wire.CutAudioFrame(rest)
 		if err != nil {
@@ -118,20 +128,30 @@ func (f *frameBuffer) addAudio(audio []byte) error {
 
 // release drops the frames.
 func (f *frameBuffer) release() {
-	if f.isPooled {
+	if f.isPooled && f.readerCount == 0 {
 		f.pool.put(f.audio)
 	}
 	*f = frameBuffer{pool: f.pool}
 }
 
-// sealAudio returns the audio, which no later call modifies.
-func (f *frameBuffer) sealAudio() []byte {
-	if f.isPooled {
-		sealed := bytes.Clone(f.audio)
-		f.pool.put(f.audio)
-		f.audio, f.isPooled, f.checksum = sealed, false, wire.ComputeAudioChecksum(sealed)
-	}
+// acquireAudio returns the audio, which no later call modifies or reuses until releaseAudio.
+func (f *frameBuffer) acquireAudio() []byte {
+	f.readerCount++
 	return f.audio
+}
+
+// releaseAudio ends the use of a result of acquireAudio. Omitting it only prevents the reuse of the buffer.
+func (f *frameBuffer) releaseAudio(audio []byte) {
+	if len(audio) > 0 && len(f.audio) > 0 && &audio[0] == &f.audio[0] {
+		f.readerCount--
+	}
+}
+
+func (f *frameBuffer) getChecksum() uint32 {
+	if f.checksum == 0 {
+		f.checksum = wire.ComputeAudioChecksum(f.audio)
+	}
+	return f.checksum
 }
 
 // listMissing returns the first limit runs of absent frames from first up to end.

@@ -27,12 +27,12 @@ func TestFrameBufferKeepsTheFirstVersionOfEachFrame(t *testing.T) {
 			require.True(t, buffer.addFrames(uint32(first), frames))
 			require.Equal(t, sealedCopy, sealed, "sealed audio has changed")
 			if random.IntN(10) == 0 {
-				sealed = buffer.sealAudio()
+				sealed = buffer.acquireAudio()
 				sealedCopy = bytes.Clone(sealed)
 			}
 		}
 		adopted := frameBuffer{pool: pool}
-		require.NoError(t, adopted.addAudio(buffer.sealAudio()))
+		require.NoError(t, adopted.addAudio(buffer.acquireAudio()))
 		actual, err := wire.ParseAudio(adopted.audio)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
@@ -45,13 +45,26 @@ func TestFrameBufferKeepsTheFirstVersionOfEachFrame(t *testing.T) {
 	}
 }
 
-func TestBurstAllocatesItsAudioOnce(t *testing.T) {
+func TestBurstThatNobodyFetchesAllocatesNoAudio(t *testing.T) {
 	pool, frames := &bufferPool{}, [][]byte{make([]byte, 60), make([]byte, 60), make([]byte, 60)}
-	require.EqualValues(t, 1, testing.AllocsPerRun(20, func() {
+	require.Zero(t, testing.AllocsPerRun(20, func() {
 		buffer := frameBuffer{pool: pool}
 		for batch := range uint32(200) {
 			buffer.addFrames(3*batch, frames)
 		}
-		buffer.sealAudio()
+		buffer.releaseAudio(buffer.acquireAudio())
+		buffer.release()
 	}))
+}
+
+func TestAcquiredAudioIsNotReused(t *testing.T) {
+	buffer := frameBuffer{pool: &bufferPool{}}
+	buffer.addFrames(0, [][]byte{{1}})
+	outdated := buffer.acquireAudio()
+	buffer.addFrames(1, [][]byte{{2}})
+	acquired := buffer.acquireAudio()
+	buffer.releaseAudio(outdated)
+	buffer.release()
+	buffer.addFrames(0, [][]byte{{3}, {4}})
+	require.Equal(t, []byte{2, 1, 2, 2}, acquired)
 }

@@ -106,7 +106,7 @@ func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply replyFunc) {
 			stored = result.Bursts[0]
 		}
 		if b := s.findBurst(id, read.Token); b != nil && b.info.GetPresentFrameCount() > 0 && b.info.Supersedes(stored) {
-			result = &wire.ArchiveResult{Bursts: []*wire.BurstInfo{b.info}, Audio: b.frames.sealAudio()}
+			result = &wire.ArchiveResult{Bursts: []*wire.BurstInfo{b.info}, Audio: b.frames.acquireAudio()}
 		}
 		reply(result)
 	}

@@ -45,7 +45,8 @@ type lifeCycle struct {
 	phase phase
 	// grantedAt and endedAt are when the local replica showed the hold and its end, or zero.
 	grantedAt, endedAt clock.Time
-	// isGrantObserved says that grantedAt is accurate. The disk then has nothing that memory lacks.
+	// isGrantObserved says that grantedAt is accurate. The disk then has nothing that memory lacks, except
+	// for an archived burst.
 	isGrantObserved bool
 	hasTimelyFrame  bool
 	// awaitedUntil is awaitedLifetime after the start of the latest lookup whose answer had BurstInfo.IsAwaited.
@@ -59,7 +60,7 @@ type lifeCycle struct {
 	uploadID         uint64
 	isUploadAdmitted bool
 	isUrgent         bool
-	storageServers   []wire.ID
+	storageServers   [copyCount]wire.ID
 	// stored describes the version that is durable in two sites, or is nil.
 	stored *wire.BurstInfo
 }
@@ -67,12 +68,10 @@ type lifeCycle struct {
 // handleHoldEvent follows the holds of the local replicas. One that is not current replays old holds.
 func (s *Service) handleHoldEvent(state *wire.FloorState, event controller.HoldEvent, isCurrent bool) {
 	id := wire.ParseID(state.Group)
-	if g := s.groups[id]; g != nil && g.hold != nil {
-		if g.hold.token == state.Token {
-			g.hold.endHold(event)
-		} else {
-			g.hold.endHold(controller.HoldReleased)
-		}
+	if held := s.holds[id]; held != nil && held.token == state.Token {
+		held.endHold(event)
+	} else if held != nil {
+		held.endHold(controller.HoldReleased)
 	}
 	if event != controller.HoldGranted || !isCurrent {
 		return
@@ -114,11 +113,11 @@ func (s *Service) startHold(state *wire.FloorState, age time.Duration) *burst {
 		return nil
 	}
 	b := s.useBurst(id, state.Token)
-	if previous := b.group.hold; previous != nil {
+	if previous := s.holds[id]; previous != nil {
 		previous.endHold(controller.HoldReleased)
 	}
 	b.mergeInfo(definition)
-	b.group.hold, b.grantedAt = b, s.getTime()
+	s.holds[id], b.grantedAt = b, s.getTime()
 	if b.phase != phaseStoring {
 		b.phase = phaseHeld
 	}
@@ -127,11 +126,15 @@ func (s *Service) startHold(state *wire.FloorState, age time.Duration) *burst {
 
 // HandleTalk implements forwarder.Observer.
 func (s *Service) HandleTalk(batch *wire.FrameBatch) {
-	b := s.findBurst(batch.Group, batch.Token)
+	b := s.holds[batch.Group]
+	if b == nil || b.token != batch.Token {
+		b = s.findBurst(batch.Group, batch.Token)
+	}
 	if (b == nil || b.grantedAt == 0) && s.layers.Controller.GetFloor(batch.Group).GetHeld() {
 		b = s.startHold(s.layers.Controller.GetFloor(batch.Group), time.Duration(batch.FirstSequence)*wire.FrameDuration)
 	}
-	if b == nil || b.info == nil || batch.EndSequence() > maxLiveSpeed*b.info.FrameLimit {
+	if b == nil || b.info == nil || b.archived != nil && batch.EndSequence() <= b.archived.FrameCount ||
+		batch.EndSequence() > maxLiveSpeed*b.info.FrameLimit {
 		return
 	}
 	s.payloads = s.payloads[:0]
@@ -146,9 +149,11 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 	b.awaitUpload()
 }
 
+func (b *burst) isHeld() bool { return b.service.holds[b.group.id] == b }
+
 // isHoldOverdue reports whether the hold must have ended, although the local replica has applied no such command.
 func (b *burst) isHoldOverdue() bool {
-	if b.group.hold != b {
+	if !b.isHeld() {
 		return false
 	}
 	s := b.service
@@ -159,7 +164,8 @@ func (b *burst) isHoldOverdue() bool {
 
 func (b *burst) endHold(event controller.HoldEvent) {
 	s := b.service
-	b.group.hold, b.endedAt, b.lastUsed, b.info.HasEnded = nil, s.getTime(), s.getTime(), true
+	delete(s.holds, b.group.id)
+	b.endedAt, b.lastUsed, b.info.HasEnded = s.getTime(), s.getTime(), true
 	if b.phase == phaseHeld {
 		b.phase = phaseSettled
 	}
@@ -170,6 +176,8 @@ func (b *burst) endHold(event controller.HoldEvent) {
 	case event == controller.HoldExpired && s.layers.Host.GetRange(s.getRangeID(b.group.id)).IsLeader():
 		// It is stored even without frames, for a talker that returns without its ticket.
 		b.startSettling()
+	case b.archived != nil && !b.needsStoring(): // The upload has overtaken the release.
+		b.dropUnrequestedFrames()
 	default:
 		b.awaitUpload()
 	}
@@ -201,8 +209,10 @@ func (b *burst) settle() {
 	b.service.listBursts(newBurstKey(b.group.id, b.token, askIndexedStores), func(l *listing) {
 		switch {
 		case b.phase != phaseSettling:
-		case len(l.bursts) > 0 && l.bursts[0].IsComplete() && !b.info.IsComplete():
+		case len(l.bursts) > 0 && l.bursts[0].IsComplete() && l.bursts[0].FrameCount >= b.info.FrameCount &&
+			!b.info.IsComplete():
 			b.phase = phaseSettled
+			b.dropUnrequestedFrames()
 		default:
 			b.gather(askIndexedStores, func(wire.RecordingRefusal) { b.storeGathered() })
 		}
@@ -238,24 +248,31 @@ func (b *burst) store() {
 		b.settleTimer.Stop()
 	}
 	b.applyRaisedRetention()
-	info, audio := proto.CloneOf(b.info), b.frames.sealAudio()
+	info, audio := proto.CloneOf(b.info), b.frames.acquireAudio()
 	info.HasEnded = true
 	copies := placement{group: b.group.id, policy: placeNewBurst}
 	if s.layers.Host.GetRange(s.getRangeID(b.group.id)) != nil {
 		copies.preferred = []wire.ID{s.layers.Overlay.SelfID()}
 	}
+	sentCount := 0
 	copies.send = func(server, partner wire.ID, done func(wire.RecordingRefusal)) {
-		b.storageServers = []wire.ID{server, partner}
+		b.storageServers = [copyCount]wire.ID{server, partner}
+		sentCount++
 		s.sendCopy(server, &wire.ArchiveCall_Copy{
 			Info: info, Audio: audio, Partner: partner.Bytes(), IsUrgent: b.isUrgent, IsAmendment: isAmendment,
 		}, done)
 	}
-	s.placeCopies(copies, func(_ int, refusal wire.RecordingRefusal) { b.finishStoring(info, refusal) })
+	s.placeCopies(copies, func(storedCount int, refusal wire.RecordingRefusal) {
+		if storedCount == sentCount { // A stalled write still reads its audio.
+			b.frames.releaseAudio(audio)
+		}
+		b.finishStoring(info, refusal)
+	})
 }
 
 func (b *burst) finishStoring(info *wire.BurstInfo, refusal wire.RecordingRefusal) {
 	s := b.service
-	if b.phase, b.lastUsed = phaseSettled, s.getTime(); b.group.hold == b {
+	if b.phase, b.lastUsed = phaseSettled, s.getTime(); b.isHeld() {
 		b.phase = phaseHeld
 	}
 	if refusal != accepted {
@@ -265,7 +282,9 @@ func (b *burst) finishStoring(info *wire.BurstInfo, refusal wire.RecordingRefusa
 	}
 	s.stats.BurstsStored++
 	if b.stored = info; b.isStored() {
-		b.replyToUploader(&wire.UploadReply{Stored: info})
+		if b.replyToUploader(&wire.UploadReply{Stored: info}); b.archived != nil {
+			b.dropUnrequestedFrames()
+		}
 	} else if b.uploader != nil {
 		b.store()
 	} else {

@@ -68,11 +68,16 @@ func (s *Service) invalidateListing(key listingKey) {
 func (s *Service) listBursts(key listingKey, done func(*listing)) {
 	l := s.listings[key]
 	isRunning := l != nil && l.finishedAt == 0
-	switch b := s.findBurst(key.group, key.lastToken); {
+	b := s.findBurst(key.group, key.lastToken)
+	switch isCached := key.afterToken+1 == key.lastToken && b != nil && !s.hasExpired(b.info); {
 	case key.afterToken >= key.lastToken:
 		done(&listing{})
-	case key.afterToken+1 == key.lastToken && b != nil && b.info.IsComplete() && !s.hasExpired(b.info):
+	case isCached && b.info.IsComplete():
 		done(&listing{bursts: []*wire.BurstInfo{s.addTiming(key.group, b.info)}})
+	case isCached && b.archived != nil && !s.hasExpired(b.archived) && !key.isExhaustive:
+		info := s.addTiming(key.group, b.archived)
+		sources := map[uint64][]source{b.token: {{s.layers.Overlay.SelfID(), info}}}
+		done(&listing{listingKey: key, bursts: []*wire.BurstInfo{info}, sources: sources})
 	case isRunning && len(l.waiters) < maxWaiterCount:
 		l.waiters = append(l.waiters, done)
 	case l != nil && !isRunning && !l.isOutdated(s.getTime()):
@@ -189,7 +194,8 @@ func (s *Service) addTiming(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
 // isInMemory reports whether the disk has nothing to add to a lookup.
 func (s *Service) isInMemory(id wire.ID, afterToken, lastToken uint64) bool {
 	for token := lastToken; token > afterToken && lastToken-token < listingLimit; token-- {
-		if b := s.findBurst(id, token); b == nil || !b.isGrantObserved && !b.info.IsComplete() || s.hasExpired(b.info) {
+		b := s.findBurst(id, token)
+		if b == nil || s.hasExpired(b.info) || !b.info.IsComplete() && (!b.isGrantObserved || b.archived != nil) {
 			return false
 		}
 	}

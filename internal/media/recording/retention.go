@@ -95,7 +95,7 @@ func (s *Service) serveExtend(request *wire.ArchiveCall_Extend, reply replyFunc)
 func (s *Service) evictSettled(id wire.ID) {
 	for _, g := range s.groups {
 		for _, b := range g.bursts {
-			if (id.IsZero() || g.id == id) && !b.isInUse() && b.info.IsComplete() {
+			if (id.IsZero() || g.id == id) && !b.isInUse() && (b.info.IsComplete() || b.archived != nil) {
 				b.evict()
 			}
 		}

@@ -187,7 +187,7 @@ func (s *Service) Fetch(group string, token uint64, done func(Recording, error))
 	s.loadBurst(wire.GroupID(group), token, askStoresOrEveryone, func(b *burst, refusal wire.RecordingRefusal) {
 		switch refusal {
 		case accepted:
-			frames, err := wire.ParseAudio(b.frames.sealAudio())
+			frames, err := wire.ParseAudio(b.frames.audio)
 			done(Recording{describeEntry(b.info), wire.PadFrames(frames, b.info)}, err)
 		case notFound:
 			done(Recording{}, newNotFoundError(group, token))

@@ -24,7 +24,7 @@ import (
 
 const (
 	sweepInterval = 4 * time.Second
-	// A burst stays in memory for cacheDuration after its last use, so that catching up reads no disk.
+	// A burst stays in memory for cacheDuration after its last use, with its audio once that has been fetched.
 	// Above maxCacheBytes the least recently used ones go sooner.
 	cacheDuration = 30 * time.Second
 	maxCacheBytes = 64 << 20
@@ -96,7 +96,9 @@ type Service struct {
 	locations *location.Service
 	calls     *callTable
 
-	groups       map[wire.ID]*group
+	groups map[wire.ID]*group
+	// holds has, by group, the bursts whose holds the local replicas show.
+	holds        map[wire.ID]*burst
 	currentSince map[wire.RangeID]clock.Time
 	burstCount   int
 	sweepTimer   *clock.Timer
@@ -118,10 +120,8 @@ type Service struct {
 
 // group is what the server remembers of one group.
 type group struct {
-	id     wire.ID
-	bursts map[uint64]*burst
-	// hold is the burst whose hold the local replica shows, or nil.
-	hold     *burst
+	id       wire.ID
+	bursts   map[uint64]*burst
 	lastUsed clock.Time
 	parentStatus
 	groupAccess
@@ -132,8 +132,8 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 	s := &Service{
 		layers: layers, env: env, volume: config.Volume, archive: archive.New(config.Volume),
 		locations: location.New(env, layers.Overlay, layers.Host), groups: map[wire.ID]*group{},
-		currentSince: map[wire.RangeID]clock.Time{},
-		chunkBudget:  rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), listings: map[listingKey]*listing{},
+		currentSince: map[wire.RangeID]clock.Time{}, holds: map[wire.ID]*burst{},
+		chunkBudget: rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), listings: map[listingKey]*listing{},
 	}
 	s.sweepTimer = env.Scheduler.NewTimer(s.sweep)
 	s.enrollments, s.storeStatuses, s.calls = map[uint64]int64{}, map[wire.ID]storeStatus{}, s.newCallTable()
@@ -225,7 +225,7 @@ func (s *Service) sweep() {
 	var overdue []*burst
 	for id, g := range s.groups {
 		for _, b := range g.bursts {
-			if b.isHoldOverdue() {
+			if b.isInUse() && b.isHoldOverdue() {
 				overdue = append(overdue, b)
 			} else if !b.isInUse() {
 				idle = append(idle, b)

@@ -29,6 +29,10 @@ func (s *Service) serveCopy(caller wire.ID, request *wire.ArchiveCall_Copy, repl
 		if isAmendment && result.Refusal == accepted {
 			s.locations.AddAmendment(id, info)
 		}
+		if b := s.findBurst(id, info.Token); b != nil && result.Refusal == accepted && info.IsComplete() {
+			b.archived = info
+			b.dropUnrequestedFrames()
+		}
 		reply(result)
 	})
 }

@@ -34,6 +34,17 @@ func TestBurstIsOnTwoDisksWhenItIsConfirmed(t *testing.T) {
 	}
 }
 
+func TestStoredAudioStaysInMemoryOnlyOnceItIsFetched(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{})
+	selectMemory := func(stats recording.Stats) uint64 { return uint64(stats.MemoryBytes) }
+	press := f.storeBurst(f.members[0])
+	f.RunFor(5 * time.Second)
+	assert.Zero(t, f.sumStats(selectMemory))
+	f.requireDownload(f.members[1], press)
+	assert.Positive(t, f.sumStats(selectMemory))
+	f.requireFetchThroughEveryServer(press)
+}
+
 func TestBurstIsNotConfirmedWhileOnlyOneSiteHasIt(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 6, HoldDown: 5 * time.Second})
 	talker := f.members[0]
