@@ -50,7 +50,7 @@ func newReportWrite(receipts ...*wire.Receipt) *Write {
 		ExpiresAtMs: startMillis + HourMillis,
 	}
 	for _, receipt := range receipts {
-		report.Receipts = wire.AppendAudioFrame(report.Receipts, encodeValue(receipt))
+		report.Receipts = wire.AppendAudioFrame(report.Receipts, appendValue(nil, receipt))
 	}
 	return &Write{Record: &wire.ArchiveRecord{Report: report, Partner: partner.Bytes()}}
 }

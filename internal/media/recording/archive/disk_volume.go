@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
@@ -23,12 +24,13 @@ import (
 )
 
 const (
-	readerCount     = 4
-	maxPendingReads = 1024
-	blockCacheBytes = 8 << 20
-	memTableBytes   = 2 << 20
-	maxOpenFiles    = 256
-	bloomBitsPerKey = 10
+	readerCount      = 4
+	maxPendingReads  = 1024
+	blockCacheBytes  = 8 << 20
+	memTableBytes    = 2 << 20
+	writeBufferBytes = 128 << 10
+	maxOpenFiles     = 256
+	bloomBitsPerKey  = 10
 	// By default recordings leave a tenth of the file system free, within these limits.
 	minDefaultReserve = 32 << 20
 	maxDefaultReserve = 2 << 30
@@ -62,6 +64,9 @@ type DiskVolume struct {
 	workers       sync.WaitGroup
 	// linkedSegments has the segments whose directory entries this process has synced.
 	linkedSegments map[string]bool
+	// The writer reuses these for each commit.
+	segmentWriter *bufio.Writer
+	batch         pebble.Batch
 }
 
 // NewDiskVolume returns a volume that has not touched the disk yet, so that no fault of the disk can
@@ -71,7 +76,7 @@ func NewDiskVolume(config DiskConfig) *DiskVolume {
 		config.FileSystem = vfs.Default
 	}
 	v := &DiskVolume{
-		config: config, linkedSegments: map[string]bool{},
+		config: config, linkedSegments: map[string]bool{}, segmentWriter: bufio.NewWriterSize(nil, writeBufferBytes),
 		writes: make(chan func(), 1), reads: make(chan func(), maxPendingReads),
 	}
 	v.startWorker(v.writes)
@@ -231,8 +236,8 @@ func (v *DiskVolume) Commit(changes []Change) error {
 	if index == nil {
 		return errNotOpen
 	}
-	batch := index.NewBatch()
-	defer batch.Close()
+	batch := &v.batch
+	defer batch.Reset()
 	for _, change := range changes {
 		var err error
 		if change.Value == nil {
@@ -244,7 +249,7 @@ func (v *DiskVolume) Commit(changes []Change) error {
 			return err
 		}
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
+	if err := index.Apply(batch, pebble.Sync); err != nil {
 		return err
 	}
 	return v.checkIndexExists()
@@ -256,7 +261,7 @@ func (v *DiskVolume) getPath(name string) string {
 
 // AppendSegment implements Volume. What a crash or an error left at the end of the file stays there,
 // unreferenced.
-func (v *DiskVolume) AppendSegment(name string, data []byte) (offset int64, err error) {
+func (v *DiskVolume) AppendSegment(name string, parts [][]byte) (offset int64, err error) {
 	file, err := v.config.FileSystem.OpenReadWrite(v.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
@@ -267,7 +272,11 @@ func (v *DiskVolume) AppendSegment(name string, data []byte) (offset int64, err 
 		return 0, err
 	}
 	offset = status.Size()
-	if _, err := file.WriteAt(data, offset); err != nil {
+	v.segmentWriter.Reset(io.NewOffsetWriter(file, offset))
+	for _, part := range parts {
+		_, _ = v.segmentWriter.Write(part) // Flush returns the error.
+	}
+	if err := v.segmentWriter.Flush(); err != nil {
 		return 0, err
 	}
 	if err := file.SyncData(); err != nil || v.linkedSegments[name] && offset > 0 {

@@ -141,19 +141,21 @@ func (v *MemoryVolume) Scan(lower, upper []byte, order Order, visit func(key, va
 
 // Commit implements Volume. The changes take effect just before the write's done runs.
 func (v *MemoryVolume) Commit(changes []Change) error {
-	v.unsynced = append(v.unsynced, changes...)
+	for _, change := range changes {
+		v.unsynced = append(v.unsynced, Change{bytes.Clone(change.Key), bytes.Clone(change.Value)})
+	}
 	return nil
 }
 
 // AppendSegment implements Volume.
-func (v *MemoryVolume) AppendSegment(name string, data []byte) (offset int64, _ error) {
+func (v *MemoryVolume) AppendSegment(name string, parts [][]byte) (offset int64, _ error) {
 	if v.isFull {
 		return 0, syscall.ENOSPC
 	}
 	if extents := v.segments[name]; len(extents) > 0 {
 		offset = extents[len(extents)-1].offset + int64(len(extents[len(extents)-1].data))
 	}
-	v.segments[name] = append(v.segments[name], extent{offset, bytes.Clone(data)})
+	v.segments[name] = append(v.segments[name], extent{offset, slices.Concat(parts...)})
 	return offset, nil
 }
 

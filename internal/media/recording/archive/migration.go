@@ -96,7 +96,8 @@ func (t *transaction) convertReceipt(key []byte, expiresAt, now int64) error {
 	receipt.HandsetId = key[1+wire.IDSize:][:wire.IDSize]
 	report := &wire.DeliveryReport{
 		Group: key[1:][:wire.IDSize], Token: receipt.Token, HourAtMs: TruncateToHour(receipt.ChangedAtMs),
-		ReportedAtMs: min(now, expiresAt), ExpiresAtMs: expiresAt, Receipts: wire.AppendAudioFrame(nil, encodeValue(receipt)),
+		ReportedAtMs: min(now, expiresAt), ExpiresAtMs: expiresAt,
+		Receipts: wire.AppendAudioFrame(nil, appendValue(nil, receipt)),
 	}
 	// The report is smaller than the keys that it replaces, so a full disk does not stop the migration.
 	t.freeBytes = max(t.freeBytes, int64(len(report.Receipts))+1)

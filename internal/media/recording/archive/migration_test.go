@@ -23,7 +23,7 @@ func TestFormat1OpensWhole(t *testing.T) {
 			require.NoError(t, err)
 			expected := newWrite("north", "ada", token)
 			require.Equal(t, expected.Audio, audio)
-			require.Equal(t, encodeValue(expected.Record.Info), encodeValue(record.Info))
+			require.Equal(t, appendValue(nil, expected.Record.Info), appendValue(nil, record.Info))
 			requireWrite(t, reference, expected)
 		}
 		found, err := archive.Search(newSearch("north", "ada", 100), startMillis)

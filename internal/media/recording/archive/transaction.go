@@ -10,7 +10,7 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// maxRetainedBufferSize bounds each buffer that is kept for the next commit, in bytes.
+// maxRetainedBufferSize bounds the arena that is kept for the next commit, in bytes.
 const maxRetainedBufferSize = 4 << 20
 
 // transaction collects the effects of one commit. It never modifies a record that it has read.
@@ -23,7 +23,6 @@ type transaction struct {
 	newAudio     map[*wire.ArchiveRecord][]byte
 	digestDeltas map[digestKey]digest
 	changes      []Change
-	buffer       []byte
 	receipts     [][]byte
 	arena        []byte
 }
@@ -117,23 +116,17 @@ func (t *transaction) commit() error {
 // writeSegment appends the new audio of those of keys that belong to a segment, and sets their offsets.
 func (t *transaction) writeSegment(name string, keys []recordKey) error {
 	var records []*wire.ArchiveRecord
-	data := t.buffer[:0]
+	var parts [][]byte
 	for _, key := range keys {
 		if record := t.changed[key]; t.newAudio[record] != nil && record.Segment == name {
-			record.AudioOffset, records = int64(len(data)), append(records, record)
-			if int(record.AudioSize) > cap(data)-len(data) {
-				data = slices.Grow(data, 2*cap(data)) // append would grow a large buffer in small steps.
-			}
-			data = append(data, t.newAudio[record]...)
+			records, parts = append(records, record), append(parts, t.newAudio[record])
 			delete(t.newAudio, record)
 		}
 	}
-	if cap(data) <= maxRetainedBufferSize {
-		t.buffer = data
-	}
-	offset, err := t.volume.AppendSegment(name, data)
+	offset, err := t.volume.AppendSegment(name, parts)
 	for _, record := range records {
-		record.AudioOffset += offset
+		record.AudioOffset = offset
+		offset += int64(record.AudioSize)
 	}
 	return err
 }
@@ -157,11 +150,12 @@ func (t *transaction) replaceRecord(key recordKey, previous, next *wire.ArchiveR
 		copyValue = slices.Concat(partner[:], encodeNumber(t.addToDigest(key, next, 1)))
 	}
 	t.changes = append(t.changes, Change{buildExpiryKey(GetExpiry(next), key[:]), copyValue})
-	t.changes = append(appendSearchChanges(t.changes, next, []byte{}), Change{key[:], encodeValue(next)})
+	value := appendValue(t.allocate(proto.Size(next)), next)
+	t.changes = append(appendSearchChanges(t.changes, next, []byte{}), Change{key[:], value})
 }
 
-// encodeValue encodes a message that was decoded before, so its strings are valid. The result is not nil.
-func encodeValue(message proto.Message) []byte {
-	encoded, _ := proto.MarshalOptions{}.MarshalAppend([]byte{}, message)
+// appendValue encodes a message that was decoded before, so its strings are valid.
+func appendValue(buffer []byte, message proto.Message) []byte {
+	encoded, _ := proto.MarshalOptions{}.MarshalAppend(buffer, message)
 	return encoded
 }

@@ -21,11 +21,11 @@ type Volume interface {
 	// Scan visits the pairs with lower <= key < upper until visit returns false. The slices are valid
 	// only during the call of visit.
 	Scan(lower, upper []byte, order Order, visit func(key, value []byte) bool) error
-	// Commit applies changes in order, atomically and durably.
+	// Commit applies changes in order, atomically and durably. It does not retain them.
 	Commit(changes []Change) error
 
-	// AppendSegment durably appends data to a segment, which it creates if necessary.
-	AppendSegment(name string, data []byte) (offset int64, err error)
+	// AppendSegment durably appends parts to a segment, which it creates if necessary.
+	AppendSegment(name string, parts [][]byte) (offset int64, err error)
 	ReadSegment(name string, offset int64, size int) ([]byte, error)
 	// RemoveSegmentsBefore removes the segments whose names sort before name.
 	RemoveSegmentsBefore(name string) error
