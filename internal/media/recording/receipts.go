@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -91,7 +92,8 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 			s.addReceipt(id, session.Peer().Name, receipt, sentAt, retention)
 			mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
 		}
-		if batch := s.getReportBatch(id); mustBeDurable {
+		if mustBeDurable {
+			batch := s.getReportBatch(id)
 			batch.acknowledgements = append(batch.acknowledgements, reply)
 		} else {
 			reply.send()
@@ -130,6 +132,7 @@ func (s *Service) getReportBatch(id wire.ID) *reportBatch {
 			stores[index] = replica.Server
 		}
 	}
+	slices.SortFunc(stores[:], wire.ID.Compare)
 	q := &s.reports
 	if q.batchesByStores[stores] == nil {
 		q.batchesByStores[stores] = &reportBatch{group: id}
@@ -182,11 +185,8 @@ func (s *Service) storeReports(batch *reportBatch) {
 // It does nothing if the directory cannot be read.
 func (s *Service) findRetention(id, handset wire.ID, done func(time.Duration)) {
 	if definition := s.layers.Directory.GetGroup(id); definition != nil {
-		if _, isMember := definition.GetMember(handset); isMember {
-			s.useGroup(id)
-			done(s.layers.Directory.ResolveRetention(definition.Retention))
-			return
-		}
+		done(s.layers.Directory.ResolveRetention(definition.Retention))
+		return
 	}
 	g := s.groups[id]
 	if g != nil && g.retentionReadAt != 0 && s.env.Scheduler.Since(g.retentionReadAt) < retentionLifetime {

@@ -103,9 +103,12 @@ func (s *Service) writeArchive(writes []*archive.Write, isUrgent bool, done func
 	for _, write := range writes {
 		w.pending.byteCount += len(write.Audio)
 	}
-	if isUrgent || w.pending.byteCount >= eagerCommitBytes {
+	switch {
+	case isUrgent || w.pending.byteCount >= eagerCommitBytes:
 		w.timer.ResetIfEarlier(s.getTime())
-	} else {
+	case w.pending.byteCount == 0: // No talker waits, and the reports of other servers follow.
+		w.timer.ResetIfEarlier(s.getTime().Add(commitInterval))
+	default:
 		w.timer.ResetIfEarlier(max(w.commitStartedAt.Add(commitInterval), s.getTime()))
 	}
 }
