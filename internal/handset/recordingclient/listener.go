@@ -135,7 +135,11 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 	state.preferServer(server)
 	state.reportJoinNow()
 	isInProgressAtJoin := now.Sub(state.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
-	state.advanceTo(batch.Token, batch.Token-1)
+	endedToken := batch.Token - 1
+	if len(batch.Frames) == 0 && batch.Flags&wire.BatchEndsBurst != 0 {
+		endedToken = batch.Token // A new subscriber also gets the end of a burst whose frames have expired.
+	}
+	state.advanceTo(batch.Token, endedToken)
 	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > now
 	if len(batch.Frames) > 0 && state.firstLiveToken == 0 {
 		state.firstLiveToken = batch.Token
