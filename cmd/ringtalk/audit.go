@@ -47,7 +47,8 @@ func printAudit(s *adminSession, filter audit.Filter) error {
 	return s.printResult(entries, func(w io.Writer) {
 		fmt.Fprintln(w, "TIME\tACTOR\tACTION\tTARGET\tDETAIL")
 		for _, entry := range entries {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", formatLocalTime(entry.Time), entry.Actor, entry.Action, entry.Target, entry.Detail)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n",
+				formatLocalTime(entry.Time), entry.Actor, entry.Action, entry.Target, entry.Detail)
 		}
 	})
 }

@@ -37,10 +37,11 @@ func init() {
 		Short: "Remove lost or drained servers, revoke their keys and replace their replicas now", Args: cobra.MinimumNArgs(1),
 	}, func(s *adminSession, names []string) error {
 		return changeServers(s, names, "is removed, and its keys are revoked", func(name string) error {
-			if _, err := s.client.GetServerStatus(s.ctx, name); isForced && httpapi.GetStatus(err) == http.StatusNotFound {
+			_, err := s.client.GetServerStatus(s.ctx, name)
+			if isForced && httpapi.GetStatus(err) == http.StatusNotFound {
 				fmt.Fprintf(s.command.ErrOrStderr(), "warning: %v; if it is misspelled, the intended server stays\n", err)
 			}
-			_, err := s.client.RemoveServer(s.ctx, name, isForced)
+			_, err = s.client.RemoveServer(s.ctx, name, isForced)
 			return err
 		})
 	})

@@ -67,7 +67,8 @@ func printIncident(s *adminSession, incident directory.IncidentInfo) error {
 			fmt.Fprintln(w, "the incident was already open; the handsets were added to it")
 		}
 		fmt.Fprintf(w, "incident %q, opened by %s at %s: %d of %d members reached\n",
-			incident.Name, incident.OpenedBy, formatLocalTime(incident.OpenedAt), incident.ReachedCount, incident.MemberCount)
+			incident.Name, incident.OpenedBy, formatLocalTime(incident.OpenedAt),
+			incident.ReachedCount, incident.MemberCount)
 		for _, name := range incident.Excluded {
 			fmt.Fprintln(w, "not added, because it was removed by name (--handset adds it):", name)
 		}
@@ -89,7 +90,8 @@ func listIncidents(s *adminSession, _ []string) error {
 	err = s.printResult(list.Incidents, func(w io.Writer) {
 		fmt.Fprintln(w, "INCIDENT\tMEMBERS\tOPENED AT\tOPENED BY")
 		for _, group := range list.Incidents {
-			fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", group.Name, group.MemberCount, formatLocalTime(group.CreatedAt), group.CreatedBy)
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\n",
+				group.Name, group.MemberCount, formatLocalTime(group.CreatedAt), group.CreatedBy)
 		}
 	})
 	if list.UnansweredRangeCount > 0 {

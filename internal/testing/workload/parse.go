@@ -4,15 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+
+	"ringtalk/internal/base/inputfile"
 )
 
 // Load reads and validates the workload file at path.
 func Load(path string) (*Workload, error) {
-	content, err := os.ReadFile(path)
+	content, err := inputfile.ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("read workload: %w", err)
 	}
