@@ -26,39 +26,68 @@ const (
 	gcPercentStep = 5
 )
 
-// hugePageHeapBytes covers the heap of a server with about 8,000 sessions.
-const hugePageHeapBytes = 48 << 20
+// The runtime starts a collection just before the heap reaches its goal, and then makes every goroutine that
+// allocates help with it, which stops the event loop. A collection that starts at earlyTriggerShare of the
+// growth needs no such help. A heap below minEarlyTriggerBytes is marked too quickly to delay a frame.
+const (
+	earlyTriggerShare    = 0.6
+	minEarlyTriggerBytes = 24 << 20
+	heapPollInterval     = time.Second
+)
+
+// hugePageHeapBytes covers the heap of a server at its capacity.
+const hugePageHeapBytes = 512 << 20
 
 // ConfigureHeap tunes the Go heap of a process that runs only a server. Call it once, before Run.
 // The environment variable GOGC overrides the pacing of collections.
 func ConfigureHeap() {
 	hugepage.Reserve(hugePageHeapBytes)
 	if os.Getenv("GOGC") == "" {
-		paceNextCollection(collection{})
+		debug.SetGCPercent(maxGCPercent)
+		go paceCollections()
 	}
-	runtime.GC()
 }
 
-// collection describes the process at the end of a garbage collection.
-type collection struct {
-	endedAt                   time.Time
-	liveBytes, allocatedBytes uint64
-	nextPercent               int
+// heapSample is one reading of the runtime's metrics.
+type heapSample struct {
+	// liveBytes is the result of the latest collection. usedBytes includes the garbage since then.
+	liveBytes, usedBytes, goalBytes uint64
+	allocatedBytes, cycleCount      uint64
+	gcPercent                       int
+	sampledAt                       time.Time
 }
 
-// paceNextCollection updates the GC percentage after every collection from the next one on.
-func paceNextCollection(latest collection) {
-	runtime.AddCleanup(new(*byte), func(previous collection) {
-		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-		metrics.Read(samples)
-		current := collection{endedAt: time.Now(), liveBytes: samples[0].Value.Uint64(), allocatedBytes: samples[1].Value.Uint64()}
-		allocationRate := float64(current.allocatedBytes-previous.allocatedBytes) / current.endedAt.Sub(previous.endedAt).Seconds()
-		current.nextPercent = computeGCPercent(current.liveBytes, allocationRate)
-		if current.nextPercent != previous.nextPercent {
-			debug.SetGCPercent(current.nextPercent)
+func sampleHeap() heapSample {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/gogc:percent"},
+	}
+	metrics.Read(samples)
+	getValue := func(index int) uint64 { return samples[index].Value.Uint64() }
+	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3), getValue(4), int(getValue(5)), time.Now()}
+}
+
+func (h heapSample) isCollectionDue() bool {
+	trigger := float64(h.liveBytes) + earlyTriggerShare*(float64(h.goalBytes)-float64(h.liveBytes))
+	return h.liveBytes >= minEarlyTriggerBytes && float64(h.usedBytes) >= trigger
+}
+
+// paceCollections updates the GC percentage after each collection, and starts the next one. It never returns.
+func paceCollections() {
+	previous := sampleHeap()
+	for range time.Tick(heapPollInterval) {
+		switch current := sampleHeap(); {
+		case current.cycleCount != previous.cycleCount:
+			elapsed := current.sampledAt.Sub(previous.sampledAt)
+			allocationRate := float64(current.allocatedBytes-previous.allocatedBytes) / elapsed.Seconds()
+			if percent := computeGCPercent(current.liveBytes, allocationRate); percent != current.gcPercent {
+				debug.SetGCPercent(percent)
+			}
+			previous = current
+		case current.isCollectionDue():
+			runtime.GC()
 		}
-		paceNextCollection(current)
-	}, latest)
+	}
 }
 
 // computeGCPercent takes allocationRate in bytes per second.

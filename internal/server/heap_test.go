@@ -35,3 +35,9 @@ func TestConfiguredHeapFollowsTheLiveSize(t *testing.T) {
 	runtime.KeepAlive(retained)
 	require.Eventually(t, func() bool { return readGCPercent() > minGCPercent }, time.Minute, time.Millisecond)
 }
+
+func TestOnlyALargeHeapIsCollectedBeforeItsGoal(t *testing.T) {
+	require.False(t, heapSample{liveBytes: 100 << 20, usedBytes: 150 << 20, goalBytes: 250 << 20}.isCollectionDue())
+	require.True(t, heapSample{liveBytes: 100 << 20, usedBytes: 200 << 20, goalBytes: 250 << 20}.isCollectionDue())
+	require.False(t, heapSample{liveBytes: 10 << 20, usedBytes: 19 << 20, goalBytes: 20 << 20}.isCollectionDue())
+}
