@@ -47,8 +47,10 @@ func newBackgroundQueue(scheduler *clock.Scheduler) *backgroundQueue {
 	return q
 }
 
-// SetBusyCheck slows the background work for as long as isBusy returns true.
-func (h *Host) SetBusyCheck(isBusy func() bool) { h.background.isBusy = isBusy }
+// SetBusyCheck slows the background work and combines more writes for as long as isBusy returns true.
+func (h *Host) SetBusyCheck(isBusy func() bool) {
+	h.background.isBusy, h.writer.isBusy = isBusy, isBusy
+}
 
 func (q *backgroundQueue) isFull() bool { return len(q.jobs) >= maxBackgroundJobs }
 

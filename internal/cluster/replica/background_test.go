@@ -66,3 +66,23 @@ func TestImportKeepsLeaderAndTerm(t *testing.T) {
 	c.network.RunFor(3 * time.Second)
 	require.Equal(t, term, c.sumTerms())
 }
+
+func TestBusyServerCombinesItsWrites(t *testing.T) {
+	const commandCount, commandInterval = 200, 3 * time.Millisecond
+	c, leader, _, _ := startRange(t)
+	leader.SetBusyCheck(func() bool { return true })
+	initialSyncCount, doneCount := leader.writer.syncCount, 0
+	for range commandCount {
+		leader.computer.Call(func() {
+			leader.Store(0, testModule, []byte{1}, func(_ []byte, err error) {
+				require.NoError(t, err)
+				doneCount++
+			})
+		})
+		c.network.RunFor(commandInterval)
+	}
+	c.network.RunFor(2*testSiteDelay + 2*busyWriteInterval)
+	require.Equal(t, commandCount, doneCount)
+	maxSyncCount := uint64(commandCount*commandInterval/busyWriteInterval) + 2
+	require.LessOrEqual(t, leader.writer.syncCount-initialSyncCount, maxSyncCount)
+}

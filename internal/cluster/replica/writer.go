@@ -13,6 +13,8 @@ const (
 	// diskStallTimeout is the duration of one write at which the server hands over its leadership.
 	diskStallTimeout   = 500 * time.Millisecond
 	writeRetryInterval = 200 * time.Millisecond
+	// busyWriteInterval separates the writes of a busy server. An fsync costs as much CPU time as 50 datagrams.
+	busyWriteInterval = 10 * time.Millisecond
 	// Beyond either limit on waiting writes, the server drops replication messages and proposals.
 	maxWaitingBytes     = 32 << 20
 	maxWaitingCallbacks = 32768
@@ -30,6 +32,8 @@ type diskWriter struct {
 	env           machine.Environment
 	disk          storage.Disk
 	onStallChange func(isStalled bool)
+	isBusy        func() bool
+	startedAt     clock.Time
 	// waiting and active are nil if there is no such group.
 	waiting, active *writeGroup
 	// spareBatch has the memory of the latest completed group.
@@ -40,7 +44,7 @@ type diskWriter struct {
 }
 
 func newDiskWriter(env machine.Environment, disk storage.Disk, onStallChange func(bool)) *diskWriter {
-	w := &diskWriter{env: env, disk: disk, onStallChange: onStallChange}
+	w := &diskWriter{env: env, disk: disk, onStallChange: onStallChange, isBusy: func() bool { return false }}
 	w.startTimer = env.Scheduler.NewTimer(w.startWrite)
 	w.stallTimer = env.Scheduler.NewTimer(func() { w.reportStall("timeout", diskStallTimeout) })
 	return w
@@ -51,10 +55,18 @@ func (w *diskWriter) openGroup() *writeGroup {
 	if w.waiting == nil {
 		w.waiting, w.spareBatch = &writeGroup{batch: w.spareBatch}, storage.Batch{}
 		if w.active == nil {
-			w.startTimer.ResetAfter(0)
+			w.scheduleWrite()
 		}
 	}
 	return w.waiting
+}
+
+func (w *diskWriter) scheduleWrite() {
+	var delay time.Duration
+	if w.isBusy() {
+		delay = max(busyWriteInterval-w.env.Scheduler.Since(w.startedAt), 0)
+	}
+	w.startTimer.ResetAfter(delay)
 }
 
 func (w *diskWriter) isBacklogged() bool {
@@ -71,7 +83,7 @@ func (w *diskWriter) isBacklogged() bool {
 // startWrite repeats the active group after an error, or else starts the waiting one.
 func (w *diskWriter) startWrite() {
 	if w.active == nil {
-		w.active, w.waiting = w.waiting, nil
+		w.active, w.waiting, w.startedAt = w.waiting, nil, w.env.Scheduler.Now()
 		w.stallTimer.ResetAfter(diskStallTimeout)
 	}
 	if mutation.IsRemoved(mutation.Fsync) {
@@ -104,7 +116,7 @@ func (w *diskWriter) finishWrite(err error) {
 	w.spareBatch = group.batch.Recycle()
 	*group, w.active = writeGroup{isDone: true}, nil
 	if w.waiting != nil {
-		w.startTimer.ResetAfter(0)
+		w.scheduleWrite()
 	}
 }
 
