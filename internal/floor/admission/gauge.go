@@ -57,6 +57,9 @@ func (w *window) add(value float64) {
 	}
 }
 
+// getLevel follows a sustained rise at once, and a fall only with the median.
+func (w *window) getLevel() float64 { return max(w.median, w.sustained) }
+
 // gauge keeps this server's budget. It counts the listener streams at once, and takes everything else
 // as a median, so that only a sustained change moves the budget.
 type gauge struct {
@@ -116,7 +119,9 @@ func selectLimit(first, second float64) float64 {
 	return min(first, second)
 }
 
-func (g *gauge) getCapacity() float64 { return selectLimit(g.processorCapacity.median, g.linkCapacity) }
+func (g *gauge) getCapacity() float64 {
+	return selectLimit(g.processorCapacity.getLevel(), g.linkCapacity)
+}
 
 // hasReached reports whether the latest sample, repairs included, reached that share of the capacity.
 func (g *gauge) hasReached(share float64) bool {
@@ -133,9 +138,8 @@ func (g *gauge) getLoadEstimate() loadEstimate {
 	if capacity == 0 {
 		return loadEstimate{}
 	}
-	overhead := max(g.overhead.median, g.overhead.sustained)
 	return loadEstimate{
-		load:     (g.streamRate + overhead + g.freshRate + g.startingRate) / capacity,
+		load:     (g.streamRate + g.overhead.getLevel() + g.freshRate + g.startingRate) / capacity,
 		capacity: capacity,
 		startup:  g.freshRate / capacity,
 		headroom: g.headroomRate / capacity,

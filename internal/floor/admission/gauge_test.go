@@ -91,3 +91,10 @@ func TestLostFramesFreeNoBudget(t *testing.T) {
 	full.addSample(0, stalled)
 	require.False(t, full.admitsOrdinaryPress())
 }
+
+// A datagram gets cheaper as the load rises, because more of them share a wake-up.
+func TestCapacityFollowsARisingLoad(t *testing.T) {
+	rising := buildSettledGauge(0.1, 4000)
+	rising.addSamples(time.Second, buildSample(0.5, 50_000))
+	require.True(t, rising.admitsOrdinaryPress())
+}
