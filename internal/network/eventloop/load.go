@@ -118,7 +118,7 @@ func (l *Loop) scaleWorkers() {
 	switch total := loop + workers; {
 	case total >= startWorkersUtilization:
 		m.workerCount = l.getMaxWorkerCount()
-		if l.config.UsesWorkers && !m.isPrioritized && countAllowedCores() == 1 {
+		if l.config.UsesWorkers && !m.isPrioritized && m.countCores() == 1 {
 			m.isPrioritized = true
 			prioritizeThread()
 		}
