@@ -13,6 +13,8 @@ const (
 	sampleInterval = 250 * time.Millisecond
 	// windowSize is twice the samples that a garbage collection, or a stall and its repairs, can distort.
 	windowSize = 13
+	// sustainedSampleCount consecutive samples outlast the queue after a collection or a stall.
+	sustainedSampleCount = 3
 	// datagramsPerStream is about what one listener stream costs per second. The overhead corrects any error.
 	datagramsPerStream = 20
 	// endingShare of the streams end between two samples, since a typical burst lasts 5 s.

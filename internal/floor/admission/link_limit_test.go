@@ -11,13 +11,16 @@ import (
 )
 
 // addSamples adds samples of 10,000 datagrams per second with the other counts of stats.
-func (d *congestionDetector) addSamples(now *clock.Time, duration time.Duration, stats transport.Stats) {
+func (l *linkLimit) addSamples(now *clock.Time, duration time.Duration, stats transport.Stats) {
 	stats.DatagramsSent, stats.DatagramsReceived, stats.ServerDatagrams = 1500, 1000, 200
 	for range duration / sampleInterval {
 		*now = now.Add(sampleInterval)
-		d.addSample(*now, &transport.Stats{}, &stats, sampleInterval)
+		carriedRate, isCongested := measureLink(&transport.Stats{}, &stats, sampleInterval)
+		l.addSample(*now, carriedRate, isCongested)
 	}
 }
+
+const neededRate = 100_000
 
 var queueStats = transport.Stats{DatagramsTimed: 100, DatagramsDelayed: 95}
 
@@ -36,32 +39,32 @@ func TestOnlySustainedDelayOrLossOfMostPeersSetsALimit(t *testing.T) {
 		"loss of one server": {transport.Stats{DatagramsMissing: 30, ServerDatagramsMissing: 30}, time.Minute, 0},
 		"healed partition":   {transport.Stats{DatagramsMissing: 900, ServerDatagramsMissing: 900}, time.Minute, 0},
 	} {
-		var detector congestionDetector
+		var link linkLimit
 		var now clock.Time
-		detector.addSamples(&now, time.Second, transport.Stats{})
-		detector.addSamples(&now, test.duration, test.stats)
-		assert.InDelta(t, test.expectedLimit, detector.limit, 1, name)
+		link.addSamples(&now, time.Second, transport.Stats{})
+		link.addSamples(&now, test.duration, test.stats)
+		assert.InDelta(t, test.expectedLimit, link.getLimit(neededRate), 1, name)
 	}
 }
 
-func TestLimitOutlastsTheCongestionAndThenGrows(t *testing.T) {
-	var detector congestionDetector
+func TestLimitOutlastsTheCongestionAndThenEnds(t *testing.T) {
+	var link linkLimit
 	var now clock.Time
-	detector.addSamples(&now, time.Second, transport.Stats{})
-	detector.addSamples(&now, 2*time.Second, queueStats)
-	detector.addSamples(&now, limitDuration, transport.Stats{})
-	assert.False(t, detector.isCongested())
-	assert.InDelta(t, 10_000, detector.limit, 1)
-	detector.addSamples(&now, 2*time.Minute, transport.Stats{})
-	assert.Greater(t, detector.limit, 30_000.0)
+	link.addSamples(&now, time.Second, transport.Stats{})
+	link.addSamples(&now, 2*time.Second, queueStats)
+	link.addSamples(&now, limitDuration, transport.Stats{})
+	assert.False(t, link.isCongested())
+	assert.InDelta(t, 10_000, link.getLimit(neededRate), 1)
+	link.addSamples(&now, limitDuration, transport.Stats{})
+	assert.Zero(t, link.getLimit(neededRate))
 }
 
 func TestLimitOfAShortCongestionEndsWithIt(t *testing.T) {
-	var detector congestionDetector
+	var link linkLimit
 	var now clock.Time
-	detector.addSamples(&now, time.Second, transport.Stats{})
-	detector.addSamples(&now, time.Second, queueStats)
-	assert.Positive(t, detector.limit)
-	detector.addSamples(&now, sampleInterval, transport.Stats{})
-	assert.Zero(t, detector.limit)
+	link.addSamples(&now, time.Second, transport.Stats{})
+	link.addSamples(&now, time.Second, queueStats)
+	assert.Positive(t, link.getLimit(neededRate))
+	link.addSamples(&now, sampleInterval, transport.Stats{})
+	assert.Zero(t, link.getLimit(neededRate))
 }

@@ -11,21 +11,19 @@ import (
 )
 
 const (
-	// trainDuration bounds the queue that a train builds, since its length follows the proven rate.
-	// A busy link gets the shortest train that can disprove its limit.
-	trainDuration     = 60 * time.Millisecond
-	busyTrainDuration = 20 * time.Millisecond
-	minTrainLength    = 128
-	maxTrainLength    = 8192
+	// longTrainDuration bounds the queue that a train builds, since its length follows the known rate.
+	// A busy link gets the shortest train that can refute its limit.
+	longTrainDuration  = 60 * time.Millisecond
+	shortTrainDuration = 20 * time.Millisecond
+	minTrainLength     = 128
+	maxTrainLength     = 8192
 	// timingError is by how much coalesced wake-ups at both ends usually delay an echo.
 	timingError = 10 * time.Millisecond
-	// The proven rate is the link's limit once conclusiveTrainCount trains have not raised it by minGain.
-	conclusiveTrainCount = 3
-	minGain              = 1.25
-	// After eagerTrainCount trains without that gain, the interval doubles up to maxTrainInterval.
+	// After eagerTrainCount trains without a gain, the interval doubles up to maxTrainInterval.
 	eagerTrainCount  = 6
 	minTrainInterval = 2 * time.Second
 	maxTrainInterval = 10 * time.Minute
+	retestInterval   = 5 * time.Second
 )
 
 // linkProbe measures the packet rate of the server's link before calls need it. Congestion would show
@@ -37,13 +35,13 @@ const (
 type linkProbe struct {
 	env      machine.Environment
 	endpoint *transport.Endpoint
+	limit    *linkLimit
 
-	provenRate float64
-	// trainCount counts the trains since the latest gain, and resultCount those that arrived late.
-	trainCount, resultCount int
-	nextAttemptAt           clock.Time
-	trainPeers              []*transport.Session
-	plannedDuration         time.Duration
+	// trainCount counts the trains since the latest gain.
+	trainCount      int
+	nextAttemptAt   clock.Time
+	trainPeers      []*transport.Session
+	plannedDuration time.Duration
 
 	// Without a queue, peer's echo of marker arrives at echoDueAt. trainLength datagrams preceded it.
 	peer        *transport.Session
@@ -52,8 +50,9 @@ type linkProbe struct {
 	echoDueAt   clock.Time
 }
 
-func newLinkProbe(env machine.Environment, endpoint *transport.Endpoint) *linkProbe {
-	p := &linkProbe{env: env, endpoint: endpoint, provenRate: minTrainLength / trainDuration.Seconds()}
+func newLinkProbe(env machine.Environment, endpoint *transport.Endpoint, limit *linkLimit) *linkProbe {
+	p := &linkProbe{env: env, endpoint: endpoint, limit: limit}
+	limit.rate = minTrainLength / longTrainDuration.Seconds()
 	endpoint.Handle(wire.KindTrainMarker, transport.FromServers, func(session *transport.Session, marker []byte) {
 		session.Send(wire.KindTrainEcho, marker[:min(len(marker), 1)])
 	})
@@ -61,31 +60,26 @@ func newLinkProbe(env machine.Environment, endpoint *transport.Endpoint) *linkPr
 	return p
 }
 
-// getLimit returns the link's limit, or zero if none is known below neededRate.
-func (p *linkProbe) getLimit(neededRate float64) float64 {
-	if p.resultCount < conclusiveTrainCount || p.provenRate >= neededRate {
-		return 0
+// endBackoff brings the next attempt forward while the limit restricts calls, so that a false one ends soon.
+func (p *linkProbe) endBackoff() {
+	if now := p.env.Scheduler.Now(); p.nextAttemptAt.Sub(now) > 2*retestInterval {
+		p.nextAttemptAt = now.Add(p.env.AddJitter(retestInterval))
 	}
-	return p.provenRate
 }
 
-func (p *linkProbe) recordCarriedRate(rate float64) { p.provenRate = max(p.provenRate, rate) }
-
-// isAttemptDue is false for a busy link with a confirmed limit, which even a short train can fill.
-func (p *linkProbe) isAttemptDue(neededRate float64, isBusy bool) bool {
-	isSafe := !isBusy || p.resultCount <= conclusiveTrainCount
-	return isSafe && p.provenRate < neededRate && p.env.Scheduler.Now() >= p.nextAttemptAt
+func (p *linkProbe) isAttemptDue() bool {
+	return p.env.Scheduler.Now() >= max(p.nextAttemptAt, p.limit.testableAt)
 }
 
 // startAttempt asks one of peers, which must not be empty, for the echoes.
 func (p *linkProbe) startAttempt(peers []*transport.Session, isBusy bool) {
 	index := p.env.Random.IntN(len(peers))
-	p.peer, p.trainPeers, p.plannedDuration = peers[index], peers, trainDuration
+	p.peer, p.trainPeers, p.plannedDuration = peers[index], peers, longTrainDuration
 	if len(peers) > 1 { // The marker must not also wait for the train in the peer's link.
 		p.trainPeers = slices.Delete(peers, index, index+1)
 	}
 	if isBusy {
-		p.plannedDuration = busyTrainDuration
+		p.plannedDuration = shortTrainDuration
 	}
 	// The trains of servers that started together must not meet.
 	p.env.Scheduler.AfterFunc(time.Duration(p.env.Random.Int64N(int64(sampleInterval/2))), func() { p.sendTrain(0) })
@@ -106,21 +100,30 @@ func (p *linkProbe) handleEcho(session *transport.Session, marker []byte) {
 	case p.trainLength > 0:
 		p.addResult(lateness)
 	case lateness <= 2*timingError:
-		if p.trainCount++; p.trainCount >= eagerTrainCount {
-			interval := p.env.ComputeBackoff(minTrainInterval, maxTrainInterval, p.trainCount-eagerTrainCount)
-			p.nextAttemptAt = p.env.Scheduler.Now().Add(interval)
-		}
-		p.sendTrain(min(int(p.provenRate*p.plannedDuration.Seconds()), maxTrainLength))
+		p.scheduleNextAttempt()
+		p.sendTrain(min(int(p.limit.rate*p.plannedDuration.Seconds()), maxTrainLength))
 		p.echoDueAt = p.echoDueAt.Add(min(lateness, 0)) // An early echo shows a shorter round trip.
 	}
 }
 
-func (p *linkProbe) addResult(lateness time.Duration) {
-	rate := float64(p.trainLength) / max(lateness, timingError).Seconds()
-	if rate >= minGain*p.provenRate {
-		p.trainCount, p.resultCount, p.nextAttemptAt = 0, 0, 0
-	} else if lateness > trainDuration/2 && p.plannedDuration == trainDuration {
-		p.resultCount++
+func (p *linkProbe) scheduleNextAttempt() {
+	p.trainCount++
+	var interval time.Duration
+	if p.trainCount >= eagerTrainCount || p.plannedDuration == shortTrainDuration {
+		interval = p.env.ComputeBackoff(minTrainInterval, maxTrainInterval, p.trainCount-eagerTrainCount)
 	}
-	p.recordCarriedRate(rate)
+	p.nextAttemptAt = p.env.Scheduler.Now().Add(interval)
+	p.limit.expiresAt = p.nextAttemptAt.Add(limitDuration)
+}
+
+func (p *linkProbe) addResult(lateness time.Duration) {
+	var isGain bool
+	if p.plannedDuration == longTrainDuration {
+		isGain = p.limit.addLongTrain(p.trainLength, lateness)
+	} else {
+		isGain = p.limit.addShortTrain(lateness)
+	}
+	if isGain {
+		p.trainCount, p.nextAttemptAt = 0, 0
+	}
 }

@@ -23,6 +23,17 @@ func TestSurgeAboveThePacketLimitOfTheLinksCostsOnlyNewPresses(t *testing.T) {
 	require.Equal(t, electionCount, f.countElections())
 }
 
+func TestLimitThatTheLinksNoLongerHaveEndsDuringASurge(t *testing.T) {
+	f := startLimitedCluster(t, sim.Config{ServerLinkPacketsPerSecond: surgePacketRate})
+	f.runSurge(2 * time.Second)
+	for _, server := range f.Servers {
+		server.PacketLimit.PacketsPerSecond = 0
+	}
+	f.runSurge(12 * time.Second)
+	traffic := f.MeasureTraffic(func() { f.runSurge(time.Second) })
+	require.Greater(t, traffic.ServerPacketRate, 1.0*surgePacketRate)
+}
+
 func TestOnlyAnAdmittedPressWakesTheListeners(t *testing.T) {
 	f := startSurgeCluster(t)
 	f.createGroup(false, f.AddHandsets(surgeGroupSize, handset.RelayConfig{}))

@@ -1,0 +1,85 @@
+package admission
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+)
+
+const (
+	// A rate is a limit once it has conclusiveEvidence. Each sample of a sustained congestion adds 1,
+	// and each late train trainEvidence. A noisy host rarely gets that far.
+	conclusiveEvidence = 6
+	trainEvidence      = 2
+	// A train that is faster by minGain refutes the evidence.
+	minGain = 1.25
+	// limitDuration is how long a limit outlasts its congestion, or the train that was due to confirm it.
+	limitDuration = 30 * time.Second
+)
+
+// linkLimit estimates the packet rate of the server's link from its traffic and from trains.
+// Rates are in datagrams per second, sent plus received.
+type linkLimit struct {
+	// rate is the highest that the link has carried since it was last congested.
+	rate      float64
+	evidence  int
+	expiresAt clock.Time
+	// No train follows a lasting congestion before testableAt, since a link may allow short bursts.
+	testableAt clock.Time
+
+	// congestedCount counts the consecutive congested samples, and congestedRate is their highest rate.
+	congestedCount   int
+	congestedRate    float64
+	uncongestedRates window
+}
+
+func (l *linkLimit) isCongested() bool { return l.congestedCount > 0 }
+
+// getLimit returns zero if no limit is known below neededRate.
+func (l *linkLimit) getLimit(neededRate float64) float64 {
+	if l.congestedCount >= sustainedSampleCount || l.evidence >= conclusiveEvidence && l.rate < neededRate {
+		return l.rate
+	}
+	return 0
+}
+
+func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested bool) {
+	if now >= l.expiresAt {
+		l.evidence = 0
+	}
+	if !isCongested {
+		l.congestedCount, l.congestedRate = 0, 0
+		l.uncongestedRates.add(carriedRate)
+		l.rate = max(l.rate, l.uncongestedRates.median)
+		return
+	}
+	l.congestedCount, l.congestedRate = l.congestedCount+1, max(l.congestedRate, carriedRate)
+	if l.congestedCount < sustainedSampleCount {
+		return
+	}
+	l.rate = min(max(l.uncongestedRates.latest, l.congestedRate/2), l.congestedRate)
+	l.evidence, l.expiresAt = l.evidence+1, now.Add(limitDuration)
+	if l.evidence >= conclusiveEvidence {
+		l.testableAt, l.expiresAt = l.expiresAt, l.expiresAt.Add(limitDuration)
+	}
+}
+
+// addLongTrain records that length datagrams, planned for longTrainDuration, took lateness.
+func (l *linkLimit) addLongTrain(length int, lateness time.Duration) (isGain bool) {
+	rate := float64(length) / max(lateness, timingError).Seconds()
+	if isGain = rate >= minGain*l.rate; isGain {
+		l.evidence = 0
+	} else if lateness > longTrainDuration/2 {
+		l.evidence += trainEvidence
+	}
+	l.rate = max(l.rate, rate)
+	return isGain
+}
+
+// addShortTrain raises the rate by one step at most, because the lateness of such a train is imprecise.
+func (l *linkLimit) addShortTrain(lateness time.Duration) (isGain bool) {
+	if isGain = lateness < shortTrainDuration/2; isGain {
+		l.rate *= minGain
+	}
+	return isGain
+}
