@@ -46,7 +46,9 @@ func TestMonitoringEndpointsAndDefaults(t *testing.T) {
 			assert.Regexp(t, "(?m)^"+name+"[{ ]", metrics)
 		}
 	}
-	assert.Contains(t, metrics, `ringtalk_drops_total{reason="overloaded"} 0`)
+	// A series exists before its first drop. Datagrams that overtake a handshake can count as overloaded.
+	assert.Contains(t, metrics, `ringtalk_drops_total{reason="oversized"} 0`)
+	assert.Contains(t, metrics, `ringtalk_drops_total{reason="overloaded"} `)
 	t.Run("promtool accepts the metrics and rules", func(t *testing.T) {
 		if _, err := exec.LookPath("promtool"); err != nil {
 			t.Skip("promtool is not installed")
