@@ -16,7 +16,7 @@ const EventAlarmStoreFailed EventType = "alarm_store_failed"
 
 func (h *Handset) startAlarms() {
 	var err error
-	h.alarms, err = alarmclient.NewSender(h.env, h.endpoint, h.pool, alarmclient.SenderConfig{
+	h.alarms, err = alarmclient.NewSender(h.env, h.endpoint, h.pool, h.exchanges, alarmclient.SenderConfig{
 		Handset: h.name, Saved: h.config.SavedAlarms, Save: h.config.SaveAlarms,
 		OnChange: func(changed alarm.Info) { h.emitEvent(Event{Type: EventAlarmChanged, Alarm: &changed}) },
 	})
@@ -41,7 +41,9 @@ func (h *Handset) WatchAlarms() (*alarmclient.Console, error) {
 		return nil, ErrClosed
 	}
 	if h.console == nil {
-		h.console = alarmclient.NewConsole(h.env, h.endpoint, h.pool, func() { h.emitEvent(Event{Type: EventAlarmsChanged}) })
+		h.console = alarmclient.NewConsole(h.env, h.endpoint, h.pool, h.exchanges, func() {
+			h.emitEvent(Event{Type: EventAlarmsChanged})
+		})
 	}
 	return h.console, nil
 }

@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset/alarmclient"
+	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/handset/recordingclient"
 	"ringtalk/internal/handset/registration"
 	"ringtalk/internal/handset/sessionpool"
@@ -35,6 +36,7 @@ type Handset struct {
 	endpoint     *transport.Endpoint
 	pool         *sessionpool.Pool
 	link         *path.Link
+	exchanges    *exchange.Table
 	registration *registration.Registration
 	alarms       *alarmclient.Sender
 	// console is nil until WatchAlarms.
@@ -79,8 +81,9 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 		Bootstrap: config.Servers, RefreshBootstrap: config.RefreshServers, OnRediscovered: h.handleRediscovered,
 	})
 	h.link = path.NewLink(env.Scheduler, endpoint, h.pool.GetSession)
+	h.exchanges = exchange.NewTable(env, endpoint, h.link)
 	h.quality.handset = h
-	h.registration = registration.New(env, endpoint, h.pool, &h.quality, h.handleProfile)
+	h.registration = registration.New(env, endpoint, h.pool, h.exchanges, &h.quality, h.handleProfile)
 	h.startRecordingClient()
 	h.startConnectionMonitor()
 	h.registerHandlers()

@@ -21,7 +21,7 @@ func (p *press) isEmergency() bool { return p.entry.Priority >= uint32(PriorityE
 // mustWaitForRetry reports whether a press that has not been sent falls under the call's retryLimit.
 func (p *press) mustWaitForRetry() bool {
 	limit := p.call.retry
-	isUnsent := p.phase == phaseRequesting && len(p.exchange.nonces) == 0
+	isUnsent := p.phase == phaseRequesting && len(p.nonces) == 0
 	return isUnsent && !p.isEmergency() && p.entry.Priority <= limit.priority && p.call.getTime() < limit.until
 }
 

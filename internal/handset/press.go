@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/mutation"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
+	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/media/subscription"
 )
 
@@ -68,7 +69,11 @@ type press struct {
 	// isEndReported says that a resumed hold has had its EventFloorEnded, and still takes the frames in transit.
 	isEndReported bool
 
-	exchange exchange
+	exchange  *exchange.Exchange
+	overdueAt clock.Time
+	// nonces has those that could still start a lease. A grant may echo the nonce of another
+	// handset that shares the request, which means nothing on this clock.
+	nonces []clock.Time
 }
 
 func (c *call) addPress(id RequestID, priority Priority) *press {
@@ -86,7 +91,9 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 		FrameLifetimeMs: uint32(frameLifetime.Milliseconds()),
 		HasAlarm:        priority == PriorityEmergency,
 	}}
-	p.timer = c.handset.env.Scheduler.AfterFunc(0, p.update)
+	p.timer = c.handset.env.Scheduler.NewTimer(func() { p.checkDeadlines() })
+	p.exchange = c.handset.exchanges.NewExchange(p.sendRequest)
+	p.exchange.Start(0)
 	c.presses = append(c.presses, p)
 	return p
 }
@@ -95,6 +102,7 @@ func (p *press) isOpen() bool { return p.phase <= phaseHolding }
 
 func (p *press) remove() {
 	p.timer.Stop()
+	p.exchange.Stop()
 	p.call.presses = slices.DeleteFunc(p.call.presses, func(candidate *press) bool { return candidate == p })
 }
 
@@ -106,26 +114,24 @@ func (p *press) emitEvent(event Event) {
 	}
 }
 
-// update ends the press if its time is up, and transmits the request if that is due.
-func (p *press) update() {
+// checkDeadlines ends the press if its time is up, and reports whether it still has a request to send.
+func (p *press) checkDeadlines() bool {
 	now := p.call.getTime()
 	switch {
 	case p.mustWaitForRetry():
 		p.endOverloaded()
-		return
+		return false
 	case p.phase == phaseRequesting && now.Sub(p.phaseStart) >= noQuorumTimeout:
 		p.end(ReasonNoQuorum)
 	case p.phase == phaseRequesting:
 		p.timer.ResetAt(p.phaseStart.Add(noQuorumTimeout))
 	case p.phase == phaseReleasing && now.Sub(p.phaseStart) >= releaseTimeout:
 		p.remove()
-		return
+		return false
 	case p.checkHold():
 		p.timer.ResetAt(min(p.leaseEnd, p.maxBurstEnd))
 	}
-	if p.phase != phaseStopped {
-		p.transmitIfDue()
-	}
+	return p.phase != phaseStopped
 }
 
 // checkHold reports whether the handset may talk now, and ends a hold whose time is up.
@@ -166,14 +172,14 @@ func (p *press) end(reason Reason) {
 func (p *press) startRelease() {
 	if p.phase != phaseReleasing {
 		p.phase, p.phaseStart = phaseReleasing, p.call.getTime()
-		p.scheduleExchange(p.phaseStart)
+		p.exchange.Start(0)
 	}
 }
 
 // handleRouteChange makes a request known to a new controller without waiting for the next poll.
 func (p *press) handleRouteChange() {
-	if p.epoch != nil && p.exchange.unansweredCount == 0 && p.call.receiver.Route().GetEpoch().Compare(p.epoch) > 0 {
-		p.scheduleExchange(p.call.getTime())
+	if p.epoch != nil && p.exchange.AttemptCount() == 0 && p.call.receiver.Route().GetEpoch().Compare(p.epoch) > 0 {
+		p.exchange.Start(0)
 	}
 }
 
@@ -182,8 +188,8 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 		p.handleOverloaded(status)
 		return
 	}
-	if status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN && p.exchange.unansweredCount == 0 {
-		p.scheduleExchange(p.call.getTime())
+	if status.Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN && p.exchange.AttemptCount() == 0 {
+		p.exchange.Start(0)
 	}
 	if status.Epoch.Compare(p.epoch) < 0 && !mutation.IsRemoved(mutation.EpochFence) {
 		return
@@ -242,7 +248,7 @@ func (p *press) isHoldUndone(status *wire.FloorStatus) bool {
 func (p *press) declineGrant(token uint64) {
 	if token > p.declinedToken {
 		p.declinedToken = token
-		p.scheduleExchange(p.call.getTime())
+		p.exchange.Start(0)
 	}
 }
 
@@ -251,8 +257,8 @@ func (p *press) handleQueued(position int) {
 		return
 	}
 	// Delayed answers to earlier polls must not postpone the next one, which may fetch the grant.
-	if p.exchange.unansweredCount > 0 {
-		p.scheduleExchange(p.call.getTime().Add(time.Duration(min(position, 2)) * pollInterval / 2))
+	if p.exchange.AttemptCount() > 0 {
+		p.exchange.Start(time.Duration(min(position, 2)) * pollInterval / 2)
 	}
 	if position != p.position {
 		p.phase, p.position = phaseQueued, position
@@ -266,14 +272,14 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	if !p.isOpen() || leaseEnd <= p.leaseEnd {
 		return
 	}
-	if !slices.Contains(p.exchange.nonces, nonce) || p.phase != phaseHolding && leaseEnd.Sub(now) < minInitialLease {
-		if p.exchange.unansweredCount == 0 {
-			p.scheduleExchange(now)
+	if !slices.Contains(p.nonces, nonce) || p.phase != phaseHolding && leaseEnd.Sub(now) < minInitialLease {
+		if p.exchange.AttemptCount() == 0 {
+			p.exchange.Start(0)
 		}
 		return
 	}
 	p.leaseEnd = leaseEnd
-	p.scheduleExchange(nonce.Add(renewalInterval))
+	p.exchange.Start(nonce.Add(renewalInterval).Sub(now))
 	if p.phase == phaseHolding {
 		p.emitEvent(Event{Type: EventLeaseRenewed, Lease: leaseEnd.Sub(now)})
 		return

@@ -23,7 +23,7 @@ func (h *Handset) Recordings() *recordingclient.Client { return h.recordings }
 
 func (h *Handset) startRecordingClient() {
 	h.recordings = recordingclient.New(h.env, h.endpoint, recordingclient.Config{
-		Sessions: h.pool, Prefetch: h.config.PrefetchMissed, OnOutcome: h.quality.countBurst,
+		Sessions: h.pool, Exchanges: h.exchanges, Prefetch: h.config.PrefetchMissed, OnOutcome: h.quality.countBurst,
 		ReportsPlayout: h.config.ReportsPlayout, Save: h.config.SaveBursts,
 		OnUploadEnded: func(outcome recordingclient.UploadOutcome) {
 			event := Event{

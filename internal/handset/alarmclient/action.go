@@ -3,20 +3,20 @@ package alarmclient
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"ringtalk/internal/alarm"
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
+	"ringtalk/internal/network/transport"
 )
 
-const (
-	// maxActionsPerRound bounds the actions that are sent at once. The rest wait for the next round.
-	maxActionsPerRound = 128
-	minActionInterval  = 300 * time.Millisecond
-	maxActionInterval  = 2 * time.Second
-)
+// actionSpacing separates the first attempts of actions, so that many of them do not fill a link's queue.
+const actionSpacing = 500 * time.Microsecond
+
+var actionPolicy = exchange.Policy{
+	Backoff: 200 * time.Millisecond, PromptCount: minServerCount, MaxInterval: 2 * time.Second,
+}
 
 // ErrUnknownAlarm means that the console has not received the alarm, or not that press of it.
 var ErrUnknownAlarm = errors.New("the console has not received the alarm")
@@ -32,16 +32,7 @@ func getActionKey(action *wire.AlarmAction) actionKey {
 
 type pendingAction struct {
 	*wire.AlarmAction
-	attemptCount int
-	dueAt        clock.Time
-}
-
-// actionQueue has the actions whose effect no server has reported yet, at most two per alarm.
-type actionQueue struct {
-	// pending is in order of creation, and byKey has the same actions.
-	pending []*pendingAction
-	byKey   map[actionKey]*pendingAction
-	timer   *clock.Timer
+	exchange *exchange.Exchange
 }
 
 // MarkShown reports that the dispatcher can see the alarm's presses up to sequence.
@@ -56,9 +47,12 @@ func (c *Console) Acknowledge(key alarm.Key, sequence uint64) error {
 
 // IsSending reports whether an acknowledgement awaits a server's confirmation.
 func (c *Console) IsSending() bool {
-	return slices.ContainsFunc(c.actions.pending, func(action *pendingAction) bool {
-		return action.IsAcknowledgement && !c.isApplied(action)
-	})
+	for _, action := range c.actions {
+		if action.IsAcknowledgement && !c.isApplied(action) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Console) findRecord(action *wire.AlarmAction) *wire.AlarmRecord {
@@ -69,14 +63,16 @@ func (c *Console) addAction(action *wire.AlarmAction) error {
 	if action.Sequence == 0 || action.Sequence > c.findRecord(action).GetPress().GetSequence() {
 		return fmt.Errorf("%w: handset %q, ID %q, sequence %d", ErrUnknownAlarm, action.Handset, action.Id, action.Sequence)
 	}
-	if earlier := c.actions.byKey[getActionKey(action)]; earlier == nil {
-		added := &pendingAction{AlarmAction: action}
-		c.actions.pending, c.actions.byKey[getActionKey(action)] = append(c.actions.pending, added), added
-	} else if action.Sequence > earlier.Sequence {
-		*earlier = pendingAction{AlarmAction: action}
+	pending := c.actions[getActionKey(action)]
+	if pending == nil {
+		pending = &pendingAction{}
+		pending.exchange = c.exchanges.NewExchange(func() { c.sendAction(pending) })
 	}
-	if c.timer.IsArmed() {
-		c.actions.timer.ResetAfter(0)
+	if action.Sequence > pending.GetSequence() && c.timer.IsArmed() {
+		now := c.env.Scheduler.Now()
+		pending.AlarmAction, c.actions[getActionKey(action)] = action, pending
+		pending.exchange.Start(max(c.nextActionAt.Sub(now), 0))
+		c.nextActionAt = max(c.nextActionAt, now).Add(actionSpacing)
 	}
 	return nil
 }
@@ -87,24 +83,18 @@ func (c *Console) isApplied(action *pendingAction) bool {
 	return record == nil || isShown || alarm.FindAcknowledgement(record, action.Sequence) != nil
 }
 
-// sendActions sends each due action to one server, and to the next at each repetition.
-func (c *Console) sendActions() {
-	now, sentCount := c.env.Scheduler.Now(), 0
-	c.actions.pending = slices.DeleteFunc(c.actions.pending, func(action *pendingAction) bool {
-		if !c.isApplied(action) {
-			return false
-		}
-		delete(c.actions.byKey, getActionKey(action.AlarmAction))
-		return true
-	})
-	for _, action := range c.actions.pending {
-		if action.dueAt <= now && sentCount < maxActionsPerRound && len(c.servers) > 0 {
-			session := c.pool.GetSession(c.servers[action.attemptCount%len(c.servers)].id)
-			session.SendProto(wire.KindAlarmAction, action.AlarmAction)
-			action.dueAt = now.Add(c.env.ComputeBackoff(minActionInterval, maxActionInterval, action.attemptCount/len(c.servers)))
-			action.attemptCount++
-			sentCount++
-		}
-		c.actions.timer.ResetIfEarlier(max(action.dueAt, now.Add(retryMargin)))
+// sendAction sends action to one server, and to the next at each repetition, until it has had its effect.
+func (c *Console) sendAction(action *pendingAction) {
+	if c.isApplied(action) {
+		action.exchange.Stop()
+		delete(c.actions, getActionKey(action.AlarmAction))
+		return
+	}
+	var session *transport.Session
+	if len(c.servers) > 0 {
+		session = c.pool.GetSession(c.servers[action.exchange.AttemptCount()%len(c.servers)].id)
+	}
+	if action.exchange.BeginAttempt(session, actionPolicy) {
+		session.SendProto(wire.KindAlarmAction, action.AlarmAction)
 	}
 }

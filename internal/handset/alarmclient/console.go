@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/handset/sessionpool"
 	"ringtalk/internal/network/transport"
 )
@@ -25,11 +26,12 @@ const (
 // Console keeps a dispatcher's copy of all alarms. It removes no alarm that is open, so a server that
 // lacks one cannot hide it.
 type Console struct {
-	env      machine.Environment
-	pool     *sessionpool.Pool
-	onChange func()
-	runID    uint64
-	timer    *clock.Timer
+	env       machine.Environment
+	pool      *sessionpool.Pool
+	exchanges *exchange.Table
+	onChange  func()
+	runID     uint64
+	timer     *clock.Timer
 
 	servers []*watchedServer
 	// alternates are the untried servers of a recent answer.
@@ -44,17 +46,24 @@ type Console struct {
 	// changed has the alarms that TakeChanges has not returned. isNotified means that onChange has run since.
 	changed    map[alarm.Key]struct{}
 	isNotified bool
-	actions    actionQueue
+
+	// actions has those whose effect no server has reported yet, at most two per alarm.
+	actions map[actionKey]*pendingAction
+	// nextActionAt is the earliest first attempt of a further action.
+	nextActionAt clock.Time
 }
 
 // NewConsole starts to watch. onChange runs once after each call of TakeChanges, when there is news.
-func NewConsole(env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, onChange func()) *Console {
+func NewConsole(
+	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, exchanges *exchange.Table,
+	onChange func(),
+) *Console {
 	c := &Console{
 		env: env, pool: pool, onChange: onChange, runID: env.Random.Uint64() | 1, status: WatchConnecting,
 		records: map[alarm.Key]*wire.AlarmRecord{}, changed: map[alarm.Key]struct{}{},
+		exchanges: exchanges, actions: map[actionKey]*pendingAction{},
 	}
 	c.timer = env.Scheduler.AfterFunc(0, c.refreshSubscriptions)
-	c.actions = actionQueue{byKey: map[actionKey]*pendingAction{}, timer: env.Scheduler.NewTimer(c.sendActions)}
 	transport.HandleProto(endpoint, wire.KindAlarmUpdate, transport.FromServers, c.handleUpdate)
 	transport.HandleProto(endpoint, wire.KindAlarmWatchStatus, transport.FromServers, c.handleStatus)
 	endpoint.OnEstablished(func(session *transport.Session) {
@@ -99,7 +108,9 @@ func (c *Console) removeAcknowledged() {
 // Close ends the subscriptions.
 func (c *Console) Close() {
 	c.timer.Stop()
-	c.actions.timer.Stop()
+	for _, action := range c.actions {
+		action.exchange.Stop()
+	}
 	for _, server := range c.servers {
 		c.pool.Release(server.session)
 	}

@@ -7,24 +7,21 @@ import (
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
 )
 
-const (
-	// An unconfirmed report is repeated after a round trip and retryMargin. After fastAttemptCount
-	// attempts the interval doubles, up to maxRetryInterval.
-	retryMargin      = 60 * time.Millisecond
-	fastAttemptCount = 4
-	maxRetryInterval = time.Second
-	// A stored alarm is repeated until a console has shown it, to other servers, which may be on the
-	// console's side of a partition.
-	minStoredInterval = 500 * time.Millisecond
-	maxStoredInterval = 5 * time.Second
-	// shownInterval bounds the delay of an acknowledgement whose push is lost.
-	shownInterval = 2 * time.Second
-	// An acknowledged alarm is followed for followDuration, because the acknowledgement may become void.
-	acknowledgedInterval = 15 * time.Second
-	followDuration       = time.Hour
-)
+// An acknowledged alarm is followed for followDuration, because the acknowledgement may become void.
+const followDuration = time.Hour
+
+// reportPolicies has the repetition of an alarm in each state.
+var reportPolicies = map[alarm.State]exchange.Policy{
+	alarm.StateNotSent: {Backoff: 30 * time.Millisecond, PromptCount: 4, MaxInterval: time.Second},
+	// A stored alarm is repeated to other servers, which may be on the console's side of a partition.
+	alarm.StateStored: {Backoff: 500 * time.Millisecond, MaxInterval: 5 * time.Second},
+	// This bounds the delay of an acknowledgement whose push is lost.
+	alarm.StateShown:        {Backoff: 2 * time.Second, MaxInterval: 2 * time.Second},
+	alarm.StateAcknowledged: {Backoff: 15 * time.Second, MaxInterval: 15 * time.Second},
+}
 
 // origin says how an alarm came to a Sender.
 type origin uint8
@@ -47,10 +44,8 @@ type ownAlarm struct {
 	// info is what the handset's user was last told, at changedAt.
 	info      alarm.Info
 	changedAt clock.Time
-	timer     *clock.Timer
-	// attemptCount counts the reports since the last progress.
-	attemptCount int
-	hubs         *hubReporter
+	exchange  *exchange.Exchange
+	hubs      *hubReporter
 }
 
 // addAlarm returns an alarm to which the caller applies a report at once.
@@ -60,14 +55,14 @@ func (s *Sender) addAlarm(source origin) *ownAlarm {
 		s.alarms[index].remove()
 	}
 	added := &ownAlarm{sender: s, origin: source}
-	added.timer = s.env.Scheduler.NewTimer(added.sendReport)
+	added.exchange = s.exchanges.NewExchange(added.sendReport)
 	added.hubs = newHubReporter(added)
 	s.alarms = append(s.alarms, added)
 	return added
 }
 
 func (a *ownAlarm) remove() {
-	a.timer.Stop()
+	a.exchange.Stop()
 	a.hubs.disconnectHubs()
 	a.sender.alarms = slices.DeleteFunc(a.sender.alarms, func(own *ownAlarm) bool { return own == a })
 }
@@ -83,8 +78,8 @@ func (a *ownAlarm) applyReport(report *wire.AlarmRecord) {
 
 // announceChange tells a server and the user.
 func (a *ownAlarm) announceChange() {
-	a.attemptCount, a.changedAt = 0, a.sender.env.Scheduler.Now()
-	a.timer.ResetAfter(0)
+	a.changedAt = a.sender.env.Scheduler.Now()
+	a.exchange.Start(0)
 	a.sender.publishChange(a)
 }
 
@@ -123,34 +118,20 @@ func (a *ownAlarm) sendReport() {
 		a.remove()
 		return
 	}
-	var roundTripTime time.Duration
-	if session := s.pool.PickEntry(a.attemptCount); session != nil {
-		if isFinished {
-			// A report would raise the alarm again on a server that no longer keeps it.
-			session.Send(wire.KindAlarmQuery, []byte(a.record.Id))
-		} else {
-			session.SendProto(wire.KindAlarmReport, alarm.ExtractReport("", a.record))
-		}
-		roundTripTime = session.RoundTripTime()
+	policy, attempt := reportPolicies[a.info.State], a.exchange.AttemptCount()
+	if a.isUnconfirmed() {
+		policy = reportPolicies[alarm.StateNotSent]
+	} else if a.info.State == alarm.StateStored {
+		attempt++ // The first choice has not reached a console.
+	}
+	switch session := s.pool.PickEntry(attempt); {
+	case !a.exchange.BeginAttempt(session, policy):
+	case isFinished: // A report would raise the alarm again on a server that no longer keeps it.
+		session.Send(wire.KindAlarmQuery, []byte(a.record.Id))
+	default:
+		session.SendProto(wire.KindAlarmReport, alarm.ExtractReport("", a.record))
 	}
 	a.hubs.sendReports()
-	a.attemptCount++
-	a.scheduleReport(roundTripTime)
-}
-
-func (a *ownAlarm) scheduleReport(roundTripTime time.Duration) {
-	env := a.sender.env
-	switch {
-	case a.isUnconfirmed():
-		timeout := roundTripTime + retryMargin
-		a.timer.ResetAfter(max(timeout, env.ComputeBackoff(retryMargin, maxRetryInterval, a.attemptCount-fastAttemptCount)))
-	case a.info.State == alarm.StateStored:
-		a.timer.ResetAfter(env.ComputeBackoff(minStoredInterval, maxStoredInterval, a.attemptCount-1))
-	case a.info.State == alarm.StateShown:
-		a.timer.ResetAfter(env.AddJitter(shownInterval))
-	default:
-		a.timer.ResetAfter(env.AddJitter(acknowledgedInterval))
-	}
 }
 
 func (a *ownAlarm) handleStatus(status *wire.AlarmStatus) {
@@ -172,9 +153,9 @@ func (a *ownAlarm) handleStatus(status *wire.AlarmStatus) {
 	}
 	if a.info.State != alarm.StateStored {
 		// This server reaches a console, so the next report needs no other.
-		a.attemptCount = 0
+		a.exchange.ResetAttempts()
 	}
 	if wasUnconfirmed || a.info.State != previousState {
-		a.scheduleReport(0)
+		a.exchange.Start(a.sender.env.AddJitter(reportPolicies[a.info.State].Backoff))
 	}
 }

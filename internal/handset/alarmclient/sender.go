@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/handset/sessionpool"
 	"ringtalk/internal/network/transport"
 )
@@ -35,9 +36,10 @@ type SenderConfig struct {
 
 // Sender repeats a handset's alarms until they are acknowledged.
 type Sender struct {
-	env    machine.Environment
-	pool   *sessionpool.Pool
-	config SenderConfig
+	env       machine.Environment
+	pool      *sessionpool.Pool
+	exchanges *exchange.Table
+	config    SenderConfig
 	// alarms is in order of creation.
 	alarms       []*ownAlarm
 	lastSequence uint64
@@ -47,9 +49,10 @@ type Sender struct {
 // NewSender returns a Sender that starts to repeat the saved alarms. An unreadable state is reported
 // as an error beside a working Sender, because it must not prevent a new alarm.
 func NewSender(
-	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, config SenderConfig,
+	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, exchanges *exchange.Table,
+	config SenderConfig,
 ) (*Sender, error) {
-	s := &Sender{env: env, pool: pool, config: config}
+	s := &Sender{env: env, pool: pool, exchanges: exchanges, config: config}
 	transport.HandleProto(endpoint, wire.KindAlarmStatus, transport.FromServers, s.handleStatus)
 	endpoint.OnEstablished(func(session *transport.Session) {
 		if !session.Peer().IsServer() {
@@ -58,8 +61,7 @@ func NewSender(
 		for _, own := range s.alarms {
 			own.hubs.handleEstablished(session)
 			if own.isUnconfirmed() {
-				own.attemptCount = 0
-				own.timer.ResetAfter(0)
+				own.exchange.Start(0)
 			}
 		}
 	})
@@ -220,15 +222,14 @@ func (s *Sender) IsSending() bool { return slices.ContainsFunc(s.alarms, (*ownAl
 // Refresh repeats every alarm now, for example after a change of network.
 func (s *Sender) Refresh() {
 	for _, own := range s.alarms {
-		own.attemptCount = 0
-		own.timer.ResetAfter(0)
+		own.exchange.Start(0)
 	}
 }
 
 // Close stops the repetition.
 func (s *Sender) Close() {
 	for _, own := range s.alarms {
-		own.timer.Stop()
+		own.exchange.Stop()
 		own.hubs.disconnectHubs()
 	}
 	s.alarms = nil

@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/network/transport"
 )
 
@@ -58,7 +59,8 @@ type Sessions interface {
 
 // Config connects a Client to its handset.
 type Config struct {
-	Sessions Sessions
+	Sessions  Sessions
+	Exchanges *exchange.Table
 	// Prefetch asks for the audio of a missed burst together with its description.
 	Prefetch bool
 	// ReportsPlayout counts frames as played only by ReportPlayed.
@@ -81,19 +83,17 @@ type Client struct {
 	name      string
 	startedAt clock.Time
 
-	groups        map[wire.ID]*groupState
-	exchanges     map[uint64]*exchange
-	lastID        uint64
-	uploads       []*upload
-	downloads     []*download
-	prefetches    []*download
-	savedVersions []savedVersion
-	saveTimer     *clock.Timer
-	isStandby     bool
-	isClosing     bool
-	lastLiveAudio clock.Time
-	// stalledExchangeCount is the number of exchanges that wait for a sign that the link works again.
-	stalledExchangeCount         int
+	groups                       map[wire.ID]*groupState
+	requests                     map[uint64]*request
+	lastID                       uint64
+	uploads                      []*upload
+	downloads                    []*download
+	prefetches                   []*download
+	savedVersions                []savedVersion
+	saveTimer                    *clock.Timer
+	isStandby                    bool
+	isClosing                    bool
+	lastLiveAudio                clock.Time
 	uploadWindow, downloadWindow window
 	profileGroups                []string
 	hasProfile                   bool
@@ -120,7 +120,7 @@ type groupState struct {
 func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *Client {
 	c := &Client{
 		env: env, config: config, name: endpoint.Credentials().Name, startedAt: env.Scheduler.Now(),
-		groups: map[wire.ID]*groupState{}, exchanges: map[uint64]*exchange{},
+		groups: map[wire.ID]*groupState{}, requests: map[uint64]*request{},
 	}
 	c.stateTimer, c.saveTimer = env.Scheduler.NewTimer(c.repeatStates), env.Scheduler.NewTimer(c.saveUploads)
 	handleReplies[wire.UploadReply](c, endpoint, wire.KindUploadReply)
@@ -157,7 +157,7 @@ func (c *Client) findGroup(name string) *groupState {
 
 // ObserveSubscribeReply takes note of a parent and of the bursts that have ended or changed.
 func (c *Client) ObserveSubscribeReply(server wire.ID, reply *wire.SubscribeReply) {
-	c.resumeStalledExchanges()
+	c.config.Exchanges.ResumeSuspended()
 	group := c.groups[wire.ParseID(reply.Group)]
 	if group == nil || reply.EndedToken == nil {
 		return
@@ -175,7 +175,7 @@ func (c *Client) ObserveTalkAck(server, group wire.ID) {
 	if state := c.groups[group]; state != nil {
 		state.preferServer(server)
 		if state.hold != nil {
-			state.hold.exchange.server, state.hold.progressAt = server, c.getTime()
+			state.hold.request.server, state.hold.progressAt = server, c.getTime()
 		}
 	}
 }
@@ -194,7 +194,7 @@ func (c *Client) hasLiveAudio() bool {
 func (c *Client) BeginClose() {
 	c.isClosing = true
 	for _, pending := range c.uploads {
-		pending.exchange.postpone(0)
+		pending.request.Start(0)
 	}
 }
 
@@ -224,8 +224,8 @@ func (c *Client) Close() {
 	for _, id := range wire.SortedIDs(c.groups) {
 		c.groups[id].sendLastReceipts()
 	}
-	for _, open := range c.exchanges {
-		open.stop()
+	for _, open := range c.requests {
+		open.close()
 	}
 	c.stateTimer.Stop()
 	c.saveTimer.Stop()

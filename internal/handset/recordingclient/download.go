@@ -8,7 +8,6 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/network/transport"
 )
 
 const (
@@ -31,8 +30,8 @@ type download struct {
 	group *groupState
 	token uint64
 	// done is nil in a prefetch, which only keeps the chunks that arrive.
-	done     func(*wire.BurstInfo, [][]byte, error)
-	exchange *exchange
+	done    func(*wire.BurstInfo, [][]byte, error)
+	request *request
 
 	info     *wire.BurstInfo
 	checksum uint32
@@ -60,19 +59,21 @@ func convertRefusal(refusal wire.RecordingRefusal) error {
 // List passes the newest bursts of group before beforeToken to done; zero selects the newest of all.
 // It retries until a server answers or cancel is called.
 func (c *Client) List(group string, beforeToken uint64, done func(*wire.ListReply, error)) (cancel func()) {
-	if len(c.exchanges) >= maxRequestCount {
+	if len(c.requests) >= maxRequestCount {
 		done(nil, ErrTooManyRequests)
 		return func() {}
 	}
 	state, lastToken := c.findGroup(group), cmp.Or(beforeToken, math.MaxUint64)-1
-	var e *exchange
-	transmit := func(session *transport.Session) {
-		session.SendProto(wire.KindListRequest, &wire.ListRequest{
-			Id: e.id, Group: state.id.Bytes(), LastToken: lastToken, IncludesEarlierMemberships: true,
-		})
+	var listing *request
+	transmit := func() {
+		if session := listing.beginAttempt(replyPolicy); session != nil {
+			session.SendProto(wire.KindListRequest, &wire.ListRequest{
+				Id: listing.id, Group: state.id.Bytes(), LastToken: lastToken, IncludesEarlierMemberships: true,
+			})
+		}
 	}
-	e = newExchange(state, transmit, func(reply *wire.ListReply) {
-		e.stop()
+	listing = newRequest(state, transmit, func(reply *wire.ListReply) {
+		listing.close()
 		switch reply.Refusal {
 		case wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
 			for _, info := range reply.Bursts {
@@ -81,13 +82,13 @@ func (c *Client) List(group string, beforeToken uint64, done func(*wire.ListRepl
 			}
 			done(reply, nil)
 		case wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
-			e.retryElsewhere()
+			listing.retryElsewhere()
 		default:
 			done(nil, convertRefusal(reply.Refusal))
 		}
 	})
-	e.startRound(0)
-	return e.stop
+	listing.startRound(0)
+	return listing.close
 }
 
 // Download passes the frames of a burst to done. It retries until it has them, a server refuses, or
@@ -118,8 +119,8 @@ func (c *Client) takePrefetch(group *groupState, token uint64) *download {
 		return d
 	}
 	d := &download{group: group, token: token}
-	d.exchange = newExchange(group, d.transmit, d.handleReply)
-	d.exchange.register()
+	d.request = newRequest(group, d.transmit, d.handleReply)
+	d.request.register()
 	return d
 }
 
@@ -127,7 +128,7 @@ func (c *Client) takePrefetch(group *groupState, token uint64) *download {
 func (c *Client) requestPrefetch(group *groupState, token uint64) *wire.DownloadRequest {
 	d := c.takePrefetch(group, token)
 	if len(c.prefetches) == maxPrefetchCount {
-		c.takePrefetch(c.prefetches[0].group, c.prefetches[0].token).exchange.stop()
+		c.takePrefetch(c.prefetches[0].group, c.prefetches[0].token).request.close()
 	}
 	if c.prefetches = append(c.prefetches, d); d.audio != nil {
 		return nil
@@ -146,15 +147,15 @@ func (c *Client) releasePrefetch(group *groupState, token uint64) {
 
 func (c *Client) startDownloads() {
 	for _, d := range c.downloads[:min(len(c.downloads), activeDownloadCount)] {
-		if !d.exchange.timer.IsArmed() {
-			d.exchange.postpone(0)
+		if !d.request.IsRunning() {
+			d.request.Start(0)
 		}
 	}
 }
 
 func (d *download) remove() {
 	c := d.group.client
-	d.exchange.stop()
+	d.request.close()
 	c.downloads = slices.DeleteFunc(c.downloads, func(candidate *download) bool { return candidate == d })
 	c.startDownloads()
 }
@@ -184,16 +185,20 @@ func (d *download) startWindow() *wire.DownloadRequest {
 }
 
 func (d *download) buildRequest(indexes []uint32) *wire.DownloadRequest {
-	return &wire.DownloadRequest{Id: d.exchange.id, Group: d.group.id.Bytes(), Token: d.token, ChunkIndexes: indexes}
+	return &wire.DownloadRequest{Id: d.request.id, Group: d.group.id.Bytes(), Token: d.token, ChunkIndexes: indexes}
 }
 
-func (d *download) transmit(session *transport.Session) {
+func (d *download) transmit() {
+	session := d.request.beginAttempt(replyPolicy)
+	if session == nil {
+		return
+	}
 	if d.audio != nil && d.info == nil {
 		d.hasChunk[0] = false // The description travels with chunk 0.
 	}
 	// A stalled link must not queue a window per repetition. The missing chunks of a round count as lost
 	// only once the link has delivered another.
-	if len(d.requested) > 0 && (d.exchange.attemptCount > 1 || d.arrivalCount > 0 && !d.hasProbed) {
+	if len(d.requested) > 0 && (d.request.AttemptCount() > 1 || d.arrivalCount > 0 && !d.hasProbed) {
 		d.hasProbed = true
 		session.SendProto(wire.KindDownloadRequest, d.buildRequest(d.requested[:1]))
 	} else {
@@ -209,7 +214,7 @@ func (d *download) handleReply(reply *wire.DownloadReply) {
 		d.requested = nil
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		d.requested = nil
-		d.exchange.retryElsewhere()
+		d.request.retryElsewhere()
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_NOT_FOUND && d.mayFindMore():
 		d.restartElsewhere()
 	default:
@@ -248,14 +253,14 @@ func (d *download) storeChunk(reply *wire.DownloadReply) {
 	case len(d.requested) > 0:
 		d.awaitChunks()
 	case wasWaiting:
-		d.exchange.postpone(0)
+		d.request.Start(0)
 	}
 }
 
 func (d *download) isWhole() bool { return d.info != nil && !slices.Contains(d.hasChunk, false) }
 
 func (d *download) awaitChunks() {
-	d.exchange.postpone(chunkGapTimeout + 2*d.group.client.downloadWindow.datagramTime)
+	d.request.Start(chunkGapTimeout + 2*d.group.client.downloadWindow.datagramTime)
 }
 
 func (d *download) finish() {
@@ -278,9 +283,9 @@ func (d *download) mayFindMore() bool {
 
 func (d *download) restartElsewhere() {
 	d.audio, d.info, d.requested = nil, nil, nil
-	d.exchange.unavailableCount = max(d.exchange.unavailableCount, d.shortfallCount)
+	d.request.unavailableCount = max(d.request.unavailableCount, d.shortfallCount)
 	d.shortfallCount++
-	d.exchange.retryElsewhere()
+	d.request.retryElsewhere()
 }
 
 // noteComplete remembers the latest bursts that a server has described as complete.

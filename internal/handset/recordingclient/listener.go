@@ -131,7 +131,7 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 		return
 	}
 	c.lastLiveAudio = now
-	c.resumeStalledExchanges()
+	c.config.Exchanges.ResumeSuspended()
 	state.preferServer(server)
 	state.reportJoinNow()
 	isInProgressAtJoin := now.Sub(state.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
@@ -176,7 +176,7 @@ func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
 		observed.queryAfter(0)
 	case observed.state != awaitingAnswer || observed.hasEnd:
 		observed.state = awaitingAnswer
-		observed.exchange.postpone(0)
+		observed.request.Start(0)
 	}
 }
 
@@ -354,7 +354,7 @@ func (g *groupState) addTokenRange(afterToken, lastToken uint64) *tokenRange {
 	}
 	added := &tokenRange{group: g, afterToken: afterToken, lastToken: lastToken}
 	added.mayPrecedeAssignment = lastToken <= g.assignmentToken
-	added.exchange = newExchange(g, added.transmit, added.handleReply)
+	added.request = newRequest(g, added.advance, added.handleReply)
 	g.tokenRanges = append(g.tokenRanges, added)
 	return added
 }

@@ -9,6 +9,8 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
+	"ringtalk/internal/media/path"
 	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/simnet"
 )
@@ -36,7 +38,9 @@ func newFixture(t *testing.T, config Config) *fixture {
 	require.NoError(t, err)
 	config.Sessions = f
 	config.OnMissed = func(info *wire.BurstInfo, _ int, _ Reason) { f.missed = append(f.missed, info) }
-	f.Client = New(env, transport.NewEndpoint(env, transport.Config{Credentials: credentials}), config)
+	endpoint := transport.NewEndpoint(env, transport.Config{Credentials: credentials})
+	config.Exchanges = exchange.NewTable(env, endpoint, path.NewLink(env.Scheduler, endpoint, f.GetSession))
+	f.Client = New(env, endpoint, config)
 	f.Join("north")
 	f.group = f.findGroup("north")
 	f.deliverRefresh(0, 0, 0)
@@ -74,9 +78,9 @@ func TestListenerQueriesABurstOnlyWhenItHasChanged(t *testing.T) {
 	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1})
 	f.advanceTime(time.Second)
 	open := f.deliverInfo(&wire.BurstInfo{Token: 1, ExpiresAtMs: 1})
-	require.False(t, open.exchange.timer.IsArmed(), "the hold is in progress")
+	require.False(t, open.request.IsRunning(), "the hold is in progress")
 	f.deliverRefresh(1, 0, 0)
-	require.True(t, open.exchange.timer.IsArmed(), "the hold has ended")
+	require.True(t, open.request.IsRunning(), "the hold has ended")
 
 	incomplete := &wire.BurstInfo{Token: 1, ExpiresAtMs: 1, HasEnded: true, FrameCount: 5, PresentFrameCount: 5}
 	f.deliverInfo(incomplete)
@@ -85,12 +89,12 @@ func TestListenerQueriesABurstOnlyWhenItHasChanged(t *testing.T) {
 	f.deliverInfo(incomplete)
 	require.Len(t, f.missed, 1)
 	f.deliverRefresh(1, 1, 7)
-	require.False(t, open.exchange.timer.IsArmed(), "another burst was amended")
+	require.False(t, open.request.IsRunning(), "another burst was amended")
 	f.deliverRefresh(1, 2, 1)
-	require.True(t, open.exchange.timer.IsArmed(), "this burst was amended")
+	require.True(t, open.request.IsRunning(), "this burst was amended")
 	f.deliverInfo(incomplete)
 	f.deliverRefresh(1, 4, 7)
-	require.True(t, open.exchange.timer.IsArmed(), "an amendment is unknown")
+	require.True(t, open.request.IsRunning(), "an amendment is unknown")
 
 	f.deliverInfo(&wire.BurstInfo{Token: 1, ExpiresAtMs: 1, IsFinal: true, FrameCount: 9, PresentFrameCount: 9})
 	require.Len(t, f.missed, 2)
@@ -158,7 +162,7 @@ func TestBurstThatAnEarlierRunMayHavePlayedGetsALowerBound(t *testing.T) {
 			Token: 2, ExpiresAtMs: 1, IsFinal: true, FrameCount: 100, PresentFrameCount: 100,
 			StartedAtMs: f.env.WallClock().Add(-test.age).UnixMilli(),
 		})
-		missed.transmit(nil)
+		missed.advance()
 		require.NotNil(t, missed.receipt, name)
 		assert.Equal(t, test.expectedIsLowerBound, missed.receipt.IsLowerBound, name)
 	}

@@ -45,6 +45,9 @@ func (c *Client) ReportUnheard(group string, token uint64, reason Reason) {
 		return
 	}
 	unheard := state.reopenToken(token)
+	if unheard.isPlayedWhole() && !c.config.ReportsPlayout {
+		unheard.request.LimitDelay(playoutTimeout) // It waits for correctionTimeout.
+	}
 	if unheard.reason = reason; !c.config.ReportsPlayout {
 		unheard.unheardCount++
 	}

@@ -6,6 +6,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/network/transport"
 )
 
@@ -14,20 +15,21 @@ const (
 	// only after joinedReceiptDelay, and those of any other group after unjoinedReceiptDelay.
 	joinedReceiptDelay   = 20 * time.Second
 	unjoinedReceiptDelay = time.Second
-	// receiptServiceTime is how long a server may take to make receipts durable.
-	receiptServiceTime = 5 * time.Second
 	// stateRepeatInterval keeps the state of a group that stays unjoined from expiring at the servers.
 	stateRepeatInterval = time.Hour
 	// maxReceiptCount bounds the unacknowledged receipts of a group. The oldest is then dropped.
 	maxReceiptCount = 1024
 )
 
+// receiptPolicy allows for the 5 s that a server may take to make receipts durable.
+var receiptPolicy = exchange.Policy{Backoff: 7 * time.Second, MaxInterval: 7 * time.Second}
+
 // receiptQueue has a group's receipts until a server acknowledges them.
 type receiptQueue struct {
 	receipts []queuedReceipt
 	// sentReceiptCount is the length of the prefix of receipts that the current round carries.
 	sentReceiptCount int
-	receiptExchange  *exchange
+	receiptRequest   *request
 	reportedState    wire.ReceiptType
 	// isJoinUnreported says that the latest join has been neither acknowledged nor sent by reportJoinNow.
 	isJoinUnreported bool
@@ -55,7 +57,7 @@ func (c *Client) SetProfileGroups(names []string) {
 
 // ReportReplayed says that the user has heard the recording of a burst to its end.
 func (c *Client) ReportReplayed(group string, token uint64) {
-	if len(c.exchanges) < maxRequestCount && token != 0 {
+	if len(c.requests) < maxRequestCount && token != 0 {
 		c.findGroup(group).addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_REPLAYED, Token: token})
 	}
 }
@@ -102,9 +104,8 @@ func (g *groupState) reportState(state wire.ReceiptType) {
 }
 
 func (g *groupState) addReceipt(receipt *wire.Receipt) {
-	if g.receiptExchange == nil {
-		g.receiptExchange = newExchange(g, g.transmitReceipts, g.handleReceiptsReply)
-		g.receiptExchange.serviceTime = receiptServiceTime
+	if g.receiptRequest == nil {
+		g.receiptRequest = newRequest(g, g.sendOverdueReceipts, g.handleReceiptsReply)
 	}
 	if len(g.receipts) == maxReceiptCount {
 		// Without a join, the servers would regard an earlier state as lasting.
@@ -123,11 +124,17 @@ func (g *groupState) scheduleReceipts() {
 	switch {
 	case len(g.receipts) == 0:
 		g.isJoinUnreported = false
-		g.receiptExchange.stop()
+		g.receiptRequest.close()
 	case g.joinedAt == 0 || len(g.receipts) >= wire.MaxReceiptsPerRequest:
-		g.receiptExchange.startRound(unjoinedReceiptDelay)
+		g.receiptRequest.startRound(unjoinedReceiptDelay)
 	default:
-		g.receiptExchange.startRound(joinedReceiptDelay)
+		g.receiptRequest.startRound(joinedReceiptDelay)
+	}
+}
+
+func (g *groupState) sendOverdueReceipts() {
+	if session := g.receiptRequest.beginAttempt(receiptPolicy); session != nil {
+		g.transmitReceipts(session)
 	}
 }
 
@@ -135,7 +142,7 @@ func (g *groupState) transmitReceipts(session *transport.Session) {
 	if g.sentReceiptCount == 0 {
 		g.sentReceiptCount = min(len(g.receipts), wire.MaxReceiptsPerRequest)
 	}
-	request := &wire.ReceiptsRequest{Id: g.receiptExchange.id, Group: g.id.Bytes(), SentAt: int64(g.client.getTime())}
+	request := &wire.ReceiptsRequest{Id: g.receiptRequest.id, Group: g.id.Bytes(), SentAt: int64(g.client.getTime())}
 	for _, queued := range g.receipts[:g.sentReceiptCount] {
 		if queued.Token == 0 {
 			queued.AgeMs = uint64(g.client.env.Scheduler.Since(queued.createdAt).Milliseconds())
@@ -166,7 +173,7 @@ func (g *groupState) sendLastReceipts() {
 	if len(g.receipts) == 0 {
 		return
 	}
-	for session := g.receiptExchange.selectSession(); session != nil && len(g.receipts) > 0; {
+	for session := g.receiptRequest.selectSession(); session != nil && len(g.receipts) > 0; {
 		g.transmitReceipts(session)
 		g.handleReceiptsReply(nil)
 	}

@@ -8,7 +8,6 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
-	"ringtalk/internal/network/transport"
 )
 
 const (
@@ -52,7 +51,7 @@ type tokenRange struct {
 	// notBefore, if not zero, excludes the bursts that ended earlier.
 	notBefore clock.Time
 	state     rangeState
-	exchange  *exchange
+	request   *request
 	// mayPrecedeAssignment limits the range to the bursts of the present membership.
 	mayPrecedeAssignment bool
 	retryCount           int
@@ -124,40 +123,47 @@ func (r *tokenRange) isCertainlyMissed() bool {
 func (r *tokenRange) isPlayedWhole() bool { return r.hasEnd && r.getPlayedCount() >= r.frameCount }
 
 func (r *tokenRange) remove() {
-	r.exchange.stop()
+	r.request.close()
 	r.group.tokenRanges = slices.DeleteFunc(r.group.tokenRanges, func(other *tokenRange) bool { return other == r })
 }
 
 func (r *tokenRange) queryAfter(delay time.Duration) {
 	r.state = awaitingAnswer
-	r.exchange.startRound(delay)
+	r.request.startRound(delay)
 }
 
-// transmit queries the range, unless its burst is still playing or has been played whole.
-func (r *tokenRange) transmit(session *transport.Session) {
+// advance queries the range, unless its burst is still playing or has been played whole.
+func (r *tokenRange) advance() {
 	c := r.group.client
 	switch silence := c.env.Scheduler.Since(r.lastArrival); {
 	case r.isPlaying() && (r.completeInfo != nil || !r.isCertainlyMissed()):
-		r.exchange.postpone(r.getPlayoutEnd().Sub(c.getTime()))
+		r.request.Start(r.getPlayoutEnd().Sub(c.getTime()))
 	case r.completeInfo != nil:
 		r.applyInfo(r.completeInfo, false)
 	case r.isPlayedWhole() && silence < correctionTimeout && !r.hasPlayoutReport:
-		r.exchange.postpone(min(correctionTimeout-silence, playoutTimeout))
+		r.request.Start(correctionTimeout - silence)
 	case r.isPlayedWhole():
 		r.resolveAsLive()
 	default:
-		request := &wire.ListRequest{
-			Id: r.exchange.id, Group: r.group.id.Bytes(), AfterToken: r.afterToken, LastToken: r.lastToken,
-			IncludesEarlierMemberships: !r.mayPrecedeAssignment,
+		if session := r.request.beginAttempt(replyPolicy); session != nil {
+			session.SendProto(wire.KindListRequest, r.buildQuery())
 		}
-		if r.notBefore != 0 && r.lastArrival == 0 {
-			request.MaxAgeMs = uint32(min(c.env.Scheduler.Since(r.notBefore).Milliseconds()+1, math.MaxUint32))
-		}
-		if c.config.Prefetch && r.isSingle() && r.exchange.attemptCount == 1 {
-			request.PlayedFrameCount, request.Prefetch = r.getPlayedCount(), c.requestPrefetch(r.group, r.lastToken)
-		}
-		session.SendProto(wire.KindListRequest, request)
 	}
+}
+
+func (r *tokenRange) buildQuery() *wire.ListRequest {
+	c := r.group.client
+	query := &wire.ListRequest{
+		Id: r.request.id, Group: r.group.id.Bytes(), AfterToken: r.afterToken, LastToken: r.lastToken,
+		IncludesEarlierMemberships: !r.mayPrecedeAssignment,
+	}
+	if r.notBefore != 0 && r.lastArrival == 0 {
+		query.MaxAgeMs = uint32(min(c.env.Scheduler.Since(r.notBefore).Milliseconds()+1, math.MaxUint32))
+	}
+	if c.config.Prefetch && r.isSingle() && r.request.AttemptCount() == 1 {
+		query.PlayedFrameCount, query.Prefetch = r.getPlayedCount(), c.requestPrefetch(r.group, r.lastToken)
+	}
+	return query
 }
 
 func (r *tokenRange) resolveAsLive() {
@@ -178,12 +184,12 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 	switch isOneBurst := r.isSingle() && len(reply.Bursts) == 1; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		r.state = awaitingAnswer
-		r.exchange.retryElsewhere()
+		r.request.retryElsewhere()
 	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
 		r.remove()
 	case isOneBurst && reply.Bursts[0].IsComplete() && r.isPlaying():
 		r.completeInfo = reply.Bursts[0]
-		r.exchange.postpone(0)
+		r.request.Start(0)
 	case isOneBurst:
 		r.applyInfo(reply.Bursts[0], reply.IsPartial)
 	case len(reply.Bursts) == 0 && reply.NextToken == 0:
@@ -242,12 +248,12 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.reportMissed(info)
 	case r.endedAt == 0 && r.group.isTracked():
 		r.state = awaitingEnd
-		r.exchange.awaitReply()
+		r.request.Stop()
 	case r.endedAt == 0: // No refresh follows.
 		r.retryLater()
 	case untilSettlement > 0:
 		r.state = awaitingSettlement
-		r.exchange.postpone(untilSettlement)
+		r.request.Start(untilSettlement)
 	default:
 		if r.awaitAmendment(isPartial); !r.isReported && info.FrameCount > 0 {
 			r.addMissedReceipt(info.FrameCount, r.mayPrecedeRun(info))
@@ -260,7 +266,7 @@ func (r *tokenRange) awaitAmendment(isPartial bool) {
 	if r.state = awaitingAmendment; isPartial {
 		r.retryLater()
 	} else {
-		r.exchange.stop()
+		r.request.close()
 	}
 }
 

@@ -41,10 +41,11 @@ type upload struct {
 	storedFrameCount    uint32
 	isRestored, isSaved bool
 
-	exchange *exchange
+	request *request
 	// missing has the frames that the first transmission of the round carries.
 	missing           []*wire.SequenceRange
 	sentDatagramCount int
+	framesSentAt      clock.Time
 	waitCount         int
 }
 
@@ -63,7 +64,7 @@ func (c *Client) newUpload(group string, token uint64, ticket []byte, firstSeque
 	u := &upload{
 		group: c.findGroup(group), token: token, ticket: ticket, firstSequence: firstSequence, progressAt: c.getTime(),
 	}
-	u.exchange = newExchange(u.group, u.transmit, u.handleReply)
+	u.request = newRequest(u.group, u.transmit, u.handleReply)
 	for _, payload := range frames {
 		u.addFrame(payload)
 	}
@@ -135,7 +136,7 @@ func (u *upload) start() {
 		u.finish(ReasonTooLarge)
 		return
 	}
-	u.exchange.startRound(0)
+	u.request.startRound(0)
 	c.uploads = append(c.uploads, u)
 	byteCount := 0
 	for _, pending := range c.uploads {
@@ -147,12 +148,19 @@ func (u *upload) start() {
 	}
 }
 
-func (u *upload) transmit(session *transport.Session) {
+func (u *upload) transmit() {
+	session := u.request.beginAttempt(replyPolicy)
+	if session == nil {
+		return
+	}
+	if u.missing != nil {
+		u.framesSentAt = u.group.client.getTime()
+	}
 	// A repetition carries no frames, so that a stalled link does not queue copies of them.
 	u.sentDatagramCount += u.sendMissingFrames(session)
 	u.missing = nil
 	session.SendProto(wire.KindUploadRequest, &wire.UploadRequest{
-		Id: u.exchange.id, Group: u.group.id.Bytes(), Token: u.token, Ticket: u.ticket, IsFinal: u.isFinal,
+		Id: u.request.id, Group: u.group.id.Bytes(), Token: u.token, Ticket: u.ticket, IsFinal: u.isFinal,
 		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsUrgent: u.group.client.isClosing,
 	})
 }
@@ -196,13 +204,13 @@ var uploadRefusalReasons = map[wire.RecordingRefusal]Reason{
 
 func (u *upload) handleReply(reply *wire.UploadReply) {
 	c := u.group.client
-	if session := c.config.Sessions.GetSession(u.exchange.server); session != nil {
-		c.uploadWindow.addSample(u.sentDatagramCount, c.env.Scheduler.Since(u.exchange.firstSentAt)-session.RoundTripTime())
+	if session := c.config.Sessions.GetSession(u.request.server); session != nil {
+		c.uploadWindow.addSample(u.sentDatagramCount, c.env.Scheduler.Since(u.framesSentAt)-session.RoundTripTime())
 	}
 	u.sentDatagramCount = 0
 	switch reason, isKnownRefusal := uploadRefusalReasons[reply.Refusal]; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
-		u.exchange.retryElsewhere()
+		u.request.retryElsewhere()
 	case isKnownRefusal:
 		u.finish(reason)
 	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
@@ -215,19 +223,19 @@ func (u *upload) handleReply(reply *wire.UploadReply) {
 		u.finish(ReasonIncomplete)
 	case len(reply.Missing) > 0:
 		u.missing = reply.Missing
-		u.exchange.startRound(0)
+		u.request.startRound(0)
 	default:
 		if !u.hasReachedServer {
 			u.hasReachedServer, u.progressAt = true, c.getTime()
 		}
-		u.exchange.postpone(c.env.ComputeBackoff(confirmationInterval, maxConfirmationInterval, u.waitCount))
+		u.request.Start(c.env.ComputeBackoff(confirmationInterval, maxConfirmationInterval, u.waitCount))
 		u.waitCount++
 	}
 }
 
 func (u *upload) finish(reason Reason) {
 	c := u.group.client
-	u.exchange.stop()
+	u.request.close()
 	c.uploads = slices.DeleteFunc(c.uploads, func(candidate *upload) bool { return candidate == u })
 	if u.isSaved {
 		c.saveUploads()

@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"time"
 
-	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/handset/sessionpool"
 	"ringtalk/internal/network/transport"
 )
@@ -16,12 +16,13 @@ import (
 const (
 	// refreshInterval also bounds how long the crash of a registrar goes unnoticed.
 	refreshInterval = 15 * time.Second
-	// An unanswered request is repeated at intervals that rise from the minimum to the maximum.
-	minRetryInterval = 300 * time.Millisecond
-	maxRetryInterval = 3 * time.Second
+	// hintDelay spreads the refreshes of the handsets whose registrar is suspected.
+	hintDelay = 300 * time.Millisecond
 	// attemptsPerServer is how many unanswered requests precede a change of server.
 	attemptsPerServer = 3
 )
+
+var retryPolicy = exchange.Policy{Backoff: 300 * time.Millisecond, PromptCount: 2, MaxInterval: 3 * time.Second}
 
 // Reporter supplies the call quality that requests carry.
 type Reporter interface {
@@ -38,7 +39,7 @@ type Registration struct {
 	pool      *sessionpool.Pool
 	reporter  Reporter
 	onProfile func(Profile)
-	timer     *clock.Timer
+	exchange  *exchange.Exchange
 
 	// registrar is the acquired session to the current or prospective registrar. While it is nil,
 	// requests go to any server, which redirects them.
@@ -46,46 +47,36 @@ type Registration struct {
 	// candidates are the untried servers of the latest redirect.
 	candidates []*wire.RegistrarAddress
 	revision   *wire.DirectoryRevision
-	// attemptCount counts the requests sent since the last success, and serverAttemptCount the
-	// attempts to reach registrar.
-	attemptCount       int
-	serverAttemptCount int
-	// lacksSession is set if the latest attempt found no session to any server.
-	lacksSession bool
-	isRegistered bool
-	isClosed     bool
+	// serverAttemptCount counts the attempts to reach registrar, and redirectCount the redirects since the last success.
+	serverAttemptCount, redirectCount int
+	isRegistered                      bool
+	isClosed                          bool
 }
 
 // New starts to register. onProfile receives the first profile and each newer one.
 func New(
-	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool,
+	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, exchanges *exchange.Table,
 	reporter Reporter, onProfile func(Profile),
 ) *Registration {
 	r := &Registration{env: env, pool: pool, reporter: reporter, onProfile: onProfile}
-	r.timer = env.Scheduler.AfterFunc(0, r.sendRequest)
+	r.exchange = exchanges.NewExchange(r.sendRequest)
+	r.exchange.Start(0)
 	transport.HandleProto(endpoint, wire.KindRegistrationResponse, transport.FromServers, r.handleResponse)
 	endpoint.Handle(wire.KindRegistrarHint, transport.FromServers, r.handleHint)
-	endpoint.OnEstablished(func(session *transport.Session) {
-		if !r.isClosed && (session == r.registrar || r.lacksSession && session.Peer().IsServer()) {
-			r.serverAttemptCount = 0
-			r.timer.ResetAfter(0)
-		}
-	})
 	return r
 }
 
 // Refresh renews the registration now, for example after a change of network.
 func (r *Registration) Refresh() {
 	if !r.isClosed {
-		r.attemptCount = 0
-		r.timer.ResetAfter(0)
+		r.exchange.Start(0)
 	}
 }
 
 // Close ends the registration. No callback follows.
 func (r *Registration) Close() {
 	r.isClosed = true
-	r.timer.Stop()
+	r.exchange.Stop()
 	r.endInterval()
 	r.replaceRegistrar(nil)
 }
@@ -97,27 +88,26 @@ func (r *Registration) endInterval() {
 }
 
 func (r *Registration) sendRequest() {
+	r.serverAttemptCount = min(r.serverAttemptCount, r.exchange.AttemptCount())
 	if r.registrar == nil || r.serverAttemptCount >= attemptsPerServer {
 		if r.isRegistered {
 			// The search for another registrar starts without backoff.
-			r.isRegistered, r.attemptCount = false, 0
+			r.isRegistered = false
+			r.exchange.ResetAttempts()
 		}
 		r.replaceRegistrar(r.acquireCandidate())
 	}
 	session := r.registrar
 	if session == nil {
-		session = r.pool.PickEntry(r.attemptCount)
+		session = r.pool.PickEntry(r.exchange.AttemptCount())
 	}
-	r.lacksSession = session == nil
-	if session != nil && session.IsEstablished() {
+	if r.exchange.BeginAttempt(session, retryPolicy) {
 		r.endInterval()
 		request := &wire.RegistrationRequest{ProfileRevision: r.revision, Quality: r.reporter.BuildReport()}
 		session.SendProtoWithOptions(wire.KindRegistrationRequest, request,
 			transport.SendOptions{IsDeferrable: r.isRegistered})
-		r.attemptCount++
 	}
 	r.serverAttemptCount++
-	r.timer.ResetAfter(r.env.AddJitter(min(minRetryInterval*time.Duration(max(r.attemptCount, 1)), maxRetryInterval)))
 }
 
 // acquireCandidate returns a session to the next candidate, or nil if none is left.
@@ -163,7 +153,7 @@ func (r *Registration) handleResponse(session *transport.Session, response *wire
 // handleHint brings the next refresh forward if another server suspects the registrar.
 func (r *Registration) handleHint(_ *transport.Session, server []byte) {
 	if r.registrar != nil && r.registrar.Peer().ID == wire.ParseID(server) {
-		r.timer.ResetIfEarlier(r.env.Scheduler.Now().Add(r.env.AddJitter(minRetryInterval)))
+		r.exchange.LimitDelay(r.env.AddJitter(hintDelay))
 	}
 }
 
@@ -171,8 +161,9 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 	if r.registrar == nil {
 		r.replaceRegistrar(r.pool.Acquire(session.Peer().ID, session.RemoteAddress()))
 	}
-	r.isRegistered, r.candidates, r.attemptCount, r.serverAttemptCount = true, nil, 0, 0
-	r.timer.ResetAt(session.AlignSendTime(r.env.Scheduler.Now().Add(r.env.AddJitter(refreshInterval))))
+	r.isRegistered, r.candidates, r.redirectCount = true, nil, 0
+	now := r.env.Scheduler.Now()
+	r.exchange.Start(session.AlignSendTime(now.Add(r.env.AddJitter(refreshInterval))).Sub(now))
 }
 
 func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {
@@ -182,8 +173,8 @@ func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {
 		r.candidates = registrars
 	}
 	// Later redirects wait for the retry timer, since servers may redirect to each other.
-	if r.attemptCount < attemptsPerServer {
-		r.timer.ResetAfter(0)
+	if r.redirectCount++; r.redirectCount < attemptsPerServer {
+		r.exchange.LimitDelay(0)
 	}
 }
 

@@ -1,0 +1,115 @@
+package recordingclient
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset/exchange"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// After maxPromptAttemptCount attempts a request is repeated every suspendedInterval, until any server is heard.
+	maxPromptAttemptCount = 12
+	suspendedInterval     = 30 * time.Second
+	// unavailableInterval is the first delay after RECORDING_REFUSAL_UNAVAILABLE, which doubles up to
+	// maxUnavailableInterval.
+	unavailableInterval    = 100 * time.Millisecond
+	maxUnavailableInterval = 4 * time.Second
+	// After discoveryRefusalCount such refusals in a row, the handset also dials other servers.
+	discoveryRefusalCount = 6
+)
+
+// replyPolicy allows for a server that must consult others.
+var replyPolicy = exchange.Policy{Backoff: 200 * time.Millisecond, PromptCount: 1, MaxInterval: 1200 * time.Millisecond}
+
+// request is an exchange with each of a group's servers in turn. Replies to its earlier rounds are ignored.
+type request struct {
+	*exchange.Exchange
+	group       *groupState
+	handleReply func(reply proto.Message)
+
+	id uint64
+	// server answered last, and gets the first attempt of the next round.
+	server           wire.ID
+	unavailableCount int
+}
+
+type reply[T any] interface {
+	*T
+	proto.Message
+	GetId() uint64
+}
+
+func newRequest[T any, P reply[T]](group *groupState, attempt func(), handleReply func(P)) *request {
+	r := &request{Exchange: group.client.config.Exchanges.NewExchange(attempt), group: group}
+	r.handleReply = func(message proto.Message) {
+		if typed, isExpected := message.(P); isExpected {
+			handleReply(typed)
+		}
+	}
+	return r
+}
+
+func handleReplies[T any, P reply[T]](c *Client, endpoint *transport.Endpoint, kind wire.Kind) {
+	transport.HandleProto(endpoint, kind, transport.FromServers, func(session *transport.Session, message P) {
+		if r := c.requests[message.GetId()]; r != nil {
+			unavailableCount := r.unavailableCount
+			r.server = session.Peer().ID
+			if r.handleReply(message); r.unavailableCount == unavailableCount {
+				r.unavailableCount = 0
+			}
+		}
+	})
+}
+
+// startRound sends a new request after delay.
+func (r *request) startRound(delay time.Duration) {
+	r.register()
+	r.Start(delay)
+}
+
+// register gives the request a new id, under which it receives replies.
+func (r *request) register() {
+	c := r.group.client
+	delete(c.requests, r.id)
+	c.lastID++
+	r.id, c.requests[c.lastID] = c.lastID, r
+}
+
+// retryElsewhere starts a round at the next server, with backoff.
+func (r *request) retryElsewhere() {
+	r.server = wire.ID{}
+	r.startRound(r.group.client.env.ComputeBackoff(unavailableInterval, maxUnavailableInterval, r.unavailableCount))
+	r.unavailableCount++
+}
+
+// close also ignores further replies, unlike Stop.
+func (r *request) close() {
+	r.Stop()
+	delete(r.group.client.requests, r.id)
+}
+
+// beginAttempt returns the session of this attempt, or nil.
+func (r *request) beginAttempt(policy exchange.Policy) *transport.Session {
+	session := r.selectSession()
+	r.BeginAttempt(session, policy)
+	if r.AttemptCount() >= maxPromptAttemptCount {
+		r.Suspend(r.group.client.env.AddJitter(suspendedInterval))
+	}
+	return session
+}
+
+// selectSession returns an established session for the next attempt, or nil.
+func (r *request) selectSession() *transport.Session {
+	config := &r.group.client.config
+	candidates := config.Exchanges.ListSessions(slices.Concat([]wire.ID{r.server}, r.group.servers))
+	// A group that was left, or whose parents have all failed, is served by any other server.
+	if index := (r.AttemptCount() + r.unavailableCount) % (len(candidates) + 1); index < len(candidates) {
+		return candidates[index]
+	}
+	return config.Sessions.PickEntry(r.unavailableCount / discoveryRefusalCount)
+}
