@@ -18,6 +18,8 @@ const (
 	bootstrapSeriesLength = 6
 	// minDialDuration gives a busy server time to admit a handshake before it is abandoned.
 	minDialDuration = 2 * time.Second
+	// maxDialDuration applies to the oldest dial, which therefore succeeds even if every handshake is slow.
+	maxDialDuration = 30 * time.Second
 	// addressPollInterval is how often new bootstrap addresses are looked for while no dial is answered.
 	addressPollInterval = time.Second
 )
@@ -27,6 +29,7 @@ type bootstrapState struct {
 	bootstrapIndex     int
 	bootstrapDials     []*transport.Session
 	nextBootstrap      clock.Time
+	oldestDialEndsAt   clock.Time
 	bootstrapTimer     *clock.Timer
 	remainingDialCount int
 	addressPollTimer   *clock.Timer
@@ -50,9 +53,13 @@ func (p *Pool) dialBootstrap() {
 		return
 	}
 	p.nextBootstrap = now.Add(bootstrapInterval)
+	abandonedIndex := 1
+	if len(p.bootstrapDials) == 0 || now >= p.oldestDialEndsAt {
+		abandonedIndex, p.oldestDialEndsAt = 0, now.Add(maxDialDuration)
+	}
 	if len(p.bootstrapDials) == maxBootstrapDialCount {
-		p.bootstrapDials[0].Close()
-		p.bootstrapDials = slices.Delete(p.bootstrapDials, 0, 1)
+		p.bootstrapDials[abandonedIndex].Close()
+		p.bootstrapDials = slices.Delete(p.bootstrapDials, abandonedIndex, abandonedIndex+1)
 		p.nextBootstrap = now.Add(minDialDuration / maxBootstrapDialCount)
 	}
 	p.bootstrapIndex = (p.bootstrapIndex + 1) % len(addresses)
