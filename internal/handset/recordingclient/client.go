@@ -77,15 +77,19 @@ type Config struct {
 // Client holds the recording state of one handset.
 type Client struct {
 	playouts [4]playoutCounter
+	// liveBursts is cleared when a range is removed, or a group is no longer tracked.
+	liveBursts [3]liveBurst
 
 	env       machine.Environment
 	config    Config
 	name      string
 	startedAt clock.Time
 
-	groups                       map[wire.ID]*groupState
-	requests                     map[uint64]*request
-	lastID                       uint64
+	groups   map[wire.ID]*groupState
+	requests map[uint64]*request
+	lastID   uint64
+	// holds has the uploads whose holds are in progress, at most one per group.
+	holds                        []*upload
 	uploads                      []*upload
 	downloads                    []*download
 	prefetches                   []*download
@@ -106,9 +110,7 @@ type groupState struct {
 	name   string
 	id     wire.ID
 	// servers has the group's parents, first the one that most likely has the latest burst.
-	servers []wire.ID
-	// hold is the upload of the hold in progress, or nil.
-	hold           *upload
+	servers        []wire.ID
 	completeTokens []uint64
 	// outcomeTokens has the latest bursts of Config.OnOutcome, whose ranges the application can reopen.
 	outcomeTokens [8]uint64
@@ -168,16 +170,6 @@ func (c *Client) ObserveSubscribeReply(server wire.ID, reply *wire.SubscribeRepl
 		group.servers = append(group.servers[:min(len(group.servers), maxServerCount-1)], server)
 	}
 	group.observeRefresh(reply)
-}
-
-// ObserveTalkAck takes note of the server that receives the handset's frames.
-func (c *Client) ObserveTalkAck(server, group wire.ID) {
-	if state := c.groups[group]; state != nil {
-		state.preferServer(server)
-		if state.hold != nil {
-			state.hold.request.server, state.hold.progressAt = server, c.getTime()
-		}
-	}
 }
 
 func (g *groupState) preferServer(server wire.ID) {

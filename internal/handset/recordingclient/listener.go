@@ -7,7 +7,6 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
-	"ringtalk/internal/floor"
 	"ringtalk/internal/network/transport"
 )
 
@@ -65,6 +64,7 @@ func (c *Client) SetTracking(isTracking bool) {
 		return
 	}
 	c.isStandby = !isTracking
+	clear(c.liveBursts[:])
 	for _, id := range wire.SortedIDs(c.groups) {
 		state := c.groups[id]
 		for _, open := range slices.Clone(state.tokenRanges) {
@@ -95,6 +95,7 @@ func (c *Client) Leave(group wire.ID) {
 	if state == nil || state.joinedAt == 0 {
 		return
 	}
+	clear(c.liveBursts[:])
 	latest := state.findTokenRange(state.latestToken)
 	if latest != nil && latest.isPlaying() && !latest.hasEnd && latest.reason == "" && !c.isClosing {
 		latest.reason = ReasonOtherGroup
@@ -121,62 +122,6 @@ func (g *groupState) reportMissedAfter(token uint64) {
 	case token < g.firstToken:
 		g.addTokenRange(token, g.firstToken).queryAfter(0)
 		g.firstToken = token
-	}
-}
-
-// ObserveBatch takes note of a batch of another talker, even if its frames have expired.
-func (c *Client) ObserveBatch(server wire.ID, batch *wire.FrameBatch) {
-	state, now := c.groups[batch.Group], c.getTime()
-	if state == nil || !state.isTracked() || batch.Token == 0 {
-		return
-	}
-	c.lastLiveAudio = now
-	c.config.Exchanges.ResumeSuspended()
-	state.preferServer(server)
-	state.reportJoinNow()
-	isInProgressAtJoin := now.Sub(state.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
-	endedToken := batch.Token - 1
-	if len(batch.Frames) == 0 && batch.Flags&wire.BatchEndsBurst != 0 {
-		endedToken = batch.Token // A new subscriber also gets the end of a burst whose frames have expired.
-	}
-	state.advanceTo(batch.Token, endedToken)
-	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > now
-	if len(batch.Frames) > 0 && state.firstLiveToken == 0 {
-		state.firstLiveToken = batch.Token
-	}
-	if isPlayable && batch.Token <= min(state.earlierToken, state.firstToken) { // Its hold ended before the join.
-		state.addTokenRange(batch.Token-1, state.firstToken).queryAfter(0)
-		state.firstToken = batch.Token - 1
-	}
-	observed := state.isolateToken(batch.Token)
-	if observed == nil || observed.hasEnd && batch.EndSequence() <= observed.frameCount {
-		return
-	}
-	if observed.lastArrival == 0 && isInProgressAtJoin {
-		observed.reason = ReasonOtherGroup
-		if state.isResumed && !state.hasLeft {
-			observed.reason = ReasonOffline
-		}
-	}
-	if batch.EndSequence() > observed.frameCount {
-		observed.endedAt = 0 // The burst settles only after its last live frame.
-	}
-	observed.lastArrival, observed.frameCount = now, max(observed.frameCount, batch.EndSequence())
-	maxAge := time.Duration(batch.EndSequence())*wire.FrameDuration + floor.MaxFrameLifetime
-	observed.precedesRun = observed.precedesRun || now.Sub(c.startedAt) < maxAge
-	observed.hasStart = observed.hasStart || batch.FirstSequence == 0
-	observed.hasEnd = batch.Flags&wire.BatchEndsBurst != 0
-	if len(batch.Frames) > 0 {
-		firstExpiry := batch.Frames[0].Expiry.Add(-time.Duration(batch.FirstSequence) * wire.FrameDuration)
-		observed.firstExpiry = max(observed.firstExpiry, firstExpiry)
-	}
-	switch {
-	case observed.state == awaitingLastFrames:
-	case observed.state == awaitingAmendment:
-		observed.queryAfter(0)
-	case observed.state != awaitingAnswer || observed.hasEnd:
-		observed.state = awaitingAnswer
-		observed.request.Start(0)
 	}
 }
 

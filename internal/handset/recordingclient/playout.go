@@ -1,6 +1,11 @@
 package recordingclient
 
-import "ringtalk/internal/base/wire"
+import (
+	"time"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
+)
 
 // playoutCounter has frames that are not yet in the deliveredCount of their tokenRange. It keeps the
 // per-frame path within the Client's own memory.
@@ -8,6 +13,91 @@ type playoutCounter struct {
 	group      wire.ID
 	token      uint64
 	frameCount uint32
+}
+
+// liveBurst lets the further batches of a burst from one peer bypass the state of its group.
+type liveBurst struct {
+	group, peer wire.ID
+	token       uint64
+	observed    *tokenRange
+}
+
+// ObserveBatch takes note of a batch of another talker, even if its frames have expired.
+func (c *Client) ObserveBatch(peer wire.ID, batch *wire.FrameBatch) {
+	c.config.Exchanges.ResumeSuspended()
+	for index := range c.liveBursts {
+		if live := &c.liveBursts[index]; live.observed != nil && live.token == batch.Token && live.group == batch.Group &&
+			live.peer == peer {
+			c.lastLiveAudio = c.getTime()
+			live.observed.addBatch(c, batch)
+			return
+		}
+	}
+	state := c.groups[batch.Group]
+	if state == nil || !state.isTracked() || batch.Token == 0 {
+		return
+	}
+	c.lastLiveAudio = c.getTime()
+	state.preferServer(peer)
+	state.reportJoinNow()
+	if observed := state.openLiveRange(batch); observed != nil {
+		if observed.addBatch(c, batch); len(batch.Frames) > 0 && !state.isJoinUnreported {
+			copy(c.liveBursts[1:], c.liveBursts[:])
+			c.liveBursts[0] = liveBurst{batch.Group, peer, batch.Token, observed}
+		}
+	}
+}
+
+// openLiveRange returns the range of exactly the batch's token, or nil if that is resolved or precedes the join.
+func (g *groupState) openLiveRange(batch *wire.FrameBatch) *tokenRange {
+	now, endedToken := g.client.getTime(), batch.Token-1
+	if len(batch.Frames) == 0 && batch.Flags&wire.BatchEndsBurst != 0 {
+		endedToken = batch.Token // A new subscriber also gets the end of a burst whose frames have expired.
+	}
+	g.advanceTo(batch.Token, endedToken)
+	isPlayable := len(batch.Frames) > 0 && batch.Frames[len(batch.Frames)-1].Expiry > now
+	if len(batch.Frames) > 0 && g.firstLiveToken == 0 {
+		g.firstLiveToken = batch.Token
+	}
+	if isPlayable && batch.Token <= min(g.earlierToken, g.firstToken) { // Its hold ended before the join.
+		g.addTokenRange(batch.Token-1, g.firstToken).queryAfter(0)
+		g.firstToken = batch.Token - 1
+	}
+	observed := g.isolateToken(batch.Token)
+	isInProgressAtJoin := now.Sub(g.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
+	if observed != nil && observed.lastArrival == 0 && isInProgressAtJoin {
+		observed.reason = ReasonOtherGroup
+		if g.isResumed && !g.hasLeft {
+			observed.reason = ReasonOffline
+		}
+	}
+	return observed
+}
+
+func (r *tokenRange) addBatch(c *Client, batch *wire.FrameBatch) {
+	if r.hasEnd && batch.EndSequence() <= r.frameCount {
+		return
+	}
+	if batch.EndSequence() > r.frameCount {
+		r.endedAt = 0 // The burst settles only after its last live frame.
+	}
+	r.lastArrival, r.frameCount = c.getTime(), max(r.frameCount, batch.EndSequence())
+	maxAge := time.Duration(batch.EndSequence())*wire.FrameDuration + floor.MaxFrameLifetime
+	r.precedesRun = r.precedesRun || r.lastArrival.Sub(c.startedAt) < maxAge
+	r.hasStart = r.hasStart || batch.FirstSequence == 0
+	r.hasEnd = batch.Flags&wire.BatchEndsBurst != 0
+	if len(batch.Frames) > 0 {
+		firstExpiry := batch.Frames[0].Expiry.Add(-time.Duration(batch.FirstSequence) * wire.FrameDuration)
+		r.firstExpiry = max(r.firstExpiry, firstExpiry)
+	}
+	switch {
+	case r.state == awaitingLastFrames:
+	case r.state == awaitingAmendment:
+		r.queryAfter(0)
+	case r.state != awaitingAnswer || r.hasEnd:
+		r.state = awaitingAnswer
+		r.request.Start(0)
+	}
 }
 
 // ObservePlayout counts a frame that was handed to the application.

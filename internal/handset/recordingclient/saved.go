@@ -43,14 +43,8 @@ func (u *upload) isAtRisk() bool {
 
 // saveUploads passes the bursts that are at risk to Config.Save, if they have changed.
 func (c *Client) saveUploads() {
-	candidates := slices.Clone(c.uploads)
-	for _, id := range wire.SortedIDs(c.groups) {
-		if hold := c.groups[id].hold; hold != nil {
-			candidates = append(candidates, hold)
-		}
-	}
 	var versions []savedVersion
-	for _, u := range candidates {
+	for _, u := range slices.Concat(c.uploads, c.holds) {
 		if u.isSaved = u.isAtRisk(); u.isSaved {
 			versions = append(versions, savedVersion{u, len(u.frameEnds), u.isFinal})
 		} else {
@@ -72,7 +66,7 @@ func (c *Client) saveUploads() {
 func (u *upload) encode() *wire.SavedUpload {
 	saved := &wire.SavedUpload{
 		Group: []byte(u.group.name), Token: u.token, Ticket: u.ticket, FirstSequence: u.firstSequence,
-		IsFinal: u.isFinal, IsTruncated: u.isTruncated || u.group.hold == u,
+		IsFinal: u.isFinal, IsTruncated: u.isTruncated || slices.Contains(u.group.client.holds, u),
 	}
 	for sequence := u.firstSequence; sequence < u.getEndSequence(); sequence++ {
 		saved.Frames = append(saved.Frames, u.getFrame(sequence))

@@ -124,6 +124,7 @@ func (r *tokenRange) isPlayedWhole() bool { return r.hasEnd && r.getPlayedCount(
 
 func (r *tokenRange) remove() {
 	r.request.close()
+	clear(r.group.client.liveBursts[:])
 	r.group.tokenRanges = slices.DeleteFunc(r.group.tokenRanges, func(other *tokenRange) bool { return other == r })
 }
 

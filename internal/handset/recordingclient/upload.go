@@ -25,6 +25,7 @@ const (
 // upload is the handset's copy of one of its bursts, until a server confirms that it is stored.
 type upload struct {
 	group         *groupState
+	groupID       wire.ID
 	token         uint64
 	ticket        []byte
 	firstSequence uint32
@@ -64,7 +65,7 @@ func (c *Client) newUpload(group string, token uint64, ticket []byte, firstSeque
 	u := &upload{
 		group: c.findGroup(group), token: token, ticket: ticket, firstSequence: firstSequence, progressAt: c.getTime(),
 	}
-	u.request = newRequest(u.group, u.transmit, u.handleReply)
+	u.groupID, u.request = u.group.id, newRequest(u.group, u.transmit, u.handleReply)
 	for _, payload := range frames {
 		u.addFrame(payload)
 	}
@@ -75,33 +76,47 @@ func (c *Client) newUpload(group string, token uint64, ticket []byte, firstSeque
 func (c *Client) StartHold(group string, token uint64, ticket []byte, firstSequence uint32) {
 	state := c.getOrCreateGroup(group)
 	c.EndHold(state.id, false)
-	state.hold = c.newUpload(group, token, ticket, firstSequence, nil)
+	c.holds = append(c.holds, c.newUpload(group, token, ticket, firstSequence, nil))
 	state.observeOwnToken(token)
+}
+
+func (c *Client) findHold(group wire.ID) *upload {
+	if index := slices.IndexFunc(c.holds, func(hold *upload) bool { return hold.groupID == group }); index >= 0 {
+		return c.holds[index]
+	}
+	return nil
+}
+
+// ObserveTalkAck takes note of the server that receives the handset's frames.
+func (c *Client) ObserveTalkAck(server, group wire.ID) {
+	if hold := c.findHold(group); hold != nil {
+		hold.request.server, hold.progressAt = server, c.getTime()
+	}
 }
 
 // AddFrame copies the next frame of the hold in group.
 func (c *Client) AddFrame(group wire.ID, payload []byte) {
 	c.lastLiveAudio = c.getTime()
-	if state := c.groups[group]; state != nil && state.hold != nil {
-		state.hold.addFrame(payload)
+	if hold := c.findHold(group); hold != nil {
+		hold.addFrame(payload)
 		c.scheduleSave()
 	}
 }
 
 // MarkTruncated notes that the burst of the hold in group ends while the user is still talking.
 func (c *Client) MarkTruncated(group wire.ID) {
-	if state := c.groups[group]; state != nil && state.hold != nil {
-		state.hold.isTruncated = true
+	if hold := c.findHold(group); hold != nil {
+		hold.isTruncated = true
 	}
 }
 
 // EndHold starts the upload of the hold in group, if there is one. isFinal is false if the burst may
 // continue on another handset.
 func (c *Client) EndHold(group wire.ID, isFinal bool) {
-	if state := c.groups[group]; state != nil && state.hold != nil {
-		ended := state.hold
-		state.hold, ended.isFinal = nil, isFinal
-		ended.start()
+	if hold := c.findHold(group); hold != nil {
+		c.holds = slices.DeleteFunc(c.holds, func(other *upload) bool { return other == hold })
+		hold.isFinal = isFinal
+		hold.start()
 	}
 }
 
@@ -160,7 +175,7 @@ func (u *upload) transmit() {
 	u.sentDatagramCount += u.sendMissingFrames(session)
 	u.missing = nil
 	session.SendProto(wire.KindUploadRequest, &wire.UploadRequest{
-		Id: u.request.id, Group: u.group.id.Bytes(), Token: u.token, Ticket: u.ticket, IsFinal: u.isFinal,
+		Id: u.request.id, Group: u.groupID.Bytes(), Token: u.token, Ticket: u.ticket, IsFinal: u.isFinal,
 		FirstSequence: u.firstSequence, EndSequence: u.getEndSequence(), IsUrgent: u.group.client.isClosing,
 	})
 }
@@ -172,7 +187,7 @@ func (u *upload) sendMissingFrames(session *transport.Session) (datagramCount in
 	for _, tokenRange := range u.missing {
 		sequence, end := max(tokenRange.First, u.firstSequence), min(tokenRange.End, u.getEndSequence())
 		for ; sequence < end && datagramCount < limit; datagramCount++ {
-			message := &wire.UploadFrames{Group: u.group.id.Bytes(), Token: u.token, FirstSequence: sequence}
+			message := &wire.UploadFrames{Group: u.groupID.Bytes(), Token: u.token, FirstSequence: sequence}
 			for size := 0; sequence < end; sequence++ {
 				payload := u.getFrame(sequence)
 				if size += len(payload) + frameEncodingSize; size > uploadDatagramSize {
