@@ -64,8 +64,8 @@ type placement struct {
 	group     wire.ID
 	policy    placementPolicy
 	preferred []wire.ID
-	// excluded have refused this record.
-	excluded []wire.ID
+	// refusals has the servers that have refused this record.
+	refusals map[wire.ID]wire.RecordingRefusal
 	// send gives a copy to server. partner is the other storage server, or zero.
 	send func(server, partner wire.ID, done func(wire.RecordingRefusal))
 }
@@ -153,8 +153,11 @@ func (s *Service) explainShortage(p placement) wire.RecordingRefusal {
 	refusal := unavailable
 	mayAccept := func(server wire.ID) bool {
 		member, _ := s.layers.Overlay.GetMember(server)
-		refusal = cmp.Or(s.getRecentRefusal(server), refusal)
-		return !member.IsFailed && !isLeaving(member) && s.getRecentRefusal(server) == accepted
+		if latest := cmp.Or(s.getRecentRefusal(server), p.refusals[server]); latest == diskFull || latest == storeFailed {
+			refusal = latest
+			return false
+		}
+		return !member.IsFailed && !isLeaving(member)
 	}
 	if len(s.selectStorageServers(p, mayAccept)) == s.countRequiredCopies() {
 		return unavailable
@@ -168,13 +171,13 @@ func (s *Service) placeCopies(p placement, done func(storedCount int, refusal wi
 	servers := s.selectStorageServers(p, func(server wire.ID) bool {
 		// A full store can keep a copy that it has.
 		mayHaveCopy := p.policy == placeReplacement && slices.Contains(p.preferred, server)
-		return s.isAvailable(server) && !slices.Contains(p.excluded, server) &&
+		return s.isAvailable(server) && p.refusals[server] == accepted &&
 			(mayHaveCopy || s.getRecentRefusal(server) == accepted)
 	})
-	excludedCount := len(p.excluded)
+	refusalCount := len(p.refusals)
 	countDown := newCountdown(len(servers), func() {
 		switch p.preferred = servers; {
-		case len(p.excluded) > excludedCount:
+		case len(p.refusals) > refusalCount:
 			s.placeCopies(p, done)
 		case len(servers) < s.countRequiredCopies():
 			done(len(servers), s.explainShortage(p))
@@ -189,7 +192,10 @@ func (s *Service) placeCopies(p placement, done func(storedCount int, refusal wi
 		}
 		p.send(server, partner, func(refusal wire.RecordingRefusal) {
 			if refusal != accepted {
-				p.excluded = append(p.excluded, server)
+				if p.refusals == nil {
+					p.refusals = map[wire.ID]wire.RecordingRefusal{}
+				}
+				p.refusals[server] = refusal
 			}
 			countDown()
 		})

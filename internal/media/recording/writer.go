@@ -104,7 +104,7 @@ func (s *Service) writeArchive(writes []*archive.Write, isUrgent bool, done func
 		w.pending.byteCount += len(write.Audio)
 	}
 	switch {
-	case isUrgent || w.pending.byteCount >= eagerCommitBytes:
+	case isUrgent || w.pending.byteCount >= eagerCommitBytes || s.stats.IsDiskFull: // A refusal needs no sync.
 		w.timer.ResetIfEarlier(s.getTime())
 	case w.pending.byteCount == 0: // No talker waits, and the reports of other servers follow.
 		w.timer.ResetIfEarlier(s.getTime().Add(commitInterval))
