@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// confirmationTimeout is how long an answered initiation is remembered. Together with
-	// admissionInterval it bounds their number to about 3,000.
-	confirmationTimeout = 3 * time.Second
+	// confirmationTimeout is how long an answered initiation is remembered, and so the longest round trip of a
+	// handshake. At the full admission rate, maxAnsweredCount shortens it to 3 s.
+	confirmationTimeout = 15 * time.Second
+	maxAnsweredCount    = 3000
 	// maxEarlyBytes bounds the data packets buffered for one handshake before its confirmation.
 	maxEarlyBytes = 4096
 	// rejectionLogInterval is the minimum time between two log records about rejected peers.
@@ -102,7 +103,7 @@ func (a *acceptor) answerInitiation(h *inboundHandshake) {
 	}
 	a.unconfirmed[h.localIndex] = h
 	a.answered = append(a.answered, h)
-	a.expiryTimer.ResetIfEarlier(e.now().Add(confirmationTimeout))
+	a.expireHandshakes()
 	a.sendResponse(h)
 }
 
@@ -131,7 +132,8 @@ func (a *acceptor) sendResponse(h *inboundHandshake) {
 
 func (a *acceptor) expireHandshakes() {
 	for len(a.answered) > 0 {
-		if deadline := a.answered[0].firstSentAt.Add(confirmationTimeout); deadline > a.endpoint.now() {
+		deadline := a.answered[0].firstSentAt.Add(confirmationTimeout)
+		if deadline > a.endpoint.now() && len(a.answered) <= maxAnsweredCount {
 			a.expiryTimer.ResetAt(deadline)
 			return
 		}

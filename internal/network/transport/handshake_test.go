@@ -24,8 +24,8 @@ func TestHandshakeAuthenticatesBothSides(t *testing.T) {
 
 func TestFirstMessageSurvivesLossOfAnyHandshakePacket(t *testing.T) {
 	for _, dropped := range []packetType{packetInitiation, packetResponse, packetConfirmation} {
-		// Twelve losses outlast confirmationTimeout.
-		for _, lossCount := range []int{1, 12} {
+		// 24 losses outlast confirmationTimeout.
+		for _, lossCount := range []int{1, 12, 24} {
 			f := newFixture(t, 1)
 			f.dropPackets(dropped, lossCount)
 			f.handset.OnEstablished(func(session *Session) { session.Send(kindText, []byte("first")) })
