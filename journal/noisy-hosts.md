@@ -39,3 +39,27 @@ The same layout then missed 0.0093%, on other hosts, of which two had 27 and 31%
 
 Not kept: a timeout margin of at most 60 ms (73 against 74 missed pairs); the longer timeout on every link that has lost nothing (lte_trace 396 against 425
 violations, but clean links would keep the late failover); no probes after the last useful instant (0.7% fewer datagrams, and cellular links seemed worse).
+
+## Busy servers
+
+Three simulated servers at about 60% load, each paused for 40 to 80 ms every 3 s as by a collection. Missed of admitted bursts, two or three seeds:
+
+| Code | Missed |
+|---|---|
+| Before this entry | 1.38%, and 10% of presses refused |
+| Delay and load per server | 0.89%, and 0.3% refused |
+| A NACK to a busy server asks for five probes, which that server rations | 0.59% |
+| The first NACK waits for the final phase | 0.46% |
+| Unless a later frame has proved the loss | 0.21 to 0.33% |
+
+A needless NACK costs a busy server one datagram however many answers it asks for, so requests must be few but answers need not be. That does not hold behind a queue in the
+link, where the server cannot see that a NACK crossed its frame; it then sends no probes. A higher intensity for talkers gained nothing clear (0.17 to 0.30%).
+
+A handset whose own process stalls for 85% of the time sent 54 NACKs per burst. With a reduced intensity for 150 ms after a stall it sends 32. Counting every final phase as
+late audio gave 39, but quadrupled the misses at 3% loss.
+
+## A link that is already full: not solved
+
+If a server's link falls from 10,000 to 7,000 datagrams per second during a surge, 3,000 handsets keep it full after the surge. We tried a rate limit on Subscribe, a quarter of the
+copies of an unanswered press, and no forwarding between busy replicas without a hint. Subscribe fell from 2,200 to 400 per second and `no_quorum` from 1,211 to 718 presses, but
+Raft's retransmissions and the recordings' calls took the room, and audio did not return. Three mechanisms for that gain were not kept.

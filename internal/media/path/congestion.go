@@ -16,7 +16,9 @@ const (
 	lateShareInverse    = 10
 	reducedLateDuration = 120 * time.Millisecond
 	minimalLateDuration = 320 * time.Millisecond
-	maxLateDuration     = 2 * minimalLateDuration
+	// stallRecoveryTime is how long a stall of this process is the probable cause of a silence.
+	stallRecoveryTime = 150 * time.Millisecond
+	maxLateDuration   = 2 * minimalLateDuration
 )
 
 // lateAudio is a leaky bucket of the audio that has arrived late.
@@ -57,15 +59,12 @@ func (e *Estimator) ObserveNearCapacity() {
 }
 
 // GetIntensity returns how many datagrams a repair may take. Attempts for frames that are merely late add
-// to the load that delays them, so sustained lateness lowers it, as does the peer's statement.
+// to the load that delays them, so sustained lateness lowers it, as do the peer's statement and a local stall.
 func (e *Estimator) GetIntensity() repair.Intensity {
-	now, state := e.link.scheduler.Now(), &e.congestion
-	lateDuration := max(state.lateAudio.getDuration(now), e.link.lateAudio.getDuration(now))
-	isNearCapacity := now < state.nearCapacityUntil
-	switch {
-	case lateDuration > minimalLateDuration || isNearCapacity && now < state.delayedUntil:
+	switch lateDuration := e.getLateDuration(); {
+	case lateDuration > minimalLateDuration || e.isNearCapacity() && e.link.scheduler.Now() < e.congestion.delayedUntil:
 		return repair.Minimal
-	case lateDuration > reducedLateDuration || isNearCapacity:
+	case lateDuration > reducedLateDuration || e.isNearCapacity() || e.link.scheduler.HasStalled(stallRecoveryTime):
 		return repair.Reduced
 	}
 	return repair.Full
@@ -75,4 +74,18 @@ func (e *Estimator) GetIntensity() repair.Intensity {
 func (e *Estimator) mayBeCongested() bool {
 	congestedUntil := max(e.congestion.delayedUntil, e.congestion.nearCapacityUntil)
 	return e.isBusy || e.link.scheduler.Now() < congestedUntil || e.link.IsProneToStalls()
+}
+
+// IsRationed reports whether the peer limits its repairs by itself, and has no lasting queue that they would lengthen.
+func (e *Estimator) IsRationed() bool {
+	return e.isNearCapacity() && e.getLateDuration() <= minimalLateDuration
+}
+
+func (e *Estimator) isNearCapacity() bool {
+	return e.link.scheduler.Now() < e.congestion.nearCapacityUntil
+}
+
+func (e *Estimator) getLateDuration() time.Duration {
+	now := e.link.scheduler.Now()
+	return max(e.congestion.lateAudio.getDuration(now), e.link.lateAudio.getDuration(now))
 }

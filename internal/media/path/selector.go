@@ -12,6 +12,8 @@ const (
 	MinReportedStall = 30 * time.Millisecond
 	// A host is avoided if it has stalled stallRatio times as long as another.
 	stallRatio = 2
+	// congestedTimeoutExtension is about the round trip's excess at which frames start to expire on a path.
+	congestedTimeoutExtension = 160 * time.Millisecond
 )
 
 // Candidate is one way to reach a group, with the facts that depend on that group.
@@ -67,7 +69,7 @@ func Select(candidates []Candidate, requiredCount int) []Candidate {
 func (c Candidate) needsSubstitute(substitute Candidate) bool {
 	now := c.link.scheduler.Now()
 	if c.link.IsDelayed() && substitute.mayBeCongested() {
-		now = now.Add(-maxTimeoutMargin)
+		now = now.Add(-congestedTimeoutExtension)
 	}
 	return c.IsCutOff || c.IsPartial || now >= c.GetOverdueTime()
 }

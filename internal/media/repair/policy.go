@@ -35,11 +35,12 @@ const (
 
 // The sizes of attempts.
 const (
-	roundProbeCount  = 2
-	urgentProbeCount = 6
+	roundProbeCount    = 2
+	urgentProbeCount   = 6
+	rationedProbeCount = 5
 	// The final phase starts with a train of probes. On a link that loses runs of three datagrams on
 	// average, one run in 10^5 outlasts 30, and an episode has more than that before the last useful instant.
-	trainProbeCount     = 16
+	trainProbeCount     = 14
 	trainRequestCount   = 9
 	trainExtraCopyCount = 3
 	// A short train follows a proof that the downlink works, or a long silence at the least intensity.
@@ -78,6 +79,8 @@ type Situation struct {
 	// IsUrgent means that the frames have further links ahead, so that an early repair is worth more.
 	IsUrgent  bool
 	Intensity Intensity
+	// IsRationed means that the peer limits its answers by itself, so that only the requests must be few.
+	IsRationed bool
 	// IsPrecaution means that the attempt is needed only if another one, which is under way, fails.
 	IsPrecaution bool
 }
@@ -101,7 +104,7 @@ func (s *Situation) GetTimeUntilFinalPhase() time.Duration {
 	lead := finalPhase + min(s.TimerLateness/4, maxMargin)
 	if s.IsUrgent {
 		lead += urgentLead
-	} else if !s.IsPrecaution && s.Intensity == Full {
+	} else if !s.IsPrecaution && s.Intensity != Minimal {
 		lead += finalInterval // Only the last answers to a train may outlast a run of losses.
 	}
 	return s.Slack - lead
@@ -149,6 +152,9 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 		attempt.ProbeCount, interval = 0, max(interval, 2*lateness)
 	case situation.Intensity == Reduced:
 		attempt.ProbeCount, interval = min(attempt.ProbeCount, roundProbeCount), max(interval, lateness)
+	}
+	if situation.IsRationed && !situation.IsPrecaution && lateness < maxFinalLateness {
+		attempt.ProbeCount = max(attempt.ProbeCount, rationedProbeCount)
 	}
 	switch {
 	case e.isLossProven:

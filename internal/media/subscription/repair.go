@@ -149,6 +149,7 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		Slack: missing.deadline.Sub(now) - roundTrip, RoundTrip: roundTrip,
 		RoundTime: min(computeRoundTime(roundTrip), maxRoundTime), TimerLateness: r.env.Scheduler.PeakLateness(),
 		IsPrecaution: !isSource, Intensity: max(target.GetIntensity(), r.getSourceIntensity()),
+		IsRationed: target.IsRationed(),
 	}
 	budget, dueAt := link.GetBudget(path.Downlink), now.Add(situation.GetTimeUntilFinalPhase())
 	if !isSource && !isStandby {
@@ -164,7 +165,7 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	switch {
 	case episode.NextAttempt != 0:
 		dueAt = episode.NextAttempt
-	case isSource && situation.Intensity != repair.Minimal:
+	case isSource && (situation.Intensity == repair.Full || missing.hasSuccessor):
 		// The first answer must still be able to prevent the final phase.
 		dueAt = min(dueAt.Add(-computeRoundTime(roundTrip)), missing.overdueAt.Add(maxPostponement))
 	case isStandby:

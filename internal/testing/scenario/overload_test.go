@@ -36,6 +36,7 @@ type fullLoad struct{}
 
 func (fullLoad) IsBusy() bool      { return true }
 func (fullLoad) IsSaturated() bool { return true }
+func (fullLoad) IsCongested() bool { return true }
 
 // Retransmissions that multiply the load of servers which have fallen behind keep them behind.
 func TestQueuesAtBusyServersDoNotDoubleTheTraffic(t *testing.T) {
