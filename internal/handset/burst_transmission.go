@@ -26,10 +26,10 @@ func (s *burstSender) selectPaths() (targets []path.Candidate, requiredCount int
 	// A replica that is cut off from the fan-out servers would still acknowledge, so a delegated
 	// group's frames always enter in two sites.
 	requiredCount = 1
-	if s.call.receiver.Route().GetDelegated() && !s.call.handset.config.UseHomeServer {
+	if s.call.subscription.Route().GetDelegated() && !s.call.handset.config.UseHomeServer {
 		requiredCount = 2
 	}
-	return s.call.receiver.SelectTalkPaths(requiredCount), requiredCount
+	return s.call.uplink.SelectTalkPaths(requiredCount), requiredCount
 }
 
 // transmit sends each path the frames that it lacks, repeats those that are unacknowledged if that is due,
@@ -53,7 +53,7 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 	}
 	// Both ends of a burst, late frames, and frames with further hops ahead have no time to spare.
 	isMidBurst := s.acknowledgedEnd > 0 && !s.buffer.HasEnded()
-	hasSlack := isMidBurst && !isOverdue && len(targets) == 1 && !s.call.receiver.Route().GetDelegated()
+	hasSlack := isMidBurst && !isOverdue && len(targets) == 1 && !s.call.subscription.Route().GetDelegated()
 	if link.IsStalled() {
 		requiredCount = 1
 	}
@@ -90,7 +90,7 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 func (s *burstSender) computeAckDueTime(roundTrip time.Duration) clock.Time {
 	batchingDelay := subscription.GetBatchingDelay(max(s.batch.FramesPerDatagram, maxFramesPerAck))
 	requestedAt := min(s.estimateCapture(s.acknowledgedEnd).Add(batchingDelay+s.inputDelay), s.lastFlush)
-	if s.call.receiver.Route().GetDelegated() {
+	if s.call.subscription.Route().GetDelegated() {
 		roundTrip += subscription.ProxyAllowance
 	}
 	return requestedAt.Add(roundTrip + ackAllowance)
@@ -148,7 +148,7 @@ func (s *burstSender) sendFrames(
 	s.call.handset.codec.EncodeSpan(s.call.getTime(), &s.buffer, span, options, func(message []byte) {
 		session.SendWithOptions(wire.KindTalk, message, sendOptions)
 		if flags&wire.BatchRequestsAck != 0 {
-			s.call.receiver.ExpectTalkAck(forwarder.server, s.buffer.Burst().AckEnd())
+			s.call.uplink.ExpectTalkAck(forwarder.server, s.buffer.Burst().AckEnd())
 		}
 	})
 }

@@ -24,12 +24,15 @@ type call struct {
 	name    string
 	group   wire.ID
 
-	buffer        subscription.Buffer
-	receiver      *subscription.Receiver
+	subscription  *subscription.Subscription
 	reportedState subscription.State
-	player        *playout.Player
-	relayLink     relayLink
 
+	receiver  *subscription.Receiver
+	buffer    subscription.Buffer
+	player    *playout.Player
+	relayLink relayLink
+
+	uplink subscription.Uplink
 	// presses has the open press, if any, and those whose release is not yet confirmed.
 	presses []*press
 	retry   retryLimit
@@ -79,15 +82,16 @@ func (h *Handset) addCall(name string) *call {
 	c := &call{handset: h, name: name, group: wire.GroupID(name)}
 	c.leaveTimer = h.env.Scheduler.NewTimer(c.finishLeaving)
 	c.relayLink = relayLink{call: c, timer: h.env.Scheduler.NewTimer(c.relayLink.handleTimer)}
-	c.receiver = subscription.NewReceiver(h.env, subscription.Config{
+	c.subscription = subscription.NewSubscription(h.env, subscription.Config{
 		Group: c.group, Connector: h.pool, Link: h.link,
 		CompleteRequest: c.completeSubscribe, OnChange: c.handleSubscriptionChange,
 		Discover: func(attempt int) {
 			if session := h.pool.PickEntry(attempt); session != nil {
-				c.receiver.AddEntry(session.Peer().ID, session.RemoteAddress())
+				c.subscription.AddEntry(session.Peer().ID, session.RemoteAddress())
 			}
 		},
-	}, &c.buffer)
+	})
+	c.receiver, c.uplink = subscription.NewReceiver(c.subscription, &c.buffer), c.subscription.Uplink()
 	c.receiver.SetPassive(h.isPassive)
 	h.calls = append(h.calls, c)
 	return c
@@ -153,16 +157,16 @@ func (c *call) handleSubscriptionChange() {
 	if open := c.getOpenPress(); open != nil {
 		open.handleRouteChange()
 	}
-	if c.receiver.State() == c.reportedState {
+	if c.subscription.State() == c.reportedState {
 		return
 	}
-	switch c.reportedState = c.receiver.State(); c.reportedState {
+	switch c.reportedState = c.subscription.State(); c.reportedState {
 	case subscription.Joined:
 		c.emitEvent(Event{Type: EventJoined})
 	case subscription.Interrupted:
 		c.emitEvent(Event{Type: EventInterrupted})
 	case subscription.Refused:
-		c.emitEvent(Event{Type: EventJoinRefused, Reason: convertReason(c.receiver.Refusal())})
+		c.emitEvent(Event{Type: EventJoinRefused, Reason: convertReason(c.subscription.Refusal())})
 	}
 	c.handset.updateConnection()
 }

@@ -60,7 +60,7 @@ func (h *Handset) reportConnection(event Event) {
 }
 
 func (h *Handset) hasCallInState(state subscription.State) bool {
-	return slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.receiver.State() == state })
+	return slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.subscription.State() == state })
 }
 
 func (h *Handset) updateConnection() {

@@ -43,8 +43,8 @@ func (h *Handset) startPress(group string, request RequestID, priority Priority)
 		return nil, ErrAlreadyPressed
 	}
 	h.lastRequest = max(h.lastRequest, request)
-	if !c.receiver.Route().GetDelegated() {
-		c.receiver.ProbeParents() // The replies say which replica should take the frames.
+	if !c.subscription.Route().GetDelegated() {
+		c.subscription.ProbeParents() // The replies say which replica should take the frames.
 	}
 	return c.addPress(request, priority), nil
 }

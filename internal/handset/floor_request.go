@@ -41,7 +41,7 @@ func (p *press) sendRequest() {
 	now := p.call.getTime()
 	isRenewal := p.exchange.AttemptCount() == 0 && p.phase == phaseHolding
 	if p.exchange.AttemptCount() == 0 {
-		_, longestRoundTrip := p.call.receiver.GetRoundTripRange()
+		_, longestRoundTrip := p.call.uplink.GetRoundTripRange()
 		p.overdueAt = now.Add(longestRoundTrip + commitAllowance)
 	}
 	if isRenewal {
@@ -65,11 +65,11 @@ func (p *press) sendRequest() {
 	if forwarder != nil && !request.Overdue {
 		forwarder.SendProtoWithOptions(wire.KindFloorRequest, request, options)
 	} else {
-		p.call.receiver.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, options)
+		p.call.uplink.SendRequest(wire.KindFloorRequest, request, p.getParentIndex(), request.Overdue, options)
 	}
 	p.exchange.ScheduleNext(p.computeRetransmissionTime(now))
 	if now.Sub(p.overdueAt) >= parentProbeDelay {
-		p.call.receiver.ProbeParents()
+		p.call.subscription.ProbeParents()
 	}
 }
 
@@ -85,7 +85,7 @@ func (p *press) getParentIndex() int {
 
 func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 	attemptCount := p.exchange.AttemptCount()
-	switch roundTrip, _ := p.call.receiver.GetRoundTripRange(); {
+	switch roundTrip, _ := p.call.uplink.GetRoundTripRange(); {
 	case p.isEager() && attemptCount == 1 && roundTrip > eagerInterval:
 		return now.Add(firstEagerInterval)
 	case p.isEager() && attemptCount < eagerCopyCount:

@@ -22,13 +22,13 @@ func (h *Handset) registerHandlers() {
 	transport.HandleProto(h.endpoint, wire.KindSubscribeReply, transport.FromServers, func(session *transport.Session, reply *wire.SubscribeReply) {
 		session.ObserveWallClock(time.Duration(reply.WallClockOffsetNs))
 		h.recordings.ObserveSubscribeReply(session.Peer().ID, reply)
-		if c := h.findCall(wire.ParseID(reply.Group)); c != nil && c.receiver.HandleReply(session.Peer().ID, reply) {
+		if c := h.findCall(wire.ParseID(reply.Group)); c != nil && c.subscription.HandleReply(session.Peer().ID, reply) {
 			c.relayLink.handleSubscribeReply(session, reply)
 		}
 	})
 	transport.HandleProto(h.endpoint, wire.KindRouteChanged, transport.FromServers, func(session *transport.Session, notice *wire.RouteChanged) {
 		group := wire.ParseID(notice.Group)
-		if c := h.findCall(group); c == nil || !c.receiver.RefreshParent(session.Peer().ID) {
+		if c := h.findCall(group); c == nil || !c.subscription.RefreshParent(session.Peer().ID) {
 			subscription.Unsubscribe(h.env.Scheduler.Now(), session, group)
 		}
 	})
@@ -39,8 +39,8 @@ func (h *Handset) registerHandlers() {
 	})
 	transport.HandleProto(h.endpoint, wire.KindFloorStatus, transport.FromServers, func(session *transport.Session, status *wire.FloorStatus) {
 		if c := h.findCall(wire.ParseID(status.Group)); c != nil && status.Entry.GetInstance() == h.config.Instance {
-			if route := c.receiver.Route(); !route.GetDelegated() && status.Epoch.Compare(route.GetEpoch()) > 0 {
-				c.receiver.RefreshParent(session.Peer().ID)
+			if route := c.subscription.Route(); !route.GetDelegated() && status.Epoch.Compare(route.GetEpoch()) > 0 {
+				c.subscription.RefreshParent(session.Peer().ID)
 			}
 			c.handleFloorStatus(status)
 		}
@@ -79,7 +79,7 @@ func (h *Handset) handleEstablished(session *transport.Session) {
 	peer := session.Peer()
 	for _, c := range h.calls {
 		if peer.IsServer() {
-			c.receiver.HandleEstablished(peer.ID)
+			c.subscription.HandleEstablished(peer.ID)
 		} else if c.relayLink.session == session {
 			c.relayLink.sendProbe()
 		}
@@ -89,7 +89,7 @@ func (h *Handset) handleEstablished(session *transport.Session) {
 
 func (h *Handset) handleRediscovered(server wire.ID, address netip.AddrPort) {
 	for _, c := range h.calls {
-		c.receiver.OfferEntry(server, address)
+		c.subscription.OfferEntry(server, address)
 	}
 }
 

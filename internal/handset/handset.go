@@ -100,8 +100,8 @@ func (h *Handset) handleProfile(profile registration.Profile) {
 	h.recordings.SetProfileGroups(listGroupNames(profile))
 	h.emitEvent(Event{Type: EventProfileChanged})
 	for _, pending := range h.calls {
-		if pending.receiver.State() == subscription.Refused || pending.receiver.IsJoinOverdue() {
-			pending.receiver.Refresh()
+		if pending.subscription.State() == subscription.Refused || pending.subscription.IsJoinOverdue() {
+			pending.subscription.Refresh()
 		}
 	}
 }
@@ -128,7 +128,7 @@ func (h *Handset) NotifyNetworkChange() {
 	h.registration.Refresh()
 	h.alarms.Refresh()
 	for _, moved := range h.calls {
-		moved.receiver.Refresh()
+		moved.subscription.Refresh()
 		moved.relayLink.sendProbe()
 	}
 }

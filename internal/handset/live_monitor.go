@@ -21,7 +21,7 @@ type liveMonitor struct {
 // awaitConfirmation starts the timeout for the frame captured at capture, unless an earlier one has.
 func (s *burstSender) awaitConfirmation(capture clock.Time) {
 	if !s.live.isLost && !s.live.timer.IsArmed() {
-		roundTrip, _ := s.call.receiver.GetRoundTripRange()
+		roundTrip, _ := s.call.uplink.GetRoundTripRange()
 		s.live.timer.ResetAt(capture.Add(min(subscription.PlayoutDeadline+roundTrip, maxConfirmationAge)))
 	}
 }

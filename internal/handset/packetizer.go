@@ -25,18 +25,18 @@ const (
 
 // selectFramesPerDatagram returns the size of the next batch of a burst that has sentCount frames.
 func (c *call) selectFramesPerDatagram(sentCount uint32) uint8 {
-	roundTrip, _ := c.receiver.GetRoundTripRange()
+	roundTrip, _ := c.uplink.GetRoundTripRange()
 	switch configured := c.handset.config.FramesPerDatagram; {
 	case configured == 0 && c.handset.link.IsStalled():
 		return steadyFramesPerDatagram // Smaller batches would lengthen the link's queue.
-	case c.receiver.Route().GetUsesRelays() && roundTrip > wire.FrameDuration && configured != 1:
+	case c.subscription.Route().GetUsesRelays() && roundTrip > wire.FrameDuration && configured != 1:
 		return relayFramesPerDatagram
 	case configured != 0:
 		return uint8(configured)
-	case c.handset.link.IsProneToStalls() && c.receiver.GetIntensity() != repair.Minimal:
+	case c.handset.link.IsProneToStalls() && c.uplink.GetIntensity() != repair.Minimal:
 		return minFramesPerDatagram // A stall also costs the frames that wait for their batch.
 	}
-	transitTime, repairTime := c.receiver.EstimateWorstListener()
+	transitTime, repairTime := c.uplink.EstimateWorstListener()
 	slack := subscription.PlayoutDeadline - transitTime - repairTime - repairReserve
 	frameCount := min(max(1+int(slack/wire.FrameDuration), minFramesPerDatagram), steadyFramesPerDatagram)
 	if sentCount < initialFrameCount {

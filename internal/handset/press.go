@@ -84,7 +84,7 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 		c.presses[slices.IndexFunc(c.presses, func(candidate *press) bool { return !candidate.isOpen() })].remove()
 	}
 	// Each hop shortens the lifetime by the uncertainty of its clock offset, which is its least delay.
-	transitTime, _ := c.receiver.EstimateWorstListener()
+	transitTime, _ := c.uplink.EstimateWorstListener()
 	frameLifetime := subscription.PlayoutDeadline + transitTime + expiryMargin
 	p := &press{call: c, id: id, phaseStart: c.getTime(), entry: &wire.FloorEntry{
 		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
@@ -178,7 +178,7 @@ func (p *press) startRelease() {
 
 // handleRouteChange makes a request known to a new controller without waiting for the next poll.
 func (p *press) handleRouteChange() {
-	if p.epoch != nil && p.exchange.AttemptCount() == 0 && p.call.receiver.Route().GetEpoch().Compare(p.epoch) > 0 {
+	if p.epoch != nil && p.exchange.AttemptCount() == 0 && p.call.subscription.Route().GetEpoch().Compare(p.epoch) > 0 {
 		p.exchange.Start(0)
 	}
 }

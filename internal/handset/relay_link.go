@@ -50,7 +50,7 @@ type relayLink struct {
 
 func (l *relayLink) handleOffer(server *transport.Session, offer *wire.RelayOffer) {
 	address, err := netip.ParseAddrPort(offer.Address)
-	if err != nil || offer.Version != wire.RelayVersion || server != l.call.receiver.GetPrimarySession() {
+	if err != nil || offer.Version != wire.RelayVersion || server != l.call.subscription.GetPrimarySession() {
 		return
 	}
 	l.disconnect()
@@ -72,7 +72,7 @@ func (l *relayLink) disconnect() {
 func (l *relayLink) reject() {
 	l.call.handset.stats.RelaysBypassed++
 	l.rejected = l.relay
-	l.call.receiver.RefreshParent(l.server.Peer().ID)
+	l.call.subscription.RefreshParent(l.server.Peer().ID)
 	l.disconnect()
 }
 
@@ -117,7 +117,7 @@ func (l *relayLink) attach() {
 	l.isReachable = true
 	l.timer.Stop()
 	l.call.receiver.SetRelayDelay(relayDelay)
-	l.call.receiver.RefreshParent(l.server.Peer().ID)
+	l.call.subscription.RefreshParent(l.server.Peer().ID)
 }
 
 func (l *relayLink) completeSubscribe(server wire.ID, request *wire.Subscribe) {
@@ -132,7 +132,7 @@ func (l *relayLink) completeSubscribe(server wire.ID, request *wire.Subscribe) {
 
 // handleSubscribeReply drops the relay once a server delivers directly.
 func (l *relayLink) handleSubscribeReply(server *transport.Session, reply *wire.SubscribeReply) {
-	if l.isReachable && !reply.IsRelayed && (server == l.server || server == l.call.receiver.GetPrimarySession()) {
+	if l.isReachable && !reply.IsRelayed && (server == l.server || server == l.call.subscription.GetPrimarySession()) {
 		l.disconnect()
 	}
 }

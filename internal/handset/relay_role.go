@@ -74,7 +74,7 @@ func (h *Handset) SetRelayFilter(filter func(message []byte, forward func([]byte
 // assignRelayCall offers the uplink to the first group that uses relays, and keeps it there.
 func (h *Handset) assignRelayCall() {
 	isEligible := func(candidate *call) bool {
-		return h.relay.config.UplinkBitsPerSecond > 0 && !candidate.hasLeft() && candidate.receiver.Route().GetUsesRelays()
+		return h.relay.config.UplinkBitsPerSecond > 0 && !candidate.hasLeft() && candidate.subscription.Route().GetUsesRelays()
 	}
 	if h.relay.call != nil && !isEligible(h.relay.call) {
 		h.relay.announceCapacity()
@@ -82,14 +82,14 @@ func (h *Handset) assignRelayCall() {
 	}
 	if index := slices.IndexFunc(h.calls, isEligible); index >= 0 && h.relay.call == nil {
 		h.relay.call, h.relay.childBitRate = h.calls[index], nominalChildBitRate
-		h.relay.call.receiver.Refresh()
+		h.relay.call.subscription.Refresh()
 	}
 }
 
 // announceCapacity tells the server of a changed capacity. The old one is served meanwhile.
 func (r *relayRole) announceCapacity() {
 	r.previousCall, r.departureEnd = r.call, r.call.getTime().Add(relayDepartureTime)
-	r.call.receiver.Refresh()
+	r.call.subscription.Refresh()
 }
 
 func (r *relayRole) isDeparting(c *call) bool {

@@ -46,7 +46,7 @@ func (s *burstSender) selectSoleForwarder(now clock.Time) {
 			forwarders = append(forwarders, forwarder)
 		}
 	}
-	if len(forwarders) == 1 && s.call.receiver.IsHealthyReplica(forwarders[0].server) {
+	if len(forwarders) == 1 && s.call.uplink.IsHealthyReplica(forwarders[0].server) {
 		s.soleForwarder = forwarders[0]
 		s.maxSaving = s.call.handset.pool.GetSession(s.soleForwarder.server).MinRoundTripTime().Truncate(time.Millisecond)
 	}

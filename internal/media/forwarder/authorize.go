@@ -160,7 +160,7 @@ func (t *stream) sendAuthorizeRequest(handsets [][]byte, isRepeated bool) {
 		}
 	}
 	request := &wire.AuthorizeRequest{Group: t.group.Bytes(), Handsets: handsets}
-	t.upstream.SendRequest(wire.KindAuthorizeRequest, request, parentIndex, isRepeated, transport.SendOptions{})
+	t.upstream.Uplink().SendRequest(wire.KindAuthorizeRequest, request, parentIndex, isRepeated, transport.SendOptions{})
 }
 
 func (s *Service) handleAuthorizeRequest(session *transport.Session, request *wire.AuthorizeRequest) {

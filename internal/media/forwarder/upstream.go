@@ -37,7 +37,7 @@ func (s *Service) registerUpstreamHandlers() {
 	})
 	subscription.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
 		if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
-			t.upstream.HandleTalkAck(session.Peer().ID, ack, 1)
+			t.upstream.Uplink().HandleTalkAck(session.Peer().ID, ack, 1)
 			ack.CopyCount = cmp.Or(ack.CopyCount, wire.AckAfterServerDelay)
 			subscription.SendRange(t.talker, wire.KindTalkAck, ack)
 		}
@@ -87,14 +87,15 @@ func (t *stream) updateUpstream() {
 	}
 	switch {
 	case t.upstream == nil && isNeeded:
-		t.upstream = subscription.NewReceiver(t.service.env, subscription.Config{
+		parents := subscription.NewSubscription(t.service.env, subscription.Config{
 			Group: t.group, Self: t.service.ring.SelfID(), Connector: upstreamConnector{t}, Link: t.service.link,
 			Discover: func(int) { t.subscribeToReplicas() },
 			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) {
 				request.Site, request.IsEntry = t.service.ring.Self().Site, t.usesFanoutServers()
 			},
 			OnChange: t.admitSubscribers,
-		}, &t.buffer)
+		})
+		t.upstream = subscription.NewReceiver(parents, &t.buffer)
 		t.offerLocalRoute()
 	case t.upstream == nil:
 	case t.getTime().Sub(t.upstreamNeededAt) > upstreamRetention:

@@ -7,6 +7,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
 	"ringtalk/internal/media/repair"
+	"ringtalk/internal/network/transport"
 )
 
 // Short names of the subscription modes.
@@ -76,3 +77,45 @@ func (p *parent) scheduleRefresh(now clock.Time) { p.nextSend, p.minNonce = now,
 // wasSuspended reports whether a Subscribe is so overdue that this node has not been running. Replies
 // that have waited meanwhile are outdated.
 func (p *parent) wasSuspended(now clock.Time) bool { return now.Sub(p.nextSend) > maxRetryInterval }
+
+// listCandidates returns the parents that satisfy isEligible, in the order of the route. The result is
+// valid until the next call.
+func (s *Subscription) listCandidates(isEligible func(*parent) bool) []path.Candidate {
+	s.candidates = s.candidates[:0]
+	for _, parent := range s.parents {
+		if isEligible(parent) {
+			s.candidates = append(s.candidates, path.Candidate{
+				Estimator: parent.Estimator, IsCutOff: parent.report.mayBeCutOff || !parent.isResponsive(), IsPartial: !parent.isConfirmed(),
+			})
+		}
+	}
+	return s.candidates
+}
+
+func (p *parent) hasSession() bool { return p.Session() != nil }
+
+func (s *Subscription) buildKey(kind wire.Kind, number uint64) path.RequestKey {
+	return path.RequestKey{Kind: kind, Group: s.config.Group, Number: number}
+}
+
+// GetPrimarySession returns the session to the parent that delivers a delegated group, or nil.
+func (s *Subscription) GetPrimarySession() *transport.Session {
+	if primary := s.getPrimary(); primary != nil {
+		return primary.Session()
+	}
+	return nil
+}
+
+// ProbeParents refreshes the parents together, at most once per maxRetryInterval. Their replies show
+// which of them is slow, cut off or restarted, long before the next regular refresh would.
+func (s *Subscription) ProbeParents() {
+	if now := s.env.Scheduler.Now(); now >= s.nextProbe {
+		s.nextProbe = now.Add(maxRetryInterval)
+		for _, parent := range s.parents {
+			if parent.unansweredCount == 0 {
+				parent.unansweredCount++ // The reason for the probe counts as a first attempt.
+				s.RefreshParent(parent.Peer())
+			}
+		}
+	}
+}

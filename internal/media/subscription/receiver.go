@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
-	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
 	"ringtalk/internal/network/transport"
@@ -39,10 +38,10 @@ type Receiver struct {
 	repair         repairState
 }
 
-// NewReceiver subscribes to config.Group.
-func NewReceiver(env machine.Environment, config Config, buffer *Buffer) *Receiver {
-	r := &Receiver{Subscription: NewSubscription(env, config), buffer: buffer}
-	r.repair.timer = env.Scheduler.NewTimer(r.requestRepair)
+// NewReceiver returns a receiver that owns subscription.
+func NewReceiver(subscription *Subscription, buffer *Buffer) *Receiver {
+	r := &Receiver{Subscription: subscription, buffer: buffer}
+	r.repair.timer = r.env.Scheduler.NewTimer(r.requestRepair)
 	return r
 }
 
