@@ -50,7 +50,7 @@ type relayLink struct {
 
 func (l *relayLink) handleOffer(server *transport.Session, offer *wire.RelayOffer) {
 	address, err := netip.ParseAddrPort(offer.Address)
-	if err != nil || offer.Version != wire.RelayVersion || server != l.call.subscription.GetPrimarySession() {
+	if err != nil || server != l.call.subscription.GetPrimarySession() {
 		return
 	}
 	l.disconnect()

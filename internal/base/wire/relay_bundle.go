@@ -4,8 +4,7 @@ package wire
 const KindRelayIntroduction Kind = 184
 
 const (
-	// RelayVersion identifies the algorithm of a ChildTag and the way in which a child connects to
-	// its relay. Nodes that send no version have CBC-MAC tags and no NAT traversal.
+	// RelayVersion is a constant of Subscribe and RelayOffer that nodes of ProtocolVersion1 require.
 	RelayVersion = 2
 	// MaxRelayChildren is the most listeners that one relay serves.
 	MaxRelayChildren = 8

@@ -99,7 +99,7 @@ type Subscribe struct {
 	SharingKey uint64 `protobuf:"fixed64,40,opt,name=sharing_key,json=sharingKey,proto3" json:"sharing_key,omitempty"`
 	// Identifies the handset among those.
 	SharingIndex uint32 `protobuf:"varint,41,opt,name=sharing_index,json=sharingIndex,proto3" json:"sharing_index,omitempty"`
-	// The handset's RelayVersion. A server uses it as a relay or as a child only if that is its own.
+	// Always RelayVersion.
 	RelayVersion  uint32 `protobuf:"varint,35,opt,name=relay_version,json=relayVersion,proto3" json:"relay_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -894,7 +894,7 @@ type RelayOffer struct {
 	Group   []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Relay   []byte                 `protobuf:"bytes,2,opt,name=relay,proto3" json:"relay,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// The server's RelayVersion. A handset ignores the offer unless that is its own.
+	// Always RelayVersion.
 	Version       uint32 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -108,24 +107,6 @@ func TestOffersResumeAtANewAddress(t *testing.T) {
 	f.InjectHandsetFault(workload.ActionRoam, f.members...).End()
 	f.RunFor(10 * time.Second)
 	require.Greater(t, f.measureRelayShare(), 0.7)
-}
-
-// Field 35 is the version in both Subscribe and RelayOffer. Zero is the same as an absent field.
-func TestNodesWithoutRelayVersionStayOnTheServer(t *testing.T) {
-	for name, isServerOld := range map[string]bool{"old_handsets": false, "old_servers": true} {
-		t.Run(name, func(t *testing.T) {
-			f := startNATCluster(t, netem.NATProfile{})
-			f.Filter = func(packet simnet.Packet) bool {
-				index := bytes.Index(packet.Datagram, []byte{0x98, 0x02, wire.RelayVersion})
-				if index >= 0 && f.isServer(packet.Source) == isServerOld {
-					packet.Datagram[index+2] = 0
-				}
-				return true
-			}
-			f.createIncidentWithRelays()
-			require.Zero(t, f.measureRelayShare())
-		})
-	}
 }
 
 func TestLongBatchesAreNotLate(t *testing.T) {
