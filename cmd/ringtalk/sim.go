@@ -45,7 +45,7 @@ func init() {
 	flags.StringVar(&options.workloadPath, "workload", "", "run this workload `file` instead of random scenarios")
 	flags.BoolVar(&options.isSilent, "no-frames", false, "with --workload: hold the floor without sending frames")
 	flags.BoolVar(&options.acceleration.IsParallel, "parallel-sites", false, "with --workload: use one core per site; presses and faults start up to 5 ms late")
-	flags.BoolVar(&options.acceleration.StubsCryptography, "stub-cryptography", false, "with --workload: skip key agreement, signature checks and encryption")
+	flags.BoolVar(&options.acceleration.StubsCryptography, "stub-cryptography", false, "skip key agreement, signature checks and encryption")
 	flags.StringVar(&options.reportPath, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&options.historyPath, "history", "", "write the history to this `file`")
 	flags.BoolVar(&options.isLogged, "log", false, "write faults, handset events and all nodes' logs to standard error")
@@ -101,7 +101,7 @@ func (f *simFlags) runWorkload(command *cobra.Command, output sim.Output) error 
 }
 
 func (f *simFlags) runSeed(command *cobra.Command, output sim.Output) (err error) {
-	result := sim.RunSeed(f.firstSeed, output)
+	result := sim.RunSeed(f.firstSeed, sim.SeedOptions{Output: output, StubsCryptography: f.acceleration.StubsCryptography})
 	if result.Report != nil {
 		err = publishVerdict(command, result.Report, f.reportPath)
 	}
@@ -114,7 +114,8 @@ func (f *simFlags) runSeed(command *cobra.Command, output sim.Output) (err error
 func (f *simFlags) runSeeds(command *cobra.Command) error {
 	const progressInterval = 1000
 	var totals sim.Totals
-	err := sim.RunSeeds(command.Context(), f.firstSeed, f.seedCount, f.workerCount, func(result sim.Result) {
+	options := sim.SeedOptions{StubsCryptography: f.acceleration.StubsCryptography}
+	err := sim.RunSeeds(command.Context(), f.firstSeed, f.seedCount, f.workerCount, options, func(result sim.Result) {
 		totals.AddResult(result)
 		if result.Err != nil {
 			fmt.Fprintf(command.OutOrStdout(), "seed %d: %v\n", result.Seed, result.Err)
@@ -125,7 +126,7 @@ func (f *simFlags) runSeeds(command *cobra.Command) error {
 	})
 	fmt.Fprint(command.OutOrStdout(), totals.FormatSummary())
 	if totals.FailureCount > 0 {
-		return fmt.Errorf("%w: %d seeds failed; reproduce one with: ringtalk sim --seed SEED --log", errViolation, totals.FailureCount)
+		return fmt.Errorf("%w: %d seeds failed; to reproduce one, replace --count by --seed SEED --log", errViolation, totals.FailureCount)
 	}
 	return err
 }

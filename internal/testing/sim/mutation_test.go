@@ -34,7 +34,7 @@ func TestRemovedMechanismCausesViolation(t *testing.T) {
 			seed := findViolatingSeed(t, expectedRule)
 			mutation.Remove("")
 			require.NotZero(t, seed, "no %s violation in %d seeds", expectedRule, maxMutationSeeds)
-			require.NoError(t, RunSeed(seed, Output{}).Err)
+			require.NoError(t, RunSeed(seed, SeedOptions{}).Err)
 		})
 	}
 }
@@ -43,7 +43,7 @@ func TestRemovedMechanismCausesViolation(t *testing.T) {
 func findViolatingSeed(t *testing.T, rule string) (seed uint64) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_ = RunSeeds(ctx, 1, maxMutationSeeds, runtime.GOMAXPROCS(0), func(result Result) {
+	_ = RunSeeds(ctx, 1, maxMutationSeeds, runtime.GOMAXPROCS(0), SeedOptions{}, func(result Result) {
 		if result.Report == nil || (seed != 0 && seed < result.Seed) {
 			return
 		}

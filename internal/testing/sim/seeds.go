@@ -28,21 +28,29 @@ type Result struct {
 	Coverage map[string]int
 }
 
+// SeedOptions applies to random scenarios.
+type SeedOptions struct {
+	Output
+	// StubsCryptography is that of Acceleration.
+	StubsCryptography bool
+}
+
 // RunSeed runs the random scenario that seed determines.
-func RunSeed(seed uint64, output Output) (result Result) {
+func RunSeed(seed uint64, options SeedOptions) (result Result) {
 	result = Result{Seed: seed, Coverage: map[string]int{}}
 	defer func() {
 		if cause := recover(); cause != nil {
 			result.Err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	result.Err = runScenario(&result, output)
+	result.Err = runScenario(&result, options)
 	return result
 }
 
-func runScenario(result *Result, output Output) error {
+func runScenario(result *Result, options SeedOptions) error {
 	random := rand.New(rand.NewPCG(result.Seed, 0))
-	config := sampleConfig(result.Seed, random, output)
+	config := sampleConfig(result.Seed, random, options.Output)
+	config.StubsCryptography = options.StubsCryptography
 	kind := selectKind(result.Seed)
 	config.CatchUp = result.Seed%2 == 0 && kind != kindRecovery
 	if kind == kindLargeRing {
@@ -84,13 +92,13 @@ func runScenario(result *Result, output Output) error {
 
 // RunSeeds runs seedCount scenarios from firstSeed on workerCount goroutines, and passes each result
 // to handle, one at a time. It starts no scenario after ctx is done, and then returns its error.
-func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, workerCount int, handle func(Result)) error {
+func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, workerCount int, options SeedOptions, handle func(Result)) error {
 	var workers errgroup.Group
 	var handleMutex sync.Mutex
 	workers.SetLimit(workerCount)
 	for offset := uint64(0); offset < seedCount && ctx.Err() == nil; offset++ {
 		workers.Go(func() error {
-			result := RunSeed(firstSeed+offset, Output{})
+			result := RunSeed(firstSeed+offset, options)
 			handleMutex.Lock()
 			defer handleMutex.Unlock()
 			handle(result)

@@ -16,7 +16,7 @@ const fixedSeedCount = 120
 
 func TestFixedSeedsPassAndCoverEveryFault(t *testing.T) {
 	var totals Totals
-	require.NoError(t, RunSeeds(t.Context(), 1, fixedSeedCount, runtime.GOMAXPROCS(0), func(result Result) {
+	require.NoError(t, RunSeeds(t.Context(), 1, fixedSeedCount, runtime.GOMAXPROCS(0), SeedOptions{}, func(result Result) {
 		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --seed %d --log", result.Seed)
 		totals.AddResult(result)
 	}))
@@ -41,7 +41,7 @@ func TestFixedSeedsPassAndCoverEveryFault(t *testing.T) {
 
 func TestSeedReproducesExecution(t *testing.T) {
 	for seed := range uint64(12) {
-		first, second := RunSeed(seed, Output{}), RunSeed(seed, Output{Log: io.Discard})
+		first, second := RunSeed(seed, SeedOptions{}), RunSeed(seed, SeedOptions{Output: Output{Log: io.Discard}})
 		require.NotZero(t, first.Fingerprint)
 		require.Equal(t, first, second, "seed %d", seed)
 	}
