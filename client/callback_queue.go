@@ -9,7 +9,7 @@ import (
 const (
 	// maxPendingCallbacks bounds the events and frames that wait for Handset.Run.
 	maxPendingCallbacks = 1024
-	// maxPendingFrames is the queue length from which frames are dropped, to keep room for events.
+	// maxPendingFrames is the queue length from which frames are dropped, to keep capacity for events.
 	// It holds the unexpired frames of 25 simultaneous bursts.
 	maxPendingFrames = 512
 )
@@ -49,7 +49,7 @@ func (q *callbackQueue) pushEvent(now Time, event Event) bool {
 	}
 }
 
-// pushFrame returns false if the queue has no room for frames.
+// pushFrame returns false if the queue has no capacity for frames.
 func (q *callbackQueue) pushFrame(now Time, frame Frame) bool {
 	frame.Payload = bytes.Clone(frame.Payload)
 	return q.pushAudio(&pendingCallback{queuedAt: now, frame: frame})

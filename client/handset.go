@@ -83,7 +83,7 @@ func (h *Handset) Run(ctx context.Context) error {
 			if isDropped := h.callbacks.deliver(Now(), callback); isDropped {
 				h.ReportUnheard(callback.frame.Group, callback.frame.Token, ReasonFramesLost)
 			}
-		case <-h.loop.stopped:
+		case <-h.loop.lifetime.Done():
 			if len(h.callbacks.pending) == 0 {
 				h.Close()
 				return h.closeCause
@@ -164,7 +164,7 @@ func (h *Handset) closeWithCause(cause error) {
 		h.runOnLoop(func() { h.inline.Close(func() { close(departed) }) })
 		select {
 		case <-departed:
-		case <-h.loop.stopped:
+		case <-h.loop.lifetime.Done():
 		}
 		h.inline.alarmSaver.flush()
 		h.closeCause = errors.Join(cause, h.loop.Close(h.inline))

@@ -9,22 +9,8 @@ import (
 	"time"
 
 	"ringtalk/internal/handset"
-	"ringtalk/internal/handset/testhook"
 	"ringtalk/internal/network/eventloop"
 )
-
-func init() {
-	testhook.StartLoop = func(config eventloop.Config) (any, error) { return startLoop(config) }
-	testhook.AddHandset = func(loop, config any, port eventloop.PortConfig) (any, testhook.Parts, error) {
-		impaired := config.(Config)
-		impaired.DisableFallback = true // A tunnel would bypass the port's impairment.
-		inline, err := loop.(*Loop).addHandset(impaired, port)
-		if err != nil {
-			return nil, testhook.Parts{}, err
-		}
-		return inline, testhook.Parts{Core: inline.core, Port: inline.port}, nil
-	}
-}
 
 // LoopConfig configures a Loop. The zero value is valid.
 type LoopConfig struct {

@@ -5,27 +5,25 @@ import "context"
 // loopShare is one Handset's use of a Loop, which can end before the loop does.
 type loopShare struct {
 	loop *Loop
-	// stopped is closed by Close, or when the loop stops.
-	stopped <-chan struct{}
-	stop    context.CancelFunc
+	// lifetime ends with Close, or when the loop stops.
+	lifetime context.Context
+	stop     context.CancelFunc
 	// isExclusive means that the loop was started for this handset, and stops with it.
 	isExclusive bool
 }
 
 func newLoopShare(loop *Loop, isExclusive bool) *loopShare {
 	lifetime, stop := context.WithCancel(loop.lifetime)
-	return &loopShare{loop: loop, stopped: lifetime.Done(), stop: stop, isExclusive: isExclusive}
+	return &loopShare{loop: loop, lifetime: lifetime, stop: stop, isExclusive: isExclusive}
 }
 
 // Call is Loop.Call until Close, and returns ErrClosed afterwards.
 func (s *loopShare) Call(operation func() error) error {
 	return s.loop.Call(func() error {
-		select {
-		case <-s.stopped:
+		if s.lifetime.Err() != nil {
 			return ErrClosed
-		default:
-			return operation()
 		}
+		return operation()
 	})
 }
 

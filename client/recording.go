@@ -29,7 +29,7 @@ const (
 // confirmation, or was closed. Its next run then continues from Config.BurstStore.
 const (
 	ReasonRecordingOff  = Reason(recordingclient.ReasonRecordingOff)  // The group's retention is off.
-	ReasonDiskFull      = Reason(recordingclient.ReasonDiskFull)      // No two sites have room.
+	ReasonDiskFull      = Reason(recordingclient.ReasonDiskFull)      // No two sites have free space.
 	ReasonIncomplete    = Reason(recordingclient.ReasonIncomplete)    // Frames sent through another gateway are missing.
 	ReasonTooLarge      = Reason(recordingclient.ReasonTooLarge)      // The burst exceeds 32 MiB.
 	ReasonUploadRefused = Reason(recordingclient.ReasonUploadRefused) // No server knows the hold, or the frames exceed it.
@@ -242,7 +242,7 @@ func awaitResult[T any](
 	select {
 	case finished := <-results:
 		return finished.value, finished.err
-	case <-h.loop.stopped:
+	case <-h.loop.lifetime.Done():
 		return value, ErrClosed
 	case <-ctx.Done():
 		h.runOnLoop(cancel)

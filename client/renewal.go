@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -55,11 +56,7 @@ func (c *RenewalConfig) validate() (err error) {
 // renewAutomatically renews the certificate whenever that is due, until the handset is closed or
 // the certificate can no longer be renewed. Sessions, subscriptions and a held floor continue.
 func (h *Handset) renewAutomatically(config Config) {
-	ctx, cancel := context.WithCancel(context.Background())
-	go func() {
-		<-h.loop.stopped
-		cancel()
-	}()
+	ctx := h.loop.lifetime
 	current, retryInterval := config.Credentials, time.Duration(0)
 	renew := func() (*Credentials, error) { return Renew(ctx, config.Renewal.EnrollmentConfig, current) }
 	usesHTTPS := len(config.Renewal.URLs) > 0
@@ -136,16 +133,12 @@ func (h *Handset) waitUntilRenewalDue(current *Credentials, minDelay time.Durati
 	// The random part spreads the renewals of handsets that enrolled together.
 	dueAt := current.IssuedAt.Add(lifetime/2 + rand.N(lifetime/6))
 	checkInterval := min(renewalCheckInterval, lifetime/20)
-	for delay := minDelay; ; delay = checkInterval {
-		select {
-		case <-h.loop.stopped:
-			return false
-		case <-time.After(delay):
-		}
+	for delay := minDelay; clock.Sleep(h.loop.lifetime, delay); delay = checkInterval {
 		if time.Now().After(dueAt) || followsRole && h.hasOtherRole(current) {
 			return true
 		}
 	}
+	return false
 }
 
 func (h *Handset) hasOtherRole(current *Credentials) bool {

@@ -102,7 +102,7 @@ func (f *benchOutputFlags) publish(command *cobra.Command, buildReport func() (*
 	if err != nil {
 		return err
 	}
-	if err = publishVerdict(command, report, f.reportPath); !report.Valid && (err == nil || errors.Is(err, errViolation)) {
+	if err = publishReport(command, report, f.reportPath); !report.Valid && (err == nil || errors.Is(err, errViolation)) {
 		return fmt.Errorf("invalid run: %s", report.InvalidReasons[0])
 	}
 	return err

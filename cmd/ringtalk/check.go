@@ -24,7 +24,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return publishVerdict(command, report, reportPath)
+			return publishReport(command, report, reportPath)
 		},
 	}
 	command.Flags().DurationVar(&options.ClockError, "clock-error", 0, "bound on the difference between the recorders' clocks")
@@ -32,15 +32,15 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-// verdict is a report that includes a checker.Report.
-type verdict interface {
+// checkedReport is a report that includes a checker.Report.
+type checkedReport interface {
 	FormatSummary() string
 	CountViolations() int
 }
 
-// publishVerdict prints the summary, writes the report unless reportPath is empty, and returns
+// publishReport prints the summary, writes the report unless reportPath is empty, and returns
 // errViolation if a promise was violated.
-func publishVerdict(command *cobra.Command, report verdict, reportPath string) error {
+func publishReport(command *cobra.Command, report checkedReport, reportPath string) error {
 	fmt.Fprint(command.OutOrStdout(), report.FormatSummary())
 	if reportPath != "" {
 		encoded, err := json.MarshalIndent(report, "", "  ")

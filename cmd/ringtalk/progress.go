@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"io"
-	"sync"
+	"strconv"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"ringtalk/internal/server/admin"
 )
@@ -13,19 +15,13 @@ import (
 const progressInterval = time.Second
 
 func newProgressPrinter(output io.Writer) func(admin.Progress) {
-	var mutex sync.Mutex
-	printedAt := time.Now()
+	limit := rate.Sometimes{Interval: progressInterval}
+	limit.Do(func() {}) // The first call always runs.
 	return func(progress admin.Progress) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if time.Since(printedAt) < progressInterval {
-			return
+		count := strconv.Itoa(progress.DoneCount)
+		if progress.TotalCount != 0 {
+			count += " of " + strconv.Itoa(progress.TotalCount)
 		}
-		printedAt = time.Now()
-		if progress.TotalCount == 0 {
-			fmt.Fprintf(output, "%s %d %s\n", progress.Verb, progress.DoneCount, progress.Unit)
-		} else {
-			fmt.Fprintf(output, "%s %d of %d %s\n", progress.Verb, progress.DoneCount, progress.TotalCount, progress.Unit)
-		}
+		limit.Do(func() { fmt.Fprintln(output, progress.Verb, count, progress.Unit) })
 	}
 }

@@ -97,13 +97,13 @@ func (f *simFlags) runWorkload(command *cobra.Command, output sim.Output) error 
 	if err != nil {
 		return err
 	}
-	return publishVerdict(command, report, f.reportPath)
+	return publishReport(command, report, f.reportPath)
 }
 
 func (f *simFlags) runSeed(command *cobra.Command, output sim.Output) (err error) {
 	result := sim.RunSeed(f.firstSeed, sim.SeedOptions{Output: output, StubsCryptography: f.acceleration.StubsCryptography})
 	if result.Report != nil {
-		err = publishVerdict(command, result.Report, f.reportPath)
+		err = publishReport(command, result.Report, f.reportPath)
 	}
 	if result.Err != nil {
 		return fmt.Errorf("%w: seed %d: %w", errViolation, result.Seed, result.Err)

@@ -31,7 +31,7 @@ func isHostPermitted(authority *x509.Certificate, host string) bool {
 }
 
 // permitServers extends the name constraints of authority to the domain or network of each server,
-// which leaves room for further servers, and reports whether they changed.
+// which also covers further servers, and reports whether they changed.
 func permitServers(authority *x509.Certificate, servers []ServerSpec) (isWidened bool) {
 	// Each kind of name needs an entry, because a kind without one is unconstrained.
 	hosts := []string{"localhost", "127.0.0.1"}

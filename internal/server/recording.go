@@ -19,7 +19,7 @@ func (s *server) newRecordingVolume() *archive.DiskVolume {
 func sampleRecordings(n *node.Node) []sample {
 	stats := n.Recordings.Stats()
 	return []sample{
-		newSample("recording_disk_full", countIf(stats.IsDiskFull), "1 if this server has no room for recordings."),
+		newSample("recording_disk_full", countIf(stats.IsDiskFull), "1 if this server has no free space for recordings."),
 		newSample("recording_memory_bytes", stats.MemoryBytes, "Audio of recent bursts in memory."),
 		newSample("recording_repairs_pending", stats.PendingRepairCount, "Passes that must still confirm or restore copies."),
 		newSample("recording_repair_pending_bytes", stats.PendingRepairBytes, "Audio that must still be copied."),

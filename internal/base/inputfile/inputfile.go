@@ -2,10 +2,13 @@
 package inputfile
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -38,4 +41,20 @@ func ReadText(path string) ([]byte, error) {
 		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	}
 	return content, err
+}
+
+// DecodeYAML decodes content into value. An unknown key is an error.
+func DecodeYAML(content []byte, value any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	return decoder.Decode(value)
+}
+
+// ResolvePaths makes each relative path in fields start at the directory of configPath. Empty fields stay empty.
+func ResolvePaths(configPath string, fields ...*string) {
+	for _, field := range fields {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(configPath), *field)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/clock"
 )
 
 const (
@@ -18,10 +19,10 @@ const (
 
 // leaveRepeatedly leaves the group from time to time, and asks for what was said meanwhile.
 func (c *crew) leaveRepeatedly(ctx context.Context, handset *client.Handset) {
-	for pause := time.Second; sleep(ctx, pause); pause = absencePeriod - absenceDuration {
+	for pause := time.Second; clock.Sleep(ctx, pause); pause = absencePeriod - absenceDuration {
 		c.logger.Printf("%-12s %s leaves the group for %v", c.group, c.name, absenceDuration)
 		handset.Leave(c.group)
-		if !sleep(ctx, absenceDuration) {
+		if !clock.Sleep(ctx, absenceDuration) {
 			return
 		}
 		handset.ReportMissedAfter(c.group, c.lastToken.Load())
@@ -47,15 +48,5 @@ func (c *crew) replayMissedBursts(ctx context.Context, handset *client.Handset) 
 		case <-ctx.Done():
 		case <-c.replayEnds:
 		}
-	}
-}
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

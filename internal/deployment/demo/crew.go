@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment/localcluster"
 )
@@ -104,7 +105,7 @@ func (c *crew) handleEvent(event client.Event) {
 }
 
 func (c *crew) talkRepeatedly(ctx context.Context, handset *client.Handset, frames [][]byte) {
-	for pause := time.Duration(c.index+1) * time.Second; sleep(ctx, pause); pause = rand.N(maxPause) + time.Second {
+	for pause := time.Duration(c.index+1) * time.Second; clock.Sleep(ctx, pause); pause = rand.N(maxPause) + time.Second {
 		if _, err := handset.Press(c.group, client.PriorityNormal); err != nil {
 			continue
 		}

@@ -23,20 +23,15 @@ import (
 
 const bootstrapCount = 3
 
-// Config describes a cluster. Open uses only the fields up to Environment.
+// Config describes a cluster. Open uses only the fields up to CoreCount.
 type Config struct {
 	// Directory is the overlay directory. For Start it must be empty or absent.
 	Directory string
 	// Binary is the path of the ringtalk executable. Empty means the running executable.
 	Binary string
-	// CommandPrefix precedes each server's command line, as in {"taskset", "-c", "0-3"}. The
-	// command must replace itself with the server.
-	CommandPrefix []string
 	// CoreCount, if not zero, pins each server to this many cores. Servers share cores only if the
 	// host has too few.
 	CoreCount int
-	// Environment holds further KEY=VALUE pairs for the servers.
-	Environment []string
 
 	// The servers are named by FormatServerName, and server i is in site i modulo SiteCount.
 	ServerCount int

@@ -9,12 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/serverconfig"
 )
@@ -88,10 +88,9 @@ func (s *Server) Start() error {
 		return err
 	}
 	defer logFile.Close()
-	arguments := slices.Concat(s.config.CommandPrefix, []string{s.config.Binary, "server", "--config", s.ConfigPath, "--exit-on-stdin-close"})
-	command := exec.Command(arguments[0], arguments[1:]...)
+	command := exec.Command(s.config.Binary, "server", "--config", s.ConfigPath, "--exit-on-stdin-close")
 	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = slices.Concat(os.Environ(), []string{"RUNTIME_DIRECTORY=run"}, s.config.Environment)
+	command.Env = append(os.Environ(), "RUNTIME_DIRECTORY=run")
 	// In its own process group the server does not receive the terminal's SIGINT.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	// The pipe closes when this process ends in any way, so no server outlives it.
@@ -206,10 +205,8 @@ func (s *Server) waitUntilReady(ctx context.Context, checkProcesses func() error
 		if err := checkProcesses(); err != nil || readinessErr == nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%s is not ready (log in %s): %w: %w", s.Name, s.LogPath, ctx.Err(), readinessErr)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/emiago/sipgo/sip"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/gateway/sip/media"
 )
 
@@ -40,12 +41,7 @@ func (c *call) runDialog(invite sip.ServerTransaction, response *sip.Response) {
 // probeCaller returns when the call has ended, or when the caller is unreachable or has lost the
 // dialog. A media timeout cannot detect that, because a listening console may send no RTP for hours.
 func (c *call) probeCaller() error {
-	for {
-		select {
-		case <-c.ctx.Done():
-			return c.ctx.Err()
-		case <-time.After(probeInterval):
-		}
+	for clock.Sleep(c.ctx, probeInterval) {
 		response, err := c.dialog.Do(c.ctx, sip.NewRequest(sip.OPTIONS, c.dialog.InviteRequest.Contact().Address))
 		if response == nil {
 			// A NAT may have dropped only the binding for SIP, which is idle during a call.
@@ -58,6 +54,7 @@ func (c *call) probeCaller() error {
 			return fmt.Errorf("the caller answered OPTIONS with status %d", status)
 		}
 	}
+	return c.ctx.Err()
 }
 
 // handleRequest processes an ACK, BYE, INFO or re-INVITE of the dialog.

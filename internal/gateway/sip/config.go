@@ -1,18 +1,14 @@
 package sip
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
-	"path/filepath"
 
 	"ringtalk/internal/base/inputfile"
-
-	"go.yaml.in/yaml/v3"
 )
 
 const (
@@ -61,19 +57,12 @@ func LoadConfig(path string) (config Config, err error) {
 	if err != nil {
 		return config, fmt.Errorf("read SIP configuration: %w", err)
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&config); err != nil {
+	if err := inputfile.DecodeYAML(content, &config); err != nil {
 		return config, fmt.Errorf("SIP configuration %s: %w", path, err)
 	}
-	resolvePath := func(field *string) {
-		if *field != "" && !filepath.IsAbs(*field) {
-			*field = filepath.Join(filepath.Dir(path), *field)
-		}
-	}
-	resolvePath(&config.TLSAuthorityFile)
+	inputfile.ResolvePaths(path, &config.TLSAuthorityFile)
 	for index := range config.Accounts {
-		resolvePath(&config.Accounts[index].CredentialsFile)
+		inputfile.ResolvePaths(path, &config.Accounts[index].CredentialsFile)
 	}
 	return config, nil
 }

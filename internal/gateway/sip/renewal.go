@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -48,10 +49,8 @@ func (s *sharedHandset) renewWhileIdle(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("certificate renewal failed", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, checkInterval) {
 			return
-		case <-time.After(checkInterval):
 		}
 	}
 }
@@ -74,9 +73,6 @@ func (s *sharedHandset) renewIfDue(ctx context.Context) (checkInterval time.Dura
 		return checkInterval, err
 	}
 	defer s.detachListener(listener)
-	select {
-	case <-ctx.Done():
-	case <-time.After(renewalConnectionTime):
-	}
+	clock.Sleep(ctx, renewalConnectionTime)
 	return checkInterval, nil
 }

@@ -13,9 +13,10 @@ type Parts struct {
 	Port *eventloop.Port
 }
 
-// AddHandset is client.Loop.AddHandset with a full port configuration. Package client sets it.
-// loop is a *client.Loop, config a client.Config, and inline a *client.InlineHandset.
-var AddHandset func(loop, config any, port eventloop.PortConfig) (inline any, parts Parts, err error)
-
-// StartLoop is client.StartLoop with a full loop configuration. Package client sets it. loop is a *client.Loop.
-var StartLoop func(config eventloop.Config) (loop any, err error)
+// Hooks is the result of client.TestHooks. The type parameters stand for types of client, which imports this package.
+type Hooks[Loop, Config, InlineHandset any] struct {
+	// StartLoop is client.StartLoop with a full loop configuration.
+	StartLoop func(eventloop.Config) (*Loop, error)
+	// AddHandset is client.Loop.AddHandset with a full port configuration.
+	AddHandset func(*Loop, Config, eventloop.PortConfig) (*InlineHandset, Parts, error)
+}

@@ -13,7 +13,7 @@ type PacketLimit struct {
 	idleAt time.Duration
 }
 
-// Transmit returns how long a datagram waits for the link, and whether it found room in the queue.
+// Transmit returns how long a datagram waits for the link, and whether it fits in the queue.
 func (l *PacketLimit) Transmit(now time.Duration) (wait time.Duration, isDelivered bool) {
 	if l.PacketsPerSecond == 0 {
 		return 0, true

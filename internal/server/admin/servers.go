@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/httpapi"
@@ -110,10 +111,8 @@ func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(o
 				onProgress(status)
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, drainPollInterval) {
 			return fmt.Errorf("server %s is still draining, with %d replicas: %w", name, status.ReplicaCount, ctx.Err())
-		case <-time.After(drainPollInterval):
 		}
 	}
 	return err

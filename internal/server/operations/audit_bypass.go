@@ -13,8 +13,8 @@ const (
 	auditImportMethod method[[]audit.Entry, struct{}] = "audit_import"
 
 	bypassInterval = time.Second
-	// writeVerdictDelay is the age at which a record is stored, unless the store reports a fault.
-	writeVerdictDelay = 4 * time.Second
+	// maxWriteDuration is the age at which a record is stored, unless the store reports a fault.
+	maxWriteDuration = 4 * time.Second
 	// Beyond maxBypassCount, records wait only in the archive's own queue.
 	maxBypassCount   = 1 << 16
 	bypassBatchCount = 256
@@ -77,7 +77,7 @@ func (b *auditBypass) checkStore() {
 		b.sendBatch()
 	default:
 		b.recent = slices.DeleteFunc(b.recent, func(recent recentRecord) bool {
-			return b.service.Archive.IsFlushed() || b.service.env.Scheduler.Since(recent.appendedAt) > writeVerdictDelay
+			return b.service.Archive.IsFlushed() || b.service.env.Scheduler.Since(recent.appendedAt) > maxWriteDuration
 		})
 	}
 }

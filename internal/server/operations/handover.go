@@ -137,14 +137,14 @@ func (s *Service) pollHandover() {
 		s.emptySince = 0
 	case s.emptySince == 0:
 		s.emptySince = s.env.Scheduler.Now()
-	case state == overlay.StateDraining && s.hasWitness() && s.IsHandedOver():
+	case state == overlay.StateDraining && s.reachesActiveServer() && s.IsHandedOver():
 		s.changeState(overlay.StateLeft)
 	}
 }
 
-// hasWitness probes an active server and reports whether it has answered recently. Without one,
+// reachesActiveServer probes an active server and reports whether it has answered recently. Without one,
 // nobody would learn that this server has left, and placement would count on it until the hold-down.
-func (s *Service) hasWitness() bool {
+func (s *Service) reachesActiveServer() bool {
 	successors := s.Overlay.ListSuccessors(s.Overlay.SelfID(), "", 1)
 	if len(successors) == 0 {
 		return false

@@ -2,11 +2,9 @@
 package serverconfig
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -101,24 +99,15 @@ func Load(path string) (Config, error) {
 		return Config{}, fmt.Errorf("configuration %s: %w", path, err)
 	}
 	config.RuntimeDirectory = cmp.Or(config.RuntimeDirectory, os.Getenv("RUNTIME_DIRECTORY"))
-	for _, field := range []*string{
-		&config.CredentialsFile, &config.AuthorityFile, &config.DataDirectory, &config.RuntimeDirectory,
-		&config.RecordingDirectory,
-		&config.HTTP.CertificateFile, &config.HTTP.KeyFile,
-	} {
-		if *field != "" && !filepath.IsAbs(*field) {
-			*field = filepath.Join(filepath.Dir(path), *field)
-		}
-	}
+	inputfile.ResolvePaths(path, &config.CredentialsFile, &config.AuthorityFile, &config.DataDirectory,
+		&config.RuntimeDirectory, &config.RecordingDirectory, &config.HTTP.CertificateFile, &config.HTTP.KeyFile)
 	return config, config.Validate()
 }
 
 // Parse decodes and validates YAML. An unknown key is an error.
 func Parse(content []byte) (Config, error) {
 	var config Config
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&config); err != nil {
+	if err := inputfile.DecodeYAML(content, &config); err != nil {
 		return Config{}, err
 	}
 	return config, config.Validate()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/admin"
 )
@@ -49,13 +50,8 @@ func New(cluster *localcluster.Cluster) (*Pool, error) {
 func (p *Pool) Call(ctx context.Context, attemptTimeout time.Duration, operation func(context.Context, *admin.Client) error) error {
 	for {
 		err := p.CallOnce(ctx, attemptTimeout, operation)
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
+		if err == nil || !clock.Sleep(ctx, retryInterval) {
 			return err
-		case <-time.After(retryInterval):
 		}
 	}
 }

@@ -42,12 +42,12 @@ func (d *udpDevice) SetPaused(isPaused bool) {
 }
 
 func (h *simulatedHandset) startUDPDevice(config client.Config) (*udpDevice, error) {
-	added, parts, err := testhook.AddHandset(h.shard.loop, config, h.buildPortConfig(0))
+	added, parts, err := client.TestHooks().AddHandset(h.shard.loop, config, h.buildPortConfig(0))
 	if err != nil {
 		return nil, err
 	}
 	h.registerAddress(parts.Port.Address())
-	return &udpDevice{added.(*client.InlineHandset), parts}, nil
+	return &udpDevice{added, parts}, nil
 }
 
 func (h *simulatedHandset) startDevice() (_ device, err error) {

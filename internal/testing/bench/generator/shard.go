@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"ringtalk/client"
-	"ringtalk/internal/handset/testhook"
 	"ringtalk/internal/network/eventloop"
 )
 
@@ -36,15 +35,11 @@ type shard struct {
 }
 
 func startShard(generator *Generator) (*shard, error) {
-	loop, err := testhook.StartLoop(eventloop.Config{CoalesceInterval: coalesceInterval, IsDedicated: true})
+	loop, err := client.TestHooks().StartLoop(eventloop.Config{CoalesceInterval: coalesceInterval, IsDedicated: true})
 	if err != nil {
 		return nil, err
 	}
-	return &shard{
-		generator: generator,
-		loop:      loop.(*client.Loop),
-		siteCache: map[netip.AddrPort]int{},
-	}, nil
+	return &shard{generator: generator, loop: loop, siteCache: map[netip.AddrPort]int{}}, nil
 }
 
 // call runs operation on the loop. If the loop has failed, Generator.Close returns its error.

@@ -32,11 +32,5 @@ func (c Clock) ReadPlanTime() time.Duration { return eventloop.Now().Sub(c.LoadS
 
 // SleepUntil waits for a plan time. It returns false if ctx ends first.
 func (c Clock) SleepUntil(ctx context.Context, planTime time.Duration) bool {
-	if remaining := planTime - c.ReadPlanTime(); remaining > 0 {
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return clock.Sleep(ctx, planTime-c.ReadPlanTime())
 }
