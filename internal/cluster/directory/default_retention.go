@@ -30,6 +30,9 @@ func (s *Service) ResolveRetention(retention Retention) time.Duration {
 	return retention.Resolve(resolveDefault(s.getDefaultRetention()))
 }
 
+// OnDefaultRetentionRaise sets the function that runs when this server learns of a longer retention of the overlay.
+func (s *Service) OnDefaultRetentionRaise(handle func()) { s.handleRetentionRaise = handle }
+
 func (s *Service) newRetentionEntries(retention Retention, version uint64) []*wire.Revocation {
 	longest := max(s.getDefaultRetention().GetLongestS(), int64(s.ResolveRetention(RetentionDefault)/time.Second))
 	setting := &wire.DefaultRetention{CurrentS: int64(retention), LongestS: longest}

@@ -48,7 +48,7 @@ func (s *Service) RestoreRevocations(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, &list); err != nil {
 		return err
 	}
-	s.revocations.adoptList(&list)
+	s.revocations.mergeList(&list)
 	s.revocations.provisionalUntil = s.env.Scheduler.Now().Add(storedListGracePeriod)
 	return nil
 }
@@ -164,7 +164,16 @@ func (c *revocationCache) handleList(session *transport.Session, list *wire.Revo
 	session.SendProto(wire.KindRevocationStatus, c.newStatus(false))
 }
 
+// adoptList merges a list that may have news for this server.
 func (c *revocationCache) adoptList(list *wire.RevocationList) {
+	s := c.service
+	previous := s.ResolveRetention(RetentionDefault)
+	if c.mergeList(list); s.ResolveRetention(RetentionDefault) > previous && s.handleRetentionRaise != nil {
+		s.handleRetentionRaise()
+	}
+}
+
+func (c *revocationCache) mergeList(list *wire.RevocationList) {
 	isComplete := list.BaseVersion == 0
 	hasBase := list.Revision.GetGeneration() == c.revision.GetGeneration() && list.BaseVersion <= c.revision.GetVersion()
 	isAdvancing := list.Revision.IsAfter(c.revision) && (isComplete || hasBase)

@@ -34,6 +34,8 @@ type Service struct {
 	submitObservers []func(GroupChange)
 	readAudit       func(audit.Filter, func(audit.Page, error))
 	auditObservers  []func(*wire.AuditRecord)
+	// handleRetentionRaise may be nil.
+	handleRetentionRaise func()
 
 	outboxSender     *outboxSender
 	registrar        *registrar

@@ -136,6 +136,9 @@ func (t *transaction) applyRejoins(group *Group, addedVersions map[string]uint64
 	return details
 }
 
+// HadVersion reports whether a version of the group's name belongs to this incarnation, and not to an earlier one.
+func (g *Group) HadVersion(version uint64) bool { return version >= uint64(g.createdAtMillis)*1000 }
+
 // listMembersAt returns the sorted names of those that were members at version.
 func (g *Group) listMembersAt(version uint64) (names []string) {
 	for id, member := range g.members {

@@ -5,6 +5,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 )
 
 // burst is what the server has in memory of one hold.
@@ -104,10 +105,32 @@ func (b *burst) mergeAudio(info *wire.BurstInfo, audio []byte) error {
 
 // applyRaisedRetention extends the burst if the local replica has a longer retention than the grant had.
 func (b *burst) applyRaisedRetention() {
-	groups := b.service.layers.Directory
-	if group := groups.GetGroup(b.group.id); group != nil && b.info.IsRecorded() {
-		retainedUntil := b.info.StartedAtMs + groups.ResolveRetention(group.Retention).Milliseconds()
-		b.info.ExpiresAtMs = max(b.info.ExpiresAtMs, retainedUntil)
+	if expiresAt, isKnown := b.service.computeLocalExpiry(b.info); isKnown {
+		b.extendExpiry(expiresAt)
+	}
+}
+
+// confirmExpiry reads the retention from the range if the burst seems to have expired, since it may have been raised.
+func (b *burst) confirmExpiry(done func(wire.RecordingRefusal)) {
+	s := b.service
+	if !s.hasExpired(b.info) {
+		done(accepted)
+		return
+	}
+	s.layers.Directory.FetchAccessHistory(b.group.id, nil, func(access directory.RecordingAccess, err error) {
+		if err != nil {
+			done(unavailable)
+			return
+		}
+		b.extendExpiry(b.info.StartedAtMs + access.GetRetention(b.info.GroupVersion).Milliseconds())
+		done(accepted)
+	})
+}
+
+func (b *burst) extendExpiry(expiresAtMillis int64) {
+	if b.info.IsRecorded() && expiresAtMillis > b.info.ExpiresAtMs {
+		b.info = proto.CloneOf(b.info) // A pending request may refer to the description.
+		b.info.ExpiresAtMs = expiresAtMillis
 	}
 }
 

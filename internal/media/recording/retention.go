@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
@@ -15,19 +17,31 @@ import (
 
 const (
 	expiryInterval = time.Minute
+	// A store reads the retention again for the records that expire within expiryLookahead.
+	expiryLookahead = 2 * expiryInterval
 	// A pass applies the retention to one page of records at a time, and pauses after each that changes any.
 	retentionPageSize  = 1024
 	retentionPageBytes = 16 << 20
 	retentionPause     = 100 * time.Millisecond
 	// A store answers a request to extend its records after maxExtensionWait, and continues.
 	maxExtensionWait = 5 * time.Second
+	// Within raiseDelay, every current replica has applied a raise, and the copies that were in transit are committed.
+	raiseDelay = 5 * time.Second
 )
 
-// expiry deletes the records whose retention has ended.
+// expiry extends the records whose retention was raised, and deletes those whose retention has ended.
 type expiry struct {
 	// startedAt and startedAtMillis are the start of the server on the monotonic and the wall clock.
 	startedAt       clock.Time
 	startedAtMillis int64
+	// timer starts the next pass. It is not armed during a pass.
+	timer *clock.Timer
+	// removedBefore is the Unix time of the hour before which the passes have removed every expired record.
+	removedBefore int64
+	// defaultRaisedAt is when the overlay's retention rose, or zero once every record has it.
+	defaultRaisedAt clock.Time
+	// raiseSettlesAt is raiseDelay after this server last learned of a raise.
+	raiseSettlesAt clock.Time
 }
 
 // retentionPass applies each group's present retention to stored records. It keeps the records of a group
@@ -42,35 +56,63 @@ type retentionPass struct {
 }
 
 func (s *Service) initializeExpiry() {
-	s.expiry = expiry{s.getTime(), s.getWallMillis()}
-	s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.removeExpired)
+	s.expiry = expiry{startedAt: s.getTime(), startedAtMillis: s.getWallMillis()}
+	s.expiry.timer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.runExpiryPass)
+	s.layers.Directory.OnDefaultRetentionRaise(func() {
+		s.expiry.defaultRaisedAt, s.expiry.raiseSettlesAt = s.getTime(), s.getTime().Add(raiseDelay)
+		if s.expiry.timer.IsArmed() {
+			s.expiry.timer.ResetAfter(0)
+		}
+	})
 }
 
-// removeExpired removes the records of the hours that have ended, and then their segments. It also
-// notices a segment that someone else has removed.
-func (s *Service) removeExpired() {
+// runExpiryPass applies the present retention to the records that expire soon, or to all after a raise of the
+// overlay's. It removes the records of the hours that have ended, and then their segments.
+func (s *Service) runExpiryPass() {
+	e := &s.expiry
 	// A wall clock that has jumped ahead must not delete anything.
-	now := min(s.getWallMillis(), s.expiry.startedAtMillis+s.env.Scheduler.Since(s.expiry.startedAt).Milliseconds())
-	hour := archive.TruncateToHour(now)
-	s.applyRetention(archive.Selection{ToMs: hour}, hour, func(bool) {
-		var lost []*wire.ArchiveRecord
-		s.readArchive(func(*wire.ArchiveResult, int64) (err error) {
-			lost, err = s.archive.FindLostAudio(now)
-			return errors.Join(err, s.archive.RemoveSegments(hour))
-		}, func(*wire.ArchiveResult) {
-			delay := expiryInterval
-			if len(lost) > 0 {
-				s.reportDiskError(fmt.Errorf("segment %s: %w", lost[0].Segment, archive.ErrDamaged))
-				s.discardDamaged(lost...)
-				delay = reopenInterval
+	now := min(s.getWallMillis(), e.startedAtMillis+s.env.Scheduler.Since(e.startedAt).Milliseconds())
+	hour, raisedAt := archive.TruncateToHour(now), e.defaultRaisedAt
+	selection := archive.Selection{ToMs: now + expiryLookahead.Milliseconds()}
+	if raisedAt != 0 {
+		selection.ToMs = math.MaxInt64
+	} else if e.removedBefore == hour {
+		selection.FromMs = now - expiryLookahead.Milliseconds()
+	}
+	s.applyRetention(selection, hour, func(isComplete bool) {
+		if e.removedBefore = hour; !isComplete {
+			e.removedBefore = 0
+		} else if e.defaultRaisedAt == raisedAt {
+			e.defaultRaisedAt = 0
+		}
+		s.removeSegments(now)
+	})
+}
+
+// removeSegments ends a pass. It also notices a segment that someone else has removed.
+func (s *Service) removeSegments(now int64) {
+	var lost []*wire.ArchiveRecord
+	s.readArchive(func(*wire.ArchiveResult, int64) (err error) {
+		lost, err = s.archive.FindLostAudio(now)
+		return errors.Join(err, s.archive.RemoveSegments(archive.TruncateToHour(now)))
+	}, func(*wire.ArchiveResult) {
+		delay := expiryInterval
+		if len(lost) > 0 {
+			s.reportDiskError(fmt.Errorf("segment %s: %w", lost[0].Segment, archive.ErrDamaged))
+			s.discardDamaged(lost...)
+			delay = reopenInterval
+		}
+		s.measurePartners(func(map[wire.ID]int64, bool) {
+			if raisedAt := s.expiry.defaultRaisedAt; raisedAt != 0 { // The delay doubles with each failure.
+				delay = min(delay, retentionPause+s.env.Scheduler.Since(raisedAt))
 			}
-			s.measurePartners(func(map[wire.ID]int64, bool) { s.env.Scheduler.AfterFunc(delay, s.removeExpired) })
+			s.expiry.timer.ResetAfter(delay)
 		})
 	})
 }
 
 // ExtendRetention makes the stores keep the records of a group, or of all groups if group is empty, for their
-// present retention. An unreachable store does so before it would delete them.
+// present retention. An unreachable store does so before they expire.
 func (s *Service) ExtendRetention(group string, done func(unreachable []string, err error)) {
 	extend := &wire.ArchiveCall_Extend{}
 	query := newDispatcherQuery(group, &wire.ArchiveCall{Method: &wire.ArchiveCall_Extend_{Extend: extend}}, nil)
@@ -82,6 +124,7 @@ func (s *Service) serveExtend(request *wire.ArchiveCall_Extend, reply replyFunc)
 	id, result := wire.ParseID(request.Group), &wire.ArchiveResult{}
 	replyOnce := sync.OnceFunc(func() { reply(result) })
 	s.env.Scheduler.AfterFunc(maxExtensionWait, replyOnce)
+	s.expiry.raiseSettlesAt = s.getTime().Add(raiseDelay)
 	s.applyRetention(archive.Selection{Group: id, ToMs: math.MaxInt64}, 0, func(isComplete bool) {
 		if !isComplete {
 			result.Refusal = unavailable
@@ -89,6 +132,36 @@ func (s *Service) serveExtend(request *wire.ArchiveCall_Extend, reply replyFunc)
 		s.evictSettled(id)
 		replyOnce()
 	})
+}
+
+// checkRetention extends a burst that was just committed, if a raise has come between its grant and that commit.
+func (s *Service) checkRetention(info *wire.BurstInfo, isAmendment bool) {
+	if s.mayHaveMissedRaise(info, isAmendment) {
+		s.newRetentionPass(0).readRetentions([]*wire.ArchiveRecord{{Info: proto.CloneOf(info)}}, func() {})
+	}
+}
+
+// mayHaveMissedRaise spares the range a read for each timely burst and each repaired copy.
+func (s *Service) mayHaveMissedRaise(info *wire.BurstInfo, isAmendment bool) bool {
+	switch {
+	case !isAmendment && s.getWallMillis()-getEndMillis(info) > expiryInterval.Milliseconds():
+		return false
+	case s.getTime() < s.expiry.raiseSettlesAt:
+		return true
+	case s.hasCurrentReplica(wire.GroupID(info.Group)):
+		expiresAt, isKnown := s.computeLocalExpiry(info)
+		return !isKnown || expiresAt > info.ExpiresAtMs
+	}
+	return isAmendment
+}
+
+// computeLocalExpiry returns when a burst expires according to the local replica, if its incarnation is open.
+func (s *Service) computeLocalExpiry(info *wire.BurstInfo) (expiresAtMillis int64, isKnown bool) {
+	group := s.layers.Directory.GetGroup(wire.GroupID(info.Group))
+	if group == nil || !group.HadVersion(info.GroupVersion) {
+		return 0, false
+	}
+	return info.StartedAtMs + s.layers.Directory.ResolveRetention(group.Retention).Milliseconds(), true
 }
 
 // evictSettled drops the cached bursts of a group, or of all groups if id is zero.
@@ -102,12 +175,16 @@ func (s *Service) evictSettled(id wire.ID) {
 	}
 }
 
+func (s *Service) newRetentionPass(removesBefore int64) *retentionPass {
+	return &retentionPass{service: s, removesBefore: removesBefore, retentions: map[wire.ID]*directory.RecordingAccess{}}
+}
+
 func (s *Service) applyRetention(selection archive.Selection, removesBefore int64, done func(isComplete bool)) {
 	if !s.writer.isMigrated {
 		done(false)
 		return
 	}
-	pass := &retentionPass{service: s, removesBefore: removesBefore, retentions: map[wire.ID]*directory.RecordingAccess{}}
+	pass := s.newRetentionPass(removesBefore)
 	selection.MaxCount, selection.MaxBytes = retentionPageSize, retentionPageBytes
 	s.visitRecords(selection, pass.readRetentions, func(isComplete bool) { done(isComplete && !pass.hasFailed) })
 }
@@ -138,6 +215,9 @@ func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()
 			continue
 		} else if raiseExpiry(record, access, p.removesBefore) {
 			writes = append(writes, &archive.Write{Action: archive.ActionExtend, Record: record})
+			if b := p.service.findBurst(archive.GetGroup(record), record.Info.GetToken()); b != nil {
+				b.extendExpiry(archive.GetExpiry(record))
+			}
 		} else if archive.GetExpiry(record) < p.removesBefore {
 			writes = append(writes, &archive.Write{Action: archive.ActionRemove, Record: record})
 		}

@@ -33,6 +33,9 @@ func (s *Service) serveCopy(caller wire.ID, request *wire.ArchiveCall_Copy, repl
 			b.archived = info
 			b.dropUnrequestedFrames()
 		}
+		if result.Refusal == accepted {
+			s.checkRetention(info, isAmendment)
+		}
 		reply(result)
 	})
 }

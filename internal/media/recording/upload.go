@@ -51,13 +51,17 @@ func (s *Service) handleUploadRequest(session *transport.Session, request *wire.
 				b.continueUpload(session, request)
 			}
 		}
-		// The frames that other servers accepted live come first, so that an upload cannot replace them.
-		hasEveryFrame := request.EndSequence == b.info.GetFrameCount() && request.EndSequence == b.frames.presentCount
-		if b.isUploadAdmitted || hasEveryFrame && request.EndSequence > 0 {
-			proceed(accepted)
-		} else {
-			b.gather(askIndexedStores, proceed)
-		}
+		b.confirmExpiry(func(refusal wire.RecordingRefusal) {
+			hasEveryFrame := request.EndSequence == b.info.GetFrameCount() && request.EndSequence == b.frames.presentCount
+			switch {
+			case isRefused(refusal):
+			case s.findBurst(b.group.id, b.token) != b: // It was evicted meanwhile, and the talker repeats its request.
+			case b.isUploadAdmitted || hasEveryFrame && request.EndSequence > 0:
+				proceed(accepted)
+			default: // The frames that other servers accepted live come first, so that an upload cannot replace them.
+				b.gather(askIndexedStores, proceed)
+			}
+		})
 	})
 }
 
@@ -119,7 +123,6 @@ func (s *Service) serveTicket(request *wire.ArchiveCall_Ticket) *wire.ArchiveRes
 }
 
 func (b *burst) checkUpload(session *transport.Session, request *wire.UploadRequest) wire.RecordingRefusal {
-	b.applyRaisedRetention()
 	switch isLonger := request.EndSequence > b.info.FrameCount; {
 	case b.info.Talker != session.Peer().Name:
 		return notEntitled

@@ -41,7 +41,7 @@ func (h *Handler) setDefaultRetention(r *request, setting RetentionSetting) (any
 }
 
 // extendRetention applies a changed retention to the stored bursts of group, or of all if it is empty. A store that
-// misses this reads the retention before it deletes a burst, so only the end of the request is an error.
+// misses this reads the retention before a burst expires, so only the end of the request is an error.
 func (h *Handler) extendRetention(r *request, group string) error {
 	return awaitError(r, func(done func(error)) {
 		h.config.Operations.Recordings.ExtendRetention(group, func([]string, error) { done(nil) })

@@ -16,6 +16,15 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
+func (f *recordingFixture) eraseEveryStore() {
+	outage := f.InjectServerFault(workload.ActionKill, f.Servers...)
+	for _, server := range f.Servers {
+		server.Recordings = archive.NewMemoryVolume()
+	}
+	outage.End()
+	f.RunFor(15 * time.Second)
+}
+
 func TestLateUploadIsDefinedByItsGrant(t *testing.T) {
 	for name, eraseRecords := range map[string]func(*recordingFixture){
 		"each disk erased in turn": func(f *recordingFixture) {
@@ -24,14 +33,7 @@ func TestLateUploadIsDefinedByItsGrant(t *testing.T) {
 				f.RunFor(15 * time.Second)
 			}
 		},
-		"only the ticket remains": func(f *recordingFixture) {
-			outage := f.InjectServerFault(workload.ActionKill, f.Servers...)
-			for _, server := range f.Servers {
-				server.Recordings = archive.NewMemoryVolume()
-			}
-			outage.End()
-			f.RunFor(15 * time.Second)
-		},
+		"only the ticket remains": (*recordingFixture).eraseEveryStore,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startRecordedGroup(t, sim.Config{ServerCount: 3})

@@ -1,0 +1,103 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+const raisedRetention = 90 * clock.Day
+
+// raiseRetention does what `ringtalk group set --retention` does.
+func (f *recordingFixture) raiseRetention() {
+	f.t.Helper()
+	retention, server := directory.NewRetention(raisedRetention), f.Servers[0]
+	f.changeGroup(directory.GroupChange{Mode: directory.ModeUpdate, Retention: &retention})
+	_, err := awaitCall(f.fixture, server.Call, func(done func([]string, error)) {
+		server.Node.Recordings.ExtendRetention(f.group.Name, done)
+	})
+	require.NoError(f.t, err)
+}
+
+func (f *recordingFixture) requireRaisedRetention(burstCount int) {
+	f.t.Helper()
+	page, err := f.search(recording.Query{})
+	require.NoError(f.t, err)
+	require.Len(f.t, page.Recordings, burstCount)
+	for _, entry := range page.Recordings {
+		require.Equal(f.t, raisedRetention, entry.ExpiresAt.Sub(entry.StartedAt), "token %d", entry.Token)
+	}
+}
+
+func TestConfiguredRetentionExtendsEarlierAndConcurrentBursts(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	f.storeBurst(f.members[0])
+	server := f.Servers[5]
+	server.Call(func() { server.Node.Directory.OfferDefaultRetention(directory.NewRetention(raisedRetention)) })
+	f.storeBursts(3)
+	f.requireRaisedRetention(4)
+}
+
+func TestStoresThatWereDownApplyARaiseOfTheOverlaysRetention(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	outage := f.InjectServerFault(workload.ActionKill, f.listStorageServers(f.storeBurst(f.members[0]))...)
+	for _, server := range f.Servers {
+		if server.IsHealthy() {
+			server.Call(func() { server.Node.Directory.OfferDefaultRetention(directory.NewRetention(raisedRetention)) })
+		}
+	}
+	outage.End()
+	f.RunFor(15 * time.Second)
+	f.requireRaisedRetention(1)
+}
+
+func TestRaiseExtendsABurstAtEveryStepOfItsStorage(t *testing.T) {
+	for delay := time.Duration(0); delay < 600*time.Millisecond; delay += 25 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})
+			f.storeBurst(f.members[0]) // The next burst waits for the stores' commit interval.
+			press := f.members[0].PressButton(f.group, sim.PressConfig{Duration: 100 * time.Millisecond})
+			f.requireWithin(time.Second, press.IsEnded)
+			f.RunFor(delay)
+			f.raiseRetention()
+			f.RunFor(3 * time.Second)
+			f.requireRaisedRetention(2)
+		})
+	}
+}
+
+func TestRaiseForADeletedGroupAppliesToALateUpload(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"valid ticket": time.Second, "expired ticket": 2 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			f.changeGroup(directory.GroupChange{Retention: new(directory.NewRetention(time.Minute))})
+			press, deadZone := f.talkIntoDeadZone(f.members[0])
+			f.changeGroup(directory.GroupChange{Mode: directory.ModeDelete})
+			f.eraseEveryStore()
+			f.raiseRetention()
+			f.RunFor(delay)
+			deadZone.End()
+			f.requireEvent(f.members[0], handset.EventBurstStored, press.Token, 30*time.Second)
+			f.RunFor(time.Second)
+			f.requireRaisedRetention(1)
+		})
+	}
+}
+
+func TestBurstStaysListedIfNoStoreWasToldOfARaise(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})
+	f.changeGroup(directory.GroupChange{Retention: new(directory.NewRetention(5 * time.Minute))})
+	f.storeBurst(f.members[0])
+	f.RunFor(time.Second)
+	f.changeGroup(directory.GroupChange{Retention: new(directory.NewRetention(raisedRetention))})
+	f.RunFor(5 * time.Minute)
+	f.requireRaisedRetention(1)
+}
