@@ -89,6 +89,29 @@ func TestRetentionIsInheritedAndExtendsStoredBursts(t *testing.T) {
 	s.requireStoredRetention("south", 100*time.Hour)
 }
 
+func TestDispatcherCannotShortenARetentionByCreatingTheGroupAgain(t *testing.T) {
+	s := startOperatorShell(t)
+	code := enrollmentCodePattern.FindString(s.runCommand(0, "handset add dana --role dispatcher"))
+	s.runCommand(0, "enroll "+code+" dana.pem")
+	s.runCommand(0, "group create north alice --retention 90d")
+	for _, commandLine := range []string{
+		"group delete north", "incident open north --handset dana --wait 0s", "incident close north",
+	} {
+		s.runCommand(0, commandLine+" --credentials dana.pem")
+	}
+	for _, retention := range []string{"default", "89d"} {
+		output := s.runCommand(2, "group create north --credentials dana.pem --retention "+retention)
+		assert.Contains(t, output, "only an operator")
+	}
+	s.runCommand(0, "group create north alice --credentials dana.pem")
+	s.storeBursts("north")
+	s.requireStoredRetention("north", 90*24*time.Hour)
+
+	s.runCommand(0, "group delete north")
+	s.runCommand(0, "group create north --retention default")
+	assert.NotContains(t, s.runCommand(0, "group list"), "90d")
+}
+
 func TestRetentionKeyOfOneServerAppliesToAll(t *testing.T) {
 	s := startOperatorShell(t)
 	configured := s.cluster.Servers()[0]

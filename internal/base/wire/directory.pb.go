@@ -2429,16 +2429,17 @@ func (x *RecordingAccessQuery) GetMembersAtVersion() uint64 {
 
 // Describes the latest incarnation of a group.
 type RecordingAccessAnswer struct {
-	state          protoimpl.MessageState   `protogen:"open.v1"`
-	MemberVersions []uint64                 `protobuf:"varint,1,rep,packed,name=member_versions,json=memberVersions,proto3" json:"member_versions,omitempty"` // Per handset: the version that added it, or 0.
-	RetentionS     int64                    `protobuf:"varint,2,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
-	LastVersion    uint64                   `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"` // 0 unless the incarnation is closed or deleted.
-	Earlier        []*RecordingAccessAnswer `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`                             // The other incarnations, oldest first.
-	Members        []string                 `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`                             // At members_at_version.
-	IsUnknownGroup bool                     `protobuf:"varint,6,opt,name=is_unknown_group,json=isUnknownGroup,proto3" json:"is_unknown_group,omitempty"`
-	CreatedAtMs    int64                    `protobuf:"varint,7,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state              protoimpl.MessageState   `protogen:"open.v1"`
+	MemberVersions     []uint64                 `protobuf:"varint,1,rep,packed,name=member_versions,json=memberVersions,proto3" json:"member_versions,omitempty"` // Per handset: the version that added it, or 0.
+	RetentionS         int64                    `protobuf:"varint,2,opt,name=retention_s,json=retentionS,proto3" json:"retention_s,omitempty"`
+	LastVersion        uint64                   `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"` // 0 unless the incarnation is closed or deleted.
+	Earlier            []*RecordingAccessAnswer `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`                             // The other incarnations, oldest first.
+	Members            []string                 `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`                             // At members_at_version.
+	IsUnknownGroup     bool                     `protobuf:"varint,6,opt,name=is_unknown_group,json=isUnknownGroup,proto3" json:"is_unknown_group,omitempty"`
+	CreatedAtMs        int64                    `protobuf:"varint,7,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	StandingRetentionS int64                    `protobuf:"varint,8,opt,name=standing_retention_s,json=standingRetentionS,proto3" json:"standing_retention_s,omitempty"` // Of the latest incarnation that is no incident.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecordingAccessAnswer) Reset() {
@@ -2516,6 +2517,13 @@ func (x *RecordingAccessAnswer) GetIsUnknownGroup() bool {
 func (x *RecordingAccessAnswer) GetCreatedAtMs() int64 {
 	if x != nil {
 		return x.CreatedAtMs
+	}
+	return 0
+}
+
+func (x *RecordingAccessAnswer) GetStandingRetentionS() int64 {
+	if x != nil {
+		return x.StandingRetentionS
 	}
 	return 0
 }
@@ -3802,7 +3810,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
 	"\bhandsets\x18\x02 \x03(\fR\bhandsets\x12,\n" +
-	"\x12members_at_version\x18\x03 \x01(\x04R\x10membersAtVersion\"\xa7\x02\n" +
+	"\x12members_at_version\x18\x03 \x01(\x04R\x10membersAtVersion\"\xd9\x02\n" +
 	"\x15RecordingAccessAnswer\x12'\n" +
 	"\x0fmember_versions\x18\x01 \x03(\x04R\x0ememberVersions\x12\x1f\n" +
 	"\vretention_s\x18\x02 \x01(\x03R\n" +
@@ -3811,7 +3819,8 @@ const file_directory_proto_rawDesc = "" +
 	"\aearlier\x18\x04 \x03(\v2\x1f.ringtalk.RecordingAccessAnswerR\aearlier\x12\x18\n" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12(\n" +
 	"\x10is_unknown_group\x18\x06 \x01(\bR\x0eisUnknownGroup\x12\"\n" +
-	"\rcreated_at_ms\x18\a \x01(\x03R\vcreatedAtMs\"\xfc\x04\n" +
+	"\rcreated_at_ms\x18\a \x01(\x03R\vcreatedAtMs\x120\n" +
+	"\x14standing_retention_s\x18\b \x01(\x03R\x12standingRetentionS\"\xfc\x04\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +

@@ -51,6 +51,8 @@ type RecordingAccess struct {
 	IsUnknownGroup bool
 	// IsOpen means that the latest incarnation is neither closed nor deleted.
 	IsOpen bool
+	// NewGroupRetention is what a new standing group of the name gets by default.
+	NewGroupRetention time.Duration
 	// Entitlements has an element for each handset of the request.
 	Entitlements []Entitlement
 	// retentions has an element for each incarnation, oldest first.
@@ -81,6 +83,8 @@ func (s *Service) FetchAccessHistory(group wire.ID, handsets []wire.ID, done fun
 	query := &wire.RecordingAccessQuery{Group: group.Bytes(), Handsets: convertAll(handsets, wire.ID.Bytes)}
 	s.fetchAccessAnswer(query, func(answer *wire.RecordingAccessAnswer, err error) {
 		access := RecordingAccess{Entitlements: make([]Entitlement, len(handsets))}
+		standing := Retention(answer.GetStandingRetentionS())
+		access.NewGroupRetention = max(s.ResolveRetention(standing), s.ResolveRetention(RetentionDefault))
 		if access.IsUnknownGroup = answer.GetIsUnknownGroup(); err != nil || access.IsUnknownGroup {
 			done(access, err)
 			return
@@ -148,5 +152,6 @@ func (s *state) answerRecordingAccess(query *wire.RecordingAccessQuery) *wire.Re
 	}
 	latest := answers[len(answers)-1]
 	latest.Earlier, latest.Members = answers[:len(answers)-1], members
+	latest.StandingRetentionS = int64(s.getLatestStandingRetention(groupID))
 	return latest
 }

@@ -29,9 +29,9 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	if err := checkGroupPrecondition(change, group); err != nil {
 		return err
 	}
-	action := "update"
+	action, retention := "update", change.Group.RetentionS
 	if !isPresent {
-		action = "create"
+		action, retention = "create", t.chooseNewGroupRetention(change.Group)
 		group = decodeGroup(&wire.GroupRecord{
 			Name: change.Group.Name, IsIncident: change.Group.IsIncident, CreatedAtMs: t.timeMillis, CreatedBy: t.actor,
 		})
@@ -47,7 +47,7 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	t.trackMemberships(group, edit)
 	t.trackSelections(group, edit)
 	settings := slices.Concat(
-		group.applySettings(change), group.applyRetention(change.Group.RetentionS),
+		group.applySettings(change), group.applyRetention(retention),
 		t.applyRejoins(group, change.RejoinedMembers),
 	)
 	members := group.applyMemberEdit(edit)

@@ -34,6 +34,26 @@ func (s *state) listIncarnations(groupID wire.ID) []*Group {
 	return s.closedGroups[groupID]
 }
 
+// getLatestStandingRetention returns the retention of the latest standing group with an ID, or RetentionDefault.
+func (s *state) getLatestStandingRetention(groupID wire.ID) Retention {
+	for _, group := range slices.Backward(s.listIncarnations(groupID)) {
+		if !group.IsIncident {
+			return group.Retention
+		}
+	}
+	return RetentionDefault
+}
+
+// chooseNewGroupRetention keeps the retention of a deleted group if it exceeds the overlay's. Otherwise a dispatcher
+// could shorten it by creating the group again.
+func (t *transaction) chooseNewGroupRetention(settings *wire.GroupRecord) *int64 {
+	previous, fallback := t.getLatestStandingRetention(wire.GroupID(settings.Name)), resolveDefault(t.defaultRetention)
+	if settings.RetentionS == nil && !settings.IsIncident && previous.Resolve(fallback) > fallback {
+		return new(int64(previous))
+	}
+	return settings.RetentionS
+}
+
 // trackIncarnations updates the closed groups. It runs before change is applied to group.
 func (t *transaction) trackIncarnations(group *Group, change *wire.GroupChange) {
 	if !t.isUpgraded {

@@ -64,7 +64,7 @@ func (h *Handler) extendChangedRetentions(r *request, changes []directory.GroupC
 }
 
 // checkRetention refuses a dispatcher's change that shortens a group's retention, or gives a new group less than
-// the overlay's.
+// it would get by default.
 func (h *Handler) checkRetention(r *request, change directory.GroupChange) error {
 	if change.Retention == nil || r.caller.Role >= identity.RoleOperator {
 		return nil
@@ -74,7 +74,7 @@ func (h *Handler) checkRetention(r *request, change directory.GroupChange) error
 		service.FetchAccessHistory(wire.GroupID(change.Name), nil, func(access directory.RecordingAccess, err error) {
 			minimum := access.GetRetention(math.MaxUint64)
 			if !access.IsOpen && change.Mode != directory.ModeUpdate {
-				minimum = service.ResolveRetention(directory.RetentionDefault)
+				minimum = access.NewGroupRetention
 			}
 			if err == nil && service.ResolveRetention(*change.Retention) < minimum {
 				err = directory.NewShorteningError(change.Name, minimum)
