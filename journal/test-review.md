@@ -44,3 +44,12 @@ Another model, which wrote none of these changes, measured the values again and 
 | NACKs of one gap: at most 28 | 28 | As strict in total. The other replicas need only 2 each, and had 7 |
 | Budget: 5.0 NACKs and 9.3 probes per pair | 4.31 and 7.86; total 115.7 of 129 | Not as strict: the rows follow the code. They detect only a further regression above 16% |
 | Fan-out load of 0.97, was 0.9 | The server's own load is 0.896, 0.778 and 0.803 for a nominal 0.90, 0.95 and 0.97. Only the last passes | Rejected as explained above: the nominal load is not the actual one, so 0.97 is a value that happens to pass. No test of `admission` or `scenario` fails with a `preferredLimit` of 0.96. Replaced by a test that sets the actual load, and requires a queued press at 0.7 and a refusal at 0.9; it passes 30 of 30 seeds |
+
+## Third review, at e90f692
+
+| Test | Measured | Verdict |
+|---|---|---|
+| `TestReportedQualityMatchesChecker`: runs of 12 losses instead of 3 | Runs of 3 miss no burst in 12 seeds, so the comparison of missed bursts was vacuous; runs of 12 miss 2 to 7, and the reports equal the checker's | The link is accepted. But the loss rate of one connection, within 0.04, then held for only 7 of 12 seeds. It is now that of eight connections, with the same tolerance. The whole test passes 54 of 60 seeds |
+| `policy_test.go`: a train's extra copies count as answers | 27 answers without them, 30 with them; the limit is 30 | Accepted. Each is a datagram on the downlink and so shortens a run of losses, and their bytes are charged too. The limit has no slack |
+| `TestOnlyLateTimersCountAsStalls` | It asserts both sides of the threshold and of the period | As strict for the code that remains. "Two stalls, not one" went with `IsStalling`; `TestTalkersAvoidAReplicaThatKeepsStalling` is unchanged |
+| `TestNodesWithoutRelayVersionStayOnTheServer` deleted | e83e423 always sends version 2, and this code still sends it | Justified: only the release before it sent none. The upgrade audit has relays of both releases |

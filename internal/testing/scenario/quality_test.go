@@ -73,10 +73,14 @@ func TestReportedQualityMatchesChecker(t *testing.T) {
 	assert.Equal(t, expected.PressToGrant.Count, int64(grantCount))
 	assert.Equal(t, expected.ListenerFrames, int64(frameCount))
 
-	connection := f.fetchConnections(f.members[1])[0]
-	assert.Equal(t, "udp", connection.Transport)
-	datagramCount := connection.DatagramsMissing + connection.DatagramsReceived
-	assert.InDelta(t, lossyLink.LossPercent/100, float64(connection.DatagramsMissing)/float64(datagramCount), 0.04)
+	// One connection has too few runs of losses for a stable rate.
+	var missingCount, receivedCount uint64
+	for _, member := range f.members[:8] {
+		connection := f.fetchConnections(member)[0]
+		assert.Equal(t, "udp", connection.Transport)
+		missingCount, receivedCount = missingCount+connection.DatagramsMissing, receivedCount+connection.DatagramsReceived
+	}
+	assert.InDelta(t, lossyLink.LossPercent/100, float64(missingCount)/float64(missingCount+receivedCount), 0.04)
 }
 
 func TestQualityCountsSurviveRegistrarCrashAndClose(t *testing.T) {
