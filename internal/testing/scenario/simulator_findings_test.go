@@ -7,10 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/media/subscription"
+	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -323,4 +326,30 @@ func TestResumedHandsetPromptlyReplacesParentsThatFailedMeanwhile(t *testing.T) 
 	pause.End()
 	press := member.PressButton(f.group, sim.PressConfig{})
 	f.requireWithin(2*time.Second, press.IsGranted)
+}
+
+// Until its first clock echo, a session's round trip includes all retransmissions of its initiation.
+func TestLostRenewalIsRepeatedDespiteALongHandshakeWithAnotherReplica(t *testing.T) {
+	f := startConfiguredCluster(t, sim.Config{Acceleration: sim.Acceleration{StubsCryptography: true}})
+	outage := f.InjectServerFault(workload.ActionKill, f.Servers[1])
+	f.createGroup(false, f.AddHandsets(3, handset.RelayConfig{}))
+	talker := f.members[0]
+	hold := f.startTalking(talker)
+	statusCount := 0
+	f.Filter = func(packet simnet.Packet) (isDelivered bool) {
+		isDelivered = true
+		transport.VisitMessages(packet.Datagram, func(kind wire.Kind, _ []byte) {
+			if packet.Destination == talker.Host && kind == wire.KindFloorStatus {
+				statusCount++
+				isDelivered = statusCount%2 == 0
+			}
+		})
+		const handshakeResponseType = 2
+		isEcho := packet.Source == f.Servers[1].Host && packet.Destination == talker.Host && packet.Datagram[0] != handshakeResponseType
+		return isDelivered && !isEcho
+	}
+	outage.End()
+	f.RunFor(8 * time.Second)
+	require.False(t, hold.IsEnded())
+	require.Greater(t, statusCount, 16)
 }
