@@ -45,7 +45,9 @@ func Renew(ctx context.Context, config EnrollmentConfig, current *Credentials) (
 	return credentials, nil
 }
 
-func (c EnrollmentConfig) requestCredentials(ctx context.Context, path string, current *Credentials, code string) (*Credentials, error) {
+func (c EnrollmentConfig) requestCredentials(
+	ctx context.Context, path string, current *Credentials, code string,
+) (*Credentials, error) {
 	caller, err := c.newCaller(current)
 	if err != nil {
 		return nil, err
@@ -77,7 +79,9 @@ func combineCredentials(response httpapi.CertificateResponse, privateKey *ecdh.P
 }
 
 func (c EnrollmentConfig) newCaller(credentials *Credentials) (*httpapi.Caller, error) {
-	caller, err := httpapi.NewCaller(httpapi.CallerConfig{URLs: c.URLs, Credentials: credentials.convert(), HTTPClient: c.HTTPClient})
+	caller, err := httpapi.NewCaller(httpapi.CallerConfig{
+		URLs: c.URLs, Credentials: credentials.convert(), HTTPClient: c.HTTPClient,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}

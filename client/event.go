@@ -52,14 +52,14 @@ const (
 	EventProfileChanged = EventType(handset.EventProfileChanged) // The handset's groups or incidents changed.
 	EventJoined         = EventType(handset.EventJoined)         // Group is being received, at first or again.
 	EventInterrupted    = EventType(handset.EventInterrupted)    // No server of Group answers; the handset retries.
-	EventJoinRefused    = EventType(handset.EventJoinRefused)    // Group is refused for Reason; the handset retries until Leave.
+	EventJoinRefused    = EventType(handset.EventJoinRefused)    // Group is refused for Reason; retried until Leave.
 	EventQueued         = EventType(handset.EventQueued)         // Request is durably queued at Position.
 	EventGranted        = EventType(handset.EventGranted)        // Request holds the floor with Token, for Lease.
 	EventLeaseRenewed   = EventType(handset.EventLeaseRenewed)   // The hold may continue for Lease.
 	EventRefused        = EventType(handset.EventRefused)        // Request ended without the floor, for Reason.
 	EventFloorEnded     = EventType(handset.EventFloorEnded)     // The hold ended for Reason, after FrameCount frames.
-	EventLiveLost       = EventType(handset.EventLiveLost)       // The frames of Token are not reaching a server in time to be played.
-	EventLiveRestored   = EventType(handset.EventLiveRestored)   // The frames of Token are reaching a server in time again.
+	EventLiveLost       = EventType(handset.EventLiveLost)       // Frames of Token reach no server in time to play.
+	EventLiveRestored   = EventType(handset.EventLiveRestored)   // Frames of Token reach a server in time again.
 	EventBurstStarted   = EventType(handset.EventBurstStarted)   // Talker's burst with Token is arriving.
 	EventBurstEnded     = EventType(handset.EventBurstEnded)     // The burst with Token has been played.
 )
@@ -74,8 +74,8 @@ const (
 	ReasonPreempted    = Reason(handset.ReasonPreempted)    // An emergency request took the floor.
 	ReasonRevoked      = Reason(handset.ReasonRevoked)      // A dispatcher ended the hold, or the permission to talk.
 	ReasonMaxBurst     = Reason(handset.ReasonMaxBurst)     // The hold reached the group's maximum burst duration.
-	ReasonLeaseExpired = Reason(handset.ReasonLeaseExpired) // The handset and a majority were out of contact for a whole lease.
-	ReasonNoQuorum     = Reason(handset.ReasonNoQuorum)     // No majority of the group's replicas acknowledged the request.
+	ReasonLeaseExpired = Reason(handset.ReasonLeaseExpired) // The handset reached no majority for a whole lease.
+	ReasonNoQuorum     = Reason(handset.ReasonNoQuorum)     // No majority of replicas acknowledged the request.
 	ReasonQueueFull    = Reason(handset.ReasonQueueFull)    // The group's queue is at its limit.
 	ReasonReceiveOnly  = Reason(handset.ReasonReceiveOnly)  // The member may listen but not talk.
 	ReasonNotMember    = Reason(handset.ReasonNotMember)    // The handset is not a member of the group.

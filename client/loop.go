@@ -113,7 +113,9 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 	if burstSaver.store != nil {
 		coreConfig.SavedBursts, coreConfig.SaveBursts = savedBursts, burstSaver.scheduleSave
 	}
-	inline := &InlineHandset{port: port, scheduler: port.Environment().Scheduler, alarmSaver: saver, burstSaver: burstSaver}
+	inline := &InlineHandset{
+		port: port, scheduler: port.Environment().Scheduler, alarmSaver: saver, burstSaver: burstSaver,
+	}
 	env, attach := port.Environment(), func(core *handset.Handset) { port.Attach(core) }
 	if !config.DisableFallback {
 		inline.fallback, env = newFallback(l.lifetime, config, port)

@@ -30,9 +30,9 @@ const (
 const (
 	ReasonRecordingOff  = Reason(recordingclient.ReasonRecordingOff)  // The group's retention is off.
 	ReasonDiskFull      = Reason(recordingclient.ReasonDiskFull)      // No two sites have free space.
-	ReasonIncomplete    = Reason(recordingclient.ReasonIncomplete)    // Frames sent through another gateway are missing.
+	ReasonIncomplete    = Reason(recordingclient.ReasonIncomplete)    // Another gateway's frames are missing.
 	ReasonTooLarge      = Reason(recordingclient.ReasonTooLarge)      // The burst exceeds 32 MiB.
-	ReasonUploadRefused = Reason(recordingclient.ReasonUploadRefused) // No server knows the hold, or the frames exceed it.
+	ReasonUploadRefused = Reason(recordingclient.ReasonUploadRefused) // The hold is unknown, or the frames exceed it.
 	ReasonStorageFailed = Reason(recordingclient.ReasonStorageFailed) // No two sites have a working disk.
 )
 
@@ -43,7 +43,7 @@ const ReasonUnsupported Reason = "unsupported"
 
 // The reasons of EventBurstMissed. With ReasonOffline, the handset was out of contact for all of it.
 const (
-	ReasonOtherGroup = Reason(recordingclient.ReasonOtherGroup) // Another group was playing, or the group was not joined.
+	ReasonOtherGroup = Reason(recordingclient.ReasonOtherGroup) // Another group played, or this was not joined.
 	ReasonFramesLost = Reason(recordingclient.ReasonFramesLost) // Frames were lost or late.
 )
 
@@ -213,7 +213,8 @@ func (h *Handset) UploadBurst(upload Upload) error {
 			}
 		}
 		firstSequence := upload.FirstSequence % wire.SequenceLimit
-		h.inline.core.Recordings().Upload(upload.Group, upload.Token, []byte(upload.Ticket), firstSequence, upload.Frames)
+		h.inline.core.Recordings().Upload(upload.Group, upload.Token,
+			[]byte(upload.Ticket), firstSequence, upload.Frames)
 		return nil
 	})
 }

@@ -31,7 +31,9 @@ func saveRenewed(renewed *Credentials, credentialsPath string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	response := httpapi.CertificateResponse{Certificate: renewed.Certificate.Marshal(), AuthorityKeys: renewed.AuthorityKeys}
+	response := httpapi.CertificateResponse{
+		Certificate: renewed.Certificate.Marshal(), AuthorityKeys: renewed.AuthorityKeys,
+	}
 	encoded, _ := json.Marshal(response) // No field can fail.
 	signed := append([]byte{certificateFileVersion}, encoded...)
 	return identity.WriteSecretFile(path, append(renewed.convert().Sign(signed), signed...))

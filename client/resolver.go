@@ -44,7 +44,9 @@ func parseServerList(servers []string) (*serverList, error) {
 			resolved, err := resolveUDPAddress("udp", server)
 			return []netip.AddrPort{netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(port))}, err
 		}
-		list.resolvers = append(list.resolvers, &serverResolver{resolve: resolve, onResolved: func() { list.onResolved() }})
+		list.resolvers = append(list.resolvers, &serverResolver{
+			resolve: resolve, onResolved: func() { list.onResolved() },
+		})
 	}
 	return list, nil
 }

@@ -49,7 +49,10 @@ type scanner struct {
 }
 
 func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
-	return &scanner{onEvent: onEvent, onFrame: onFrame, certificateRole: identity.RoleCrew.String(), groups: map[string]*scannedGroup{}}
+	return &scanner{
+		onEvent: onEvent, onFrame: onFrame, certificateRole: identity.RoleCrew.String(),
+		groups: map[string]*scannedGroup{},
+	}
 }
 
 func (s *scanner) setSelection(selection Selection) error {
@@ -59,7 +62,8 @@ func (s *scanner) setSelection(selection Selection) error {
 	selection = selection.clone()
 	if s.hasProfile {
 		profile := s.subscriber.Profile()
-		selection.followIncidents(profile.Incidents, cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
+		selection.followIncidents(profile.Incidents,
+			cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
 	}
 	if reflect.DeepEqual(selection, s.selection) {
 		return nil

@@ -43,7 +43,8 @@ func newAdminCommand(template cobra.Command, run func(s *adminSession, args []st
 
 // addCredentialsFlag adds --credentials, which is required unless the environment supplies it.
 func addCredentialsFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "credentials", os.Getenv("RINGTALK_CREDENTIALS"), "credentials `file` of the caller (RINGTALK_CREDENTIALS)")
+	command.Flags().StringVar(path, "credentials", os.Getenv("RINGTALK_CREDENTIALS"),
+		"credentials `file` of the caller (RINGTALK_CREDENTIALS)")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if *path == "" {
 			return errors.New("no credentials file is given; pass --credentials or set RINGTALK_CREDENTIALS")
@@ -52,12 +53,15 @@ func addCredentialsFlag(command *cobra.Command, path *string) {
 	}
 }
 
-func (f *connectionFlags) completeCommand(template cobra.Command, run func(s *adminSession, args []string) error) *cobra.Command {
+func (f *connectionFlags) completeCommand(
+	template cobra.Command, run func(s *adminSession, args []string) error,
+) *cobra.Command {
 	command := &template
 	session := &adminSession{command: command}
 	defaultURLs := strings.Fields(strings.ReplaceAll(os.Getenv("RINGTALK_URL"), ",", " "))
 	command.Flags().StringSliceVar(&f.urls, "url", defaultURLs, "base `URL` of a server; several are tried in order (RINGTALK_URL)")
-	command.Flags().StringVar(&f.tlsCAPath, "tls-ca", os.Getenv("RINGTALK_TLS_CA"), "PEM `file` of the CAs to trust for HTTPS instead of the system's (RINGTALK_TLS_CA)")
+	command.Flags().StringVar(&f.tlsCAPath, "tls-ca", os.Getenv("RINGTALK_TLS_CA"),
+		"PEM `file` of the CAs to trust for HTTPS instead of the system's (RINGTALK_TLS_CA)")
 	command.Flags().BoolVar(&session.isJSON, "json", false, "print the result as JSON")
 	command.RunE = func(_ *cobra.Command, args []string) (err error) {
 		session.ctx = command.Context()

@@ -33,7 +33,9 @@ func acknowledgeAlarm(s *adminSession, args []string) error {
 	if err != nil {
 		return fmt.Errorf("SEQUENCE is %q, expected the number that `ringtalk alarm list` shows", args[2])
 	}
-	result, err := s.client.AcknowledgeAlarm(s.ctx, admin.AlarmReference{Handset: args[0], ID: args[1], Sequence: sequence})
+	result, err := s.client.AcknowledgeAlarm(s.ctx, admin.AlarmReference{
+		Handset: args[0], ID: args[1], Sequence: sequence,
+	})
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,8 @@ func init() {
 	})
 	command.Flags().StringVar(&filter.Actor, "actor", "", "list only what this handset did")
 	command.Flags().StringVar(&filter.Target, "target", "", "list only the entries about this group, handset or server")
-	command.Flags().Func("since", "list only the entries in or after this "+periodFormats, func(text string) (err error) {
+	const sinceUsage = "list only the entries in or after this " + periodFormats
+	command.Flags().Func("since", sinceUsage, func(text string) (err error) {
 		filter.Since, _, err = parsePeriod(text, time.Local)
 		return err
 	})

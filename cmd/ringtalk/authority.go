@@ -32,7 +32,9 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func newAuthorityCommand(template cobra.Command, run func(*deployment.Deployment, io.Writer, []string) error) *cobra.Command {
+func newAuthorityCommand(
+	template cobra.Command, run func(*deployment.Deployment, io.Writer, []string) error,
+) *cobra.Command {
 	var directory string
 	addOverlayFlag(&template, &directory)
 	template.RunE = func(command *cobra.Command, args []string) error {
@@ -48,11 +50,15 @@ func newAuthorityCommand(template cobra.Command, run func(*deployment.Deployment
 
 // newOverlayAdminCommand completes a command that needs both the overlay directory and the API. Without
 // a URL it calls the enrolled servers. run chooses the credentials.
-func newOverlayAdminCommand(template cobra.Command, run func(*adminSession, *deployment.Deployment, []string) error) *cobra.Command {
+func newOverlayAdminCommand(
+	template cobra.Command, run func(*adminSession, *deployment.Deployment, []string) error,
+) *cobra.Command {
 	var directory string
 	var overlay *deployment.Deployment
 	flags := &connectionFlags{}
-	command := flags.completeCommand(template, func(s *adminSession, args []string) error { return run(s, overlay, args) })
+	command := flags.completeCommand(template, func(s *adminSession, args []string) error {
+		return run(s, overlay, args)
+	})
 	addOverlayFlag(command, &directory)
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if overlay, err = deployment.Open(directory); err != nil || len(flags.urls) > 0 {

@@ -22,7 +22,8 @@ func init() {
 	restoreCommand := newAdminCommand(cobra.Command{
 		Use: "restore FILE", Short: "Restore a backup into a running, empty overlay; no token is issued again", Args: cobra.ExactArgs(1),
 	}, func(s *adminSession, args []string) error { return restoreBackup(s, args[0], options) })
-	restoreCommand.Flags().BoolVar(&options.Overwrites, "overwrite", false, "also replace ranges that hold groups or handsets")
+	restoreCommand.Flags().BoolVar(&options.Overwrites, "overwrite", false,
+		"also replace ranges that hold groups or handsets")
 	restoreCommand.Flags().Func("range", "restore only the range with this `number`; may be repeated", func(text string) error {
 		rangeID, err := strconv.ParseUint(text, 10, 32)
 		options.Ranges = append(options.Ranges, wire.RangeID(rangeID))

@@ -79,7 +79,10 @@ func setBenchRunner(command *cobra.Command, run func(bench.Options) error) {
 			defer pprof.StopCPUProfile()
 		}
 		debug.SetGCPercent(generatorGCPercent)
-		return run(bench.Options{Workload: loaded, WorkDirectory: *workDirectory, LoopCount: int(*loopCount), Progress: command.ErrOrStderr()})
+		return run(bench.Options{
+			Workload: loaded, WorkDirectory: *workDirectory,
+			LoopCount: int(*loopCount), Progress: command.ErrOrStderr(),
+		})
 	}
 }
 
@@ -102,7 +105,8 @@ func (f *benchOutputFlags) publish(command *cobra.Command, buildReport func() (*
 	if err != nil {
 		return err
 	}
-	if err = publishReport(command, report, f.reportPath); !report.Valid && (err == nil || errors.Is(err, errViolation)) {
+	err = publishReport(command, report, f.reportPath)
+	if !report.Valid && (err == nil || errors.Is(err, errViolation)) {
 		return fmt.Errorf("invalid run: %s", report.InvalidReasons[0])
 	}
 	return err

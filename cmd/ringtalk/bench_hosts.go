@@ -13,7 +13,8 @@ func init() {
 }
 
 func addServerLayoutFlags(command *cobra.Command, layout *bench.Layout, overlayDirectory *string) {
-	command.Flags().StringSliceVar(&layout.ServerHosts, "server-hosts", nil, "`names` of the hosts that run the servers, ordered by site")
+	command.Flags().StringSliceVar(&layout.ServerHosts, "server-hosts", nil,
+		"`names` of the hosts that run the servers, ordered by site")
 	command.Flags().IntVar(&layout.BasePort, "base-port", 7000, "`port` of the reference clock; server n listens on this port plus n")
 	command.Flags().StringVar(overlayDirectory, "overlay", "", "overlay `directory` with the credentials")
 	requireFlags(command, "overlay")
@@ -49,7 +50,8 @@ func newBenchHostCommand() *cobra.Command {
 	var options bench.HostOptions
 	flags := command.Flags()
 	addServerLayoutFlags(command, &options.Layout, &options.OverlayDirectory)
-	flags.StringSliceVar(&options.Layout.GeneratorHosts, "generator-hosts", nil, "`names` of the hosts that run the handsets, ordered by site")
+	flags.StringSliceVar(&options.Layout.GeneratorHosts, "generator-hosts", nil,
+		"`names` of the hosts that run the handsets, ordered by site")
 	flags.IntVar(&options.Index, "index", 0, "this host's index in the generator hosts followed by the server hosts")
 	flags.StringVar(&options.OutputDirectory, "output", "", "`directory` for this host's result and history")
 	startSeconds := flags.Int64("start", 0, "Unix time in `seconds` at which the load starts; the set-up must fit before it")
@@ -72,7 +74,9 @@ func newBenchMergeCommand() *cobra.Command {
 	extraHistories := command.Flags().StringArray("extra-history", nil, "history `file` with further records, such as external faults")
 	command.RunE = func(_ *cobra.Command, directories []string) error {
 		return output.publish(command, func() (*bench.Report, error) {
-			return bench.Merge(bench.MergeOptions{Directories: directories, ExtraHistories: *extraHistories, HistoryPath: output.historyPath})
+			return bench.Merge(bench.MergeOptions{
+				Directories: directories, ExtraHistories: *extraHistories, HistoryPath: output.historyPath,
+			})
 		})
 	}
 	return command

@@ -27,9 +27,13 @@ func init() {
 		Args: cobra.MinimumNArgs(1),
 	}, func(s *adminSession, names []string) error {
 		if isCancel {
-			return changeServers(s, names, "is active", func(name string) error { return s.client.CancelDrain(s.ctx, name) })
+			return changeServers(s, names, "is active", func(name string) error {
+				return s.client.CancelDrain(s.ctx, name)
+			})
 		}
-		return changeServers(s, names, "is drained; shutdown is safe", func(name string) error { return drainServer(s, name) })
+		return changeServers(s, names, "is drained; shutdown is safe", func(name string) error {
+			return drainServer(s, name)
+		})
 	})
 	drainCommand.Flags().BoolVar(&isCancel, "cancel", false, "return draining or drained servers to service")
 	removeCommand := newAdminCommand(cobra.Command{

@@ -14,9 +14,13 @@ import (
 func init() {
 	enrollFlags := &connectionFlags{}
 	enrollCommand := enrollFlags.completeCommand(
-		cobra.Command{Use: "enroll CODE FILE", Short: "Exchange an enrollment code for a credentials file", Args: cobra.ExactArgs(2)}, enrollHandset)
+		cobra.Command{
+			Use: "enroll CODE FILE", Short: "Exchange an enrollment code for a credentials file", Args: cobra.ExactArgs(2),
+		}, enrollHandset)
 	renewCommand := newAdminCommand(
-		cobra.Command{Use: "renew", Short: "Renew the handset certificate in the credentials file", Args: cobra.NoArgs}, renewCredentials)
+		cobra.Command{
+			Use: "renew", Short: "Renew the handset certificate in the credentials file", Args: cobra.NoArgs,
+		}, renewCredentials)
 	rootCommand.AddCommand(enrollCommand, renewCommand)
 }
 
@@ -55,8 +59,11 @@ func saveHandsetCredentials(s *adminSession, credentials *client.Credentials, pa
 		return err
 	}
 	expiresAt := credentials.ExpiresAt.Format(time.RFC3339)
-	result := map[string]string{"handset": credentials.Name, "role": credentials.Role.String(), "expires_at": expiresAt, "file": path}
+	result := map[string]string{
+		"handset": credentials.Name, "role": credentials.Role.String(), "expires_at": expiresAt, "file": path,
+	}
 	return s.printResult(result, func(w io.Writer) {
-		fmt.Fprintf(w, "wrote %s: handset %q, role %s, valid until %s\n", path, credentials.Name, credentials.Role, expiresAt)
+		fmt.Fprintf(w, "wrote %s: handset %q, role %s, valid until %s\n",
+			path, credentials.Name, credentials.Role, expiresAt)
 	})
 }

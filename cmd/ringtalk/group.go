@@ -15,10 +15,14 @@ var groupCommand = newParentCommand("group", "Manage talk groups")
 func init() {
 	groupCommand.AddCommand(
 		newGroupChangeCommand(directory.ModeCreate, "created",
-			cobra.Command{Use: "create GROUP [HANDSET...]", Short: "Create a group with its first members", Args: cobra.MinimumNArgs(1)}),
+			cobra.Command{
+				Use:   "create GROUP [HANDSET...]",
+				Short: "Create a group with its first members", Args: cobra.MinimumNArgs(1),
+			}),
 		newGroupChangeCommand(directory.ModeUpdate, "updated",
 			cobra.Command{Use: "set GROUP", Short: "Change a group's settings", Args: cobra.ExactArgs(1)}),
-		newAdminCommand(cobra.Command{Use: "delete GROUP", Short: "Delete a group", Args: cobra.ExactArgs(1)}, deleteGroup),
+		newAdminCommand(cobra.Command{Use: "delete GROUP", Short: "Delete a group", Args: cobra.ExactArgs(1)},
+			deleteGroup),
 		newAdminCommand(cobra.Command{Use: "list", Short: "List the groups", Args: cobra.NoArgs}, listGroups),
 	)
 	rootCommand.AddCommand(groupCommand)
@@ -36,8 +40,10 @@ func newGroupChangeCommand(mode directory.Mode, outcome string, template cobra.C
 		change.MaxBurstMillis = int(maxBurst.Milliseconds())
 		return changeGroup(s, change, outcome)
 	})
-	command.Flags().DurationVar(&maxBurst, "max-burst", 0, fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))
-	command.Flags().IntVar(&change.QueueLimit, "queue-limit", 0, fmt.Sprintf("most queued floor requests (initially %d)", directory.DefaultQueueLimit))
+	command.Flags().DurationVar(&maxBurst, "max-burst", 0,
+		fmt.Sprintf("longest hold of the floor (initially %s)", directory.DefaultMaxBurst))
+	command.Flags().IntVar(&change.QueueLimit, "queue-limit", 0,
+		fmt.Sprintf("most queued floor requests (initially %d)", directory.DefaultQueueLimit))
 	addRetentionFlag(command, &change.Retention)
 	if mode == directory.ModeUpdate {
 		command.MarkFlagsOneRequired("max-burst", "queue-limit", "retention")

@@ -47,7 +47,8 @@ func showGroup(s *adminSession, args []string) error {
 		fmt.Fprintln(w, "\nSERVER\tSITE\tROLE\tREACHABLE\tLISTENERS\tSTANDBYS\tRELAYS\tFRAMES SENT")
 		for _, node := range status.Tree {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%d\t%d\t%d\t%d\n",
-				node.Server, node.Site, node.Role, node.IsReachable, node.ListenerCount, node.StandbyCount, node.RelayCount, node.FramesSent)
+				node.Server, node.Site, node.Role, node.IsReachable,
+				node.ListenerCount, node.StandbyCount, node.RelayCount, node.FramesSent)
 		}
 	})
 }

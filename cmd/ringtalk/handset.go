@@ -17,13 +17,22 @@ func init() {
 	command := newParentCommand("handset", "Manage handsets, their roles and their tags")
 	command.AddCommand(
 		newHandsetChangeCommand(directory.HandsetChange{Mode: directory.ModeCreate, IssueCode: true},
-			cobra.Command{Use: "add HANDSET", Short: "Add a handset and print its enrollment code", Args: cobra.ExactArgs(1)}),
+			cobra.Command{
+				Use: "add HANDSET", Short: "Add a handset and print its enrollment code", Args: cobra.ExactArgs(1),
+			}),
 		newHandsetChangeCommand(directory.HandsetChange{Mode: directory.ModeUpdate},
-			cobra.Command{Use: "set HANDSET", Short: "Change a handset's role, tags, display name or expiry", Args: cobra.ExactArgs(1)}),
-		newAdminCommand(cobra.Command{Use: "code HANDSET", Short: "Issue a new enrollment code", Args: cobra.ExactArgs(1)}, issueHandsetCode),
+			cobra.Command{
+				Use: "set HANDSET", Short: "Change a handset's role, tags, display name or expiry", Args: cobra.ExactArgs(1),
+			}),
+		newAdminCommand(cobra.Command{
+			Use: "code HANDSET", Short: "Issue a new enrollment code", Args: cobra.ExactArgs(1),
+		}, issueHandsetCode),
 		newHandsetRevokeCommand(),
-		newAdminCommand(cobra.Command{Use: "delete HANDSET", Short: "Revoke a handset and remove it from all groups", Args: cobra.ExactArgs(1)}, deleteHandset),
-		newAdminCommand(cobra.Command{Use: "show HANDSET", Short: "Show a handset", Args: cobra.ExactArgs(1)}, showHandset),
+		newAdminCommand(cobra.Command{
+			Use: "delete HANDSET", Short: "Revoke a handset and remove it from all groups", Args: cobra.ExactArgs(1),
+		}, deleteHandset),
+		newAdminCommand(cobra.Command{Use: "show HANDSET", Short: "Show a handset", Args: cobra.ExactArgs(1)},
+			showHandset),
 		newHandsetListCommand(),
 	)
 	rootCommand.AddCommand(command)
@@ -55,12 +64,15 @@ func newHandsetChangeCommand(change directory.HandsetChange, template cobra.Comm
 }
 
 func issueHandsetCode(s *adminSession, args []string) error {
-	return changeHandset(s, directory.HandsetChange{Mode: directory.ModeUpdate, Name: args[0], IssueCode: true}, "updated")
+	return changeHandset(s,
+		directory.HandsetChange{Mode: directory.ModeUpdate, Name: args[0], IssueCode: true}, "updated")
 }
 
 func newHandsetRevokeCommand() *cobra.Command {
 	var isForced bool
-	template := cobra.Command{Use: "revoke HANDSET", Short: "Disconnect a handset and invalidate its certificates", Args: cobra.ExactArgs(1)}
+	template := cobra.Command{
+		Use: "revoke HANDSET", Short: "Disconnect a handset and invalidate its certificates", Args: cobra.ExactArgs(1),
+	}
 	command := newAdminCommand(template, func(s *adminSession, args []string) error {
 		if _, err := s.client.GetHandset(s.ctx, args[0]); httpapi.GetStatus(err) == http.StatusNotFound && !isForced {
 			return fmt.Errorf("%w; if the CA issued its certificate directly, pass --force", err)
@@ -96,7 +108,8 @@ func showHandset(s *adminSession, args []string) error {
 
 func newHandsetListCommand() *cobra.Command {
 	var tags []string
-	command := newAdminCommand(cobra.Command{Use: "list", Short: "List the handsets", Args: cobra.NoArgs}, func(s *adminSession, _ []string) error {
+	template := cobra.Command{Use: "list", Short: "List the handsets", Args: cobra.NoArgs}
+	command := newAdminCommand(template, func(s *adminSession, _ []string) error {
 		handsets, err := s.client.ListHandsets(s.ctx, tags...)
 		return s.printResponse(err, handsets, func(w io.Writer) { printHandsets(w, handsets...) })
 	})
@@ -111,7 +124,8 @@ func printHandsets(w io.Writer, handsets ...admin.Handset) {
 		if !handset.ExpiresAt.IsZero() {
 			expiresAt = formatLocalTime(handset.ExpiresAt)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%s\t%s\t%s\t%s\n", handset.Name, handset.Role, handset.State, handset.IsConnected,
+		fmt.Fprintf(w, "%s\t%s\t%s\t%t\t%s\t%s\t%s\t%s\n",
+			handset.Name, handset.Role, handset.State, handset.IsConnected,
 			strings.Join(handset.Tags, ", "), strings.Join(handset.Groups, ", "), handset.DisplayName, expiresAt)
 	}
 }

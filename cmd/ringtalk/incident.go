@@ -20,8 +20,10 @@ func init() {
 		newAdminCommand(cobra.Command{
 			Use: "show INCIDENT", Short: "Show an incident and the members not reached", Args: cobra.ExactArgs(1),
 		}, showIncident),
-		newAdminCommand(cobra.Command{Use: "close INCIDENT", Short: "Close an incident", Args: cobra.ExactArgs(1)}, closeIncident),
-		newAdminCommand(cobra.Command{Use: "list", Short: "List the open incidents", Args: cobra.NoArgs}, listIncidents),
+		newAdminCommand(cobra.Command{Use: "close INCIDENT", Short: "Close an incident", Args: cobra.ExactArgs(1)},
+			closeIncident),
+		newAdminCommand(cobra.Command{Use: "list", Short: "List the open incidents", Args: cobra.NoArgs},
+			listIncidents),
 	)
 	rootCommand.AddCommand(command)
 }

@@ -43,10 +43,12 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			output := command.OutOrStdout()
-			fmt.Fprintf(output, "Created an overlay of %d servers and %d ranges in %s.\n", len(spec.Founders), overlay.RangeCount, flags.directory)
+			fmt.Fprintf(output, "Created an overlay of %d servers and %d ranges in %s.\n",
+				len(spec.Founders), overlay.RangeCount, flags.directory)
 			if authorityPath != "" {
 				previous, _ := os.ReadFile(authorityPath)
-				adjacent, _ := os.ReadFile(filepath.Join(filepath.Dir(authorityPath), filepath.Base(overlay.GetTLSAuthorityPath())))
+				adjacent, _ := os.ReadFile(filepath.Join(filepath.Dir(authorityPath),
+					filepath.Base(overlay.GetTLSAuthorityPath())))
 				reportTLSAuthorityChange(output, overlay, append(previous, adjacent...))
 			}
 			printStartInstructions(command, overlay, spec.Founders[0])

@@ -14,8 +14,11 @@ func init() {
 	command := newParentCommand("member", "Manage the members of a group")
 	command.AddCommand(
 		newMemberAddCommand(),
-		newAdminCommand(cobra.Command{Use: "remove GROUP HANDSET...", Short: "Remove members", Args: cobra.MinimumNArgs(2)}, removeMembers),
-		newAdminCommand(cobra.Command{Use: "list GROUP", Short: "List the members", Args: cobra.ExactArgs(1)}, listMembers),
+		newAdminCommand(cobra.Command{
+			Use: "remove GROUP HANDSET...", Short: "Remove members", Args: cobra.MinimumNArgs(2),
+		}, removeMembers),
+		newAdminCommand(cobra.Command{Use: "list GROUP", Short: "List the members", Args: cobra.ExactArgs(1)},
+			listMembers),
 	)
 	rootCommand.AddCommand(command)
 }

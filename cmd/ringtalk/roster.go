@@ -24,12 +24,17 @@ type rosterImport struct {
 
 func init() {
 	flags := &rosterImport{completeRows: func([]roster.Row, roster.Snapshot) error { return nil }}
-	template := cobra.Command{Use: "import FILE", Short: "Make handsets and memberships agree with a CSV file", Args: cobra.ExactArgs(1)}
-	importCommand := newAdminCommand(template, func(s *adminSession, args []string) error { return flags.importFile(s, args[0]) })
+	template := cobra.Command{
+		Use: "import FILE", Short: "Make handsets and memberships agree with a CSV file", Args: cobra.ExactArgs(1),
+	}
+	importCommand := newAdminCommand(template, func(s *adminSession, args []string) error {
+		return flags.importFile(s, args[0])
+	})
 	flags.addTo(importCommand)
 	command := newParentCommand("roster", "Import and export handsets and memberships as CSV")
 	command.AddCommand(importCommand, newCardsCommand(),
-		newAdminCommand(cobra.Command{Use: "export", Short: "Print the roster as CSV", Args: cobra.NoArgs}, exportRoster))
+		newAdminCommand(cobra.Command{Use: "export", Short: "Print the roster as CSV", Args: cobra.NoArgs},
+			exportRoster))
 	rootCommand.AddCommand(command)
 }
 
@@ -105,14 +110,17 @@ func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.Code
 
 func printImportSummary(w io.Writer, plan roster.Plan) {
 	summary := plan.Summary
-	fmt.Fprintf(w, "handsets:\t%d listed, %d created, %d updated\n", summary.Rows, summary.HandsetsCreated, summary.HandsetsUpdated)
+	fmt.Fprintf(w, "handsets:\t%d listed, %d created, %d updated\n",
+		summary.Rows, summary.HandsetsCreated, summary.HandsetsUpdated)
 	fmt.Fprintf(w, "enrollment codes:\t%d issued\n", summary.CodesIssued)
 	fmt.Fprintf(w, "groups:\t%d created\n", summary.GroupsCreated)
-	fmt.Fprintf(w, "memberships:\t%d added, %d modified, %d removed\n", summary.MembershipsAdded, summary.MembershipsModified, summary.MembershipsRemoved)
+	fmt.Fprintf(w, "memberships:\t%d added, %d modified, %d removed\n",
+		summary.MembershipsAdded, summary.MembershipsModified, summary.MembershipsRemoved)
 	for _, removal := range plan.Removals {
 		fmt.Fprintf(w, "removed from\t%s\n", removal)
 	}
-	printSection(w, fmt.Sprintf("%d handsets have no row and are revoked", len(plan.Revoked)), plan.Revoked, strings.Clone)
+	printSection(w, fmt.Sprintf("%d handsets have no row and are revoked", len(plan.Revoked)),
+		plan.Revoked, strings.Clone)
 	title := fmt.Sprintf("%d handsets have no row and keep their access (see --revoke-unlisted)", len(plan.Unlisted))
 	printSection(w, title, plan.Unlisted, strings.Clone)
 }

@@ -44,7 +44,8 @@ func init() {
 	}
 	command.Flags().StringVar(&configPath, "config", "server.yaml", "configuration `file`, or a directory of servers")
 	command.Flags().BoolVar(&isCheckOnly, "check", false, "validate the configuration and its files, and exit")
-	command.Flags().BoolVar(&exitsOnStdinClose, "exit-on-stdin-close", false, "exit when standard input closes, so as not to outlive a parent process")
+	command.Flags().BoolVar(&exitsOnStdinClose, "exit-on-stdin-close", false,
+		"exit when standard input closes, so as not to outlive a parent process")
 	rootCommand.AddCommand(command)
 }
 
@@ -57,7 +58,8 @@ func listConfigPaths(path string, logger *slog.Logger) (paths []string, _ error)
 		if listed.ReplacedBy == "" {
 			paths = append(paths, listed.ConfigPath)
 		} else {
-			logger.Warn("ignoring a server that has been replaced", "config", listed.ConfigPath, "by", listed.ReplacedBy)
+			logger.Warn("ignoring a server that has been replaced",
+				"config", listed.ConfigPath, "by", listed.ReplacedBy)
 		}
 	}
 	return paths, err

@@ -44,8 +44,10 @@ func init() {
 	flags.IntVar(&options.workerCount, "workers", runtime.GOMAXPROCS(0), "seeds that run in parallel")
 	flags.StringVar(&options.workloadPath, "workload", "", "run this workload `file` instead of random scenarios")
 	flags.BoolVar(&options.isSilent, "no-frames", false, "with --workload: hold the floor without sending frames")
-	flags.BoolVar(&options.acceleration.IsParallel, "parallel-sites", false, "with --workload: use one core per site; presses and faults start up to 5 ms late")
-	flags.BoolVar(&options.acceleration.StubsCryptography, "stub-cryptography", false, "skip key agreement, signature checks and encryption")
+	flags.BoolVar(&options.acceleration.IsParallel, "parallel-sites", false,
+		"with --workload: use one core per site; presses and faults start up to 5 ms late")
+	flags.BoolVar(&options.acceleration.StubsCryptography, "stub-cryptography", false,
+		"skip key agreement, signature checks and encryption")
 	flags.StringVar(&options.reportPath, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&options.historyPath, "history", "", "write the history to this `file`")
 	flags.BoolVar(&options.isLogged, "log", false, "write faults, handset events and all nodes' logs to standard error")
@@ -101,7 +103,9 @@ func (f *simFlags) runWorkload(command *cobra.Command, output sim.Output) error 
 }
 
 func (f *simFlags) runSeed(command *cobra.Command, output sim.Output) (err error) {
-	result := sim.RunSeed(f.firstSeed, sim.SeedOptions{Output: output, StubsCryptography: f.acceleration.StubsCryptography})
+	result := sim.RunSeed(f.firstSeed, sim.SeedOptions{
+		Output: output, StubsCryptography: f.acceleration.StubsCryptography,
+	})
 	if result.Report != nil {
 		err = publishReport(command, result.Report, f.reportPath)
 	}
@@ -121,7 +125,8 @@ func (f *simFlags) runSeeds(command *cobra.Command) error {
 			fmt.Fprintf(command.OutOrStdout(), "seed %d: %v\n", result.Seed, result.Err)
 		}
 		if totals.SeedCount%progressInterval == 0 {
-			fmt.Fprintf(command.ErrOrStderr(), "%d of %d seeds run, %d failed\n", totals.SeedCount, f.seedCount, totals.FailureCount)
+			fmt.Fprintf(command.ErrOrStderr(), "%d of %d seeds run, %d failed\n",
+				totals.SeedCount, f.seedCount, totals.FailureCount)
 		}
 	})
 	fmt.Fprint(command.OutOrStdout(), totals.FormatSummary())

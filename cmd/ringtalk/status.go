@@ -28,14 +28,17 @@ func init() {
 func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
 	fmt.Fprintln(w, "SERVER\tSITE\tADDRESS\tSTATE\tHEALTH\tREPLICAS\tLEADS\tSUBSCRIPTIONS\tPACKETS/S")
 	slices.SortFunc(status.Servers, func(left, right operations.ServerStatus) int {
-		return cmp.Or(cmp.Compare(left.Site, right.Site), cmp.Compare(len(left.Name), len(right.Name)), cmp.Compare(left.Name, right.Name))
+		return cmp.Or(cmp.Compare(left.Site, right.Site),
+			cmp.Compare(len(left.Name), len(right.Name)), cmp.Compare(left.Name, right.Name))
 	})
 	for _, server := range status.Servers {
 		load := "-\t-\t-\t-"
 		if server.IsReachable {
-			load = fmt.Sprintf("%d\t%d\t%d\t%d", server.ReplicaCount, server.LeaderCount, server.SubscriptionCount, server.DatagramsPerSecond)
+			load = fmt.Sprintf("%d\t%d\t%d\t%d",
+				server.ReplicaCount, server.LeaderCount, server.SubscriptionCount, server.DatagramsPerSecond)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", server.Name, server.Site, server.Address, server.State, formatHealth(server), load)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n",
+			server.Name, server.Site, server.Address, server.State, formatHealth(server), load)
 	}
 	fmt.Fprintf(w, "\n%d ranges: %d in handoff, %d under-replicated, %d without a majority\n",
 		status.RangeCount, len(status.Handoffs), len(status.UnderReplicated), len(status.WithoutMajority))

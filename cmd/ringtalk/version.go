@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 )
@@ -18,5 +19,6 @@ func init() {
 // formatVersion returns the version, the Go version and the target platform. If stampedVersion is
 // empty, the version is the main module's, which Go derives from the Git tag or commit.
 func formatVersion(stampedVersion string, buildInfo *debug.BuildInfo) string {
-	return cmp.Or(stampedVersion, buildInfo.Main.Version, "(devel)") + " " + buildInfo.GoVersion + " " + runtime.GOOS + "/" + runtime.GOARCH
+	version := cmp.Or(stampedVersion, buildInfo.Main.Version, "(devel)")
+	return fmt.Sprintf("%s %s %s/%s", version, buildInfo.GoVersion, runtime.GOOS, runtime.GOARCH)
 }

@@ -113,10 +113,13 @@ func (d *Deployment) saveAuthority() error {
 	if err != nil {
 		return err
 	}
-	return identity.WriteSecretFile(filepath.Join(d.Directory, authorityFileName), append(d.Authority.Marshal(), tlsAuthority...))
+	return identity.WriteSecretFile(filepath.Join(d.Directory, authorityFileName),
+		append(d.Authority.Marshal(), tlsAuthority...))
 }
 
-func (d *Deployment) issueCredentials(request identity.Request, validFrom time.Time, path string) (*identity.Credentials, error) {
+func (d *Deployment) issueCredentials(
+	request identity.Request, validFrom time.Time, path string,
+) (*identity.Credentials, error) {
 	dates := []time.Time{time.Now(), validFrom}
 	// The previous date may be that of a revocation, by a clock that is ahead of this one.
 	if previous, err := identity.LoadCredentials(path); err == nil {

@@ -154,7 +154,8 @@ func (d *Deployment) buildConfig(server ServerSpec, bootstrap []string) (serverc
 		HTTP: serverconfig.HTTP{URL: server.GetURL()}, Options: d.Options,
 	}
 	if config.HTTP.UsesTLS() {
-		config.HTTP.CertificateFile, config.HTTP.KeyFile = tlsServerName+certificateExtension, tlsServerName+keyExtension
+		config.HTTP.CertificateFile = tlsServerName + certificateExtension
+		config.HTTP.KeyFile = tlsServerName + keyExtension
 	}
 	if !server.OmitsAuthority {
 		config.AuthorityFile = authorityFileName

@@ -63,7 +63,9 @@ func InitializeWithAuthority(directory string, spec Spec, authorityPath string) 
 }
 
 // initialize creates an HTTPS CA if tlsAuthority is nil.
-func initialize(directory string, spec Spec, authority *identity.Authority, tlsAuthority *tls.Certificate) (*Deployment, error) {
+func initialize(
+	directory string, spec Spec, authority *identity.Authority, tlsAuthority *tls.Certificate,
+) (*Deployment, error) {
 	spec.RangeCount = cmp.Or(spec.RangeCount, SelectRangeCount(len(spec.Founders)))
 	d := &Deployment{Spec: spec, Directory: directory, Authority: authority}
 	createTLSAuthority := func() error { return d.writeTLSAuthority(tlsAuthority, d.Founders) }
@@ -108,7 +110,9 @@ func (d *Deployment) createDirectory() error {
 }
 
 func (d *Deployment) saveSpec() error {
-	return writeYAML(filepath.Join(d.Directory, overlayFileName), overlayFile{FormatVersion: formatVersion, Spec: d.Spec})
+	return writeYAML(filepath.Join(d.Directory, overlayFileName), overlayFile{
+		FormatVersion: formatVersion, Spec: d.Spec,
+	})
 }
 
 func (d *Deployment) enrollFounders() error {
@@ -117,7 +121,9 @@ func (d *Deployment) enrollFounders() error {
 	for _, founder := range d.Founders {
 		address, _ := netip.ParseAddrPort(founder.Address) // A host name is resolved only by the servers.
 		members = append(members, overlay.Member{Name: founder.Name, Site: founder.Site, Address: address})
-		storedMembers = append(storedMembers, datadirectory.Member{Name: founder.Name, Site: founder.Site, Address: founder.Address})
+		storedMembers = append(storedMembers, datadirectory.Member{
+			Name: founder.Name, Site: founder.Site, Address: founder.Address,
+		})
 	}
 	placements := overlay.PlaceRanges(members, d.RangeCount)
 	var group errgroup.Group
@@ -142,6 +148,8 @@ func initializeStore(dataDirectory, name string, placements [][]wire.ID) error {
 	if err != nil {
 		return err
 	}
-	err = replica.InitializeDisk(disk, wire.ServerID(name), len(placements), func(id wire.RangeID) []wire.ID { return placements[id] })
+	err = replica.InitializeDisk(disk, wire.ServerID(name), len(placements), func(id wire.RangeID) []wire.ID {
+		return placements[id]
+	})
 	return errors.Join(err, disk.Close())
 }

@@ -53,12 +53,16 @@ func ParseServerList(text string) ([]ServerSpec, error) {
 	var specs []ServerSpec
 	for index, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		fields := strings.FieldsFunc(line, func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
+		fields := strings.FieldsFunc(line, func(character rune) bool {
+			return character == ',' || unicode.IsSpace(character)
+		})
 		switch len(fields) {
 		case 0:
 		case 3, 4:
 			fields = append(fields, "")
-			expanded, err := ServerSpec{Name: fields[0], Site: fields[1], Address: fields[2], URL: fields[3]}.expandPorts()
+			expanded, err := ServerSpec{
+				Name: fields[0], Site: fields[1], Address: fields[2], URL: fields[3],
+			}.expandPorts()
 			if err != nil {
 				return nil, fmt.Errorf("line %d: %w", index+1, err)
 			}
@@ -105,7 +109,8 @@ func (s ServerSpec) expandPorts() (servers []ServerSpec, _ error) {
 // RestrictAuthority gives the whole CA key to the named servers, and nothing to the others. "none" names no server.
 func RestrictAuthority(servers []ServerSpec, names []string) error {
 	for _, name := range names {
-		if name != "none" && !slices.ContainsFunc(servers, func(server ServerSpec) bool { return server.Name == name }) {
+		isListed := slices.ContainsFunc(servers, func(server ServerSpec) bool { return server.Name == name })
+		if name != "none" && !isListed {
 			return fmt.Errorf("server %q is to get the CA key, but is not in the list of servers", name)
 		}
 	}

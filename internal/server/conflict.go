@@ -12,7 +12,8 @@ import (
 
 // getMarkerPath returns the lineage marker's file. It requires a RuntimeDirectory.
 func (s *server) getMarkerPath() string {
-	return filepath.Join(s.config.RuntimeDirectory, fmt.Sprintf("%s-%s.marker", s.keys.credentials.OverlayID, s.keys.credentials.Name))
+	return filepath.Join(s.config.RuntimeDirectory,
+		fmt.Sprintf("%s-%s.marker", s.keys.credentials.OverlayID, s.keys.credentials.Name))
 }
 
 // watchConflict returns a function that waits until ctx ends or the other servers refuse this process.

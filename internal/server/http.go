@@ -27,7 +27,9 @@ const (
 )
 
 func (s *server) buildHTTPHandler() http.Handler {
-	adminHandler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.adminHandler.Load().ServeHTTP(w, r) })
+	adminHandler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.adminHandler.Load().ServeHTTP(w, r)
+	})
 	s.sockets = wsconn.NewAcceptor(computeSocketLimit())
 	mux := http.NewServeMux()
 	mux.Handle("/", s.mountGateway(adminHandler))
@@ -77,13 +79,16 @@ func restrictToLoopback(handler http.HandlerFunc) http.HandlerFunc {
 
 func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	httpServer := &http.Server{
-		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: handler, ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo),
 	}
 	listener = wsconn.NewListener(listener, maxHTTPConnections)
 	if s.config.HTTP.UsesTLS() {
 		listener = tls.NewListener(listener, &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.keys.tlsCertificate.Load(), nil },
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+				return s.keys.tlsCertificate.Load(), nil
+			},
 		})
 	}
 	context.AfterFunc(ctx, func() { httpServer.Close() })

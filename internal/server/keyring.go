@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -68,7 +69,8 @@ func (k *keyring) reloadCredentials(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if !credentials.IsServer() || (k.credentials != nil && (credentials.ID != k.credentials.ID || credentials.OverlayID != k.credentials.OverlayID)) {
+	previous := cmp.Or(k.credentials, credentials)
+	if !credentials.IsServer() || credentials.ID != previous.ID || credentials.OverlayID != previous.OverlayID {
 		return fmt.Errorf("credentials_file %s belongs to %s %q of overlay %s, not to this server",
 			k.config.CredentialsFile, credentials.Kind, credentials.Name, credentials.OverlayID)
 	}
@@ -83,7 +85,9 @@ func (k *keyring) reloadCredentials(now time.Time) error {
 }
 
 // loadAuthorityFile returns the CA key or the share of it that the file holds. An empty path gives neither.
-func loadAuthorityFile(path string, overlayID wire.ID) (authority *identity.Authority, share *identity.Share, err error) {
+func loadAuthorityFile(
+	path string, overlayID wire.ID,
+) (authority *identity.Authority, share *identity.Share, err error) {
 	if path == "" {
 		return nil, nil, nil
 	}
@@ -144,7 +148,8 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 	fetched := make(chan *identity.Authority, 1)
 	isReplaced := false
 	err := s.port.Call(func() {
-		if isReplaced = !bytes.Equal(s.node.Endpoint.Credentials().Marshal(), s.keys.credentials.Marshal()); isReplaced {
+		isReplaced = !bytes.Equal(s.node.Endpoint.Credentials().Marshal(), s.keys.credentials.Marshal())
+		if isReplaced {
 			s.node.Endpoint.SetCredentials(s.keys.credentials)
 		}
 		s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)

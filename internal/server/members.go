@@ -29,7 +29,9 @@ const (
 func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, err error) {
 	ctx, cancel := context.WithTimeout(ctx, resolutionTimeout)
 	defer cancel()
-	config = overlay.Config{Site: s.config.Site, URL: s.config.HTTP.URL, RangeCount: s.config.RangeCount, HoldDown: s.config.HoldDown}
+	config = overlay.Config{
+		Site: s.config.Site, URL: s.config.HTTP.URL, RangeCount: s.config.RangeCount, HoldDown: s.config.HoldDown,
+	}
 	if config.Address, err = serverconfig.ResolveAddress(ctx, s.config.Address); err != nil {
 		return config, err
 	}
@@ -59,14 +61,17 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 			resolveInto(&config.Members[index].Address, member.Address)
 		}
 		// A drain continues after a restart, and a drained server does not rejoin by itself.
-		if member.Name == s.keys.credentials.Name && (member.State == overlay.StateDraining || member.State == overlay.StateLeft) {
+		isLeaving := member.State == overlay.StateDraining || member.State == overlay.StateLeft
+		if member.Name == s.keys.credentials.Name && isLeaving {
 			config.State = member.State
 		}
 	}
 	if err := group.Wait(); err != nil {
 		s.logger.Warn("the address of another server does not resolve", "error", err)
 	}
-	config.Bootstrap = slices.DeleteFunc(config.Bootstrap, func(address netip.AddrPort) bool { return !address.IsValid() })
+	config.Bootstrap = slices.DeleteFunc(config.Bootstrap, func(address netip.AddrPort) bool {
+		return !address.IsValid()
+	})
 	slices.SortFunc(config.Bootstrap, netip.AddrPort.Compare)
 	config.Bootstrap = slices.Compact(config.Bootstrap)
 	if len(config.Bootstrap) == 0 && len(s.config.Bootstrap) > 0 && len(stored) <= 1 {
@@ -95,7 +100,9 @@ func listNamedAddresses(members []datadirectory.Member) (addresses []string) {
 // servers. A change of this server's own state is stored at once, so that a restart resumes a drain.
 func (s *server) watchMembers() *stateFile {
 	ring := s.node.Overlay
-	file := s.newStateFile(datadirectory.MembersFileName, func() []byte { return encodeMembers(ring.ListMembersToStore()) })
+	file := s.newStateFile(datadirectory.MembersFileName, func() []byte {
+		return encodeMembers(ring.ListMembersToStore())
+	})
 	ring.OnMemberChange(func(id wire.ID) {
 		if id == ring.SelfID() {
 			file.scheduleSave(0)

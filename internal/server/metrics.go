@@ -36,8 +36,11 @@ func countIf(condition bool) int {
 
 func (s *server) buildMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), nodeCollector{s})
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true})
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collectors.NewGoCollector(), nodeCollector{s})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true,
+	})
 }
 
 // nodeCollector reads the layers' plain counters at each scrape, so the frame path uses no atomics.
@@ -52,7 +55,8 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	// After the loop has stopped, the node's metrics are absent.
 	_ = c.server.port.Call(func() {
 		for _, read := range []func(*node.Node) []sample{
-			sampleTransport, sampleOverlay, sampleReplicas, sampleCalls, sampleRecordings, sampleAlarms, sampleAdmission,
+			sampleTransport, sampleOverlay, sampleReplicas,
+			sampleCalls, sampleRecordings, sampleAlarms, sampleAdmission,
 			sampleStores,
 		} {
 			samples = append(samples, read(c.server.node)...)
@@ -64,14 +68,16 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 		collectQuality(metrics, site, totals)
 	}
 	if certificate := c.server.keys.tlsCertificate.Load(); certificate != nil {
-		samples = append(samples, newSample("tls_certificate_expiry_timestamp_seconds", certificate.Leaf.NotAfter.Unix(), "Expiry of the HTTPS certificate."))
+		samples = append(samples, newSample("tls_certificate_expiry_timestamp_seconds",
+			certificate.Leaf.NotAfter.Unix(), "Expiry of the HTTPS certificate."))
 	}
 	for _, sample := range samples {
 		valueType := prometheus.GaugeValue
 		if strings.HasSuffix(sample.name, "_total") {
 			valueType = prometheus.CounterValue
 		}
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(sample.name, sample.help, nil, sample.labels), valueType, sample.value)
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(sample.name, sample.help, nil, sample.labels),
+			valueType, sample.value)
 	}
 }
 
@@ -84,7 +90,8 @@ func sampleTransport(n *node.Node) []sample {
 		newSample("datagrams_received_total", stats.DatagramsReceived, "UDP datagrams received."),
 		newSample("sent_bytes_total", stats.BytesSent, "UDP payload sent."),
 		newSample("received_bytes_total", stats.BytesReceived, "UDP payload received."),
-		newSample("certificate_expiry_timestamp_seconds", n.Endpoint.Credentials().ExpiresAt.Unix(), "Expiry of the overlay certificate."),
+		newSample("certificate_expiry_timestamp_seconds", n.Endpoint.Credentials().ExpiresAt.Unix(),
+			"Expiry of the overlay certificate."),
 	}
 	for reason, count := range stats.Drops {
 		drops := newSample("drops_total", count, "Discarded datagrams and messages.")
@@ -158,7 +165,8 @@ func sampleCalls(n *node.Node) []sample {
 		newSample("directory_outbox_entries", directory.OutboxEntries, "Membership changes not yet applied to handset records."),
 		newSample("revocations", directory.Revocations, "Entries of the revocation list."),
 		newSample("floor_requests_total", floors.RequestsReceived, "Floor messages received, retransmissions included."),
-		newSample("floor_requests_forwarded_total", floors.RequestsForwarded, "Floor messages passed to another server."),
+		newSample("floor_requests_forwarded_total", floors.RequestsForwarded,
+			"Floor messages passed to another server."),
 		newSample("floor_grants_total", floors.Grants, "Grants."),
 		newSample("lease_renewals_total", floors.Renewals, "Lease renewals."),
 		newSample("lease_expiries_total", floors.LeaseExpiries, "Holds that ended because the holder fell silent."),

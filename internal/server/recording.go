@@ -26,9 +26,11 @@ func sampleRecordings(n *node.Node) []sample {
 		newSample("recording_broadcasts_total", stats.Broadcasts, "Queries that asked every server."),
 		newSample("recordings_stored_total", stats.BurstsStored, "Bursts that this server had stored in two sites."),
 		newSample("recording_store_failures_total", stats.StoreFailures, "Attempts that found no two servers to store a burst."),
-		newSample("recording_copies_restored_total", stats.CopiesRestored, "Copies sent because another was lost or is leaving."),
+		newSample("recording_copies_restored_total", stats.CopiesRestored,
+			"Copies sent because another was lost or is leaving."),
 		newSample("recording_chunks_sent_total", stats.ChunksSent, "Datagrams of recordings sent to handsets."),
-		newSample("recording_downloads_delayed_total", stats.DownloadsDelayed, "Requests postponed in favor of live audio."),
+		newSample("recording_downloads_delayed_total", stats.DownloadsDelayed,
+			"Requests postponed in favor of live audio."),
 		newSample("recording_disk_errors_total", stats.DiskErrors, "Failed reads and writes of recordings."),
 	}
 }

@@ -79,7 +79,9 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 	if err != nil {
 		return err
 	}
-	loopConfig := eventloop.Config{CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true, UsesWorkers: true}
+	loopConfig := eventloop.Config{
+		CoalesceInterval: eventloop.DefaultCoalesceInterval, IsDedicated: true, UsesWorkers: true,
+	}
 	if s.loop, err = eventloop.New(loopConfig); err != nil {
 		return err
 	}
@@ -92,7 +94,8 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 }
 
 func (s *server) openDisk() (*storage.PebbleDisk, error) {
-	for _, directory := range []string{s.config.DataDirectory, cmp.Or(s.config.RuntimeDirectory, s.config.DataDirectory)} {
+	runtimeDirectory := cmp.Or(s.config.RuntimeDirectory, s.config.DataDirectory)
+	for _, directory := range []string{s.config.DataDirectory, runtimeDirectory} {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return nil, err
 		}
@@ -146,7 +149,8 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	s.logRevocation()
 	s.port.Attach(s.node)
 	s.logger.Info("server started", "site", s.config.Site, "address", overlayConfig.Address.String(),
-		"url", s.config.HTTP.URL, "state", overlayConfig.State.String(), "replica_count", s.node.Host.Stats().ReplicaCount)
+		"url", s.config.HTTP.URL, "state", overlayConfig.State.String(),
+		"replica_count", s.node.Host.Stats().ReplicaCount)
 	return nil
 }
 

@@ -48,9 +48,13 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 	if err != nil {
 		return Manifest{}, err
 	}
-	manifest := Manifest{FormatVersion: formatVersion, OverlayID: status.OverlayID, RangeCount: status.RangeCount, CreatedAt: status.Time}
+	manifest := Manifest{
+		FormatVersion: formatVersion, OverlayID: status.OverlayID,
+		RangeCount: status.RangeCount, CreatedAt: status.Time,
+	}
 	file := newFileWriter(output)
-	err = forEachRange(ctx, client, "saved", manifest.listRanges(), func(ctx context.Context, rangeID wire.RangeID) error {
+	ranges := manifest.listRanges()
+	err = forEachRange(ctx, client, "saved", ranges, func(ctx context.Context, rangeID wire.RangeID) error {
 		snapshot, err := client.ExportRange(ctx, rangeID)
 		if err != nil {
 			return err
@@ -63,7 +67,9 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 	if err != nil {
 		return manifest, err
 	}
-	err = client.VisitAudit(ctx, audit.Filter{}, func(entries []audit.Entry) error { return manifest.addAuditPages(file, entries) })
+	err = client.VisitAudit(ctx, audit.Filter{}, func(entries []audit.Entry) error {
+		return manifest.addAuditPages(file, entries)
+	})
 	if err != nil {
 		return manifest, err
 	}
@@ -100,7 +106,10 @@ func (m Manifest) listRanges() []wire.RangeID {
 }
 
 // forEachRange visits ranges concurrently, and reports the progress with verb.
-func forEachRange(ctx context.Context, client *admin.Client, verb string, ranges []wire.RangeID, visit func(context.Context, wire.RangeID) error) error {
+func forEachRange(
+	ctx context.Context, client *admin.Client, verb string,
+	ranges []wire.RangeID, visit func(context.Context, wire.RangeID) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRanges)
 	var doneCount atomic.Int64

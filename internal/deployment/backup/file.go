@@ -30,7 +30,9 @@ type fileWriter struct {
 
 func newFileWriter(output io.Writer) *fileWriter {
 	archive := zip.NewWriter(output)
-	archive.RegisterCompressor(zip.Deflate, func(entry io.Writer) (io.WriteCloser, error) { return flate.NewWriter(entry, flate.BestSpeed) })
+	archive.RegisterCompressor(zip.Deflate, func(entry io.Writer) (io.WriteCloser, error) {
+		return flate.NewWriter(entry, flate.BestSpeed)
+	})
 	return &fileWriter{archive: archive}
 }
 
@@ -75,7 +77,8 @@ func Open(input io.ReaderAt, size int64) (*Backup, error) {
 	if err := json.Unmarshal(manifest, &b.Manifest); err != nil {
 		return nil, fmt.Errorf("%s: %w", manifestName, err)
 	}
-	if b.FormatVersion < 1 || b.FormatVersion > formatVersion || b.RangeCount < 1 || b.RangeCount > overlay.MaxRangeCount {
+	isSupportedVersion := b.FormatVersion >= 1 && b.FormatVersion <= formatVersion
+	if !isSupportedVersion || b.RangeCount < 1 || b.RangeCount > overlay.MaxRangeCount {
 		return nil, fmt.Errorf("format_version %d with range_count %d is not supported", b.FormatVersion, b.RangeCount)
 	}
 	for index := 0; err == nil && index < b.RangeCount; index++ {

@@ -31,7 +31,9 @@ type RestoreOptions struct {
 // Restore replaces the state of the ranges. It adds the backup's audit entries and alarms to those present.
 // Each range starts a new generation, whose tokens exceed those granted after the backup was made.
 // Later removals of members are repeated, as far as the servers know them.
-func (b *Backup) Restore(ctx context.Context, client *admin.Client, options RestoreOptions) (admin.AccessReport, error) {
+func (b *Backup) Restore(
+	ctx context.Context, client *admin.Client, options RestoreOptions,
+) (admin.AccessReport, error) {
 	if len(options.Ranges) == 0 {
 		options.Ranges = b.listRanges()
 	}

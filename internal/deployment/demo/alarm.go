@@ -11,7 +11,8 @@ func (c *crew) raiseSampleAlarm(handset *client.Handset) error {
 	if c.name != alarmCrew {
 		return nil
 	}
-	if err := handset.SetLocation(&client.Location{Latitude: 47.6205, Longitude: -122.3493, AccuracyMeters: 15}); err != nil {
+	location := &client.Location{Latitude: 47.6205, Longitude: -122.3493, AccuracyMeters: 15}
+	if err := handset.SetLocation(location); err != nil {
 		return err
 	}
 	_, err := handset.RaiseAlarm(c.group)

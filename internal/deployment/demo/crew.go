@@ -43,7 +43,8 @@ func (c *crew) run(ctx context.Context, cluster *localcluster.Cluster) error {
 	if err != nil {
 		return err
 	}
-	c.outcomes, c.missedTokens, c.replayEnds = make(chan bool, 1), make(chan uint64, maxMissedCount), make(chan struct{}, 1)
+	c.outcomes, c.missedTokens = make(chan bool, 1), make(chan uint64, maxMissedCount)
+	c.replayEnds = make(chan struct{}, 1)
 	servers := cluster.Servers()
 	handset, err := client.Connect(client.Config{
 		Credentials: credentials, Servers: cluster.ListAddressStrings(), Site: servers[c.index%len(servers)].Site,
@@ -105,7 +106,8 @@ func (c *crew) handleEvent(event client.Event) {
 }
 
 func (c *crew) talkRepeatedly(ctx context.Context, handset *client.Handset, frames [][]byte) {
-	for pause := time.Duration(c.index+1) * time.Second; clock.Sleep(ctx, pause); pause = rand.N(maxPause) + time.Second {
+	firstPause := time.Duration(c.index+1) * time.Second
+	for pause := firstPause; clock.Sleep(ctx, pause); pause = rand.N(maxPause) + time.Second {
 		if _, err := handset.Press(c.group, client.PriorityNormal); err != nil {
 			continue
 		}

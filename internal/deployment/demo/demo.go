@@ -49,7 +49,9 @@ var (
 		{"lines-south", []string{"truck-21", "truck-22"}},
 	}
 	// browserUsers get an enrollment code and programUsers a credentials file. All are in every group.
-	browserUsers = []sampleUser{{"alice", identity.RoleCrew}, {"bob", identity.RoleCrew}, {"dispatcher", identity.RoleDispatcher}}
+	browserUsers = []sampleUser{
+		{"alice", identity.RoleCrew}, {"bob", identity.RoleCrew}, {"dispatcher", identity.RoleDispatcher},
+	}
 	programUsers = []string{"carol", "dave"}
 )
 
@@ -96,7 +98,8 @@ func provisionSamples(ctx context.Context, cluster *localcluster.Cluster) (map[s
 	var handsets []directory.HandsetChange
 	var userNames []string
 	for _, user := range browserUsers {
-		handsets, userNames = append(handsets, directory.HandsetChange{Name: user.name, Role: user.role.String(), IssueCode: true}), append(userNames, user.name)
+		handsets = append(handsets, directory.HandsetChange{Name: user.name, Role: user.role.String(), IssueCode: true})
+		userNames = append(userNames, user.name)
 	}
 	for _, name := range programUsers {
 		handsets, userNames = append(handsets, directory.HandsetChange{Name: name}), append(userNames, name)

@@ -64,7 +64,8 @@ func (c *Cluster) newServer(name string) (*Server, error) {
 		return nil, err
 	}
 	server := &Server{
-		Name: name, Site: config.Site, URL: config.HTTP.URL, ConfigPath: configPath, DataDirectory: config.DataDirectory,
+		Name: name, Site: config.Site, URL: config.HTTP.URL,
+		ConfigPath: configPath, DataDirectory: config.DataDirectory,
 		LogPath: filepath.Join(filepath.Dir(configPath), "server.log"), config: c.config,
 		readinessClient: &http.Client{Transport: c.HTTPClient.Transport, Timeout: readinessTimeout},
 		getCoreOffset:   sync.OnceValue(func() int { return int(c.startedCount.Add(1)-1) * c.config.CoreCount }),
@@ -72,7 +73,9 @@ func (c *Cluster) newServer(name string) (*Server, error) {
 	if server.Address, err = serverconfig.ResolveAddress(context.Background(), config.Address); err != nil {
 		return nil, err
 	}
-	server.Admin, err = admin.NewClient(admin.ClientConfig{URLs: []string{server.URL}, Credentials: c.Operator, HTTPClient: c.HTTPClient})
+	server.Admin, err = admin.NewClient(admin.ClientConfig{
+		URLs: []string{server.URL}, Credentials: c.Operator, HTTPClient: c.HTTPClient,
+	})
 	return server, err
 }
 

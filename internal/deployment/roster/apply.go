@@ -27,7 +27,8 @@ func (p Plan) Apply(ctx context.Context, client *admin.Client, codes CodeFile) e
 	}
 	var appliedCount atomic.Int64
 	countApplied := func(changeCount int) {
-		client.ReportProgress("applied", int(appliedCount.Add(int64(changeCount))), len(p.Handsets)+len(p.Groups), "changes")
+		client.ReportProgress("applied", int(appliedCount.Add(int64(changeCount))),
+			len(p.Handsets)+len(p.Groups), "changes")
 	}
 	var codesMutex sync.Mutex
 	handsetBatches := slices.Collect(slices.Chunk(p.Handsets, admin.MaxBatchSize))
@@ -44,13 +45,16 @@ func (p Plan) Apply(ctx context.Context, client *admin.Client, codes CodeFile) e
 	if err != nil {
 		return err
 	}
-	return applyBatches(ctx, admin.BatchGroupChanges(p.Groups), countApplied, func(batch []directory.GroupChange) error {
+	groupBatches := admin.BatchGroupChanges(p.Groups)
+	return applyBatches(ctx, groupBatches, countApplied, func(batch []directory.GroupChange) error {
 		return client.PutGroups(ctx, batch)
 	})
 }
 
 // applyBatches gives each worker consecutive batches. They are in ring order, so the workers use different ranges.
-func applyBatches[Change any](ctx context.Context, batches [][]Change, countApplied func(int), apply func([]Change) error) error {
+func applyBatches[Change any](
+	ctx context.Context, batches [][]Change, countApplied func(int), apply func([]Change) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for share := range slices.Chunk(batches, max((len(batches)+workerCount-1)/workerCount, 1)) {
 		group.Go(func() error {

@@ -33,12 +33,14 @@ type card struct {
 
 // RenderCards returns a printable HTML page with a sign-in card for each handset whose code in codes is
 // still usable, sorted by title, and the number of cards.
-func RenderCards(handsets []admin.Handset, codes map[string]Code, baseURL string) (page []byte, cardCount int, err error) {
+func RenderCards(
+	handsets []admin.Handset, codes map[string]Code, baseURL string,
+) (page []byte, cardCount int, err error) {
 	var cards []card
 	for _, handset := range handsets {
 		code := codes[handset.Name]
-		isCurrent := code.ExpiresAt == handset.CodeExpiresAt.Format(time.RFC3339) && handset.CodeExpiresAt.After(time.Now())
-		if !isCurrent || handset.State == directory.StateExpired {
+		isLatest := code.ExpiresAt == handset.CodeExpiresAt.Format(time.RFC3339)
+		if !isLatest || !handset.CodeExpiresAt.After(time.Now()) || handset.State == directory.StateExpired {
 			continue
 		}
 		link := directory.FormatSignInLink(baseURL, code.Text)
@@ -46,7 +48,9 @@ func RenderCards(handsets []admin.Handset, codes map[string]Code, baseURL string
 		if err != nil {
 			return nil, 0, fmt.Errorf("QR code of handset %q: %w", handset.Name, err)
 		}
-		cards = append(cards, card{handset.HandsetInfo, cmp.Or(handset.DisplayName, handset.Name), code.Text, link, image})
+		cards = append(cards, card{
+			handset.HandsetInfo, cmp.Or(handset.DisplayName, handset.Name), code.Text, link, image,
+		})
 	}
 	slices.SortStableFunc(cards, func(a, b card) int {
 		return strings.Compare(strings.ToLower(a.Title), strings.ToLower(b.Title))

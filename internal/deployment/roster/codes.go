@@ -47,7 +47,9 @@ func (f CodeFile) appendCodes(changes []directory.HandsetChange, results []admin
 	var records [][]string
 	for index, result := range results {
 		if result.EnrollmentCode != "" {
-			records = append(records, []string{changes[index].Name, result.EnrollmentCode, result.CodeExpiresAt.Format(time.RFC3339)})
+			records = append(records, []string{
+				changes[index].Name, result.EnrollmentCode, result.CodeExpiresAt.Format(time.RFC3339),
+			})
 		}
 	}
 	if len(records) == 0 {

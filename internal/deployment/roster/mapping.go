@@ -16,7 +16,9 @@ type Mapping map[string][]string
 func (m Mapping) Add(text string) error {
 	column, heading, hasSeparator := strings.Cut(text, "=")
 	if column = normalizeHeading(column); !hasSeparator || column == columnState || !slices.Contains(columns, column) {
-		importedColumns := slices.DeleteFunc(slices.Clone(columns), func(column string) bool { return column == columnState })
+		importedColumns := slices.DeleteFunc(slices.Clone(columns), func(column string) bool {
+			return column == columnState
+		})
 		return fmt.Errorf("expected COLUMN=HEADING, where COLUMN is one of %s", strings.Join(importedColumns, ", "))
 	}
 	if heading = normalizeHeading(heading); heading == "" {

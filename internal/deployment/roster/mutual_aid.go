@@ -28,7 +28,8 @@ func (a *MutualAid) CompleteRows(rows []Row, current Snapshot) error {
 			row.ExpiresAt = &a.ExpiresAt
 		}
 		stored := current.exportRow(row.Name)
-		row.Tags, row.Groups = extendList(row.Tags, stored.Tags, a.Tag), extendList(row.Groups, stored.Groups, a.Groups...)
+		row.Tags = extendList(row.Tags, stored.Tags, a.Tag)
+		row.Groups = extendList(row.Groups, stored.Groups, a.Groups...)
 		if err := row.validate(); err != nil {
 			failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
 		}

@@ -104,7 +104,8 @@ func (t table) parseRow(cells []string) (Row, error) {
 // ParseExpiry converts a date, which means the end of that day in location, or a date with a time.
 // Empty text, "never" and the year 9999 give the zero time.
 func ParseExpiry(text string, location *time.Location) (time.Time, error) {
-	if text == "" || strings.EqualFold(text, "never") || strings.HasPrefix(text, "9999") && len(text) >= len(time.DateOnly) {
+	isYear9999 := strings.HasPrefix(text, "9999") && len(text) >= len(time.DateOnly)
+	if text == "" || strings.EqualFold(text, "never") || isYear9999 {
 		return time.Time{}, nil
 	}
 	if parsed, err := time.Parse(time.RFC3339, text); err == nil {
@@ -154,7 +155,9 @@ func (r Row) validate() error {
 			return fmt.Errorf("group %q is in both %s and %s", group, columnGroups, columnReceiveOnly)
 		}
 	}
-	return directory.HandsetChange{Name: r.Name, Role: r.Role, Tags: r.Tags, DisplayName: r.DisplayName, ExpiresAt: r.ExpiresAt}.Validate()
+	return directory.HandsetChange{
+		Name: r.Name, Role: r.Role, Tags: r.Tags, DisplayName: r.DisplayName, ExpiresAt: r.ExpiresAt,
+	}.Validate()
 }
 
 func joinRowErrors(failures []error) error {

@@ -51,7 +51,9 @@ type planner struct {
 // lacks, are not changed, and nor are the groups that a dispatcher added for itself. A new handset
 // gets an enrollment code; one that is still pending gets another if needsCode returns true.
 func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool) (Plan, error) {
-	p := &planner{current: current, handsets: map[wire.ID]directory.HandsetChange{}, groups: map[wire.ID]*directory.GroupChange{}}
+	p := &planner{
+		current: current, handsets: map[wire.ID]directory.HandsetChange{}, groups: map[wire.ID]*directory.GroupChange{},
+	}
 	var failures []error
 	spellings := newGroupSpellings(current)
 	for _, row := range rows {
@@ -91,7 +93,8 @@ func (p *planner) planHandset(row Row, needsCode func(string) bool) {
 	if row.ExpiresAt != nil && !row.ExpiresAt.Equal(existing.ExpiresAt) {
 		change.ExpiresAt = row.ExpiresAt
 	}
-	changesRole, changesTags := row.Role != "" && row.Role != existing.Role, row.Tags != nil && !slices.Equal(row.Tags, existing.Tags)
+	changesRole := row.Role != "" && row.Role != existing.Role
+	changesTags := row.Tags != nil && !slices.Equal(row.Tags, existing.Tags)
 	isUpdated := changesRole || changesTags || change.DisplayName != nil || change.ExpiresAt != nil
 	change.IssueCode = isNew || existing.State == directory.StatePending && needsCode(row.Name)
 	if isNew {

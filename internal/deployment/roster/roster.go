@@ -23,7 +23,10 @@ const (
 	columnExpiresAt   = "expires_at"
 )
 
-var columns = []string{columnName, columnRole, columnGroups, columnReceiveOnly, columnTags, columnState, columnDisplayName, columnExpiresAt}
+var columns = []string{
+	columnName, columnRole, columnGroups, columnReceiveOnly,
+	columnTags, columnState, columnDisplayName, columnExpiresAt,
+}
 
 // byteOrderMark makes spreadsheets read a file as UTF-8.
 const byteOrderMark = "\ufeff"
@@ -58,7 +61,8 @@ func Write(output io.Writer, rows []Row) error {
 			columnCount = len(columns)
 		}
 		records = append(records, []string{
-			row.Name, row.Role, joinList(row.Groups), joinList(row.ReceiveOnlyGroups), joinList(row.Tags), string(row.State),
+			row.Name, row.Role, joinList(row.Groups),
+			joinList(row.ReceiveOnlyGroups), joinList(row.Tags), string(row.State),
 			displayName, expiresAt,
 		})
 	}

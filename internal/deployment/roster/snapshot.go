@@ -63,7 +63,10 @@ func (s Snapshot) ExportRows() []Row {
 
 func (s Snapshot) exportRow(name string) Row {
 	handset := s.handsets[name]
-	row := Row{Name: name, Role: handset.Role, Groups: []string{}, ReceiveOnlyGroups: []string{}, Tags: handset.Tags, State: handset.State}
+	row := Row{
+		Name: name, Role: handset.Role, Groups: []string{},
+		ReceiveOnlyGroups: []string{}, Tags: handset.Tags, State: handset.State,
+	}
 	if handset.DisplayName != "" {
 		row.DisplayName = &handset.DisplayName
 	}

@@ -102,7 +102,9 @@ func (t table) isBetterThan(other table) bool {
 }
 
 func (t table) isImported(cellIndex int) bool {
-	return slices.ContainsFunc(columns, func(column string) bool { return slices.Contains(t.cellIndexes[column], cellIndex) })
+	return slices.ContainsFunc(columns, func(column string) bool {
+		return slices.Contains(t.cellIndexes[column], cellIndex)
+	})
 }
 
 func (t table) listUnknownColumns() (headings []string) {

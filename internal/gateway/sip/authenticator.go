@@ -88,7 +88,9 @@ func (a *authenticator) verifyRequest(request *sip.Request) (*digest.Credentials
 		return nil, errStaleNonce
 	}
 	password, isKnown := a.passwords[credentials.Username]
-	expected, err := digest.Digest(&digest.Challenge{Realm: digestRealm, Nonce: credentials.Nonce, QOP: []string{"auth"}}, digest.Options{
+	expected, err := digest.Digest(&digest.Challenge{
+		Realm: digestRealm, Nonce: credentials.Nonce, QOP: []string{"auth"},
+	}, digest.Options{
 		Method:   request.Method.String(),
 		URI:      credentials.URI,
 		Count:    credentials.Nc,

@@ -97,14 +97,15 @@ func (c *call) createBridge() (err error) {
 func (c *call) joinGroup(shared *sharedHandset) (*groupListener, error) {
 	joined := make(chan struct{})
 	signalJoined := sync.OnceFunc(func() { close(joined) })
-	listener := &groupListener{group: c.group, cancel: c.end, onFrame: c.bridge.handleFrame, onEvent: func(event client.Event) {
+	listener := &groupListener{group: c.group, cancel: c.end, onFrame: c.bridge.handleFrame}
+	listener.onEvent = func(event client.Event) {
 		if event.Type == client.EventJoined {
 			signalJoined()
 		} else if err := findPermanentRefusal(event); err != nil && !c.outlastsRefusal(event) {
 			c.end(err)
 		}
 		c.bridge.handleEvent(event)
-	}}
+	}
 	handset, err := shared.attachListener(listener)
 	if err != nil {
 		return nil, err

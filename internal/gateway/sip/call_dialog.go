@@ -50,7 +50,8 @@ func (c *call) probeCaller() error {
 			}
 			return errors.Join(errors.New("the caller did not answer OPTIONS"), err)
 		}
-		if status := response.StatusCode; status == sip.StatusCallTransactionDoesNotExists || status == sip.StatusRequestTimeout {
+		status := response.StatusCode
+		if status == sip.StatusCallTransactionDoesNotExists || status == sip.StatusRequestTimeout {
 			return fmt.Errorf("the caller answered OPTIONS with status %d", status)
 		}
 	}

@@ -104,7 +104,8 @@ func (c *Config) validate() error {
 			problems = append(problems, fmt.Errorf("accounts[%d].credentials_file is empty", index))
 		}
 		if len(account.Password) < minPasswordLength {
-			problems = append(problems, fmt.Errorf("accounts[%d].password must have at least %d characters", index, minPasswordLength))
+			problems = append(problems,
+				fmt.Errorf("accounts[%d].password must have at least %d characters", index, minPasswordLength))
 		}
 	}
 	return errors.Join(problems...)

@@ -128,7 +128,8 @@ func (g *Gateway) loadAccounts() error {
 func (g *Gateway) createUserAgent() error {
 	agent, err := sipgo.NewUA(
 		sipgo.WithUserAgentTransactionLayerOptions(sip.WithTransactionLayerLogger(g.logger)),
-		sipgo.WithUserAgentTransportLayerOptions(sip.WithTransportLayerLogger(g.logger), sip.WithTransportLayerReadFilter(g.filterDatagram)))
+		sipgo.WithUserAgentTransportLayerOptions(sip.WithTransportLayerLogger(g.logger),
+			sip.WithTransportLayerReadFilter(g.filterDatagram)))
 	if err != nil {
 		return err
 	}
@@ -169,7 +170,8 @@ func (g *Gateway) handleInvite(request *sip.Request, transaction sip.ServerTrans
 	}
 	if required := request.GetHeader("Require"); required != nil {
 		g.raiseAlarmOfRejectedCall(request, credentials.Username)
-		sendResponse(transaction, buildResponse(request, sip.StatusBadExtension, sip.NewHeader("Unsupported", required.Value())))
+		sendResponse(transaction,
+			buildResponse(request, sip.StatusBadExtension, sip.NewHeader("Unsupported", required.Value())))
 		return
 	}
 	created, err := g.addCall(request, transaction, credentials.Username)

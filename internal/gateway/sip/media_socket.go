@@ -67,7 +67,9 @@ func (m *mediaSocket) setRemoteAddress(offered netip.AddrPort, signalling netip.
 
 // receivePackets calls handle for each datagram from the caller that parse accepts, until the
 // socket is closed. The packet is valid only during the call.
-func receivePackets[Packet any](m *mediaSocket, parse func([]byte) (_ Packet, ssrc uint32, isValid bool), handle func(Packet)) {
+func receivePackets[Packet any](
+	m *mediaSocket, parse func([]byte) (_ Packet, ssrc uint32, isValid bool), handle func(Packet),
+) {
 	buffer := make([]byte, maxMediaDatagramSize)
 	for {
 		size, source, err := m.socket.ReadFromUDPAddrPort(buffer)

@@ -70,7 +70,8 @@ func NewCaller(config CallerConfig) (*Caller, error) {
 		return nil, errors.New("no server URL is given")
 	}
 	for _, text := range config.URLs {
-		if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("server URL %q is not of the form https://host:port or http://host:port", text)
 		}
 	}
@@ -114,7 +115,8 @@ func (c *Caller) callServer(ctx context.Context, method, baseURL, path string, b
 	}
 	request.Header.Set("Content-Type", "application/json")
 	if c.config.Credentials != nil {
-		token := signToken(c.config.Credentials, time.Now().Add(requestTokenLifetime), digestRequest(method, path, body))
+		token := signToken(c.config.Credentials,
+			time.Now().Add(requestTokenLifetime), digestRequest(method, path, body))
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	response, err := c.config.HTTPClient.Do(request)

@@ -118,7 +118,8 @@ func (s *Selector) handleSilence(d *destination) {
 		s.config.Locate(d.address)
 	}
 	isUDPSilent := now.Sub(max(d.silentSince, s.getUDPAnswerTime())) >= silenceLimit+tunnelDelay
-	if canOpen := d.tunnel == nil && d.url != "" && now >= d.nextTunnelAt; canOpen && (isUDPSilent || s.isUDPBlocked()) {
+	canOpen := d.tunnel == nil && d.url != "" && now >= d.nextTunnelAt
+	if canOpen && (isUDPSilent || s.isUDPBlocked()) {
 		d.nextTunnelAt = now.Add(max(retryInterval, minLookupInterval))
 		d.tunnel, d.tunnelOpenedAt = s.config.OpenTunnel(d.address, d.url), now
 		if d.handshake != nil {

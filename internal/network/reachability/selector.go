@@ -58,7 +58,8 @@ type Selector struct {
 // New returns a selector that sends through env.Sender.
 func New(env machine.Environment, config Config) *Selector {
 	s := &Selector{
-		config: config, scheduler: env.Scheduler, socket: env.Sender, logger: env.Logger, probeIndex: env.Random.Uint32(),
+		config: config, scheduler: env.Scheduler, socket: env.Sender,
+		logger: env.Logger, probeIndex: env.Random.Uint32(),
 	}
 	s.updateTimer, s.changeTimer = env.Scheduler.NewTimer(s.updateAll), env.Scheduler.NewTimer(config.OnPathChange)
 	return s

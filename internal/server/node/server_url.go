@@ -10,7 +10,7 @@ import (
 
 // serveServerURLs tells handsets the URL of the server that has a UDP address. Other addresses get no response.
 func serveServerURLs(endpoint *transport.Endpoint, ring *overlay.Overlay) {
-	endpoint.Handle(wire.KindServerURLRequest, transport.FromHandsets, func(session *transport.Session, payload []byte) {
+	handleRequest := func(session *transport.Session, payload []byte) {
 		address, err := netip.ParseAddrPort(string(payload))
 		if err != nil {
 			endpoint.CountDrop(transport.DropMalformed)
@@ -22,5 +22,6 @@ func serveServerURLs(endpoint *transport.Endpoint, ring *overlay.Overlay) {
 				return
 			}
 		}
-	})
+	}
+	endpoint.Handle(wire.KindServerURLRequest, transport.FromHandsets, handleRequest)
 }

@@ -38,10 +38,13 @@ func (s *Service) IssueCertificate(
 			var certificate identity.Certificate
 			if err == nil {
 				certificate, err = authority.Certify(s.env.Entropy, approval.IssuedAt, identity.Request{
-					Name: approval.Handset, Kind: identity.KindHandset, Role: approval.Role, Lifetime: s.CertificateLifetime,
+					Name: approval.Handset, Kind: identity.KindHandset,
+					Role: approval.Role, Lifetime: s.CertificateLifetime,
 				}, publicKey)
 			}
-			done(httpapi.CertificateResponse{Certificate: certificate.Marshal(), AuthorityKeys: authority.PublicKeys()}, err)
+			done(httpapi.CertificateResponse{
+				Certificate: certificate.Marshal(), AuthorityKeys: authority.PublicKeys(),
+			}, err)
 		})
 	})
 }

@@ -44,10 +44,14 @@ func (m method[Argument, Result]) register(s *Service, handle func(Argument) (Re
 }
 
 func (m method[Argument, Result]) registerAsync(s *Service, handle func(argument Argument, done func(Result, error))) {
-	m.registerWithCaller(s, func(_ identity.Identity, argument Argument, done func(Result, error)) { handle(argument, done) })
+	m.registerWithCaller(s, func(_ identity.Identity, argument Argument, done func(Result, error)) {
+		handle(argument, done)
+	})
 }
 
-func (m method[Argument, Result]) registerWithCaller(s *Service, handle func(identity.Identity, Argument, func(Result, error))) {
+func (m method[Argument, Result]) registerWithCaller(
+	s *Service, handle func(identity.Identity, Argument, func(Result, error)),
+) {
 	s.handlers[string(m)] = func(caller identity.Identity, encoded []byte, reply func(any, error)) {
 		var argument Argument
 		if err := json.Unmarshal(encoded, &argument); err != nil {
@@ -84,7 +88,9 @@ func (m method[Argument, Result]) call(s *Service, server wire.ID, argument Argu
 }
 
 // callAll calls every server, and passes the results of those that answered to done.
-func (m method[Argument, Result]) callAll(s *Service, servers []wire.ID, argument Argument, done func(map[wire.ID]Result)) {
+func (m method[Argument, Result]) callAll(
+	s *Service, servers []wire.ID, argument Argument, done func(map[wire.ID]Result),
+) {
 	results := make(map[wire.ID]Result, len(servers))
 	rpc.VisitAll(servers, func(server wire.ID, finish func()) {
 		m.call(s, server, argument, func(result Result, err error) {

@@ -28,7 +28,9 @@ func (s *Service) RemoveServer(name string, isForced bool, done func(validFrom t
 			done(time.Time{}, fmt.Errorf("server %s cannot remove itself; send the request to another server", name))
 		default:
 			// Once it is revoked, the server cannot refute its removal.
-			s.Directory.RevokeServer(name, func(validFrom time.Time) { done(validFrom, s.Overlay.RemoveMember(member.ID)) })
+			s.Directory.RevokeServer(name, func(validFrom time.Time) {
+				done(validFrom, s.Overlay.RemoveMember(member.ID))
+			})
 		}
 	})
 }

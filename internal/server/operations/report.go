@@ -53,7 +53,8 @@ func (s *Service) AssessRange(local *replica.Range) (hasMajority, isUnderReplica
 	voters := local.Descriptor().ListVoters()
 	healthyCount := len(slices.DeleteFunc(slices.Clone(voters), isUnhealthy))
 	// A replica whose disk is stalled falls behind, but still hears the leader.
-	hasMajority = (local.IsCurrent() || s.Overlay.IsDiskStalled(s.Overlay.SelfID())) && !isUnhealthy(local.Leader()) && 2*healthyCount > len(voters)
+	hearsLeader := local.IsCurrent() || s.Overlay.IsDiskStalled(s.Overlay.SelfID())
+	hasMajority = hearsLeader && !isUnhealthy(local.Leader()) && 2*healthyCount > len(voters)
 	return hasMajority, hasMajority && healthyCount < overlay.ReplicaCount
 }
 

@@ -52,7 +52,9 @@ func (s *Service) appendTreeNodes(status *GroupStatus, servers []wire.ID, role s
 }
 
 func (s *Service) describeTreeNode(name string) (treeReport, error) {
-	result := treeReport{Node: TreeNode{IsReachable: true, GroupDescription: s.Forwarder.DescribeGroup(wire.GroupID(name))}}
+	result := treeReport{
+		Node: TreeNode{IsReachable: true, GroupDescription: s.Forwarder.DescribeGroup(wire.GroupID(name))},
+	}
 	if group := s.Directory.GetGroup(wire.GroupID(name)); group != nil {
 		result.MemberCount = group.MemberCount()
 	}

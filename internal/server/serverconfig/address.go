@@ -24,7 +24,9 @@ func ResolveAddress(ctx context.Context, hostPort string) (netip.AddrPort, error
 	if err != nil {
 		return netip.AddrPort{}, fmt.Errorf("resolve %s: %w", hostPort, err)
 	}
-	best := slices.MinFunc(addresses, func(left, right netip.Addr) int { return rankAddress(left) - rankAddress(right) })
+	best := slices.MinFunc(addresses, func(left, right netip.Addr) int {
+		return rankAddress(left) - rankAddress(right)
+	})
 	return netip.ParseAddrPort(net.JoinHostPort(best.Unmap().String(), port))
 }
 

@@ -26,7 +26,8 @@ type Config struct {
 
 	// Relative paths start at the directory of the configuration file.
 	CredentialsFile string `yaml:"credentials_file"`
-	// AuthorityFile holds the CA key or a share of it. It enables handset enrollment and certificate renewal on this server.
+	// AuthorityFile holds the CA key or a share of it.
+	// It enables handset enrollment and certificate renewal on this server.
 	AuthorityFile string `yaml:"authority_file,omitempty"`
 	DataDirectory string `yaml:"data_directory"`
 	// RuntimeDirectory holds the marker which proves that DataDirectory is not an old copy. It must

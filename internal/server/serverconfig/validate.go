@@ -28,27 +28,34 @@ func ValidateLabel(key, value string) error {
 
 // Validate returns one error per invalid key.
 func (c Config) Validate() error {
+	isRuntimeInData := strings.HasPrefix(filepath.Clean(c.RuntimeDirectory)+"/", filepath.Clean(c.DataDirectory)+"/")
 	problems := []error{
 		ValidateLabel("site", c.Site),
 		validateHostPort("address", c.Address),
 		validateListen("listen", c.Listen),
-		checkValue(c.RangeCount >= 1 && c.RangeCount <= overlay.MaxRangeCount, "range_count", c.RangeCount, fmt.Sprint("1 to ", overlay.MaxRangeCount)),
+		checkValue(c.RangeCount >= 1 && c.RangeCount <= overlay.MaxRangeCount, "range_count",
+			c.RangeCount, fmt.Sprint("1 to ", overlay.MaxRangeCount)),
 		checkValue(c.CredentialsFile != "", "credentials_file", "", "a path"),
 		checkValue(c.DataDirectory != "", "data_directory", "", "a path"),
-		checkValue(c.CertificateLifetime == 0 || c.CertificateLifetime >= time.Second, "certificate_lifetime", c.CertificateLifetime, "at least 1s"),
-		checkValue(c.RuntimeDirectory == "" || !strings.HasPrefix(filepath.Clean(c.RuntimeDirectory)+"/", filepath.Clean(c.DataDirectory)+"/"),
+		checkValue(c.CertificateLifetime == 0 || c.CertificateLifetime >= time.Second, "certificate_lifetime",
+			c.CertificateLifetime, "at least 1s"),
+		checkValue(c.RuntimeDirectory == "" || !isRuntimeInData,
 			"runtime_directory", c.RuntimeDirectory, "a path outside data_directory"),
-		checkValue(c.AuditRetention == 0 || c.AuditRetention >= time.Hour, "audit_retention", c.AuditRetention, "at least 1h"),
+		checkValue(c.AuditRetention == 0 || c.AuditRetention >= time.Hour, "audit_retention",
+			c.AuditRetention, "at least 1h"),
 		checkValue(c.HoldDown == 0 || c.HoldDown >= time.Second, "hold_down", c.HoldDown, "at least 1s"),
-		checkValue(slices.Contains([]string{"", "debug", "info", "warn", "error"}, c.LogLevel), "log_level", c.LogLevel, "debug, info, warn or error"),
-		checkValue(slices.Contains([]string{"", "json", "text"}, c.LogFormat), "log_format", c.LogFormat, "json or text"),
+		checkValue(slices.Contains([]string{"", "debug", "info", "warn", "error"}, c.LogLevel), "log_level", c.LogLevel,
+			"debug, info, warn or error"),
+		checkValue(slices.Contains([]string{"", "json", "text"}, c.LogFormat), "log_format",
+			c.LogFormat, "json or text"),
 		c.HTTP.validate(),
 	}
 	for _, address := range c.Bootstrap {
 		problems = append(problems, validateHostPort("bootstrap", address))
 	}
 	if faults := c.FaultInjection; faults != nil {
-		problems = append(problems, checkValue(faults.SiteDelay >= 0 && faults.SiteDelay <= time.Second, "fault_injection.site_delay", faults.SiteDelay, "0s to 1s"))
+		problems = append(problems, checkValue(faults.SiteDelay >= 0 && faults.SiteDelay <= time.Second,
+			"fault_injection.site_delay", faults.SiteDelay, "0s to 1s"))
 		problems = append(problems, checkValue(faults.LinkPacketsPerSecond >= 0,
 			"fault_injection.link_packets_per_second", faults.LinkPacketsPerSecond, "0 or more"))
 	}
@@ -57,17 +64,21 @@ func (c Config) Validate() error {
 
 func (h HTTP) validate() error {
 	parsed, err := url.Parse(h.URL)
-	if err != nil || parsed.Hostname() == "" || len(h.URL) > maxURLSize || (h.URL != "http://"+parsed.Host && h.URL != "https://"+parsed.Host) {
+	isBaseURL := err == nil && (h.URL == "http://"+parsed.Host || h.URL == "https://"+parsed.Host)
+	if !isBaseURL || parsed.Hostname() == "" || len(h.URL) > maxURLSize {
 		return checkValue(false, "http.url", h.URL, "https://HOST:PORT without a path")
 	}
-	if err := errors.Join(validateHostPort("http.url", h.getHostPort()), validateListen("http.listen", h.Listen)); err != nil {
+	err = errors.Join(validateHostPort("http.url", h.getHostPort()), validateListen("http.listen", h.Listen))
+	if err != nil {
 		return err
 	}
 	return errors.Join(
 		checkValue(h.UsesTLS() || h.Plaintext || httpapi.IsLoopback(h.GetListenAddress()), "http.url", h.URL,
 			"https on an interface other than loopback (set http.plaintext behind a TLS proxy)"),
-		checkValue((h.CertificateFile != "") == h.UsesTLS(), "http.certificate_file", h.CertificateFile, "a path exactly if the listener serves TLS"),
-		checkValue((h.KeyFile != "") == h.UsesTLS(), "http.key_file", h.KeyFile, "a path exactly if the listener serves TLS"),
+		checkValue((h.CertificateFile != "") == h.UsesTLS(), "http.certificate_file", h.CertificateFile,
+			"a path exactly if the listener serves TLS"),
+		checkValue((h.KeyFile != "") == h.UsesTLS(), "http.key_file", h.KeyFile,
+			"a path exactly if the listener serves TLS"),
 	)
 }
 
@@ -80,7 +91,8 @@ func validateHostPort(key, address string) error {
 
 func validateListen(key, address string) error {
 	parsed, err := netip.ParseAddrPort(address)
-	return checkValue(address == "" || (err == nil && parsed.Port() != 0), key, address, "IP:PORT, such as 0.0.0.0:7400")
+	return checkValue(address == "" || (err == nil && parsed.Port() != 0), key, address,
+		"IP:PORT, such as 0.0.0.0:7400")
 }
 
 func checkValue(isValid bool, key string, value any, expected string) error {

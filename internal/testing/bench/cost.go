@@ -84,7 +84,8 @@ func (r runResults) computeIdleCosts() (serverCPUPercent, handsetPacketsPerMinut
 		}
 	}
 	idleDuration := r.plan.Workload.IdleDuration.Duration()
-	return 100 * computeRatio(cpuTime, serverCount) / float64(idleDuration), 60 * computeRatio(traffic.Datagrams, traffic.Seconds)
+	return 100 * computeRatio(cpuTime, serverCount) / float64(idleDuration),
+		60 * computeRatio(traffic.Datagrams, traffic.Seconds)
 }
 
 func (r runResults) computeRelayUplink() (uplink RelayUplink) {

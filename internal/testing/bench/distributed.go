@@ -45,7 +45,8 @@ func RunHost(ctx context.Context, options HostOptions) error {
 		return err
 	}
 	defer h.removeTemporaryFiles()
-	if err := errors.Join(options.Layout.validate(h.plan, options.Index), os.MkdirAll(options.OutputDirectory, 0o755)); err != nil {
+	err = errors.Join(options.Layout.validate(h.plan, options.Index), os.MkdirAll(options.OutputDirectory, 0o755))
+	if err != nil {
 		return err
 	}
 	h.result.RunID, h.result.Layout, h.result.HostIndex = options.computeRunID(), options.Layout, options.Index
@@ -64,7 +65,8 @@ func RunHost(ctx context.Context, options HostOptions) error {
 func (o HostOptions) computeRunID() uint64 {
 	hash := fnv.New64a()
 	traces := o.Workload.BuildAccessProfile().Schedule.Traces
-	_ = json.NewEncoder(hash).Encode([]any{o.Workload, traces, o.Layout, o.StartTime.UnixNano()}) // These types always encode.
+	settings := []any{o.Workload, traces, o.Layout, o.StartTime.UnixNano()}
+	_ = json.NewEncoder(hash).Encode(settings) // These types always encode.
 	return hash.Sum64()
 }
 
@@ -117,7 +119,9 @@ func (d *distributedHost) setUp(ctx context.Context) error {
 }
 
 func (d *distributedHost) openCluster(directory string) error {
-	cluster, err := localcluster.Open(localcluster.Config{Directory: directory, Binary: d.Binary, CoreCount: d.Workload.ServerCores})
+	cluster, err := localcluster.Open(localcluster.Config{
+		Directory: directory, Binary: d.Binary, CoreCount: d.Workload.ServerCores,
+	})
 	if err != nil {
 		return err
 	}
@@ -153,7 +157,8 @@ func (d *distributedHost) setUpServers(ctx context.Context) error {
 }
 
 func (d *distributedHost) setUpGenerator(ctx context.Context) error {
-	if err := errors.Join(d.openCluster(d.OverlayDirectory), d.createHistory(d.getOutputPath(historyFileSuffix))); err != nil {
+	historyPath := d.getOutputPath(historyFileSuffix)
+	if err := errors.Join(d.openCluster(d.OverlayDirectory), d.createHistory(historyPath)); err != nil {
 		return err
 	}
 	config, err := d.buildGeneratorConfig(ctx)

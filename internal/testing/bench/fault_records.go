@@ -41,7 +41,8 @@ func (r runResults) writeFaultRecords(sink history.Sink) {
 		}
 		fault := r.plan.Workload.Faults[index]
 		record := history.Record{
-			Type: history.TypeFault, Time: injection.Start, EndTime: injection.End, Action: string(fault.Action), Targets: injection.Targets,
+			Type: history.TypeFault, Time: injection.Start,
+			EndTime: injection.End, Action: string(fault.Action), Targets: injection.Targets,
 		}
 		if injection.NoQuorumGroup != "" && injection.Error == "" {
 			record.Time, record.NoQuorumGroups = injection.Applied, []string{injection.NoQuorumGroup}

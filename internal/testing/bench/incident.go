@@ -35,7 +35,9 @@ type incidentObservation struct {
 
 func newIncidentObservation(groupName string) *incidentObservation {
 	return &incidentObservation{
-		Report:        IncidentReport{Group: groupName, FramesByServer: map[string]uint64{}, JoinsByServer: map[string]uint64{}},
+		Report: IncidentReport{
+			Group: groupName, FramesByServer: map[string]uint64{}, JoinsByServer: map[string]uint64{},
+		},
 		Controllers:   map[int]string{},
 		previousNodes: map[string]operations.TreeNode{},
 	}
@@ -52,7 +54,8 @@ func (h *host) runIncident(ctx context.Context, group workload.Group, observatio
 		return
 	}
 	observation.Report.CreationMilliseconds = (h.clock.ReadPlanTime() - group.CreateAt).Milliseconds()
-	h.logf("%s created with %d members in %d ms", group.Name, len(group.Members), observation.Report.CreationMilliseconds)
+	h.logf("%s created with %d members in %d ms",
+		group.Name, len(group.Members), observation.Report.CreationMilliseconds)
 	for {
 		pollAt := h.clock.ReadPlanTime().Truncate(time.Second) + time.Second
 		if pollAt > duration || !h.clock.SleepUntil(ctx, pollAt) {
@@ -82,7 +85,8 @@ func (o *incidentObservation) addTree(second int, status operations.GroupStatus)
 
 func (o *incidentObservation) buildReport(timeline []TimelinePoint) IncidentReport {
 	report := o.Report
-	report.MaxServerFrameShare, report.MaxServerJoinShare = findMaxShare(report.FramesByServer), findMaxShare(report.JoinsByServer)
+	report.MaxServerFrameShare = findMaxShare(report.FramesByServer)
+	report.MaxServerJoinShare = findMaxShare(report.JoinsByServer)
 	var cpuTime time.Duration
 	for _, point := range timeline {
 		for _, sample := range point.servers {

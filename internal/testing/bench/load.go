@@ -55,7 +55,10 @@ func (h *host) sampleLoad(ctx context.Context) {
 	duration := h.plan.Workload.Duration.Duration()
 	lastSecond := int(math.Ceil(duration.Seconds()))
 	progressInterval := min((lastSecond+maxProgressLines-1)/maxProgressLines, 10)
-	for second := 0; second <= lastSecond && h.clock.SleepUntil(ctx, min(time.Duration(second)*time.Second, duration)); second++ {
+	for second := range lastSecond + 1 {
+		if !h.clock.SleepUntil(ctx, min(time.Duration(second)*time.Second, duration)) {
+			return
+		}
 		h.result.Samples = append(h.result.Samples, h.takeSample(ctx))
 		if second > 0 && second%progressInterval == 0 {
 			h.printProgress(second, lastSecond)
@@ -83,7 +86,8 @@ func (h *host) printProgress(second, lastSecond int) {
 			point.ListenerFrames, point.Grants, point.UnjoinedMemberships, point.GeneratorCPUSeconds)
 	}
 	if h.supervisor != nil {
-		line += fmt.Sprintf("  servers %.2f cores  %d ranges in handoff", point.ServerCPUSeconds, len(point.handoffRanges))
+		line += fmt.Sprintf("  servers %.2f cores  %d ranges in handoff",
+			point.ServerCPUSeconds, len(point.handoffRanges))
 	}
 	h.logf("%s", line)
 }

@@ -1,5 +1,5 @@
 // Package bench runs a workload against real server processes, on one host or on many, and
-// reports the checker's verdict with the cost of the servers. See docs/benchmarking.md.
+// reports the checker's result with the cost of the servers. See docs/benchmarking.md.
 package bench
 
 import (
@@ -67,7 +67,8 @@ func (h *host) setUpLocalRun(ctx context.Context) error {
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Directory: h.getOverlayDirectory(), Binary: h.options.Binary, CoreCount: settings.ServerCores,
 		UsesTLS:     settings.PageFraction > 0,
-		ServerCount: settings.Servers, SiteCount: settings.Sites, RangeCount: settings.Ranges, Options: buildServerOptions(settings),
+		ServerCount: settings.Servers, SiteCount: settings.Sites,
+		RangeCount: settings.Ranges, Options: buildServerOptions(settings),
 	})
 	if err != nil {
 		return fmt.Errorf("start servers: %w", err)
@@ -89,7 +90,9 @@ func (h *host) setUpLocalRun(ctx context.Context) error {
 }
 
 func (h *host) connectLocalHandsets(ctx context.Context) error {
-	config := generator.Config{HostCount: 1, ListServers: h.supervisor.ListMemberAddresses, FindSite: h.findLocalServerSite}
+	config := generator.Config{
+		HostCount: 1, ListServers: h.supervisor.ListMemberAddresses, FindSite: h.findLocalServerSite,
+	}
 	for index := range h.plan.Handsets {
 		config.Handsets = append(config.Handsets, index)
 	}
@@ -98,7 +101,8 @@ func (h *host) connectLocalHandsets(ctx context.Context) error {
 	if err := h.startGenerator(config); err != nil {
 		return err
 	}
-	rampDuration := time.Duration(h.plan.Workload.Handsets) * time.Second / time.Duration(connectionsPerSecondPerLoop*config.LoopCount)
+	connectionsPerSecond := time.Duration(connectionsPerSecondPerLoop * config.LoopCount)
+	rampDuration := time.Duration(h.plan.Workload.Handsets) * time.Second / connectionsPerSecond
 	h.connectHandsets(ctx, rampDuration, rampDuration+joinTimeout)
 	return nil
 }

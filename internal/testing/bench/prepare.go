@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"ringtalk/internal/base/identity"
@@ -38,8 +39,9 @@ func (d *distributedHost) copyOverlay(localFounders []string) error {
 		return err
 	}
 	expected := buildOverlaySpec(d.plan, d.Layout)
-	if !slices.Equal(source.Founders, expected.Founders) || (expected.RangeCount != 0 && expected.RangeCount != source.RangeCount) ||
-		source.Options.FaultInjection == nil || *source.Options.FaultInjection != *expected.Options.FaultInjection {
+	hasRanges := expected.RangeCount == 0 || expected.RangeCount == source.RangeCount
+	hasFaults := reflect.DeepEqual(source.Options.FaultInjection, expected.Options.FaultInjection)
+	if !slices.Equal(source.Founders, expected.Founders) || !hasRanges || !hasFaults {
 		return fmt.Errorf("%s was prepared for other server hosts, ports, servers, sites, ranges or site delay", d.OverlayDirectory)
 	}
 	excluded := map[string]bool{}

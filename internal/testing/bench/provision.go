@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/testing/workload"
@@ -36,7 +37,7 @@ func (h *host) waitForGroups(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		if !h.clock.SleepUntil(ctx, h.clock.ReadPlanTime()+pollInterval) {
+		if !clock.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("the groups were not created before the start time: %w", err)
 		}
 	}

@@ -51,7 +51,9 @@ func getRecoveryTime(injection supervisor.Injection) history.Time {
 
 // listGroupsWithoutMajority returns the groups of which the servers that have failed at instant can
 // include a majority of replicas.
-func (r runResults) listGroupsWithoutMajority(injections []supervisor.Injection, instant history.Time) (groups []string) {
+func (r runResults) listGroupsWithoutMajority(
+	injections []supervisor.Injection, instant history.Time,
+) (groups []string) {
 	failed := map[wire.ID]bool{}
 	for index, injection := range injections {
 		fault := r.plan.Workload.Faults[index]

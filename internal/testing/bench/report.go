@@ -117,7 +117,9 @@ func (r *Report) addHost(host *hostResult) {
 
 func (r runResults) addFaults(report *Report) {
 	for index, injection := range r.mergeInjections() {
-		fault := FaultReport{Fault: r.plan.Workload.Faults[index], TargetCount: len(injection.Targets), Servers: injection.Targets}
+		fault := FaultReport{
+			Fault: r.plan.Workload.Faults[index], TargetCount: len(injection.Targets), Servers: injection.Targets,
+		}
 		for _, host := range r.hosts {
 			fault.TargetCount += host.Generator.FaultTargetCounts[index]
 		}
@@ -146,14 +148,15 @@ func measureRecovery(timeline []TimelinePoint, startSeconds, endSeconds float64)
 		if second < startSeconds {
 			subscriptionsBefore = point.Subscriptions
 		}
-		if second >= endSeconds && point.UnjoinedMemberships == 0 && point.Subscriptions*100 >= subscriptionsBefore*minSubscriptionPercent {
+		hasSubscriptions := point.Subscriptions*100 >= subscriptionsBefore*minSubscriptionPercent
+		if second >= endSeconds && point.UnjoinedMemberships == 0 && hasSubscriptions {
 			return new(math.Round((second-endSeconds)*10) / 10)
 		}
 	}
 	return nil
 }
 
-// FormatSummary returns the verdict and the main figures as lines of text.
+// FormatSummary returns the violations and the main figures as lines of text.
 func (r *Report) FormatSummary() string {
 	lines := []string{
 		fmt.Sprintf("server CPU          %.0f ns per listener-frame, %.2f cores; idle %.2f%% per server",
@@ -167,7 +170,8 @@ func (r *Report) FormatSummary() string {
 	}
 	for _, incident := range r.Incidents {
 		lines = append(lines, fmt.Sprintf("%-20sbusiest server sent %.1f%% of frames, admitted %.1f%% of joins; controller CPU %.1f%%",
-			incident.Group, 100*incident.MaxServerFrameShare, 100*incident.MaxServerJoinShare, incident.ControllerCPUPercent))
+			incident.Group, 100*incident.MaxServerFrameShare,
+			100*incident.MaxServerJoinShare, incident.ControllerCPUPercent))
 	}
 	if len(r.MissingHosts) > 0 {
 		lines = append(lines, fmt.Sprint("missing hosts       ", r.MissingHosts))

@@ -25,7 +25,9 @@ func (l Layout) resolveHost(ctx context.Context, name string) (netip.AddrPort, e
 }
 
 // resolveTopology numbers the sites in the order in which servers first names them.
-func (l Layout) resolveTopology(ctx context.Context, plan *workload.Plan, servers []deployment.ServerSpec) (topology, error) {
+func (l Layout) resolveTopology(
+	ctx context.Context, plan *workload.Plan, servers []deployment.ServerSpec,
+) (topology, error) {
 	resolved := topology{serverSites: map[netip.AddrPort]int{}, generatorSites: map[netip.Addr]int{}}
 	var siteNames []string
 	for _, server := range servers {
@@ -36,7 +38,8 @@ func (l Layout) resolveTopology(ctx context.Context, plan *workload.Plan, server
 		if err != nil {
 			return topology{}, err
 		}
-		resolved.servers, resolved.serverSites[address] = append(resolved.servers, address), slices.Index(siteNames, server.Site)
+		resolved.servers = append(resolved.servers, address)
+		resolved.serverSites[address] = slices.Index(siteNames, server.Site)
 	}
 	for index, name := range l.GeneratorHosts {
 		address, err := l.resolveHost(ctx, name)

@@ -32,7 +32,8 @@ func (p *Proxy) HandleMessage(message mcptt.Message) {
 
 // getRequestedPriority limits the Floor Priority to the negotiated mc_priority, but never an emergency.
 func (p *Proxy) getRequestedPriority(request mcptt.Message) client.Priority {
-	floorPriority := min(uint8(request.GetUint16(mcptt.FieldPriority)>>8), cmp.Or(p.session.MaxFloorPriority, math.MaxUint8))
+	floorPriority := min(uint8(request.GetUint16(mcptt.FieldPriority)>>8),
+		cmp.Or(p.session.MaxFloorPriority, math.MaxUint8))
 	indicator := request.GetUint16(mcptt.FieldIndicator)
 	switch {
 	case indicator&mcptt.IndicatorEmergency != 0:

@@ -46,7 +46,8 @@ type messageNotifier struct {
 // notifyQueued reports a position of zero as "not queued".
 func (n *messageNotifier) notifyQueued(position int, priority client.Priority) {
 	position = cmp.Or(min(position, mcptt.MaxQueuePosition), mcptt.PositionNotQueued)
-	n.sendOnce(mcptt.FloorQueuePositionInfo, mcptt.NewField(mcptt.FieldQueueInfo, byte(position), floorPriorities[priority]))
+	n.sendOnce(mcptt.FloorQueuePositionInfo,
+		mcptt.NewField(mcptt.FieldQueueInfo, byte(position), floorPriorities[priority]))
 }
 
 func (n *messageNotifier) notifyGranted(priority client.Priority, remaining time.Duration) {
@@ -61,7 +62,8 @@ func (n *messageNotifier) notifyRefused(reason client.Reason) {
 }
 
 func (n *messageNotifier) notifyRevoked(reason client.Reason) {
-	n.sendWithRetransmission(mcptt.FloorRevoke, mcptt.NewRejectCause(cmp.Or(revokeCauses[reason], mcptt.CauseOther), string(reason)))
+	n.sendWithRetransmission(mcptt.FloorRevoke,
+		mcptt.NewRejectCause(cmp.Or(revokeCauses[reason], mcptt.CauseOther), string(reason)))
 }
 
 func (n *messageNotifier) notifyFloor(burst client.Event) {

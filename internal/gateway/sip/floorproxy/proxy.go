@@ -92,7 +92,8 @@ func (p *Proxy) SetSession(session media.Session) {
 	if !session.CallerSends || (p.session.CallerReceives && !session.CallerReceives) {
 		p.releaseFloor()
 	}
-	hasNewPayloadType := session.PayloadType != p.session.PayloadType || session.UplinkPayloadType != p.session.UplinkPayloadType
+	hasNewPayloadType := session.PayloadType != p.session.PayloadType ||
+		session.UplinkPayloadType != p.session.UplinkPayloadType
 	if session.Codec != p.session.Codec || hasNewPayloadType {
 		p.uplink = media.NewUplink(session)
 	}

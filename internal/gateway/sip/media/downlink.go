@@ -33,7 +33,9 @@ type Downlink struct {
 
 // NewDownlink returns a stream with a random SSRC, sequence number and timestamp.
 func NewDownlink(now time.Time) *Downlink {
-	header := rtp.Header{Version: 2, SSRC: rand.Uint32(), SequenceNumber: uint16(rand.Uint32()), Timestamp: rand.Uint32()}
+	header := rtp.Header{
+		Version: 2, SSRC: rand.Uint32(), SequenceNumber: uint16(rand.Uint32()), Timestamp: rand.Uint32(),
+	}
 	return &Downlink{transcoder: newTranscoder(opus.BandwidthNarrowband), header: header, sentAt: now}
 }
 

@@ -52,7 +52,8 @@ func (o *Offer) ParseAnswer(body []byte) (*Offer, error) {
 func (o *Offer) listCommonCodecs(answered []format) (common []*Codec) {
 	for _, candidate := range answered {
 		for _, codec := range codecs {
-			if _, isOffered := findFormat(o.formats, codec.Name); isOffered && strings.EqualFold(candidate.encoding, codec.Name) {
+			_, isOffered := findFormat(o.formats, codec.Name)
+			if isOffered && strings.EqualFold(candidate.encoding, codec.Name) {
 				common = append(common, codec)
 			}
 		}

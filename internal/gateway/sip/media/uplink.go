@@ -62,9 +62,8 @@ func (u *Uplink) PushPacket(packet *rtp.Packet) {
 	if !u.hasSource || packet.SSRC != u.source || int16(packet.SequenceNumber-u.nextSequence) < -maxMisorder {
 		u.hasSource, u.source, u.nextSequence, u.packets = true, packet.SSRC, packet.SequenceNumber, nil
 	}
-	index, isDuplicate := slices.BinarySearchFunc(u.packets, packet.SequenceNumber, func(queued queuedPacket, sequence uint16) int {
-		return int(int16(queued.sequence - sequence))
-	})
+	compareSequence := func(queued queuedPacket, sequence uint16) int { return int(int16(queued.sequence - sequence)) }
+	index, isDuplicate := slices.BinarySearchFunc(u.packets, packet.SequenceNumber, compareSequence)
 	if isDuplicate || int16(packet.SequenceNumber-u.nextSequence) < 0 {
 		return
 	}

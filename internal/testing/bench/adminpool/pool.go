@@ -36,7 +36,9 @@ type Pool struct {
 func New(cluster *localcluster.Cluster) (*Pool, error) {
 	pool := &Pool{cluster: cluster, IsImpaired: func(string) bool { return false }}
 	for _, founder := range cluster.Deployment.Founders {
-		client, err := admin.NewClient(admin.ClientConfig{URLs: []string{founder.GetURL()}, Credentials: cluster.Operator, HTTPClient: cluster.HTTPClient})
+		client, err := admin.NewClient(admin.ClientConfig{
+			URLs: []string{founder.GetURL()}, Credentials: cluster.Operator, HTTPClient: cluster.HTTPClient,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -47,7 +49,9 @@ func New(cluster *localcluster.Cluster) (*Pool, error) {
 }
 
 // Call retries operation on one server after another until it succeeds or ctx ends.
-func (p *Pool) Call(ctx context.Context, attemptTimeout time.Duration, operation func(context.Context, *admin.Client) error) error {
+func (p *Pool) Call(
+	ctx context.Context, attemptTimeout time.Duration, operation func(context.Context, *admin.Client) error,
+) error {
 	for {
 		err := p.CallOnce(ctx, attemptTimeout, operation)
 		if err == nil || !clock.Sleep(ctx, retryInterval) {
@@ -57,7 +61,9 @@ func (p *Pool) Call(ctx context.Context, attemptTimeout time.Duration, operation
 }
 
 // CallOnce runs operation on the current server. After a failure the next server becomes current.
-func (p *Pool) CallOnce(ctx context.Context, timeout time.Duration, operation func(context.Context, *admin.Client) error) error {
+func (p *Pool) CallOnce(
+	ctx context.Context, timeout time.Duration, operation func(context.Context, *admin.Client) error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	members := slices.Clone(p.founders)

@@ -26,7 +26,8 @@ func (g *Generator) finishCatchUp(ctx context.Context) {
 	if !g.config.Plan.Workload.CatchUp {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, g.config.Plan.Workload.GetFinishDeadline()+MaxOverrun-g.clock.ReadPlanTime())
+	ctx, cancel := context.WithTimeout(ctx,
+		g.config.Plan.Workload.GetFinishDeadline()+MaxOverrun-g.clock.ReadPlanTime())
 	defer cancel()
 	g.clock.SleepUntil(ctx, g.clock.ReadPlanTime()+history.DiscoveryDuration)
 	isCatchingUp := func(h *simulatedHandset) bool { return h.state == stateOnline && h.instance.IsCatchingUp() }

@@ -63,7 +63,8 @@ func (h *simulatedHandset) startDevice() (_ device, err error) {
 		servers = append(servers, browser.Server{URL: url})
 	}
 	return page.Start(page.Config{
-		Loop: h.shard.loop, Credentials: h.credentials, Servers: servers, TLS: config.TLS, AlarmSequence: h.user.AlarmCount,
+		Loop: h.shard.loop, Credentials: h.credentials,
+		Servers: servers, TLS: config.TLS, AlarmSequence: h.user.AlarmCount,
 		Transmit: h.transmitTCPPacket, OnEvent: h.handleEvent, OnFrame: h.handleFrame,
 	}), nil
 }

@@ -29,7 +29,8 @@ func planHandsetFaults(plan *workload.Plan) []*handsetFault {
 		}
 		fault := &handsetFault{Fault: planned, index: index}
 		if planned.Target == workload.TargetTalker {
-			fault.talkers = newTalkerSelector(plan.Groups[plan.FindBusiestGroup(planned.At.Duration())].Name, planned.Count)
+			fault.talkers = newTalkerSelector(plan.Groups[plan.FindBusiestGroup(planned.At.Duration())].Name,
+				planned.Count)
 		}
 		faults = append(faults, fault)
 	}
@@ -95,7 +96,7 @@ func selectOperations(fault workload.Fault, isTemporary bool) (apply, revert fun
 		return func(h *simulatedHandset) { h.link.access.HoldUntil(end) }, func(*simulatedHandset) {}
 	case action == workload.ActionPause && isTemporary:
 		return (*simulatedHandset).pause, (*simulatedHandset).resume
-	case action == workload.ActionKill, action == workload.ActionPause: // No peer can tell an endless pause from a kill.
+	case action == workload.ActionKill, action == workload.ActionPause: // To peers, an endless pause is a kill.
 		return (*simulatedHandset).kill, (*simulatedHandset).restart
 	case action == workload.ActionDrain:
 		return (*simulatedHandset).drain, nil

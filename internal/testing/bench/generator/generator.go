@@ -148,7 +148,9 @@ func (g *Generator) finishPresses(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		isPressing := func(h *simulatedHandset) bool { return h.user.HasOpenPress() }
-		g.waitUntil(ctx, func(s *shard) bool { return len(s.schedule) == 0 && !slices.ContainsFunc(s.handsets, isPressing) })
+		g.waitUntil(ctx, func(s *shard) bool {
+			return len(s.schedule) == 0 && !slices.ContainsFunc(s.handsets, isPressing)
+		})
 	}
 	finishDeadline := g.config.Plan.Workload.GetFinishDeadline()
 	if g.config.HostCount > 1 {

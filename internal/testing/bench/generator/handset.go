@@ -41,7 +41,9 @@ type simulatedHandset struct {
 	alarmStore  client.MemoryAlarmStore
 }
 
-func newSimulatedHandset(shard *shard, index int, plan *workload.Handset, role identity.Role) (*simulatedHandset, error) {
+func newSimulatedHandset(
+	shard *shard, index int, plan *workload.Handset, role identity.Role,
+) (*simulatedHandset, error) {
 	config := &shard.generator.config
 	credentials, err := config.IssueCredentials(plan.Name, role)
 	if err != nil {

@@ -86,7 +86,8 @@ func (g *Generator) recordHostStalls(idleStalls []stall) {
 		}
 		for _, part := range stalls {
 			g.config.History.Add(&history.Record{
-				Type: history.TypeHostStall, Time: g.convertTime(part.start), EndTime: g.convertTime(part.end), Host: host,
+				Type: history.TypeHostStall, Time: g.convertTime(part.start),
+				EndTime: g.convertTime(part.end), Host: host,
 			})
 		}
 	}

@@ -76,7 +76,8 @@ func (g *Generator) StartLinkSchedules(start clock.Time) {
 	if !profile.Schedule.IsLimited() {
 		return
 	}
-	model := history.NewLinkModel(settings.Network.BuildHandsetProfile(), profile, settings.Network.SiteDelay.Duration())
+	model := history.NewLinkModel(settings.Network.BuildHandsetProfile(),
+		profile, settings.Network.SiteDelay.Duration())
 	g.config.History.Add(&history.Record{Type: history.TypeLinkModel, Time: historyStart, Model: model})
 	g.callShards(func(s *shard) {
 		for _, h := range s.handsets {

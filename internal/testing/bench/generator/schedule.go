@@ -18,7 +18,9 @@ func (s *shard) planStarts(rampDuration time.Duration) []step {
 	var steps []step
 	for order, handset := range s.handsets {
 		if handset.plan.StartAt == workload.BeforeStart {
-			steps = append(steps, step{rampDuration * time.Duration(order) / time.Duration(len(s.handsets)), handset.start})
+			steps = append(steps, step{
+				rampDuration * time.Duration(order) / time.Duration(len(s.handsets)), handset.start,
+			})
 		}
 	}
 	return steps

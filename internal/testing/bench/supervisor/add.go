@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/deployment"
 	"ringtalk/internal/testing/workload"
 )
@@ -19,8 +20,11 @@ const (
 func (i *injector) addServers(ctx context.Context) error {
 	var specs []deployment.ServerSpec
 	for _, server := range i.config.Plan.Servers {
-		if address, isLocal := i.config.AddedAddresses[server.Name]; isLocal && server.AddedByFault == i.result.FaultIndex {
-			specs = append(specs, deployment.ServerSpec{Name: server.Name, Site: workload.FormatSiteName(server.Site), Address: address})
+		address, isLocal := i.config.AddedAddresses[server.Name]
+		if isLocal && server.AddedByFault == i.result.FaultIndex {
+			specs = append(specs, deployment.ServerSpec{
+				Name: server.Name, Site: workload.FormatSiteName(server.Site), Address: address,
+			})
 			i.result.Targets = append(i.result.Targets, server.Name)
 		}
 	}
@@ -64,7 +68,7 @@ func (i *injector) selectBootstrap() []string {
 func (i *injector) waitForMigration(ctx context.Context) {
 	var previousCounts [2]int
 	changedAt := i.clock.ReadPlanTime()
-	for i.clock.ReadPlanTime()-changedAt < migrationQuietPeriod && i.clock.SleepUntil(ctx, i.clock.ReadPlanTime()+migrationPollInterval) {
+	for i.clock.ReadPlanTime()-changedAt < migrationQuietPeriod && clock.Sleep(ctx, migrationPollInterval) {
 		var counts [2]int
 		for _, name := range i.result.Targets {
 			status := fetchStatus(ctx, i.config.Cluster.GetServer(name))

@@ -64,11 +64,13 @@ func (i *injector) impairServers(ctx context.Context) error {
 	i.recordStart()
 	err = applyToServers(servers, func(server *localcluster.Server) error { return i.applyAction(ctx, server, names) })
 	i.result.Applied = i.clock.ReadHistoryTime()
-	switch action := i.fault.Action; {
+	action := i.fault.Action
+	isTemporary := i.fault.Duration > 0 || action == workload.ActionWipe || action == workload.ActionRollback
+	switch {
 	case err != nil:
 	case action == workload.ActionDrain:
 		i.result.End = i.result.Applied
-	case (i.fault.Duration > 0 || action == workload.ActionWipe || action == workload.ActionRollback) && i.clock.SleepUntil(ctx, endAt):
+	case isTemporary && i.clock.SleepUntil(ctx, endAt):
 		i.result.End = i.clock.ReadHistoryTime()
 		err = applyToServers(servers, func(server *localcluster.Server) error { return i.revertAction(ctx, server) })
 	}

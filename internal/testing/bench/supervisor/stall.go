@@ -19,12 +19,13 @@ func (i *injector) stallServers(ctx context.Context, servers []*localcluster.Ser
 	_ = applyToServers(servers, func(server *localcluster.Server) error {
 		stalls := i.config.Plan.NewStalls(i.result.FaultIndex, server.Name)
 		next := stalls.FindNext(0)
-		for ; i.clock.SleepUntil(ctx, min(start+next.Start, end)) && start+next.Start < end; next = stalls.FindNext(next.End) {
+		for i.clock.SleepUntil(ctx, min(start+next.Start, end)) && start+next.Start < end {
 			// The signals fail only while another fault has stopped the process.
 			if server.Pause() == nil {
 				i.clock.SleepUntil(ctx, min(start+next.End, end))
 				_ = server.Resume()
 			}
+			next = stalls.FindNext(next.End)
 		}
 		return nil
 	})

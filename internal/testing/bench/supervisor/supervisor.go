@@ -52,7 +52,8 @@ func New(config Config) (*Supervisor, error) {
 
 // prepareRollback copies the disk of a server that has just started, if any fault can need it.
 func (s *Supervisor) prepareRollback(server *localcluster.Server) error {
-	if slices.ContainsFunc(s.config.Plan.Workload.Faults, func(f workload.Fault) bool { return f.Action == workload.ActionRollback }) {
+	isRollback := func(fault workload.Fault) bool { return fault.Action == workload.ActionRollback }
+	if slices.ContainsFunc(s.config.Plan.Workload.Faults, isRollback) {
 		return server.SaveDisk()
 	}
 	return nil

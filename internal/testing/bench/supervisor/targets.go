@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/operations"
@@ -30,7 +31,7 @@ func (i *injector) acquireTargets(ctx context.Context) (local []*localcluster.Se
 		}
 		i.clock.SleepUntil(ctx, i.fault.At.Duration())
 		local = i.acquireLocalServers(allNames)
-		if len(local) > 0 || i.config.SelectionLead > 0 || !i.clock.SleepUntil(ctx, i.clock.ReadPlanTime()+selectionRetryInterval) {
+		if len(local) > 0 || i.config.SelectionLead > 0 || !clock.Sleep(ctx, selectionRetryInterval) {
 			return local, allNames, nil
 		}
 	}
@@ -45,7 +46,8 @@ func (i *injector) selectTargets(ctx context.Context) ([]string, error) {
 	for _, index := range random.Perm(len(plan.Servers)) {
 		server := plan.Servers[index]
 		isStarted := server.AddedByFault < 0 || plan.Workload.Faults[server.AddedByFault].At < i.fault.At
-		if isStarted && (i.fault.Target != workload.TargetSite || slices.Contains(takeFirst(sites, i.fault.Count), server.Site)) {
+		isInTargetSite := slices.Contains(takeFirst(sites, i.fault.Count), server.Site)
+		if isStarted && (i.fault.Target != workload.TargetSite || isInTargetSite) {
 			shuffled = append(shuffled, server.Name)
 		}
 	}
@@ -97,7 +99,8 @@ func (i *injector) selectGroupServers(ctx context.Context, shuffled []string) ([
 	if err != nil {
 		return nil, err
 	}
-	if i.fault.Target == workload.TargetMajority && i.fault.Action != workload.ActionDrain && len(group.Range.Learners)+len(group.Range.To) == 0 {
+	isMoving := len(group.Range.Learners)+len(group.Range.To) > 0
+	if i.fault.Target == workload.TargetMajority && i.fault.Action != workload.ActionDrain && !isMoving {
 		i.result.NoQuorumGroup = groupName
 	}
 	return selectByRole(i.fault, group, slices.DeleteFunc(shuffled, i.isImpaired)), nil
@@ -107,7 +110,9 @@ func (i *injector) selectGroupServers(ctx context.Context, shuffled []string) ([
 func selectByRole(fault workload.Fault, group operations.GroupStatus, candidates []string) []string {
 	var controller, followers, fanoutServers []string
 	for _, name := range candidates {
-		index := slices.IndexFunc(group.Tree, func(node operations.TreeNode) bool { return node.Server == name && node.IsReachable })
+		index := slices.IndexFunc(group.Tree, func(node operations.TreeNode) bool {
+			return node.Server == name && node.IsReachable
+		})
 		switch {
 		case index < 0:
 		case name == group.Controller:
