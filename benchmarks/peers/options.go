@@ -44,7 +44,8 @@ func parseOptions(arguments []string) (parsed options, err error) {
 		return parsed, fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	}
 	if parsed.burstDuration < harness.FrameDuration || parsed.burstDuration > maxBurstDuration {
-		return parsed, fmt.Errorf("invalid -burst %s: expected %s to %s", parsed.burstDuration, harness.FrameDuration, maxBurstDuration)
+		return parsed, fmt.Errorf("invalid -burst %s: expected %s to %s",
+			parsed.burstDuration, harness.FrameDuration, maxBurstDuration)
 	}
 	var systemsErr, shapesErr, framesErr error
 	parsed.systems, systemsErr = parseList(*systems, findSystem)

@@ -101,7 +101,8 @@ func (r row) formatDetails() string {
 		return fmt.Sprintf("voice thread %.2f µs/frame", float64(r.VoiceThreadPerFrameNS)/1000)
 	case r.RelayCPUPerFrameNS > 0:
 		return fmt.Sprintf("relays: %.0f%% of frames, %.2f µs/frame, uplink at most %d kbit/s",
-			100*float64(r.RelayedFrames)/float64(r.DeliveredFrames), float64(r.RelayCPUPerFrameNS)/1000, r.MaxRelayUplinkKbps)
+			100*float64(r.RelayedFrames)/float64(r.DeliveredFrames),
+			float64(r.RelayCPUPerFrameNS)/1000, r.MaxRelayUplinkKbps)
 	default:
 		return ""
 	}

@@ -88,7 +88,9 @@ func runBenchmark(ctx context.Context, selected options, progress io.Writer) (re
 	return results, errors.Join(failures...)
 }
 
-func (m measurement) run(ctx context.Context, selected options, executable, parentDirectory string) (rows []row, err error) {
+func (m measurement) run(
+	ctx context.Context, selected options, executable, parentDirectory string,
+) (rows []row, err error) {
 	directory, err := os.MkdirTemp(parentDirectory, m.system.name)
 	if err != nil {
 		return nil, err

@@ -99,7 +99,8 @@ func Describe(record *wire.AlarmRecord) Info {
 
 // EncodeReport converts the part of i that its handset decides. It does not validate it.
 func (i Info) EncodeReport() *wire.AlarmRecord {
-	report := &wire.AlarmRecord{Handset: i.Handset, Id: i.ID, Location: EncodeLocation(i.Location), Press: &wire.AlarmPress{
+	location := EncodeLocation(i.Location)
+	report := &wire.AlarmRecord{Handset: i.Handset, Id: i.ID, Location: location, Press: &wire.AlarmPress{
 		Sequence: i.Sequence, Count: uint32(max(i.PressCount, 1)), Group: i.Group, RaisedAtMs: i.RaisedAt.UnixMilli(),
 	}}
 	if i.IsWithdrawn {

@@ -111,7 +111,7 @@ func (d *Deployment) issueServerFiles(server ServerSpec, validFrom time.Time) er
 }
 
 // writeAuthorityFile gives the servers of one site the same share, because they may share a disk or
-// a fate. If the founders have only one site, each server has a share of its own.
+// a failure domain. If the founders have only one site, each server has a share of its own.
 func (d *Deployment) writeAuthorityFile(server ServerSpec, path string) error {
 	hasSeveralSites := slices.ContainsFunc(d.Founders, func(founder ServerSpec) bool {
 		return founder.Site != d.Founders[0].Site

@@ -49,7 +49,9 @@ func GetStatus(state *wire.FloorState, request *wire.FloorEntry) Status {
 func findLatestRequest(state *wire.FloorState, request *wire.FloorEntry) (*wire.FloorEntry, Status) {
 	if state.GetHeld() && isSameInstance(state.Grantee, request) {
 		if state.Revocation != wire.Reason_REASON_UNSPECIFIED {
-			return state.Grantee, Status{Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: state.Revocation, Token: state.Token}
+			return state.Grantee, Status{
+				Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: state.Revocation, Token: state.Token,
+			}
 		}
 		return state.Grantee, Status{Phase: wire.FloorPhase_FLOOR_PHASE_GRANTED}
 	}
@@ -110,7 +112,7 @@ func CountQueuedEmergencies(state *wire.FloorState) (count int) {
 	return count
 }
 
-// isQueueFull reports whether a request of the given priority finds no room. Stored commands depend
+// isQueueFull reports whether a request of the given priority does not fit. Stored commands depend
 // on the doubled limit of an emergency.
 func isQueueFull(queueLength int, priority uint32, queueLimit int) bool {
 	if priority >= EmergencyPriority {
@@ -125,7 +127,8 @@ func enqueueRequest(state *wire.FloorState, request *wire.FloorEntry, queueLimit
 	}
 	removeInstance(state, request)
 	isEmergency := request.Priority >= EmergencyPriority
-	if LacksAlarm(request) && len(state.Emergencies) < maxEmergencyCount && !slices.Contains(state.Emergencies, request.Handset) {
+	hasCapacity := len(state.Emergencies) < maxEmergencyCount
+	if LacksAlarm(request) && hasCapacity && !slices.Contains(state.Emergencies, request.Handset) {
 		state.Emergencies = append(state.Emergencies, request.Handset)
 	}
 	if isQueueFull(len(state.Queue), request.Priority, queueLimit) {

@@ -81,7 +81,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		s.repair.NextAttempt = now.Add(repeatInterval)
 	case now >= s.repair.NextAttempt:
 		situation.IsPrecaution = !isOverdue
-		s.repeatFrames(targets, s.repair.PlanAttempt(now, situation, link.GetBudget(path.Uplink)), flags|wire.BatchIsRepair)
+		s.repeatFrames(targets, s.repair.PlanAttempt(now, situation, link.GetBudget(path.Uplink)),
+			flags|wire.BatchIsRepair)
 	}
 	return min(s.repair.NextAttempt.Sub(now), interval)
 }

@@ -186,7 +186,9 @@ func (c *call) receiveBatch(session *transport.Session, batch *wire.FrameBatch, 
 
 // StartBurst implements playout.Output.
 func (c *call) StartBurst(burst *wire.FrameBatch) {
-	c.emitEvent(Event{Type: EventBurstStarted, Token: burst.Token, Talker: string(burst.Talker), Priority: Priority(burst.Priority)})
+	c.emitEvent(Event{
+		Type: EventBurstStarted, Token: burst.Token, Talker: string(burst.Talker), Priority: Priority(burst.Priority),
+	})
 	c.handset.deliverEvents()
 }
 
@@ -201,7 +203,8 @@ func (c *call) PlayFrame(token uint64, frame *subscription.Slot) {
 		now := c.getTime()
 		onFrame(Frame{
 			Group: c.name, Token: token, Sequence: frame.Sequence, Payload: frame.Payload,
-			Delay: now.Sub(frame.Capture), Lifetime: frame.Expiry.Sub(now), Relayed: frame.Origin == subscription.FromRelay,
+			Delay: now.Sub(frame.Capture), Lifetime: frame.Expiry.Sub(now),
+			Relayed: frame.Origin == subscription.FromRelay,
 		})
 	}
 }

@@ -39,7 +39,9 @@ func (h *Handset) startConnectionMonitor() {
 		}
 	})
 	h.endpoint.OnRejected(func(session *transport.Session, err error) {
-		isRelay := slices.ContainsFunc(h.calls, func(candidate *call) bool { return candidate.relayLink.session == session })
+		isRelay := slices.ContainsFunc(h.calls, func(candidate *call) bool {
+			return candidate.relayLink.session == session
+		})
 		// A revoked or expired certificate fails at every server. Other errors may concern only one.
 		isGeneral := errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrExpired)
 		// The text of err also names the server.

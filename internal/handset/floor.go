@@ -107,7 +107,8 @@ func (c *call) getOpenPress() *press {
 }
 
 func (c *call) findPress(request RequestID) *press {
-	if index := slices.IndexFunc(c.presses, func(candidate *press) bool { return candidate.id == request }); index >= 0 {
+	hasRequestID := func(candidate *press) bool { return candidate.id == request }
+	if index := slices.IndexFunc(c.presses, hasRequestID); index >= 0 {
 		return c.presses[index]
 	}
 	return nil

@@ -19,48 +19,57 @@ func (h *Handset) registerHandlers() {
 	h.endpoint.Handle(wire.KindRelayedFrames, transport.FromHandsets, h.handleRelayedFrames)
 	transport.HandleProto(h.endpoint, wire.KindRelayIntroduction, transport.FromServers, h.handleRelayIntroduction)
 	transport.HandleProto(h.endpoint, wire.KindRelayProbe, transport.FromHandsets, h.handleRelayProbe)
-	transport.HandleProto(h.endpoint, wire.KindSubscribeReply, transport.FromServers, func(session *transport.Session, reply *wire.SubscribeReply) {
-		session.ObserveWallClock(time.Duration(reply.WallClockOffsetNs))
-		h.recordings.ObserveSubscribeReply(session.Peer().ID, reply)
-		if c := h.findCall(wire.ParseID(reply.Group)); c != nil && c.subscription.HandleReply(session.Peer().ID, reply) {
-			c.relayLink.handleSubscribeReply(session, reply)
-		}
-	})
-	transport.HandleProto(h.endpoint, wire.KindRouteChanged, transport.FromServers, func(session *transport.Session, notice *wire.RouteChanged) {
-		group := wire.ParseID(notice.Group)
-		if c := h.findCall(group); c == nil || !c.subscription.RefreshParent(session.Peer().ID) {
-			subscription.Unsubscribe(h.env.Scheduler.Now(), session, group)
-		}
-	})
-	transport.HandleProto(h.endpoint, wire.KindBurstHint, transport.FromServers, func(_ *transport.Session, hint *wire.BurstHint) {
-		if c := h.findCall(wire.ParseID(hint.Group)); c != nil {
-			c.receiver.HandleBurstHint(hint)
-		}
-	})
-	transport.HandleProto(h.endpoint, wire.KindFloorStatus, transport.FromServers, func(session *transport.Session, status *wire.FloorStatus) {
-		if c := h.findCall(wire.ParseID(status.Group)); c != nil && status.Entry.GetInstance() == h.config.Instance {
-			if route := c.subscription.Route(); !route.GetDelegated() && status.Epoch.Compare(route.GetEpoch()) > 0 {
-				c.subscription.RefreshParent(session.Peer().ID)
+	transport.HandleProto(h.endpoint, wire.KindSubscribeReply, transport.FromServers,
+		func(session *transport.Session, reply *wire.SubscribeReply) {
+			session.ObserveWallClock(time.Duration(reply.WallClockOffsetNs))
+			h.recordings.ObserveSubscribeReply(session.Peer().ID, reply)
+			c := h.findCall(wire.ParseID(reply.Group))
+			if c != nil && c.subscription.HandleReply(session.Peer().ID, reply) {
+				c.relayLink.handleSubscribeReply(session, reply)
 			}
-			c.handleFloorStatus(status)
-		}
-	})
-	transport.HandleProto(h.endpoint, wire.KindRelayOffer, transport.FromServers, func(session *transport.Session, offer *wire.RelayOffer) {
-		if c := h.findCall(wire.ParseID(offer.Group)); c != nil && !c.hasLeft() {
-			c.relayLink.handleOffer(session, offer)
-		}
-	})
+		})
+	transport.HandleProto(h.endpoint, wire.KindRouteChanged, transport.FromServers,
+		func(session *transport.Session, notice *wire.RouteChanged) {
+			group := wire.ParseID(notice.Group)
+			if c := h.findCall(group); c == nil || !c.subscription.RefreshParent(session.Peer().ID) {
+				subscription.Unsubscribe(h.env.Scheduler.Now(), session, group)
+			}
+		})
+	transport.HandleProto(h.endpoint, wire.KindBurstHint, transport.FromServers,
+		func(_ *transport.Session, hint *wire.BurstHint) {
+			if c := h.findCall(wire.ParseID(hint.Group)); c != nil {
+				c.receiver.HandleBurstHint(hint)
+			}
+		})
+	transport.HandleProto(h.endpoint, wire.KindFloorStatus, transport.FromServers,
+		func(session *transport.Session, status *wire.FloorStatus) {
+			c := h.findCall(wire.ParseID(status.Group))
+			if c != nil && status.Entry.GetInstance() == h.config.Instance {
+				route := c.subscription.Route()
+				if !route.GetDelegated() && status.Epoch.Compare(route.GetEpoch()) > 0 {
+					c.subscription.RefreshParent(session.Peer().ID)
+				}
+				c.handleFloorStatus(status)
+			}
+		})
+	transport.HandleProto(h.endpoint, wire.KindRelayOffer, transport.FromServers,
+		func(session *transport.Session, offer *wire.RelayOffer) {
+			if c := h.findCall(wire.ParseID(offer.Group)); c != nil && !c.hasLeft() {
+				c.relayLink.handleOffer(session, offer)
+			}
+		})
 	subscription.HandleLinkProbe(h.endpoint, transport.FromServers, h.handleLinkProbe)
-	subscription.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
-		if c := h.findCall(ack.Group); c != nil && c.sender != nil {
-			previousEnd := c.sender.acknowledgedEnd
-			c.sender.handleAck(session.Peer().ID, ack)
-			h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
-			if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd {
-				h.remoteUser.ConfirmFrames(c.name, ack.Token, c.sender.acknowledgedEnd)
+	subscription.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers,
+		func(session *transport.Session, ack wire.FrameRange) {
+			if c := h.findCall(ack.Group); c != nil && c.sender != nil {
+				previousEnd := c.sender.acknowledgedEnd
+				c.sender.handleAck(session.Peer().ID, ack)
+				h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
+				if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd {
+					h.remoteUser.ConfirmFrames(c.name, ack.Token, c.sender.acknowledgedEnd)
+				}
 			}
-		}
-	})
+		})
 }
 
 func (h *Handset) handleLinkProbe(session *transport.Session, probe wire.LinkProbe) {

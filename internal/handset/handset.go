@@ -172,7 +172,9 @@ func (h *Handset) findJoinedCall(group string) (*call, error) {
 	if h.isClosed {
 		return nil, ErrClosed
 	}
-	index := slices.IndexFunc(h.calls, func(candidate *call) bool { return candidate.name == group && !candidate.hasLeft() })
+	index := slices.IndexFunc(h.calls, func(candidate *call) bool {
+		return candidate.name == group && !candidate.hasLeft()
+	})
 	if index < 0 {
 		return nil, ErrNotJoined
 	}

@@ -39,5 +39,7 @@ func (p *press) handleOverloaded(status *wire.FloorStatus) {
 func (p *press) endOverloaded() {
 	p.phase = phaseStopped
 	p.remove()
-	p.emitEvent(Event{Type: EventRefused, Reason: ReasonOverloaded, RetryAfter: p.call.retry.until.Sub(p.call.getTime())})
+	p.emitEvent(Event{
+		Type: EventRefused, Reason: ReasonOverloaded, RetryAfter: p.call.retry.until.Sub(p.call.getTime()),
+	})
 }

@@ -10,9 +10,9 @@ import (
 
 // The events about recordings. Each sets Group and Token.
 const (
-	EventBurstStored    EventType = "burst_stored"     // The handset's burst of FrameCount frames is durable in two sites.
+	EventBurstStored    EventType = "burst_stored"     // The burst of FrameCount frames is durable in two sites.
 	EventBurstNotStored EventType = "burst_not_stored" // It is not confirmed as stored in this run, for Reason.
-	EventBurstMissed    EventType = "burst_missed"     // Only PlayedFrameCount frames of Recording were played, for Reason.
+	EventBurstMissed    EventType = "burst_missed"     // PlayedFrameCount frames of Recording played, for Reason.
 )
 
 // EventBurstStoreFailed says that the bursts which an earlier run saved are lost, with Err.
@@ -38,8 +38,9 @@ func (h *Handset) startRecordingClient() {
 		OnMissed: func(info *wire.BurstInfo, playedFrameCount int, reason recordingclient.Reason) {
 			h.emitEvent(Event{
 				Type: EventBurstMissed, Group: info.Group, Token: info.Token, Talker: info.Talker,
-				Priority:   Priority(info.Priority),
-				FrameCount: int(info.FrameCount), PlayedFrameCount: playedFrameCount, Reason: Reason(reason), Recording: info,
+				Priority:         Priority(info.Priority),
+				FrameCount:       int(info.FrameCount),
+				PlayedFrameCount: playedFrameCount, Reason: Reason(reason), Recording: info,
 			})
 		},
 	})

@@ -153,7 +153,8 @@ func (l *relayLink) receiveMessage(message []byte) {
 	if bundle.Parse(message) == nil && len(bundle.Tags) == 1 {
 		expected := l.server.GetTagKey().ComputeTag(sha256.Sum256(bundle.Batch))
 		if subtle.ConstantTimeCompare(expected[:], bundle.Tags[0].Tag[:]) == 1 {
-			if batch, err := h.codec.Decode(l.call.getTime(), l.server, bundle.Batch); err == nil && batch.Group == l.call.group {
+			batch, err := h.codec.Decode(l.call.getTime(), l.server, bundle.Batch)
+			if err == nil && batch.Group == l.call.group {
 				l.call.receiveBatch(l.server, batch, subscription.FromRelay)
 				return
 			}

@@ -16,7 +16,7 @@ const (
 	nominalChildBitRate = 56_000
 	// datagramOverhead is the IP, UDP and session headers of one datagram, in bytes.
 	datagramOverhead = 60
-	// maxChildSessionCount leaves room for children that are arriving or leaving.
+	// maxChildSessionCount leaves capacity for children that are arriving or leaving.
 	maxChildSessionCount = 4 * wire.MaxRelayChildren
 	budgetWindow         = time.Second
 )
@@ -74,7 +74,8 @@ func (h *Handset) SetRelayFilter(filter func(message []byte, forward func([]byte
 // assignRelayCall offers the uplink to the first group that uses relays, and keeps it there.
 func (h *Handset) assignRelayCall() {
 	isEligible := func(candidate *call) bool {
-		return h.relay.config.UplinkBitsPerSecond > 0 && !candidate.hasLeft() && candidate.subscription.Route().GetUsesRelays()
+		return h.relay.config.UplinkBitsPerSecond > 0 &&
+			!candidate.hasLeft() && candidate.subscription.Route().GetUsesRelays()
 	}
 	if h.relay.call != nil && !isEligible(h.relay.call) {
 		h.relay.announceCapacity()

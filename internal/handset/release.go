@@ -48,7 +48,8 @@ func (s *burstSender) selectSoleForwarder(now clock.Time) {
 	}
 	if len(forwarders) == 1 && s.call.uplink.IsHealthyReplica(forwarders[0].server) {
 		s.soleForwarder = forwarders[0]
-		s.maxSaving = s.call.handset.pool.GetSession(s.soleForwarder.server).MinRoundTripTime().Truncate(time.Millisecond)
+		s.maxSaving = s.call.handset.pool.GetSession(s.soleForwarder.server).MinRoundTripTime().Truncate(
+			time.Millisecond)
 	}
 }
 

@@ -117,7 +117,7 @@ func sampleOverlay(n *node.Node) []sample {
 		newSample("pings_sent_total", stats.PingsSent, "Heartbeats, probes and their answers."),
 		newSample("gossip_records_sent_total", stats.RecordsSent, "Member records and range descriptors sent."),
 		newSample("gossip_digests_sent_total", stats.DigestsSent, "Anti-entropy digests sent."),
-		newSample("down_verdicts_total", stats.DownVerdicts, "Times that a peer was declared down."),
+		newSample("down_verdicts_total", stats.DownDeclarations, "Times that a peer was declared down."),
 	}
 }
 

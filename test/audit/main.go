@@ -29,7 +29,9 @@ func main() {
 	}, &cobra.Command{
 		Use:    driver.PeerCommand,
 		Hidden: true,
-		RunE:   func(*cobra.Command, []string) error { return driver.RunPeer(context.Background(), os.Stdin, os.Stdout) },
+		RunE: func(*cobra.Command, []string) error {
+			return driver.RunPeer(context.Background(), os.Stdin, os.Stdout)
+		},
 	})
 	if root.Execute() != nil {
 		os.Exit(1)

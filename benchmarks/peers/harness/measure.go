@@ -15,7 +15,9 @@ const (
 // Measure deploys a system and returns a result for each element of packetizations, which it assigns
 // to scenario.FramesPerDatagram in turn. Each result covers one burst of burstDuration in every
 // group, after a warm-up burst, from before the floor request until the last frame is delivered.
-func Measure(ctx context.Context, deploy DeployFunc, scenario *Scenario, packetizations []int, burstDuration time.Duration) ([]Result, error) {
+func Measure(
+	ctx context.Context, deploy DeployFunc, scenario *Scenario, packetizations []int, burstDuration time.Duration,
+) ([]Result, error) {
 	deployment := &Deployment{}
 	defer deployment.runCleanups()
 	ctx, cancel := context.WithTimeout(ctx, deploymentTimeout)
@@ -29,7 +31,9 @@ func Measure(ctx context.Context, deploy DeployFunc, scenario *Scenario, packeti
 	for index, framesPerDatagram := range packetizations {
 		scenario.FramesPerDatagram = framesPerDatagram
 		for _, duration := range []time.Duration{warmupDuration, burstDuration} {
-			current = burst{firstSequence: current.firstSequence + current.frameCount, frameCount: scenario.countFrames(duration)}
+			current = burst{
+				firstSequence: current.firstSequence + current.frameCount, frameCount: scenario.countFrames(duration),
+			}
 			var err error
 			if results[index], err = measureBurst(ctx, current, scenario, deployment); err != nil {
 				return nil, fmt.Errorf("burst of %s with %d frames per datagram: %w", duration, framesPerDatagram, err)

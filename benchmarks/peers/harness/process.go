@@ -27,7 +27,9 @@ func (d *Deployment) ReserveAddress() (netip.AddrPort, error) {
 
 // StartServer starts command as a server of the deployment and waits until it accepts TCP
 // connections at address. The process is killed when the deployment ends.
-func (d *Deployment) StartServer(ctx context.Context, scenario *Scenario, command *exec.Cmd, address netip.AddrPort) error {
+func (d *Deployment) StartServer(
+	ctx context.Context, scenario *Scenario, command *exec.Cmd, address netip.AddrPort,
+) error {
 	logPath := filepath.Join(scenario.Directory, "server.log")
 	logFile, err := os.Create(logPath)
 	if err != nil {

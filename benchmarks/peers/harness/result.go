@@ -53,7 +53,8 @@ func computeResult(scenario *Scenario, frameCount int, before, after Counters) (
 	for index, relay := range after.Relays {
 		relayCPU += relay.CPU - before.Relays[index].CPU
 		sentBits := 8 * (relay.SentBytes - before.Relays[index].SentBytes)
-		result.MaxRelayUplinkKbps = max(result.MaxRelayUplinkKbps, sentBits/(int64(frameCount)*FrameDuration.Milliseconds()))
+		result.MaxRelayUplinkKbps = max(result.MaxRelayUplinkKbps,
+			sentBits/(int64(frameCount)*FrameDuration.Milliseconds()))
 	}
 	result.RelayCPUPerFrameNS = int64(relayCPU) / delivered
 	return result, nil

@@ -92,7 +92,9 @@ func (b *bypass) findRecentChanges() (afterIndex uint64, isAnyNeeded bool) {
 // other sites itself.
 func (b *bypass) updateTargets() (bypassesOwnSite bool) {
 	s := b.mesh.service
-	maps.DeleteFunc(b.lostHubs, func(_ wire.ID, lost lostHub) bool { return s.env.Scheduler.Since(lost.lostAt) > bypassDuration })
+	maps.DeleteFunc(b.lostHubs, func(_ wire.ID, lost lostHub) bool {
+		return s.env.Scheduler.Since(lost.lostAt) > bypassDuration
+	})
 	sites := slices.DeleteFunc(slices.Clone(s.ring.Sites()), func(site string) bool { return !b.isNeeded(site) })
 	isTarget := func(id wire.ID, site string) bool {
 		return slices.Contains(sites, site) && id != s.ring.SelfID() && s.ring.IsAlive(id)

@@ -108,7 +108,9 @@ func (t *consoleTable) handleAction(session *transport.Session, action *wire.Ala
 		s.MarkShown(key, action.Sequence)
 	} else if !target.isAcknowledging {
 		target.isAcknowledging = true
-		s.AcknowledgeAlarm(session.Peer(), key, action.Sequence, func(alarm.Info, error) { target.isAcknowledging = false })
+		s.AcknowledgeAlarm(session.Peer(), key, action.Sequence, func(alarm.Info, error) {
+			target.isAcknowledging = false
+		})
 	}
 	// The feed omits an alarm that was acknowledged long before the console's subscription.
 	if s.isAcknowledgedBefore(target.record, backlogAge) {

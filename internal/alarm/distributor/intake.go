@@ -78,7 +78,9 @@ func (s *Service) ImportAlarms(alarms []alarm.Info, done func(error)) {
 	records := make([]*wire.AlarmRecord, len(alarms))
 	for index, info := range alarms {
 		if err := cmp.Or(identity.ValidateName(info.Handset), alarm.Validate(info.EncodeReport())); err != nil {
-			done(&directory.Error{Code: directory.CodeInvalid, Message: fmt.Sprintf("alarm at index %d: %v", index, err)})
+			done(&directory.Error{
+				Code: directory.CodeInvalid, Message: fmt.Sprintf("alarm at index %d: %v", index, err),
+			})
 			return
 		}
 		records[index] = alarm.ExtractReport(info.Handset, info.EncodeReport())
@@ -99,7 +101,9 @@ func (s *Service) sendStatus(e *entry) {
 	if alarm.IsOpen(e.record) {
 		// These are the hubs of an overlay without failures. They may be alive on the other side of a partition.
 		hubs := s.listAlternates(func(wire.ID) bool { return true })
-		status.IsCutOff = slices.ContainsFunc(hubs, func(hub *wire.AlarmServer) bool { return s.mesh.isUnreachable(wire.ParseID(hub.Id)) })
+		status.IsCutOff = slices.ContainsFunc(hubs, func(hub *wire.AlarmServer) bool {
+			return s.mesh.isUnreachable(wire.ParseID(hub.Id))
+		})
 		if status.IsCutOff || e.record.ShownSequence < e.record.Press.Sequence {
 			status.Hubs = hubs
 		}

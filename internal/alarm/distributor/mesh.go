@@ -125,7 +125,8 @@ func (m *mesh) selectHubs() {
 	}
 	hubs = slices.DeleteFunc(hubs, isSelf)
 	for _, known := range m.peers {
-		known.isHub = known.isHub && slices.ContainsFunc(hubs, func(hub overlay.Member) bool { return hub.ID == known.id })
+		isKnownHub := func(hub overlay.Member) bool { return hub.ID == known.id }
+		known.isHub = known.isHub && slices.ContainsFunc(hubs, isKnownHub)
 	}
 	for _, hub := range hubs {
 		if selected := m.getOrAddPeer(hub.ID); !selected.isHub {
@@ -231,7 +232,9 @@ func (m *mesh) handleUpdate(session *transport.Session, update *wire.AlarmUpdate
 		// No backlog would tell the sender of an old acknowledgement.
 		merged := s.mergeRecord(record, source).getRecord()
 		if alarm.IsOpen(record) && s.isAcknowledgedBefore(merged, backlogAge) {
-			session.SendProto(wire.KindAlarmUpdate, &wire.AlarmUpdate{RunId: s.runID, Records: []*wire.AlarmRecord{merged}})
+			session.SendProto(wire.KindAlarmUpdate, &wire.AlarmUpdate{
+				RunId: s.runID, Records: []*wire.AlarmRecord{merged},
+			})
 		}
 	}
 }

@@ -16,7 +16,8 @@ import (
 func (s *Service) listVoidAcknowledgements(record *wire.AlarmRecord) (voided []*wire.AlarmAcknowledgement) {
 	for _, acknowledgement := range record.Acknowledgements {
 		dispatcher := identity.Identity{
-			ID: wire.HandsetID(acknowledgement.Dispatcher), Name: acknowledgement.Dispatcher, Kind: identity.KindHandset,
+			ID: wire.HandsetID(acknowledgement.Dispatcher), Name: acknowledgement.Dispatcher,
+			Kind: identity.KindHandset,
 			Role: identity.RoleDispatcher, IssuedAt: time.UnixMilli(acknowledgement.IssuedAtMs),
 		}
 		isRefused := errors.Is(s.directory.Authorize(dispatcher), identity.ErrRevoked) ||

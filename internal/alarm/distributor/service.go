@@ -59,7 +59,8 @@ type Service struct {
 
 // New loads the alarms from disk, which belongs to the Service alone, and registers the handlers.
 func New(
-	env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, groups *directory.Service, disk storage.Disk,
+	env machine.Environment, endpoint *transport.Endpoint,
+	ring *overlay.Overlay, groups *directory.Service, disk storage.Disk,
 ) (*Service, error) {
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, directory: groups, runID: env.Random.Uint64() | 1, table: newTable(),

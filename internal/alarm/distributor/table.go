@@ -61,7 +61,7 @@ type table struct {
 	// changes is ordered by index.
 	changes   []change
 	lastIndex uint64
-	// removedUpToMs is the latest acknowledgement time of a record that was removed for lack of room.
+	// removedUpToMs is the latest acknowledgement time of a record that was removed for lack of capacity.
 	removedUpToMs int64
 	expiryTimer   *clock.Timer
 }

@@ -32,7 +32,8 @@ func (h timerHeap) replace(index int, entry heapEntry) {
 		h.store(index, h[parent])
 		index = parent
 	}
-	for child := h.findEarliestChild(index); child < len(h) && h[child].precedes(entry); child = h.findEarliestChild(index) {
+	for child := h.findEarliestChild(index); child < len(h) &&
+		h[child].precedes(entry); child = h.findEarliestChild(index) {
 		h.store(index, h[child])
 		index = child
 	}

@@ -76,7 +76,9 @@ func (a *Authority) Issue(entropy io.Reader, now time.Time, request Request) (*C
 }
 
 // Certify signs a certificate for a node that keeps its private key to itself.
-func (a *Authority) Certify(entropy io.Reader, now time.Time, request Request, publicKey PublicKey) (Certificate, error) {
+func (a *Authority) Certify(
+	entropy io.Reader, now time.Time, request Request, publicKey PublicKey,
+) (Certificate, error) {
 	serial, err := readSeed(entropy)
 	if err != nil {
 		return Certificate{}, err

@@ -69,7 +69,8 @@ func parseIssuedCertificate(encoded []byte) (Certificate, error) {
 		return Certificate{}, fmt.Errorf("%w: length %d is too short", ErrMalformed, len(encoded))
 	}
 	if header.Version != certificateVersion {
-		return Certificate{}, fmt.Errorf("%w: version %d, expected %d", ErrMalformed, header.Version, certificateVersion)
+		return Certificate{}, fmt.Errorf("%w: version %d, expected %d",
+			ErrMalformed, header.Version, certificateVersion)
 	}
 	name := string(encoded[certificateHeaderSize:nameEnd])
 	subject := Identity{

@@ -57,7 +57,9 @@ type Credentials struct {
 
 // NewCredentials combines the parts, and checks that certificate is for privateKey and is signed
 // by one of authorityKeys. It does not check expiry.
-func NewCredentials(certificate Certificate, privateKey *ecdh.PrivateKey, authorityKeys []ed25519.PublicKey) (*Credentials, error) {
+func NewCredentials(
+	certificate Certificate, privateKey *ecdh.PrivateKey, authorityKeys []ed25519.PublicKey,
+) (*Credentials, error) {
 	for _, key := range authorityKeys {
 		if len(key) != ed25519.PublicKeySize {
 			return nil, fmt.Errorf("authority key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)

@@ -50,9 +50,12 @@ func (r *DelegationRequest) Message() []byte { return append([]byte(delegationPr
 
 // Complete returns the delegated credentials, given the handset's encoded certificate and its
 // signature of Message. Like NewCredentials, it verifies the signatures but not the expiry.
-func (r *DelegationRequest) Complete(certificate, signature []byte, authorityKeys []ed25519.PublicKey) (*Credentials, error) {
+func (r *DelegationRequest) Complete(
+	certificate, signature []byte, authorityKeys []ed25519.PublicKey,
+) (*Credentials, error) {
 	if len(signature) != ed25519.SignatureSize {
-		return nil, fmt.Errorf("%w: signature has %d bytes, expected %d", ErrMalformed, len(signature), ed25519.SignatureSize)
+		return nil, fmt.Errorf("%w: signature has %d bytes, expected %d",
+			ErrMalformed, len(signature), ed25519.SignatureSize)
 	}
 	delegated, err := parseDelegation(slices.Concat(r.fields, signature, certificate))
 	if err != nil {

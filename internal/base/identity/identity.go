@@ -99,7 +99,8 @@ func (i Identity) CheckExpiry(now time.Time) error {
 
 // ValidateName checks that a certificate can carry name.
 func ValidateName(name string) error {
-	if name == "" || len(name) > MaxNameLength || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+	isPrintable := utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
+	if name == "" || len(name) > MaxNameLength || !isPrintable {
 		return fmt.Errorf("name %q is not 1 to %d bytes of UTF-8 without control characters", name, MaxNameLength)
 	}
 	return nil

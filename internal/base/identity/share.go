@@ -95,7 +95,8 @@ func ParseShare(text []byte) (*Share, error) {
 		return nil, err
 	}
 	share := &Share{}
-	if size, _ := binary.Decode(content, binary.BigEndian, share); size != len(content) || share.Version != shareVersion {
+	size, _ := binary.Decode(content, binary.BigEndian, share)
+	if size != len(content) || share.Version != shareVersion {
 		return nil, fmt.Errorf("share is not in format version %d", shareVersion)
 	}
 	return share, nil

@@ -12,7 +12,7 @@ const (
 	KindAlarmWatch                                // AlarmWatch
 	KindAlarmWatchStatus                          // AlarmWatchStatus
 	KindAlarmAction                               // AlarmAction
-	KindAlarmQuery                                // The ID of one of the sender's own alarms, which is not created if unknown
+	KindAlarmQuery                                // The ID of the sender's own alarm; an unknown one is not created
 	KindAlarmStoreRequest                         // AlarmUpdate, with records that the sender could not store
 	KindAlarmStoreResult                          // AlarmReceipt, without a run_id if the records are not stored
 )

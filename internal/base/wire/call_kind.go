@@ -25,7 +25,7 @@ const (
 	KindBurstHint                                 // BurstHint
 	KindGroupAnnouncement                         // GroupAnnouncement
 	KindWakeUp                                    // The group's ID, toward the listeners, shortly before a burst
-	KindStampedFrames                             // generation[8] version[8] and a FrameBatch, from a server to a server
+	KindStampedFrames                             // generation[8] version[8] and a FrameBatch, between servers
 	KindLinkProbe                                 // LinkProbe
 	KindSharedFrames                              // SharedBatch, from a server to one of its recipients
 )

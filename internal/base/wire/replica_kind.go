@@ -9,5 +9,6 @@ const (
 
 // IsBulk reports whether a message of kind k that needs fragments is administration or a copy of a range.
 func (k Kind) IsBulk() bool {
-	return k == KindRangeEnvelope || k == KindRangeRequest || k == KindRangeResponse || k == KindOperationRequest || k == KindOperationReply
+	return k == KindRangeEnvelope || k == KindRangeRequest ||
+		k == KindRangeResponse || k == KindOperationRequest || k == KindOperationReply
 }

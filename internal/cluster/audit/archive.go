@@ -71,7 +71,9 @@ func Open(env machine.Environment, config Config, notifyArrival func()) (*Archiv
 	if config.Execute == nil {
 		config.Execute = func(work, done func()) { env.Scheduler.AfterFunc(0, func() { work(); done() }) }
 	}
-	a := &Archive{env: env, config: config, table: opened, lastArrival: opened.lastArrival, notifyArrival: notifyArrival}
+	a := &Archive{
+		env: env, config: config, table: opened, lastArrival: opened.lastArrival, notifyArrival: notifyArrival,
+	}
 	a.flushTimer = env.Scheduler.NewTimer(a.flushRecords)
 	env.Scheduler.AfterFunc(time.Minute, a.deleteExpired)
 	return a, nil
@@ -165,7 +167,9 @@ func (a *Archive) computeCutoff() time.Time { return a.env.WallClock().Add(-a.co
 
 func (a *Archive) selectRetained(records []*wire.AuditRecord) []*wire.AuditRecord {
 	cutoffMillis := a.computeCutoff().UnixMilli()
-	return slices.DeleteFunc(slices.Clone(records), func(record *wire.AuditRecord) bool { return record.TimeMs < cutoffMillis })
+	return slices.DeleteFunc(slices.Clone(records), func(record *wire.AuditRecord) bool {
+		return record.TimeMs < cutoffMillis
+	})
 }
 
 func (a *Archive) deleteExpired() {

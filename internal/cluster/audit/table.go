@@ -122,7 +122,9 @@ func (t *table) commitChanges(batch *storage.Batch) error {
 }
 
 // acceptTransfer stores a transfer that leaves no gap, and returns the cursor of its source.
-func (t *table) acceptTransfer(transfer Transfer, records []*wire.AuditRecord, now time.Time) (cursor uint64, err error) {
+func (t *table) acceptTransfer(
+	transfer Transfer, records []*wire.AuditRecord, now time.Time,
+) (cursor uint64, err error) {
 	cursorKey := joinKey(cursorPrefix, transfer.Source[:])
 	stored, err := t.Get(cursorKey)
 	if stored != nil {
@@ -138,7 +140,9 @@ func (t *table) acceptTransfer(transfer Transfer, records []*wire.AuditRecord, n
 
 // scanRecords visits the records of a range of record keys or of an index, until visit returns false
 // or a limit of the page is reached. It returns the last stored key, or nil if none remains.
-func (t *table) scanRecords(bounds storage.Bounds, visit func(Entry) (isSelected, hasCapacity bool)) (lastKey []byte, err error) {
+func (t *table) scanRecords(
+	bounds storage.Bounds, visit func(Entry) (isSelected, hasCapacity bool),
+) (lastKey []byte, err error) {
 	var scanCount, byteCount int
 	scanErr := t.Scan(bounds, func(storedKey, value []byte) bool {
 		key := storedKey[1:]
@@ -189,7 +193,8 @@ func (t *table) readPage(filter Filter) (page Page, err error) {
 		IsDescending: true,
 	}
 	lastKey, err := t.scanRecords(bounds, func(entry Entry) (isSelected, hasCapacity bool) {
-		isSelected = entry.Actor == cmp.Or(filter.Actor, entry.Actor) && entry.Target == cmp.Or(filter.Target, entry.Target)
+		isSelected = entry.Actor == cmp.Or(filter.Actor, entry.Actor) &&
+			entry.Target == cmp.Or(filter.Target, entry.Target)
 		if isSelected {
 			page.Entries = append(page.Entries, entry)
 		}
@@ -204,14 +209,18 @@ func (t *table) readPage(filter Filter) (page Page, err error) {
 // deleteExpired deletes a part of what is older than cutoff, and reports whether there was any.
 func (t *table) deleteExpired(cutoff time.Time) (hasDeleted bool, err error) {
 	batch := &storage.Batch{}
-	records := storage.Bounds{Lower: joinKey(recordPrefix), Upper: joinKey(recordPrefix, encodeTime(cutoff.UnixMilli()))}
+	records := storage.Bounds{
+		Lower: joinKey(recordPrefix), Upper: joinKey(recordPrefix, encodeTime(cutoff.UnixMilli())),
+	}
 	_, err = t.scanRecords(records, func(entry Entry) (bool, bool) {
 		batch.Delete(joinKey(recordPrefix, entry.ID.decodeKey()))
 		batch.Delete(joinKey(targetPrefix, hashFields(entry.Target), entry.ID.decodeKey()))
 		return false, true
 	})
 	arrivalCount := 0
-	arrivals := storage.Bounds{Lower: joinKey(arrivalPrefix), Upper: joinKey(arrivalPrefix, encodeTime(cutoff.UnixMicro()))}
+	arrivals := storage.Bounds{
+		Lower: joinKey(arrivalPrefix), Upper: joinKey(arrivalPrefix, encodeTime(cutoff.UnixMicro())),
+	}
 	scanErr := t.Scan(arrivals, func(key, _ []byte) bool {
 		batch.Delete(bytes.Clone(key))
 		arrivalCount++

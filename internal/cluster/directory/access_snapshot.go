@@ -11,7 +11,9 @@ import (
 
 // CorrectSnapshot applies CorrectGroup to an exported range before its import, on behalf of actor. A
 // correction after the import would let a removed member hear a burst that is still in progress.
-func (h *AccessHistory) CorrectSnapshot(exported []byte, actor string, now time.Time) ([]byte, []AccessCorrection, error) {
+func (h *AccessHistory) CorrectSnapshot(
+	exported []byte, actor string, now time.Time,
+) ([]byte, []AccessCorrection, error) {
 	snapshot := &wire.RangeSnapshot{}
 	if err := proto.Unmarshal(exported, snapshot); err != nil {
 		return nil, nil, fmt.Errorf("decode range snapshot: %w", err)

@@ -35,7 +35,8 @@ func (s *Service) Authorize(peer identity.Identity) error {
 	}
 	refusal := checkExpiry(peer.Name, revocation.GetExpiresAtMs(), s.env.WallClock().UnixMilli())
 	if isReplacedServer || peer.IssuedAt.Unix() < revocation.GetMinIssuedAtS() {
-		refusal = newAccessError(ReasonRevoked, "%s %q, issued at %s", peer.Kind, peer.Name, peer.IssuedAt.Format(time.RFC3339))
+		refusal = newAccessError(ReasonRevoked, "%s %q, issued at %s",
+			peer.Kind, peer.Name, peer.IssuedAt.Format(time.RFC3339))
 	}
 	switch {
 	case refusal == nil:
@@ -103,7 +104,9 @@ func (s *Service) GetServerRevocationVersion() uint64 { return s.revocations.ser
 // ConfirmServer is Authorize for a server, with the committed list, because the local copy may be old.
 // It needs a majority of the list's range.
 func (s *Service) ConfirmServer(peer identity.Identity, done func(error)) {
-	s.fetchRevocation(revocationRange, serverEntryPrefix+peer.Name, func(err error) { done(cmp.Or(err, s.Authorize(peer))) })
+	s.fetchRevocation(revocationRange, serverEntryPrefix+peer.Name, func(err error) {
+		done(cmp.Or(err, s.Authorize(peer)))
+	})
 }
 
 // RefreshRevocation updates a handset's entry of this server's list, which is old just after a restart or

@@ -54,7 +54,8 @@ func normalizeCode(text string) string {
 		text, _, _ = strings.Cut(value, "&")
 	}
 	isSeparator := func(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Digit) }
-	return codeNormalizer.Replace(strings.Join(strings.FieldsFunc(strings.ToUpper(norm.NFKC.String(text)), isSeparator), ""))
+	return codeNormalizer.Replace(
+		strings.Join(strings.FieldsFunc(strings.ToUpper(norm.NFKC.String(text)), isSeparator), ""))
 }
 
 func parseCode(text string, rangeCount int) (enrollmentCode, error) {

@@ -45,7 +45,9 @@ func (s *Service) OfferDefaultRetention(retention Retention) {
 	if retention == RetentionDefault {
 		return
 	}
-	s.revocations.adoptList(&wire.RevocationList{Revocations: s.newRetentionEntries(retention, uint64(max(retention, 1)))})
+	s.revocations.adoptList(&wire.RevocationList{
+		Revocations: s.newRetentionEntries(retention, uint64(max(retention, 1))),
+	})
 	if effective := NewRetention(s.ResolveRetention(RetentionDefault)); effective != retention {
 		s.env.Logger.Warn("recording_retention differs from the overlay's, which `ringtalk recording retention` sets",
 			"configured", retention, "effective", effective)
@@ -64,7 +66,9 @@ func (s *Service) SetDefaultRetention(actor string, retention Retention, done fu
 		s.storeRevocations(entries, func(err error) {
 			if err == nil {
 				s.announceRevocations(entries)
-				s.RecordAudit(AuditEntry{Actor: actor, Action: "overlay.update", Detail: "retention " + retention.String()})
+				s.RecordAudit(AuditEntry{
+					Actor: actor, Action: "overlay.update", Detail: "retention " + retention.String(),
+				})
 			}
 			done(err)
 		})

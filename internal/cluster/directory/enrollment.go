@@ -87,7 +87,9 @@ func (s *Service) ApproveRenewal(handset identity.Identity, revokesEarlier bool,
 		Handset: handset.Name, IssuedAtS: handset.IssuedAt.Unix(), Role: s.GetRole(handset).String(),
 		RevokesEarlier: revokesEarlier,
 	}
-	s.requestApproval(handset.Name, &wire.DirectoryChange{Change: &wire.DirectoryChange_Renewal{Renewal: renewal}}, done)
+	s.requestApproval(handset.Name, &wire.DirectoryChange{
+		Change: &wire.DirectoryChange_Renewal{Renewal: renewal},
+	}, done)
 }
 
 func (s *Service) requestApproval(handset string, change *wire.DirectoryChange, done func(Approval, error)) {

@@ -97,7 +97,9 @@ func takeFirst[T any](values []T, err error, kind, name string) (first T, _ erro
 }
 
 // fetchAnswer evaluates query in a range. The answer is never nil.
-func (s *Service) fetchAnswer(rangeID wire.RangeID, query *wire.DirectoryQuery, done func(*wire.DirectoryAnswer, error)) {
+func (s *Service) fetchAnswer(
+	rangeID wire.RangeID, query *wire.DirectoryQuery, done func(*wire.DirectoryAnswer, error),
+) {
 	s.fetchEncodedAnswer(rangeID, query, func(encoded []byte, err error) {
 		answer := &wire.DirectoryAnswer{}
 		done(answer, decodeResponse(rangeID, encoded, err, answer))

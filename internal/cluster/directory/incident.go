@@ -84,7 +84,9 @@ func (s *Service) OpenIncident(actor string, spec IncidentSpec, done func(Incide
 
 // ExtendIncident adds the selected handsets to an open incident.
 func (s *Service) ExtendIncident(actor string, spec IncidentSpec, done func(IncidentChange, error)) {
-	s.changeIncident(actor, spec, done, func(location incidentLocation) error { return location.requireOpen(spec.Name) })
+	s.changeIncident(actor, spec, done, func(location incidentLocation) error {
+		return location.requireOpen(spec.Name)
+	})
 }
 
 func (l incidentLocation) requireOpen(name string) error {
@@ -115,7 +117,9 @@ func (s *Service) changeIncident(
 			return
 		}
 		change := GroupChange{Mode: ModeCreate, Name: location.freeName, IsIncident: true}
-		result := IncidentChange{Name: location.freeName, WasOpen: location.open != nil, Warning: selection.getWarning()}
+		result := IncidentChange{
+			Name: location.freeName, WasOpen: location.open != nil, Warning: selection.getWarning(),
+		}
 		if location.open != nil {
 			result.Name, result.Excluded = location.open.Name, selection.listExcluded(location.open.ExcludedMembers)
 			change.Mode, change.Name = ModeUpdate, location.open.Name
@@ -197,7 +201,8 @@ func (s *Service) FetchIncident(name string, done func(IncidentInfo, error)) {
 			notReached := slices.DeleteFunc(names, listeners.Contains)
 			done(IncidentInfo{
 				IncidentChange: IncidentChange{Name: group.Name}, OpenedAt: group.CreatedAt, OpenedBy: group.CreatedBy,
-				MemberCount: group.MemberCount, ReachedCount: group.MemberCount - len(notReached), NotReached: notReached,
+				MemberCount:  group.MemberCount,
+				ReachedCount: group.MemberCount - len(notReached), NotReached: notReached,
 				Retention: group.Retention,
 			}, nil)
 		})

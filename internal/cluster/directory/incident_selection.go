@@ -96,7 +96,9 @@ func permitsMore(granted, known MemberSpec) bool {
 }
 
 func listStandingGroups(record *wire.HandsetRecord) []*wire.Assignment {
-	return slices.DeleteFunc(listMemberships(record), func(a *wire.Assignment) bool { return a.IncidentOpenedAtMs != 0 })
+	return slices.DeleteFunc(listMemberships(record), func(a *wire.Assignment) bool {
+		return a.IncidentOpenedAtMs != 0
+	})
 }
 
 // grantAssignment stands in for a group that cannot be read. A handset's record does not have its
@@ -124,7 +126,8 @@ func (s *incidentSelection) selectGroups(done func()) {
 			for _, assignment := range listMemberships(record) {
 				if errs[assignment.Group] != nil {
 					s.grantAssignment(record.Name, assignment)
-					s.addSources(record.Name, cmp.Or(assignment.Selection, newGroupSelection(assignment.Group, assignment.Version)))
+					s.addSources(record.Name,
+						cmp.Or(assignment.Selection, newGroupSelection(assignment.Group, assignment.Version)))
 				}
 			}
 		}, func(rangeErrors) { done() })
@@ -223,7 +226,8 @@ func (s *incidentSelection) addIndividuals(done func()) {
 			}
 		}
 		if len(errs) > 0 {
-			s.addWarning("%s could not be read, and gave normal priority only", formatNames("group", slices.Sorted(maps.Keys(errs))))
+			s.addWarning("%s could not be read, and gave normal priority only",
+				formatNames("group", slices.Sorted(maps.Keys(errs))))
 		}
 		done()
 	})

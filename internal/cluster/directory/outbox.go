@@ -59,7 +59,9 @@ func (o outbox) add(destination wire.RangeID, entry outboxEntry) {
 // restoreEntry adds an entry of a snapshot.
 func (o outbox) restoreEntry(change *wire.DirectoryChange, rangeCount int) {
 	if assigned := change.GetAssignment(); assigned != nil {
-		o.add(wire.HandsetID(assigned.Handset).Range(rangeCount), outboxEntry{handset: assigned.Handset, assignment: assigned.Assignment})
+		o.add(wire.HandsetID(assigned.Handset).Range(rangeCount), outboxEntry{
+			handset: assigned.Handset, assignment: assigned.Assignment,
+		})
 	} else if lapse := change.GetLapse(); lapse != nil {
 		o.add(wire.GroupID(lapse.Incident).Range(rangeCount), outboxEntry{lapse: lapse})
 	} else {
@@ -82,7 +84,9 @@ func (o outbox) applyReceipt(receipt *wire.OutboxReceipt) {
 	if queue == nil {
 		return
 	}
-	queue.entries = slices.DeleteFunc(queue.entries, func(entry outboxEntry) bool { return entry.getVersion() <= receipt.Version })
+	queue.entries = slices.DeleteFunc(queue.entries, func(entry outboxEntry) bool {
+		return entry.getVersion() <= receipt.Version
+	})
 	if queue.deliveredVersion <= receipt.Version {
 		queue.deliveredVersion = 0
 	}
@@ -102,7 +106,9 @@ func (o outbox) countEntries() (count int) {
 func (o outbox) listReceipts() (receipts []*wire.OutboxReceipt) {
 	for destination, queue := range o {
 		if queue.deliveredVersion != 0 {
-			receipts = append(receipts, &wire.OutboxReceipt{Destination: uint32(destination), Version: queue.deliveredVersion})
+			receipts = append(receipts, &wire.OutboxReceipt{
+				Destination: uint32(destination), Version: queue.deliveredVersion,
+			})
 		}
 	}
 	slices.SortFunc(receipts, func(a, b *wire.OutboxReceipt) int { return cmp.Compare(a.Destination, b.Destination) })

@@ -94,7 +94,9 @@ func (p Page) DecodeHandsets() ([]HandsetInfo, error) {
 	})
 }
 
-func decodePage[Record, Info any](p Page, getRecords func(*wire.DirectoryAnswer) []Record, describe func(Record) Info) ([]Info, error) {
+func decodePage[Record, Info any](
+	p Page, getRecords func(*wire.DirectoryAnswer) []Record, describe func(Record) Info,
+) ([]Info, error) {
 	infos := []Info{}
 	for rangeID, encoded := range p.answers {
 		answer := &wire.DirectoryAnswer{}

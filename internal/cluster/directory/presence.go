@@ -45,7 +45,8 @@ func (s *Service) FetchHandsetPresence(name string, done func(Presence)) {
 	s.fetchPresence(&wire.PresenceRequest{FirstRange: rangeID, EndRange: rangeID + 1}, done)
 }
 
-// listPresenceServers returns the other servers that can have a selected handset. A handset registers at a replica of its range.
+// listPresenceServers returns the other servers that can have a selected handset.
+// A handset registers at a replica of its range.
 func (s *Service) listPresenceServers(request *wire.PresenceRequest) (servers []wire.ID) {
 	if request.EndRange == 0 {
 		return s.overlay.ListPeers()

@@ -142,7 +142,8 @@ func (s *state) answerRecordingAccess(query *wire.RecordingAccessQuery) *wire.Re
 				answer.MemberVersions[index] = group.memberVersions[wire.ParseID(handset)]
 			}
 		}
-		if version := query.MembersAtVersion; version != 0 && len(members) == 0 && (isOpen || version <= group.Version) {
+		version := query.MembersAtVersion
+		if version != 0 && len(members) == 0 && (isOpen || version <= group.Version) {
 			members = group.listMembersAt(version)
 		}
 		answers = append(answers, answer)

@@ -92,7 +92,8 @@ func (r *registrar) handleRequest(session *transport.Session, request *wire.Regi
 // handsets would miss an incident.
 func (r *registrar) canServe(rangeID wire.RangeID) bool {
 	ring, local := r.service.overlay, r.service.shards[rangeID]
-	if local == nil || !local.replica.IsCurrent() || ring.Self().State != overlay.StateActive || ring.IsDiskStalled(ring.SelfID()) {
+	isOutOfService := ring.Self().State != overlay.StateActive || ring.IsDiskStalled(ring.SelfID())
+	if local == nil || !local.replica.IsCurrent() || isOutOfService {
 		return false
 	}
 	return r.service.isMajorityAlive(local.replica.Descriptor().ListVoters())
@@ -105,7 +106,9 @@ func (r *registrar) ensureBinding(session *transport.Session) *binding {
 		return bindings[index]
 	}
 	if len(bindings) == maxBindingsPerHandset {
-		r.removeBinding(slices.MinFunc(bindings, func(a, b *binding) int { return cmp.Compare(a.refreshedAt, b.refreshedAt) }).session)
+		r.removeBinding(slices.MinFunc(bindings, func(a, b *binding) int {
+			return cmp.Compare(a.refreshedAt, b.refreshedAt)
+		}).session)
 	}
 	b := &binding{handsetID: handsetID, session: session}
 	b.pushTimer = r.service.env.Scheduler.NewTimer(func() { r.pushProfile(b) })
@@ -130,7 +133,9 @@ func (r *registrar) removeBinding(session *transport.Session) {
 func (r *registrar) redirect(session *transport.Session, rangeID wire.RangeID, acknowledgedIDs []uint64) {
 	r.removeBinding(session)
 	ring, response := r.service.overlay, &wire.RegistrationResponse{AcknowledgedIntervals: acknowledgedIDs}
-	others := slices.DeleteFunc(ring.LocateRange(rangeID).ListVoters(), func(server wire.ID) bool { return server == ring.SelfID() })
+	others := slices.DeleteFunc(ring.LocateRange(rangeID).ListVoters(), func(server wire.ID) bool {
+		return server == ring.SelfID()
+	})
 	// If all seem to be down, it is probably this server that is cut off from them.
 	isAnyAlive := slices.ContainsFunc(others, ring.IsAlive)
 	for _, server := range others {
@@ -206,15 +211,18 @@ func (b *binding) hasAcknowledged(revision *wire.DirectoryRevision) bool {
 func (r *registrar) listPresentHandsets(request *wire.PresenceRequest) []wire.ID {
 	group := request.Group
 	return r.selectHandsets(func(handsetID wire.ID) bool {
-		if rangeID := uint32(r.service.findRange(handsetID)); request.EndRange != 0 && (rangeID < request.FirstRange || rangeID >= request.EndRange) {
+		rangeID := uint32(r.service.findRange(handsetID))
+		if request.EndRange != 0 && (rangeID < request.FirstRange || rangeID >= request.EndRange) {
 			return false
 		}
 		record, revision := r.findRecord(handsetID)
-		if assignment := findAssignment(record, group); group != "" && (assignment == nil || assignment.RemovedAtMs != 0) {
+		assignment := findAssignment(record, group)
+		if group != "" && (assignment == nil || assignment.RemovedAtMs != 0) {
 			return false
 		}
 		return slices.ContainsFunc(r.bindings[handsetID], func(b *binding) bool {
-			return r.service.env.Scheduler.Since(b.refreshedAt) < bindingLifetime && (group == "" || b.hasAcknowledged(revision))
+			isFresh := r.service.env.Scheduler.Since(b.refreshedAt) < bindingLifetime
+			return isFresh && (group == "" || b.hasAcknowledged(revision))
 		})
 	})
 }

@@ -44,7 +44,10 @@ type registrarMonitor struct {
 }
 
 func startRegistrarMonitor(service *Service) {
-	m := &registrarMonitor{service: service, sessions: map[*transport.Session]uint64{}, changedServers: map[wire.ID]bool{}, bootIDs: map[wire.ID]uint64{}}
+	m := &registrarMonitor{
+		service: service, sessions: map[*transport.Session]uint64{},
+		changedServers: map[wire.ID]bool{}, bootIDs: map[wire.ID]uint64{},
+	}
 	m.timer = service.env.Scheduler.NewTimer(func() {
 		if len(m.pendingHints) == 0 {
 			service.registrar.redirectUnservedHandsets()
@@ -93,7 +96,9 @@ func (m *registrarMonitor) queueHints() {
 		}
 	}
 	clear(m.changedServers)
-	slices.SortStableFunc(hints, func(a, b registrarHint) int { return cmp.Compare(m.sessions[a.session], m.sessions[b.session]) })
+	slices.SortStableFunc(hints, func(a, b registrarHint) int {
+		return cmp.Compare(m.sessions[a.session], m.sessions[b.session])
+	})
 	m.pendingHints, m.hintsPerRound = hints, max(len(hints)/hintRoundCount, minHintsPerRound)
 }
 

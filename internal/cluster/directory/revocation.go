@@ -145,7 +145,9 @@ func (c *revocationCache) handleStatus(session *transport.Session, status *wire.
 }
 
 // encodeDifference returns the entries of a list at revision that a server with the base revision lacks.
-func encodeDifference(entries map[wire.ID]*wire.Revocation, revision, base *wire.DirectoryRevision) *wire.RevocationList {
+func encodeDifference(
+	entries map[wire.ID]*wire.Revocation, revision, base *wire.DirectoryRevision,
+) *wire.RevocationList {
 	list := &wire.RevocationList{Revision: revision}
 	if base.GetGeneration() == revision.GetGeneration() {
 		list.BaseVersion = base.GetVersion()
@@ -175,7 +177,8 @@ func (c *revocationCache) adoptList(list *wire.RevocationList) {
 
 func (c *revocationCache) mergeList(list *wire.RevocationList) {
 	isComplete := list.BaseVersion == 0
-	hasBase := list.Revision.GetGeneration() == c.revision.GetGeneration() && list.BaseVersion <= c.revision.GetVersion()
+	hasBase := list.Revision.GetGeneration() == c.revision.GetGeneration() &&
+		list.BaseVersion <= c.revision.GetVersion()
 	isAdvancing := list.Revision.IsAfter(c.revision) && (isComplete || hasBase)
 	if isAdvancing && isComplete {
 		for id, revocation := range c.entries {

@@ -95,7 +95,9 @@ func (s *state) search(query *wire.SearchQuery) *wire.SearchAnswer {
 	matches := matchSet{}
 	offer := func(name, displayName string, handsetCount int) {
 		if name > query.After && containsAllWords(name+" "+displayName, query.Words) {
-			matches.add(&wire.SearchAnswer_Match{Name: name, DisplayName: displayName, HandsetCount: uint32(handsetCount)})
+			matches.add(&wire.SearchAnswer_Match{
+				Name: name, DisplayName: displayName, HandsetCount: uint32(handsetCount),
+			})
 		}
 	}
 	switch SearchKind(query.Kind) {

@@ -115,7 +115,9 @@ func (s *state) apply(encoded []byte) *transaction {
 func (t *transaction) advanceVersion() { t.version = max(t.version+1, uint64(t.timeMillis)*1000) }
 
 func (s *state) findResult(operationID uint64) *wire.DirectoryResult {
-	index := slices.IndexFunc(s.results, func(result *wire.DirectoryResult) bool { return result.OperationId == operationID })
+	index := slices.IndexFunc(s.results, func(result *wire.DirectoryResult) bool {
+		return result.OperationId == operationID
+	})
 	if index < 0 {
 		return nil
 	}
@@ -147,7 +149,9 @@ func (t *transaction) applyChange(change *wire.DirectoryChange) *Error {
 
 func (t *transaction) recordFailure(index int, err *Error) {
 	t.result.Failures = append(t.result.Failures,
-		&wire.ChangeFailure{Index: uint32(index), Code: string(err.Code), Message: err.Message, Reason: string(err.Reason)})
+		&wire.ChangeFailure{
+			Index: uint32(index), Code: string(err.Code), Message: err.Message, Reason: string(err.Reason),
+		})
 }
 
 // appendBounded appends element and discards the oldest one if there are more than limit.

@@ -20,7 +20,9 @@ const (
 	maxAuditNames = 1000
 )
 
-var incidentActions = map[string]string{"create": "incident.open", "update": "incident.update", "delete": "incident.close"}
+var incidentActions = map[string]string{
+	"create": "incident.open", "update": "incident.update", "delete": "incident.close",
+}
 
 func (t *transaction) recordAudit(action, target string, details ...string) {
 	record := &wire.AuditRecord{

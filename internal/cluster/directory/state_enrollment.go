@@ -53,7 +53,9 @@ func (t *transaction) redeemCode(redemption *wire.CodeRedemption) *Error {
 		record.RedeemerKeyHash = redemption.KeyHash
 		t.enrollHandset(record)
 	}
-	t.result.Approval = &wire.CertificateApproval{Handset: record.Name, Role: record.Role, IssuedAtS: record.LastIssuedAtS}
+	t.result.Approval = &wire.CertificateApproval{
+		Handset: record.Name, Role: record.Role, IssuedAtS: record.LastIssuedAtS,
+	}
 	return nil
 }
 
@@ -101,7 +103,9 @@ func (t *transaction) renewCertificate(renewal *wire.CertificateRenewal) *Error 
 	if record.EnrolledAtS == 0 {
 		record.EnrolledAtS = renewal.IssuedAtS
 	}
-	t.result.Approval = &wire.CertificateApproval{Handset: record.Name, Role: renewal.Role, IssuedAtS: record.LastIssuedAtS}
+	t.result.Approval = &wire.CertificateApproval{
+		Handset: record.Name, Role: renewal.Role, IssuedAtS: record.LastIssuedAtS,
+	}
 	if record.IsEnrolled {
 		t.result.Approval.Role = cmp.Or(record.Role, renewal.Role)
 	}

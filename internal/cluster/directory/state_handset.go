@@ -120,7 +120,8 @@ func checkExpiry(handset string, expiresAtMillis, nowMillis int64) *Error {
 	if expiresAtMillis == 0 || nowMillis < expiresAtMillis {
 		return nil
 	}
-	return newAccessError(ReasonAccessExpired, "the access of handset %q expired at %s", handset, formatExpiry(expiresAtMillis))
+	return newAccessError(ReasonAccessExpired, "the access of handset %q expired at %s",
+		handset, formatExpiry(expiresAtMillis))
 }
 
 func (t *transaction) revokeHandset(record *wire.HandsetRecord) {

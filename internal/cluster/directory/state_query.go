@@ -26,7 +26,8 @@ func (s *state) answerQuery(encoded []byte, cached map[wire.ID]*wire.Revocation)
 		answer.Search = s.search(query.Search)
 	case *wire.DirectoryQuery_Revocation:
 		names := []string{query.Revocation}
-		answer.Revocations = append(selectByName(s.revocations, names, wire.HandsetID), selectByName(cached, names, wire.HandsetID)...)
+		answer.Revocations = append(selectByName(s.revocations, names, wire.HandsetID),
+			selectByName(cached, names, wire.HandsetID)...)
 	case *wire.DirectoryQuery_CodeHash:
 		if record := s.handsetsByCode[string(query.CodeHash)]; record != nil {
 			answer.Handsets = append(answer.Handsets, record)
@@ -72,7 +73,8 @@ func (s *state) selectMemberships(handsets []string) (records []*wire.GroupRecor
 
 func (s *state) selectHandsets(query *wire.DirectoryQuery_Handsets) []*wire.HandsetRecord {
 	isSelectedTag := func(tag string) bool { return slices.Contains(query.Tags, tag) }
-	return slices.DeleteFunc(selectByName(s.handsets, query.Names, wire.HandsetID), func(record *wire.HandsetRecord) bool {
+	records := selectByName(s.handsets, query.Names, wire.HandsetID)
+	return slices.DeleteFunc(records, func(record *wire.HandsetRecord) bool {
 		if len(query.Tags) > 0 {
 			return !slices.ContainsFunc(record.Tags, isSelectedTag)
 		}

@@ -18,7 +18,8 @@ const lapseActor = "(its groups or tags)"
 // mergeSelections returns the union of known, which may be nil, and added.
 func mergeSelections(known, added *wire.MemberSelection, version uint64) *wire.MemberSelection {
 	merged := &wire.MemberSelection{
-		Version: version, Groups: slices.Clip(added.Groups), Tags: sortUnique(slices.Concat(known.GetTags(), added.Tags)),
+		Version: version, Groups: slices.Clip(added.Groups),
+		Tags: sortUnique(slices.Concat(known.GetTags(), added.Tags)),
 	}
 	for _, group := range known.GetGroups() {
 		if !selectsGroup(added, group.Name) {
@@ -78,7 +79,9 @@ func (t *transaction) trackSelections(group *Group, edit memberEdit) {
 }
 
 func selectsGroup(selection *wire.MemberSelection, name string) bool {
-	return slices.ContainsFunc(selection.GetGroups(), func(g *wire.MemberSelection_Group) bool { return g.Name == name })
+	return slices.ContainsFunc(selection.GetGroups(), func(g *wire.MemberSelection_Group) bool {
+		return g.Name == name
+	})
 }
 
 func countSources(selection *wire.MemberSelection) int {
@@ -111,9 +114,11 @@ func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
 		if selection == nil || slices.ContainsFunc(selection.Groups, isInTransit) {
 			continue
 		}
-		if haveChanged || slices.ContainsFunc(selection.Tags, isLost) || slices.ContainsFunc(selection.Groups, isOutdated) {
+		hasLostTag := slices.ContainsFunc(selection.Tags, isLost)
+		if haveChanged || hasLostTag || slices.ContainsFunc(selection.Groups, isOutdated) {
 			t.outbox.add(wire.GroupID(assignment.Group).Range(t.rangeCount), outboxEntry{lapse: &wire.SelectionLapse{
-				Incident: assignment.Group, Handset: record.Name, SelectionVersion: selection.Version, Version: t.version,
+				Incident: assignment.Group, Handset: record.Name,
+				SelectionVersion: selection.Version, Version: t.version,
 				StandingGroups: listStandingGroups(record), Tags: slices.Clone(record.Tags), Role: record.Role,
 			}})
 		}
@@ -136,7 +141,9 @@ func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 	}
 	selection := &wire.MemberSelection{Version: lapse.SelectionVersion, Tags: lapse.Tags}
 	for _, group := range lapse.StandingGroups {
-		selection.Groups = append(selection.Groups, &wire.MemberSelection_Group{Name: group.Group, Version: group.Version})
+		selection.Groups = append(selection.Groups, &wire.MemberSelection_Group{
+			Name: group.Group, Version: group.Version,
+		})
 	}
 	selection = incident.filterSources(selection)
 	change := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, IsIncident: true}

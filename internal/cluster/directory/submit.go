@@ -57,7 +57,9 @@ func (s *Service) ChangeHandsets(actor string, changes []HandsetChange, done fun
 	})
 }
 
-func (s *Service) submitHandsetChanges(actor string, changes []HandsetChange, permitsDeletion bool, done func([]Outcome)) {
+func (s *Service) submitHandsetChanges(
+	actor string, changes []HandsetChange, permitsDeletion bool, done func([]Outcome),
+) {
 	b := s.newBatch(actor, len(changes))
 	for index, change := range changes {
 		if change.Mode == ModeDelete && !permitsDeletion {
@@ -76,7 +78,9 @@ func (s *Service) submitHandsetChanges(actor string, changes []HandsetChange, pe
 
 // removeFromAllGroups searches the groups themselves, because the copy of the memberships in a
 // handset's record lags behind them.
-func (s *Service) removeFromAllGroups(actor string, handsets []string, done func(wasMember map[string]bool, err error)) {
+func (s *Service) removeFromAllGroups(
+	actor string, handsets []string, done func(wasMember map[string]bool, err error),
+) {
 	wasMember := map[string]bool{}
 	if handsets = sortUnique(handsets); len(handsets) == 0 {
 		done(wasMember, nil)
@@ -94,7 +98,9 @@ func (s *Service) removeFromAllGroups(actor string, handsets []string, done func
 		}
 	}, func(searchErrs rangeErrors) {
 		s.ChangeGroups(actor, removals, func(outcomes []Outcome) {
-			outcomes = slices.DeleteFunc(outcomes, func(outcome Outcome) bool { return hasErrorCode(outcome.Err, CodeNotFound) })
+			outcomes = slices.DeleteFunc(outcomes, func(outcome Outcome) bool {
+				return hasErrorCode(outcome.Err, CodeNotFound)
+			})
 			done(wasMember, cmp.Or(searchErrs.getFirst(), FindError(outcomes)))
 		})
 	})
@@ -116,7 +122,9 @@ type batchPart struct {
 }
 
 func (s *Service) newBatch(actor string, changeCount int) *batch {
-	return &batch{service: s, actor: actor, outcomes: make([]Outcome, changeCount), parts: map[wire.RangeID]*batchPart{}}
+	return &batch{
+		service: s, actor: actor, outcomes: make([]Outcome, changeCount), parts: map[wire.RangeID]*batchPart{},
+	}
 }
 
 func (b *batch) add(index int, rangeID wire.RangeID, change *wire.DirectoryChange) {
@@ -157,7 +165,9 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 		}
 		for _, failure := range result.Failures {
 			if int(failure.Index) < len(part.outcomes) {
-				refusal := &Error{Code: ErrorCode(failure.Code), Message: failure.Message, Reason: Reason(failure.Reason)}
+				refusal := &Error{
+					Code: ErrorCode(failure.Code), Message: failure.Message, Reason: Reason(failure.Reason),
+				}
 				*part.outcomes[failure.Index] = Outcome{Err: refusal}
 			}
 		}
@@ -200,7 +210,9 @@ func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {
 }
 
 // storeCommand commits command in a range. The result is never nil.
-func (s *Service) storeCommand(rangeID wire.RangeID, command *wire.DirectoryCommand, done func(*wire.DirectoryResult, error)) {
+func (s *Service) storeCommand(
+	rangeID wire.RangeID, command *wire.DirectoryCommand, done func(*wire.DirectoryResult, error),
+) {
 	s.host.Store(rangeID, wire.ModuleDirectory, s.encodeCommand(command), func(encoded []byte, err error) {
 		result := &wire.DirectoryResult{}
 		done(result, decodeResponse(rangeID, encoded, err, result))

@@ -32,7 +32,8 @@ func ValidateName(kind, name string) error {
 	case name == "":
 		return newError(CodeInvalid, "%s name is empty", kind)
 	case len(name) > identity.MaxNameLength:
-		return newError(CodeInvalid, "%s name %.20q... has %d bytes, the limit is %d", kind, name, len(name), identity.MaxNameLength)
+		return newError(CodeInvalid, "%s name %.20q... has %d bytes, the limit is %d",
+			kind, name, len(name), identity.MaxNameLength)
 	case strings.ContainsFunc(name, isForbidden):
 		return newError(CodeInvalid, "%s name %q contains a comma, a semicolon or an unprintable character", kind, name)
 	case !unicode.In(first, unicode.Letter, unicode.Digit) || strings.HasSuffix(name, " "):
@@ -49,7 +50,9 @@ func (c GroupChange) Validate() error {
 		return newError(CodeInvalid, "mode %q does not apply to a group", c.Mode)
 	}
 	for _, member := range c.Members {
-		if err := cmp.Or(ValidateName("handset", member.Name), checkBounds("max_priority", member.MaxPriority, 1, DefaultMaxPriority)); err != nil {
+		err := cmp.Or(ValidateName("handset", member.Name),
+			checkBounds("max_priority", member.MaxPriority, 1, DefaultMaxPriority))
+		if err != nil {
 			return err
 		}
 	}
@@ -71,7 +74,8 @@ func (c HandsetChange) Validate() error {
 	if (c.Mode == ModeRevoke || c.Mode == ModeDelete) && setsFields {
 		return newError(CodeInvalid, "mode %q excludes role, tags, display_name, expires_at and issue_code", c.Mode)
 	}
-	if c.ExpiresAt != nil && !c.ExpiresAt.IsZero() && (c.ExpiresAt.Year() < minExpiryYear || c.ExpiresAt.Year() > maxExpiryYear) {
+	hasExpiry := c.ExpiresAt != nil && !c.ExpiresAt.IsZero()
+	if hasExpiry && (c.ExpiresAt.Year() < minExpiryYear || c.ExpiresAt.Year() > maxExpiryYear) {
 		return newError(CodeInvalid, "expires_at is %s, expected a year from %d to %d",
 			c.ExpiresAt.Format(time.RFC3339), minExpiryYear, maxExpiryYear)
 	}

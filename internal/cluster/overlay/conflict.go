@@ -115,7 +115,9 @@ func (l *link) admitProcess(session *transport.Session, bootID uint64) bool {
 }
 
 func (l *link) refuseProcess(bootID uint64, isOutdated bool) {
-	notice := &wire.OverlayConflict{BootId: bootID, IsOutdated: isOutdated, Address: l.outbound.RemoteAddress().String()}
+	notice := &wire.OverlayConflict{
+		BootId: bootID, IsOutdated: isOutdated, Address: l.outbound.RemoteAddress().String(),
+	}
 	l.refused = append(l.refused[max(len(l.refused)+1-maxRefusedProcessCount, 0):], notice)
 }
 
@@ -140,7 +142,8 @@ func (o *Overlay) admitPing(link *link, session *transport.Session, ping *wire.O
 	if refuted := link.claim; refuted.bootID != 0 && isLaterSequence(ping.EchoedSequence, refuted.sequence) {
 		link.claim = claim{}
 		if ping.BootId == refuted.knownBootID {
-			o.env.Logger.Warn("refusing a second process of a server", "peer", session.Peer().Name, "source", refuted.session.RemoteAddress())
+			o.env.Logger.Warn("refusing a second process of a server",
+				"peer", session.Peer().Name, "source", refuted.session.RemoteAddress())
 			link.refuseProcess(refuted.bootID, false)
 			link.admitProcess(refuted.session, refuted.bootID)
 		}

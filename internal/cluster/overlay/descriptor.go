@@ -85,7 +85,8 @@ func (d RangeDescriptor) Encode() *wire.OverlayRange {
 // DecodeDescriptor is the inverse of RangeDescriptor.Encode.
 func DecodeDescriptor(record *wire.OverlayRange) (descriptor RangeDescriptor, isValid bool) {
 	count := len(record.GetServers()) / wire.IDSize
-	if count == 0 || count > maxDescriptorReplicas || len(record.Servers)%wire.IDSize != 0 || int(record.LeaderNumber) > count {
+	hasPartialID := len(record.GetServers())%wire.IDSize != 0
+	if count == 0 || count > maxDescriptorReplicas || hasPartialID || int(record.LeaderNumber) > count {
 		return RangeDescriptor{}, false
 	}
 	descriptor = RangeDescriptor{

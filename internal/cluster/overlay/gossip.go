@@ -54,11 +54,13 @@ func (o *Overlay) selectNeighbors() {
 	previous := o.neighborCandidates
 	o.neighbors, o.neighborCandidates, o.areNeighborsStale = nil, nil, false
 	isEligible := func(entry *memberEntry) bool {
-		return entry != o.self && entry.State != StateLeft && !entry.IsFailed && !slices.Contains(o.neighborCandidates, entry.ID)
+		isInService := entry.State != StateLeft && !entry.IsFailed
+		return entry != o.self && isInService && !slices.Contains(o.neighborCandidates, entry.ID)
 	}
 	o.addNeighbor(o.ring.listFollowing(o.self.ID, maxNeighborCandidates, isEligible))
 	for index := uint64(1); index < neighborCount; index++ {
-		o.addNeighbor(o.ring.findSuccessors(hashValues(getPosition(&o.self.ID), index), maxNeighborCandidates, isEligible))
+		o.addNeighbor(o.ring.findSuccessors(hashValues(getPosition(&o.self.ID), index),
+			maxNeighborCandidates, isEligible))
 	}
 	for _, id := range previous {
 		o.Unwatch(id)

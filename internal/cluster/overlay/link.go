@@ -80,7 +80,9 @@ func (o *Overlay) SendProto(id wire.ID, kind wire.Kind, message proto.Message) {
 }
 
 // SendProtoWithOptions is SendProto with options, which apply if the session is established.
-func (o *Overlay) SendProtoWithOptions(id wire.ID, kind wire.Kind, message proto.Message, options transport.SendOptions) {
+func (o *Overlay) SendProtoWithOptions(
+	id wire.ID, kind wire.Kind, message proto.Message, options transport.SendOptions,
+) {
 	if session, link := o.routeMessage(id); session != nil {
 		session.SendProtoWithOptions(kind, message, options)
 	} else if payload, err := proto.Marshal(message); link != nil && err == nil {
@@ -169,7 +171,8 @@ func (l *link) holdMessage(message heldMessage) {
 }
 
 func (l *link) trimHeldMessages(now clock.Time) {
-	for len(l.held) > 0 && (len(l.held) > maxHeldMessages || l.heldBytes > maxHeldBytes || now.Sub(l.held[0].heldAt) > maxHoldDuration) {
+	for len(l.held) > 0 &&
+		(len(l.held) > maxHeldMessages || l.heldBytes > maxHeldBytes || now.Sub(l.held[0].heldAt) > maxHoldDuration) {
 		l.heldBytes -= len(l.held[0].payload)
 		l.held[0] = heldMessage{}
 		l.held = l.held[1:]

@@ -18,14 +18,14 @@ const (
 	probeInterval = 40 * time.Millisecond
 	// maxProbeRoundTrip bounds the allowance for a round trip, whose estimate a pause can inflate.
 	maxProbeRoundTrip = 500 * time.Millisecond
-	// handshakeTimeout is the least time between the first dial and a verdict.
+	// handshakeTimeout is the least time between the first dial and declaring a peer down.
 	handshakeTimeout = 750 * time.Millisecond
 	// A peer that is down is pinged as computeRetryInterval says for fastRetryPeriod, then every
 	// heartbeatInterval.
 	fastRetryPeriod      = 30 * time.Second
 	retryIntervalPerPeer = 100 * time.Millisecond
 	maxRetryInterval     = 2500 * time.Millisecond
-	// An answer after the verdict shows overload, which elections would make worse. Beyond the first,
+	// An answer after the detection shows overload, which elections would make worse. Beyond the first,
 	// each one stretches probeInterval. Their count halves in about 6 s (journal/overlay.md).
 	maxProbeStretch = 10
 	lateAnswerDecay = 0.97
@@ -46,9 +46,9 @@ type liveness struct {
 	dialedAt          clock.Time
 	restartSeenAt     clock.Time
 	unansweredCount   int
-	// verdictSequence is sentSequence at the time of the latest verdict.
-	verdictSequence uint64
-	probeTimer      *clock.Timer
+	// downSequence is sentSequence at the time of the latest detection.
+	downSequence uint64
+	probeTimer   *clock.Timer
 }
 
 // Watch starts heartbeats with a server, which need not be a known member yet. Calls are counted.
@@ -212,7 +212,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	}
 	link.pingReceivedAt = now
 	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence
-	if link.isDown && isRoundTrip && !ping.IsReplyRequested && ping.EchoedSequence <= link.verdictSequence {
+	if link.isDown && isRoundTrip && !ping.IsReplyRequested && ping.EchoedSequence <= link.downSequence {
 		o.lateAnswerCount = min(o.lateAnswerCount+1, maxProbeStretch)
 	}
 	o.setHealth(link, link.isDown && !isRoundTrip, ping.IsDiskStalled)
@@ -223,7 +223,8 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	// One exchange per interval serves both sides, so the side that answers defers its own heartbeat
 	// for as long as the peer's arrive on time and echo its latest ping. If two heartbeats cross,
 	// the higher Node-ID defers.
-	if ping.IsReplyRequested && (ping.EchoedSequence == link.sentSequence || (isRoundTrip && link.id.Compare(o.self.ID) < 0)) {
+	hasLowerID := link.id.Compare(o.self.ID) < 0
+	if ping.IsReplyRequested && (ping.EchoedSequence == link.sentSequence || (isRoundTrip && hasLowerID)) {
 		link.nextHeartbeatAt = now.Add(heartbeatInterval + probeInterval)
 	}
 	o.reconcileRecords(session, ping)
@@ -249,8 +250,8 @@ func (o *Overlay) setHealth(link *link, isDown, isDiskStalled bool) {
 		return
 	}
 	if isDown && !link.isDown {
-		o.stats.DownVerdicts++
-		link.nextHeartbeatAt, link.verdictSequence = 0, link.sentSequence
+		o.stats.DownDeclarations++
+		link.nextHeartbeatAt, link.downSequence = 0, link.sentSequence
 	}
 	link.isDown, link.isDiskStalled = isDown, isDiskStalled
 	if !isDown && !isDiskStalled {
@@ -260,7 +261,8 @@ func (o *Overlay) setHealth(link *link, isDown, isDiskStalled bool) {
 	}
 	if entry := o.members[link.id]; entry != nil {
 		if !entry.IsFailed {
-			o.env.Logger.Info("peer health changed", "peer", entry.Name, "is_down", isDown, "is_disk_stalled", isDiskStalled)
+			o.env.Logger.Info("peer health changed",
+				"peer", entry.Name, "is_down", isDown, "is_disk_stalled", isDiskStalled)
 		}
 		o.queueNotification(link.id)
 	}

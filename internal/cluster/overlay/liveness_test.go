@@ -29,7 +29,7 @@ func startPair(t *testing.T) (ring *testRing, watcher, peer *testServer) {
 	return ring, ring.servers[0], ring.servers[1]
 }
 
-func TestSuspicionGivesPromptVerdictAndRestartReversesIt(t *testing.T) {
+func TestSuspicionGivesPromptDetectionAndRestartReversesIt(t *testing.T) {
 	ring, watcher, peer := startPair(t)
 	peer.host.Crash()
 	watcher.Suspect(peer.SelfID())
@@ -64,16 +64,16 @@ func TestPausedServerDoesNotDeclareItsPeersDown(t *testing.T) {
 	peer.host.Resume()
 	ring.network.RunFor(time.Second)
 	assert.True(t, watcher.IsAlive(peer.SelfID()))
-	assert.Zero(t, peer.Stats().DownVerdicts)
+	assert.Zero(t, peer.Stats().DownDeclarations)
 }
 
-func TestLossAndWallClockStepsCauseNoVerdict(t *testing.T) {
+func TestLossAndWallClockStepsCauseNoDetection(t *testing.T) {
 	ring, watcher, peer := startPair(t)
 	peer.host.SetLink(netem.Profile{LossPercent: 2})
 	watcher.host.StepWallClock(time.Hour)
 	peer.host.StepWallClock(-time.Hour)
 	ring.network.RunFor(600 * time.Second)
-	assert.Zero(t, watcher.Stats().DownVerdicts+peer.Stats().DownVerdicts)
+	assert.Zero(t, watcher.Stats().DownDeclarations+peer.Stats().DownDeclarations)
 	assert.Less(t, watcher.Stats().PingsSent, uint64(2*600*1.3), "expected about one ping per peer and second")
 }
 
@@ -93,8 +93,8 @@ func TestLateAnswersSlowDetectionUntilOverloadEnds(t *testing.T) {
 		}
 		ring.network.RunFor(time.Second)
 	}
-	t.Logf("%d wrong verdicts in one minute", watcher.Stats().DownVerdicts)
-	assert.Less(t, watcher.Stats().DownVerdicts, uint64(2*len(ring.servers)))
+	t.Logf("%d wrong detections in one minute", watcher.Stats().DownDeclarations)
+	assert.Less(t, watcher.Stats().DownDeclarations, uint64(2*len(ring.servers)))
 
 	ring.network.RunFor(time.Minute)
 	peer.host.Crash()

@@ -57,7 +57,7 @@ func (m *Member) isPlaceable() bool {
 
 const (
 	maxMemberFieldSize = 255
-	// maxMemberVersion leaves room for every later increment.
+	// maxMemberVersion allows for every later increment.
 	maxMemberVersion = 1 << 62
 )
 

@@ -165,7 +165,8 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	hash := hashMember(member, isReportedFailed)
 	switch {
 	case entry == nil && len(o.ring) >= MaxMemberCount:
-		o.reportIgnoredPeer(transport.DropOverloaded, "ignoring a server because the membership table is full", "peer", member.Name, "limit", MaxMemberCount)
+		o.reportIgnoredPeer(transport.DropOverloaded,
+			"ignoring a server because the membership table is full", "peer", member.Name, "limit", MaxMemberCount)
 		return nil
 	case entry == nil:
 		entry = o.insertMember(member.ID)
@@ -220,7 +221,8 @@ func (o *Overlay) invalidatePlacement() {
 // confirmFailures applies the failure reports that were not refuted within refutationPeriod.
 func (o *Overlay) confirmFailures() {
 	for _, entry := range o.unconfirmedFailures {
-		if entry.isReportedFailed() && !entry.IsFailed && o.env.Scheduler.Since(entry.failureReportedAt) >= refutationPeriod {
+		isRefutationOver := o.env.Scheduler.Since(entry.failureReportedAt) >= refutationPeriod
+		if entry.isReportedFailed() && !entry.IsFailed && isRefutationOver {
 			o.env.Logger.Warn("server failed for the hold-down period; placement excludes it", "peer", entry.Name)
 			entry.IsFailed = true
 			o.invalidatePlacement()

@@ -55,10 +55,10 @@ type Config struct {
 
 // Stats holds counters since the start of the server.
 type Stats struct {
-	PingsSent    uint64
-	RecordsSent  uint64
-	DigestsSent  uint64
-	DownVerdicts uint64
+	PingsSent        uint64
+	RecordsSent      uint64
+	DigestsSent      uint64
+	DownDeclarations uint64
 }
 
 // Overlay is one server's view of the ring.

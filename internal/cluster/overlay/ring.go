@@ -145,7 +145,9 @@ func (o *Overlay) ListSuccessors(position wire.ID, site string, count int) []Mem
 }
 
 // ListSuccessorsWhere is ListSuccessors with isEligible in place of IsAlive.
-func (o *Overlay) ListSuccessorsWhere(position wire.ID, site string, count int, isEligible func(wire.ID) bool) []Member {
+func (o *Overlay) ListSuccessorsWhere(
+	position wire.ID, site string, count int, isEligible func(wire.ID) bool,
+) []Member {
 	entries := o.ring.findSuccessors(getPosition(&position), count, func(entry *memberEntry) bool {
 		return (site == "" || entry.Site == site) && entry.State == StateActive && isEligible(entry.ID)
 	})

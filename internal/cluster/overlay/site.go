@@ -12,7 +12,8 @@ func (o *Overlay) IsSiteCutOff(site string) bool {
 		case entry == nil || entry.Site != site:
 		case link.isDown:
 			downCount++
-		case link.confirmedAt != 0 && o.env.Scheduler.Since(link.confirmedAt) < heartbeatInterval+probeCount*probeInterval:
+		case link.confirmedAt != 0 &&
+			o.env.Scheduler.Since(link.confirmedAt) < heartbeatInterval+probeCount*probeInterval:
 			return false
 		}
 	}

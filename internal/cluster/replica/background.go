@@ -103,7 +103,8 @@ func (q *backgroundQueue) runNextJob() {
 func (q *backgroundQueue) runFirstEligibleJob() {
 	isBlocked := false
 	for index, job := range q.jobs {
-		isBlocked = isBlocked || job.byteCount > 0 && q.bytesInFlight > 0 && q.bytesInFlight+job.byteCount > maxBulkBytesInFlight
+		exceedsLimit := q.bytesInFlight+job.byteCount > maxBulkBytesInFlight
+		isBlocked = isBlocked || job.byteCount > 0 && q.bytesInFlight > 0 && exceedsLimit
 		if job.byteCount == 0 || !isBlocked {
 			q.jobs, q.bytesInFlight = slices.Delete(q.jobs, index, index+1), q.bytesInFlight+job.byteCount
 			q.chargeIteration()

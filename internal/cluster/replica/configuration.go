@@ -56,29 +56,36 @@ func newConfiguration(generation uint64, entry position, voters []wire.ID) confi
 func decodeConfiguration(record *wire.RangeConfiguration) (decoded configuration, isValid bool) {
 	decoded = configuration{
 		generation: record.GetGeneration(), entry: position{record.GetTerm(), record.GetIndex()},
-		nextReplicaID: record.GetNextReplicaId(), importID: record.GetImportId(), voterChangeCount: record.GetVoterChangeCount(),
+		nextReplicaID: record.GetNextReplicaId(),
+		importID:      record.GetImportId(), voterChangeCount: record.GetVoterChangeCount(),
 	}
 	previousID, hasVoter := uint64(0), false
 	for _, encoded := range record.GetMembers() {
-		next := member{encoded.ReplicaId, wire.ParseID(encoded.Server), encoded.BootId, encoded.IsVoter, encoded.IsOutgoingVoter, encoded.LostBootId}
+		next := member{
+			encoded.ReplicaId, wire.ParseID(encoded.Server),
+			encoded.BootId, encoded.IsVoter, encoded.IsOutgoingVoter, encoded.LostBootId,
+		}
 		if next.id <= previousID || next.id >= decoded.nextReplicaID || next.server.IsZero() {
 			return configuration{}, false
 		}
 		previousID, hasVoter = next.id, hasVoter || next.isVoter
 		decoded.members = append(decoded.members, next)
 	}
-	isBounded := len(decoded.members) <= maxMemberCount && decoded.nextReplicaID < maxCounter && decoded.generation < maxGeneration
+	isBounded := len(decoded.members) <= maxMemberCount &&
+		decoded.nextReplicaID < maxCounter && decoded.generation < maxGeneration
 	return decoded, hasVoter && isBounded
 }
 
 func (c configuration) encode() *wire.RangeConfiguration {
 	record := &wire.RangeConfiguration{
-		Generation: c.generation, Index: c.entry.index, Term: c.entry.term, NextReplicaId: c.nextReplicaID, ImportId: c.importID,
+		Generation: c.generation, Index: c.entry.index,
+		Term: c.entry.term, NextReplicaId: c.nextReplicaID, ImportId: c.importID,
 		VoterChangeCount: c.voterChangeCount,
 	}
 	for _, m := range c.members {
 		record.Members = append(record.Members, &wire.RangeMember{
-			ReplicaId: m.id, Server: m.server.Bytes(), BootId: m.bootID, IsVoter: m.isVoter, IsOutgoingVoter: m.isOutgoingVoter,
+			ReplicaId: m.id, Server: m.server.Bytes(),
+			BootId: m.bootID, IsVoter: m.isVoter, IsOutgoingVoter: m.isOutgoingVoter,
 			LostBootId: m.lostBootID,
 		})
 	}

@@ -22,9 +22,9 @@ const (
 	minCampaignTimeout  = 100 * time.Millisecond
 	maxPreVoteDoublings = 3
 	maxVoteDoublings    = 6
-	// verdictLifetime is how long a failure verdict supports a pre-vote after the leader has returned.
-	verdictLifetime = 2 * time.Second
-	// deferredPreVoteLifetime is how long a pre-vote waits for this replica's own failure verdict.
+	// detectionLifetime is how long a detected failure supports a pre-vote after the leader has returned.
+	detectionLifetime = 2 * time.Second
+	// deferredPreVoteLifetime is how long a pre-vote waits for this replica's own failure detection.
 	deferredPreVoteLifetime = time.Second
 	// leaderQueryInterval is long because a query causes seven messages, and overload causes queries.
 	leaderQueryInterval = 500 * time.Millisecond
@@ -67,7 +67,7 @@ func (r *Range) SuspectLeader() {
 		return
 	}
 	r.election.queriedAt = now
-	// The other followers probe at the same time, so that all reach their verdicts together.
+	// The other followers probe at the same time, so that all detect a failure together.
 	r.broadcastNotice(wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY)
 }
 
@@ -174,7 +174,8 @@ func (r *Range) postponeCampaign() {
 	if r.election.role == raft.StatePreCandidate || !r.configuration.canVote(r.replicaID) {
 		doublingCount = min(r.election.attemptCount-1, maxPreVoteDoublings)
 	}
-	r.election.timer.ResetAfter(r.host.env.AddJitter(minCampaignTimeout<<max(doublingCount, 0)) + 2*r.estimateRoundTrip())
+	r.election.timer.ResetAfter(r.host.env.AddJitter(minCampaignTimeout<<max(doublingCount, 0)) +
+		2*r.estimateRoundTrip())
 }
 
 func (r *Range) startCampaign() {
@@ -203,8 +204,9 @@ func (r *Range) startCampaign() {
 func (r *Range) handlePreVote(message *raftpb.Message) {
 	if message.GetTerm() > r.Term() {
 		r.forgetLeader(message.GetFrom())
-		// On a lossy link the verdicts on a leader alternate, and those of two followers rarely coincide.
-		if r.leaderID != raft.None && r.election.failedTerm == r.Term() && r.host.env.Scheduler.Since(r.election.failedAt) < verdictLifetime {
+		// On a lossy link a leader alternates between up and down, and two followers rarely agree.
+		isRecent := r.host.env.Scheduler.Since(r.election.failedAt) < detectionLifetime
+		if r.leaderID != raft.None && r.election.failedTerm == r.Term() && isRecent {
 			r.forgetLeader(r.leaderID)
 		}
 	}
@@ -224,7 +226,8 @@ func (r *Range) handlePreVote(message *raftpb.Message) {
 }
 
 // isReplacingFailedLeader reports whether this replica awaits the answers to a pre-vote that follows its failure
-// verdict on the leader. On a lossy link, one stray message of that leader would otherwise end the campaign.
+// detection of the leader's failure. On a lossy link, one stray message of that leader would
+// otherwise end the campaign.
 func (r *Range) isReplacingFailedLeader() bool {
 	return r.election.failedTerm == r.Term() && r.isAwaitingPreVotes()
 }

@@ -104,7 +104,8 @@ func (r *Range) recordTransmission(message *raftpb.Message) {
 		state.latestAppend = sentAppend{message.GetIndex() + uint64(len(message.Entries)), message.GetCommit(), now}
 	case raftpb.MsgSnap:
 		r.host.stats.SnapshotsSent++
-		state.snapshotDeadline = now.Add(minSnapshotTimeout + time.Duration(len(message.Snapshot.Data))*snapshotTimeoutPerByte)
+		state.snapshotDeadline = now.Add(minSnapshotTimeout +
+			time.Duration(len(message.Snapshot.Data))*snapshotTimeoutPerByte)
 	}
 	if r.leadership != nil && !r.leadership.retransmitTimer.IsArmed() {
 		r.scheduleRetransmission()
@@ -114,7 +115,8 @@ func (r *Range) recordTransmission(message *raftpb.Message) {
 func (r *Range) recordResponse(response *raftpb.Message) {
 	state := r.getFollower(response.GetFrom())
 	state.awaitedSince, state.commit = 0, max(state.commit, response.GetCommit())
-	if state.caughtUpSince == 0 && state.commit >= r.configuration.entry.index && state.commit+maxCaughtUpLag >= r.hardState.Commit {
+	isCaughtUp := state.commit >= r.configuration.entry.index && state.commit+maxCaughtUpLag >= r.hardState.Commit
+	if state.caughtUpSince == 0 && isCaughtUp {
 		state.caughtUpSince = r.host.env.Scheduler.Now()
 	}
 	if response.GetType() != raftpb.MsgAppResp {
@@ -124,7 +126,8 @@ func (r *Range) recordResponse(response *raftpb.Message) {
 		state.rejectionCount = 0
 	} else if state.rejectionCount++; state.rejectionCount >= rollbackRejectionCount {
 		// Raft never lowers a match index within a term.
-		r.host.env.Logger.Info("a follower has lost acknowledged entries; starting a new term", "range", r.id, "replica", response.GetFrom())
+		r.host.env.Logger.Info("a follower has lost acknowledged entries; starting a new term",
+			"range", r.id, "replica", response.GetFrom())
 		r.restartTerm(r.Term() + 1)
 	}
 }
@@ -139,7 +142,8 @@ func (r *Range) probeFollower(replicaID uint64, delay time.Duration) {
 	r.callRaft(func(node *raft.RawNode) { node.ReportUnreachable(replicaID) })
 	if l := r.leadership; l != nil {
 		l.retransmitDelay = minRetransmitDelay
-		l.retransmitTimer.ResetIfEarlier(r.host.env.Scheduler.Now().Add(delay + minRetransmitDelay + r.estimateRoundTrip()))
+		l.retransmitTimer.ResetIfEarlier(
+			r.host.env.Scheduler.Now().Add(delay + minRetransmitDelay + r.estimateRoundTrip()))
 	}
 }
 
@@ -157,7 +161,8 @@ func (r *Range) handleFollowerAbsence(replicaID uint64, absence *wire.RangeAbsen
 	} else if progress := r.getProgress(replicaID); progress.State == tracker.StateProbe && progress.Match == 0 {
 		// This is how a replica with an empty log would answer.
 		r.stepNode(&raftpb.Message{
-			Type: raftpb.MsgAppResp.Enum(), From: &replicaID, Term: new(r.Term()), Index: new(progress.Next - 1), Reject: new(true),
+			Type: raftpb.MsgAppResp.Enum(), From: &replicaID,
+			Term: new(r.Term()), Index: new(progress.Next - 1), Reject: new(true),
 		})
 	}
 }

@@ -39,7 +39,9 @@ type RecoveryReport struct {
 // The caller must know that the lost servers are stopped: a majority that is merely partitioned
 // keeps serving until it hears of the new generation.
 func (h *Host) ForceRecovery(rangeID wire.RangeID, isDryRun bool, done func(RecoveryReport, error)) {
-	operation := &forcedRecovery{host: h, rangeID: rangeID, isDryRun: isDryRun, done: done, reports: map[wire.ID]*wire.RangeLogReport{}}
+	operation := &forcedRecovery{
+		host: h, rangeID: rangeID, isDryRun: isDryRun, done: done, reports: map[wire.ID]*wire.RangeLogReport{},
+	}
 	ping := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil)
 	h.callLeader(ping, availabilityTimeout, func(_ []byte, err error) {
 		if !errors.Is(err, ErrNoQuorum) {
@@ -96,7 +98,9 @@ func (f *forcedRecovery) orderRebuild() {
 	published := f.host.overlay.LocateRange(f.rangeID)
 	generation, term := published.Generation, published.Term
 	summary := RecoveryReport{RangeID: f.rangeID}
-	summary.Lost = slices.DeleteFunc(published.ListVoters(), func(server wire.ID) bool { return f.reports[server] != nil })
+	summary.Lost = slices.DeleteFunc(published.ListVoters(), func(server wire.ID) bool {
+		return f.reports[server] != nil
+	})
 	for _, server := range wire.SortedIDs(f.reports) {
 		report := f.reports[server]
 		generation, term = max(generation, report.Configuration.Generation), max(term, report.Term)
@@ -127,7 +131,8 @@ func (h *Host) inspectReplica(rangeID wire.RangeID) []byte {
 // applies the whole log first, because any entry may have been committed.
 func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(error)) {
 	order := &wire.RangeRebuild{}
-	if proto.Unmarshal(payload, order) != nil || order.Generation == 0 || order.Generation >= maxGeneration || order.Term >= maxCounter/2 {
+	err := proto.Unmarshal(payload, order)
+	if err != nil || order.Generation == 0 || order.Generation >= maxGeneration || order.Term >= maxCounter/2 {
 		done(ErrInvalidRequest)
 		return
 	}
@@ -150,7 +155,8 @@ func (h *Host) rebuildRange(rangeID wire.RangeID, payload []byte, done func(erro
 		done(err)
 		return
 	}
-	h.env.Logger.Warn("forced recovery of a range", "range", rangeID, "generation", order.Generation, "last_index", state.last.index-1)
+	h.env.Logger.Warn("forced recovery of a range", "range", rangeID,
+		"generation", order.Generation, "last_index", state.last.index-1)
 	rebuilt.runWhenDurable(func() {
 		rebuilt.startCampaign()
 		done(nil)

@@ -134,7 +134,8 @@ func (r *Range) planConfiguration() (next configuration, isChanged bool) {
 		}
 	}
 	for _, server := range placement {
-		if !r.hasReplicaOn(current.members, server) && r.host.canLead(server) && len(current.members) < maxMemberCount && r.acquireHandoffPermit() {
+		needsReplica := !r.hasReplicaOn(current.members, server) && r.host.canLead(server)
+		if needsReplica && len(current.members) < maxMemberCount && r.acquireHandoffPermit() {
 			record, _ := r.host.overlay.GetMember(server)
 			return current.addMember(member{server: server, bootID: record.BootID}), true
 		}
@@ -152,7 +153,9 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	voters := slices.DeleteFunc(slices.Clone(r.configuration.members), func(m member) bool {
 		return m.isLearner() && !r.isPromotable(m)
 	})
-	isPlacementCovered := !slices.ContainsFunc(placement, func(server wire.ID) bool { return !r.hasReplicaOn(voters, server) })
+	isPlacementCovered := !slices.ContainsFunc(placement, func(server wire.ID) bool {
+		return !r.hasReplicaOn(voters, server)
+	})
 	dropVoters := func(minCount int, isSelected func(member) bool) {
 		for index := len(voters) - 1; index >= 0 && len(voters) > minCount; index-- {
 			if !r.isPlaced(voters[index], placement) && isSelected(voters[index]) {
@@ -163,7 +166,9 @@ func (r *Range) selectVoters(placement []wire.ID) []member {
 	dropVoters(overlay.ReplicaCount, r.isLost)
 	dropVoters(overlay.ReplicaCount, func(m member) bool { return !r.canAcknowledge(m) })
 	// When two handoffs overlap, each learner must replace the voter of its own host or site.
-	dropVoters(overlay.ReplicaCount, func(m member) bool { return r.sharesDomain(m, voters, (*overlay.Member).SharesHost) })
+	dropVoters(overlay.ReplicaCount, func(m member) bool {
+		return r.sharesDomain(m, voters, (*overlay.Member).SharesHost)
+	})
 	dropVoters(overlay.ReplicaCount, func(m member) bool { return r.sharesDomain(m, voters, sharesSite) })
 	dropVoters(overlay.ReplicaCount, r.isLeaving)
 	dropVoters(overlay.ReplicaCount, func(member) bool { return true })
@@ -189,7 +194,8 @@ func (r *Range) isShortageConfirmed(placement []wire.ID) bool {
 func (r *Range) isPromotable(learner member) bool {
 	period := warmUpPeriod
 	isReplaced := func(m member) bool { return m.server == learner.server && r.isLost(m) }
-	if slices.ContainsFunc(r.configuration.members, isReplaced) || len(r.configuration.listVoters()) < overlay.ReplicaCount {
+	isUnderReplicated := len(r.configuration.listVoters()) < overlay.ReplicaCount
+	if slices.ContainsFunc(r.configuration.members, isReplaced) || isUnderReplicated {
 		period = 0
 	}
 	return r.hasBeenCaughtUp(learner, period) && r.host.canLead(learner.server)
@@ -246,7 +252,8 @@ func (r *Range) acquireHandoffPermit() bool {
 // already has a learner, does not wait.
 func (r *Range) drawHandoffStart(now clock.Time) clock.Time {
 	l, voters := r.leadership, r.configuration.listVoters()
-	if len(voters) < overlay.ReplicaCount || slices.ContainsFunc(voters, r.isLost) || len(r.configuration.members) > len(voters) {
+	hasLearner := len(r.configuration.members) > len(voters)
+	if len(voters) < overlay.ReplicaCount || slices.ContainsFunc(voters, r.isLost) || hasLearner {
 		return now
 	}
 	if l.handoffStartAt == 0 {

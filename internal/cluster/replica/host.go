@@ -93,9 +93,10 @@ func (h *Host) Start() error {
 		return fmt.Errorf("load replicas: %w", err)
 	}
 	h.startedAt = h.env.Scheduler.Now()
-	transport.HandleProto(h.endpoint, wire.KindRangeEnvelope, transport.FromServers, func(session *transport.Session, envelope *wire.RangeEnvelope) {
-		h.handleEnvelope(session.Peer().ID, envelope)
-	})
+	transport.HandleProto(h.endpoint, wire.KindRangeEnvelope, transport.FromServers,
+		func(session *transport.Session, envelope *wire.RangeEnvelope) {
+			h.handleEnvelope(session.Peer().ID, envelope)
+		})
 	h.overlay.OnMemberChange(func(server wire.ID) {
 		for r := range h.iterateReplicas {
 			r.handleMemberChange(server)

@@ -33,7 +33,9 @@ func InitializeDisk(disk storage.Disk, self wire.ID, rangeCount int, place func(
 		voters := place(rangeID)
 		if index := slices.Index(voters, self); index >= 0 {
 			initial := snapshot{last: first, configuration: newConfiguration(0, first, voters)}
-			hardState := &wire.RangeHardState{ReplicaId: initial.configuration.members[index].id, Lineage: disk.Lineage()}
+			hardState := &wire.RangeHardState{
+				ReplicaId: initial.configuration.members[index].id, Lineage: disk.Lineage(),
+			}
 			batch.Put(encodeKey(rangeID, hardStateTag), mustMarshal(hardState))
 			batch.Put(encodeKey(rangeID, snapshotTag), initial.encode(rangeID, rangeCount))
 		}

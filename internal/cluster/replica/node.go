@@ -201,7 +201,7 @@ func (r *Range) persistReady(ready *raft.Ready) error {
 	return nil
 }
 
-// deliverWhenDurable releases acknowledgements and votes after the writes that they vouch for.
+// deliverWhenDurable releases acknowledgements and votes after the writes that they confirm.
 func (r *Range) deliverWhenDurable(responses []*raftpb.Message) {
 	if node := r.node; len(responses) > 0 && node != nil {
 		r.runWhenDurable(func() {

@@ -91,8 +91,11 @@ func (r *Range) Descriptor() overlay.RangeDescriptor {
 	}
 	for index, m := range r.configuration.members {
 		// A server that lost its disk is a member twice, and only its newer replica exists.
-		if !slices.ContainsFunc(r.configuration.members[index+1:], func(newer member) bool { return newer.server == m.server }) {
-			descriptor.Replicas = append(descriptor.Replicas, overlay.Replica{Server: m.server, IsLearner: m.isLearner()})
+		isOnSameServer := func(newer member) bool { return newer.server == m.server }
+		if !slices.ContainsFunc(r.configuration.members[index+1:], isOnSameServer) {
+			descriptor.Replicas = append(descriptor.Replicas, overlay.Replica{
+				Server: m.server, IsLearner: m.isLearner(),
+			})
 		}
 	}
 	if descriptor.HasReplica(r.Leader()) {
@@ -116,7 +119,9 @@ func (r *Range) findStateMachine(module uint32) StateMachine {
 }
 
 func (h *Host) findModule(module uint32) int {
-	return slices.IndexFunc(h.modules, func(registered registration) bool { return uint32(registered.module) == module })
+	return slices.IndexFunc(h.modules, func(registered registration) bool {
+		return uint32(registered.module) == module
+	})
 }
 
 func (r *Range) setConfiguration(next configuration) {

@@ -39,7 +39,8 @@ type recovery struct {
 func (r *Range) startRecovery(delay time.Duration) {
 	r.stopRecovery()
 	r.recovery = &recovery{
-		nonce: r.host.env.Random.Uint64(), newest: r.configuration, reports: map[uint64]*wire.RangeLogReport{}, absences: map[uint64]uint64{},
+		nonce: r.host.env.Random.Uint64(), newest: r.configuration,
+		reports: map[uint64]*wire.RangeLogReport{}, absences: map[uint64]uint64{},
 		timer: r.host.env.Scheduler.AfterFunc(delay, r.continueRecovery), retryDelay: minRecoveryRetryDelay,
 	}
 }
@@ -63,7 +64,9 @@ func (r *Range) continueRecovery() {
 	state := r.recovery
 	state.timer.ResetAfter(state.retryDelay + r.estimateRoundTrip())
 	state.retryDelay = min(2*state.retryDelay, maxRecoveryRetryDelay)
-	query := &wire.RangeRecoveryQuery{Nonce: state.nonce, Lineage: r.host.disk.Lineage(), IsContinuous: r.isContinuous()}
+	query := &wire.RangeRecoveryQuery{
+		Nonce: state.nonce, Lineage: r.host.disk.Lineage(), IsContinuous: r.isContinuous(),
+	}
 	for _, m := range r.listRecoveryPeers() {
 		if m.server != r.host.selfID && state.reports[m.id] == nil && r.host.overlay.IsAlive(m.server) {
 			r.sendEnvelope(m, &wire.RangeEnvelope{Body: &wire.RangeEnvelope_RecoveryQuery{RecoveryQuery: query}})
@@ -178,7 +181,9 @@ func (s *recovery) isSilent(m member) bool {
 func (r *Range) hasEnoughReports() bool {
 	newest, published := r.recovery.newest, r.host.overlay.LocateRange(r.id)
 	incoming, outgoing := newest.findMajorities(r.recovery.isSilent)
-	isAwaitingPeer := slices.ContainsFunc(newest.listVoters(), func(m member) bool { return m.id != r.replicaID && r.recovery.isSilent(m) })
+	isAwaitingPeer := slices.ContainsFunc(newest.listVoters(), func(m member) bool {
+		return m.id != r.replicaID && r.recovery.isSilent(m)
+	})
 	if (incoming || outgoing) && !isAwaitingPeer {
 		// This replica is the sole voter, at least of one half of a joint configuration.
 		return !newest.isOlderThan(published.Generation, published.ConfigIndex) &&
@@ -193,7 +198,8 @@ func (r *Range) hasEnoughReports() bool {
 func (r *Range) canSkipVoteFloor() bool {
 	newest := r.recovery.newest
 	hasReported := func(m member) bool { return m.id == r.replicaID || r.recovery.reports[m.id] != nil }
-	return r.isContinuous() && r.configuration.isWithinOneVoterChange(newest) && r.configuration.hasQuorum(hasReported) && newest.hasQuorum(hasReported)
+	return r.isContinuous() && r.configuration.isWithinOneVoterChange(newest) &&
+		r.configuration.hasQuorum(hasReported) && newest.hasQuorum(hasReported)
 }
 
 func (r *Range) finishRecovery() {

@@ -9,7 +9,8 @@ import (
 )
 
 func (h *Host) isValidRequest(request *wire.RangeRequest) bool {
-	needsModule := request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE || request.Operation == wire.RangeOperation_RANGE_OPERATION_FETCH
+	needsModule := request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE ||
+		request.Operation == wire.RangeOperation_RANGE_OPERATION_FETCH
 	return h.isValidRange(wire.RangeID(request.RangeId)) && len(request.Payload) <= MaxCommandSize &&
 		(!needsModule || h.findModule(request.Module) >= 0)
 }

@@ -33,14 +33,20 @@ func (h *Host) Fetch(rangeID wire.RangeID, module wire.Module, request []byte, d
 }
 
 // FetchInBackground is Fetch for a query that scans the range. The leader runs it below the calls.
-func (h *Host) FetchInBackground(rangeID wire.RangeID, module wire.Module, request []byte, done func(result []byte, err error)) {
+func (h *Host) FetchInBackground(
+	rangeID wire.RangeID, module wire.Module, request []byte, done func(result []byte, err error),
+) {
 	fetch := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_FETCH, module, request)
 	fetch.IsBackground = true
 	h.callLeader(fetch, RequestTimeout, done)
 }
 
-func newRequest(rangeID wire.RangeID, operation wire.RangeOperation, module wire.Module, payload []byte) *wire.RangeRequest {
-	return &wire.RangeRequest{RangeId: uint32(rangeID), Operation: operation, Module: uint32(module), Payload: slices.Clone(payload)}
+func newRequest(
+	rangeID wire.RangeID, operation wire.RangeOperation, module wire.Module, payload []byte,
+) *wire.RangeRequest {
+	return &wire.RangeRequest{
+		RangeId: uint32(rangeID), Operation: operation, Module: uint32(module), Payload: slices.Clone(payload),
+	}
 }
 
 func (h *Host) callLeader(request *wire.RangeRequest, timeout time.Duration, done func([]byte, error)) {
@@ -54,7 +60,9 @@ func (h *Host) callServer(server wire.ID, request *wire.RangeRequest, timeout ti
 		h.deferCall(func() { done(nil, ErrInvalidRequest) })
 		return
 	}
-	call := rangeCall{Router: &router{host: h, request: request, fixedServer: server}, Request: request, Timeout: timeout}
+	call := rangeCall{
+		Router: &router{host: h, request: request, fixedServer: server}, Request: request, Timeout: timeout,
+	}
 	h.calls.Start(call, func(response *wire.RangeResponse, err error) {
 		switch {
 		case errors.Is(err, rpc.ErrTooManyCalls):

@@ -44,7 +44,8 @@ func (h *Host) decodeSnapshot(rangeID wire.RangeID, encoded []byte) (snapshot, e
 	decoded, isValid := decodeConfiguration(record.Configuration)
 	switch {
 	case record.FormatVersion != formatVersion:
-		return snapshot{}, fmt.Errorf("the snapshot has format version %d, expected %d", record.FormatVersion, formatVersion)
+		return snapshot{}, fmt.Errorf("the snapshot has format version %d, expected %d",
+			record.FormatVersion, formatVersion)
 	case record.RangeId != uint32(rangeID) || int(record.RangeCount) != len(h.ranges):
 		return snapshot{}, fmt.Errorf("the snapshot is of range %d of %d, expected range %d of %d",
 			record.RangeId, record.RangeCount, rangeID, len(h.ranges))

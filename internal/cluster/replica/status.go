@@ -132,7 +132,8 @@ func (h *Host) CheckRemoval() error {
 		}
 		after := r.configuration.leaveJoint().removeMember(r.replicaID)
 		voters := after.listVoters()
-		if index := slices.IndexFunc(successors, func(server wire.ID) bool { return !r.hasReplicaOn(voters, server) }); index >= 0 {
+		lacksVoter := func(server wire.ID) bool { return !r.hasReplicaOn(voters, server) }
+		if index := slices.IndexFunc(successors, lacksVoter); index >= 0 {
 			after = after.addMember(member{server: successors[index], isVoter: true})
 		}
 		if len(successors) == 0 || !r.configuration.hasQuorum(r.isReachable) || !after.hasQuorum(r.isReachable) {

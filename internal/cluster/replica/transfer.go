@@ -21,13 +21,16 @@ func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 	candidates := r.listLeaderCandidates()
 	if len(candidates) == 0 && r.host.writer.isStalled {
 		// A voter that is stopping or draining is a better leader than one that cannot write.
-		candidates = slices.DeleteFunc(r.configuration.listVoters(), func(m member) bool { return m.id == r.replicaID || !r.canAcknowledge(m) })
+		candidates = slices.DeleteFunc(r.configuration.listVoters(), func(m member) bool {
+			return m.id == r.replicaID || !r.canAcknowledge(m)
+		})
 	}
 	for _, candidate := range candidates {
 		if candidate.id == r.replicaID {
 			return
 		}
-		isReplicating := r.getProgress(candidate.id).State == tracker.StateReplicate && r.measureSilence(candidate) < transferTimeout
+		isReplicating := r.getProgress(candidate.id).State == tracker.StateReplicate &&
+			r.measureSilence(candidate) < transferTimeout
 		if isReplicating && r.hasBeenCaughtUp(candidate, minWarmUp) {
 			r.startTransfer(candidate.id)
 			return

@@ -34,7 +34,9 @@ type writeRequest struct {
 
 // NewMemoryDisk returns an empty disk. Attach must precede the first Write.
 func NewMemoryDisk() *MemoryDisk {
-	return &MemoryDisk{durable: map[string][]byte{}, unsynced: map[string]operation{}, lineage: 1, lastLineage: new(uint64(1))}
+	return &MemoryDisk{
+		durable: map[string][]byte{}, unsynced: map[string]operation{}, lineage: 1, lastLineage: new(uint64(1)),
+	}
 }
 
 // Attach binds the disk to the scheduler of a starting machine. Each Write takes drawLatency().

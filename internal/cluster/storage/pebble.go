@@ -58,7 +58,8 @@ func OpenPebbleTable(directory string, logger *slog.Logger) (*PebbleDisk, error)
 
 func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger *slog.Logger) (*PebbleDisk, error) {
 	return (&guardedFS{FS: fileSystem, logger: logger}).openDisk(directory, &pebble.Options{
-		CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles, L0StopWritesThreshold: maxUncompactedFlushes,
+		CacheSize: blockCacheBytes, MemTableSize: memTableBytes,
+		MaxOpenFiles: maxOpenFiles, L0StopWritesThreshold: maxUncompactedFlushes,
 	}, post)
 }
 
@@ -77,14 +78,18 @@ func (f *guardedFS) openDisk(directory string, options *pebble.Options, post fun
 
 // OpenDatabase opens a Pebble store with the sizes of options, whose other fields it sets. As in a
 // PebbleDisk, an I/O error blocks the store instead of ending the process.
-func OpenDatabase(fileSystem vfs.FS, directory string, options *pebble.Options, logger *slog.Logger) (*pebble.DB, error) {
+func OpenDatabase(
+	fileSystem vfs.FS, directory string, options *pebble.Options, logger *slog.Logger,
+) (*pebble.DB, error) {
 	return (&guardedFS{FS: fileSystem, logger: logger}).openDatabase(directory, options)
 }
 
 func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
 	options.FS, options.FormatMajorVersion, options.Logger = f, pebble.FormatWALSyncChunks, pebbleLogger{f}
 	// The operation that finds corruption also returns it as an error.
-	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = f.haltOnError(info.Details) }}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = f.haltOnError(info.Details) },
+	}
 	// With small memtables, the default of 2 blocks writes whenever one flush is slow.
 	options.MemTableStopWritesThreshold = 16
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }

@@ -49,7 +49,8 @@ func (a *arbiter) classifyPress(requestedPriority, allowedPriority uint32) admis
 func (a *arbiter) tryAdmitPress(request transmission, requestedPriority uint32, startsNow bool) bool {
 	s, key := a.floors.service, proxyKey{getRequester(request.Entry), a.group}
 	if refused, isFound := s.refusals.find(key); !isFound || refused != request.Entry.Request {
-		class, talker := a.classifyPress(requestedPriority, request.Entry.Priority), wire.HandsetID(request.Entry.Handset)
+		class := a.classifyPress(requestedPriority, request.Entry.Priority)
+		talker := wire.HandsetID(request.Entry.Handset)
 		if startsNow && s.admission.TryStartBurst(a.group, talker, class) {
 			a.reportImminentGrant()
 			return true
@@ -63,7 +64,8 @@ func (a *arbiter) tryAdmitPress(request transmission, requestedPriority uint32, 
 	delete(a.contacts, key.requester)
 	s.sendStatus(request, &wire.FloorStatus{
 		Group: request.Group, Entry: request.Entry, Epoch: a.floors.epoch, Phase: wire.FloorPhase_FLOOR_PHASE_ENDED,
-		Reason: wire.Reason_REASON_OVERLOADED, RetryAfterMs: uint32(s.env.AddJitter(admission.RetryAfter).Milliseconds()),
+		Reason:       wire.Reason_REASON_OVERLOADED,
+		RetryAfterMs: uint32(s.env.AddJitter(admission.RetryAfter).Milliseconds()),
 	})
 	return false
 }

@@ -232,17 +232,22 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 		if a.markHoldEnding() {
 			a.floors.service.stats.LeaseExpiries++
 		}
-		return &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: state.Grantee, Reason: wire.Reason_REASON_LEASE_EXPIRED}
+		return &wire.FloorCommand{
+			Operation: wire.FloorCommand_OPERATION_END, Entry: state.Grantee, Reason: wire.Reason_REASON_LEASE_EXPIRED,
+		}
 	}
 	if state.Revocation != wire.Reason_REASON_UNSPECIFIED {
 		return nil
 	}
-	revoke := &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REVOKE, Token: state.Token, Reason: wire.Reason_REASON_REVOKED}
+	revoke := &wire.FloorCommand{
+		Operation: wire.FloorCommand_OPERATION_REVOKE, Token: state.Token, Reason: wire.Reason_REASON_REVOKED,
+	}
 	permission, reason := a.floors.checkPermission(a.group, state.Grantee)
 	if reason != wire.Reason_REASON_UNSPECIFIED {
 		return revoke
 	}
-	if a.checkOrArmDeadline(a.grantedAt.Add(permission.maxBurst+maxBurstGrace)) && !mutation.IsRemoved(mutation.MaxBurst) {
+	maxBurstEnd := a.grantedAt.Add(permission.maxBurst + maxBurstGrace)
+	if a.checkOrArmDeadline(maxBurstEnd) && !mutation.IsRemoved(mutation.MaxBurst) {
 		revoke.Reason = wire.Reason_REASON_MAX_BURST
 		return revoke
 	}

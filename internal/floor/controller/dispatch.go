@@ -25,7 +25,9 @@ func (s *Service) RevokeHolder(group wire.ID, token uint64, done func(holder str
 			done("", err)
 			return
 		}
-		revoke := &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REVOKE, Token: token, Reason: wire.Reason_REASON_REVOKED}
+		revoke := &wire.FloorCommand{
+			Operation: wire.FloorCommand_OPERATION_REVOKE, Token: token, Reason: wire.Reason_REASON_REVOKED,
+		}
 		s.storeCommand(group, revoke, func(err error) {
 			if err != nil {
 				done("", err)

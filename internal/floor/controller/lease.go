@@ -131,8 +131,10 @@ func (a *arbiter) notifyHolder() {
 		return
 	}
 	state := a.getState()
-	if state.Revocation != wire.Reason_REASON_UNSPECIFIED && (a.notice.token != a.heldToken || a.notice.phase != wire.FloorPhase_FLOOR_PHASE_REVOKED) {
-		if holder := a.contacts[getRequester(state.Grantee)]; holder != nil && holder.latest.Entry.Request == state.Grantee.Request {
+	needsNotice := a.notice.token != a.heldToken || a.notice.phase != wire.FloorPhase_FLOOR_PHASE_REVOKED
+	if state.Revocation != wire.Reason_REASON_UNSPECIFIED && needsNotice {
+		holder := a.contacts[getRequester(state.Grantee)]
+		if holder != nil && holder.latest.Entry.Request == state.Grantee.Request {
 			a.notice = notice{a.heldToken, wire.FloorPhase_FLOOR_PHASE_REVOKED, holder.latest, noticeCount, 0}
 		}
 	}

@@ -99,7 +99,8 @@ func (f *rangeFloors) syncLeadership() bool {
 	if mutation.IsRemoved(mutation.EpochFence) && f.epoch != nil && !isLeader {
 		return true
 	}
-	if isLeader == (f.epoch != nil) && (!isLeader || f.epoch.Term == f.replica.Term() && f.epoch.Generation == f.replica.Generation()) {
+	if isLeader == (f.epoch != nil) &&
+		(!isLeader || f.epoch.Term == f.replica.Term() && f.epoch.Generation == f.replica.Generation()) {
 		return isLeader
 	}
 	f.epoch, f.leaderSince = nil, f.service.env.Scheduler.Now()

@@ -81,16 +81,20 @@ func (f *rangeFloors) refuseRequest(group wire.ID, request transmission, reason 
 		if floor.GetStatus(f.table.GetFloor(group), request.Entry).Phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN {
 			f.service.sendStatus(request, &wire.FloorStatus{
 				Group: request.Group, Entry: request.Entry, Epoch: f.epoch,
-				Phase: wire.FloorPhase_FLOOR_PHASE_ENDED, Reason: reason, RefusesUnacknowledgedCopy: !request.Acknowledged,
+				Phase:  wire.FloorPhase_FLOOR_PHASE_ENDED,
+				Reason: reason, RefusesUnacknowledgedCopy: !request.Acknowledged,
 			})
 		}
 	})
 }
 
-func (a *arbiter) handleOpenRequest(request transmission, status floor.Status, allowed permission, refusal wire.Reason) {
+func (a *arbiter) handleOpenRequest(
+	request transmission, status floor.Status, allowed permission, refusal wire.Reason,
+) {
 	sender := a.recordContact(request)
 	a.lastRequestAt = a.getTime()
-	isHolder := status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED || status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED
+	isHolder := status.Phase == wire.FloorPhase_FLOOR_PHASE_GRANTED ||
+		status.Phase == wire.FloorPhase_FLOOR_PHASE_REVOKED
 	switch {
 	case sender == nil:
 		a.floors.service.endpoint.CountDrop(transport.DropOverloaded)
@@ -127,7 +131,7 @@ func (a *arbiter) handleRelease(sender *contact, request transmission, isHolder 
 	a.proposeEnd(sender, request, reason)
 }
 
-// recordContact returns the contact of the request's sender, or nil if there is no room for it.
+// recordContact returns the contact of the request's sender, or nil if the table is full.
 func (a *arbiter) recordContact(request transmission) *contact {
 	key := getRequester(request.Entry)
 	sender := a.contacts[key]
@@ -151,16 +155,21 @@ func (a *arbiter) recordContact(request transmission) *contact {
 func (a *arbiter) removeEndedContacts() {
 	maps.DeleteFunc(a.contacts, func(_ requester, candidate *contact) bool {
 		phase := floor.GetStatus(a.getState(), candidate.latest.Entry).Phase
-		return !candidate.isProposing && (phase == wire.FloorPhase_FLOOR_PHASE_ENDED || phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN)
+		return !candidate.isProposing &&
+			(phase == wire.FloorPhase_FLOOR_PHASE_ENDED || phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN)
 	})
 }
 
 func (a *arbiter) proposeEnd(sender *contact, request transmission, reason wire.Reason) {
-	a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_END, Entry: request.Entry, Reason: reason})
+	a.proposeAndAnswer(sender, request, &wire.FloorCommand{
+		Operation: wire.FloorCommand_OPERATION_END, Entry: request.Entry, Reason: reason,
+	})
 }
 
 func (a *arbiter) proposeRequeue(sender *contact, request transmission) {
-	a.proposeAndAnswer(sender, request, &wire.FloorCommand{Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: a.heldToken})
+	a.proposeAndAnswer(sender, request, &wire.FloorCommand{
+		Operation: wire.FloorCommand_OPERATION_REQUEUE, Token: a.heldToken,
+	})
 }
 
 func (a *arbiter) proposeAndAnswer(sender *contact, request transmission, command *wire.FloorCommand) {
@@ -204,7 +213,8 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	if !state.GetHeld() && a.getTime() >= a.getEarliestHold().Add(-grantLeadTime) {
 		command.Operation = wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT
 	}
-	if !a.tryAdmitPress(request, requestedPriority, command.Operation == wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT) {
+	isGrantedAtOnce := command.Operation == wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT
+	if !a.tryAdmitPress(request, requestedPriority, isGrantedAtOnce) {
 		return
 	}
 	if emergencyCount > 0 {

@@ -83,7 +83,8 @@ func (s *Service) forwardRequest(group wire.ID, request transmission) {
 	}
 	if request.HopCount == 0 {
 		request.Proxy = s.ring.SelfID().Bytes()
-		s.proxied.store(s.env.Scheduler.Now(), proxyRetention, proxyKey{getRequester(request.Entry), group}, request.session)
+		s.proxied.store(s.env.Scheduler.Now(), proxyRetention,
+			proxyKey{getRequester(request.Entry), group}, request.session)
 	}
 	request.HopCount++
 	s.stats.RequestsForwarded++

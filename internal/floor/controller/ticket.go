@@ -71,7 +71,8 @@ func DescribeGrant(
 		return nil
 	}
 	info := &wire.BurstInfo{
-		Group: group.Name, Token: state.Token, Talker: state.Grantee.GetHandset(), Priority: state.Grantee.GetPriority(),
+		Group: group.Name, Token: state.Token,
+		Talker: state.Grantee.GetHandset(), Priority: state.Grantee.GetPriority(),
 		StartedAtMs: grantedAtMillis, GroupVersion: group.Version,
 		FrameLimit: uint32((group.MaxBurst + holdAllowance) / wire.FrameDuration),
 	}

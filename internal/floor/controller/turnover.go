@@ -48,7 +48,8 @@ func (s *Service) findGranteeArbiter(group wire.ID, token uint64, handset string
 	if floors == nil {
 		return nil
 	}
-	if state := floors.table.GetFloor(group); state.GetGrantee() == nil || state.Token != token || state.Grantee.Handset != handset {
+	state := floors.table.GetFloor(group)
+	if state.GetGrantee() == nil || state.Token != token || state.Grantee.Handset != handset {
 		return nil
 	}
 	return floors.getArbiter(group)
@@ -84,7 +85,8 @@ func (a *arbiter) announcePreemption() {
 	if !state.GetHeld() || state.Grantee.Priority >= floor.EmergencyPriority {
 		return
 	}
-	if holder := a.contacts[getRequester(state.Grantee)]; holder != nil && holder.latest.Entry.Request == state.Grantee.Request {
+	holder := a.contacts[getRequester(state.Grantee)]
+	if holder != nil && holder.latest.Entry.Request == state.Grantee.Request {
 		a.floors.sendStatus(holder.latest, floor.Status{
 			Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: wire.Reason_REASON_PREEMPTED, Token: state.Token,
 		})

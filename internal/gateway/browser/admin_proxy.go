@@ -28,7 +28,9 @@ type adminProxy struct {
 }
 
 // newRequest returns a request for the local handler. An empty bearerToken stands for the page's delegation.
-func (a *adminProxy) newRequest(ctx context.Context, method, path, bearerToken string, body []byte) (*http.Request, error) {
+func (a *adminProxy) newRequest(
+	ctx context.Context, method, path, bearerToken string, body []byte,
+) (*http.Request, error) {
 	if !strings.HasPrefix(path, "/v1/") {
 		return nil, fmt.Errorf("path %q does not start with /v1/", path)
 	}
@@ -45,7 +47,9 @@ func (a *adminProxy) newRequest(ctx context.Context, method, path, bearerToken s
 }
 
 // callAPI returns the JSON response, or an *httpapi.Error.
-func (a *adminProxy) callAPI(ctx context.Context, method, path, bearerToken string, body []byte) (json.RawMessage, error) {
+func (a *adminProxy) callAPI(
+	ctx context.Context, method, path, bearerToken string, body []byte,
+) (json.RawMessage, error) {
 	request, err := a.newRequest(ctx, method, path, bearerToken, body)
 	if err != nil {
 		return nil, err

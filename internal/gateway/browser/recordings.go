@@ -49,7 +49,9 @@ func (s *session) listRecordings(ctx context.Context, group string, beforeToken 
 	for _, info := range page.Recordings {
 		recordings = append(recordings, describeRecording(info))
 	}
-	return map[string]any{"recordings": recordings, "nextToken": strconv.FormatUint(page.NextToken, 10), "isPartial": page.IsPartial}, explainRecordingError(err)
+	return map[string]any{
+		"recordings": recordings, "nextToken": strconv.FormatUint(page.NextToken, 10), "isPartial": page.IsPartial,
+	}, explainRecordingError(err)
 }
 
 func (s *session) fetchRecording(ctx context.Context, group string, token uint64) (any, error) {

@@ -61,7 +61,8 @@ func (c *Console) findRecord(action *wire.AlarmAction) *wire.AlarmRecord {
 
 func (c *Console) addAction(action *wire.AlarmAction) error {
 	if action.Sequence == 0 || action.Sequence > c.findRecord(action).GetPress().GetSequence() {
-		return fmt.Errorf("%w: handset %q, ID %q, sequence %d", ErrUnknownAlarm, action.Handset, action.Id, action.Sequence)
+		return fmt.Errorf("%w: handset %q, ID %q, sequence %d",
+			ErrUnknownAlarm, action.Handset, action.Id, action.Sequence)
 	}
 	pending := c.actions[getActionKey(action)]
 	if pending == nil {

@@ -46,7 +46,8 @@ func (r *hubReporter) handleStatus(status *wire.AlarmStatus) {
 	if len(status.Hubs) == 0 || len(r.connected) > 0 {
 		return
 	}
-	r.offered, r.isCutOff, r.remainingCount = status.Hubs[:min(len(status.Hubs), maxHubCount)], status.IsCutOff, hubReportCount
+	r.offered = status.Hubs[:min(len(status.Hubs), maxHubCount)]
+	r.isCutOff, r.remainingCount = status.IsCutOff, hubReportCount
 	if status.IsCutOff {
 		r.timer.ResetAfter(0)
 	} else {

@@ -87,7 +87,8 @@ func (a *ownAlarm) announceChange() {
 func (a *ownAlarm) adoptAcknowledgement(resumed alarm.Info) {
 	a.record = alarm.ExtractReport(a.sender.config.Handset, resumed.EncodeReport())
 	acknowledgement := &wire.AlarmAcknowledgement{
-		Dispatcher: resumed.AcknowledgedBy, Sequence: resumed.Sequence, TimeMs: max(resumed.AcknowledgedAt.UnixMilli(), 0),
+		Dispatcher: resumed.AcknowledgedBy, Sequence: resumed.Sequence,
+		TimeMs: max(resumed.AcknowledgedAt.UnixMilli(), 0),
 	}
 	a.record.Acknowledgements = []*wire.AlarmAcknowledgement{acknowledgement}
 	a.confirmed = &wire.AlarmRecord{Press: a.record.Press}

@@ -131,7 +131,7 @@ func (s *Sender) findAlarmToRepeat(group string) *ownAlarm {
 		return nil
 	}
 	latest := s.alarms[len(s.alarms)-1]
-	// Half of the servers' limit leaves room for the alarms of later runs.
+	// Half of the servers' limit leaves capacity for the alarms of later runs.
 	isAtLimit := s.countOpenAlarms() >= alarm.MaxOpenPerHandset/2
 	if latest.origin == originPress && alarm.IsOpen(latest.record) && (latest.info.Group == group || isAtLimit) {
 		return latest
@@ -172,7 +172,9 @@ func (s *Sender) ResumeAlarm(resumed alarm.Info) error {
 func (s *Sender) WithdrawAlarms() {
 	for index, own := range s.alarms {
 		if alarm.IsOpen(own.record) || index == len(s.alarms)-1 {
-			own.applyReport(&wire.AlarmRecord{Id: own.record.Id, Press: own.record.Press, WithdrawnSequence: own.info.Sequence})
+			own.applyReport(&wire.AlarmRecord{
+				Id: own.record.Id, Press: own.record.Press, WithdrawnSequence: own.info.Sequence,
+			})
 		}
 	}
 	if len(s.alarms) > 0 {
@@ -194,7 +196,8 @@ func (s *Sender) SetLocation(location *alarm.Location) error {
 	s.location = encoded
 	for _, own := range s.alarms {
 		previous := own.record.Location
-		isDue := previous == nil || encoded.GetMeasuredAtMs()-previous.MeasuredAtMs >= minLocationInterval.Milliseconds()
+		isDue := previous == nil ||
+			encoded.GetMeasuredAtMs()-previous.MeasuredAtMs >= minLocationInterval.Milliseconds()
 		if encoded != nil && isDue && alarm.IsOpen(own.record) && !own.info.IsWithdrawn {
 			own.applyReport(&wire.AlarmRecord{Id: own.record.Id, Press: own.record.Press, Location: encoded})
 			s.saveAlarms()

@@ -76,7 +76,9 @@ func (c *Console) countStayingServers() (total int, bySite map[string]int) {
 
 // replaceServers drops the silent servers and the surplus ones, and adds those that are missing.
 func (c *Console) replaceServers() {
-	isEveryCurrent := !slices.ContainsFunc(c.servers, func(server *watchedServer) bool { return !server.status.GetIsCurrent() })
+	isEveryCurrent := !slices.ContainsFunc(c.servers, func(server *watchedServer) bool {
+		return !server.status.GetIsCurrent()
+	})
 	for _, server := range slices.Clone(c.servers) {
 		total, bySite := c.countStayingServers()
 		isSurplus := isEveryCurrent && total > minServerCount && bySite[server.site] > 1

@@ -26,7 +26,8 @@ type liveBurst struct {
 func (c *Client) ObserveBatch(peer wire.ID, batch *wire.FrameBatch) {
 	c.config.Exchanges.ResumeSuspended()
 	for index := range c.liveBursts {
-		if live := &c.liveBursts[index]; live.observed != nil && live.token == batch.Token && live.group == batch.Group &&
+		live := &c.liveBursts[index]
+		if live.observed != nil && live.token == batch.Token && live.group == batch.Group &&
 			live.peer == peer {
 			c.lastLiveAudio = c.getTime()
 			live.observed.addBatch(c, batch)

@@ -29,7 +29,9 @@ type Membership struct {
 }
 
 func decodeProfile(message *wire.HandsetProfile) Profile {
-	profile := Profile{Role: message.Role, Generation: message.Revision.GetGeneration(), Version: message.Revision.GetVersion()}
+	profile := Profile{
+		Role: message.Role, Generation: message.Revision.GetGeneration(), Version: message.Revision.GetVersion(),
+	}
 	for _, assignment := range message.Assignments {
 		membership := Membership{Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly}
 		if assignment.IncidentOpenedAtMs == 0 {

@@ -105,7 +105,8 @@ func (p *Pool) refreshBootstrapAddresses() bool {
 		return false
 	}
 	latest := p.config.RefreshBootstrap()
-	if !slices.ContainsFunc(latest, func(address netip.AddrPort) bool { return !slices.Contains(p.config.Bootstrap, address) }) {
+	isNew := func(address netip.AddrPort) bool { return !slices.Contains(p.config.Bootstrap, address) }
+	if !slices.ContainsFunc(latest, isNew) {
 		return false
 	}
 	for _, dial := range p.bootstrapDials {

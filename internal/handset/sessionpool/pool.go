@@ -166,7 +166,9 @@ func (p *Pool) IsAcceptedAfter(instant clock.Time) bool {
 // has answered recently. After attempt 0, or without such a server, it also dials bootstrap addresses.
 func (p *Pool) PickEntry(attempt int) *transport.Session {
 	now := p.env.Scheduler.Now()
-	candidates := slices.DeleteFunc(slices.Clone(p.entries), func(entry *pooledSession) bool { return !p.isLive(entry) })
+	candidates := slices.DeleteFunc(slices.Clone(p.entries), func(entry *pooledSession) bool {
+		return !p.isLive(entry)
+	})
 	if attempt > 0 || len(candidates) == 0 {
 		p.startBootstrapSeries()
 	}
@@ -178,7 +180,8 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 		if attempt > 0 { // The last pick may have answered with a refusal, from an outdated replica.
 			rotation = cmp.Compare(a.pickedAt, b.pickedAt)
 		}
-		return cmp.Or(cmp.Compare(a.getUnansweredPick(now), b.getUnansweredPick(now)), rotation, cmp.Compare(a.estimateCost(now), b.estimateCost(now)))
+		return cmp.Or(cmp.Compare(a.getUnansweredPick(now), b.getUnansweredPick(now)),
+			rotation, cmp.Compare(a.estimateCost(now), b.estimateCost(now)))
 	})
 	picked.pickedAt = now
 	return picked.session

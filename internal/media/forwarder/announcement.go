@@ -37,9 +37,10 @@ func (s *Service) registerAnnouncementHandlers() {
 			s.announceGroup(wire.GroupID(change.Name), len(change.Members))
 		}
 	})
-	transport.HandleProto(s.endpoint, wire.KindGroupAnnouncement, transport.FromServers, func(_ *transport.Session, message *wire.GroupAnnouncement) {
-		s.announceGroup(wire.ParseID(message.Group), int(message.MemberCount))
-	})
+	transport.HandleProto(s.endpoint, wire.KindGroupAnnouncement, transport.FromServers,
+		func(_ *transport.Session, message *wire.GroupAnnouncement) {
+			s.announceGroup(wire.ParseID(message.Group), int(message.MemberCount))
+		})
 }
 
 // isLargeRing reports whether entry servers can outnumber the fan-out servers of a group.
@@ -58,7 +59,9 @@ func (s *Service) announceGroup(group wire.ID, memberCount int) {
 		return
 	}
 	s.announcements[group] = announcement{memberCount, now}
-	s.ring.SendToNeighbors(wire.KindGroupAnnouncement, &wire.GroupAnnouncement{Group: group.Bytes(), MemberCount: uint32(memberCount)})
+	s.ring.SendToNeighbors(wire.KindGroupAnnouncement, &wire.GroupAnnouncement{
+		Group: group.Bytes(), MemberCount: uint32(memberCount),
+	})
 }
 
 // announceIfOverloaded runs on a replica. It covers the surges that follow no change of the group.

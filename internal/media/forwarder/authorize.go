@@ -37,7 +37,9 @@ type membershipChecks struct {
 func (s *Service) buildAuthorizeReply(groupID wire.ID, handsets [][]byte) *wire.AuthorizeReply {
 	local, group := s.host.GetRange(groupID.Range(s.ring.RangeCount())), s.directory.GetGroup(groupID)
 	reply := &wire.AuthorizeReply{
-		Group: groupID.Bytes(), AsOf: &wire.DirectoryRevision{Generation: local.Generation(), Version: local.AppliedIndex()},
+		Group: groupID.Bytes(), AsOf: &wire.DirectoryRevision{
+			Generation: local.Generation(), Version: local.AppliedIndex(),
+		},
 	}
 	if group == nil {
 		reply.Denied = handsets
@@ -119,7 +121,8 @@ func (t *stream) requestAuthorization() {
 			handsets, isRepeated = append(handsets, child.id[:]), isRepeated || child.authorizeCount > 0
 			child.authorizeCount++
 			retryCount := child.authorizeCount - promptAuthorizeCount
-			child.nextAuthorizeAt = now.Add(t.service.env.ComputeBackoff(authorizeRetryInterval, maxAuthorizeRetryInterval, retryCount))
+			child.nextAuthorizeAt = now.Add(t.service.env.ComputeBackoff(authorizeRetryInterval,
+				maxAuthorizeRetryInterval, retryCount))
 		}
 		t.scheduleAuthorization(child.nextAuthorizeAt)
 	}
@@ -152,15 +155,18 @@ func (t *stream) checkAuthorizationTimeout() {
 
 func (t *stream) sendAuthorizeRequest(handsets [][]byte, isRepeated bool) {
 	parentIndex := 0
-	if self := t.service.ring.Self(); t.service.isLargeRing() && slices.ContainsFunc(t.layout.fanoutServers, t.service.isSelf) {
+	self := t.service.ring.Self()
+	if t.service.isLargeRing() && slices.ContainsFunc(t.layout.fanoutServers, t.service.isSelf) {
 		t.checks.nextRequestAt = t.getTime().Add(minAuthorizeInterval)
 		// Without a replica in this site, the first parent is the controller. The followers have less to do.
-		if !slices.ContainsFunc(t.layout.replicas, func(replica overlay.Member) bool { return replica.Site == self.Site }) {
+		isInOwnSite := func(replica overlay.Member) bool { return replica.Site == self.Site }
+		if !slices.ContainsFunc(t.layout.replicas, isInOwnSite) {
 			parentIndex = 1 + int(self.ID[0])%(overlay.ReplicaCount-1)
 		}
 	}
 	request := &wire.AuthorizeRequest{Group: t.group.Bytes(), Handsets: handsets}
-	t.upstream.Uplink().SendRequest(wire.KindAuthorizeRequest, request, parentIndex, isRepeated, transport.SendOptions{})
+	t.upstream.Uplink().SendRequest(wire.KindAuthorizeRequest, request,
+		parentIndex, isRepeated, transport.SendOptions{})
 }
 
 func (s *Service) handleAuthorizeRequest(session *transport.Session, request *wire.AuthorizeRequest) {

@@ -60,7 +60,8 @@ func (t *stream) answerProxiedChecks(reply *wire.AuthorizeReply) {
 	t.checks.proxied = slices.DeleteFunc(t.checks.proxied, func(check proxiedCheck) bool {
 		isChecked := func(handset []byte) bool { return bytes.Equal(handset, check.handset) }
 		answer := &wire.AuthorizeReply{
-			Group: reply.Group, Version: reply.Version, AsOf: reply.AsOf, MemberCount: reply.MemberCount, IsIncident: reply.IsIncident,
+			Group: reply.Group, Version: reply.Version, AsOf: reply.AsOf,
+			MemberCount: reply.MemberCount, IsIncident: reply.IsIncident,
 		}
 		switch {
 		case slices.ContainsFunc(reply.Allowed, isChecked):

@@ -22,7 +22,8 @@ const (
 func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.Cost) {
 	t := s.getOrCreateStream(group)
 	if fanoutServers := t.layout.fanoutServers; len(fanoutServers) > 0 {
-		rate := datagramsPerSource + datagramsPerDelegatedListener*float64(t.definition.memberCount)/float64(len(fanoutServers))
+		rate := datagramsPerSource +
+			datagramsPerDelegatedListener*float64(t.definition.memberCount)/float64(len(fanoutServers))
 		for _, server := range fanoutServers {
 			costs = append(costs, admission.Cost{Server: server.ID, DatagramRate: rate})
 		}
@@ -30,12 +31,15 @@ func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.C
 	}
 	// Every listener subscribes to every replica, but only the one nearest to the talker forwards.
 	source := s.ring.SelfID()
-	if index := slices.IndexFunc(t.subscribers, func(child *subscriber) bool { return child.id == talker }); index >= 0 {
+	isTalker := func(child *subscriber) bool { return child.id == talker }
+	if index := slices.IndexFunc(t.subscribers, isTalker); index >= 0 {
 		if replicas := t.listReplicas(t.subscribers[index].site); len(replicas) > 0 {
 			source = replicas[0].ID
 		}
 	}
-	return []admission.Cost{{Server: source, DatagramRate: float64(datagramsPerSource + datagramsPerListener*len(t.subscribers))}}
+	return []admission.Cost{
+		{Server: source, DatagramRate: float64(datagramsPerSource + datagramsPerListener*len(t.subscribers))},
+	}
 }
 
 // ListControllers implements admission.Topology.

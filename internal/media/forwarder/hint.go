@@ -29,7 +29,9 @@ func (t *stream) sendBurstHints() {
 		t.hintTimer.ResetAfter(hintInterval)
 	}
 	for batch := range slices.Chunk(handsets, maxAuthorizeBatchSize) {
-		hint := &wire.BurstHint{Group: t.group.Bytes(), Token: t.burst.token, Replica: t.service.ring.SelfID().Bytes(), Handsets: batch}
+		hint := &wire.BurstHint{
+			Group: t.group.Bytes(), Token: t.burst.token, Replica: t.service.ring.SelfID().Bytes(), Handsets: batch,
+		}
 		for _, replica := range t.layout.replicas[:t.layout.liveCount] {
 			if !t.service.isSelf(replica) {
 				t.service.ring.SendProto(replica.ID, wire.KindBurstHint, hint)
@@ -45,7 +47,8 @@ func (s *Service) handleBurstHint(_ *transport.Session, hint *wire.BurstHint) {
 	}
 	hint.Handsets = nil
 	for _, child := range t.subscribers {
-		if child.mode != subscription.ModeNone && slices.ContainsFunc(handsets, func(handset []byte) bool { return wire.ParseID(handset) == child.id }) {
+		isChild := func(handset []byte) bool { return wire.ParseID(handset) == child.id }
+		if child.mode != subscription.ModeNone && slices.ContainsFunc(handsets, isChild) {
 			child.session.SendProto(wire.KindBurstHint, hint)
 		}
 	}

@@ -75,7 +75,9 @@ func (l layout) getRedundancy() redundancy {
 	switch {
 	case len(l.fanoutServers) < 2:
 		return noStandby
-	case slices.ContainsFunc(l.fanoutServers, func(server overlay.Member) bool { return server.Site != l.fanoutServers[0].Site }):
+	case slices.ContainsFunc(l.fanoutServers, func(server overlay.Member) bool {
+		return server.Site != l.fanoutServers[0].Site
+	}):
 		return standbyInOtherSite
 	}
 	return standbyInSameSite
@@ -125,10 +127,12 @@ func (t *stream) computeLayout() layout {
 	result.mayBeCutOff = result.reachesMinority()
 	result.fanoutServers = t.service.ListFanoutServers(t.group, t.definition.memberCount)
 	// A server that may be cut off must not take its listeners away from those that it cannot reach.
-	if result.mayBeCutOff && len(result.fanoutServers) > 0 && len(t.layout.fanoutServers) > 0 && ring.Self().State == overlay.StateActive {
+	staysDelegated := len(result.fanoutServers) > 0 && len(t.layout.fanoutServers) > 0
+	if result.mayBeCutOff && staysDelegated && ring.Self().State == overlay.StateActive {
 		result.fanoutServers = t.layout.fanoutServers
 	}
-	result.usesRelays = len(result.fanoutServers) > 0 && (t.definition.isIncident || t.definition.memberCount >= relayThreshold)
+	result.usesRelays = len(result.fanoutServers) > 0 &&
+		(t.definition.isIncident || t.definition.memberCount >= relayThreshold)
 	return result
 }
 
@@ -138,10 +142,13 @@ func (t *stream) computeLayout() layout {
 // give them a standby, or one in another site, is the exception.
 func (t *stream) isUrgentChange(current layout) bool {
 	previous, ring := t.layout, t.service.ring
-	return len(current.replicas) != len(previous.replicas) || len(current.fanoutServers) > 0 && current.mayBeCutOff && !previous.mayBeCutOff ||
+	return len(current.replicas) != len(previous.replicas) ||
+		len(current.fanoutServers) > 0 && current.mayBeCutOff && !previous.mayBeCutOff ||
 		current.getRedundancy() > previous.getRedundancy() || current.usesRelays != previous.usesRelays ||
 		(len(current.fanoutServers) == 0) != (len(previous.fanoutServers) == 0) ||
-		slices.ContainsFunc(previous.replicas, func(replica overlay.Member) bool { return !slices.Contains(current.replicas, replica) }) ||
+		slices.ContainsFunc(previous.replicas, func(replica overlay.Member) bool {
+			return !slices.Contains(current.replicas, replica)
+		}) ||
 		slices.ContainsFunc(previous.fanoutServers, func(server overlay.Member) bool {
 			latest, _ := ring.GetMember(server.ID)
 			return latest != server || !ring.IsAlive(server.ID)
@@ -161,11 +168,15 @@ func (t *stream) assignParents(child *subscriber) []overlay.Member {
 	if child.useHomeServer {
 		candidates = t.service.ListFanoutServers(child.id, delegationThreshold+1)
 	}
-	primary, isFound := selectServer(candidates, child.id, wire.ID{}, func(site string) bool { return site == child.site })
+	primary, isFound := selectServer(candidates, child.id, wire.ID{}, func(site string) bool {
+		return site == child.site
+	})
 	if !isFound {
 		return nil
 	}
-	standby, isFound := selectServer(candidates, child.id, primary.ID, func(site string) bool { return site != primary.Site })
+	standby, isFound := selectServer(candidates, child.id, primary.ID, func(site string) bool {
+		return site != primary.Site
+	})
 	if !isFound {
 		return []overlay.Member{primary}
 	}
@@ -196,7 +207,9 @@ func (t *stream) listReplicas(site string) []overlay.Member {
 
 // selectServer picks a candidate other than excluded by rendezvous hashing, in a preferred site if
 // there is one. A change of the candidates therefore moves only the handsets that it must.
-func selectServer(candidates []overlay.Member, handset, excluded wire.ID, isPreferred func(site string) bool) (selected overlay.Member, isFound bool) {
+func selectServer(
+	candidates []overlay.Member, handset, excluded wire.ID, isPreferred func(site string) bool,
+) (selected overlay.Member, isFound bool) {
 	var key [2 * wire.IDSize]byte
 	copy(key[:], handset[:])
 	var bestScore uint64

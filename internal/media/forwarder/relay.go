@@ -15,7 +15,7 @@ import (
 const (
 	// offerDelay collects the joins of a moment before relays are assigned.
 	offerDelay = 250 * time.Millisecond
-	// offerDuration is how long an offer reserves room at a relay. Each offer that a listener has
+	// offerDuration is how long an offer reserves capacity at a relay. Each offer that a listener has
 	// not taken doubles its wait for the next.
 	offerDuration = 2 * time.Second
 	// A NAT or a firewall can prevent every connection. A listener that has taken none of
@@ -108,7 +108,8 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 	// Only the relay of this server's latest offer can be taken or rejected.
 	offered := child.offeredRelay
 	if offered != nil && wire.ParseID(request.RejectedRelay) == offered.id {
-		offered.suspendedUntil, child.offeredRelay = t.getTime().Add(relaySuspension<<min(offered.rejectionCount, maxSuspensionDoublings)), nil
+		offered.suspendedUntil = t.getTime().Add(relaySuspension << min(offered.rejectionCount, maxSuspensionDoublings))
+		child.offeredRelay = nil
 		offered.rejectionCount++
 	}
 	switch {
@@ -120,7 +121,7 @@ func (t *stream) applyRelayRequest(child *subscriber, request *wire.Subscribe) {
 	}
 }
 
-// offerRelays invites directly served listeners to the relays that have room.
+// offerRelays invites directly served listeners to the relays that have capacity.
 func (t *stream) offerRelays() {
 	if !t.layout.usesRelays {
 		return

@@ -60,7 +60,9 @@ func (s *Service) getOrCreateStream(group wire.ID) *stream {
 	if existing := s.streams[group]; existing != nil {
 		return existing
 	}
-	created := &stream{service: s, group: group, rangeID: group.Range(s.ring.RangeCount()), emptySince: s.env.Scheduler.Now()}
+	created := &stream{
+		service: s, group: group, rangeID: group.Range(s.ring.RangeCount()), emptySince: s.env.Scheduler.Now(),
+	}
 	created.timer = s.env.Scheduler.AfterFunc(updateInterval, created.update)
 	created.authorizeTimer = s.env.Scheduler.NewTimer(created.requestAuthorization)
 	created.announceTimer = s.env.Scheduler.NewTimer(created.repeatBurstStart)
@@ -84,7 +86,9 @@ func (t *stream) refreshRole() {
 		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
-			if (isUrgent || child.useHomeServer || hasLostReplica && child.isServer) && child.routeFingerprint != 0 && child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
+			needsNotice := isUrgent || child.useHomeServer || hasLostReplica && child.isServer
+			if needsNotice && child.routeFingerprint != 0 &&
+				child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
 				child.requestRefresh()
 			}
 		}

@@ -30,18 +30,20 @@ func (s *Service) registerUpstreamHandlers() {
 	s.endpoint.Handle(wire.KindFrames, transport.FromServers, s.handleFrames)
 	s.endpoint.Handle(wire.KindStampedFrames, transport.FromServers, s.handleStampedFrames)
 	transport.HandleProto(s.endpoint, wire.KindSubscribeReply, transport.FromServers, s.handleUpstreamReply)
-	transport.HandleProto(s.endpoint, wire.KindRouteChanged, transport.FromServers, func(session *transport.Session, notice *wire.RouteChanged) {
-		if t := s.findUpstreamUser(wire.ParseID(notice.Group)); t != nil {
-			t.upstream.RefreshParent(session.Peer().ID)
-		}
-	})
-	subscription.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers, func(session *transport.Session, ack wire.FrameRange) {
-		if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
-			t.upstream.Uplink().HandleTalkAck(session.Peer().ID, ack, 1)
-			ack.CopyCount = cmp.Or(ack.CopyCount, wire.AckAfterServerDelay)
-			subscription.SendRange(t.talker, wire.KindTalkAck, ack)
-		}
-	})
+	transport.HandleProto(s.endpoint, wire.KindRouteChanged, transport.FromServers,
+		func(session *transport.Session, notice *wire.RouteChanged) {
+			if t := s.findUpstreamUser(wire.ParseID(notice.Group)); t != nil {
+				t.upstream.RefreshParent(session.Peer().ID)
+			}
+		})
+	subscription.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers,
+		func(session *transport.Session, ack wire.FrameRange) {
+			if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
+				t.upstream.Uplink().HandleTalkAck(session.Peer().ID, ack, 1)
+				ack.CopyCount = cmp.Or(ack.CopyCount, wire.AckAfterServerDelay)
+				subscription.SendRange(t.talker, wire.KindTalkAck, ack)
+			}
+		})
 	s.endpoint.OnEstablished(func(session *transport.Session) { s.refreshUpstreamUsers(session.Peer().ID) })
 	s.ring.OnMemberChange(s.refreshUpstreamUsers)
 }
@@ -133,11 +135,14 @@ func (t *stream) selectFanoutParents() []overlay.Member {
 		return nil
 	}
 	candidates := t.service.ListFanoutServers(t.group, max(announced.memberCount, t.definition.memberCount))
-	t.requiresReplicas = slices.ContainsFunc(candidates, t.service.isSelf) || slices.ContainsFunc(t.layout.replicas, t.service.isSelf) ||
+	t.requiresReplicas = slices.ContainsFunc(candidates, t.service.isSelf) ||
+		slices.ContainsFunc(t.layout.replicas, t.service.isSelf) ||
 		slices.ContainsFunc(t.subscribers, func(child *subscriber) bool { return child.isEntry })
 	self := t.service.ring.Self()
 	primary, _ := selectServer(candidates, self.ID, wire.ID{}, func(site string) bool { return site == self.Site })
-	standby, hasStandby := selectServer(candidates, self.ID, primary.ID, func(site string) bool { return site != primary.Site })
+	standby, hasStandby := selectServer(candidates, self.ID, primary.ID, func(site string) bool {
+		return site != primary.Site
+	})
 	if t.requiresReplicas || !hasStandby {
 		return nil
 	}
@@ -169,7 +174,8 @@ func (s *Service) handleUpstreamReply(session *transport.Session, reply *wire.Su
 func (s *Service) receiveUpstreamBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	t := s.findUpstreamUser(batch.Group)
 	if t != nil && t.hasStampOf(session) {
-		t.forwardFrames(t.upstream.HandleBatch(session, batch, subscription.FromParent), subscription.FromParent, batch.Flags)
+		t.forwardFrames(t.upstream.HandleBatch(session, batch, subscription.FromParent),
+			subscription.FromParent, batch.Flags)
 	}
 	return t != nil
 }

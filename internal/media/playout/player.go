@@ -156,7 +156,8 @@ func (p *Player) computeSkipTime(frame *subscription.Slot) clock.Time {
 // mayPauseTooLong reports whether the successor of frame is missing on a path whose repairs can
 // exceed maxPause. Holding frame back then divides that pause in two.
 func (p *Player) mayPauseTooLong(now clock.Time, frame *subscription.Slot) bool {
-	if p.path == nil || 3*p.path.RepairTime() < maxPause || p.buffer.HasEnded() && frame.Sequence+1 == p.buffer.NextSequence() {
+	isLastFrame := p.buffer.HasEnded() && frame.Sequence+1 == p.buffer.NextSequence()
+	if p.path == nil || 3*p.path.RepairTime() < maxPause || isLastFrame {
 		return false
 	}
 	successor := p.buffer.FindPlayable(now, frame.Sequence+1)
@@ -178,8 +179,10 @@ func (p *Player) startBurst(now clock.Time, first *subscription.Slot) {
 		p.delay = min(p.path.ArrivalDelay(), maxTargetDelay)
 	}
 	// A late entrant neither waits for earlier frames nor starts with ones that are about to expire.
-	if first.Sequence > p.nextSequence && first.Capture.Add(-time.Duration(first.Sequence)*wire.FrameDuration) < p.createdAt && p.nextSequence == 0 {
-		for frame := first; frame != nil && (frame == first || now.Sub(frame.Capture) >= p.delay); frame = p.buffer.FindPlayable(now, frame.Sequence+1) {
+	burstStart := first.Capture.Add(-time.Duration(first.Sequence) * wire.FrameDuration)
+	if first.Sequence > p.nextSequence && burstStart < p.createdAt && p.nextSequence == 0 {
+		for frame := first; frame != nil && (frame == first ||
+			now.Sub(frame.Capture) >= p.delay); frame = p.buffer.FindPlayable(now, frame.Sequence+1) {
 			p.nextSequence = frame.Sequence
 		}
 	}

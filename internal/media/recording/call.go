@@ -21,7 +21,8 @@ type (
 )
 
 func (s *Service) newCallTable() *callTable {
-	return rpc.NewTable(s.env, s.layers.Endpoint, s.layers.Overlay, rpc.Protocol[*wire.ArchiveCall, *wire.ArchiveResult]{
+	endpoint, ring := s.layers.Endpoint, s.layers.Overlay
+	return rpc.NewTable(s.env, endpoint, ring, rpc.Protocol[*wire.ArchiveCall, *wire.ArchiveResult]{
 		RequestKind: wire.KindArchiveCall, ResponseKind: wire.KindArchiveResult,
 		RequestID:  func(request *wire.ArchiveCall) *uint64 { return &request.Id },
 		ResponseID: func(result *wire.ArchiveResult) *uint64 { return &result.Id },
@@ -42,7 +43,8 @@ func isWrite(request *wire.ArchiveCall) bool {
 // call runs request on server, which may be this one. The result has the refusal unavailable if there was no answer.
 func (s *Service) call(server wire.ID, request *wire.ArchiveCall, done replyFunc) {
 	call := rpc.Call[*wire.ArchiveCall, *wire.ArchiveResult]{
-		Server: server, Request: &wire.ArchiveCall{Method: request.Method, Locate: request.Locate}, Timeout: queryTimeout,
+		Server: server, Request: &wire.ArchiveCall{Method: request.Method, Locate: request.Locate},
+		Timeout: queryTimeout,
 	}
 	switch s.stats.Calls++; {
 	case (isWrite(request) || request.GetRead() != nil) && server == s.layers.Overlay.SelfID():
@@ -68,7 +70,8 @@ func (s *Service) serveCall(caller wire.ID, request *wire.ArchiveCall, send repl
 	reply := func(result *wire.ArchiveResult) {
 		if id := wire.ParseID(request.Locate.GetGroup()); request.Locate != nil && s.hasCurrentReplica(id) {
 			result.IsLocated = true
-			result.Stores = location.ListStores(s.locations.GetLocation(id), request.Locate.AfterToken, request.Locate.LastToken)
+			result.Stores = location.ListStores(s.locations.GetLocation(id),
+				request.Locate.AfterToken, request.Locate.LastToken)
 		}
 		send(result)
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// A pooled buffer starts with room for a burst of 10 s, and is reused unless it has outgrown maxPooledBufferSize.
+	// A pooled buffer starts with capacity for a burst of 10 s, and is reused unless it has outgrown
+	// maxPooledBufferSize.
 	initialBufferSize   = 32 << 10
 	maxPooledBufferSize = 256 << 10
 	maxPooledBuffers    = 256

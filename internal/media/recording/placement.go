@@ -83,7 +83,9 @@ func (s *Service) getSeparationRule() separationRule {
 	isInOtherSite := func(member overlay.Member) bool { return member.Site != members[0].Site }
 	s.rule = separationRule{min(max(len(members), 1), copyCount), slices.ContainsFunc(members, isInOtherSite), true}
 	s.rule.separatesHosts = !slices.ContainsFunc(members, func(first overlay.Member) bool {
-		return !slices.ContainsFunc(members, func(second overlay.Member) bool { return s.rule.permits(&first, &second) })
+		return !slices.ContainsFunc(members, func(second overlay.Member) bool {
+			return s.rule.permits(&first, &second)
+		})
 	})
 	return s.rule
 }
@@ -133,7 +135,9 @@ func (s *Service) selectStorageServers(p placement, isEligible func(wire.ID) boo
 		}
 	}
 	for len(selected) < s.countRequiredCopies() {
-		candidates := slices.DeleteFunc(s.listReplicas(p.group), func(server wire.ID) bool { return !maySelect(server) })
+		candidates := slices.DeleteFunc(s.listReplicas(p.group), func(server wire.ID) bool {
+			return !maySelect(server)
+		})
 		for _, site := range s.layers.Overlay.Sites() {
 			for _, spare := range s.layers.Overlay.ListSuccessorsWhere(p.group, site, spareCountPerSite, maySelect) {
 				candidates = append(candidates, spare.ID)
@@ -153,7 +157,8 @@ func (s *Service) explainShortage(p placement) wire.RecordingRefusal {
 	refusal := unavailable
 	mayAccept := func(server wire.ID) bool {
 		member, _ := s.layers.Overlay.GetMember(server)
-		if latest := cmp.Or(s.getRecentRefusal(server), p.refusals[server]); latest == diskFull || latest == storeFailed {
+		latest := cmp.Or(s.getRecentRefusal(server), p.refusals[server])
+		if latest == diskFull || latest == storeFailed {
 			refusal = latest
 			return false
 		}

@@ -173,7 +173,9 @@ func (p *repairPass) offerCopy(record *wire.ArchiveRecord, server, partner wire.
 	s := p.service
 	if record.Report != nil {
 		reports := []*wire.DeliveryReport{record.Report}
-		s.sendReports(server, &wire.ArchiveCall_Reports{Reports: reports, Partner: partner.Bytes(), IsUrgent: true}, done)
+		s.sendReports(server, &wire.ArchiveCall_Reports{
+			Reports: reports, Partner: partner.Bytes(), IsUrgent: true,
+		}, done)
 		return
 	}
 	offer := &wire.ArchiveCall_Copy{Info: record.Info, Partner: partner.Bytes(), IsUrgent: true}

@@ -176,7 +176,9 @@ func (s *Service) evictSettled(id wire.ID) {
 }
 
 func (s *Service) newRetentionPass(removesBefore int64) *retentionPass {
-	return &retentionPass{service: s, removesBefore: removesBefore, retentions: map[wire.ID]*directory.RecordingAccess{}}
+	return &retentionPass{
+		service: s, removesBefore: removesBefore, retentions: map[wire.ID]*directory.RecordingAccess{},
+	}
 }
 
 func (s *Service) applyRetention(selection archive.Selection, removesBefore int64, done func(isComplete bool)) {

@@ -80,7 +80,8 @@ func newRefusal(code directory.ErrorCode, format string, arguments ...any) error
 
 func (q Query) encode() (*wire.ArchiveCall_Search, error) {
 	search := &wire.ArchiveCall_Search{
-		Group: q.Group, Talker: q.Talker, FromMs: q.From.UnixMilli(), Limit: uint32(cmp.Or(q.Limit, DefaultSearchLimit)),
+		Group: q.Group, Talker: q.Talker, FromMs: q.From.UnixMilli(),
+		Limit:  uint32(cmp.Or(q.Limit, DefaultSearchLimit)),
 		Before: archive.EncodePosition(math.MaxInt64, wire.ID{}, 0),
 	}
 	if !q.To.IsZero() {
@@ -144,7 +145,9 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 		slices.SortFunc(found, func(a, b positioned) int {
 			return cmp.Or(bytes.Compare(b.position, a.position), compareProgress(b.info, a.info))
 		})
-		isSameBurst := func(a, b positioned) bool { return a.info.Token == b.info.Token && a.info.Group == b.info.Group }
+		isSameBurst := func(a, b positioned) bool {
+			return a.info.Token == b.info.Token && a.info.Group == b.info.Group
+		}
 		found = slices.CompactFunc(found, isSameBurst)
 		found = found[:min(len(found), limit+1)]
 	}

@@ -252,7 +252,8 @@ func (s *Service) sweep() {
 
 func sortByLastUse(bursts []*burst) []*burst {
 	slices.SortFunc(bursts, func(a, b *burst) int {
-		return cmp.Or(cmp.Compare(a.lastUsed, b.lastUsed), a.group.id.Compare(b.group.id), cmp.Compare(a.token, b.token))
+		return cmp.Or(cmp.Compare(a.lastUsed, b.lastUsed),
+			a.group.id.Compare(b.group.id), cmp.Compare(a.token, b.token))
 	})
 	return bursts
 }

@@ -52,7 +52,8 @@ func (s *Service) handleUploadRequest(session *transport.Session, request *wire.
 			}
 		}
 		b.confirmExpiry(func(refusal wire.RecordingRefusal) {
-			hasEveryFrame := request.EndSequence == b.info.GetFrameCount() && request.EndSequence == b.frames.presentCount
+			hasEveryFrame := request.EndSequence == b.info.GetFrameCount() &&
+				request.EndSequence == b.frames.presentCount
 			switch {
 			case isRefused(refusal):
 			case s.findBurst(b.group.id, b.token) != b: // It was evicted meanwhile, and the talker repeats its request.
@@ -83,7 +84,9 @@ func (s *Service) authorizeUpload(
 			if definition.GetToken() == request.Token || refusal != accepted {
 				done(definition, refusal)
 			} else {
-				s.checkMembership(id, handset, func(_ entitlement, refusal wire.RecordingRefusal) { done(nil, refusal) })
+				s.checkMembership(id, handset, func(_ entitlement, refusal wire.RecordingRefusal) {
+					done(nil, refusal)
+				})
 			}
 		})
 	}

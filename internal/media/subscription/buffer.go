@@ -192,7 +192,8 @@ func (b *Buffer) insertFrame(now clock.Time, sequence uint32, frame *wire.Frame,
 		return
 	}
 	if sequence >= b.nextSequence {
-		b.nextSequence, b.lastCapture, b.lastDeadline = sequence+1, frame.Capture, min(frame.Expiry, frame.Capture.Add(PlayoutDeadline))
+		b.nextSequence, b.lastCapture = sequence+1, frame.Capture
+		b.lastDeadline = min(frame.Expiry, frame.Capture.Add(PlayoutDeadline))
 	}
 	if now >= GetDeadline(frame) {
 		return
@@ -200,9 +201,12 @@ func (b *Buffer) insertFrame(now clock.Time, sequence uint32, frame *wire.Frame,
 	slot := &b.slots[sequence%slotCount]
 	// A session with an imprecise clock offset shortens the lifetime of its copy. A more precise copy
 	// replaces it and counts as new, so that the subscribers receive it too.
-	hasLaterExpiry := frame.Expiry.Sub(slot.Expiry) > minExpiryGain && GetDeadline(frame).Sub(GetDeadline(&slot.Frame)) > minExpiryGain
+	hasLaterExpiry := frame.Expiry.Sub(slot.Expiry) > minExpiryGain &&
+		GetDeadline(frame).Sub(GetDeadline(&slot.Frame)) > minExpiryGain
 	if slot.allOrigins == 0 || slot.Sequence != sequence || hasLaterExpiry {
-		copied := wire.Frame{Capture: frame.Capture, Expiry: frame.Expiry, Payload: append(slot.Payload[:0], frame.Payload...)}
+		copied := wire.Frame{
+			Capture: frame.Capture, Expiry: frame.Expiry, Payload: append(slot.Payload[:0], frame.Payload...),
+		}
 		*slot = Slot{Frame: copied, Arrival: now, Sequence: sequence, Origin: origin}
 	}
 	insertion.record(sequence, &slot.allOrigins, origin)

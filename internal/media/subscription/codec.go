@@ -9,7 +9,7 @@ import (
 	"ringtalk/internal/network/transport"
 )
 
-// maxBatchBodySize is the room for the talker's name and the frames, such that a batch fits one
+// maxBatchBodySize is the space for the talker's name and the frames, such that a batch fits one
 // datagram even inside a relay bundle.
 const maxBatchBodySize = transport.MaxUnfragmentedSize - wire.MaxRelayBundleOverhead - wire.BatchHeaderSize
 
@@ -58,7 +58,9 @@ type EncodeOptions struct {
 
 // EncodeSpan passes to send the messages that carry the playable frames of buffer within span, and
 // the end of the burst if span includes it.
-func (c *Codec) EncodeSpan(now clock.Time, buffer *Buffer, span Span, options EncodeOptions, send func(message []byte)) {
+func (c *Codec) EncodeSpan(
+	now clock.Time, buffer *Buffer, span Span, options EncodeOptions, send func(message []byte),
+) {
 	batch := &buffer.burst
 	batch.Flags, batch.Frames = options.Flags, batch.Frames[:0]
 	bodySize := 0
@@ -73,7 +75,8 @@ func (c *Codec) EncodeSpan(now clock.Time, buffer *Buffer, span Span, options En
 		}
 		bodySize += size
 	}
-	for slot := buffer.FindPlayable(now, span.First); slot != nil && slot.Sequence < span.End; slot = buffer.FindPlayable(now, slot.Sequence+1) {
+	for slot := buffer.FindPlayable(now, span.First); slot != nil &&
+		slot.Sequence < span.End; slot = buffer.FindPlayable(now, slot.Sequence+1) {
 		reserve(slot.Sequence, wire.FrameHeaderSize+len(slot.Payload))
 		batch.Frames = append(batch.Frames, wire.Frame{
 			Capture: slot.Capture.Add(-options.AddedAge), Payload: slot.Payload,
@@ -98,7 +101,10 @@ func SendRange(session *transport.Session, kind wire.Kind, frames wire.FrameRang
 
 // NewFramesHandler returns the handler of wire.KindFrames, which decodes with c. receiveBatch reports
 // whether the node subscribes to the batch's group; if not, the sender's subscription is ended.
-func (c *Codec) NewFramesHandler(scheduler *clock.Scheduler, endpoint *transport.Endpoint, receiveBatch func(*transport.Session, *wire.FrameBatch) bool) func(*transport.Session, []byte) {
+func (c *Codec) NewFramesHandler(
+	scheduler *clock.Scheduler, endpoint *transport.Endpoint,
+	receiveBatch func(*transport.Session, *wire.FrameBatch) bool,
+) func(*transport.Session, []byte) {
 	return func(session *transport.Session, message []byte) {
 		now := scheduler.Now()
 		if batch, err := c.Decode(now, session, message); err != nil {

@@ -46,7 +46,9 @@ func (s *Subscription) disconnectParent(removed *parent) {
 
 // getPrimary returns the best responsive parent of the route, or nil.
 func (s *Subscription) getPrimary() *parent {
-	candidates := s.listCandidates(func(candidate *parent) bool { return candidate.isAssigned && candidate.isResponsive() })
+	candidates := s.listCandidates(func(candidate *parent) bool {
+		return candidate.isAssigned && candidate.isResponsive()
+	})
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -86,7 +88,8 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 func (s *Subscription) refreshRestartedParents(now clock.Time, sender *parent, route *wire.Route) {
 	for _, named := range route.Parents {
 		parent := s.findParent(wire.ParseID(named.Id))
-		if parent != nil && parent != sender && parent.report.bootID != 0 && parent.report.bootID != named.BootId && parent.reportedBootID != named.BootId {
+		if parent != nil && parent != sender && parent.report.bootID != 0 &&
+			parent.report.bootID != named.BootId && parent.reportedBootID != named.BootId {
 			parent.reportedBootID, parent.nextSend, parent.report.warmAt = named.BootId, now, clock.Never
 			s.timer.ResetAt(now)
 		}
@@ -97,7 +100,9 @@ func (s *Subscription) refreshRestartedParents(now clock.Time, sender *parent, r
 // oscillation. A talker must leave a stopping replica before its listeners do.
 func removesOnlyReplicas(next, current *wire.Route) bool {
 	return !next.Delegated && !current.Delegated &&
-		!slices.ContainsFunc(next.Parents, func(named *wire.Parent) bool { return !hasParent(current, wire.ParseID(named.Id)) })
+		!slices.ContainsFunc(next.Parents, func(named *wire.Parent) bool {
+			return !hasParent(current, wire.ParseID(named.Id))
+		})
 }
 
 // hasSameAssignment reports whether two routes need the same subscriptions. The order of replicas
@@ -159,7 +164,8 @@ func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
 		return ModeStandby
 	}
 	// The talker may be using the replica that this node cannot reach.
-	if isPrimary && slices.ContainsFunc(s.parents, func(other *parent) bool { return other.isAssigned && !other.isResponsive() }) {
+	isAssignedAndSilent := func(other *parent) bool { return other.isAssigned && !other.isResponsive() }
+	if isPrimary && slices.ContainsFunc(s.parents, isAssignedAndSilent) {
 		return ModeAll
 	}
 	return ModeSource

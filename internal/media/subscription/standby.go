@@ -29,11 +29,14 @@ func (s *Subscription) retainStandbys() {
 // server beyond their partition, so the subscriber must find one.
 func (s *Subscription) needsStandby() bool {
 	return s.route.GetDelegated() && s.standbySearchCount < maxStandbySearchCount &&
-		slices.ContainsFunc(s.parents, (*parent).isResponsive) && !slices.ContainsFunc(s.parents, (*parent).mayReachReplicas)
+		slices.ContainsFunc(s.parents, (*parent).isResponsive) &&
+		!slices.ContainsFunc(s.parents, (*parent).mayReachReplicas)
 }
 
 func (p *parent) mayReachReplicas() bool { return p.isResponsive() && !p.report.mayBeCutOff }
 
 func hasParent(route *wire.Route, server wire.ID) bool {
-	return slices.ContainsFunc(route.GetParents(), func(named *wire.Parent) bool { return wire.ParseID(named.Id) == server })
+	return slices.ContainsFunc(route.GetParents(), func(named *wire.Parent) bool {
+		return wire.ParseID(named.Id) == server
+	})
 }

@@ -91,7 +91,9 @@ func (b *batch) sendTo(s *socket) (failedCount int) {
 
 // appendDatagram seals and adds a datagram that will be sent through s. The batch must not be full.
 // If source is the zero value, the kernel chooses it.
-func (b *batch) appendDatagram(s *socket, source netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
+func (b *batch) appendDatagram(
+	s *socket, source netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption,
+) {
 	slot, header := &b.slots[b.count], &b.headers[b.count]
 	b.count++
 	size := copy(slot.content[:], datagram)

@@ -50,7 +50,9 @@ type delayedDatagram struct {
 	content []byte
 }
 
-func (q *delayQueue) schedule(delivery netem.Delivery, forward forwardFunc, port *Port, remote netip.AddrPort, datagram []byte) {
+func (q *delayQueue) schedule(
+	delivery netem.Delivery, forward forwardFunc, port *Port, remote netip.AddrPort, datagram []byte,
+) {
 	if isImmediate(delivery) {
 		forward(port, remote, datagram)
 		return

@@ -52,7 +52,9 @@ type output struct {
 
 func newOutput() *output { return &output{openChunks: make([]*chunk, 1), batch: newBatch()} }
 
-func (o *output) send(s *socket, source netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
+func (o *output) send(
+	s *socket, source netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption,
+) {
 	index := o.selectWorker(destination)
 	if open := o.openChunks[index]; open != nil && (open.socket != s || len(open.datagrams) == batchSize) {
 		o.submitChunk(index)
@@ -103,7 +105,8 @@ func (o *output) transmitChunk(c *chunk, b *batch) {
 			prefetch.LoadDynamic(c.datagrams[ahead].encryption.Cipher)
 		}
 		datagram := &c.datagrams[index]
-		b.appendDatagram(c.socket, datagram.source, datagram.destination, contents[:datagram.size], &datagram.encryption)
+		b.appendDatagram(c.socket, datagram.source,
+			datagram.destination, contents[:datagram.size], &datagram.encryption)
 		contents = contents[datagram.size:]
 	}
 	if failedCount := b.sendTo(c.socket); failedCount > 0 {

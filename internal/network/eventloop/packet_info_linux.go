@@ -34,7 +34,8 @@ func (m *packetInfoMessage) encodeSource(source netip.Addr, isIPv4Socket bool) (
 		m.header.Level, m.header.Type, size = unix.IPPROTO_IP, unix.IP_PKTINFO, unix.CmsgLen(unix.SizeofInet4Pktinfo)
 		*m.getIPv4Info() = unix.Inet4Pktinfo{Spec_dst: source.As4()}
 	} else {
-		m.header.Level, m.header.Type, size = unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.CmsgLen(unix.SizeofInet6Pktinfo)
+		m.header.Level, m.header.Type = unix.IPPROTO_IPV6, unix.IPV6_PKTINFO
+		size = unix.CmsgLen(unix.SizeofInet6Pktinfo)
 		m.info = unix.Inet6Pktinfo{Addr: source.As16()}
 	}
 	m.header.SetLen(size)

@@ -86,7 +86,9 @@ func (p *poller) closeSocket(s *socket) {
 	s.connection.Close()
 }
 
-func (p *poller) send(s *socket, _ netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption) {
+func (p *poller) send(
+	s *socket, _ netip.Addr, destination netip.AddrPort, datagram []byte, encryption *machine.Encryption,
+) {
 	if _, err := s.connection.WriteToUDPAddrPort(encryption.Seal(datagram), destination); err != nil {
 		p.failedSendCount++
 	}

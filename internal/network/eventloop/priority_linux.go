@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// prioritizedProcessorCount is the least GOMAXPROCS at which the collector takes no time slices from the loop's processor.
+	// prioritizedProcessorCount is the least GOMAXPROCS at which the collector takes no time slices from
+	// the loop's processor.
 	prioritizedProcessorCount = 4
 	// The loop often waits for another thread, which a larger increment would let a busy neighbor starve.
 	backgroundNiceIncrement = 10

@@ -65,7 +65,8 @@ func (q *queueSockets) merge() {
 }
 
 func enablePortReuse(descriptor int) error {
-	return os.NewSyscallError("setsockopt SO_REUSEPORT", unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
+	return os.NewSyscallError("setsockopt SO_REUSEPORT",
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
 }
 
 // readQueueStats returns the zero value if the kernel lacks SO_MEMINFO.
@@ -74,7 +75,9 @@ func (s *socket) readQueueStats() QueueStats {
 	size := uint32(unsafe.Sizeof(values))
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
 		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
-	return QueueStats{DropCount: uint64(values[unix.SK_MEMINFO_DROPS]), CapacityBytes: int(values[unix.SK_MEMINFO_RCVBUF])}
+	return QueueStats{
+		DropCount: uint64(values[unix.SK_MEMINFO_DROPS]), CapacityBytes: int(values[unix.SK_MEMINFO_RCVBUF]),
+	}
 }
 
 // dispatchQueues is dispatchDatagrams for a primary socket that is split.

@@ -80,7 +80,9 @@ func (p *Port) bindShared(address netip.Addr) error {
 		return fmt.Errorf("shared socket: %s is not an IPv4 loopback address", address)
 	}
 	if l.sharedSocket == nil {
-		opened := &socket{address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), portsByAddress: map[netip.Addr]*Port{}}
+		opened := &socket{
+			address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), portsByAddress: map[netip.Addr]*Port{},
+		}
 		if err := l.poller.openSocket(opened); err != nil {
 			return err
 		}

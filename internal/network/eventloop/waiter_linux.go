@@ -173,7 +173,8 @@ func (w *waiter) setTimer(now, deadline clock.Time) error {
 	if deadline != clock.Never {
 		setting.Value = unix.NsecToTimespec(int64(deadline))
 	}
-	return os.NewSyscallError("timerfd_settime", unix.TimerfdSettime(int(w.watched[timerIndex].Fd), unix.TFD_TIMER_ABSTIME, &setting, nil))
+	return os.NewSyscallError("timerfd_settime",
+		unix.TimerfdSettime(int(w.watched[timerIndex].Fd), unix.TFD_TIMER_ABSTIME, &setting, nil))
 }
 
 func (w *waiter) setParkingEnabled(isEnabled bool) (err error) {
@@ -240,7 +241,8 @@ func (w *waiter) wake() { w.transferWakeCounter(unix.SYS_WRITE) }
 // transferWakeCounter increments or resets the eventfd, which cannot block.
 func (w *waiter) transferWakeCounter(systemCall uintptr) {
 	counter := uint64(1)
-	_, _, _ = unix.RawSyscall(systemCall, uintptr(w.watched[wakeIndex].Fd), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
+	_, _, _ = unix.RawSyscall(systemCall, uintptr(w.watched[wakeIndex].Fd),
+		uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
 }
 
 func (w *waiter) close() {

@@ -116,7 +116,8 @@ func (a *acceptor) buildResponse(h *inboundHandshake) (err error) {
 	fields := appendTime(append(binary.BigEndian.AppendUint32(nil, h.localIndex), e.instanceID[:]...), e.now())
 	fields = appendVersionField(fields, min(h.peerVersion, e.ProtocolVersion()))
 	h.response, _, _, err = h.state.WriteMessage(
-		appendPrefix(nil, packetResponse, h.remote.index), append(fields, e.config.Credentials.Certificate.Marshal()...))
+		appendPrefix(nil, packetResponse, h.remote.index),
+		append(fields, e.config.Credentials.Certificate.Marshal()...))
 	return err
 }
 

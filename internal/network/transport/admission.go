@@ -31,7 +31,8 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 	}
 	if e.checkCompatibility(datagram[versionOffset:]) != nil {
 		e.CountDrop(DropIncompatible)
-		e.sendDatagram(remote.address, buildVersionedHeader(packetRefusal, remote.index, e.config.Credentials.OverlayID))
+		e.sendDatagram(remote.address,
+			buildVersionedHeader(packetRefusal, remote.index, e.config.Credentials.OverlayID))
 		return
 	}
 	if e.acceptor == nil {
@@ -42,7 +43,8 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 		a.sendResponse(handshake)
 		return
 	}
-	if len(a.queued) >= maxQueuedInitiations || (len(a.queued) >= cookieThreshold && !a.requireCookie(remote, datagram)) {
+	isFull := len(a.queued) >= maxQueuedInitiations
+	if isFull || (len(a.queued) >= cookieThreshold && !a.requireCookie(remote, datagram)) {
 		e.CountDrop(DropOverloaded)
 		return
 	}
@@ -57,7 +59,8 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 func (a *acceptor) requireCookie(remote remoteIndex, initiation []byte) bool {
 	period := uint64(a.endpoint.now()) / uint64(cookieLifetime)
 	mac := hmac.New(sha256.New, a.cookieKey[:])
-	mac.Write(remote.address.AppendTo(binary.BigEndian.AppendUint64(appendPrefix(nil, packetCookie, remote.index), period)))
+	mac.Write(
+		remote.address.AppendTo(binary.BigEndian.AppendUint64(appendPrefix(nil, packetCookie, remote.index), period)))
 	cookie := mac.Sum(nil)[:cookieSize]
 	if hmac.Equal(cookie, initiation[cookieOffset:ephemeralOffset]) {
 		return true

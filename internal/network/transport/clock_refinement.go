@@ -13,7 +13,8 @@ const (
 // Only a datagram to the peer tightens the lower bound, and a listener may send none for seconds.
 func (s *Session) refineClock() {
 	c, now := &s.peerClock, s.endpoint.now()
-	if c.upper.local.Sub(c.lower.projectLower(c.upper.peer)) > wideClockInterval && c.nextRecordAt.Sub(now) <= clockRecordInterval-refinementInterval {
+	isWide := c.upper.local.Sub(c.lower.projectLower(c.upper.peer)) > wideClockInterval
+	if isWide && c.nextRecordAt.Sub(now) <= clockRecordInterval-refinementInterval {
 		c.nextRecordAt = now
 		s.beginDatagram()
 	}

@@ -115,7 +115,9 @@ func (d *dialer) stop() {
 
 func (d *dialer) unregisterIndex() {
 	table := d.session.endpoint.dialersByRemote
-	table[d.registeredIndex] = slices.DeleteFunc(table[d.registeredIndex], func(other *dialer) bool { return other == d })
+	table[d.registeredIndex] = slices.DeleteFunc(table[d.registeredIndex], func(other *dialer) bool {
+		return other == d
+	})
 	if len(table[d.registeredIndex]) == 0 {
 		delete(table, d.registeredIndex)
 	}
@@ -193,7 +195,8 @@ func (d *dialer) handleResponse(message []byte) {
 	fields := appendTime(binary.BigEndian.AppendUint32(bytes.Clone(s.dialSecret[:]), s.handshakeNumber), e.now())
 	acceptorIndex := binary.BigEndian.Uint32(payload)
 	confirmation, send, receive, err := d.state.WriteMessage(
-		appendPrefix(nil, packetConfirmation, acceptorIndex), append(fields, e.config.Credentials.Certificate.Marshal()...))
+		appendPrefix(nil, packetConfirmation, acceptorIndex),
+		append(fields, e.config.Credentials.Certificate.Marshal()...))
 	if err != nil {
 		d.reportRejection(err)
 		return

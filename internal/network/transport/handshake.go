@@ -31,7 +31,8 @@ func (e *Endpoint) newCipherSuite(static *ecdh.PrivateKey) noise.CipherSuite {
 	if stub := e.env.CryptographyStub; stub != nil {
 		return stub.NewCipherSuite(static.PublicKey().Bytes())
 	}
-	return noise.NewCipherSuite(&keyAgreement{DHFunc: noise.DH25519, static: static}, noise.CipherAESGCM, noise.HashSHA256)
+	return noise.NewCipherSuite(&keyAgreement{DHFunc: noise.DH25519, static: static},
+		noise.CipherAESGCM, noise.HashSHA256)
 }
 
 // keyAgreement is noise.DH25519 for one handshake, with the private keys kept in parsed form.

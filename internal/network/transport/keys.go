@@ -76,7 +76,9 @@ func setNonce(nonce *[machine.NonceSize]byte, header []byte) {
 }
 
 // open decrypts datagram in place.
-func (k *sessionKeys) open(nonce *[machine.NonceSize]byte, datagram []byte) (counter uint32, plaintext []byte, err error) {
+func (k *sessionKeys) open(
+	nonce *[machine.NonceSize]byte, datagram []byte,
+) (counter uint32, plaintext []byte, err error) {
 	header, ciphertext := datagram[:dataHeaderSize], datagram[dataHeaderSize:]
 	setNonce(nonce, header)
 	plaintext, err = k.receiveCipher.Open(ciphertext[:0], nonce[:], ciphertext, header)

@@ -39,7 +39,7 @@ const (
 	dataHeaderSize      = prefixSize + counterSize
 	clockRecordSize     = 3 * timeSize
 	maxRecordHeaderSize = 3
-	// maxUnsealedSize leaves room for a clock record in every datagram.
+	// maxUnsealedSize leaves capacity for a clock record in every datagram.
 	maxUnsealedSize = machine.MaxDatagramSize - clockRecordSize - authTagSize
 
 	versionOffset   = prefixSize

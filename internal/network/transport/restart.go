@@ -45,7 +45,8 @@ func (e *Endpoint) sendHints(entries []byte) {
 	size := min(len(entries), hintsPerRound*sessionListEntrySize)
 	e.env.Scheduler.AfterFunc(hintInterval, func() {
 		for entry := range slices.Chunk(entries[:size], sessionListEntrySize) {
-			address := netip.AddrPortFrom(netip.AddrFrom16([16]byte(entry)).Unmap(), binary.BigEndian.Uint16(entry[16:]))
+			address := netip.AddrPortFrom(netip.AddrFrom16([16]byte(entry)).Unmap(),
+				binary.BigEndian.Uint16(entry[16:]))
 			e.sendDatagram(address, appendPrefix(nil, packetUnknownSession, binary.BigEndian.Uint32(entry[18:])))
 		}
 		if size < len(entries) {

@@ -57,7 +57,8 @@ type Stats struct {
 	// DatagramsTimed counts the received ones with a send time, and DatagramsDelayed those of them that
 	// took queueingDelay longer than the fastest one of their session.
 	DatagramsTimed, DatagramsDelayed uint64
-	// BulkFragments counts the fragments of wire.Kind.IsBulk messages, sent plus received. Nearly each fills a datagram.
+	// BulkFragments counts the fragments of wire.Kind.IsBulk messages, sent plus received.
+	// Nearly each fills a datagram.
 	BulkFragments uint64
 	BytesSent     uint64
 	BytesReceived uint64

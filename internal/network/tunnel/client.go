@@ -54,7 +54,9 @@ func NewClient(ctx context.Context) *Client {
 func (c *Client) Run(baseURL string, receive func(datagram []byte)) error {
 	defer c.abort()
 	//nolint:bodyclose // The WebSocket library owns the body.
-	connection, _, err := websocket.Dial(c.aborted, strings.TrimRight(baseURL, "/")+Path, &websocket.DialOptions{HTTPClient: httpClient()})
+	connection, _, err := websocket.Dial(c.aborted, strings.TrimRight(baseURL, "/")+Path, &websocket.DialOptions{
+		HTTPClient: httpClient(),
+	})
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,9 @@ func (h *Handler) addAlarmRoutes() {
 		if err != nil {
 			return nil, err
 		}
-		return awaitValue(r, func(done func([]alarm.Info)) { done(h.config.Operations.Alarms.ListAlarms(includesAcknowledged)) })
+		return awaitValue(r, func(done func([]alarm.Info)) {
+			done(h.config.Operations.Alarms.ListAlarms(includesAcknowledged))
+		})
 	})
 	h.route("POST "+acknowledgeAlarmPath, role, withBody(func(r *request, seen AlarmReference) (any, error) {
 		return await(r, func(done func(alarm.Info, error)) {
@@ -45,8 +47,11 @@ func (h *Handler) addAlarmRoutes() {
 			h.config.Operations.Alarms.AcknowledgeAlarm(r.caller, key, seen.Sequence, done)
 		})
 	}))
-	h.route("POST "+importAlarmsPath, identity.RoleOperator, withBody(func(r *request, alarms []alarm.Info) (any, error) {
-		return noContent{}, awaitError(r, func(done func(error)) { h.config.Operations.Alarms.ImportAlarms(alarms, done) })
+	h.route("POST "+
+		importAlarmsPath, identity.RoleOperator, withBody(func(r *request, alarms []alarm.Info) (any, error) {
+		return noContent{}, awaitError(r, func(done func(error)) {
+			h.config.Operations.Alarms.ImportAlarms(alarms, done)
+		})
 	}))
 	h.route("POST "+groupsPath+"/{name}/acknowledge-emergency", role, h.acknowledgeGroup)
 }
@@ -73,7 +78,8 @@ func (h *Handler) acknowledgeGroup(r *request) (any, error) {
 
 // ListAlarms returns the unacknowledged alarms, and optionally the acknowledged ones, oldest first.
 func (c *Client) ListAlarms(ctx context.Context, includesAcknowledged bool) ([]alarm.Info, error) {
-	return callForResult[[]alarm.Info](ctx, c, http.MethodGet, alarmsPath+"?all="+strconv.FormatBool(includesAcknowledged), nil)
+	return callForResult[[]alarm.Info](ctx, c, http.MethodGet,
+		alarmsPath+"?all="+strconv.FormatBool(includesAcknowledged), nil)
 }
 
 // AcknowledgeAlarm acknowledges the presses that seen names. The result is still open after a later press.
@@ -89,5 +95,6 @@ func (c *Client) ImportAlarms(ctx context.Context, alarms json.RawMessage) error
 
 // AcknowledgeEmergency acknowledges the group's alarms that ShowGroup has returned to this caller.
 func (c *Client) AcknowledgeEmergency(ctx context.Context, group string) (GroupAcknowledgement, error) {
-	return callForResult[GroupAcknowledgement](ctx, c, http.MethodPost, joinPath(groupsPath, group)+"/acknowledge-emergency", nil)
+	return callForResult[GroupAcknowledgement](ctx, c, http.MethodPost,
+		joinPath(groupsPath, group)+"/acknowledge-emergency", nil)
 }

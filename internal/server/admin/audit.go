@@ -25,7 +25,8 @@ const (
 func (h *Handler) addAuditRoutes() {
 	h.route("GET "+auditPath, identity.RoleOperator, h.listAudit)
 	h.route("POST "+auditPath, identity.RoleOperator, withBody(func(r *request, entries []audit.Entry) (any, error) {
-		if err := awaitError(r, func(done func(error)) { h.config.Operations.Archive.Import(entries, done) }); err != nil {
+		importEntries := func(done func(error)) { h.config.Operations.Archive.Import(entries, done) }
+		if err := awaitError(r, importEntries); err != nil {
 			return nil, err
 		}
 		return noContent{}, h.recordAudit(r, "audit.import", "", strconv.Itoa(len(entries))+" entries")
@@ -40,7 +41,9 @@ func (h *Handler) recordAudit(r *request, action, target, detail string) error {
 
 func (h *Handler) listAudit(r *request) (any, error) {
 	limit, limitErr := parseParameter(r, "limit", strconv.Atoi)
-	since, sinceErr := parseParameter(r, "since", func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) })
+	since, sinceErr := parseParameter(r, "since", func(text string) (time.Time, error) {
+		return time.Parse(time.RFC3339, text)
+	})
 	before, beforeErr := parseParameter(r, "before", audit.ParseID)
 	if err := cmp.Or(limitErr, sinceErr, beforeErr); err != nil {
 		return nil, err

@@ -40,7 +40,8 @@ type submitFunc[Change any] func(actor string, changes []Change, done func([]dir
 
 func checkBatchSize(changeCount int) error {
 	if changeCount > MaxBatchSize {
-		return httpapi.NewError(http.StatusBadRequest, "batch has %d changes, the limit is %d", changeCount, MaxBatchSize)
+		return httpapi.NewError(http.StatusBadRequest, "batch has %d changes, the limit is %d",
+			changeCount, MaxBatchSize)
 	}
 	return nil
 }
@@ -75,7 +76,9 @@ func takeResult(results []ChangeResult, err error) (ChangeResult, error) {
 
 // postChanges sends a batch, and repeats up to retryCount times the changes whose range did not
 // answer. The server's own timeout spaces the attempts.
-func postChanges[Change any](ctx context.Context, c *Client, path string, changes []Change, retryCount int) ([]ChangeResult, error) {
+func postChanges[Change any](
+	ctx context.Context, c *Client, path string, changes []Change, retryCount int,
+) ([]ChangeResult, error) {
 	results, err := callForResult[[]ChangeResult](ctx, c, http.MethodPost, path, changes)
 	if err != nil {
 		return nil, err

@@ -40,7 +40,9 @@ func NewClient(config ClientConfig) (*Client, error) {
 }
 
 // callForResult is Call with a typed response.
-func callForResult[Output any](ctx context.Context, c *Client, method, path string, input any) (output Output, err error) {
+func callForResult[Output any](
+	ctx context.Context, c *Client, method, path string, input any,
+) (output Output, err error) {
 	err = c.Call(ctx, method, path, input, &output)
 	return output, err
 }

@@ -39,7 +39,8 @@ func (h *Handler) enrollHandset(r *request, body httpapi.CertificateRequest) (an
 func requireOwnKey(serve serveFunc) serveFunc {
 	return func(r *request) (any, error) {
 		if r.caller.IsServer() {
-			return nil, httpapi.NewError(http.StatusForbidden, "%q is a server; only handset certificates are renewed here", r.caller.Name)
+			return nil, httpapi.NewError(http.StatusForbidden,
+				"%q is a server; only handset certificates are renewed here", r.caller.Name)
 		}
 		if !r.isSignedByKey {
 			return nil, r.refuseToken("a renewal needs a token that the handset's own key signed for this request; use `ringtalk renew`")
@@ -68,9 +69,12 @@ func (c *Client) RevokeOwnCertificates(ctx context.Context) (validFrom time.Time
 	return response.ValidFrom, err
 }
 
-func (h *Handler) issueCertificate(r *request, publicKey []byte, approve func(done func(directory.Approval, error))) (any, error) {
+func (h *Handler) issueCertificate(
+	r *request, publicKey []byte, approve func(done func(directory.Approval, error)),
+) (any, error) {
 	if expectedSize := len(identity.PublicKey{}); len(publicKey) != expectedSize {
-		return nil, httpapi.NewError(http.StatusBadRequest, "public_key has %d bytes, expected %d", len(publicKey), expectedSize)
+		return nil, httpapi.NewError(http.StatusBadRequest, "public_key has %d bytes, expected %d",
+			len(publicKey), expectedSize)
 	}
 	issued, err := await(r, func(done func(httpapi.CertificateResponse, error)) {
 		h.config.Operations.IssueCertificate(identity.PublicKey(publicKey), approve, done)

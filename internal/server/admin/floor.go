@@ -36,7 +36,9 @@ func (h *Handler) addFloorRoutes() {
 		})
 	})
 	h.route("GET "+groupPath+"/tree", role, func(r *request) (any, error) {
-		return awaitValue(r, func(done func(operations.GroupStatus)) { h.config.Operations.FetchGroupTree(r.PathValue("name"), done) })
+		return awaitValue(r, func(done func(operations.GroupStatus)) {
+			h.config.Operations.FetchGroupTree(r.PathValue("name"), done)
+		})
 	})
 	h.route("POST "+groupPath+"/revoke-holder", role, withBody(h.revokeHolder))
 }
@@ -74,5 +76,6 @@ func (c *Client) ShowGroupTree(ctx context.Context, name string) (operations.Gro
 
 // RevokeHolder ends the hold with token. It has no effect if that hold has ended.
 func (c *Client) RevokeHolder(ctx context.Context, group string, token uint64) (RevokeResult, error) {
-	return callForResult[RevokeResult](ctx, c, http.MethodPost, joinPath(groupsPath, group)+"/revoke-holder", revokeRequest{Token: token})
+	return callForResult[RevokeResult](ctx, c, http.MethodPost,
+		joinPath(groupsPath, group)+"/revoke-holder", revokeRequest{Token: token})
 }

@@ -24,9 +24,10 @@ func (h *Handler) addGroupRoutes() {
 	h.routeWrite("DELETE "+groupPath, role, func(r *request) (any, error) {
 		return h.changeGroup(r, directory.GroupChange{Mode: directory.ModeDelete})
 	})
-	h.routeWrite("POST "+groupChangesPath, role, withBody(func(r *request, changes []directory.GroupChange) (any, error) {
-		return h.changeGroups(r, changes)
-	}))
+	h.routeWrite("POST "+groupChangesPath, role,
+		withBody(func(r *request, changes []directory.GroupChange) (any, error) {
+			return h.changeGroups(r, changes)
+		}))
 }
 
 func (h *Handler) listGroups(r *request) (any, error) {
@@ -35,7 +36,9 @@ func (h *Handler) listGroups(r *request) (any, error) {
 		return nil, err
 	}
 	return serveListing(r, func(index int) (page[directory.GroupInfo], error) {
-		encoded, err := await(r, func(done func(directory.Page, error)) { h.config.Directory.FetchGroupPage(index, withMembers, done) })
+		encoded, err := await(r, func(done func(directory.Page, error)) {
+			h.config.Directory.FetchGroupPage(index, withMembers, done)
+		})
 		groups, decodeErr := encoded.DecodeGroups()
 		return page[directory.GroupInfo]{groups, encoded.Count}, cmp.Or(err, decodeErr)
 	}, getGroupName)
@@ -48,7 +51,9 @@ func (h *Handler) getGroup(r *request) (any, error) {
 }
 
 func (h *Handler) fetchGroup(r *request, name string, withMembers bool) (directory.GroupInfo, error) {
-	encoded, err := await(r, func(done func(directory.Page, error)) { h.config.Directory.FetchSingleGroup(name, withMembers, done) })
+	encoded, err := await(r, func(done func(directory.Page, error)) {
+		h.config.Directory.FetchSingleGroup(name, withMembers, done)
+	})
 	if err != nil {
 		return directory.GroupInfo{}, err
 	}
@@ -94,7 +99,9 @@ func (c *Client) ChangeGroup(ctx context.Context, change directory.GroupChange) 
 
 // AddMembers adds handsets with default permissions to an existing group.
 func (c *Client) AddMembers(ctx context.Context, group string, handsets ...string) error {
-	return c.ChangeGroup(ctx, directory.GroupChange{Mode: directory.ModeUpdate, Name: group, Members: directory.NewMembers(handsets...)})
+	return c.ChangeGroup(ctx, directory.GroupChange{
+		Mode: directory.ModeUpdate, Name: group, Members: directory.NewMembers(handsets...),
+	})
 }
 
 // DeleteGroup deletes a group.

@@ -146,7 +146,8 @@ func (l requestLimit) admit(r *request, serve serveFunc) (any, error) {
 	case l.slots <- struct{}{}:
 		defer func() { <-l.slots }()
 	default:
-		return nil, httpapi.NewError(http.StatusTooManyRequests, "%d requests are in progress; retry later", cap(l.slots))
+		return nil, httpapi.NewError(http.StatusTooManyRequests,
+			"%d requests are in progress; retry later", cap(l.slots))
 	}
 	if err := cmp.Or(r.readBody(l.maxBodySize), r.checkRepeatedParameters()); err != nil {
 		return nil, err
@@ -159,7 +160,10 @@ func (h *Handler) logRequest(r *request, status int, err error) {
 	if r.Method == http.MethodGet && status != http.StatusUnauthorized && status != http.StatusForbidden {
 		level = slog.LevelDebug
 	}
-	attributes := []any{"actor", r.caller.Name, "method", r.Method, "path", r.URL.Path, "status", status, "remote_address", r.RemoteAddr}
+	attributes := []any{
+		"actor", r.caller.Name, "method", r.Method,
+		"path", r.URL.Path, "status", status, "remote_address", r.RemoteAddr,
+	}
 	if err != nil {
 		attributes = append(attributes, "error", err)
 	}

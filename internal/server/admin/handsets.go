@@ -36,9 +36,10 @@ func (h *Handler) addHandsetRoutes() {
 		return h.changeHandset(r, directory.HandsetChange{Mode: directory.ModeDelete})
 	})
 	h.route("GET "+displayNamesPath, identity.RoleCrew, h.listDisplayNames)
-	h.routeWrite("POST "+handsetChangesPath, identity.RoleOperator, withBody(func(r *request, changes []directory.HandsetChange) (any, error) {
-		return h.changeHandsets(r, changes)
-	}))
+	h.routeWrite("POST "+handsetChangesPath, identity.RoleOperator,
+		withBody(func(r *request, changes []directory.HandsetChange) (any, error) {
+			return h.changeHandsets(r, changes)
+		}))
 }
 
 func getHandsetName(handset Handset) string { return handset.Name }
@@ -51,7 +52,9 @@ func (h *Handler) listHandsets(r *request) (any, error) {
 			return page[Handset]{}, err
 		}
 		records, err := encoded.DecodeHandsets()
-		presence, presenceErr := awaitValue(r, func(done func(directory.Presence)) { service.FetchPagePresence(index, done) })
+		presence, presenceErr := awaitValue(r, func(done func(directory.Presence)) {
+			service.FetchPagePresence(index, done)
+		})
 		handsets := make([]Handset, len(records))
 		for index, record := range records {
 			handsets[index] = Handset{HandsetInfo: record, IsConnected: presence.Contains(record.Name)}
@@ -65,7 +68,9 @@ func (h *Handler) getHandset(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	presence, err := awaitValue(r, func(done func(directory.Presence)) { h.config.Directory.FetchHandsetPresence(record.Name, done) })
+	presence, err := awaitValue(r, func(done func(directory.Presence)) {
+		h.config.Directory.FetchHandsetPresence(record.Name, done)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -90,9 +95,11 @@ func (h *Handler) changeHandset(r *request, change directory.HandsetChange) (any
 func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) ([]ChangeResult, error) {
 	for _, change := range changes {
 		isDemotion := change.Role != "" && change.Role != identity.RoleOperator.String()
-		endsAccess := change.Mode == directory.ModeRevoke || change.Mode == directory.ModeDelete || change.ExpiresAt != nil && !change.ExpiresAt.IsZero()
+		setsExpiry := change.ExpiresAt != nil && !change.ExpiresAt.IsZero()
+		endsAccess := change.Mode == directory.ModeRevoke || change.Mode == directory.ModeDelete || setsExpiry
 		if change.Name == r.caller.Name && (isDemotion || endsAccess) {
-			return nil, httpapi.NewError(http.StatusConflict, "operator %q cannot revoke, delete or demote itself, or set its own expiry; another operator can", change.Name)
+			return nil, httpapi.NewError(http.StatusConflict,
+				"operator %q cannot revoke, delete or demote itself, or set its own expiry; another operator can", change.Name)
 		}
 	}
 	return applyChanges(r, h.config.Directory.ChangeHandsets, changes)
@@ -101,7 +108,8 @@ func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) 
 func (h *Handler) listDisplayNames(r *request) (any, error) {
 	names := r.URL.Query()["name"]
 	if len(names) > maxDisplayNameCount {
-		return nil, httpapi.NewError(http.StatusBadRequest, "request has %d names, the limit is %d", len(names), maxDisplayNameCount)
+		return nil, httpapi.NewError(http.StatusBadRequest, "request has %d names, the limit is %d",
+			len(names), maxDisplayNameCount)
 	}
 	return awaitValue(r, func(done func(map[string]string)) { h.config.Directory.FetchDisplayNames(names, done) })
 }

@@ -23,10 +23,11 @@ func (h *Handler) addIncidentRoutes() {
 	h.routeWrite("POST "+incidentsPath, role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
 		return h.changeIncident(r, spec, h.config.Directory.OpenIncident)
 	}))
-	h.routeWrite("POST "+incidentPath+"/members", role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
-		spec.Name = r.PathValue("name")
-		return h.changeIncident(r, spec, h.config.Directory.ExtendIncident)
-	}))
+	h.routeWrite("POST "+incidentPath+"/members", role,
+		withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
+			spec.Name = r.PathValue("name")
+			return h.changeIncident(r, spec, h.config.Directory.ExtendIncident)
+		}))
 	h.route("GET "+incidentsPath, role, func(r *request) (any, error) {
 		return awaitValue(r, h.config.Directory.ListIncidents)
 	})
@@ -40,7 +41,8 @@ func (h *Handler) addIncidentRoutes() {
 
 // changeIncident applies spec, and waits as the request says for the members to be reached.
 func (h *Handler) changeIncident(
-	r *request, spec directory.IncidentSpec, apply func(string, directory.IncidentSpec, func(directory.IncidentChange, error)),
+	r *request, spec directory.IncidentSpec,
+	apply func(string, directory.IncidentSpec, func(directory.IncidentChange, error)),
 ) (any, error) {
 	wait, err := parseParameter(r, "wait", time.ParseDuration)
 	if err != nil {

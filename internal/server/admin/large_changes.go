@@ -25,8 +25,10 @@ func countMembers(change directory.GroupChange) int {
 func BatchGroupChanges(changes []directory.GroupChange) (batches [][]directory.GroupChange) {
 	for len(changes) > 0 {
 		count, memberCount := 1, countMembers(changes[0])
-		for ; count < min(len(changes), MaxBatchSize) && memberCount+countMembers(changes[count]) <= maxBatchMembers; count++ {
-			memberCount += countMembers(changes[count])
+		for ; count < min(len(changes), MaxBatchSize); count++ {
+			if memberCount += countMembers(changes[count]); memberCount > maxBatchMembers {
+				break
+			}
 		}
 		batches, changes = append(batches, changes[:count]), changes[count:]
 	}
@@ -116,7 +118,9 @@ func splitChange(change directory.GroupChange, current directory.GroupInfo) ([]d
 		first.MaxBurstMillis = cmp.Or(change.MaxBurstMillis, int(directory.DefaultMaxBurst.Milliseconds()))
 	}
 	parts := []directory.GroupChange{first}
-	next := directory.GroupChange{Mode: directory.ModeUpdate, Name: change.Name, IsIncident: change.IsIncident, IsImport: change.IsImport}
+	next := directory.GroupChange{
+		Mode: directory.ModeUpdate, Name: change.Name, IsIncident: change.IsIncident, IsImport: change.IsImport,
+	}
 	for next.RemovedMembers = range slices.Chunk(removed, maxBatchMembers) {
 		parts = append(parts, next)
 	}

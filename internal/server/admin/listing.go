@@ -28,7 +28,9 @@ func sortByName[Item any](items []Item, getName func(Item) string) []Item {
 }
 
 // serveListing returns the requested page or, without that parameter, the items of all pages.
-func serveListing[Item any](r *request, fetchPage func(index int) (page[Item], error), getName func(Item) string) (any, error) {
+func serveListing[Item any](
+	r *request, fetchPage func(index int) (page[Item], error), getName func(Item) string,
+) (any, error) {
 	index, err := parseParameter(r, "page", strconv.Atoi)
 	if err != nil {
 		return nil, err
@@ -50,7 +52,9 @@ func serveListing[Item any](r *request, fetchPage func(index int) (page[Item], e
 }
 
 // fetchListing reads all pages of a listing, and returns their items sorted by name.
-func fetchListing[Item any](ctx context.Context, c *Client, path string, query url.Values, getName func(Item) string) ([]Item, error) {
+func fetchListing[Item any](
+	ctx context.Context, c *Client, path string, query url.Values, getName func(Item) string,
+) ([]Item, error) {
 	first, err := fetchPage[Item](ctx, c, path, query, 0)
 	if err != nil {
 		return nil, err
@@ -64,7 +68,8 @@ func fetchListing[Item any](ctx context.Context, c *Client, path string, query u
 		group.Go(func() error {
 			next, err := fetchPage[Item](ctx, c, path, query, index)
 			pages[index] = next.Items
-			c.ReportProgress("read", 1+int(fetchedCount.Add(1)), len(pages), "pages of "+strings.TrimPrefix(path, "/v1/"))
+			c.ReportProgress("read", 1+int(fetchedCount.Add(1)),
+				len(pages), "pages of "+strings.TrimPrefix(path, "/v1/"))
 			return err
 		})
 	}
@@ -75,5 +80,6 @@ func fetchListing[Item any](ctx context.Context, c *Client, path string, query u
 }
 
 func fetchPage[Item any](ctx context.Context, c *Client, path string, query url.Values, index int) (page[Item], error) {
-	return callForResult[page[Item]](ctx, c, http.MethodGet, fmt.Sprint(path, "?page=", index, "&", query.Encode()), nil)
+	return callForResult[page[Item]](ctx, c, http.MethodGet,
+		fmt.Sprint(path, "?page=", index, "&", query.Encode()), nil)
 }

@@ -22,7 +22,9 @@ func (h *Handler) addRangeRoutes() {
 	const rangePath, role = rangesPath + "/{id}", identity.RoleOperator
 	h.route("GET "+rangePath+"/snapshot", role, h.withRange(h.exportRange))
 	// The body is a JSON string in base64.
-	snapshotLimit := requestLimit{h.adminLimit.slots, int64(base64.StdEncoding.EncodedLen(replica.MaxCommandSize) + len(`""`))}
+	snapshotLimit := requestLimit{
+		h.adminLimit.slots, int64(base64.StdEncoding.EncodedLen(replica.MaxCommandSize) + len(`""`)),
+	}
 	h.routeWithLimit("PUT "+rangePath+"/snapshot", role, snapshotLimit, h.confirmRole(role, h.withRange(h.importRange)))
 	h.route("GET "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
 	h.route("POST "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
@@ -34,7 +36,8 @@ func (h *Handler) withRange(serve func(*request, wire.RangeID) (any, error)) ser
 		rangeCount := h.config.Operations.Overlay.RangeCount()
 		index, err := strconv.Atoi(r.PathValue("id"))
 		if err != nil || index < 0 || index >= rangeCount {
-			return nil, httpapi.NewError(http.StatusNotFound, "range is %q, expected 0 to %d", r.PathValue("id"), rangeCount-1)
+			return nil, httpapi.NewError(http.StatusNotFound, "range is %q, expected 0 to %d",
+				r.PathValue("id"), rangeCount-1)
 		}
 		return serve(r, wire.RangeID(index))
 	}
@@ -67,7 +70,8 @@ func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {
 	if err != nil || isDryRun {
 		return recovery, err
 	}
-	return recovery, h.recordAudit(r, "range.recover", fmt.Sprint("range ", rangeID), "lost "+strings.Join(recovery.Lost, ", "))
+	return recovery, h.recordAudit(r, "range.recover",
+		fmt.Sprint("range ", rangeID), "lost "+strings.Join(recovery.Lost, ", "))
 }
 
 func formatRangePath(rangeID wire.RangeID, resource string) string {

@@ -96,9 +96,10 @@ func (s recordingSource) Fetch(group string, token uint64) (recording.Recording,
 
 func (s recordingSource) FetchDeliveries(group string, token uint64) ([]recording.Delivery, error) {
 	entry := directory.AuditEntry{Action: "recording.delivery", Target: group, Detail: fmt.Sprint("token ", token)}
-	list, err := awaitAudited(s.request, entry, func(service *recording.Service, done func([]recording.Delivery, error)) {
-		service.FetchDeliveries(group, token, done)
-	})
+	list, err := awaitAudited(s.request, entry,
+		func(service *recording.Service, done func([]recording.Delivery, error)) {
+			service.FetchDeliveries(group, token, done)
+		})
 	if err != nil {
 		return nil, err
 	}

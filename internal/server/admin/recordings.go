@@ -41,7 +41,8 @@ type attachment struct {
 
 func (a attachment) send(writer http.ResponseWriter) error {
 	writer.Header().Set("Content-Type", a.contentType)
-	writer.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": a.name}))
+	writer.Header().Set("Content-Disposition",
+		mime.FormatMediaType("attachment", map[string]string{"filename": a.name}))
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
 	return a.write(writer)
@@ -94,7 +95,8 @@ func withToken(serve func(r *request, token uint64) (any, error)) serveFunc {
 	return func(r *request) (any, error) {
 		token, err := strconv.ParseUint(r.PathValue("token"), 10, 64)
 		if err != nil || token == 0 {
-			return nil, httpapi.NewError(http.StatusBadRequest, "token is %.30q, expected a positive integer", r.PathValue("token"))
+			return nil, httpapi.NewError(http.StatusBadRequest,
+				"token is %.30q, expected a positive integer", r.PathValue("token"))
 		}
 		return serve(r, token)
 	}
@@ -177,7 +179,9 @@ func (c *Client) FetchRecording(ctx context.Context, group string, token uint64)
 }
 
 // FetchDelivery returns whether handset heard a burst, or why not.
-func (c *Client) FetchDelivery(ctx context.Context, group string, token uint64, handset string) (recording.Delivery, error) {
+func (c *Client) FetchDelivery(
+	ctx context.Context, group string, token uint64, handset string,
+) (recording.Delivery, error) {
 	path := joinPath(formatBurstPath(group, token)+"/delivery", handset)
 	return callForResult[recording.Delivery](ctx, c, http.MethodGet, path, nil)
 }

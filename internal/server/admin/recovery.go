@@ -99,7 +99,9 @@ func (c *Client) requestRecovery(
 			recovery.Ranges, recovery.Lost = append(recovery.Ranges, *result), append(recovery.Lost, result.Lost...)
 		}
 	}
-	slices.SortStableFunc(recovery.Ranges, func(left, right operations.RangeRecovery) int { return cmp.Compare(left.Survivor, right.Survivor) })
+	slices.SortStableFunc(recovery.Ranges, func(left, right operations.RangeRecovery) int {
+		return cmp.Compare(left.Survivor, right.Survivor)
+	})
 	slices.Sort(recovery.Lost)
 	recovery.Lost = slices.Compact(recovery.Lost)
 	return recovery, err

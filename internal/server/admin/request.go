@@ -86,7 +86,8 @@ var listParameters = []string{"group", "name", "tag", "talker"}
 func (r *request) checkRepeatedParameters() error {
 	for name, values := range r.URL.Query() {
 		if len(values) > 1 && !slices.Contains(listParameters, name) {
-			return httpapi.NewError(http.StatusBadRequest, "query parameter %.40q has %d values, expected 1", name, len(values))
+			return httpapi.NewError(http.StatusBadRequest, "query parameter %.40q has %d values, expected 1",
+				name, len(values))
 		}
 	}
 	return nil
@@ -138,7 +139,8 @@ func awaitValue[T any](r *request, start func(done func(T))) (T, error) {
 func convertError(err error) *httpapi.Error {
 	converted := &httpapi.Error{Status: http.StatusServiceUnavailable, Message: err.Error()}
 	if refusal, isRefusal := errors.AsType[*directory.Error](err); isRefusal {
-		converted.Status, converted.Reason = cmp.Or(statusByCode[refusal.Code], converted.Status), string(refusal.Reason)
+		converted.Status = cmp.Or(statusByCode[refusal.Code], converted.Status)
+		converted.Reason = string(refusal.Reason)
 	} else if response, isResponse := errors.AsType[*httpapi.Error](err); isResponse {
 		converted.Status, converted.Reason = response.Status, response.Reason
 	}

@@ -39,7 +39,9 @@ func (h *Handler) addServerRoutes() {
 		return awaitValue(r, service.FetchStatus)
 	})
 	h.route("GET "+serverPath, identity.RoleDispatcher, func(r *request) (any, error) {
-		return await(r, func(done func(operations.ServerStatus, error)) { service.FetchServerStatus(r.PathValue("name"), done) })
+		return await(r, func(done func(operations.ServerStatus, error)) {
+			service.FetchServerStatus(r.PathValue("name"), done)
+		})
 	})
 	h.route("DELETE "+serverPath, identity.RoleOperator, h.removeServer)
 	h.route("PUT "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
@@ -61,7 +63,8 @@ func (h *Handler) removeServer(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return revocationResponse{validFrom.UTC()}, h.recordAudit(r, "server.remove", r.PathValue("name"), "certificates revoked")
+	return revocationResponse{validFrom.UTC()},
+		h.recordAudit(r, "server.remove", r.PathValue("name"), "certificates revoked")
 }
 
 func (h *Handler) setDraining(r *request) (any, error) {
@@ -72,12 +75,17 @@ func (h *Handler) setDraining(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return status, h.recordAudit(r, map[bool]string{true: "server.drain", false: "server.cancel_drain"}[isDraining], name, "")
+	action := "server.cancel_drain"
+	if isDraining {
+		action = "server.drain"
+	}
+	return status, h.recordAudit(r, action, name, "")
 }
 
 func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {
 	if h.config.SetIsolation == nil {
-		return nil, httpapi.NewError(http.StatusForbidden, "fault_injection is not enabled in the configuration of %s", h.config.Credentials.Name)
+		return nil, httpapi.NewError(http.StatusForbidden,
+			"fault_injection is not enabled in the configuration of %s", h.config.Credentials.Name)
 	}
 	return awaitValue(r, func(done func(noContent)) {
 		h.config.SetIsolation(isolation)
@@ -98,7 +106,8 @@ func (c *Client) GetServerStatus(ctx context.Context, name string) (operations.S
 // DrainServer starts a drain and waits until shutdown is safe. onProgress may be nil. The drain
 // continues if the wait ends early.
 func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(operations.ServerStatus)) error {
-	status, err := callForResult[operations.ServerStatus](ctx, c, http.MethodPut, joinPath(serversPath, name)+"/drain", nil)
+	status, err := callForResult[operations.ServerStatus](ctx, c,
+		http.MethodPut, joinPath(serversPath, name)+"/drain", nil)
 	for reachedAt := time.Now(); err == nil && !status.IsDrained; status, err = c.GetServerStatus(ctx, name) {
 		switch {
 		case !status.IsReachable && time.Since(reachedAt) > drainContactTimeout:

@@ -38,12 +38,18 @@ func (c *Checker) addAlarmRecord(record *history.Record) {
 
 // checkAlarms checks that every emergency press reaches every dispatcher in time (P6).
 func (a *analysis) checkAlarms(handsets map[string]*handsetHistory) {
-	senders := slices.SortedFunc(maps.Values(handsets), func(a, b *handsetHistory) int { return cmp.Compare(a.name, b.name) })
-	dispatchers := slices.DeleteFunc(slices.Clone(senders), func(candidate *handsetHistory) bool { return !candidate.isDispatcher })
+	senders := slices.SortedFunc(maps.Values(handsets), func(a, b *handsetHistory) int {
+		return cmp.Compare(a.name, b.name)
+	})
+	dispatchers := slices.DeleteFunc(slices.Clone(senders), func(candidate *handsetHistory) bool {
+		return !candidate.isDispatcher
+	})
 	for _, sender := range senders {
-		if missingCount := sender.alarms.pressCount - len(sender.alarms.raised); missingCount > 0 && len(dispatchers) > 0 {
+		missingCount := sender.alarms.pressCount - len(sender.alarms.raised)
+		if missingCount > 0 && len(dispatchers) > 0 {
 			a.report.LostAlarmCount += missingCount
-			a.addViolation(ruleLostAlarm, a.endTime, "%d emergency presses of handset %s raised no alarm", missingCount, sender.name)
+			a.addViolation(ruleLostAlarm, a.endTime,
+				"%d emergency presses of handset %s raised no alarm", missingCount, sender.name)
 		}
 		for _, raised := range sender.alarms.raised {
 			a.checkAlarm(sender, raised, dispatchers)

@@ -9,7 +9,8 @@ func (a *analysis) checkHolds(group *groupHistory) {
 	for _, hold := range group.holds[1:] {
 		if hold.grantTime+a.clockError < lastEnding.endTime {
 			a.addViolation(ruleOverlappingHolds, hold.grantTime, "%v got token %d while handset %s held token %d, from %v to %v",
-				hold, hold.token, lastEnding.handset.name, lastEnding.token, lastEnding.grantTime, min(lastEnding.endTime, a.endTime))
+				hold, hold.token, lastEnding.handset.name,
+				lastEnding.token, lastEnding.grantTime, min(lastEnding.endTime, a.endTime))
 		}
 		if hold.endTime > lastEnding.endTime {
 			lastEnding = hold

@@ -66,7 +66,8 @@ func (f *fault) isPending(lastPlayed, limit history.Time) bool {
 // A history does not name the servers or the relay of a path, so any of them may be.
 func (f *fault) canAffect(hold *request, listener *member) bool {
 	return len(f.handsets) == 0 || slices.ContainsFunc(f.handsets, func(target *handsetHistory) bool {
-		return target == hold.handset || target == listener.handset || (listener.usesRelay && hold.group.members[target] != nil)
+		return target == hold.handset || target == listener.handset ||
+			(listener.usesRelay && hold.group.members[target] != nil)
 	})
 }
 

@@ -43,7 +43,8 @@ func (g gap) appendPartsOutside(parts []gap, period interval) (extended []gap, i
 	if count == 0 {
 		first, count = first-1, 2
 	}
-	start := first + sort.Search(count, func(offset int) bool { return g.hold.getLatestCaptureTime(first+offset) >= period.start })
+	start := first +
+		sort.Search(count, func(offset int) bool { return g.hold.getLatestCaptureTime(first+offset) >= period.start })
 	end := first + sort.Search(count, func(offset int) bool { return g.hold.getCaptureTime(first+offset) > period.end })
 	if start >= end {
 		return append(parts, g), 0
@@ -66,7 +67,10 @@ func (a *analysis) findGaps(hold *request, runs []playRun) []gap {
 	var gaps []gap
 	nextSequence, previousEnd := 0, never
 	addGap := func(endSequence int, pause history.Time) {
-		found := gap{hold: hold, firstSequence: nextSequence, playedSequence: nextSequence - 1, lostCount: max(endSequence-nextSequence, 0)}
+		found := gap{
+			hold: hold, firstSequence: nextSequence,
+			playedSequence: nextSequence - 1, lostCount: max(endSequence-nextSequence, 0),
+		}
 		found.playedTime = previousEnd
 		if found.duration = max(pause, found.getLostAudio()); found.duration > 0 {
 			gaps = append(gaps, found)

@@ -48,14 +48,17 @@ func (l *lossAccount) chargeGap(gap gap) (isExplained bool) {
 	if gap.playedSequence >= 0 {
 		lastPlayed = gap.hold.getCaptureTime(gap.playedSequence)
 	}
-	firstPending := slices.IndexFunc(failures, func(failure *fault) bool { return failure.isPending(lastPlayed, period.end) })
+	firstPending := slices.IndexFunc(failures, func(failure *fault) bool {
+		return failure.isPending(lastPlayed, period.end)
+	})
 	// A change did not cause a gap whose first frame was overdue before the change began.
 	isPlanned := len(planned) > 0 && planned[0].Time <= period.start+history.MaxFrameDelay
 	switch {
 	case firstPending >= 0:
 		l.chargeFailures(gap, failures[firstPending:])
 	case isPlanned && gap.duration > maxPlannedGap:
-		l.addViolation(rulePlannedGap, period.start, "handset %s had %v during the %v", l.listener.handset.name, gap, planned[0])
+		l.addViolation(rulePlannedGap, period.start,
+			"handset %s had %v during the %v", l.listener.handset.name, gap, planned[0])
 	case len(failures) > 0:
 		l.chargeFailures(gap, failures[len(failures)-1:])
 	default:

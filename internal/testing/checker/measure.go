@@ -56,7 +56,8 @@ func (a *analysis) isMissedPress(request *request) bool {
 func (a *analysis) measureMissedPress(request *request) {
 	isForced := len(a.listRequestStalls(request)) > 0
 	for _, listener := range request.group.sortedMembers {
-		if listener.handset != request.handset && listener.isExpectedToHear(interval{request.pressTime, request.pressTime}) {
+		pressInstant := interval{request.pressTime, request.pressTime}
+		if listener.handset != request.handset && listener.isExpectedToHear(pressInstant) {
 			request.tallies.addCount(counterExpectedPairs, 1)
 			countHeldPair(counterHeldPairs, request, listener)
 			if isForced {
@@ -77,7 +78,8 @@ func (a *analysis) measureGrant(hold, previous *request) {
 	idleTime, wasSilent := -never, false
 	if previous != nil {
 		idleTime = previous.endTime + history.MaxFrameDelay
-		if wasSilent = previous.endReason == handset.ReasonOffline || previous.endReason == handset.ReasonLeaseExpired; wasSilent {
+		wasSilent = previous.endReason == handset.ReasonOffline || previous.endReason == handset.ReasonLeaseExpired
+		if wasSilent {
 			idleTime = previous.endTime + silentHolderTimeout
 		}
 	}
@@ -100,13 +102,15 @@ func (a *analysis) measureRuns(hold *request, listener *member, runs []playRun) 
 		hold.tallies.addCount(counterRelayedFrames, int(run.relayedFrames))
 		hold.tallies.addSample(latencyFrameDelay, run.maxDelay, run.countFrames())
 		if run.start <= a.loadEnd {
-			hold.tallies.addCount(counterFramesUnderLoad, min(run.countFrames(), int((a.loadEnd-run.start)/frameDuration)+1))
+			hold.tallies.addCount(counterFramesUnderLoad,
+				min(run.countFrames(), int((a.loadEnd-run.start)/frameDuration)+1))
 		}
 	}
 	captureEnd := hold.getCaptureTime(hold.frameCount)
 	for _, membership := range listener.memberships {
 		remainder := interval{membership.start, min(captureEnd, membership.end)}
-		if remainder.start <= hold.grantTime || remainder.start >= captureEnd || listener.handset.isOfflineDuring(remainder) {
+		isOutsideBurst := remainder.start <= hold.grantTime || remainder.start >= captureEnd
+		if isOutsideBurst || listener.handset.isOfflineDuring(remainder) {
 			continue
 		}
 		if index := slices.IndexFunc(runs, func(run playRun) bool { return run.start >= remainder.start }); index >= 0 {

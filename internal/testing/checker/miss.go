@@ -29,7 +29,8 @@ const maxLostRanges = 8
 
 func (m Miss) String() string {
 	return fmt.Sprintf("group %s request %s token %d at %v: missed by %d; %s: %s, lost %v of %d frames; fault: %s",
-		m.Group, m.Request, m.Token, m.Time, m.ListenerCount, m.Listener, m.Cause, m.LostRanges, m.FrameCount, cmp.Or(m.Fault, "none"))
+		m.Group, m.Request, m.Token, m.Time, m.ListenerCount,
+		m.Listener, m.Cause, m.LostRanges, m.FrameCount, cmp.Or(m.Fault, "none"))
 }
 
 // classifyLoss names the part of the burst that contains the largest of gaps.

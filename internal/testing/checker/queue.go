@@ -12,7 +12,8 @@ import (
 func (a *analysis) checkOutcome(request *request) {
 	switch {
 	case request.outcomeCount > 1:
-		a.addViolation(ruleMultipleOutcomes, request.getOutcomeTime(), "%v was granted or refused %d times", request, request.outcomeCount)
+		a.addViolation(ruleMultipleOutcomes, request.getOutcomeTime(),
+			"%v was granted or refused %d times", request, request.outcomeCount)
 	case request.outcomeCount == 0 && request.queueTime != never && a.canReceiveOutcome(request):
 		a.addViolation(ruleLostRequest, request.queueTime, "%v was acknowledged, but neither granted nor refused by the end of the history at %v",
 			request, a.endTime)
@@ -59,7 +60,8 @@ func (a *analysis) checkIdlePeriod(waiting *request, idle interval) {
 		return a.mayBeDisconnected(other, interval{other.pressTime, idle.end}) || a.mayBeRestricted(other)
 	})
 	if idle.end-idle.start > history.Time(leaseCount)*silentHolderTimeout {
-		a.addViolation(ruleIdleFloor, idle.start, "%v waited for %v while nobody held the floor", waiting, idle.end-idle.start)
+		a.addViolation(ruleIdleFloor, idle.start,
+			"%v waited for %v while nobody held the floor", waiting, idle.end-idle.start)
 	}
 }
 
@@ -72,11 +74,13 @@ func (a *analysis) checkQueueOrder(group *groupHistory) {
 			waiting, unseen = append(waiting, unseen[0]), unseen[1:]
 		}
 		waiting = slices.DeleteFunc(waiting, func(other *request) bool {
-			return other.queueTime == never || min(other.getOutcomeTime(), other.cancelTime) <= hold.grantTime+a.clockError
+			return other.queueTime == never ||
+				min(other.getOutcomeTime(), other.cancelTime) <= hold.grantTime+a.clockError
 		})
 		for _, other := range waiting {
 			// The turn of a disconnected requester can pass without a record.
-			mayHaveExpired := other.grantTime == never && a.mayBeDisconnected(other, interval{other.pressTime, hold.grantTime})
+			mayHaveExpired := other.grantTime == never &&
+				a.mayBeDisconnected(other, interval{other.pressTime, hold.grantTime})
 			mayHaveLostTurn := mayHaveExpired || other.refusalReason == handset.ReasonPreempted
 			isOvertaken := !mayHaveLostTurn && a.isAhead(other, hold, group.getPreviousHold(index))
 			if isOvertaken && !a.mayBeRestricted(other, history.ActionRevokeHold) {

@@ -5,7 +5,8 @@ func (a *analysis) checkAnswer(request *request) {
 	wait := interval{request.pressTime, min(request.getAnswerTime(), request.cancelTime, a.endTime)}
 	deadline := wait.start + answerTimeout
 	if wait.end > deadline && !request.handset.isOfflineDuring(interval{wait.start, deadline}) {
-		a.addViolation(ruleLateAnswer, deadline, "%v had no answer for %v; the limit is %v", request, wait.end-wait.start, answerTimeout)
+		a.addViolation(ruleLateAnswer, deadline,
+			"%v had no answer for %v; the limit is %v", request, wait.end-wait.start, answerTimeout)
 	}
 	acceptTime := min(request.queueTime, request.grantTime)
 	for _, loss := range request.group.quorumLosses {

@@ -32,7 +32,8 @@ func (a *analysis) checkMaxBurst(hold *request) {
 			restarts = append(restarts, interval{fault.EndTime, fault.EndTime + electionAllowance})
 		}
 	}
-	deadline := findFreePeriod(restarts, max(held.start, group.limitsTime-group.maxBurst), group.maxBurst+maxBurstExcess).end
+	deadline := findFreePeriod(restarts, max(held.start, group.limitsTime-group.maxBurst),
+		group.maxBurst+maxBurstExcess).end
 	if held.end > deadline {
 		a.addViolation(ruleMaxBurst, deadline, "%v held token %d for %v; the maximum burst is %v",
 			hold, hold.token, held.end-held.start, group.maxBurst)

@@ -21,7 +21,8 @@ func (a *analysis) checkRecoveries(group *groupHistory, listener *member) {
 		case hold == nil:
 			a.addViolation(rulePartialRecovery, recovered.time, "handset %s recovered token %d of group %s, which was never granted",
 				listener.handset.name, recovered.token, group.name)
-		case recovered.frameCount > hold.frameCount, recovered.frameCount < hold.frameCount && !a.hasTalkerDeparted(hold):
+		case recovered.frameCount > hold.frameCount,
+			recovered.frameCount < hold.frameCount && !a.hasTalkerDeparted(hold):
 			a.addViolation(rulePartialRecovery, recovered.time, "handset %s recovered %d frames of token %d in group %s, which has %d",
 				listener.handset.name, recovered.frameCount, recovered.token, group.name, hold.frameCount)
 		}
@@ -48,9 +49,11 @@ func (a *analysis) checkCatchUp(hold *request, listener *member) {
 	}
 	if recoveryTime != never {
 		listOutages := func(target *handsetHistory) []interval {
-			return append(a.listStalls(target, interval{hold.endTime, hold.endTime}, history.MaxFrameDelay), target.offline...)
+			return append(a.listStalls(target, interval{hold.endTime, hold.endTime}, history.MaxFrameDelay),
+				target.offline...)
 		}
-		start := findFreePeriod(slices.Concat(listOutages(hold.handset), listOutages(listener.handset)), hold.endTime, 0).start
+		start := findFreePeriod(slices.Concat(listOutages(hold.handset), listOutages(listener.handset)),
+			hold.endTime, 0).start
 		if start > recoveryTime { // The servers had the burst, so the talker's link was not needed.
 			start = findFreePeriod(listOutages(listener.handset), hold.endTime, 0).start
 		}
@@ -78,6 +81,8 @@ func (a *analysis) checkCatchUp(hold *request, listener *member) {
 // online for joinAllowance since it asked to join.
 func (m *member) hasJoinedFor(capture interval) bool {
 	return slices.ContainsFunc(m.memberships, func(membership interval) bool {
-		return capture.isWithin(interval{findFreePeriod(m.handset.offline, membership.start, joinAllowance).end, membership.end})
+		return capture.isWithin(interval{
+			findFreePeriod(m.handset.offline, membership.start, joinAllowance).end, membership.end,
+		})
 	})
 }

@@ -8,7 +8,7 @@ import (
 	"ringtalk/internal/testing/history"
 )
 
-// Report is the verdict on a history and the figures that follow from it.
+// Report is the result of checking a history and the figures that follow from it.
 type Report struct {
 	// Violations maps each of "P1" to "P8", and "other" if it has any, to a count.
 	Violations       map[string]int `json:"violations"`
@@ -70,7 +70,7 @@ type Figures struct {
 	ReleaseToGrant   Distribution         `json:"release_to_grant_ms"`
 	EmergencyToGrant Distribution         `json:"emergency_to_grant_ms"`
 	JoinToAudio      Distribution         `json:"join_to_audio_ms"`
-	FrameDelay       Distribution         `json:"frame_delay_ms"` // Each frame counts with the maximum of its play record.
+	FrameDelay       Distribution         `json:"frame_delay_ms"` // A frame counts with its play record's maximum.
 	MaxGap           ByFaultKind[float64] `json:"max_gap_ms"`
 
 	// ExpectedFrames and LostFrames cover the expected pairs.
@@ -125,7 +125,9 @@ func (a *analysis) finishReport(duration time.Duration) {
 	report.FaultPeriods, report.FaultWindows = periods, a.faultWindows.computeFigures(length)
 	report.RelayShare = computeRatio(report.Incident.RelayedFrames, float64(report.Incident.ListenerFrames))
 	slices.SortStableFunc(report.ViolationSamples, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
-	slices.SortStableFunc(report.MissSamples, func(a, b *Miss) int { return cmp.Compare(b.ListenerCount, a.ListenerCount) })
+	slices.SortStableFunc(report.MissSamples, func(a, b *Miss) int {
+		return cmp.Compare(b.ListenerCount, a.ListenerCount)
+	})
 	report.MissSamples = report.MissSamples[:min(len(report.MissSamples), maxMissSamples)]
 }
 

@@ -80,7 +80,10 @@ func (r *request) getLatestCaptureTime(sequence int) history.Time {
 
 func (c *Checker) addRequestRecord(record *history.Record) {
 	entry := getOrCreate(c.requests, record.Request, func() *request {
-		return &request{id: record.Request, queueTime: never, cancelTime: never, refusalTime: never, grantTime: never, endTime: never}
+		return &request{
+			id: record.Request, queueTime: never, cancelTime: never,
+			refusalTime: never, grantTime: never, endTime: never,
+		}
 	})
 	switch record.Type {
 	case history.TypeRequest:
@@ -96,7 +99,8 @@ func (c *Checker) addRequestRecord(record *history.Record) {
 		entry.refusalTime, entry.refusalReason = record.Time, handset.Reason(record.Reason)
 	case history.TypeGranted:
 		entry.outcomeCount++
-		entry.grantTime, entry.token, entry.captureTime = record.Time, record.Token, cmp.Or(record.CaptureTime, record.Time)
+		entry.grantTime, entry.token = record.Time, record.Token
+		entry.captureTime = cmp.Or(record.CaptureTime, record.Time)
 	case history.TypeFloorEnd:
 		entry.endTime, entry.endReason, entry.frameCount = record.Time, handset.Reason(record.Reason), record.FrameCount
 	}

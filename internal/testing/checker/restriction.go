@@ -43,7 +43,8 @@ func (a *analysis) checkExclusions(group *groupHistory, removed *member) {
 		if forbidden.start > forbidden.end {
 			continue
 		}
-		if index := slices.IndexFunc(removed.runs, func(run playRun) bool { return run.overlaps(forbidden) }); index >= 0 {
+		isForbidden := func(run playRun) bool { return run.overlaps(forbidden) }
+		if index := slices.IndexFunc(removed.runs, isForbidden); index >= 0 {
 			run := &removed.runs[index]
 			a.addViolation(ruleRemovedListener, run.end, "handset %s played token %d of group %s, although its removal was confirmed at %v",
 				removed.handset.name, run.token, group.name, exclusion.start)

@@ -10,7 +10,7 @@ import (
 // maxSummaryMisses is the number of miss samples in a summary. The JSON report has more.
 const maxSummaryMisses = 5
 
-// FormatSummary returns the verdict and the main figures as lines of text.
+// FormatSummary returns the violations and the main figures as lines of text.
 func (r *Report) FormatSummary() string {
 	var summary strings.Builder
 	addLine := func(label, format string, arguments ...any) {
@@ -60,8 +60,10 @@ func (r *Report) FormatSummary() string {
 		addDistribution("  outside faults", r.AlarmOutsideFaults)
 		addLine("  lost", "%d of %d", r.LostAlarmCount, r.AlarmCount)
 	}
-	addLine("longest gap", "planned %.0f  failure %.0f  no fault %.0f ms", r.MaxGap.Planned, r.MaxGap.Failure, r.MaxGap.NoFault)
-	addLine("load", "%.0f listener-frames/s, %.1f grants/s, relay share %.2f", r.ListenerFramesPerSecond, r.GrantsPerSecond, r.RelayShare)
+	addLine("longest gap", "planned %.0f  failure %.0f  no fault %.0f ms",
+		r.MaxGap.Planned, r.MaxGap.Failure, r.MaxGap.NoFault)
+	addLine("load", "%.0f listener-frames/s, %.1f grants/s, relay share %.2f",
+		r.ListenerFramesPerSecond, r.GrantsPerSecond, r.RelayShare)
 	addLine("requests", "%d, granted %d, refused: %s", r.Requests, r.Grants, FormatCounts(r.Refusals))
 	return summary.String()
 }

@@ -77,13 +77,16 @@ func (s tallySet) addRefusal(reason string) {
 
 func (t *tally) computeFigures(duration time.Duration) Figures {
 	figures := Figures{
-		MissedBurstRate:         computeRatio(t.counts[counterMissedPairs], float64(t.counts[counterExpectedPairs])),
-		ExpectedPairs:           t.counts[counterExpectedPairs],
-		MissedPairs:             t.counts[counterMissedPairs],
-		AdmittedMissedBurstRate: computeRatio(t.counts[counterMissedAdmittedPairs], float64(t.counts[counterAdmittedPairs])),
-		LostFrameRate:           computeRatio(t.counts[counterLostFrames], float64(t.counts[counterExpectedFrames])),
-		MissedBurstBound:        computeRatio(t.counts[counterBoundMissedPairs], float64(t.counts[counterExpectedPairs])),
-		LostFrameBound:          computeRatio(t.counts[counterBoundLostFrames], float64(t.counts[counterExpectedFrames])),
+		MissedBurstRate: computeRatio(t.counts[counterMissedPairs], float64(t.counts[counterExpectedPairs])),
+		ExpectedPairs:   t.counts[counterExpectedPairs],
+		MissedPairs:     t.counts[counterMissedPairs],
+		AdmittedMissedBurstRate: computeRatio(t.counts[counterMissedAdmittedPairs],
+			float64(t.counts[counterAdmittedPairs])),
+		LostFrameRate: computeRatio(t.counts[counterLostFrames], float64(t.counts[counterExpectedFrames])),
+		MissedBurstBound: computeRatio(t.counts[counterBoundMissedPairs],
+			float64(t.counts[counterExpectedPairs])),
+		LostFrameBound: computeRatio(t.counts[counterBoundLostFrames],
+			float64(t.counts[counterExpectedFrames])),
 		UnrecoveredPairs:        t.counts[counterUnrecoveredPairs],
 		CatchUp:                 t.samples[latencyCatchUp].computeDistribution(),
 		PressToEar:              t.samples[latencyPressToEar].computeDistribution(),

@@ -63,7 +63,8 @@ func (a *analysis) addViolation(violated rule, time history.Time, format string,
 		a.report.ViolationSamples = append(a.report.ViolationSamples,
 			Violation{violated.promise, violated.name, time, fmt.Sprintf(format, arguments...)})
 	}
-	isProtectedFromOverload := slices.Contains([]rule{ruleCallEnded, ruleLostRequest, ruleRefusalReason, ruleLostAlarm}, violated)
+	isProtectedFromOverload := slices.Contains([]rule{ruleCallEnded, ruleLostRequest, ruleRefusalReason, ruleLostAlarm},
+		violated)
 	if isProtectedFromOverload && a.overload.overlaps(interval{time, time}) {
 		a.addViolation(ruleOverloadCost, time, "during overload, "+format, arguments...)
 	}

@@ -41,7 +41,8 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(cacheDirectory, "ringtalk-tests", workingDirectory, "ringtalk.bin")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "ringtalk/cmd/ringtalk").CombinedOutput(); err != nil {
+	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "ringtalk/cmd/ringtalk")
+	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil

@@ -44,7 +44,8 @@ func (m *LinkModel) validate() error {
 	if m == nil {
 		return errors.New("a link_model record requires model")
 	}
-	if min(m.Delay, m.Jitter, m.SiteDelay, m.OutageMean) < 0 || max(m.Delay, m.Jitter, m.SiteDelay, m.OutageMean) > maxTime {
+	longest := max(m.Delay, m.Jitter, m.SiteDelay, m.OutageMean)
+	if min(m.Delay, m.Jitter, m.SiteDelay, m.OutageMean) < 0 || longest > maxTime {
 		return fmt.Errorf("the times of a link model must be 0 to %d", maxTime)
 	}
 	if m.OutageMean > 0 && (m.OutageMean < minOutageMean || m.OutageFraction < 0 || m.OutageFraction > 0.99) {

@@ -43,7 +43,7 @@ const (
 	TypeAlarmSeen   Type = "alarm_seen"   // Handset, Sequence, Dispatcher
 	TypeQuorumLoss  Type = "quorum_loss"  // Groups, Certain; EndTime if it ends
 	TypeRestriction Type = "restriction"  // Action; Handset and Group, or empty for all; EndTime if it ends
-	TypeGroupLimits Type = "group_limits" // Group, MaxBurst, QueueLimit; zero is the default; Time is their confirmation
+	TypeGroupLimits Type = "group_limits" // Group, MaxBurst, QueueLimit; 0 is the default; confirmed at Time
 
 	TypeLinkModel Type = "link_model" // Model; only with outages or traces
 	TypeLink      Type = "link"       // Handset, Site, Seed; Time is the start of the link's schedule

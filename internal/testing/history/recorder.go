@@ -36,12 +36,16 @@ func NewRecorder(handsetName string, sink Sink) *Recorder {
 
 // RecordJoin records that the user asks to join group.
 func (r *Recorder) RecordJoin(now Time, group string, isIncident bool) {
-	r.sink.Add(&Record{Type: TypeJoin, Time: now, Handset: r.handset, Group: group, Incident: isIncident, CatchUp: r.CatchUp})
+	r.sink.Add(&Record{
+		Type: TypeJoin, Time: now, Handset: r.handset, Group: group, Incident: isIncident, CatchUp: r.CatchUp,
+	})
 }
 
 // RecordRecovered records that the handset has the whole burst, with every payload verified.
 func (r *Recorder) RecordRecovered(now Time, group string, token uint64, frameCount int) {
-	r.sink.Add(&Record{Type: TypeRecovered, Time: now, Handset: r.handset, Group: group, Token: token, FrameCount: frameCount})
+	r.sink.Add(&Record{
+		Type: TypeRecovered, Time: now, Handset: r.handset, Group: group, Token: token, FrameCount: frameCount,
+	})
 }
 
 // RecordAlarmRaised records the alarm of an emergency press.
@@ -65,7 +69,9 @@ func (r *Recorder) RecordPress(now Time, group string, priority handset.Priority
 	r.pressCount++
 	request := r.handset + "/" + strconv.Itoa(r.pressCount)
 	r.presses = append(r.presses, openPress{group: group, request: request})
-	r.sink.Add(&Record{Type: TypeRequest, Time: now, Handset: r.handset, Group: group, Request: request, Priority: int(priority)})
+	r.sink.Add(&Record{
+		Type: TypeRequest, Time: now, Handset: r.handset, Group: group, Request: request, Priority: int(priority),
+	})
 }
 
 // RecordCancel records that the user gives up the open press in group, unless it has been granted.
@@ -153,7 +159,9 @@ func (r *Recorder) findPress(group string) *openPress {
 // endHold records no end before the grant. A generator stamps a grant with a fresh clock reading and an end with
 // that of its loop iteration, so the two can be out of order within one iteration.
 func (r *Recorder) endHold(endTime Time, press openPress, reason handset.Reason) {
-	r.closePress(press, Record{Type: TypeFloorEnd, Time: max(endTime, press.grantTime), Reason: string(reason), FrameCount: press.frameCount})
+	r.closePress(press, Record{
+		Type: TypeFloorEnd, Time: max(endTime, press.grantTime), Reason: string(reason), FrameCount: press.frameCount,
+	})
 }
 
 func (r *Recorder) closePress(press openPress, outcome Record) {

@@ -69,7 +69,8 @@ func (r *Recorder) findRun(group string) (run *openRun, isOpen bool) {
 
 func (r *Recorder) writeRun(run *openRun) {
 	r.sink.Add(&Record{
-		Type: TypePlay, Time: run.startTime, EndTime: run.endTime, Handset: r.handset, Group: run.group, Token: run.token,
+		Type: TypePlay, Time: run.startTime, EndTime: run.endTime,
+		Handset: r.handset, Group: run.group, Token: run.token,
 		FirstSequence: run.firstSequence, LastSequence: run.lastSequence, MaxDelay: run.maxDelay,
 		RelayedFrames: run.relayedFrames, Corrupt: run.isCorrupt,
 	})

@@ -20,5 +20,7 @@ func Read(processID int) (Usage, error) {
 	if _, err := fmt.Sscanf(string(output), "%d %f:%f", &residentKiB, &minutes, &seconds); err != nil {
 		return Usage{}, fmt.Errorf("parse ps output %q: %w", output, err)
 	}
-	return Usage{CPUTime: time.Duration((minutes*60 + seconds) * float64(time.Second)), ResidentBytes: residentKiB << 10}, nil
+	return Usage{
+		CPUTime: time.Duration((minutes*60 + seconds) * float64(time.Second)), ResidentBytes: residentKiB << 10,
+	}, nil
 }

@@ -132,7 +132,8 @@ func NewCluster(config Config) (*Cluster, error) {
 	config.FrameBytes = cmp.Or(config.FrameBytes, 60)
 
 	cluster := &Cluster{Network: simnet.New(config.Seed), config: config, checker: checker.New()}
-	cluster.SiteDelay, cluster.entropy, cluster.sink.sinks = config.SiteDelay, cluster.NewEntropy(), history.MultiSink{cluster.checker}
+	cluster.SiteDelay, cluster.entropy = config.SiteDelay, cluster.NewEntropy()
+	cluster.sink.sinks = history.MultiSink{cluster.checker}
 	cluster.quorum = quorumTracker{cluster: cluster, losses: map[quorumLossKey][]history.Record{}}
 	if config.History != nil {
 		cluster.sink.sinks = append(cluster.sink.sinks, config.History)
@@ -231,7 +232,9 @@ func (c *Cluster) releasePresses() {
 func (c *Cluster) createHost(name string, site int, link netem.Profile) *simnet.Host {
 	const bound = clock.MaxRateErrorPPM
 	rateError := min(max(c.Random().Int64N(6*bound+1)-3*bound, -bound), bound)
-	return c.AddHost(simnet.HostConfig{Name: name, Site: workload.FormatSiteName(site), Link: link, RateErrorPPM: rateError})
+	return c.AddHost(simnet.HostConfig{
+		Name: name, Site: workload.FormatSiteName(site), Link: link, RateErrorPPM: rateError,
+	})
 }
 
 func (c *Cluster) issueCredentials(request identity.Request) *identity.Credentials {

@@ -113,7 +113,8 @@ func (c *Cluster) impairLink(host *simnet.Host, action workload.Action) (revert 
 	case ActionDegrade:
 		original := host.Uplink.Profile
 		for _, link := range []*netem.Link{host.Uplink, host.Downlink} {
-			link.Profile.Jitter = sampleElement(c.Random(), original.Jitter, 200*time.Millisecond, time.Second, recoveryDuration)
+			link.Profile.Jitter = sampleElement(c.Random(), original.Jitter,
+				200*time.Millisecond, time.Second, recoveryDuration)
 			link.Profile.LossPercent, link.Profile.LossBurst = sampleElement(c.Random(), 0.0, 10, 40), 3
 			link.Profile.DuplicatePercent = 10
 		}

@@ -90,7 +90,8 @@ func (c *Cluster) ListReplicas(group *Group) []*Server {
 	descriptor := c.LocateRange(c.GetRangeID(group))
 	voters := descriptor.ListVoters()
 	replicas := selectElements(c.Servers, func(server *Server) bool { return slices.Contains(voters, server.ID) })
-	if index := slices.IndexFunc(replicas, func(server *Server) bool { return server.ID == descriptor.Leader }); index > 0 {
+	isLeader := func(server *Server) bool { return server.ID == descriptor.Leader }
+	if index := slices.IndexFunc(replicas, isLeader); index > 0 {
 		replicas[0], replicas[index] = replicas[index], replicas[0]
 	}
 	return replicas

@@ -78,7 +78,8 @@ func (c *Cluster) AddHandsets(count int, relay handset.RelayConfig) []*Handset {
 	var added []*Handset
 	for range count {
 		index := len(c.Handsets)
-		added = append(added, c.AddHandset(HandsetConfig{fmt.Sprintf("handset-%d", index), index % c.config.SiteCount, relay}))
+		added = append(added,
+			c.AddHandset(HandsetConfig{fmt.Sprintf("handset-%d", index), index % c.config.SiteCount, relay}))
 	}
 	return added
 }
@@ -94,7 +95,8 @@ func (h *Handset) JoinGroup(group *Group) {
 
 // IsReceiving reports whether the handset runs and has a subscription to each of its groups.
 func (h *Handset) IsReceiving() bool {
-	return h.IsRunning() && !slices.ContainsFunc(h.memberships, func(joined *membership) bool { return !joined.isReceiving })
+	isInterrupted := func(joined *membership) bool { return !joined.isReceiving }
+	return h.IsRunning() && !slices.ContainsFunc(h.memberships, isInterrupted)
 }
 
 // IsHealthy reports whether the handset runs without a fault.
@@ -108,8 +110,10 @@ func (h *Handset) startCore() {
 	config := h.cluster.config
 	h.bootstrap = h.cluster.sampleBootstrapAddresses(nil)
 	h.Core = requireValue(handset.New(h.Boot(), handset.Config{
-		Credentials: h.Credentials, Servers: h.bootstrap, RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
-		FramesPerDatagram: config.FramesPerDatagram, UseHomeServer: config.UseHomeServer, PrefetchMissed: config.CatchUp,
+		Credentials: h.Credentials, Servers: h.bootstrap,
+		RefreshServers: h.resolveBootstrapAddresses, Site: h.Site(), Relay: h.relay,
+		FramesPerDatagram: config.FramesPerDatagram,
+		UseHomeServer:     config.UseHomeServer, PrefetchMissed: config.CatchUp,
 		OnEvent: h.handleEvent, OnFrame: h.handleFrame,
 		SavedAlarms: h.SavedAlarms, SaveAlarms: func(state []byte) { h.SavedAlarms = state },
 		SavedBursts: h.SavedBursts, SaveBursts: func(state []byte) { h.SavedBursts = state },
@@ -155,7 +159,8 @@ func (h *Handset) findMembership(group string) *membership {
 
 func (h *Handset) handleEvent(event handset.Event) {
 	if h.cluster.config.Log != nil {
-		h.cluster.Logger().Debug(string(event.Type), "host", h.Name(), "group", event.Group, "token", event.Token, "reason", event.Reason)
+		h.cluster.Logger().Debug(string(event.Type), "host", h.Name(),
+			"group", event.Group, "token", event.Token, "reason", event.Reason)
 	}
 	h.user.HandleEvent(h.getHistoryTime(), event)
 	h.catchUp(event)

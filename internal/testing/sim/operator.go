@@ -28,7 +28,8 @@ func (c *Cluster) beginOperation(request operation, done func()) {
 		if server := sampleElement(c.Random(), c.Servers...); server.IsHealthy() {
 			process, deadline, isAnswered := server.Node, c.Now()+operationTimeout, false
 			isPending = func() bool {
-				return !isAnswered && server.Node == process && (server.IsRunning() || server.IsPaused()) && c.Now() < deadline
+				return !isAnswered && server.Node == process &&
+					(server.IsRunning() || server.IsPaused()) && c.Now() < deadline
 			}
 			server.Call(func() {
 				request(server, func(err error) { isAnswered, isSuccessful = true, isSuccessful || err == nil })
@@ -40,6 +41,8 @@ func (c *Cluster) beginOperation(request operation, done func()) {
 
 func newGroupOperation(changes ...directory.GroupChange) operation {
 	return func(server *Server, done func(error)) {
-		server.Node.Directory.ChangeGroups("simulator", changes, func(outcomes []directory.Outcome) { done(directory.FindError(outcomes)) })
+		server.Node.Directory.ChangeGroups("simulator", changes, func(outcomes []directory.Outcome) {
+			done(directory.FindError(outcomes))
+		})
 	}
 }

@@ -48,7 +48,8 @@ func (s *scenario) findObstacle() error {
 			return fmt.Errorf("the %s of %v has not completed", fault.Record.Action, fault.Record.Targets)
 		}
 	}
-	if index := slices.IndexFunc(s.Handsets, func(user *Handset) bool { return !user.isRevoked && !user.IsReceiving() }); index >= 0 {
+	isCutOff := func(user *Handset) bool { return !user.isRevoked && !user.IsReceiving() }
+	if index := slices.IndexFunc(s.Handsets, isCutOff); index >= 0 {
 		return fmt.Errorf("%s does not receive all of its groups", s.Handsets[index].Name())
 	}
 	return nil
@@ -60,9 +61,13 @@ func (s *scenario) logReplicas() {
 		for _, local := range server.Node.Host.ListLocalRanges() {
 			descriptor := local.Descriptor()
 			replicas := selectElements(s.Servers, func(other *Server) bool { return descriptor.HasReplica(other.ID) })
-			voters := selectElements(replicas, func(other *Server) bool { return slices.Contains(descriptor.ListVoters(), other.ID) })
-			s.Logger().Info("final replica", "host", server.Name(), "range", local.ID(), "term", local.Term(), "is_leader", local.IsLeader(),
-				"is_current", local.IsCurrent(), "configuration", descriptor.ConfigIndex, "replicas", listNames(replicas), "voters", listNames(voters))
+			voters := selectElements(replicas, func(other *Server) bool {
+				return slices.Contains(descriptor.ListVoters(), other.ID)
+			})
+			s.Logger().Info("final replica", "host", server.Name(),
+				"range", local.ID(), "term", local.Term(), "is_leader", local.IsLeader(),
+				"is_current", local.IsCurrent(), "configuration", descriptor.ConfigIndex,
+				"replicas", listNames(replicas), "voters", listNames(voters))
 		}
 	}
 }
@@ -89,8 +94,10 @@ func (c *Cluster) VerifyBurst(group *Group) error {
 	}
 	c.RunFor(time.Second)
 	for index, member := range members {
-		if playedCount := member.PlayedFrames - playedBefore[index]; member != talker && playedCount <= press.FrameCount/2 {
-			return fmt.Errorf("%s played %d of %d frames in %s", member.Name(), playedCount, press.FrameCount, group.Name)
+		playedCount := member.PlayedFrames - playedBefore[index]
+		if member != talker && playedCount <= press.FrameCount/2 {
+			return fmt.Errorf("%s played %d of %d frames in %s",
+				member.Name(), playedCount, press.FrameCount, group.Name)
 		}
 	}
 	return nil

@@ -63,13 +63,16 @@ func (t *quorumTracker) observeRanges() {
 		for _, id := range descriptor.ListVoters() {
 			voters = append(voters, serversByID[id])
 		}
-		voterFaults := selectElements(faults, func(fault *Fault) bool { return slices.ContainsFunc(voters, fault.affects) })
+		voterFaults := selectElements(faults, func(fault *Fault) bool {
+			return slices.ContainsFunc(voters, fault.affects)
+		})
 		// Both halves of a joint configuration have a majority if only one of its voters is missing.
 		required := max(len(voters)-1, min(len(voters), 2))
 		mayLack := len(voterFaults) > 0 && c.countConnected(voters, func(voter *Server) bool {
 			return voter.canCertainlyVote(descriptor, voterFaults)
 		}) < required
-		isCertain := mayLack && len(descriptor.Replicas) == 3 && len(voters) == 3 && c.countConnected(voters, (*Server).IsRunning) < 2
+		hasThreeVoters := len(descriptor.Replicas) == 3 && len(voters) == 3
+		isCertain := mayLack && hasThreeVoters && c.countConnected(voters, (*Server).IsRunning) < 2
 		t.updateLoss(quorumLossKey{rangeID, false}, mayLack)
 		t.updateLoss(quorumLossKey{rangeID, true}, isCertain)
 	}
@@ -98,7 +101,8 @@ func (s *Server) canCertainlyVote(descriptor overlay.RangeDescriptor, faults []*
 		return false
 	}
 	return !slices.ContainsFunc(faults, func(fault *Fault) bool {
-		return fault.affects(s) && !fault.IsEnded() && !slices.Contains(linkActions, workload.Action(fault.Record.Action))
+		return fault.affects(s) && !fault.IsEnded() &&
+			!slices.Contains(linkActions, workload.Action(fault.Record.Action))
 	})
 }
 
@@ -129,7 +133,9 @@ func (t *quorumTracker) recordLosses() {
 		}
 	}
 	for _, rangeID := range slices.Sorted(maps.Keys(groupsByRange)) {
-		for _, record := range slices.Concat(t.losses[quorumLossKey{rangeID, false}], t.losses[quorumLossKey{rangeID, true}]) {
+		possible := t.losses[quorumLossKey{rangeID, false}]
+		certain := t.losses[quorumLossKey{rangeID, true}]
+		for _, record := range slices.Concat(possible, certain) {
 			record.Groups = slices.Sorted(maps.Keys(groupsByRange[rangeID]))
 			c.sink.Add(&record)
 		}

@@ -47,7 +47,9 @@ func selectKind(seed uint64) scenarioKind {
 	if seed%largeRingInterval == 0 {
 		return kindLargeRing
 	}
-	kinds := []scenarioKind{kindPlanned, kindSingle, kindSingle, kindOverlapping, kindOverlapping, kindOverlapping, kindRecovery}
+	kinds := []scenarioKind{
+		kindPlanned, kindSingle, kindSingle, kindOverlapping, kindOverlapping, kindOverlapping, kindRecovery,
+	}
 	return kinds[seed%uint64(len(kinds))]
 }
 
@@ -76,7 +78,9 @@ func sampleConfig(seed uint64, random *rand.Rand, output Output) Config {
 		SiteCount:   sampleElement(random, 1, 3, 3),
 		RangeCount:  sampleElement(random, 1, 2, 4),
 		HandsetLink: sampleElement(random, netem.Profile{}, StormLink, StormLink),
-		ServerLink: sampleElement(random, netem.Profile{}, netem.Profile{Jitter: 2 * time.Millisecond, DuplicatePercent: 1},
+		ServerLink: sampleElement(random, netem.Profile{}, netem.Profile{
+			Jitter: 2 * time.Millisecond, DuplicatePercent: 1,
+		},
 			netem.Profile{Jitter: 2 * time.Millisecond, LossPercent: 0.5}),
 		SiteDelay:         sampleElement(random, 0, 15*time.Millisecond),
 		DiskLatency:       sampleElement(random, 200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond),
@@ -95,7 +99,8 @@ func (s *scenario) createGroups() error {
 	}
 	crew := s.AddHandsets(3+s.random.IntN(3), handset.RelayConfig{})
 	for index := range 1 + s.random.IntN(2) {
-		group, err := s.CreateGroup(fmt.Sprintf("group-%d-%d", index, s.random.IntN(100)), false, sampleElements(s.random, crew, 4))
+		group, err := s.CreateGroup(fmt.Sprintf("group-%d-%d", index, s.random.IntN(100)),
+			false, sampleElements(s.random, crew, 4))
 		if err != nil {
 			return err
 		}
@@ -141,8 +146,9 @@ func (s *scenario) sampleUser() *Handset { return sampleElement(s.random, s.Hand
 
 func (s *scenario) pressRandomly() {
 	config := PressConfig{
-		Priority:    sampleElement[handset.Priority](s.random, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3),
-		Duration:    sampleDuration(s.random, wire.FrameDuration, sampleElement(s.random, 300*time.Millisecond, 2*time.Second, 10*time.Second)),
+		Priority: sampleElement[handset.Priority](s.random, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3),
+		Duration: sampleDuration(s.random, wire.FrameDuration,
+			sampleElement(s.random, 300*time.Millisecond, 2*time.Second, 10*time.Second)),
 		CancelAfter: sampleElement(s.random, 50*time.Millisecond, 2*time.Second, 10*time.Second, 0, 0),
 	}
 	group := sampleElement(s.random, s.groups...)
@@ -152,7 +158,8 @@ func (s *scenario) pressRandomly() {
 }
 
 func (s *scenario) runFaultPhase() {
-	duration, pressInterval := faultPhaseDuration, sampleElement(s.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second)
+	duration := faultPhaseDuration
+	pressInterval := sampleElement(s.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second)
 	switch s.kind {
 	case kindLargeRing:
 		duration, pressInterval = largeRingPhaseDuration, 200*time.Millisecond

@@ -18,7 +18,8 @@ const rejoinTimeout = 5 * time.Second
 func (s *scenario) scheduleDirectoryChanges() {
 	kinds := []func(*Group){s.revokeHold}
 	if s.kind != kindRecovery { // A restore or a forced recovery may undo a change of a group.
-		kinds = append(kinds, s.removeMember, s.removeMember, s.removeMemberBehindStaleReplica, s.muteMember, s.deleteGroup, s.lowerLimits)
+		kinds = append(kinds, s.removeMember, s.removeMember,
+			s.removeMemberBehindStaleReplica, s.muteMember, s.deleteGroup, s.lowerLimits)
 		s.AfterFunc(sampleDuration(s.random, 0, 4*faultPhaseDuration), s.revokeHandset)
 	}
 	s.repeatRandomly(2*time.Second, func() {
@@ -48,7 +49,9 @@ func (s *scenario) runAfter(delay time.Duration, step func()) {
 
 // restrictTemporarily applies a change of group, and reverts it some seconds after its confirmation.
 // An empty handsetName stands for all members.
-func (s *scenario) restrictTemporarily(group *Group, action, handsetName string, apply operation, revert directory.GroupChange) {
+func (s *scenario) restrictTemporarily(
+	group *Group, action, handsetName string, apply operation, revert directory.GroupChange,
+) {
 	s.isChanging[group] = true
 	possible := s.BeginRestriction(action, handsetName, group.Name)
 	s.runOperation(apply, func() {
@@ -100,7 +103,9 @@ func (s *scenario) muteMember(group *Group) {
 	s.coverage["mute_member"]++
 	name := s.sampleMember(group)
 	s.restrictTemporarily(group, history.ActionMute, name,
-		newGroupOperation(directory.GroupChange{Name: group.Name, Members: []directory.MemberSpec{{Name: name, ReceiveOnly: true}}}),
+		newGroupOperation(directory.GroupChange{
+			Name: group.Name, Members: []directory.MemberSpec{{Name: name, ReceiveOnly: true}},
+		}),
 		directory.GroupChange{Name: group.Name, Members: directory.NewMembers(name)})
 }
 
@@ -123,7 +128,9 @@ func (s *scenario) lowerLimits(group *Group) {
 	s.coverage["lower_limits"]++
 	s.isChanging[group], s.hasLowerLimits[group] = true, true
 	const maxBurst, queueLimit = time.Second, 1
-	change := directory.GroupChange{Name: group.Name, MaxBurstMillis: int(maxBurst.Milliseconds()), QueueLimit: queueLimit}
+	change := directory.GroupChange{
+		Name: group.Name, MaxBurstMillis: int(maxBurst.Milliseconds()), QueueLimit: queueLimit,
+	}
 	s.sampleUser().PressButton(group, PressConfig{Priority: handset.PriorityEmergency, Duration: 20 * time.Second})
 	s.runAfter(time.Second, func() {
 		s.runOperation(newGroupOperation(change), func() {

@@ -26,7 +26,8 @@ var (
 		workload.ActionRelayDrop, workload.ActionRelayDelay, workload.ActionRelayReplay, workload.ActionRelayAlter,
 	}
 	handoffStepNames = map[replica.HandoffPhase]string{
-		replica.PhaseLearner: "learner", replica.PhaseJoint: "joint", replica.PhaseTransfer: "transfer", replica.PhaseStable: "removal",
+		replica.PhaseLearner: "learner", replica.PhaseJoint: "joint",
+		replica.PhaseTransfer: "transfer", replica.PhaseStable: "removal",
 	}
 )
 
@@ -41,7 +42,9 @@ func (s *scenario) scheduleFaults() {
 		kinds = append(kinds, s.failReplicas, s.failReplicas, s.formStaleMajority)
 	}
 	kinds = sampleElements(s.random, kinds, 1+s.random.IntN(len(kinds)))
-	s.repeatRandomly(sampleElement(s.random, time.Second, 3*time.Second), func() { sampleElement(s.random, kinds...)() })
+	s.repeatRandomly(sampleElement(s.random, time.Second, 3*time.Second), func() {
+		sampleElement(s.random, kinds...)()
+	})
 	if s.random.IntN(2) == 0 {
 		s.repeatRandomly(3*time.Second, s.failHandset)
 	}
@@ -62,7 +65,8 @@ func (s *scenario) schedulePlannedChanges() {
 }
 
 func (s *scenario) sampleFaultDuration() time.Duration {
-	return sampleDuration(s.random, time.Millisecond, sampleElement(s.random, 300*time.Millisecond, 3*time.Second, 9*time.Second))
+	return sampleDuration(s.random, time.Millisecond,
+		sampleElement(s.random, 300*time.Millisecond, 3*time.Second, 9*time.Second))
 }
 
 // areServersRecovered reports whether every server failure has ended and its servers are ready.
@@ -95,7 +99,8 @@ func (s *scenario) sampleReplicas() []*Server {
 // sampleServer prefers controllers and fan-out servers.
 func (s *scenario) sampleServer() *Server {
 	fanoutServers := s.ListFanoutServers(s.groups[len(s.groups)-1])
-	return sampleElement(s.random, sampleElement(s.random, s.Servers, s.Servers, s.sampleReplicas()[:1], fanoutServers)...)
+	return sampleElement(s.random,
+		sampleElement(s.random, s.Servers, s.Servers, s.sampleReplicas()[:1], fanoutServers)...)
 }
 
 func (s *scenario) failServer() {
@@ -108,18 +113,21 @@ func (s *scenario) sampleSite() []*Server {
 }
 
 func (s *scenario) failSite() {
-	s.injectIfPermitted(sampleElement(s.random, workload.ActionKill, workload.ActionIsolate, ActionDisconnect), s.sampleSite()...)
+	s.injectIfPermitted(sampleElement(s.random, workload.ActionKill, workload.ActionIsolate, ActionDisconnect),
+		s.sampleSite()...)
 }
 
 func (s *scenario) failReplicas() {
-	s.injectIfPermitted(sampleElement(s.random, workload.ActionKill, ActionPowerLoss, workload.ActionPause, ActionCutLinks),
+	s.injectIfPermitted(sampleElement(s.random, workload.ActionKill,
+		ActionPowerLoss, workload.ActionPause, ActionCutLinks),
 		sampleElements(s.random, s.sampleReplicas(), 2+s.random.IntN(2))...)
 }
 
 // partitionController leaves a controller with its talker and some other handsets.
 func (s *scenario) partitionController() {
 	group := sampleElement(s.random, s.groups...)
-	if controller, talker := s.FindController(group), s.FindTalker(group); controller.IsHealthy() && s.permitsFailure(controller) {
+	controller, talker := s.FindController(group), s.FindTalker(group)
+	if controller.IsHealthy() && s.permitsFailure(controller) {
 		s.InjectPartition([]*Server{controller}, selectElements(s.Handsets, func(user *Handset) bool {
 			return user.IsHealthy() && (user == talker || s.random.IntN(4) == 0)
 		})).EndAfter(s.sampleFaultDuration() + s.sampleFaultDuration())
@@ -128,7 +136,8 @@ func (s *scenario) partitionController() {
 
 func (s *scenario) cutAccess() {
 	if server := s.sampleServer(); s.permitsFailure(server) {
-		s.CutAccess(server, sampleElements(s.random, s.Handsets, 1+s.random.IntN(len(s.Handsets)))).EndAfter(s.sampleFaultDuration())
+		s.CutAccess(server,
+			sampleElements(s.random, s.Handsets, 1+s.random.IntN(len(s.Handsets)))).EndAfter(s.sampleFaultDuration())
 	}
 }
 
@@ -136,7 +145,8 @@ func (s *scenario) cutAccess() {
 func (s *scenario) loseDisk() {
 	if target := s.sampleServer(); target.IsHealthy() && s.areServersRecovered() {
 		duration := s.sampleFaultDuration()
-		s.InjectServerFault(sampleElement(s.random, workload.ActionWipe, workload.ActionRollback), target).EndAfter(duration)
+		s.InjectServerFault(sampleElement(s.random, workload.ActionWipe, workload.ActionRollback),
+			target).EndAfter(duration)
 		s.exclusiveUntil = s.Now() + duration + 3*recoveryDuration
 	}
 }
@@ -175,7 +185,8 @@ func (s *scenario) changeMembership() {
 
 // interruptHandoff starts a handoff and fails one of its servers at a random step.
 func (s *scenario) interruptHandoff() {
-	step := sampleElement(s.random, replica.PhaseLearner, replica.PhaseJoint, replica.PhaseTransfer, replica.PhaseStable)
+	step := sampleElement(s.random, replica.PhaseLearner,
+		replica.PhaseJoint, replica.PhaseTransfer, replica.PhaseStable)
 	inHandoff := map[wire.RangeID]bool{}
 	s.OnRangeChange = func(observer *Server, rangeID wire.RangeID) {
 		local := observer.Node.Host.GetRange(rangeID)
@@ -189,9 +200,12 @@ func (s *scenario) interruptHandoff() {
 		}
 		s.OnRangeChange = nil
 		descriptor := local.Descriptor()
-		participants := selectElements(s.Servers, func(server *Server) bool { return server == observer || descriptor.HasReplica(server.ID) })
+		participants := selectElements(s.Servers, func(server *Server) bool {
+			return server == observer || descriptor.HasReplica(server.ID)
+		})
 		target := sampleElement(s.random, observer, sampleElement(s.random, participants...))
-		action := sampleElement(s.random, workload.ActionKill, ActionPowerLoss, workload.ActionPause, workload.ActionIsolate)
+		action := sampleElement(s.random, workload.ActionKill,
+			ActionPowerLoss, workload.ActionPause, workload.ActionIsolate)
 		s.AfterFunc(sampleElement(s.random, 0, sampleDuration(s.random, 0, 50*time.Millisecond)), func() {
 			if s.Now() < s.endTime && s.injectIfPermitted(action, target) {
 				s.coverage[fmt.Sprintf("handoff_at_%s", handoffStepNames[step])]++
@@ -209,9 +223,12 @@ func (s *scenario) failHandset() {
 }
 
 func (s *scenario) failRelay(actions ...workload.Action) {
-	relays := selectElements(s.Handsets, func(candidate *Handset) bool { return candidate.canRelay() && candidate.IsHealthy() })
+	relays := selectElements(s.Handsets, func(candidate *Handset) bool {
+		return candidate.canRelay() && candidate.IsHealthy()
+	})
 	if len(relays) > 0 {
-		s.InjectHandsetFault(sampleElement(s.random, actions...), sampleElement(s.random, relays...)).EndAfter(time.Second + s.sampleFaultDuration())
+		s.InjectHandsetFault(sampleElement(s.random, actions...),
+			sampleElement(s.random, relays...)).EndAfter(time.Second + s.sampleFaultDuration())
 	}
 }
 

@@ -18,7 +18,8 @@ const actionRestore workload.Action = "restore"
 func (s *scenario) scheduleRecoveries() {
 	s.repeatRandomly(2*time.Second, func() {
 		if s.areServersRecovered() && !s.isRecovering {
-			sampleElement(s.random, s.restoreRange, s.restoreRange, s.destroyMajority)(sampleElement(s.random, s.groups...))
+			sampleElement(s.random, s.restoreRange, s.restoreRange,
+				s.destroyMajority)(sampleElement(s.random, s.groups...))
 		}
 	})
 }

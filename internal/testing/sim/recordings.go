@@ -46,7 +46,8 @@ func (s *scenario) verifyRecordings() error {
 			server := servers[(index*maxFetchCount+offset)%len(servers)]
 			finish := func(err error) {
 				if pendingCount--; err != nil && firstErr == nil {
-					firstErr = fmt.Errorf("P7: token %d of %s, through %s: %w", stored.Token, stored.Group, server.Name(), err)
+					firstErr = fmt.Errorf("P7: token %d of %s, through %s: %w",
+						stored.Token, stored.Group, server.Name(), err)
 				}
 			}
 			pendingCount++
@@ -95,22 +96,23 @@ func (s *scenario) verifyFetch(server *Server, stored handset.Event, done func(e
 
 // verifyDeliveries requires that no answer of server about a burst contradicts what a handset played.
 func (s *scenario) verifyDeliveries(server *Server, stored handset.Event, done func(error)) {
-	server.Node.Recordings.FetchDeliveries(stored.Group, stored.Token, func(deliveries []recording.Delivery, err error) {
-		playedCounts := map[string]int{}
-		for _, user := range s.Handsets {
-			playedCounts[user.Name()] += user.playedCounts[burstID{stored.Group, stored.Token}]
-		}
-		for _, delivery := range deliveries {
-			s.coverage["heard_"+string(delivery.Outcome)]++
-			// An answer that follows from the time of a handset's state is as exact as the servers' clocks.
-			isMisdated := !delivery.Since.IsZero() && s.coverage["wall_clock_step"] > 0
-			if playedCount := playedCounts[delivery.Handset]; !isMisdated && !isConsistent(delivery, playedCount) {
-				err = fmt.Errorf("%s played %d frames, but the answer is %s: %s",
-					delivery.Handset, playedCount, delivery.Outcome, delivery.Explanation)
+	server.Node.Recordings.FetchDeliveries(stored.Group, stored.Token,
+		func(deliveries []recording.Delivery, err error) {
+			playedCounts := map[string]int{}
+			for _, user := range s.Handsets {
+				playedCounts[user.Name()] += user.playedCounts[burstID{stored.Group, stored.Token}]
 			}
-		}
-		done(err)
-	})
+			for _, delivery := range deliveries {
+				s.coverage["heard_"+string(delivery.Outcome)]++
+				// An answer that follows from the time of a handset's state is as exact as the servers' clocks.
+				isMisdated := !delivery.Since.IsZero() && s.coverage["wall_clock_step"] > 0
+				if playedCount := playedCounts[delivery.Handset]; !isMisdated && !isConsistent(delivery, playedCount) {
+					err = fmt.Errorf("%s played %d frames, but the answer is %s: %s",
+						delivery.Handset, playedCount, delivery.Outcome, delivery.Explanation)
+				}
+			}
+			done(err)
+		})
 }
 
 // isConsistent reports whether delivery is true of a handset that played playedCount frames, in all of its runs.

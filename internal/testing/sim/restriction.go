@@ -26,7 +26,8 @@ func (c *Cluster) BeginRestriction(action, handsetName, groupName string) *Restr
 
 // End records that the restriction has been lifted.
 func (r *Restriction) End() {
-	r.cluster.Logger().Info("restriction ends", "action", r.record.Action, "handset", r.record.Handset, "group", r.record.Group)
+	r.cluster.Logger().Info("restriction ends", "action", r.record.Action,
+		"handset", r.record.Handset, "group", r.record.Group)
 	r.record.EndTime = r.cluster.getHistoryTime()
 }
 

@@ -76,7 +76,10 @@ func runScenario(result *Result, options SeedOptions) error {
 	if progressErr == nil && kind != kindRecovery { // A recovery follows the loss of two sites.
 		progressErr = run.verifyRecordings()
 	}
-	if result.Report, err = run.CheckHistory(checker.Options{HasLosslessLinks: config.HandsetLink.LossPercent+config.ServerLink.LossPercent == 0}); err != nil {
+	result.Report, err = run.CheckHistory(checker.Options{
+		HasLosslessLinks: config.HandsetLink.LossPercent+config.ServerLink.LossPercent == 0,
+	})
+	if err != nil {
 		return err
 	}
 	result.Fingerprint = run.Fingerprint()
@@ -85,14 +88,18 @@ func runScenario(result *Result, options SeedOptions) error {
 	}
 	if violations := result.Report.ViolationSamples; len(violations) > 0 {
 		// The lowest-numbered promise is the most serious, and the others may be its effects.
-		return errors.New(slices.MinFunc(violations, func(a, b checker.Violation) int { return cmp.Compare(a.Promise, b.Promise) }).String())
+		return errors.New(slices.MinFunc(violations, func(a, b checker.Violation) int {
+			return cmp.Compare(a.Promise, b.Promise)
+		}).String())
 	}
 	return progressErr
 }
 
 // RunSeeds runs seedCount scenarios from firstSeed on workerCount goroutines, and passes each result
 // to handle, one at a time. It starts no scenario after ctx is done, and then returns its error.
-func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, workerCount int, options SeedOptions, handle func(Result)) error {
+func RunSeeds(
+	ctx context.Context, firstSeed, seedCount uint64, workerCount int, options SeedOptions, handle func(Result),
+) error {
 	var workers errgroup.Group
 	var handleMutex sync.Mutex
 	workers.SetLimit(workerCount)

@@ -31,7 +31,8 @@ func (r *WorkloadReport) FormatSummary() string {
 	return r.Report.FormatSummary() + fmt.Sprintf(
 		"idle traffic        %v\nload traffic        %v\n"+
 			"per listener-frame  servers send %.4f packets (%.1f bytes) and receive %.4f; handsets send %.4f\n",
-		r.Idle, r.Load, r.Load.ServerSentPerFrame, r.Load.ServerBytesPerFrame, r.Load.ServerReceivedPerFrame, r.Load.HandsetSentPerFrame)
+		r.Idle, r.Load, r.Load.ServerSentPerFrame, r.Load.ServerBytesPerFrame,
+		r.Load.ServerReceivedPerFrame, r.Load.HandsetSentPerFrame)
 }
 
 // Traffic describes the packets of one period. Rates count both directions.
@@ -53,7 +54,8 @@ type Traffic struct {
 
 func (t Traffic) String() string {
 	return fmt.Sprintf("%.0f packets/s and %.0f kB/s per server (%s: %.2f times that; peak %d packets/s), %.1f packets/min per handset",
-		t.ServerPacketRate, t.ServerByteRate/1000, t.BusiestServer, t.BusiestServerRatio, t.PeakServerPacketRate, t.HandsetPacketRate)
+		t.ServerPacketRate, t.ServerByteRate/1000, t.BusiestServer,
+		t.BusiestServerRatio, t.PeakServerPacketRate, t.HandsetPacketRate)
 }
 
 // MeasureTraffic returns the traffic during run, which must advance the simulation.

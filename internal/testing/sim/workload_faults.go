@@ -70,7 +70,9 @@ func (r *workloadRun) selectServers(planned workload.Fault, busiest *Group, rand
 		count = len(candidates)
 	case workload.TargetSite:
 		sites := sampleElements(random, replicas[0].Node.Overlay.Sites(), planned.Count)
-		candidates = selectElements(candidates, func(server *Server) bool { return slices.Contains(sites, server.Site()) })
+		candidates = selectElements(candidates, func(server *Server) bool {
+			return slices.Contains(sites, server.Site())
+		})
 		count = len(candidates)
 	case workload.TargetController:
 		candidates = replicas[:1]

@@ -226,7 +226,9 @@ func (h *Host) receiveDatagram(arrival *event) {
 
 func (h *Host) deliverDatagram(arrival *event) {
 	if h.paused && len(h.heldDatagrams) < socketBufferLimit {
-		h.heldDatagrams = append(h.heldDatagrams, event{source: arrival.source, datagram: slices.Clone(arrival.datagram)})
+		h.heldDatagrams = append(h.heldDatagrams, event{
+			source: arrival.source, datagram: slices.Clone(arrival.datagram),
+		})
 	}
 	if !h.IsRunning() {
 		return

@@ -53,7 +53,9 @@ func (n *Network) Heal() { clear(n.blockCounts) }
 // Inject delivers a copy of datagram after delay, without applying links, blocks or the filter.
 func (n *Network) Inject(source, destination netip.AddrPort, datagram []byte, delay time.Duration) {
 	if host := n.hostsByAddress[destination]; host != nil {
-		host.shard.queue.push(queueEntry{time: n.now + delay, host: host, event: host.shard.copyDatagram(source, destination, datagram)})
+		host.shard.queue.push(queueEntry{
+			time: n.now + delay, host: host, event: host.shard.copyDatagram(source, destination, datagram),
+		})
 	}
 }
 
@@ -68,13 +70,15 @@ func (n *Network) allocateAddress() netip.AddrPort {
 
 func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram []byte) {
 	if len(datagram) > machine.MaxDatagramSize {
-		panic(fmt.Sprintf("host %s sent %d bytes; MaxDatagramSize is %d", source.Name(), len(datagram), machine.MaxDatagramSize))
+		panic(fmt.Sprintf("host %s sent %d bytes; MaxDatagramSize is %d",
+			source.Name(), len(datagram), machine.MaxDatagramSize))
 	}
 	source.counters.PacketsSent++
 	source.counters.BytesSent += int64(len(datagram))
 	const fnvPrime = 0x100000001b3
 	local := source.shard
-	local.fingerprint = (local.fingerprint ^ uint64(local.now) ^ uint64(source.index)<<40 ^ uint64(len(datagram))<<20) * fnvPrime
+	local.fingerprint = (local.fingerprint ^ uint64(local.now) ^ uint64(source.index)<<40 ^ uint64(len(datagram))<<20) *
+		fnvPrime
 
 	limitWait, isWithinLimit := source.PacketLimit.Transmit(local.now)
 	delay := n.BaseDelay + max(source.chargeDatagram(), limitWait)
@@ -103,7 +107,9 @@ func (n *Network) routeDatagram(source *Host, address netip.AddrPort, datagram [
 		if destination.shard == local {
 			destination.passDownlink(sourceAddress, address, datagram, linkTime)
 		} else {
-			local.outbox = append(local.outbox, queueEntry{time: linkTime, host: destination, event: local.copyDatagram(sourceAddress, address, datagram)})
+			local.outbox = append(local.outbox, queueEntry{
+				time: linkTime, host: destination, event: local.copyDatagram(sourceAddress, address, datagram),
+			})
 		}
 	}
 }
@@ -124,7 +130,9 @@ func (h *Host) scheduleArrivals(
 	downstream netem.Delivery, source, destination netip.AddrPort, datagram []byte, linkTime time.Duration,
 ) {
 	for _, delay := range downstream.Delays[:downstream.Count] {
-		h.shard.queue.push(queueEntry{time: linkTime + delay, host: h, event: h.shard.copyDatagram(source, destination, datagram)})
+		h.shard.queue.push(queueEntry{
+			time: linkTime + delay, host: h, event: h.shard.copyDatagram(source, destination, datagram),
+		})
 	}
 }
 

@@ -14,7 +14,8 @@ import (
 type Device interface {
 	// ReadTime returns the history time on which the handset based its latest decision.
 	ReadTime() time.Duration
-	// Call runs operation inside the handset's machine. CallAfter does so after delay, unless the handset restarts first.
+	// Call runs operation inside the handset's machine.
+	// CallAfter does so after delay, unless the handset restarts first.
 	Call(operation func())
 	CallAfter(delay time.Duration, operation func())
 

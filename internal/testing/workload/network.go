@@ -73,7 +73,8 @@ func (w *Workload) BuildAccessProfile() netem.AccessProfile {
 	n := w.Network
 	return netem.AccessProfile{
 		Schedule: netem.Schedule{
-			OutageMean: n.HandsetOutage.Duration(), OutageFraction: n.HandsetLossPercent / 100, Traces: n.HandsetTrace.traces,
+			OutageMean: n.HandsetOutage.Duration(), OutageFraction: n.HandsetLossPercent / 100,
+			Traces:   n.HandsetTrace.traces,
 			HasHolds: slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Action == ActionStallLink }),
 		},
 		DRX: netem.DRX{Inactivity: n.DRX.Inactivity.Duration(), Cycle: n.DRX.Cycle.Duration()},

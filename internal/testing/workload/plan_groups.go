@@ -104,7 +104,8 @@ func (p *Plan) planIncidents() {
 		for order, handset := range random.Perm(p.Workload.Handsets)[:incident.InitialMembers+incident.Members] {
 			joinAt := incident.At
 			if order >= incident.InitialMembers {
-				joinAt += incident.JoinDelay + incident.JoinWindow*Seconds(order-incident.InitialMembers+1)/Seconds(incident.Members)
+				joinAt += incident.JoinDelay +
+					incident.JoinWindow*Seconds(order-incident.InitialMembers+1)/Seconds(incident.Members)
 			}
 			p.addMembership(Membership{Handset: handset, Group: len(p.Groups) - 1, JoinAt: joinAt.Duration()})
 		}

@@ -88,13 +88,16 @@ func (p *pressPlanner) planPoissonProcess(group Group) {
 
 func (p *pressPlanner) addPress(at time.Duration) {
 	talk := p.plan.Workload.Talk
-	press := Press{At: at, FrameCount: talk.drawFrameCount(p.timing), IsEmergency: p.timing.Float64() < talk.EmergencyFraction}
+	press := Press{
+		At: at, FrameCount: talk.drawFrameCount(p.timing), IsEmergency: p.timing.Float64() < talk.EmergencyFraction,
+	}
 	memberIndex := p.selectRequester(at)
 	if memberIndex < 0 || at >= p.plan.Workload.Duration.Duration() {
 		return
 	}
 	press.Handset, press.Group = p.members[memberIndex].Handset, p.members[memberIndex].Group
-	p.busyUntil[memberIndex] = at + max(talk.CancelAfter.Duration(), time.Second) + time.Duration(press.FrameCount)*frameDuration
+	p.busyUntil[memberIndex] = at + max(talk.CancelAfter.Duration(), time.Second) +
+		time.Duration(press.FrameCount)*frameDuration
 	p.plan.Presses = append(p.plan.Presses, press)
 }
 

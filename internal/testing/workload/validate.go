@@ -122,7 +122,8 @@ func (w *Workload) validateIncident(incident Incident, prefix string) error {
 func (w *Workload) validateFault(fault Fault, prefix string) error {
 	targets, isKnown := targetsByAction[fault.Action]
 	if !isKnown {
-		return fmt.Errorf("%saction is %q, expected one of %v", prefix, fault.Action, slices.Sorted(maps.Keys(targetsByAction)))
+		return fmt.Errorf("%saction is %q, expected one of %v",
+			prefix, fault.Action, slices.Sorted(maps.Keys(targetsByAction)))
 	}
 	if !slices.Contains(targets, fault.Target) {
 		return fmt.Errorf("%starget is %q, expected one of %v for action %q", prefix, fault.Target, targets, fault.Action)

@@ -51,11 +51,13 @@ func (d *driver) repeatIncidents(ctx, load context.Context) error {
 		}
 	}
 	for sleepFor(load, incidentClosedTime) {
-		err := d.applyChange(ctx, record.Entry{Kind: record.Admit, Group: incidentGroup}, responders, "incident", "open", incidentGroup, "--tag", incidentTag, "--wait", "0s")
+		err := d.applyChange(ctx, record.Entry{Kind: record.Admit, Group: incidentGroup},
+			responders, "incident", "open", incidentGroup, "--tag", incidentTag, "--wait", "0s")
 		if err != nil || !sleepFor(load, incidentOpenTime) {
 			return err
 		}
-		if err := d.applyChange(ctx, record.Entry{Kind: record.Expel, Group: incidentGroup}, responders, "incident", "close", incidentGroup); err != nil {
+		expulsion := record.Entry{Kind: record.Expel, Group: incidentGroup}
+		if err := d.applyChange(ctx, expulsion, responders, "incident", "close", incidentGroup); err != nil {
 			return err
 		}
 	}
@@ -68,7 +70,9 @@ func (d *driver) changeMembers(ctx, load context.Context) error {
 		if index%2 == 1 {
 			kind, verb = record.Admit, "add"
 		}
-		if err := d.applyChange(ctx, record.Entry{Kind: kind, Group: busiestGroup}, []string{removedName}, "member", verb, busiestGroup, removedName); err != nil {
+		err := d.applyChange(ctx, record.Entry{Kind: kind, Group: busiestGroup},
+			[]string{removedName}, "member", verb, busiestGroup, removedName)
+		if err != nil {
 			return err
 		}
 	}
@@ -79,7 +83,8 @@ func (d *driver) revokeHandset(ctx, load context.Context) error {
 	if !sleepFor(load, d.Duration/2) {
 		return nil
 	}
-	return d.applyChange(ctx, record.Entry{Kind: record.Expel, Group: busiestGroup, IsRevocation: true}, []string{revokedName}, "handset", "revoke", revokedName)
+	return d.applyChange(ctx, record.Entry{Kind: record.Expel, Group: busiestGroup, IsRevocation: true},
+		[]string{revokedName}, "handset", "revoke", revokedName)
 }
 
 // repeatHandoffs returns one server to service while the next one drains, so some range always moves.

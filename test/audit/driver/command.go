@@ -32,7 +32,8 @@ func (d *driver) runCommand(ctx context.Context, arguments ...string) ([]byte, e
 			"RINGTALK_TLS_CA=" + filepath.Join(d.OverlayDirectory, "tls-ca.pem"),
 		}
 		output, err := command.Output()
-		if err == nil || attempt > 0 && arguments[1] == "close" && strings.Contains(diagnostics.String(), "does not exist") {
+		if err == nil ||
+			attempt > 0 && arguments[1] == "close" && strings.Contains(diagnostics.String(), "does not exist") {
 			return output, nil
 		}
 		err = fmt.Errorf("ringtalk %s: %w: %s", strings.Join(arguments, " "), err, bytes.TrimSpace(diagnostics.Bytes()))

@@ -53,7 +53,8 @@ func (d *driver) runCrewHandset(load, listening context.Context, memberIndex int
 			}
 		}
 		t := &talker{
-			driver: d, handset: handset, name: m.name, group: group, outcomes: make(chan client.Event, maxPendingOutcomes),
+			driver: d, handset: handset, name: m.name,
+			group: group, outcomes: make(chan client.Event, maxPendingOutcomes),
 			random: rand.New(rand.NewPCG(d.Seed+uint64(meanIdleTime), uint64(memberIndex))),
 		}
 		talkers[group] = t

@@ -39,7 +39,8 @@ func (d *driver) runDispatcher(listening context.Context, memberIndex int) error
 				return nil
 			case <-hasChanges:
 			}
-			if err := d.displayAlarms(console, d.members[memberIndex].name, config.Site == d.Sites[0]); err != nil && running.Err() == nil {
+			err := d.displayAlarms(console, d.members[memberIndex].name, config.Site == d.Sites[0])
+			if err != nil && running.Err() == nil {
 				return err
 			}
 		}
@@ -64,6 +65,7 @@ func (d *driver) displayAlarms(console *client.Handset, dispatcher string, ackno
 
 func buildAlarmEntry(kind record.Kind, alarm *client.Alarm) record.Entry {
 	return record.Entry{
-		Kind: kind, Handset: alarm.Handset, Group: alarm.Group, Alarm: alarm.ID, PressCount: alarm.PressCount, Reason: string(alarm.State),
+		Kind: kind, Handset: alarm.Handset, Group: alarm.Group,
+		Alarm: alarm.ID, PressCount: alarm.PressCount, Reason: string(alarm.State),
 	}
 }

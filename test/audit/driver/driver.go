@@ -64,7 +64,9 @@ func Run(ctx context.Context, config Config, workDirectory string, output io.Wri
 		Config: config, members: buildPopulation(config), WorkDirectory: workDirectory,
 		Origin: client.Now(), writer: record.NewWriter(output),
 	}
-	d.recordEntry(record.Entry{Kind: record.Start, FormatVersion: record.FormatVersion, UnixTime: float64(time.Now().UnixMicro()) / 1e6})
+	d.recordEntry(record.Entry{
+		Kind: record.Start, FormatVersion: record.FormatVersion, UnixTime: float64(time.Now().UnixMicro()) / 1e6,
+	})
 	if err := d.enrollRoster(ctx); err != nil {
 		return err
 	}

@@ -43,7 +43,10 @@ func (o *observer) recordEvent(callbackTime client.Time, event client.Event) {
 }
 
 func (o *observer) recordFrame(callbackTime client.Time, frame client.Frame) {
-	entry := record.Entry{Kind: record.Played, Time: callbackTime.Sub(o.driver.Origin), Handset: o.handset, Group: frame.Group, Token: frame.Token}
+	entry := record.Entry{
+		Kind: record.Played, Time: callbackTime.Sub(o.driver.Origin),
+		Handset: o.handset, Group: frame.Group, Token: frame.Token,
+	}
 	burst := o.bursts[frame.Group]
 	if burst == nil || burst.Token != frame.Token {
 		if burst != nil {
@@ -63,7 +66,9 @@ func (o *observer) recordFrame(callbackTime client.Time, frame client.Frame) {
 }
 
 func (o *observer) recordDeparture(departureTime time.Duration, isAbrupt bool) {
-	o.driver.recordEntry(record.Entry{Kind: record.Depart, Time: departureTime, Handset: o.handset, Group: incidentGroup, IsAbrupt: isAbrupt})
+	o.driver.recordEntry(record.Entry{
+		Kind: record.Depart, Time: departureTime, Handset: o.handset, Group: incidentGroup, IsAbrupt: isAbrupt,
+	})
 }
 
 func (o *observer) flushBursts() {

@@ -39,7 +39,8 @@ func (d *driver) enrollRoster(ctx context.Context) error {
 	}
 	for _, m := range d.members {
 		if m.group != "" && m.name != outsiderName {
-			d.recordChange(record.Entry{Kind: record.Admit, Group: m.group, IsReceiveOnly: m.name == receiveOnlyName}, m.name)
+			d.recordChange(record.Entry{Kind: record.Admit, Group: m.group, IsReceiveOnly: m.name == receiveOnlyName},
+				m.name)
 		}
 	}
 	return nil

@@ -65,7 +65,9 @@ func (t *talker) repeatPresses(load context.Context, meanIdleTime time.Duration)
 
 func (t *talker) pressButton(load context.Context) {
 	priority := t.drawPriority()
-	entry := record.Entry{Kind: record.Press, Time: t.driver.getTime(), Handset: t.name, Group: t.group, Priority: int(priority)}
+	entry := record.Entry{
+		Kind: record.Press, Time: t.driver.getTime(), Handset: t.name, Group: t.group, Priority: int(priority),
+	}
 	if priority == client.PriorityEmergency {
 		t.driver.recordEntry(record.Entry{Kind: record.Emergency, Time: entry.Time, Handset: t.name, Group: t.group})
 	}

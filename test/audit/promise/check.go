@@ -64,7 +64,9 @@ type checker struct {
 
 // CheckRecord applies every rule to entries, which must be ordered by time.
 func CheckRecord(entries []record.Entry, faults []Fault) *Report {
-	c := &checker{model: newModel(), faults: slices.Clone(faults), report: &Report{Counts: map[string]int{}, Impacts: map[string]*Impact{}}}
+	c := &checker{model: newModel(), faults: slices.Clone(faults), report: &Report{
+		Counts: map[string]int{}, Impacts: map[string]*Impact{},
+	}}
 	for _, entry := range entries {
 		c.addEntry(entry)
 	}

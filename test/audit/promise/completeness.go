@@ -25,7 +25,8 @@ func (c *checker) checkCompleteness(listener participant, connections []interval
 		}
 		for _, connection := range connections {
 			if hold.handset != listener.handset && connection.overlaps(hold.getHold()) {
-				c.measureBurst(listener, hold.token, interval{connection.start, min(connection.end, talkerExpelledAt) - maxFrameDelay}, losses)
+				c.measureBurst(listener, hold.token,
+					interval{connection.start, min(connection.end, talkerExpelledAt) - maxFrameDelay}, losses)
 			}
 		}
 	}
@@ -67,7 +68,8 @@ func (c *checker) measureBurst(listener participant, token uint64, expected inte
 		gap := delays[sequence] - delays[sequence-1]
 		impact.MaxGap = max(impact.MaxGap, gap)
 		if gap > maxPlannedGap && fault.Severity < Failure {
-			c.addViolation(RuleAudioGap, listener, capturedAt, "a gap of %v precedes frame %d of token %d", gap, sequence, token)
+			c.addViolation(RuleAudioGap, listener, capturedAt,
+				"a gap of %v precedes frame %d of token %d", gap, sequence, token)
 		}
 	}
 }

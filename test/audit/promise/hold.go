@@ -18,10 +18,12 @@ func (c *checker) checkHolds(holds []*request) {
 	var longest *request
 	for index, hold := range holds {
 		if index > 0 && hold.token <= holds[index-1].token {
-			c.addViolation(RuleTokenOrder, hold.participant, hold.grantedAt, "token %d follows token %d", hold.token, holds[index-1].token)
+			c.addViolation(RuleTokenOrder, hold.participant, hold.grantedAt,
+				"token %d follows token %d", hold.token, holds[index-1].token)
 		}
 		if longest != nil && hold.grantedAt < c.getTalkEnd(longest) {
-			c.addViolation(RuleOneHolder, hold.participant, hold.grantedAt, "token %d starts while %s holds token %d", hold.token, longest.handset, longest.token)
+			c.addViolation(RuleOneHolder, hold.participant, hold.grantedAt,
+				"token %d starts while %s holds token %d", hold.token, longest.handset, longest.token)
 		}
 		if longest == nil || c.getTalkEnd(hold) > c.getTalkEnd(longest) {
 			longest = hold
@@ -42,21 +44,26 @@ func (c *checker) checkGrant(hold *request) {
 	for _, fault := range c.faults {
 		outage := interval{fault.Start + injectionUncertainty, fault.End - injectionUncertainty}
 		if fault.Severity == Outage && fault.affectsGroup(hold.group) && outage.contains(hold.grantedAt) {
-			c.addViolation(RuleGrantInOutage, hold.participant, hold.grantedAt, "token %d was granted without a majority", hold.token)
+			c.addViolation(RuleGrantInOutage, hold.participant, hold.grantedAt,
+				"token %d was granted without a majority", hold.token)
 		}
 	}
 	// A grant that was sent before an expulsion can still start a lease after it.
 	member := c.findMembership(hold.participant, hold.grantedAt)
-	if member == nil || member.isReceiveOnly || hold.grantedAt > member.expulsion.end+expulsionTimeout || !member.isRevoked && hold.pressedAt > member.expulsion.end {
-		c.addViolation(RuleTalkPermission, hold.participant, hold.grantedAt, "token %d was granted without the permission to talk", hold.token)
+	if member == nil || member.isReceiveOnly || hold.grantedAt > member.expulsion.end+expulsionTimeout ||
+		!member.isRevoked && hold.pressedAt > member.expulsion.end {
+		c.addViolation(RuleTalkPermission, hold.participant, hold.grantedAt,
+			"token %d was granted without the permission to talk", hold.token)
 		return
 	}
 	span := hold.getHold()
 	if span.end-span.start > member.maxBurst+callbackTolerance {
-		c.addViolation(RuleMaxBurst, hold.participant, span.end, "token %d was held for %v; the limit is %v", hold.token, span.end-span.start, member.maxBurst)
+		c.addViolation(RuleMaxBurst, hold.participant, span.end,
+			"token %d was held for %v; the limit is %v", hold.token, span.end-span.start, member.maxBurst)
 	}
 	if hold.endedAt != never && !c.isHoldEndJustified(hold, member) {
-		c.addViolation(RuleHoldContinues, hold.participant, hold.endedAt, "token %d ended with the reason %s, for which there is no cause", hold.token, hold.reason)
+		c.addViolation(RuleHoldContinues, hold.participant, hold.endedAt,
+			"token %d ended with the reason %s, for which there is no cause", hold.token, hold.reason)
 	}
 }
 
@@ -70,11 +77,14 @@ func (c *checker) isHoldEndJustified(hold *request, member *membership) bool {
 	case "preempted":
 		// An emergency that its handset has given up can still commit before its cancellation.
 		return slices.ContainsFunc(c.presses[hold.group], func(other *request) bool {
-			return other.priority == emergencyPriority && hold.priority < emergencyPriority && other.pressedAt <= hold.endedAt &&
-				(other.endedAt+answerTimeout >= hold.grantedAt || c.findFault(hold.group, hold.getHold()).Severity >= QuorumLoss)
+			return other.priority == emergencyPriority &&
+				hold.priority < emergencyPriority && other.pressedAt <= hold.endedAt &&
+				(other.endedAt+answerTimeout >= hold.grantedAt ||
+					c.findFault(hold.group, hold.getHold()).Severity >= QuorumLoss)
 		})
 	case "lease_expired":
-		hasNoMajority := c.findFault(hold.group, interval{hold.endedAt - leaseDuration, hold.endedAt}).Severity >= QuorumLoss
+		hasNoMajority := c.findFault(hold.group,
+			interval{hold.endedAt - leaseDuration, hold.endedAt}).Severity >= QuorumLoss
 		return (hasNoMajority || !isMember) && hold.endedAt >= hold.leaseEnd
 	case "revoked":
 		return !isMember

@@ -18,11 +18,13 @@ func (c *checker) addEntry(entry record.Entry) {
 		c.requests[r.requestKey], c.presses[r.group] = r, append(c.presses[r.group], r)
 	case record.Release, record.Queued, record.Granted, record.LeaseRenewed, record.Refused, record.FloorEnded:
 		if r := c.requests[requestKey{member, entry.Request}]; r == nil || !c.advanceRequest(r, entry) {
-			c.addViolation(RuleEventOrder, member, entry.Time, "request %d cannot have the event %s now", entry.Request, entry.Kind)
+			c.addViolation(RuleEventOrder, member, entry.Time,
+				"request %d cannot have the event %s now", entry.Request, entry.Kind)
 		}
 	case record.Admit:
 		c.memberships[member] = append(c.memberships[member], &membership{
-			admission: interval{entry.Time, entry.Until}, expulsion: interval{never, never}, isReceiveOnly: entry.IsReceiveOnly, maxBurst: entry.Duration,
+			admission: interval{entry.Time, entry.Until}, expulsion: interval{never, never},
+			isReceiveOnly: entry.IsReceiveOnly, maxBurst: entry.Duration,
 		})
 		// A handset that did not learn of its expulsion reports no new join, and must hear the group.
 		if c.isJoined[member] {
@@ -54,10 +56,12 @@ func (c *checker) addEntry(entry record.Entry) {
 		c.report.Counts["frames_played"] += len(entry.Times)
 		c.report.Counts["frames_relayed"] += entry.RelayedCount
 	case record.Altered:
-		c.addViolation(RuleAuthenticFrames, member, entry.Time, "a frame of token %d has an altered payload", entry.Token)
+		c.addViolation(RuleAuthenticFrames, member, entry.Time,
+			"a frame of token %d has an altered payload", entry.Token)
 	case record.Emergency, record.AlarmChanged, record.AlarmSeen:
 		c.alarms[member] = append(c.alarms[member], entry)
-	case record.LiveLost, record.Stored, record.NotStored, record.Missed, record.Downloaded, record.Fetched, record.Heard:
+	case record.LiveLost, record.Stored, record.NotStored,
+		record.Missed, record.Downloaded, record.Fetched, record.Heard:
 		if c.recordings[burst] == nil {
 			c.recordings[burst] = map[record.Kind][]record.Entry{}
 		}

@@ -14,13 +14,15 @@ func (c *checker) isOverloaded(r *request) bool {
 	})
 }
 
-// checkOverload checks which requests were refused for load. The rules of P2, P3 and P6 check that it cost nothing else.
+// checkOverload checks which requests were refused for load.
+// The rules of P2, P3 and P6 check that it cost nothing else.
 func (c *checker) checkOverload() {
 	// Both are keyed by whether a press is preferred.
 	pressCounts, refusalCounts := map[bool]int{}, map[bool]int{}
 	for _, r := range c.requests {
 		isShed, isEmergency := r.reason == "overloaded", r.priority == emergencyPriority
-		isLockedOut := isEmergency && r.reason == "queue_full" && c.countConcurrentPresses(r, emergencyPriority) < queueLimit
+		isLockedOut := isEmergency && r.reason == "queue_full" &&
+			c.countConcurrentPresses(r, emergencyPriority) < queueLimit
 		if isLockedOut || isShed && (isEmergency || min(r.queuedAt, r.grantedAt) != never) {
 			c.addViolation(RuleProtectedRequest, r.participant, r.endedAt,
 				"request %d is an emergency or was acknowledged, and ended with the reason %s", r.id, r.reason)

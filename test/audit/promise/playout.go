@@ -23,16 +23,21 @@ func (c *checker) checkPlayedFrames(key playoutKey, playouts []record.Entry) {
 			requireRule := func(rule Rule, isKept bool, problem string) {
 				if !isKept && !isReported[rule] {
 					isReported[rule] = true
-					c.addViolation(rule, listener, playedAt, "frame %d of token %d was played %s", sequence, key.token, problem)
+					c.addViolation(rule, listener, playedAt,
+						"frame %d of token %d was played %s", sequence, key.token, problem)
 				}
 			}
 			member, wasSent := c.findMembership(listener, playedAt), sequence < len(burst.Times)
 			requireRule(RuleSupersededFrame, playedAt < supersededAt, "after the next hold started")
 			requireRule(RuleFrameOrder, sequence > previousSequence, "twice or out of order")
-			requireRule(RuleAuthenticFrames, wasSent && burst.Handset != key.handset, "although no other handset sent it")
-			requireRule(RuleFrameDelay, !wasSent || playedAt-burst.Times[sequence] <= maxFrameDelay, "more than 400 ms after its capture")
-			requireRule(RuleListenPermission, member != nil && playedAt <= c.getExpulsionDeadline(listener.group, member), "without a membership")
-			requireRule(RuleListenPermission, talker == nil || playedAt <= c.getExpulsionDeadline(listener.group, talker), "after its talker's expulsion")
+			requireRule(RuleAuthenticFrames, wasSent && burst.Handset != key.handset,
+				"although no other handset sent it")
+			requireRule(RuleFrameDelay, !wasSent || playedAt-burst.Times[sequence] <= maxFrameDelay,
+				"more than 400 ms after its capture")
+			requireRule(RuleListenPermission,
+				member != nil && playedAt <= c.getExpulsionDeadline(listener.group, member), "without a membership")
+			requireRule(RuleListenPermission, talker == nil ||
+				playedAt <= c.getExpulsionDeadline(listener.group, talker), "after its talker's expulsion")
 			previousSequence = sequence
 		}
 	}

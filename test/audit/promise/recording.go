@@ -34,13 +34,15 @@ func (c *checker) checkRecording(hold *request) {
 		c.checkStoredBurst(burst)
 	} else if c.isMemberThroughout(hold.participant, interval{hold.pressedAt, c.finishedAt}) ||
 		len(burst.entries[record.NotStored]) == 0 && !c.isRevoked(hold.participant) {
-		c.addViolation(RuleTalkerNotice, hold.participant, hold.endedAt, "token %d was not confirmed as stored", hold.token)
+		c.addViolation(RuleTalkerNotice, hold.participant, hold.endedAt,
+			"token %d was not confirmed as stored", hold.token)
 	}
 	c.checkListeners(burst)
 	for _, notice := range burst.entries[record.Missed] {
 		listener := participant{notice.Handset, hold.group}
 		if !c.hasRestarted[listener] && c.countPlayedFrames(notice.Handset, burst) == burst.frameCount {
-			c.addViolation(RuleMissedNotice, listener, notice.Time, "played all of token %d, and was told otherwise", hold.token)
+			c.addViolation(RuleMissedNotice, listener, notice.Time,
+				"played all of token %d, and was told otherwise", hold.token)
 		}
 	}
 	for _, download := range burst.entries[record.Downloaded] {
@@ -67,7 +69,8 @@ func (c *checker) checkStoredBurst(burst recordedBurst) {
 		})
 		isExcused := mayFail && fetch.Reason != "" && !strings.HasPrefix(fetch.Reason, "404")
 		if fetch.FrameCount != burst.frameCount && !isExcused {
-			c.addViolation(RuleStoredBurst, burst.participant, fetch.Time, "%s returned %d of %d frames of token %d: %s",
+			c.addViolation(RuleStoredBurst, burst.participant, fetch.Time,
+				"%s returned %d of %d frames of token %d: %s",
 				fetch.Server, fetch.FrameCount, burst.frameCount, burst.token, fetch.Reason)
 		}
 	}
@@ -89,7 +92,9 @@ func (c *checker) checkListeners(burst recordedBurst) {
 	var playedCounts []int
 	for listener, connections := range c.connections {
 		if listener.group != burst.group || listener == burst.participant ||
-			!slices.ContainsFunc(connections, func(i interval) bool { return i.start < burst.pressedAt && deadline < i.end }) {
+			!slices.ContainsFunc(connections, func(i interval) bool {
+				return i.start < burst.pressedAt && deadline < i.end
+			}) {
 			continue
 		}
 		playedCount := c.countPlayedFrames(listener.handset, burst)
@@ -135,7 +140,8 @@ func (c *checker) checkFetchPermission(burst recordedBurst, download record.Entr
 	member := c.findMembership(listener, burst.grantedAt)
 	if download.FrameCount > 0 && (member == nil || member.expulsion.end < burst.pressedAt ||
 		burst.group != record.IncidentGroup && c.getExpulsionDeadline(burst.group, member) < download.Time) {
-		c.addViolation(RuleFetchPermission, listener, download.Time, "downloaded token %d without a membership", burst.token)
+		c.addViolation(RuleFetchPermission, listener, download.Time,
+			"downloaded token %d without a membership", burst.token)
 	}
 }
 
@@ -148,7 +154,8 @@ func (c *checker) checkHeardAnswer(burst recordedBurst, answer record.Entry) {
 	case "talker":
 		isTrue = listener == burst.participant
 	case "live": // The servers may lack the end of a burst that they have not confirmed.
-		isTrue = isTrue && (playedCount == burst.frameCount || burst.storedAt == never && playedCount >= answer.FrameCount)
+		isTrue = isTrue &&
+			(playedCount == burst.frameCount || burst.storedAt == never && playedCount >= answer.FrameCount)
 	case "frames_lost":
 		isTrue = isTrue && playedCount < burst.frameCount
 	case "other_group": // The driver's handsets mix their groups, so the handset must not have been joined.

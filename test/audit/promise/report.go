@@ -52,10 +52,13 @@ func (r *Report) FormatSummary() string {
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nfault\tstart_s\tpresses\tmax_answer_ms\tframes\tlost\tmax_listener_loss_ms\tmax_gap_ms\tmax_delay_ms")
-	for _, name := range slices.SortedFunc(maps.Keys(r.Impacts), func(a, b string) int { return cmp.Compare(r.Impacts[a].Start, r.Impacts[b].Start) }) {
+	compareStarts := func(a, b string) int { return cmp.Compare(r.Impacts[a].Start, r.Impacts[b].Start) }
+	for _, name := range slices.SortedFunc(maps.Keys(r.Impacts), compareStarts) {
 		i := r.Impacts[name]
-		fmt.Fprintf(table, "%s\t%.1f\t%d\t%d\t%d\t%d\t%d\t%d\t%d\n", name, i.Start.Seconds(), i.PressCount, i.MaxAnswerTime.Milliseconds(),
-			i.ExpectedFrames, i.LostFrames, i.MaxListenerLoss.Milliseconds(), i.MaxGap.Milliseconds(), i.MaxDelay.Milliseconds())
+		fmt.Fprintf(table, "%s\t%.1f\t%d\t%d\t%d\t%d\t%d\t%d\t%d\n",
+			name, i.Start.Seconds(), i.PressCount, i.MaxAnswerTime.Milliseconds(),
+			i.ExpectedFrames, i.LostFrames, i.MaxListenerLoss.Milliseconds(),
+			i.MaxGap.Milliseconds(), i.MaxDelay.Milliseconds())
 	}
 	table.Flush()
 	counts := map[string]int{}

@@ -18,12 +18,14 @@ func (c *checker) checkRequest(r *request) {
 	impact.PressCount++
 	impact.MaxAnswerTime = max(impact.MaxAnswerTime, answeredAt-r.pressedAt)
 	if answeredAt-r.pressedAt > answerTimeout {
-		c.addViolation(RuleAnswerTime, r.participant, r.pressedAt, "request %d had no answer within %v", r.id, answerTimeout)
+		c.addViolation(RuleAnswerTime, r.participant, r.pressedAt,
+			"request %d had no answer within %v", r.id, answerTimeout)
 	}
 	if r.endedAt == never {
 		c.addViolation(RuleOutcome, r.participant, r.pressedAt, "request %d has no outcome", r.id)
 	} else if r.grantedAt == never && !c.isRefusalJustified(r) {
-		c.addViolation(RuleRefusalReason, r.participant, r.endedAt, "request %d was refused with the reason %s, for which there is no cause", r.id, r.reason)
+		c.addViolation(RuleRefusalReason, r.participant, r.endedAt,
+			"request %d was refused with the reason %s, for which there is no cause", r.id, r.reason)
 	}
 	if r.queuedAt != never {
 		c.report.Counts["queued"]++
@@ -40,7 +42,8 @@ func (c *checker) isRefusalJustified(r *request) bool {
 	case "cancelled":
 		return r.releasedAt <= r.endedAt
 	case "no_quorum":
-		return r.queuedAt == never && (isRevoked || c.findFault(r.group, interval{r.pressedAt, r.endedAt}).Severity >= QuorumLoss)
+		return r.queuedAt == never &&
+			(isRevoked || c.findFault(r.group, interval{r.pressedAt, r.endedAt}).Severity >= QuorumLoss)
 	case "lease_expired":
 		return isRevoked || c.findFault(r.group, interval{r.endedAt - leaseDuration, r.endedAt}).Severity >= QuorumLoss
 	case "not_member", "no_such_group", "revoked":
@@ -75,17 +78,23 @@ func (c *checker) checkQueueOrder(waiting *request) {
 		}
 		// A grant reaches its handset within a lease, so without a loss of the majority it committed
 		// after a request that was acknowledged that much earlier.
-		isDecidedLater := wait.start+leaseDuration < span.start && c.findFault(hold.group, interval{wait.start, span.start}).Severity < QuorumLoss
-		isAhead := waiting.priority >= hold.priority && wait.start < hold.pressedAt || waiting.priority > hold.priority && isDecidedLater
+		isDecidedLater := wait.start+leaseDuration < span.start &&
+			c.findFault(hold.group, interval{wait.start, span.start}).Severity < QuorumLoss
+		isAhead := waiting.priority >= hold.priority && wait.start < hold.pressedAt ||
+			waiting.priority > hold.priority && isDecidedLater
 		// Any other refusal may have been decided before the handset learned of it.
-		wasStillQueued := waiting.grantedAt != never || waiting.reason == "cancelled" && c.isMemberThroughout(waiting.participant, wait)
+		wasStillQueued := waiting.grantedAt != never ||
+			waiting.reason == "cancelled" && c.isMemberThroughout(waiting.participant, wait)
 		if isAhead && wasStillQueued {
-			c.addViolation(RuleQueueOrder, waiting.participant, span.start, "request %d was overtaken by token %d of %s", waiting.id, hold.token, hold.handset)
+			c.addViolation(RuleQueueOrder, waiting.participant, span.start,
+				"request %d was overtaken by token %d of %s", waiting.id, hold.token, hold.handset)
 		}
 		contention := interval{max(wait.start, span.start), min(wait.end, span.end)}
-		if waiting.priority == emergencyPriority && hold.priority < emergencyPriority && contention.end-contention.start > preemptionTimeout &&
+		mayPreempt := waiting.priority == emergencyPriority && hold.priority < emergencyPriority
+		if mayPreempt && contention.end-contention.start > preemptionTimeout &&
 			c.findFault(hold.group, contention).Severity < QuorumLoss {
-			c.addViolation(RulePreemption, waiting.participant, contention.start, "emergency request %d did not end token %d", waiting.id, hold.token)
+			c.addViolation(RulePreemption, waiting.participant, contention.start,
+				"emergency request %d did not end token %d", waiting.id, hold.token)
 		}
 	}
 }
@@ -98,7 +107,8 @@ func (c *checker) checkQueueProgress(waiting *request) {
 			idle.start = fault.End + recoveryTimeout
 		}
 		if idle.end-idle.start > idleFloorTimeout && c.isMemberThroughout(waiting.participant, wait) {
-			c.addViolation(RuleQueueProgress, waiting.participant, idle.start, "request %d waited %v for an idle floor", waiting.id, idle.end-idle.start)
+			c.addViolation(RuleQueueProgress, waiting.participant, idle.start,
+				"request %d waited %v for an idle floor", waiting.id, idle.end-idle.start)
 		}
 	}
 	idleSince := wait.start

@@ -47,7 +47,8 @@ func ReadEntries(input io.Reader) ([]Entry, error) {
 			return nil, fmt.Errorf("entry %d: %w", len(entries)+1, err)
 		}
 		if entry.Kind == Played && len(entry.Sequences) != len(entry.Times) {
-			return nil, fmt.Errorf("entry %d has %d sequences and %d times", len(entries)+1, len(entry.Sequences), len(entry.Times))
+			return nil, fmt.Errorf("entry %d has %d sequences and %d times",
+				len(entries)+1, len(entry.Sequences), len(entry.Times))
 		}
 		entries = append(entries, entry)
 	}

@@ -58,7 +58,9 @@ func dialControl(ctx context.Context, user account, onTunnelledVoice func()) (*c
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { connection.Close() })
-	control := &controlConnection{connection: connection, reader: bufio.NewReader(connection), pongs: make(chan struct{}, 1)}
+	control := &controlConnection{
+		connection: connection, reader: bufio.NewReader(connection), pongs: make(chan struct{}, 1),
+	}
 	if err := control.authenticate(user); err != nil {
 		return nil, fmt.Errorf("authenticate %q: %w", user.username, err)
 	}
@@ -72,7 +74,8 @@ func (c *controlConnection) authenticate(user account) error {
 		return err
 	}
 	err := c.sendMessage(messageAuthenticate,
-		encodeString(usernameField, user.username), encodeString(passwordField, user.password), encodeInteger(opusField, 1))
+		encodeString(usernameField, user.username),
+		encodeString(passwordField, user.password), encodeInteger(opusField, 1))
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,9 @@ func Deploy(ctx context.Context, scenario *harness.Scenario, deployment *harness
 		return err
 	}
 	// The server notifies every user of every join. That work must end before the measurement.
-	err = scenario.ForEachClient(ctx, func(client *harness.Client) error { return clients[client.Index].control.waitForRoundTrip() })
+	err = scenario.ForEachClient(ctx, func(client *harness.Client) error {
+		return clients[client.Index].control.waitForRoundTrip()
+	})
 	if err != nil {
 		return err
 	}
@@ -120,11 +122,15 @@ func startServer(ctx context.Context, scenario *harness.Scenario, deployment *ha
 	if err := os.WriteFile(configPath, config, 0o600); err != nil {
 		return account{}, err
 	}
-	administrator := account{server: address, dialer: tls.Dialer{Config: tlsConfig}, username: "SuperUser", password: rand.Text()}
-	if _, err := harness.RunCommand(ctx, scenario.Executable, "-fg", "-ini", configPath, "-supw", administrator.password); err != nil {
+	administrator := account{
+		server: address, dialer: tls.Dialer{Config: tlsConfig}, username: "SuperUser", password: rand.Text(),
+	}
+	if _, err := harness.RunCommand(ctx, scenario.Executable,
+		"-fg", "-ini", configPath, "-supw", administrator.password); err != nil {
 		return account{}, err
 	}
-	return administrator, deployment.StartServer(ctx, scenario, exec.Command(scenario.Executable, "-fg", "-ini", configPath), address)
+	return administrator, deployment.StartServer(ctx, scenario,
+		exec.Command(scenario.Executable, "-fg", "-ini", configPath), address)
 }
 
 func createChannels(ctx context.Context, administrator account, groupCount int) error {

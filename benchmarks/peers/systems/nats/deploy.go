@@ -34,7 +34,8 @@ func Deploy(ctx context.Context, scenario *harness.Scenario, deployment *harness
 	if err != nil {
 		return err
 	}
-	command := exec.Command(scenario.Executable, "--addr", address.Addr().String(), "--port", strconv.Itoa(int(address.Port())),
+	command := exec.Command(scenario.Executable, "--addr", address.Addr().String(),
+		"--port", strconv.Itoa(int(address.Port())),
 		"--tls", "--tlscert", certificatePath, "--tlskey", certificatePath)
 	if err := deployment.StartServer(ctx, scenario, command, address); err != nil {
 		return err
@@ -51,7 +52,9 @@ func Deploy(ctx context.Context, scenario *harness.Scenario, deployment *harness
 		}
 		context.AfterFunc(ctx, connection.Close)
 		connections[client.Index] = connection
-		_, err = connection.Subscribe(formatSubject(client), func(message *nats.Msg) { client.RecordFrames(message.Data) })
+		_, err = connection.Subscribe(formatSubject(client), func(message *nats.Msg) {
+			client.RecordFrames(message.Data)
+		})
 		if err != nil {
 			return err
 		}

@@ -68,8 +68,12 @@ func (v Variant) Deploy(ctx context.Context, scenario *harness.Scenario, deploym
 		return err
 	}
 	getTalker := func(groupIndex int) *member { return members[groupIndex*scenario.GroupSize] }
-	deployment.BeginBurst = func(ctx context.Context, groupIndex int) error { return getTalker(groupIndex).acquireFloor(ctx) }
-	deployment.EndBurst = func(ctx context.Context, groupIndex int) error { return getTalker(groupIndex).releaseFloor(ctx) }
+	deployment.BeginBurst = func(ctx context.Context, groupIndex int) error {
+		return getTalker(groupIndex).acquireFloor(ctx)
+	}
+	deployment.EndBurst = func(ctx context.Context, groupIndex int) error {
+		return getTalker(groupIndex).releaseFloor(ctx)
+	}
 	deployment.SendFrame = func(groupIndex int, frame []byte) error { return getTalker(groupIndex).sendFrame(frame) }
 	deployment.ReadCounters = func(counters *harness.Counters) error {
 		for _, current := range members {
@@ -80,7 +84,9 @@ func (v Variant) Deploy(ctx context.Context, scenario *harness.Scenario, deploym
 	return errors.Join(waitUntilJoined(ctx, members), harness.Sleep(ctx, settleDuration))
 }
 
-func startCluster(ctx context.Context, scenario *harness.Scenario, deployment *harness.Deployment) (*localcluster.Cluster, error) {
+func startCluster(
+	ctx context.Context, scenario *harness.Scenario, deployment *harness.Deployment,
+) (*localcluster.Cluster, error) {
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Directory:   scenario.Directory,
 		Binary:      scenario.Executable,
@@ -108,7 +114,9 @@ func startCluster(ctx context.Context, scenario *harness.Scenario, deployment *h
 	return cluster, nil
 }
 
-func (v Variant) buildHandsetConfig(cluster *localcluster.Cluster, client *harness.Client, framesPerDatagram int) (handset.Config, error) {
+func (v Variant) buildHandsetConfig(
+	cluster *localcluster.Cluster, client *harness.Client, framesPerDatagram int,
+) (handset.Config, error) {
 	credentials, err := cluster.IssueHandset(formatHandsetName(client), identity.RoleCrew)
 	config := handset.Config{
 		Credentials:       (*identity.Credentials)(credentials),

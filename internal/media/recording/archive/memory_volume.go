@@ -42,7 +42,9 @@ type extent struct {
 
 // NewMemoryVolume returns an empty volume. Attach must precede its use.
 func NewMemoryVolume() *MemoryVolume {
-	return &MemoryVolume{index: btreemap.New[[]byte, []byte](btreeDegree, bytes.Compare), segments: map[string][]extent{}}
+	return &MemoryVolume{
+		index: btreemap.New[[]byte, []byte](btreeDegree, bytes.Compare), segments: map[string][]extent{},
+	}
 }
 
 // Attach binds the volume to the scheduler of a starting machine, which drops the write in progress.

@@ -60,7 +60,9 @@ func (a *Archive) scanRecords(lower, upper []byte, order Order, visit func(*wire
 func (a *Archive) Lookup(query *wire.ArchiveCall_Lookup, limit int, now int64) (bursts []*wire.BurstInfo, err error) {
 	group := wire.ParseID(query.Group)
 	after, last := newRecordKey(burstPrefix, group, query.AfterToken), newRecordKey(burstPrefix, group, query.LastToken)
-	err = a.scanRecords(getPrefixEnd(after[:]), getPrefixEnd(last[:]), Descending, func(record *wire.ArchiveRecord) bool {
+	lower := getPrefixEnd(after[:])
+	upper := getPrefixEnd(last[:])
+	err = a.scanRecords(lower, upper, Descending, func(record *wire.ArchiveRecord) bool {
 		if record.Info.ExpiresAtMs > now {
 			bursts = append(bursts, record.Info)
 		}
@@ -86,9 +88,11 @@ func (a *Archive) Read(group wire.ID, token uint64, now int64) (*wire.ArchiveRec
 func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*wire.BurstInfo, err error) {
 	scope := buildScope(query.Group, query.Talker)
 	lower := buildKey(searchPrefix, scope[:], encodeNumber(max(query.FromMs, 0)))
-	scanErr := a.volume.Scan(lower, buildKey(searchPrefix, scope[:], query.Before), Descending, func(key, _ []byte) bool {
+	upper := buildKey(searchPrefix, scope[:], query.Before)
+	scanErr := a.volume.Scan(lower, upper, Descending, func(key, _ []byte) bool {
 		var record *wire.ArchiveRecord
-		if record, err = readRecord(a.volume, buildKey(burstPrefix, key[len(key)-burstIDSize:])); GetExpiry(record) > now {
+		record, err = readRecord(a.volume, buildKey(burstPrefix, key[len(key)-burstIDSize:]))
+		if GetExpiry(record) > now {
 			bursts = append(bursts, record.Info)
 		}
 		return err == nil && len(bursts) < int(query.Limit)

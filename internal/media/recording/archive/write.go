@@ -101,7 +101,8 @@ func (t *transaction) mergeBurst(current *wire.ArchiveRecord, write *Write) (*wi
 	info := write.Record.Info
 	if !info.Supersedes(current.GetInfo()) {
 		// A server with an earlier version is no second copy of this one.
-		isSameVersion := info.PresentFrameCount == current.Info.PresentFrameCount && info.IsFinal == current.Info.IsFinal
+		isSameVersion := info.PresentFrameCount == current.Info.PresentFrameCount &&
+			info.IsFinal == current.Info.IsFinal
 		if isSameVersion && getPartner(current) != getPartner(write.Record) {
 			current = t.cloneRecord(current)
 			current.Partner = write.Record.Partner

@@ -81,7 +81,8 @@ func (i *item) fetchAudio(source Source, create createFunc) error {
 		return nil //nolint:nilerr // The export continues with the other recordings.
 	}
 	file := Encode(fetched)
-	i.Entry, i.File, i.SHA256, i.FrameSizes = fetched.Entry, i.baseName+path.Ext(file.Name), computeChecksum(file.Data), ""
+	i.Entry, i.File = fetched.Entry, i.baseName+path.Ext(file.Name)
+	i.SHA256, i.FrameSizes = computeChecksum(file.Data), ""
 	if !file.IsOpus {
 		i.FrameSizes = formatFrameSizes(fetched.Frames)
 	}

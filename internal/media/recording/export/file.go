@@ -52,7 +52,8 @@ func Encode(source recording.Recording) File {
 
 func formatBaseName(entry recording.Entry) string {
 	return fmt.Sprintf("%s_%s_%d_%s",
-		entry.StartedAt.UTC().Format("20060102T150405Z"), sanitizeName(entry.Group), entry.Token, sanitizeName(entry.Talker))
+		entry.StartedAt.UTC().Format("20060102T150405Z"),
+		sanitizeName(entry.Group), entry.Token, sanitizeName(entry.Talker))
 }
 
 func sanitizeName(name string) string {
@@ -71,10 +72,11 @@ func isOpus(frames [][]byte) bool {
 	if err != nil || len(present) == 0 {
 		return false
 	}
-	// The buffer has room for two frames, so a longer packet fails or yields more than one frame's samples.
+	// The buffer holds two frames, so a longer packet fails or yields more than one frame's samples.
 	samples := make([]int16, 2*samplesPerFrame)
 	for index := 0; index < len(present); index += max(len(present)/probedFrameCount, 1) {
-		if sampleCount, err := decoder.DecodeToInt16(present[index], samples); err != nil || sampleCount != samplesPerFrame {
+		sampleCount, err := decoder.DecodeToInt16(present[index], samples)
+		if err != nil || sampleCount != samplesPerFrame {
 			return false
 		}
 	}

@@ -101,7 +101,8 @@ func Select(source Source, filter Filter) (selection Selection, err error) {
 			if err != nil {
 				return Selection{}, err
 			}
-			if selection.Entries = append(selection.Entries, page.Recordings...); len(selection.Entries) > MaxRecordingCount {
+			selection.Entries = append(selection.Entries, page.Recordings...)
+			if len(selection.Entries) > MaxRecordingCount {
 				message := fmt.Sprintf("more than %d recordings match; export a shorter period", MaxRecordingCount)
 				return Selection{}, &directory.Error{Code: directory.CodeInvalid, Message: message}
 			}

@@ -96,8 +96,10 @@ func (a audience) formatRows(item *item) (rows [][]string) {
 	}
 	for _, delivery := range a.Deliveries {
 		rows = append(rows, []string{
-			item.File, item.Group, fmt.Sprint(item.Token), delivery.Handset, delivery.DisplayName, string(delivery.Outcome),
-			strconv.Itoa(delivery.PlayedFrameCount), strconv.Itoa(delivery.FrameCount), strconv.FormatBool(delivery.IsReplayed),
+			item.File, item.Group, fmt.Sprint(item.Token),
+			delivery.Handset, delivery.DisplayName, string(delivery.Outcome),
+			strconv.Itoa(delivery.PlayedFrameCount),
+			strconv.Itoa(delivery.FrameCount), strconv.FormatBool(delivery.IsReplayed),
 			delivery.Explanation, formatTime(delivery.Since), formatTime(a.CheckedAt),
 		})
 	}
@@ -107,10 +109,12 @@ func (a audience) formatRows(item *item) (rows [][]string) {
 func (s Selection) listIndexRows(items []*item) (rows [][]string, failureCount int) {
 	for _, item := range items {
 		rows = append(rows, []string{
-			item.File, formatTime(item.StartedAt), fmt.Sprint(int64(item.FrameCount) * wire.FrameDuration.Milliseconds()),
+			item.File, formatTime(item.StartedAt),
+			fmt.Sprint(int64(item.FrameCount) * wire.FrameDuration.Milliseconds()),
 			item.Group, item.Talker, fmt.Sprint(item.Token), strconv.Itoa(item.Priority),
 			strconv.Itoa(item.FrameCount), strconv.Itoa(item.MissingFrameCount), strconv.FormatBool(item.IsComplete),
-			strings.TrimPrefix(path.Ext(item.File), "."), item.FrameSizes, item.failure, item.TalkerDisplayName, item.SHA256,
+			strings.TrimPrefix(path.Ext(item.File), "."),
+			item.FrameSizes, item.failure, item.TalkerDisplayName, item.SHA256,
 		})
 		if item.failure != "" {
 			failureCount++
