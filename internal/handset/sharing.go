@@ -55,8 +55,7 @@ func (h *Handset) handleSharedFrames(session *transport.Session, message []byte)
 			continue
 		}
 		if ownSession := recipient.pool.GetSession(server); ownSession != nil {
-			frames := append(s.copied.Frames[:0], batch.Frames...)
-			s.copied, s.copied.Frames = *batch, frames
+			s.copied, s.copied.Frames = *batch, append(s.copied.Frames[:0], batch.Frames...)
 			recipient.receiveParentBatch(ownSession, &s.copied)
 		}
 	}
