@@ -1,0 +1,98 @@
+package alarmclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+var testAlarmKey = alarm.Key{Handset: "ann", ID: "a1"}
+
+// consoleFixture has a Console, and a server that reports itself as current and counts the actions.
+type consoleFixture struct {
+	*fixture
+	console                  *Console
+	serverSession            *transport.Session
+	changeCount, actionCount int
+}
+
+func newConsoleFixture(t *testing.T) *consoleFixture {
+	f := &consoleFixture{fixture: newFixture(t)}
+	handleWatch := func(session *transport.Session, _ *wire.AlarmWatch) {
+		f.serverSession = session
+		session.SendProto(wire.KindAlarmWatchStatus, &wire.AlarmWatchStatus{IsCurrent: true})
+	}
+	countAction := func(*transport.Session, *wire.AlarmAction) { f.actionCount++ }
+	transport.HandleProto(f.server, wire.KindAlarmWatch, transport.FromHandsets, handleWatch)
+	transport.HandleProto(f.server, wire.KindAlarmAction, transport.FromHandsets, countAction)
+	f.console = NewConsole(f.env, f.endpoint, f.pool, f.exchanges, func() { f.changeCount++ })
+	f.RunFor(time.Second)
+	_, status := f.console.TakeChanges()
+	require.Equal(t, WatchCurrent, status)
+	f.changeCount = 0
+	return f
+}
+
+// sendUpdate sends the alarm of testAlarmKey with its presses up to sequence.
+func (f *consoleFixture) sendUpdate(sequence uint64, acknowledgements ...*wire.AlarmAcknowledgement) {
+	f.serverSession.SendProto(wire.KindAlarmUpdate, &wire.AlarmUpdate{Records: []*wire.AlarmRecord{{
+		Handset: testAlarmKey.Handset, Id: testAlarmKey.ID, Acknowledgements: acknowledgements,
+		Press: &wire.AlarmPress{Sequence: sequence, Count: uint32(sequence)},
+	}}})
+	f.RunFor(100 * time.Millisecond)
+}
+
+func TestConsoleCombinesChangesAndIgnoresAnOlderUpdate(t *testing.T) {
+	f := newConsoleFixture(t)
+	f.sendUpdate(1)
+	f.sendUpdate(2)
+	alarms, _ := f.console.TakeChanges()
+	require.Len(t, alarms, 1)
+	assert.EqualValues(t, 2, alarms[0].Sequence)
+
+	f.sendUpdate(1)
+	alarms, _ = f.console.TakeChanges()
+	assert.Empty(t, alarms)
+	assert.Equal(t, 1, f.changeCount)
+}
+
+func TestConsoleRefusesToAcknowledgeAPressThatItLacks(t *testing.T) {
+	f := newConsoleFixture(t)
+	require.ErrorIs(t, f.console.Acknowledge(testAlarmKey, 1), ErrUnknownAlarm)
+	f.sendUpdate(1)
+	require.ErrorIs(t, f.console.Acknowledge(testAlarmKey, 2), ErrUnknownAlarm)
+}
+
+func TestAcknowledgementIsRepeatedUntilAServerReportsIt(t *testing.T) {
+	f := newConsoleFixture(t)
+	f.sendUpdate(1)
+	require.NoError(t, f.console.Acknowledge(testAlarmKey, 1))
+	f.RunFor(5 * time.Second)
+	assert.Greater(t, f.actionCount, 2)
+	assert.True(t, f.console.IsSending())
+
+	f.sendUpdate(1, &wire.AlarmAcknowledgement{Dispatcher: testHandsetName, Sequence: 1, TimeMs: 1})
+	f.actionCount = 0
+	f.RunFor(5 * time.Second)
+	assert.Zero(t, f.actionCount)
+	assert.False(t, f.console.IsSending())
+}
+
+func TestConsoleIsNotCurrentWhileItsServerIsSilent(t *testing.T) {
+	f := newConsoleFixture(t)
+	f.serverHost.SetDisconnected(true)
+	f.RunFor(staleTimeout + 2*refreshInterval)
+	_, status := f.console.TakeChanges()
+	assert.Equal(t, WatchConnecting, status)
+
+	f.serverHost.SetDisconnected(false)
+	f.RunFor(5 * time.Second)
+	_, status = f.console.TakeChanges()
+	assert.Equal(t, WatchCurrent, status)
+}
