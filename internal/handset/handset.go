@@ -64,7 +64,7 @@ type Handset struct {
 	closedAt     clock.Time
 
 	// Events wait here until the protocol code has returned, so that callbacks see a consistent state.
-	pendingEvents []Event
+	pendingEvents []pendingEvent
 	eventTimer    *clock.Timer
 }
 
@@ -181,16 +181,23 @@ func (h *Handset) findJoinedCall(group string) (*call, error) {
 	return h.calls[index], nil
 }
 
+type pendingEvent struct {
+	Event
+	emittedAt clock.Time
+}
+
 func (h *Handset) emitEvent(event Event) {
 	if h.config.OnEvent != nil {
-		h.pendingEvents = append(h.pendingEvents, event)
+		h.pendingEvents = append(h.pendingEvents, pendingEvent{event, h.env.Scheduler.Now()})
 		h.eventTimer.ResetIfEarlier(0)
 	}
 }
 
 func (h *Handset) deliverEvents() {
 	for index := 0; index < len(h.pendingEvents); index++ {
-		h.config.OnEvent(h.pendingEvents[index])
+		pending := h.pendingEvents[index]
+		pending.Lease = max(pending.Lease-h.env.Scheduler.Since(pending.emittedAt), 0)
+		h.config.OnEvent(pending.Event)
 	}
 	h.pendingEvents = nil
 }
