@@ -25,6 +25,7 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 // rules, and replaces these by a bound on the share of lost frames.
 var subsecondRules = []promise.Rule{
 	promise.RuleFrameDelay, promise.RuleAudioLoss, promise.RuleAudioGap, promise.RuleAnswerTime, promise.RuleMaxBurst,
+	promise.RuleAlarmDelay,
 }
 
 func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	maxConcurrentReads = 16
+	maxConcurrentReads = 48
 	readTimeout        = 15 * time.Second
 )
 

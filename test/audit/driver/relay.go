@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringtalk/client"
+	"ringtalk/test/audit/record"
 )
 
 const (
@@ -59,7 +60,15 @@ func (d *driver) runRelays(load, listening context.Context) error {
 func (r *relay) connect() (err error) {
 	config := r.driver.buildClientConfig(r.memberIndex)
 	config.Relay = client.RelayConfig{UplinkBitsPerSecond: relayUplinkBitsPerSecond}
-	config.OnEvent = func(event client.Event) { r.recordEvent(r.inline.Now(), event) }
+	config.OnEvent = func(event client.Event) {
+		r.recordEvent(r.inline.Now(), event)
+		if event.Type == client.EventBurstMissed {
+			entry := record.Entry{Kind: record.Downloaded, Time: r.driver.getTime(), Handset: r.handset}
+			r.inline.FetchRecording(event.Group, event.Token, func(recording client.Recording, err error) {
+				r.driver.recordFrames(entry, burstKey{event.Group, event.Token}, recording.Frames, err)
+			})
+		}
+	}
 	config.OnFrame = func(frame client.Frame) { r.recordFrame(r.inline.Now(), frame) }
 	if r.inline, err = r.loop.AddHandset(config, client.Link{}); err == nil {
 		r.inline.Invoke(func() { err = r.inline.Join(incidentGroup) })

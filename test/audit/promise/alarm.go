@@ -19,7 +19,7 @@ func (c *checker) checkAlarms(sender participant, entries []record.Entry) {
 		case entry.Kind == record.Emergency:
 			pressCount++
 			c.checkAlarmDelivery(sender, entry.Time, pressCount, entries)
-		case entry.Kind == record.AlarmChanged && (entry.Reason == "shown" || entry.Reason == "acknowledged"):
+		case claimsDisplay(entry):
 			wasSeen := slices.ContainsFunc(entries, func(seen record.Entry) bool {
 				coversPresses := seen.Alarm == entry.Alarm && seen.PressCount >= entry.PressCount
 				return seen.Kind == record.AlarmSeen && coversPresses && seen.Time <= entry.Time
@@ -31,12 +31,20 @@ func (c *checker) checkAlarms(sender participant, entries []record.Entry) {
 	}
 }
 
+func claimsDisplay(entry record.Entry) bool {
+	return entry.Kind == record.AlarmChanged && (entry.Reason == "shown" || entry.Reason == "acknowledged")
+}
+
 // checkAlarmDelivery checks the press with the given number, which counts from 1.
 func (c *checker) checkAlarmDelivery(sender participant, pressedAt time.Duration, pressNumber int, entries []record.Entry) {
 	c.report.Counts["alarms"]++
 	deadline := c.computeDeadline(pressedAt, alarmTimeout)
 	if member := c.findMembership(sender, deadline); member != nil && member.isRevoked && member.expulsion.start <= deadline {
 		return
+	}
+	wasTold := slices.ContainsFunc(entries, func(entry record.Entry) bool { return entry.Time >= pressedAt && claimsDisplay(entry) })
+	if !wasTold && deadline+noticeTimeout < c.finishedAt && !c.isRevoked(sender) {
+		c.addViolation(RuleAlarmState, sender, pressedAt, "was never told that a console showed emergency press %d", pressNumber)
 	}
 	for _, dispatcher := range c.dispatchers {
 		switch seenAt := findDisplayTime(entries, dispatcher, pressNumber); {

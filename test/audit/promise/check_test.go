@@ -230,6 +230,14 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 			e.addEntry("", record.Entry{Kind: record.Watch, Dispatcher: "other"})
 		}},
 		{RuleAlarmDelay, "late", func(e *execution) { e.addAlarm(2001 * millisecond) }},
+		{RuleAlarmDelay, "after_loss_of_site", func(e *execution) {
+			e.addFault(Failure, 13*time.Second, time.Hour)
+			e.addAlarm(2001 * millisecond)
+		}},
+		{RuleAlarmState, "sender_not_told", func(e *execution) {
+			e.addAlarm(time.Second)
+			e.removeEntries("a", record.AlarmChanged)
+		}},
 		{RuleAlarmState, "shown_before_seen", func(e *execution) {
 			e.addAlarm(time.Second)
 			e.findEntry("a", record.AlarmChanged).Time -= millisecond
@@ -253,6 +261,11 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 			e.removeEntries("c", record.Played)
 		}},
 		{RuleMissedNotice, "absent", func(e *execution) {
+			e.dropFrames(0, 1)
+			e.removeEntries("b", record.Missed)
+		}},
+		{RuleMissedNotice, "after_loss_of_site", func(e *execution) {
+			e.addFault(Failure, 2*time.Second, time.Hour)
 			e.dropFrames(0, 1)
 			e.removeEntries("b", record.Missed)
 		}},
@@ -289,6 +302,10 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 		{RuleListenPermission, "non_member", func(e *execution) { e.removeEntries("b", record.Admit) }},
 		{RuleListenPermission, "revoked", func(e *execution) {
 			e.addEntry("a", record.Entry{Kind: record.Expel, Time: 7 * time.Second, Until: 8 * time.Second, IsRevocation: true})
+		}},
+		{RuleListenPermission, "removed_during_failure", func(e *execution) {
+			e.addFault(Failure, 6*time.Second, 20*time.Second)
+			e.addEntry("a", record.Entry{Kind: record.Expel, Time: 7 * time.Second, Until: 8 * time.Second})
 		}},
 		{RuleListenPermission, "revoked_talker", func(e *execution) {
 			e.addEntry("c", record.Entry{Kind: record.Expel, Time: 6 * time.Second, Until: 7 * time.Second, IsRevocation: true})

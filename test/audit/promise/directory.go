@@ -13,13 +13,13 @@ const (
 	joinTimeoutAfterFailure = 25 * time.Second
 )
 
-// getExpulsionDeadline allows for a server that is cut off: it learns of the change when it reconnects.
+// getExpulsionDeadline allows for a majority that is cut off from range 0: it learns of a revocation when it reconnects.
 func (c *checker) getExpulsionDeadline(group string, member *membership) time.Duration {
 	if member.expulsion.end == never {
 		return never
 	}
 	fault := c.findFault(group, interval{member.expulsion.end, member.expulsion.end + expulsionTimeout})
-	if fault.Severity >= Failure {
+	if member.isRevoked && fault.Severity >= QuorumLoss {
 		return max(member.expulsion.end, fault.End) + expulsionTimeout
 	}
 	return member.expulsion.end + expulsionTimeout

@@ -101,14 +101,14 @@ func (c *checker) findFault(group string, span interval) Fault {
 	return found
 }
 
-// computeDeadline returns when timeout has first passed after start without a failure.
+// computeDeadline returns when timeout has first passed after start while every range had a majority.
 func (c *checker) computeDeadline(start, timeout time.Duration) time.Duration {
 	deadline := start + timeout
 	for isExtended := true; isExtended; {
 		isExtended = false
 		for _, fault := range c.faults {
 			influence := fault.getInfluence()
-			if fault.Severity >= Failure && influence.start <= deadline && influence.end+timeout > deadline {
+			if fault.Severity >= QuorumLoss && influence.start <= deadline && influence.end+timeout > deadline {
 				deadline, isExtended = influence.end+timeout, true
 			}
 		}
