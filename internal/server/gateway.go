@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
@@ -102,24 +100,4 @@ func (s *server) buildEnvironment() machine.Environment {
 	sampleNodeLoad := env.SampleLoad
 	env.SampleLoad = func() machine.Load { return s.gateway.Load().AddLoad(sampleNodeLoad()) }
 	return env
-}
-
-func (s *server) sampleGateway() []sample {
-	stats := s.sockets.Stats()
-	samples := []sample{
-		newSample("websocket_limit", stats.Limit, "Most WebSockets of pages and tunnels that this server accepts."),
-		newSample("gateway_utilization_ratio", s.gateway.Load().Utilization(),
-			"Average utilization of a server with pages, including the reserve for their standby connections."),
-	}
-	for kind, count := range stats.OpenCounts {
-		open := newSample("websockets", count, "Open WebSockets.")
-		open.labels = prometheus.Labels{"kind": string(kind)}
-		samples = append(samples, open)
-	}
-	for refusal, count := range stats.RefusalCounts {
-		refusals := newSample("websocket_refusals_total", count, "WebSockets that were sent to another server.")
-		refusals.labels = prometheus.Labels{"kind": string(refusal.Kind), "reason": string(refusal.Reason)}
-		samples = append(samples, refusals)
-	}
-	return samples
 }

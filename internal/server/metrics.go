@@ -1,6 +1,7 @@
 package server
 
 import (
+	"maps"
 	"net/http"
 	"strings"
 
@@ -9,9 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ringtalk/internal/base/quality"
-	"ringtalk/internal/network/transport"
 	"ringtalk/internal/server/node"
-	"ringtalk/internal/server/operations"
 )
 
 const maxConcurrentScrapes = 8
@@ -25,6 +24,14 @@ type sample struct {
 
 func newSample[Number int | int64 | uint64 | float64](name string, value Number, help string) sample {
 	return sample{name: "ringtalk_" + name, help: help, value: float64(value)}
+}
+
+// addLabel returns a copy of s with a further label.
+func (s sample) addLabel(name, value string) sample {
+	labels := prometheus.Labels{name: value}
+	maps.Copy(labels, s.labels)
+	s.labels = labels
+	return s
 }
 
 func countIf(condition bool) int {
@@ -55,9 +62,8 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	// After the loop has stopped, the node's metrics are absent.
 	_ = c.server.port.Call(func() {
 		for _, read := range []func(*node.Node) []sample{
-			sampleTransport, sampleOverlay, sampleReplicas,
+			sampleTransport, sampleOverlay, sampleReplicas, sampleStores,
 			sampleCalls, sampleRecordings, sampleAlarms, sampleAdmission,
-			sampleStores,
 		} {
 			samples = append(samples, read(c.server.node)...)
 		}
@@ -78,104 +84,5 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(sample.name, sample.help, nil, sample.labels),
 			valueType, sample.value)
-	}
-}
-
-func sampleTransport(n *node.Node) []sample {
-	stats := n.Endpoint.Stats()
-	samples := []sample{
-		newSample("sessions", stats.SessionCount, "Open sessions with servers and handsets."),
-		newSample("handshakes_total", stats.HandshakesCompleted, "Completed handshakes."),
-		newSample("datagrams_sent_total", stats.DatagramsSent, "UDP datagrams sent."),
-		newSample("datagrams_received_total", stats.DatagramsReceived, "UDP datagrams received."),
-		newSample("sent_bytes_total", stats.BytesSent, "UDP payload sent."),
-		newSample("received_bytes_total", stats.BytesReceived, "UDP payload received."),
-		newSample("certificate_expiry_timestamp_seconds", n.Endpoint.Credentials().ExpiresAt.Unix(),
-			"Expiry of the overlay certificate."),
-	}
-	for reason, count := range stats.Drops {
-		drops := newSample("drops_total", count, "Discarded datagrams and messages.")
-		drops.labels = prometheus.Labels{"reason": transport.DropReason(reason).String()}
-		samples = append(samples, drops)
-	}
-	return samples
-}
-
-func sampleOverlay(n *node.Node) []sample {
-	var memberCount, downCount, failedCount int
-	for _, member := range n.Overlay.ListCurrentMembers() {
-		memberCount++
-		downCount += countIf(!n.Overlay.IsAlive(member.ID))
-		failedCount += countIf(member.IsFailed)
-	}
-	stats := n.Overlay.Stats()
-	return []sample{
-		newSample("ready", countIf(n.IsReady()), "1 if /readyz succeeds."),
-		newSample("members", memberCount, "Servers in the ring."),
-		newSample("members_down", downCount, "Servers that this server knows to be down."),
-		newSample("members_failed", failedCount, "Servers that have been down for the hold-down period."),
-		newSample("pings_sent_total", stats.PingsSent, "Heartbeats, probes and their answers."),
-		newSample("gossip_records_sent_total", stats.RecordsSent, "Member records and range descriptors sent."),
-		newSample("gossip_digests_sent_total", stats.DigestsSent, "Anti-entropy digests sent."),
-		newSample("down_verdicts_total", stats.DownDeclarations, "Times that a peer was declared down."),
-	}
-}
-
-func sampleReplicas(n *node.Node) []sample {
-	var withoutMajorityCount, underReplicatedCount int
-	for _, local := range n.Host.ListLocalRanges() {
-		hasMajority, isUnderReplicated := n.Operations.AssessRange(local)
-		withoutMajorityCount += countIf(!hasMajority)
-		underReplicatedCount += countIf(isUnderReplicated && local.IsLeader())
-	}
-	stats := n.Host.Stats()
-	return []sample{
-		newSample("replicas", stats.ReplicaCount, "Replicas on this server."),
-		newSample("replicas_recovering", stats.RecoveringCount, "Replicas that wait for their peers after a restart."),
-		newSample("replicas_without_majority", withoutMajorityCount, "Replicas that reach no leader with a majority."),
-		newSample("ranges_led", stats.LeaderCount, "Ranges that this server leads."),
-		newSample("ranges_under_replicated", underReplicatedCount, "Led ranges with fewer than three healthy voters."),
-		newSample("ranges_in_handoff", stats.HandoffCount, "Ranges that are moving."),
-		newSample("disk_stalled", countIf(stats.IsDiskStalled), "1 if writes do not complete."),
-		newSample("proposals_total", stats.Proposals, "Log entries proposed."),
-		newSample("elections_total", stats.Elections, "Raft elections."),
-		newSample("leadership_transfers_total", stats.LeadershipTransfers, "Planned leadership transfers."),
-		newSample("configuration_changes_total", stats.ConfigurationChanges, "Changes of a range's replicas."),
-		newSample("snapshots_sent_total", stats.SnapshotsSent, "Snapshots sent to replicas."),
-		newSample("disk_syncs_total", stats.DiskSyncs, "Synchronous writes."),
-		newSample("disk_errors_total", stats.DiskErrors, "Failed writes."),
-	}
-}
-
-func sampleStores(n *node.Node) (samples []sample) {
-	faults := n.Operations.ListStoreFaults()
-	for _, name := range operations.StoreNames {
-		failed := newSample("store_failed", countIf(faults[name] != ""), "1 if the store takes no writes.")
-		failed.labels = prometheus.Labels{"store": name}
-		samples = append(samples, failed)
-	}
-	return samples
-}
-
-func sampleCalls(n *node.Node) []sample {
-	directory, floors, media := n.Directory.Stats(), n.Controller.Stats(), n.Forwarder.Stats()
-	return []sample{
-		newSample("groups_led", directory.Groups, "Groups that this server controls."),
-		newSample("registered_handsets", directory.RegisteredHandsets, "Handsets registered with this server."),
-		newSample("directory_outbox_entries", directory.OutboxEntries, "Membership changes not yet applied to handset records."),
-		newSample("revocations", directory.Revocations, "Entries of the revocation list."),
-		newSample("floor_requests_total", floors.RequestsReceived, "Floor messages received, retransmissions included."),
-		newSample("floor_requests_forwarded_total", floors.RequestsForwarded,
-			"Floor messages passed to another server."),
-		newSample("floor_grants_total", floors.Grants, "Grants."),
-		newSample("lease_renewals_total", floors.Renewals, "Lease renewals."),
-		newSample("lease_expiries_total", floors.LeaseExpiries, "Holds that ended because the holder fell silent."),
-		newSample("streams", media.StreamCount, "Groups that this server forwards."),
-		newSample("subscriptions", media.SubscriberCount, "Subscriptions on this server."),
-		newSample("frames_sent_total", media.FramesSent, "First transmissions of a frame to a handset."),
-		newSample("joins_admitted_total", media.JoinsAdmitted, "Handsets that became listeners."),
-		newSample("joins_refused_total", media.JoinsRefused, "Refused joins."),
-		newSample("nacks_received_total", media.NacksReceived, "Requests to repair lost frames."),
-		newSample("repairs_sent_total", media.RepairsSent, "Datagrams that repeat frames."),
 	}
 }

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
-
 	"ringtalk/internal/base/machine"
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/server/node"
@@ -29,9 +27,27 @@ func sampleLoop(loop *eventloop.Loop) []sample {
 			newSample("kernel_drops_total", queueStats.DropCount, "Received datagrams that the kernel discarded."),
 			newSample("receive_buffer_bytes", queueStats.CapacityBytes, "Size of the kernel's receive buffer."),
 		} {
-			labeled.labels = prometheus.Labels{"queue": machine.Queue(queue).String()}
-			samples = append(samples, labeled)
+			samples = append(samples, labeled.addLabel("queue", machine.Queue(queue).String()))
 		}
+	}
+	return samples
+}
+
+func (s *server) sampleGateway() []sample {
+	stats := s.sockets.Stats()
+	samples := []sample{
+		newSample("websocket_limit", stats.Limit, "Most WebSockets of pages and tunnels that this server accepts."),
+		newSample("gateway_utilization_ratio", s.gateway.Load().Utilization(),
+			"Average utilization of a server with pages, including the reserve for their standby connections."),
+	}
+	for kind, count := range stats.OpenCounts {
+		open := newSample("websockets", count, "Open WebSockets.")
+		samples = append(samples, open.addLabel("kind", string(kind)))
+	}
+	for refusal, count := range stats.RefusalCounts {
+		refusals := newSample("websocket_refusals_total", count, "WebSockets that were sent to another server.")
+		samples = append(samples,
+			refusals.addLabel("kind", string(refusal.Kind)).addLabel("reason", string(refusal.Reason)))
 	}
 	return samples
 }

@@ -3,13 +3,10 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +21,6 @@ import (
 	"ringtalk/internal/network/eventloop"
 	"ringtalk/internal/network/wsconn"
 	"ringtalk/internal/server/admin"
-	"ringtalk/internal/server/datadirectory"
 	"ringtalk/internal/server/node"
 	"ringtalk/internal/server/serverconfig"
 )
@@ -93,40 +89,6 @@ func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) e
 	return s.serve(ctx, listener)
 }
 
-func (s *server) openDisk() (*storage.PebbleDisk, error) {
-	runtimeDirectory := cmp.Or(s.config.RuntimeDirectory, s.config.DataDirectory)
-	for _, directory := range []string{s.config.DataDirectory, runtimeDirectory} {
-		if err := os.MkdirAll(directory, 0o700); err != nil {
-			return nil, err
-		}
-	}
-	// A completion that arrives after the loop has stopped is discarded, as in a crash.
-	postCompletion := func(call func()) { _ = s.port.Post(call) }
-	disk, err := storage.OpenPebble(datadirectory.GetStorePath(s.config.DataDirectory), postCompletion, s.logger)
-	if err != nil || s.config.RuntimeDirectory == "" {
-		return disk, err
-	}
-	if err := disk.AttachMarker(s.getMarkerPath()); err != nil {
-		return nil, errors.Join(err, disk.Close())
-	}
-	return disk, nil
-}
-
-// tolerateFailure lets the server start without a store whose content other servers also have. It
-// replaces a store that did not open, or on which check fails.
-func (s *server) tolerateFailure(opened *storage.PebbleDisk, err error, check func() error) storage.Store {
-	if err == nil {
-		if err = opened.ReadAtStartup(check); err != nil {
-			err = errors.Join(err, opened.Close())
-		}
-	}
-	if err != nil {
-		s.logger.Error("a store does not open; repair it or move it away, and restart the server", "error", err)
-		return storage.FailedStore{Err: err}
-	}
-	return opened
-}
-
 func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (err error) {
 	address := s.config.GetListenAddress(overlayConfig.Address)
 	portConfig := eventloop.PortConfig{Address: address, SplitsQueues: true, PinsReplySource: true, Logger: s.logger}
@@ -159,6 +121,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.replaceAdminHandler()
 	handler := s.buildHTTPHandler()
 	stateFiles := []*stateFile{s.watchMembers(), s.watchRevocations(), s.watchSessions()}
+	s.node.Directory.OfferDefaultRetention(s.config.RecordingRetention)
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, lifetime := errgroup.WithContext(lifetime)

@@ -99,7 +99,6 @@ func (s *server) watchRevocations() *stateFile {
 	service := s.node.Directory
 	file := s.openStateFile("revocations", service.RestoreRevocations, service.ExportRevocations)
 	service.OnRevocationChange(func() { file.scheduleSave(revocationSaveDelay) })
-	service.OfferDefaultRetention(s.config.RecordingRetention)
 	return file
 }
 

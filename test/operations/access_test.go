@@ -197,7 +197,9 @@ func defineMemberOutside(t *testing.T, operator *admin.Client, voters []string) 
 		if len(slices.DeleteFunc(group.Range.Voters, func(voter string) bool { return !slices.Contains(voters, voter) })) <= 1 {
 			_, err = operator.ChangeHandset(newContext(t), directory.HandsetChange{Name: handset})
 			require.NoError(t, err)
-			require.NoError(t, operator.AddMembers(newContext(t), groupName, handset))
+			require.NoError(t, operator.ChangeGroup(newContext(t), directory.GroupChange{
+				Mode: directory.ModeUpdate, Name: groupName, Members: directory.NewMembers(handset),
+			}))
 			return handset
 		}
 	}

@@ -104,15 +104,3 @@ func (s *Service) isUpgraded(server wire.ID) bool {
 	member, _ := s.layers.Overlay.GetMember(server)
 	return member.ProtocolVersion() != wire.ProtocolVersion1
 }
-
-// newCountdown returns a function whose call number count runs done. If count is zero, done runs at once.
-func newCountdown(count int, done func()) func() {
-	if count == 0 {
-		done()
-	}
-	return func() {
-		if count--; count == 0 {
-			done()
-		}
-	}
-}

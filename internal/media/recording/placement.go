@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
 )
 
 const (
@@ -180,7 +181,21 @@ func (s *Service) placeCopies(p placement, done func(storedCount int, refusal wi
 			(mayHaveCopy || s.getRecentRefusal(server) == accepted)
 	})
 	refusalCount := len(p.refusals)
-	countDown := newCountdown(len(servers), func() {
+	rpc.VisitAll(servers, func(server wire.ID, finish func()) {
+		var partner wire.ID
+		if len(servers) == copyCount {
+			partner = servers[1-slices.Index(servers, server)]
+		}
+		p.send(server, partner, func(refusal wire.RecordingRefusal) {
+			if refusal != accepted {
+				if p.refusals == nil {
+					p.refusals = map[wire.ID]wire.RecordingRefusal{}
+				}
+				p.refusals[server] = refusal
+			}
+			finish()
+		})
+	}, func() {
 		switch p.preferred = servers; {
 		case len(p.refusals) > refusalCount:
 			s.placeCopies(p, done)
@@ -190,21 +205,6 @@ func (s *Service) placeCopies(p placement, done func(storedCount int, refusal wi
 			done(len(servers), accepted)
 		}
 	})
-	for index, server := range servers {
-		var partner wire.ID
-		if len(servers) == copyCount {
-			partner = servers[1-index]
-		}
-		p.send(server, partner, func(refusal wire.RecordingRefusal) {
-			if refusal != accepted {
-				if p.refusals == nil {
-					p.refusals = map[wire.ID]wire.RecordingRefusal{}
-				}
-				p.refusals[server] = refusal
-			}
-			countDown()
-		})
-	}
 }
 
 func (s *Service) sendCopy(server wire.ID, request *wire.ArchiveCall_Copy, done func(wire.RecordingRefusal)) {

@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/media/recording/archive"
 )
 
@@ -140,16 +141,7 @@ func (s *Service) readDigests(partner wire.ID, hour int64, done replyFunc) {
 func (p *repairPass) repairPage(records []*wire.ArchiveRecord, next func()) {
 	s := p.service
 	hasShortage := false
-	countDown := newCountdown(len(records), func() {
-		// The other pages would find no second server either.
-		if hasShortage && !isLeaving(s.layers.Overlay.Self()) {
-			p.done(false)
-			return
-		}
-		s.env.Scheduler.AfterFunc(time.Duration(p.sentBytes)*time.Second/repairBytesPerSecond, next)
-		p.sentBytes = 0
-	})
-	for _, record := range records {
+	rpc.VisitAll(records, func(record *wire.ArchiveRecord, finish func()) {
 		s.stats.RecordsChecked++
 		s.placeCopies(placement{
 			group: archive.GetGroup(record), policy: placeReplacement,
@@ -163,9 +155,17 @@ func (p *repairPass) repairPage(records []*wire.ArchiveRecord, next func()) {
 			} else {
 				s.stats.PendingRepairBytes = max(s.stats.PendingRepairBytes-int64(record.AudioSize), 0)
 			}
-			countDown()
+			finish()
 		})
-	}
+	}, func() {
+		// The other pages would find no second server either.
+		if hasShortage && !isLeaving(s.layers.Overlay.Self()) {
+			p.done(false)
+			return
+		}
+		s.env.Scheduler.AfterFunc(time.Duration(p.sentBytes)*time.Second/repairBytesPerSecond, next)
+		p.sentBytes = 0
+	})
 }
 
 // offerCopy sends the audio of record only if server lacks it.

@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/media/recording/archive"
 )
 
@@ -199,15 +200,14 @@ func (p *retentionPass) readRetentions(records []*wire.ArchiveRecord, next func(
 			p.retentions[id], unread = nil, append(unread, id)
 		}
 	}
-	countDown := newCountdown(len(unread), func() { p.reviseRecords(records, next) })
-	for _, id := range unread {
+	rpc.VisitAll(unread, func(id wire.ID, finish func()) {
 		p.service.layers.Directory.FetchAccessHistory(id, nil, func(access directory.RecordingAccess, err error) {
 			if p.hasFailed = p.hasFailed || err != nil; err == nil {
 				p.retentions[id] = &access
 			}
-			countDown()
+			finish()
 		})
-	}
+	}, func() { p.reviseRecords(records, next) })
 }
 
 func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()) {

@@ -78,8 +78,7 @@ func (h *Handler) acknowledgeGroup(r *request) (any, error) {
 
 // ListAlarms returns the unacknowledged alarms, and optionally the acknowledged ones, oldest first.
 func (c *Client) ListAlarms(ctx context.Context, includesAcknowledged bool) ([]alarm.Info, error) {
-	return callForResult[[]alarm.Info](ctx, c, http.MethodGet,
-		alarmsPath+"?all="+strconv.FormatBool(includesAcknowledged), nil)
+	return fetchJSON[[]alarm.Info](ctx, c, alarmsPath+"?all="+strconv.FormatBool(includesAcknowledged))
 }
 
 // AcknowledgeAlarm acknowledges the presses that seen names. The result is still open after a later press.

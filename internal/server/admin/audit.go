@@ -79,7 +79,7 @@ func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func
 			"actor": {filter.Actor}, "target": {filter.Target}, "since": {filter.Since.Format(time.RFC3339Nano)},
 			"before": {string(filter.Before)}, "limit": {strconv.Itoa(pageSize)},
 		}
-		entries, err := callForResult[[]audit.Entry](ctx, c, http.MethodGet, auditPath+"?"+query.Encode(), nil)
+		entries, err := fetchJSON[[]audit.Entry](ctx, c, auditPath+"?"+query.Encode())
 		if err != nil || len(entries) == 0 {
 			return err
 		}

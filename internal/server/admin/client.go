@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"net/http"
 	"net/url"
 
 	"ringtalk/internal/network/httpapi"
@@ -45,6 +46,11 @@ func callForResult[Output any](
 ) (output Output, err error) {
 	err = c.Call(ctx, method, path, input, &output)
 	return output, err
+}
+
+// fetchJSON is callForResult for a GET request.
+func fetchJSON[Output any](ctx context.Context, c *Client, path string) (Output, error) {
+	return callForResult[Output](ctx, c, http.MethodGet, path, nil)
 }
 
 // joinPath appends a name to a collection's path.

@@ -66,12 +66,12 @@ func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
 
 // ShowGroup returns a group with its controller, floor and tree.
 func (c *Client) ShowGroup(ctx context.Context, name string) (operations.GroupStatus, error) {
-	return callForResult[operations.GroupStatus](ctx, c, http.MethodGet, joinPath(groupsPath, name)+"/status", nil)
+	return fetchJSON[operations.GroupStatus](ctx, c, joinPath(groupsPath, name)+"/status")
 }
 
 // ShowGroupTree is a cheaper ShowGroup that sets only Name, Range, Controller and Tree.
 func (c *Client) ShowGroupTree(ctx context.Context, name string) (operations.GroupStatus, error) {
-	return callForResult[operations.GroupStatus](ctx, c, http.MethodGet, joinPath(groupsPath, name)+"/tree", nil)
+	return fetchJSON[operations.GroupStatus](ctx, c, joinPath(groupsPath, name)+"/tree")
 }
 
 // RevokeHolder ends the hold with token. It has no effect if that hold has ended.

@@ -77,7 +77,7 @@ func (c *Client) ListGroupsWithMembers(ctx context.Context) ([]directory.GroupIn
 
 // GetGroup returns a group with its members.
 func (c *Client) GetGroup(ctx context.Context, name string) (directory.GroupInfo, error) {
-	return callForResult[directory.GroupInfo](ctx, c, http.MethodGet, joinPath(groupsPath, name), nil)
+	return fetchJSON[directory.GroupInfo](ctx, c, joinPath(groupsPath, name))
 }
 
 // ChangeGroup applies one change.
@@ -95,13 +95,6 @@ func (c *Client) ChangeGroup(ctx context.Context, change directory.GroupChange) 
 		}
 	}
 	return c.Call(ctx, http.MethodPost, path, change, nil)
-}
-
-// AddMembers adds handsets with default permissions to an existing group.
-func (c *Client) AddMembers(ctx context.Context, group string, handsets ...string) error {
-	return c.ChangeGroup(ctx, directory.GroupChange{
-		Mode: directory.ModeUpdate, Name: group, Members: directory.NewMembers(handsets...),
-	})
 }
 
 // DeleteGroup deletes a group.

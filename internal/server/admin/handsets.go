@@ -121,7 +121,7 @@ func (c *Client) ListHandsets(ctx context.Context, tags ...string) ([]Handset, e
 
 // GetHandset returns one handset.
 func (c *Client) GetHandset(ctx context.Context, name string) (Handset, error) {
-	return callForResult[Handset](ctx, c, http.MethodGet, joinPath(handsetsPath, name), nil)
+	return fetchJSON[Handset](ctx, c, joinPath(handsetsPath, name))
 }
 
 // ChangeHandset applies one change.

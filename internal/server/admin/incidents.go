@@ -91,12 +91,12 @@ func (c *Client) ExtendIncident(
 
 // ListIncidents returns the open incidents of the ranges that have a majority.
 func (c *Client) ListIncidents(ctx context.Context) (directory.IncidentList, error) {
-	return callForResult[directory.IncidentList](ctx, c, http.MethodGet, incidentsPath, nil)
+	return fetchJSON[directory.IncidentList](ctx, c, incidentsPath)
 }
 
 // GetIncident returns an incident and the members that are not reached.
 func (c *Client) GetIncident(ctx context.Context, name string) (directory.IncidentInfo, error) {
-	return callForResult[directory.IncidentInfo](ctx, c, http.MethodGet, joinPath(incidentsPath, name), nil)
+	return fetchJSON[directory.IncidentInfo](ctx, c, joinPath(incidentsPath, name))
 }
 
 // CloseIncident deletes an incident group.

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -80,6 +79,5 @@ func fetchListing[Item any](
 }
 
 func fetchPage[Item any](ctx context.Context, c *Client, path string, query url.Values, index int) (page[Item], error) {
-	return callForResult[page[Item]](ctx, c, http.MethodGet,
-		fmt.Sprint(path, "?page=", index, "&", query.Encode()), nil)
+	return fetchJSON[page[Item]](ctx, c, fmt.Sprint(path, "?page=", index, "&", query.Encode()))
 }

@@ -80,7 +80,7 @@ func formatRangePath(rangeID wire.RangeID, resource string) string {
 
 // ExportRange returns a consistent snapshot of one range.
 func (c *Client) ExportRange(ctx context.Context, rangeID wire.RangeID) ([]byte, error) {
-	return callForResult[[]byte](ctx, c, http.MethodGet, formatRangePath(rangeID, "snapshot"), nil)
+	return fetchJSON[[]byte](ctx, c, formatRangePath(rangeID, "snapshot"))
 }
 
 // ImportRange replaces the state of one range with a snapshot, in a new generation.

@@ -170,12 +170,12 @@ func (c *Client) SearchRecordings(ctx context.Context, query recording.Query) (r
 	if parameters := encodeRecordingQuery(query); len(parameters) > 0 {
 		path += "?" + parameters.Encode()
 	}
-	return callForResult[recording.Page](ctx, c, http.MethodGet, path, nil)
+	return fetchJSON[recording.Page](ctx, c, path)
 }
 
 // FetchRecording returns a recording with its frames.
 func (c *Client) FetchRecording(ctx context.Context, group string, token uint64) (recording.Recording, error) {
-	return callForResult[recording.Recording](ctx, c, http.MethodGet, formatBurstPath(group, token), nil)
+	return fetchJSON[recording.Recording](ctx, c, formatBurstPath(group, token))
 }
 
 // FetchDelivery returns whether handset heard a burst, or why not.
@@ -183,12 +183,12 @@ func (c *Client) FetchDelivery(
 	ctx context.Context, group string, token uint64, handset string,
 ) (recording.Delivery, error) {
 	path := joinPath(formatBurstPath(group, token)+"/delivery", handset)
-	return callForResult[recording.Delivery](ctx, c, http.MethodGet, path, nil)
+	return fetchJSON[recording.Delivery](ctx, c, path)
 }
 
 // FetchDeliveries is FetchDelivery for all members of a burst.
 func (c *Client) FetchDeliveries(ctx context.Context, group string, token uint64) (DeliveryList, error) {
-	return callForResult[DeliveryList](ctx, c, http.MethodGet, formatBurstPath(group, token)+"/delivery", nil)
+	return fetchJSON[DeliveryList](ctx, c, formatBurstPath(group, token)+"/delivery")
 }
 
 func formatBurstPath(group string, token uint64) string {

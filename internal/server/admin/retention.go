@@ -86,7 +86,7 @@ func (h *Handler) checkRetention(r *request, change directory.GroupChange) error
 
 // GetDefaultRetention returns the retention of the groups without their own.
 func (c *Client) GetDefaultRetention(ctx context.Context) (RetentionSetting, error) {
-	return callForResult[RetentionSetting](ctx, c, http.MethodGet, retentionPath, nil)
+	return fetchJSON[RetentionSetting](ctx, c, retentionPath)
 }
 
 // SetDefaultRetention replaces the retention of the groups without their own.

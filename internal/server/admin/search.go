@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strconv"
 
@@ -32,5 +31,5 @@ func (h *Handler) addSearchRoutes() {
 // SearchHandsets returns the first handsets whose name or display name contains every word of text.
 func (c *Client) SearchHandsets(ctx context.Context, text string) (directory.SearchResult, error) {
 	path := fmt.Sprint("/v1/search?kind=handset&limit=", directory.MaxSearchLimit, "&text=", url.QueryEscape(text))
-	return callForResult[directory.SearchResult](ctx, c, http.MethodGet, path, nil)
+	return fetchJSON[directory.SearchResult](ctx, c, path)
 }

@@ -95,12 +95,12 @@ func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {
 
 // GetStatus returns the state of all servers and of the ranges that need attention.
 func (c *Client) GetStatus(ctx context.Context) (operations.ClusterStatus, error) {
-	return callForResult[operations.ClusterStatus](ctx, c, http.MethodGet, statusPath, nil)
+	return fetchJSON[operations.ClusterStatus](ctx, c, statusPath)
 }
 
 // GetServerStatus returns the state and the counters of one server.
 func (c *Client) GetServerStatus(ctx context.Context, name string) (operations.ServerStatus, error) {
-	return callForResult[operations.ServerStatus](ctx, c, http.MethodGet, joinPath(serversPath, name), nil)
+	return fetchJSON[operations.ServerStatus](ctx, c, joinPath(serversPath, name))
 }
 
 // DrainServer starts a drain and waits until shutdown is safe. onProgress may be nil. The drain

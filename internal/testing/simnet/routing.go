@@ -59,9 +59,6 @@ func (n *Network) Inject(source, destination netip.AddrPort, datagram []byte, de
 	}
 }
 
-// FindHost returns the host that has address, or nil.
-func (n *Network) FindHost(address netip.AddrPort) *Host { return n.findDestination(address) }
-
 func (n *Network) allocateAddress() netip.AddrPort {
 	n.addressCount++
 	octets := [4]byte{10, byte(n.addressCount >> 16), byte(n.addressCount >> 8), byte(n.addressCount)}

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/server/datadirectory"
+)
+
+const (
+	// alarmStoreName is the subdirectory of the data directory that holds the alarms.
+	alarmStoreName = "alarms"
+	// archiveCloseTimeout bounds the wait for a stalled or full disk at exit.
+	archiveCloseTimeout = 3 * time.Second
+)
+
+func (s *server) openDisk() (*storage.PebbleDisk, error) {
+	runtimeDirectory := cmp.Or(s.config.RuntimeDirectory, s.config.DataDirectory)
+	for _, directory := range []string{s.config.DataDirectory, runtimeDirectory} {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	// A completion that arrives after the loop has stopped is discarded, as in a crash.
+	postCompletion := func(call func()) { _ = s.port.Post(call) }
+	disk, err := storage.OpenPebble(datadirectory.GetStorePath(s.config.DataDirectory), postCompletion, s.logger)
+	if err != nil || s.config.RuntimeDirectory == "" {
+		return disk, err
+	}
+	if err := disk.AttachMarker(s.getMarkerPath()); err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
+	return disk, nil
+}
+
+func (s *server) openAlarmDisk() storage.Store {
+	// A completion that arrives after the loop has stopped is discarded, as in a crash.
+	postCompletion := func(call func()) { _ = s.port.Post(call) }
+	disk, err := storage.OpenPebble(filepath.Join(s.config.DataDirectory, alarmStoreName), postCompletion, s.logger)
+	return s.tolerateFailure(disk, err, func() error { return disk.Load(func(_, _ []byte) error { return nil }) })
+}
+
+// openArchive opens the store of the audit archive and starts the goroutine that uses it. It is
+// separate from the replicas' store, which is loaded whole at startup.
+func (s *server) openArchive() (closeArchive func()) {
+	opened, err := storage.OpenPebbleTable(filepath.Join(s.config.DataDirectory, "audit"), s.logger)
+	disk := s.tolerateFailure(opened, err, func() error { return audit.CheckTable(opened) })
+	jobs, closed := make(chan func(), audit.MaxPendingJobs), make(chan struct{})
+	go func() {
+		defer close(closed)
+		for job := range jobs {
+			job()
+		}
+		_ = disk.Close() // Every write was synchronous.
+	}()
+	s.archive = audit.Config{Table: disk, Retention: s.config.AuditRetention, Execute: func(work, done func()) {
+		jobs <- func() {
+			work()
+			_ = s.port.Post(done) // It fails only at shutdown.
+		}
+	}}
+	return func() {
+		close(jobs)
+		select {
+		case <-closed:
+		case <-time.After(archiveCloseTimeout):
+		}
+	}
+}
+
+func (s *server) newRecordingVolume() *archive.DiskVolume {
+	return archive.NewDiskVolume(archive.DiskConfig{
+		Directory:    cmp.Or(s.config.RecordingDirectory, filepath.Join(s.config.DataDirectory, "recordings")),
+		MinFreeBytes: uint64(s.config.RecordingMinFreeMB) << 20, Logger: s.logger,
+		Post: func(call func()) { _ = s.port.Post(call) }, // It fails only at shutdown.
+	})
+}
+
+// tolerateFailure lets the server start without a store whose content other servers also have. It
+// replaces a store that did not open, or on which check fails.
+func (s *server) tolerateFailure(opened *storage.PebbleDisk, err error, check func() error) storage.Store {
+	if err == nil {
+		if err = opened.ReadAtStartup(check); err != nil {
+			err = errors.Join(err, opened.Close())
+		}
+	}
+	if err != nil {
+		s.logger.Error("a store does not open; repair it or move it away, and restart the server", "error", err)
+		return storage.FailedStore{Err: err}
+	}
+	return opened
+}
