@@ -27,11 +27,14 @@ func (h *Handset) handleWakeUp(_ *transport.Session, group []byte) {
 	}
 }
 
-// addOutputDelay moves the deadlines of batch earlier, so that repaired frames still reach a remote user in time.
-func (h *Handset) addOutputDelay(batch *wire.FrameBatch) {
+// adjustForRemoteUser moves the deadlines of batch earlier, so that repaired frames still reach a remote user in time.
+func (h *Handset) adjustForRemoteUser(batch *wire.FrameBatch) {
 	if h.remoteUser == nil {
 		return
 	}
+	// Between servers a missing batch is late rather than lost, and the speculative repairs of thousands of
+	// handsets would keep their gateway behind after a stall.
+	batch.Flags |= wire.BatchSenderIsNearCapacity
 	delay := h.remoteUser.GetOutputDelay()
 	for index := range batch.Frames {
 		batch.Frames[index].Capture = batch.Frames[index].Capture.Add(-delay)

@@ -3,6 +3,7 @@ package browser
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringtalk/client"
@@ -63,6 +64,7 @@ func (s *session) receiveFrame(message []byte) error {
 	if len(frame.Payload) > wire.MaxFramePayloadSize {
 		return client.ErrFrameTooLarge
 	}
+	frame.Payload = slices.Clone(frame.Payload)
 	if frame.Sequence == 0 {
 		s.page.gateway.floors.signalChange(frame.Group, true)
 	}

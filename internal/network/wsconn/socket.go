@@ -1,6 +1,7 @@
 package wsconn
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"math"
@@ -12,12 +13,13 @@ import (
 	"github.com/coder/websocket"
 )
 
-// maxRetainedBytes is the largest buffer that a Socket keeps between two writes.
+// maxRetainedBytes is the largest buffer that a Socket keeps between two reads or writes.
 const maxRetainedBytes = 8 << 10
 
 // Socket is the server's end of a WebSocket. One goroutine may use Read, which alone blocks, and any the rest.
 type Socket struct {
-	reader *websocket.Conn
+	reader   *websocket.Conn
+	received bytes.Buffer
 	// connection is stream, or the TLS connection on top of it.
 	connection net.Conn
 	stream     *Stream
@@ -32,12 +34,20 @@ type Socket struct {
 // SetReadLimit makes a message of more than byteCount bytes end the connection.
 func (s *Socket) SetReadLimit(byteCount int64) { s.reader.SetReadLimit(byteCount) }
 
-// Read returns the next message. An error, such as the timeout or the failure of a write, is final.
+// Read returns the next message, which is valid until the next call.
+// An error, such as the timeout or the failure of a write, is final.
 func (s *Socket) Read(timeout time.Duration) (websocket.MessageType, []byte, error) {
 	if err := s.stream.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return 0, nil, err
 	}
-	return s.reader.Read(context.Background())
+	if s.received.Reset(); s.received.Cap() > maxRetainedBytes {
+		s.received = bytes.Buffer{}
+	}
+	messageType, content, err := s.reader.Reader(context.Background())
+	if err == nil {
+		_, err = s.received.ReadFrom(content)
+	}
+	return messageType, s.received.Bytes(), err
 }
 
 // Queue adds a copy of content to the next Flush. It builds the frame (RFC 6455, section 5.2) itself, because

@@ -65,6 +65,8 @@ export class Connection {
   readonly alarms = new Map<string, Alarm>();
   /** The groups in which the gateway is delivering a burst. */
   readonly activeGroups = new Set<string>();
+  /** When it last sent a frame of each of those bursts. */
+  readonly latestFrameAt = new Map<string, number>();
   /** When the gateway last sent anything of each group's bursts. */
   readonly activityAt = new Map<string, number>();
   receivedAt = readClock();
@@ -125,7 +127,7 @@ export class Connection {
     if (mode === this.mode || !this.hasSentHello) return;
     this.mode = mode;
     if (!this.hasCurrentVersion) return;
-    if (mode === "standby") this.activeGroups.clear();
+    if (mode === "standby") this.activeGroups.forEach((group) => this.endBurst(group));
     const lastTokens = mode === "primary" ? this.listener.getHello().lastTokens : undefined;
     this.send({ type: "mode", mode, lastTokens });
   }
@@ -215,6 +217,7 @@ export class Connection {
     if (typeof data !== "string") {
       const frame = decodeFrame(data);
       this.activityAt.set(frame.group, this.receivedAt);
+      if (this.activeGroups.has(frame.group)) this.latestFrameAt.set(frame.group, this.receivedAt);
       this.listener.handleFrame(frame, this.offset.convertToLocal(frame.time));
       return;
     }
@@ -294,6 +297,11 @@ export class Connection {
     if (Math.abs(this.offset.estimateDelay() - this.reportedDelay) > MAX_DELAY_ERROR_MS) this.sendPing();
   }
 
+  private endBurst(group: string): void {
+    this.activeGroups.delete(group);
+    this.latestFrameAt.delete(group);
+  }
+
   private applyEvent({ type, group, alarm }: HandsetEvent): void {
     // A new gateway reports "not_sent" until its own copy is confirmed, which says nothing about earlier copies.
     if (alarm && alarm.state !== "not_sent") this.alarms.set(getAlarmKey(alarm), alarm);
@@ -302,7 +310,7 @@ export class Connection {
       this.activeGroups.add(group);
       this.activityAt.set(group, this.receivedAt);
     }
-    if (type === "burst_ended" || type === "left") this.activeGroups.delete(group);
+    if (type === "burst_ended" || type === "left") this.endBurst(group);
     if (type === "joined") this.joinedGroups.add(group);
     if (["left", "interrupted", "join_refused"].includes(type)) this.joinedGroups.delete(group);
   }

@@ -9,8 +9,9 @@ const CONNECTION_COUNT = 2;
 /** Pings are most of an idle page's cost. A gateway of the previous release needs one every 5 s. */
 const IDLE_PING_INTERVAL_MS = 4000;
 const STANDBY_PING_INTERVAL_MS = 8000;
-const PRESS_PING_INTERVAL_MS = 500;
-/** Applies to a primary connection whose audio is late, or whose answer a press awaits. */
+/** Applies to a connection that carries a press or whose audio is late. */
+const ACTIVE_PING_INTERVAL_MS = 500;
+/** Applies to a connection whose answer a press awaits. */
 const URGENT_PING_INTERVAL_MS = 80;
 /** A longer interval between ticks means that the page stalled, which must not count against a gateway. */
 const MAX_TICK_INTERVAL_MS = 100;
@@ -140,9 +141,10 @@ export class ConnectionPool {
   }
 
   private selectPingInterval(connection: Connection, press: Press | undefined): number {
-    const isUrgent = this.standbyPolicy.isPrimaryLate || press?.awaitsGateway;
-    if (connection === this.primary && isUrgent) return URGENT_PING_INTERVAL_MS;
-    if (press?.usesConnection(connection)) return PRESS_PING_INTERVAL_MS;
+    const isPrimary = connection === this.primary;
+    if (isPrimary && press?.awaitsGateway) return URGENT_PING_INTERVAL_MS;
+    const isLate = isPrimary && this.standbyPolicy.isPrimaryLate;
+    if (isLate || press?.usesConnection(connection)) return ACTIVE_PING_INTERVAL_MS;
     const isStandby = connection.mode === "standby" && connection.hasCurrentVersion && this.primary?.isUsable;
     return isStandby ? STANDBY_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS;
   }

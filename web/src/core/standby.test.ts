@@ -4,7 +4,7 @@ import { StandbyPolicy } from "./standby";
 function createPolicy() {
   const createSource = () => ({
     hasCurrentVersion: true,
-    activeGroups: new Set<string>(),
+    latestFrameAt: new Map<string, number>(),
     activityAt: new Map<string, number>(),
     receivedAt: 0,
   });
@@ -17,10 +17,9 @@ function createPolicy() {
 test("a standby listens from a silence during a burst until the primary has been on time for a while", () => {
   const { primary, listModes } = createPolicy();
   expect(listModes([1000])).toEqual(["standby"]);
-  primary.activeGroups.add("north");
-  primary.activityAt.set("north", (primary.receivedAt = 1000));
+  primary.latestFrameAt.set("north", (primary.receivedAt = 1000));
   expect(listModes([1100, 1140])).toEqual(["standby", "listening"]);
-  primary.activityAt.set("north", (primary.receivedAt = 1600));
+  primary.latestFrameAt.set("north", (primary.receivedAt = 1600));
   expect(listModes([1600, 1660])).toEqual(["listening", "standby"]);
 });
 
@@ -31,8 +30,7 @@ test("keepalives excuse an overdue batch only while they continue, and for a lim
     [1400, 1420, "listening"],
   ] as const) {
     const { primary, listModes } = createPolicy();
-    primary.activeGroups.add("north").add("muted");
-    primary.activityAt.set("north", 1000).set("muted", 0);
+    primary.latestFrameAt.set("north", 1000).set("muted", 0).set("south", receivedAt);
     primary.receivedAt = receivedAt;
     expect(listModes([now])).toEqual([expectedMode]);
   }

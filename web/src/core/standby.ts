@@ -11,7 +11,7 @@ const ANNOUNCEMENT_GRACE_MS = 40;
 /** A standby carries audio until the primary gateway has been on time for this long. */
 const LISTENING_DURATION_MS = 500;
 
-type AudioSource = Pick<Connection, "hasCurrentVersion" | "activeGroups" | "activityAt" | "receivedAt">;
+type AudioSource = Pick<Connection, "hasCurrentVersion" | "latestFrameAt" | "activityAt" | "receivedAt">;
 
 /** Decides when the standby connections must carry audio too. Times are readClock() values. */
 export class StandbyPolicy {
@@ -31,14 +31,11 @@ export class StandbyPolicy {
   }
 }
 
-function isSilent(source: AudioSource, now: number): boolean {
-  if (!source.hasCurrentVersion || source.activeGroups.size === 0) return false;
-  // A gateway sends no frames of a burst that the scan has muted.
-  const silences = [...source.activeGroups]
-    .map((group) => now - (source.activityAt.get(group) ?? -Infinity))
-    .filter((silence) => silence < MAX_BURST_SILENCE_MS);
-  const isBatchOverdue = silences.some((silence) => silence > MAX_BATCH_INTERVAL_MS);
-  return silences.length === 0 || (isBatchOverdue && now - source.receivedAt > MAX_KEEPALIVE_INTERVAL_MS);
+/** A burst that the scan has muted stays silent, so a silence counts only for a limited time. */
+function isSilent({ hasCurrentVersion, latestFrameAt, receivedAt }: AudioSource, now: number): boolean {
+  const limit = now - receivedAt > MAX_KEEPALIVE_INTERVAL_MS ? MAX_BATCH_INTERVAL_MS : MAX_BURST_SILENCE_MS;
+  const isOverdue = (frameAt: number) => now - frameAt > limit && now - frameAt < LISTENING_DURATION_MS;
+  return hasCurrentVersion && [...latestFrameAt.values()].some(isOverdue);
 }
 
 function lacksBurstOf(primary: AudioSource, standby: AudioSource, now: number): boolean {

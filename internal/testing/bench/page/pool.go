@@ -15,7 +15,7 @@ const (
 	connectionCount      = 2
 	idlePingInterval     = 4 * time.Second
 	standbyPingInterval  = 8 * time.Second
-	pressPingInterval    = 500 * time.Millisecond
+	activePingInterval   = 500 * time.Millisecond
 	urgentPingInterval   = 80 * time.Millisecond
 	maxTickInterval      = 100 * time.Millisecond
 	degradedTimeout      = 5 * time.Second
@@ -86,10 +86,10 @@ func (p *pool) maintainConnections() {
 func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.Duration) {
 	carriesPress, pingInterval := p.carriesPress(c), idlePingInterval
 	switch {
-	case c == p.primary && (p.isLate || carriesPress && slices.ContainsFunc(p.page.groups, (*group).awaitsGateway)):
+	case c == p.primary && carriesPress && slices.ContainsFunc(p.page.groups, (*group).awaitsGateway):
 		pingInterval = urgentPingInterval
-	case carriesPress:
-		pingInterval = pressPingInterval
+	case carriesPress || c == p.primary && p.isLate:
+		pingInterval = activePingInterval
 	case c.mode == browser.ModeStandby && p.primary.isUsable():
 		pingInterval = standbyPingInterval
 	}
@@ -144,15 +144,16 @@ func (c *connection) computeRank(selected *group) (rank int) {
 	return rank + 2
 }
 
-// isSilent reports whether a batch is overdue without a keepalive, or no burst makes progress.
+// isSilent reports whether a batch is overdue without a keepalive, or a burst has just stopped.
 func (c *connection) isSilent(now client.Time) bool {
-	var hasProgress, isOverdue bool
 	for name := range c.activeGroups {
-		if silence := now.Sub(c.activityAt[name]); silence < maxBurstSilence {
-			hasProgress, isOverdue = true, isOverdue || silence > maxBatchInterval
+		silence := now.Sub(c.activityAt[name])
+		isOverdue := silence > maxBatchInterval && now.Sub(c.receivedAt) > maxKeepaliveInterval
+		if (isOverdue || silence > maxBurstSilence) && silence < listeningDuration {
+			return true
 		}
 	}
-	return isOverdue && now.Sub(c.receivedAt) > maxKeepaliveInterval || len(c.activeGroups) > 0 && !hasProgress
+	return false
 }
 
 // isPrimaryLate reports whether the primary connection is silent during a burst, or lacks one that another has.
