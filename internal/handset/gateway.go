@@ -18,7 +18,7 @@ type RemoteUser interface {
 }
 
 // SetRemoteUser makes this the handset of a gateway.
-func (h *Handset) SetRemoteUser(user RemoteUser) { h.remoteUser = user }
+func (h *Handset) SetRemoteUser(user RemoteUser) { h.remoteUser, h.link.IsReliable = user, true }
 
 // handleWakeUp has nothing to do for most handsets, because the datagram's arrival has woken the radio.
 func (h *Handset) handleWakeUp(_ *transport.Session, group []byte) {
@@ -27,14 +27,11 @@ func (h *Handset) handleWakeUp(_ *transport.Session, group []byte) {
 	}
 }
 
-// adjustForRemoteUser moves the deadlines of batch earlier, so that repaired frames still reach a remote user in time.
-func (h *Handset) adjustForRemoteUser(batch *wire.FrameBatch) {
+// addOutputDelay moves the deadlines of batch earlier, so that repaired frames still reach a remote user in time.
+func (h *Handset) addOutputDelay(batch *wire.FrameBatch) {
 	if h.remoteUser == nil {
 		return
 	}
-	// Between servers a missing batch is late rather than lost, and the speculative repairs of thousands of
-	// handsets would keep their gateway behind after a stall.
-	batch.Flags |= wire.BatchSenderIsNearCapacity
 	delay := h.remoteUser.GetOutputDelay()
 	for index := range batch.Frames {
 		batch.Frames[index].Capture = batch.Frames[index].Capture.Add(-delay)

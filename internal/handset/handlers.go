@@ -105,7 +105,7 @@ func (h *Handset) handleRediscovered(server wire.ID, address netip.AddrPort) {
 func (h *Handset) receiveParentBatch(session *transport.Session, batch *wire.FrameBatch) (isSubscribed bool) {
 	c := h.findCall(batch.Group)
 	if c != nil {
-		h.adjustForRemoteUser(batch)
+		h.addOutputDelay(batch)
 		c.receiveBatch(session, batch, subscription.FromParent)
 	}
 	return c != nil

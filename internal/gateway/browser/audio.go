@@ -150,7 +150,10 @@ func (a *audioOutput) WriteEvent(now client.Time, event client.Event) {
 func (a *audioOutput) Flush(now client.Time) time.Duration {
 	needsKeepalives := len(a.bursts) > 0 && !a.isStandby && a.page.version == protocolVersion
 	if needsKeepalives && !a.hasQueuedData && now >= a.computeKeepaliveTime(now) {
-		a.page.socket.Queue(websocket.MessageText, keepaliveMessage)
+		load := &a.page.gateway.load
+		if load.keepaliveCount.Add(1); !load.isCongested.Load() {
+			a.page.socket.Queue(websocket.MessageText, keepaliveMessage)
+		}
 		a.hasQueuedData = true
 	}
 	if a.hasQueuedData {

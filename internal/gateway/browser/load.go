@@ -17,8 +17,14 @@ const (
 	// Admission keeps a server below that, unless it is much busier than those that carry its pages' groups.
 	busyUtilization      = 0.9
 	recoveredUtilization = 0.8
-	// From a sample of saturatedUtilization on, a gateway sends nothing that late audio would otherwise cause.
+	// A gateway is congested for congestionDuration after a sample of saturatedUtilization, or after its pages have
+	// needed more than maxKeepaliveExcess keepalives each beyond a rate of usualKeepaliveRate per second.
+	congestionDuration   = 1500 * time.Millisecond
 	saturatedUtilization = 0.85
+	maxKeepaliveExcess   = 2
+	usualKeepaliveRate   = 1.5
+	// minKeepaliveAllowance is the least number of pages for which that is allowed. Fewer cannot overload a server.
+	minKeepaliveAllowance = 100
 	// While its utilization is above busyUtilization, one in sheddingDivisor pages is asked to move at each sample.
 	sheddingDivisor = 100
 	// At most one in maxMovingDivisor is trying to, because each attempt costs a server a TLS handshake.
@@ -38,8 +44,13 @@ type loadMeter struct {
 	latest, average float64
 	sampledAt       time.Time
 	sampledWrites   uint64
+	keepaliveExcess float64
+	congestedUntil  time.Time
 
-	isBusy, isSaturated atomic.Bool
+	// While isCongested, neither the gateway nor its pages react to late audio, since that would add to the load.
+	isBusy, isCongested atomic.Bool
+	// keepaliveCount counts those that were due since the latest sample.
+	keepaliveCount atomic.Int64
 	// standbyCount is the number of sessions that are not their page's primary one.
 	standbyCount atomic.Int64
 }
@@ -60,14 +71,20 @@ func (g *Gateway) AddLoad(load machine.Load) machine.Load {
 func (m *loadMeter) addLoad(now time.Time, load machine.Load, socketCount int, writeCount uint64) machine.Load {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	load.SocketWriteRate = float64(writeCount-m.sampledWrites) / max(now.Sub(m.sampledAt), time.Millisecond).Seconds()
+	elapsedSeconds := max(now.Sub(m.sampledAt), time.Millisecond).Seconds()
+	load.SocketWriteRate = float64(writeCount-m.sampledWrites) / elapsedSeconds
 	m.sampledAt, m.sampledWrites = now, writeCount
 
 	socketShare := min(float64(socketCount)/float64(dominantSocketCount*coreCount), 1)
 	load.NominalDatagramRate -= socketShare * max(load.NominalDatagramRate-float64(nominalSocketRate*coreCount), 0)
 
 	utilization := max(load.Utilization, m.loopShare)
-	m.isSaturated.Store(utilization >= saturatedUtilization)
+	keepaliveCount := float64(m.keepaliveCount.Swap(0)) / float64(max(socketCount, minKeepaliveAllowance))
+	excess := m.keepaliveExcess + keepaliveCount - usualKeepaliveRate*elapsedSeconds
+	if excess > maxKeepaliveExcess || utilization >= saturatedUtilization {
+		m.congestedUntil = now.Add(congestionDuration)
+	}
+	m.keepaliveExcess = min(max(excess, 0), maxKeepaliveExcess)
 	// If one of three sites fails, half of the standbys become primary. Idle cores are a reserve already.
 	standbyShare := min(float64(m.standbyCount.Load())/float64(max(socketCount, 1)), 0.5)
 	reserve := standbyShare * min(m.loopShare, load.Utilization)
@@ -83,7 +100,13 @@ func (g *Gateway) applyLoadSample(loopShare float64) {
 	m := &g.load
 	m.mutex.Lock()
 	m.loopShare, m.average = loopShare, m.average+sampleWeight*(m.latest-m.average)
+	isCongested := time.Now().Before(m.congestedUntil)
 	m.mutex.Unlock()
+	if m.isCongested.Swap(isCongested) != isCongested {
+		for _, s := range g.listSessions() {
+			s.reportCongestion(isCongested)
+		}
+	}
 	if utilization := g.Utilization(); utilization < recoveredUtilization && m.isBusy.Swap(false) {
 		for _, s := range g.listSessions() {
 			s.reportBusy(false)
@@ -102,6 +125,12 @@ func shedSessions(sessions []*session) {
 	}
 	for _, s := range staying[:(len(staying)+sheddingDivisor-1)/sheddingDivisor] {
 		s.reportBusy(true)
+	}
+}
+
+func (s *session) reportCongestion(isCongested bool) {
+	if s.page.version == protocolVersion {
+		s.page.sendMessage(gatewayMessage{"type": "congestion", "isCongested": isCongested})
 	}
 }
 

@@ -44,7 +44,24 @@ func TestOneBusyLoopFillsAServerWithIdleCores(t *testing.T) {
 	require.Equal(t, nodeLoad, gateway.AddLoad(nodeLoad))
 	gateway.applyLoadSample(0.9)
 	require.Greater(t, gateway.AddLoad(nodeLoad).Utilization, 0.8)
-	require.True(t, gateway.load.isSaturated.Load())
+	gateway.applyLoadSample(0.9)
+	require.True(t, gateway.load.isCongested.Load())
+}
+
+func TestOnlyWidespreadLateAudioIsCongestion(t *testing.T) {
+	const pageCount = 1000
+	meter := loadMeter{sampledAt: time.Now()}
+	isCongestedAfter := func(sampleCount int, keepaliveCount int64) bool {
+		for range sampleCount {
+			meter.keepaliveCount.Store(keepaliveCount)
+			meter.addLoad(meter.sampledAt.Add(loadSampleInterval), machine.Load{}, pageCount, 0)
+		}
+		return meter.congestedUntil.After(meter.sampledAt)
+	}
+	require.False(t, isCongestedAfter(40, pageCount/4), "lossy links")
+	require.False(t, isCongestedAfter(1, pageCount), "one failover")
+	require.True(t, isCongestedAfter(3, pageCount))
+	require.False(t, isCongestedAfter(8, 0))
 }
 
 func TestWebSocketsCountInTheLoad(t *testing.T) {

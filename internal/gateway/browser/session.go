@@ -127,7 +127,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	switch message.Type {
 	case "ping":
 		s.page.sendPong(message.SentAt)
-		if message.IsLate && !s.page.gateway.load.isSaturated.Load() {
+		if message.IsLate && !s.page.gateway.load.isCongested.Load() {
 			s.page.sendProbes()
 		}
 		s.setLinkDelay(message.LinkDelay)
@@ -181,7 +181,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 
 func (s *session) setMode(mode string, lastTokens [][2]string) error {
 	// Load makes audio late, and a second copy would add to the load. The page can still make this its primary.
-	if mode == ModeListening && s.reception == client.ReceptionStandby && s.page.gateway.load.isSaturated.Load() {
+	if mode == ModeListening && s.reception == client.ReceptionStandby && s.page.gateway.load.isCongested.Load() {
 		return nil
 	}
 	reception, isKnown := receptionsByMode[mode]

@@ -110,7 +110,9 @@ func (s *Subscription) GetPrimarySession() *transport.Session {
 // which of them is slow, cut off or restarted, long before the next regular refresh would.
 func (s *Subscription) ProbeParents() {
 	if now := s.env.Scheduler.Now(); now >= s.nextProbe {
-		s.nextProbe = now.Add(maxRetryInterval)
+		if s.nextProbe = now.Add(maxRetryInterval); s.config.Link.IsReliable {
+			s.nextProbe = now.Add(RefreshInterval / 3)
+		}
 		for _, parent := range s.parents {
 			if parent.unansweredCount == 0 {
 				parent.unansweredCount++ // The reason for the probe counts as a first attempt.

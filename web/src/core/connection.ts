@@ -27,6 +27,7 @@ import type {
 
 /** A gateway is unresponsive when a ping is unanswered for this long plus two round trips. */
 const RESPONSE_TIMEOUT_MS = 200;
+const CONGESTED_RESPONSE_TIMEOUT_MS = 500;
 const CLOSE_TIMEOUT_MS = 3000;
 /** TCP, TLS, the upgrade and the hello take four round trips, which is long on a satellite link. */
 const CONNECT_TIMEOUT_MS = 5000;
@@ -75,6 +76,8 @@ export class Connection {
   /** Whether the gateway's handset has a session with a server. */
   isAttached = false;
   isResponsive = true;
+  /** Whether the gateway has said that load makes its audio late, which copies and pings would make worse. */
+  isCongested = false;
   /** Until then the page prefers another gateway, because this one has left a press unanswered. */
   stalledUntil = 0;
   /** Smoothed, in milliseconds. Zero until the first pong. */
@@ -183,7 +186,8 @@ export class Connection {
   checkLiveness(elapsedTime: number, pingInterval: number): void {
     if (this.unansweredTime !== undefined) {
       this.unansweredTime += elapsedTime;
-      this.isResponsive = this.unansweredTime <= RESPONSE_TIMEOUT_MS + 2 * this.roundTripTime;
+      const timeout = this.isCongested ? CONGESTED_RESPONSE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
+      this.isResponsive = this.unansweredTime <= timeout + 2 * this.roundTripTime;
       if (this.unansweredTime > (this.roundTripTime ? CLOSE_TIMEOUT_MS : CONNECT_TIMEOUT_MS)) this.close();
     }
     if (readClock() - this.lastPingAt >= pingInterval) this.sendPing();
@@ -258,6 +262,9 @@ export class Connection {
         break;
       case "busy":
         this.isBusy = message.isBusy;
+        break;
+      case "congestion":
+        this.isCongested = message.isCongested;
         break;
       case "announcement":
         this.activityAt.set(message.group, this.receivedAt);

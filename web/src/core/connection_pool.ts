@@ -20,8 +20,9 @@ const DEGRADED_TIMEOUT_MS = 5000;
 const REDIAL_WINDOW_MS = 30_000;
 /** Servers that a gateway no longer lists are remembered, because they may return before the others. */
 const MAX_KNOWN_SERVERS = 32;
-/** The mean wait before a standby is replaced. At once, the handshakes of many pages would delay their audio. */
-const SPARE_DIAL_DELAY_MS = 1000;
+/** The wait before a standby is replaced. At once, the handshakes of many pages would delay their audio. */
+const MIN_SPARE_DIAL_DELAY_MS = 500;
+const SPARE_DIAL_SPREAD_MS = 3000;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
 
@@ -67,7 +68,7 @@ export class ConnectionPool {
       this.dialServer(now);
     } else if (available.every((connection) => connection.isUsable)) {
       this.backoff = MIN_BACKOFF_MS;
-      this.nextSpareDialAt = now + SPARE_DIAL_DELAY_MS * (0.5 + Math.random());
+      this.nextSpareDialAt = now + MIN_SPARE_DIAL_DELAY_MS + SPARE_DIAL_SPREAD_MS * Math.random();
       if (available.length === CONNECTION_COUNT) return;
       available.findLast((connection) => connection !== this.primary && !carriesPress(connection))?.close();
     }
@@ -79,9 +80,11 @@ export class ConnectionPool {
     const { primary, connections } = this;
     const wasLate = this.standbyPolicy.isPrimaryLate;
     const standbyMode = this.standbyPolicy.selectStandbyMode(primary, connections, readClock());
-    if (this.standbyPolicy.isPrimaryLate && !wasLate) primary?.sendPing(true);
-    for (const connection of connections)
-      connection.setMode(connection === primary ? "primary" : standbyMode);
+    if (this.standbyPolicy.isPrimaryLate && !wasLate && !primary?.isCongested) primary?.sendPing(true);
+    for (const connection of connections) {
+      if (connection === primary) connection.setMode("primary");
+      else if (!connection.isCongested || connection.mode !== "standby") connection.setMode(standbyMode);
+    }
   }
 
   /** Changes the primary connection only if another one serves group strictly better. */
@@ -142,7 +145,7 @@ export class ConnectionPool {
 
   private selectPingInterval(connection: Connection, press: Press | undefined): number {
     const isPrimary = connection === this.primary;
-    if (isPrimary && press?.awaitsGateway) return URGENT_PING_INTERVAL_MS;
+    if (isPrimary && !connection.isCongested && press?.awaitsGateway) return URGENT_PING_INTERVAL_MS;
     const isLate = isPrimary && this.standbyPolicy.isPrimaryLate;
     if (isLate || press?.usesConnection(connection)) return ACTIVE_PING_INTERVAL_MS;
     const isStandby = connection.mode === "standby" && connection.hasCurrentVersion && this.primary?.isUsable;

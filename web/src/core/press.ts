@@ -20,7 +20,7 @@ const MAX_LIVE_ROUND_TRIP_MS = 320;
 
 export type PressConnection = Pick<
   Connection,
-  "send" | "sendFrame" | "offset" | "isUsable" | "roundTripTime" | "hasCurrentVersion"
+  "send" | "sendFrame" | "offset" | "isUsable" | "isCongested" | "roundTripTime" | "hasCurrentVersion"
 >;
 
 /** "releasing": the hold is over for the user, but no gateway has confirmed the release yet. */
@@ -131,7 +131,8 @@ export class Press {
   /** Sends the unconfirmed frames through standby too, for as long as the oldest is overdue. */
   copyOverdueFrames(standby: PressConnection | undefined): void {
     if (!standby?.hasCurrentVersion || this.routes.has(standby)) return;
-    if (this.phase === "ended" || !this.hasOverdueFrame) return;
+    if (this.phase === "ended" || !this.hasOverdueFrame || this.target?.isCongested || standby.isCongested)
+      return;
     const now = readClock();
     const latestCapture = (this.isOpen ? now : this.phaseStartedAt) - MIN_COPY_AGE_MS;
     for (const frame of this.frames.slice(Math.max(this.copiedCount, this.confirmedCount))) {

@@ -160,6 +160,7 @@ export type GatewayMessage =
   | { type: "delegation_request"; request: string; version?: number }
   | { type: "announcement"; group: string }
   | { type: "keepalive" }
+  | { type: "congestion"; isCongested: boolean }
   | { type: "busy"; isBusy: boolean }
   | { type: "floor"; floor: Floor }
   | { type: "alarms"; alarms: Alarm[]; isCurrent: boolean }

@@ -4,6 +4,7 @@ import { StandbyPolicy } from "./standby";
 function createPolicy() {
   const createSource = () => ({
     hasCurrentVersion: true,
+    isCongested: false,
     latestFrameAt: new Map<string, number>(),
     activityAt: new Map<string, number>(),
     receivedAt: 0,
@@ -34,6 +35,13 @@ test("keepalives excuse an overdue batch only while they continue, and for a lim
     primary.receivedAt = receivedAt;
     expect(listModes([now])).toEqual([expectedMode]);
   }
+});
+
+test("a congested gateway owes no keepalives", () => {
+  const { primary, listModes } = createPolicy();
+  primary.isCongested = true;
+  primary.latestFrameAt.set("north", 0);
+  expect(listModes([300, 420])).toEqual(["standby", "listening"]);
 });
 
 test("a standby listens if it alone announces a burst", () => {

@@ -11,6 +11,7 @@ const TOKEN = 2n ** 62n + 1n;
 class RecordingGateway {
   readonly offset = new clock.ClockOffset();
   isUsable = true;
+  isCongested = false;
   hasCurrentVersion = false;
   roundTripTime = 0;
   readonly log: (string | number)[] = [];
@@ -111,7 +112,10 @@ test("frames go through the standby too while the oldest unconfirmed one is over
   await first.emitEvent("frames_confirmed", { request: undefined, frameCount: 1 });
   press.copyOverdueFrames(second);
   expect(second.log).toEqual([]);
-  now = 140;
+  [now, first.isCongested] = [140, true];
+  press.copyOverdueFrames(second);
+  expect(second.log).toEqual([]);
+  first.isCongested = false;
   press.copyOverdueFrames(second);
   expect(second.log).toEqual([1, 2]);
 

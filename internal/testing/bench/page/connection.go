@@ -14,12 +14,13 @@ import (
 
 // The constants of web/src/core/connection.ts and clock.ts.
 const (
-	protocolVersion = 3
-	responseTimeout = 200 * time.Millisecond
-	closeTimeout    = 3 * time.Second
-	connectTimeout  = 5 * time.Second
-	clockResolution = 2 * time.Millisecond
-	maxDelayError   = 2 * time.Millisecond
+	protocolVersion          = 3
+	responseTimeout          = 200 * time.Millisecond
+	congestedResponseTimeout = 500 * time.Millisecond
+	closeTimeout             = 3 * time.Second
+	connectTimeout           = 5 * time.Second
+	clockResolution          = 2 * time.Millisecond
+	maxDelayError            = 2 * time.Millisecond
 	// driftDivisor is the inverse of the bound on the relative rate error of two clocks.
 	driftDivisor = 2500
 )
@@ -29,14 +30,14 @@ type gatewayMessage struct {
 	Type, Group, Error string
 	ID                 int
 	// SentAt is the reading of client.Now that a ping carried, in microseconds.
-	SentAt  float64
-	Now     int64
-	IsBusy  bool
-	Request []byte
-	Servers []browser.Server
-	Event   browser.EventFields
-	Floor   browser.FloorState
-	Body    json.RawMessage
+	SentAt              float64
+	Now                 int64
+	IsBusy, IsCongested bool
+	Request             []byte
+	Servers             []browser.Server
+	Event               browser.EventFields
+	Floor               browser.FloorState
+	Body                json.RawMessage
 }
 
 // connection is one WebSocket to one gateway.
@@ -53,8 +54,8 @@ type connection struct {
 	watchedCount     int
 	calls            []func(gatewayMessage)
 
-	isAttached, isResponsive, isDraining, isBusy bool
-	joinedGroups, activeGroups                   map[string]bool
+	isAttached, isResponsive, isDraining, isBusy, isCongested bool
+	joinedGroups, activeGroups                                map[string]bool
 	// activityAt is when the gateway last sent anything of each group's bursts, and receivedAt anything at all.
 	activityAt                                    map[string]client.Time
 	receivedAt, pingedAt, healthyAt, stalledUntil client.Time
@@ -109,7 +110,11 @@ func (c *connection) sendCall(call message, handleReply func(gatewayMessage)) {
 func (c *connection) checkLiveness(now client.Time, elapsedTime, pingInterval time.Duration) {
 	if c.isAwaitingPong {
 		c.unansweredTime += elapsedTime
-		c.isResponsive = c.unansweredTime <= responseTimeout+2*c.roundTripTime
+		timeout := responseTimeout
+		if c.isCongested {
+			timeout = congestedResponseTimeout
+		}
+		c.isResponsive = c.unansweredTime <= timeout+2*c.roundTripTime
 		if c.unansweredTime > connectTimeout || c.unansweredTime > closeTimeout && c.roundTripTime > 0 {
 			c.close()
 		}
@@ -162,6 +167,8 @@ func (c *connection) applyMessage(received gatewayMessage) {
 		c.isDraining = true
 	case "busy":
 		c.isBusy = received.IsBusy
+	case "congestion":
+		c.isCongested = received.IsCongested
 	case "announcement":
 		c.activityAt[received.Group] = c.receivedAt
 	case "floor":

@@ -68,7 +68,7 @@ func Start(config Config) *Page {
 	p := &Page{config: config, instance: rand.Uint64(), alarm: client.Alarm{Sequence: config.AlarmSequence}}
 	p.knownNames = map[string]bool{}
 	p.pool = pool{page: p, servers: config.Servers, dialedAt: map[string]client.Time{}, backoff: minBackoff}
-	p.spareDelay = spareDialDelay/2 + rand.N(spareDialDelay)
+	p.spareDelay = minSpareDialDelay + rand.N(spareDialSpread)
 	p.lifetime, p.abort = context.WithCancel(context.Background())
 	var ticker *client.Timer
 	ticker = p.NewTimer(func() {

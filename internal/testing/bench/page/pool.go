@@ -23,7 +23,8 @@ const (
 	maxKnownServers      = 32
 	minBackoff           = 50 * time.Millisecond
 	maxBackoff           = 3 * time.Second
-	spareDialDelay       = time.Second
+	spareDialSpread      = 3 * time.Second
+	minSpareDialDelay    = 500 * time.Millisecond
 	maxBurstSilence      = 400 * time.Millisecond
 	maxBatchInterval     = 115 * time.Millisecond
 	maxKeepaliveInterval = 60 * time.Millisecond
@@ -86,7 +87,7 @@ func (p *pool) maintainConnections() {
 func (p *pool) checkConnection(c *connection, now client.Time, elapsedTime time.Duration) {
 	carriesPress, pingInterval := p.carriesPress(c), idlePingInterval
 	switch {
-	case c == p.primary && carriesPress && slices.ContainsFunc(p.page.groups, (*group).awaitsGateway):
+	case carriesPress && !c.isCongested && slices.ContainsFunc(p.page.groups, (*group).awaitsGateway):
 		pingInterval = urgentPingInterval
 	case carriesPress || c == p.primary && p.isLate:
 		pingInterval = activePingInterval
@@ -148,7 +149,7 @@ func (c *connection) computeRank(selected *group) (rank int) {
 func (c *connection) isSilent(now client.Time) bool {
 	for name := range c.activeGroups {
 		silence := now.Sub(c.activityAt[name])
-		isOverdue := silence > maxBatchInterval && now.Sub(c.receivedAt) > maxKeepaliveInterval
+		isOverdue := !c.isCongested && silence > maxBatchInterval && now.Sub(c.receivedAt) > maxKeepaliveInterval
 		if (isOverdue || silence > maxBurstSilence) && silence < listeningDuration {
 			return true
 		}
@@ -179,7 +180,7 @@ func (p *pool) assignModes() {
 	now, selected := p.page.invokedAt, p.page.findSelectedGroup()
 	wasLate := p.isLate
 	if p.isLate = p.primary != nil && p.isPrimaryLate(now); p.isLate {
-		if p.lateAt = now; !wasLate {
+		if p.lateAt = now; !wasLate && !p.primary.isCongested {
 			p.primary.sendPing(now, true)
 		}
 	}
@@ -187,7 +188,7 @@ func (p *pool) assignModes() {
 		switch {
 		case c == p.primary:
 			c.setMode(browser.ModePrimary)
-		case now.Sub(p.lateAt) < listeningDuration:
+		case now.Sub(p.lateAt) < listeningDuration && (!c.isCongested || c.mode != browser.ModeStandby):
 			c.setMode(browser.ModeListening)
 		default:
 			c.setMode(browser.ModeStandby)

@@ -137,6 +137,9 @@ func (p *press) copyOverdueFrames(standby *connection) {
 	if p.phase == phaseEnded || standby == nil || p.routes[standby] != nil || !p.hasOverdueFrame() {
 		return
 	}
+	if p.target.isCongested || standby.isCongested {
+		return
+	}
 	p.copiedCount = max(p.copiedCount, p.confirmedCount, p.countFramesOlderThan(resendWindow))
 	for ; p.copiedCount < p.countFramesOlderThan(minCopyAge); p.copiedCount++ {
 		capturedAt := p.captureTimes[p.copiedCount]
