@@ -64,6 +64,9 @@ type Load struct {
 	NominalDatagramRate float64
 	// SocketWriteRate is the number of writes to WebSockets per second. They count as datagrams.
 	SocketWriteRate float64
+	// LinkPacketRate is the number of packets per second, sent plus received, that the host's link carried for all
+	// protocols and processes. It is zero if unknown.
+	LinkPacketRate float64
 }
 
 // CryptographyStub replaces key agreement and encryption, and disables the check of certificate

@@ -29,8 +29,9 @@ func computeLossShare(missingCount int64, receivedCount uint64) float64 {
 }
 
 // measureLink reports whether most peers had delay or loss at once, from the counters at the start and at
-// the end of a period of length elapsed. carriedRate is in datagrams per second, sent plus received.
-func measureLink(start, end *transport.Stats, elapsed time.Duration) (carriedRate float64, isCongested bool) {
+// the end of a period of length elapsed. carriedRate is in packets per second, sent plus received.
+// linkRate is machine.Load.LinkPacketRate.
+func measureLink(start, end *transport.Stats, elapsed time.Duration, linkRate float64) (carriedRate float64, isCongested bool) {
 	received, missing := end.DatagramsReceived-start.DatagramsReceived, end.DatagramsMissing-start.DatagramsMissing
 	timed, delayed := end.DatagramsTimed-start.DatagramsTimed, end.DatagramsDelayed-start.DatagramsDelayed
 	hasQueue := timed >= minTimedCount && float64(delayed) >= minDelayedShare*float64(timed)
@@ -38,7 +39,7 @@ func measureLink(start, end *transport.Stats, elapsed time.Duration) (carriedRat
 	serverMissing := end.ServerDatagramsMissing - start.ServerDatagramsMissing
 	hasLoss := isLossy(missing-serverMissing, received-serverReceived) && isLossy(serverMissing, serverReceived)
 	// A full link loses at least that share of the sent datagrams, which come in bursts.
-	sent := float64(end.DatagramsSent-start.DatagramsSent) * (1 - computeLossShare(missing, received))
-	carriedRate = (sent + float64(received)) / elapsed.Seconds()
+	sent, lossShare := float64(end.DatagramsSent-start.DatagramsSent), computeLossShare(missing, received)
+	carriedRate = max((sent*(1-lossShare)+float64(received))/elapsed.Seconds(), linkRate*(1-lossShare/2))
 	return carriedRate, (hasQueue || hasLoss) && carriedRate >= minCongestedRate
 }

@@ -22,6 +22,10 @@ const (
 	// minNominalShare is the least share of the nominal rate that counts as capacity. A server that is
 	// busy at a lower rate is busy with something else than calls, and refusing presses would not help.
 	minNominalShare = 0.2
+	// Beyond ownPacketsPerDatagram, a write and its acknowledgement, the packets are those of the host's other servers.
+	ownPacketsPerDatagram = 2
+	// maxPacketsPerDatagram keeps the traffic of other programs from leaving a server no capacity at all.
+	maxPacketsPerDatagram = 10
 	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
 	headroomDuration = 10 * time.Second
 )
@@ -68,6 +72,8 @@ type gauge struct {
 	latest sample
 	// overhead is the datagram rate that the streams do not explain.
 	utilization, processorCapacity, overhead window
+	// packetsPerDatagram is the link's packet rate over the datagram rate. TCP and other servers of the host raise it.
+	packetsPerDatagram window
 	// streamRate is the part of the budget that streams use, and measuredStreamRate what the samples show.
 	streamRate         float64
 	measuredStreamRate window
@@ -83,7 +89,9 @@ type gauge struct {
 
 func (g *gauge) addSample(now clock.Time, next sample) {
 	// Wake-ups dominate the time of an idle server, so its utilization understates its capacity.
-	capacity := next.NominalDatagramRate * max(1-next.Utilization, minNominalShare)
+	g.packetsPerDatagram.add(min(max(next.LinkPacketRate/max(next.datagramRate, 1), 1), maxPacketsPerDatagram))
+	hostShare := min(ownPacketsPerDatagram/g.packetsPerDatagram.median, 1)
+	capacity := hostShare * next.NominalDatagramRate * max(1-next.Utilization, minNominalShare)
 	if next.Utilization > 0 {
 		capacity = max(capacity, next.datagramRate/next.Utilization)
 	}
@@ -119,6 +127,11 @@ func selectLimit(first, second float64) float64 {
 		return first + second
 	}
 	return min(first, second)
+}
+
+// setLinkLimit takes the link's limit in packets per second, or zero for none.
+func (g *gauge) setLinkLimit(packetRate float64) {
+	g.linkCapacity = usableLinkShare * packetRate / g.packetsPerDatagram.median
 }
 
 func (g *gauge) getCapacity() float64 {

@@ -98,3 +98,24 @@ func TestCapacityFollowsARisingLoad(t *testing.T) {
 	rising.addSamples(time.Second, buildSample(0.5, 50_000))
 	require.True(t, rising.admitsOrdinaryPress())
 }
+
+func TestServersOfOneHostShareItsNominalRate(t *testing.T) {
+	for linkRate, admits := range map[float64]bool{2 * 6000: true, 6 * 6000: false} {
+		var shared gauge
+		full := buildSample(1, 6000)
+		full.LinkPacketRate = linkRate
+		shared.addSamples(5*time.Second, full)
+		require.Equal(t, admits, shared.admitsOrdinaryPress(), "%v packets per second", linkRate)
+	}
+}
+
+func TestEveryPacketOfTheHostCountsAgainstTheLinksLimit(t *testing.T) {
+	for linkRate, admits := range map[float64]bool{0: true, 3000: true, 7000: false} {
+		var limited gauge
+		light := buildSample(0.1, 3000)
+		light.LinkPacketRate = linkRate
+		limited.addSamples(5*time.Second, light)
+		limited.setLinkLimit(10_000)
+		require.Equal(t, admits, limited.admitsOrdinaryPress(), "%v packets per second", linkRate)
+	}
+}

@@ -15,7 +15,7 @@ func (l *linkLimit) addSamples(now *clock.Time, duration time.Duration, stats tr
 	stats.DatagramsSent, stats.DatagramsReceived, stats.ServerDatagrams = 1500, 1000, 200
 	for range duration / sampleInterval {
 		*now = now.Add(sampleInterval)
-		carriedRate, isCongested := measureLink(&transport.Stats{}, &stats, sampleInterval)
+		carriedRate, isCongested := measureLink(&transport.Stats{}, &stats, sampleInterval, 0)
 		l.addSample(*now, carriedRate, isCongested)
 	}
 }

@@ -73,6 +73,7 @@ type Gateway struct {
 	displayNameCalls singleflight.Group
 	servers          atomic.Pointer[[]Server]
 	load             loadMeter
+	host             hostMeter
 	isDraining       atomic.Bool
 
 	sessionMutex sync.Mutex
@@ -93,6 +94,7 @@ func New(config Config) *Gateway {
 		config: &g.config, wakeUps: make(chan struct{}, 1),
 		consoles: map[*session]*console{}, actions: map[alarmAction]identity.Identity{},
 	}
+	g.host.procDirectory = "/proc"
 	g.servers.Store(new([]Server))
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.routes.HandleFunc("GET /{$}", serveBundle)

@@ -23,8 +23,10 @@ const (
 	saturatedUtilization = 0.85
 	maxKeepaliveExcess   = 2
 	usualKeepaliveRate   = 1.5
-	// minKeepaliveAllowance is the least number of pages for which that is allowed. Fewer cannot overload a server.
-	minKeepaliveAllowance = 100
+	// Fewer WebSockets than minSignificantSocketCount cannot overload a server or its host.
+	minSignificantSocketCount = 100
+	// A host counts as full from maxHostBusyShare on. A frame passes several of its threads, and waits for each.
+	maxHostBusyShare = 0.75
 	// While its utilization is above busyUtilization, one in sheddingDivisor pages is asked to move at each sample.
 	sheddingDivisor = 100
 	// At most one in maxMovingDivisor is trying to, because each attempt costs a server a TLS handshake.
@@ -65,10 +67,14 @@ func (g *Gateway) Utilization() float64 {
 // AddLoad returns the load of the server with its pages and tunnels, given that of its node and process.
 func (g *Gateway) AddLoad(load machine.Load) machine.Load {
 	socketCount, writeCount := g.config.Acceptor.GetUsage()
-	return g.load.addLoad(time.Now(), load, socketCount, writeCount)
+	var host hostLoad
+	if socketCount >= minSignificantSocketCount {
+		host = g.host.sampleLoad(time.Now())
+	}
+	return g.load.addLoad(time.Now(), load, host, socketCount, writeCount)
 }
 
-func (m *loadMeter) addLoad(now time.Time, load machine.Load, socketCount int, writeCount uint64) machine.Load {
+func (m *loadMeter) addLoad(now time.Time, load machine.Load, host hostLoad, socketCount int, writeCount uint64) machine.Load {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	elapsedSeconds := max(now.Sub(m.sampledAt), time.Millisecond).Seconds()
@@ -78,8 +84,10 @@ func (m *loadMeter) addLoad(now time.Time, load machine.Load, socketCount int, w
 	socketShare := min(float64(socketCount)/float64(dominantSocketCount*coreCount), 1)
 	load.NominalDatagramRate -= socketShare * max(load.NominalDatagramRate-float64(nominalSocketRate*coreCount), 0)
 
+	load.LinkPacketRate = host.packetRate
+
 	utilization := max(load.Utilization, m.loopShare)
-	keepaliveCount := float64(m.keepaliveCount.Swap(0)) / float64(max(socketCount, minKeepaliveAllowance))
+	keepaliveCount := float64(m.keepaliveCount.Swap(0)) / float64(max(socketCount, minSignificantSocketCount))
 	excess := m.keepaliveExcess + keepaliveCount - usualKeepaliveRate*elapsedSeconds
 	if excess > maxKeepaliveExcess || utilization >= saturatedUtilization {
 		m.congestedUntil = now.Add(congestionDuration)
@@ -89,7 +97,8 @@ func (m *loadMeter) addLoad(now time.Time, load machine.Load, socketCount int, w
 	standbyShare := min(float64(m.standbyCount.Load())/float64(max(socketCount, 1)), 0.5)
 	reserve := standbyShare * min(m.loopShare, load.Utilization)
 	m.latest = min(max(load.Utilization+reserve, utilization), 1)
-	load.Utilization = m.latest
+	// A full host refuses presses, but sheds no pages: the other hosts are probably as full, and a move is costly.
+	load.Utilization = min(max(m.latest, host.busyShare/maxHostBusyShare), 1)
 	return load
 }
 
@@ -128,9 +137,10 @@ func shedSessions(sessions []*session) {
 	}
 }
 
+// reportCongestion adds no write: the message precedes the next one, such as the start of a burst.
 func (s *session) reportCongestion(isCongested bool) {
 	if s.page.version == protocolVersion {
-		s.page.sendMessage(gatewayMessage{"type": "congestion", "isCongested": isCongested})
+		s.page.queueMessage(gatewayMessage{"type": "congestion", "isCongested": isCongested})
 	}
 }
 

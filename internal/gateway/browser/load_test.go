@@ -54,7 +54,7 @@ func TestOnlyWidespreadLateAudioIsCongestion(t *testing.T) {
 	isCongestedAfter := func(sampleCount int, keepaliveCount int64) bool {
 		for range sampleCount {
 			meter.keepaliveCount.Store(keepaliveCount)
-			meter.addLoad(meter.sampledAt.Add(loadSampleInterval), machine.Load{}, pageCount, 0)
+			meter.addLoad(meter.sampledAt.Add(loadSampleInterval), machine.Load{}, hostLoad{}, pageCount, 0)
 		}
 		return meter.congestedUntil.After(meter.sampledAt)
 	}
@@ -69,8 +69,16 @@ func TestWebSocketsCountInTheLoad(t *testing.T) {
 	meter := loadMeter{loopShare: 0.4, sampledAt: start}
 	meter.standbyCount.Store(int64(socketCount / 2))
 	nodeLoad := machine.Load{Utilization: 0.6, NominalDatagramRate: 50_000 * float64(coreCount)}
-	load := meter.addLoad(start.Add(time.Second), nodeLoad, socketCount, 3000)
+	load := meter.addLoad(start.Add(time.Second), nodeLoad, hostLoad{}, socketCount, 3000)
 	require.InDelta(t, 3000, load.SocketWriteRate, 1)
 	require.Less(t, load.NominalDatagramRate, nodeLoad.NominalDatagramRate/2)
 	require.InDelta(t, 0.8, load.Utilization, 0.01, "the reserve")
+}
+
+func TestBusyHostFillsAServerButShedsNoPage(t *testing.T) {
+	var meter loadMeter
+	host := hostLoad{packetRate: 9000, busyShare: maxHostBusyShare}
+	load := meter.addLoad(time.Now(), machine.Load{Utilization: 0.2}, host, minSignificantSocketCount, 0)
+	require.Equal(t, machine.Load{Utilization: 1, LinkPacketRate: 9000}, load)
+	require.Less(t, meter.latest, recoveredUtilization)
 }

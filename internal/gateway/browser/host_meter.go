@@ -1,0 +1,59 @@
+package browser
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"ringtalk/internal/base/affinity"
+)
+
+// hostLoad is the load that all processes put on the server's host. A field is zero if it is unknown.
+type hostLoad struct {
+	// packetRate is machine.Load.LinkPacketRate.
+	packetRate float64
+	// busyShare is the share of the time for which the server's cores were not idle. It includes steal time.
+	busyShare float64
+}
+
+// hostMeter measures the costs of WebSockets that their process cannot: TCP's acknowledgements and retransmissions,
+// and the kernel's time for them. It belongs to the server's event loop.
+type hostMeter struct {
+	// procDirectory is the mount point of procfs.
+	procDirectory string
+	sampledAt     time.Time
+	interfaces    procfs.NetDev
+	cores         map[int64]procfs.CPUStat
+}
+
+// sampleLoad returns the load since the previous call. It takes the busiest interface other than loopback, because a
+// bridge or a bond counts its members' packets again.
+func (m *hostMeter) sampleLoad(now time.Time) (load hostLoad) {
+	proc, err := procfs.NewFS(m.procDirectory)
+	if err != nil {
+		return load
+	}
+	// After an error the maps are empty.
+	interfaces, _ := proc.NetDev()
+	stat, _ := proc.Stat()
+	elapsedSeconds := max(now.Sub(m.sampledAt), time.Millisecond).Seconds()
+	for name, previous := range m.interfaces {
+		if latest := interfaces[name]; name != "lo" {
+			count := float64(latest.RxPackets+latest.TxPackets) - float64(previous.RxPackets+previous.TxPackets)
+			load.packetRate = max(load.packetRate, count/elapsedSeconds)
+		}
+	}
+	allowedCores, _ := affinity.ListCores()
+	for _, core := range allowedCores {
+		previous, wasListed := m.cores[int64(core)]
+		if latest, isListed := stat.CPU[int64(core)]; wasListed && isListed {
+			idleShare := (sumSpareTime(latest) - sumSpareTime(previous)) / elapsedSeconds
+			load.busyShare += max(1-idleShare, 0) / float64(len(allowedCores))
+		}
+	}
+	m.sampledAt, m.interfaces, m.cores = now, interfaces, stat.CPU
+	return load
+}
+
+// sumSpareTime returns the seconds for which a core was idle, or ran threads of low priority.
+func sumSpareTime(core procfs.CPUStat) float64 { return core.Idle + core.Iowait + core.Nice }
