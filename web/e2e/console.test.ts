@@ -42,8 +42,18 @@ test("a dispatcher monitors 20 groups, revokes a talker, acknowledges an emergen
   await checkLayout(dispatcher.page, "console");
 
   await distressed.page.mouse.up();
+  await dispatcher.page.locator("[aria-label=Floor]").evaluate((section) => {
+    // The second click of a double click arrives just as the next holder is shown.
+    new MutationObserver((_, observer) => {
+      if (!section.textContent.includes("Truck 7Revoke")) return;
+      section.querySelector("button")?.click();
+      observer.disconnect();
+    }).observe(section, { subtree: true, childList: true, characterData: true });
+  });
   await dispatcher.clickButton("Revoke");
   await holder.waitForText(".display", "A dispatcher revoked the floor");
+  await dispatcher.waitForText("[aria-label=Floor]", "Truck 7Revoke");
+  await queued.keepTalking(50);
   await queued.waitForText(".display", "You are talking");
   await queued.releaseTalkKey();
 

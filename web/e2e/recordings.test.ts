@@ -42,6 +42,16 @@ test("a burst that was missed in a dead zone is listed after a reload, and its r
   await expect.poll(() => listener.page.locator(".notice").count()).toBe(0);
 });
 
+test("a page that ends without a pagehide event has stored what it heard", async () => {
+  const [talker, listener] = await fixture.signInPair("Quarry", "Truck 91", "Truck 92");
+  await talker.talkAndStore(25);
+  await listener.waitForSilence();
+  const { token } = await cluster.showGroup("Quarry");
+  await expect
+    .poll(() => listener.page.evaluate(() => localStorage.getItem("ringtalk.account.v2.Truck 92")))
+    .toContain(`"lastTokens":[["Quarry","${token}"]]`);
+});
+
 test("speech that a talker could not send is stored after it reconnects", async () => {
   const [talker, listener] = await fixture.signInPair("Tunnel", "Truck 7", "Truck 8");
   await talker.pressTalkKey();

@@ -4,6 +4,7 @@ import { Priority, type FloorRequest } from "../core/protocol";
 import type { Session } from "../core/session";
 import { Confirmation } from "../ui/Dialog";
 import { SearchList } from "../ui/SearchList";
+import { useSettled } from "../ui/settling";
 import { useReportOutcome } from "../ui/Toast";
 import type { ClusterStatus } from "./admin_api";
 import type { ConsoleContext } from "./context";
@@ -81,9 +82,12 @@ function FloorSection({ session, api, group }: DetailsProps) {
   const reportOutcome = useReportOutcome();
   const floor = session.getFloor(group);
   const holder = floor?.holder;
+  const isSettled = useSettled(`${group} ${floor?.token ?? ""}`);
   const revokeHolder = async (token: string) => {
     const result = await api.revokeHolder(group, token);
-    return result.holder ? `Revoked ${session.names.lookUp(result.holder)}` : "That hold had already ended.";
+    return result.holder
+      ? `Took the floor from ${session.names.lookUp(result.holder)}`
+      : "That hold had already ended.";
   };
   return (
     <section class="section" aria-label="Floor">
@@ -97,7 +101,11 @@ function FloorSection({ session, api, group }: DetailsProps) {
         <div class="row">
           <Mic />
           <RequestLabel session={session} request={holder} />
-          <button class="button danger" onClick={() => reportOutcome(revokeHolder(floor.token))}>
+          <button
+            class="button danger"
+            disabled={!isSettled}
+            onClick={() => reportOutcome(revokeHolder(floor.token))}
+          >
             Revoke
           </button>
         </div>

@@ -1,4 +1,4 @@
-import type { Account } from "./account";
+import { saveAccount, type Account } from "./account";
 import type { MissedBurst, RecordingInfo } from "./protocol";
 
 /** Older entries remain in the group's history. */
@@ -6,6 +6,7 @@ const MAX_MISSED_BURSTS = 500;
 const MAX_REMEMBERED_BURSTS = 5000;
 /** A burst counts as heard if this share of its frames was played. */
 const MIN_PLAYED_FRACTION = 0.99;
+const MIN_SAVE_INTERVAL_MS = 1000;
 
 type BurstName = Pick<RecordingInfo, "group" | "token">;
 
@@ -26,6 +27,8 @@ export class CatchUp {
   /** The number of frames played of each recent burst. Infinity once it has been replayed or dismissed. */
   private readonly playedCounts = new Map<string, number>();
   private readonly lastTokens: Map<string, string>;
+  private saved: Pick<Account, "lastTokens" | "missedBursts"> = {};
+  private nextSaveAt = 0;
 
   constructor(private readonly account: Account) {
     this.lastTokens = new Map(account.lastTokens);
@@ -34,6 +37,15 @@ export class CatchUp {
   /** Newest first. */
   get missedBursts(): MissedEntry[] {
     return this.account.missedBursts ?? [];
+  }
+
+  /** Stores the last tokens and the missed bursts, because a phone can end the page without a "pagehide" event. */
+  saveChanges(now: number): void {
+    const { lastTokens, missedBursts } = this.account;
+    const hasChanged = lastTokens !== this.saved.lastTokens || missedBursts !== this.saved.missedBursts;
+    if (!hasChanged || now < this.nextSaveAt) return;
+    [this.saved, this.nextSaveAt] = [{ lastTokens, missedBursts }, now + MIN_SAVE_INTERVAL_MS];
+    saveAccount(this.account);
   }
 
   /** Prefers a complete recording, because an incomplete one stays missed after its replay. */

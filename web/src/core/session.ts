@@ -220,6 +220,7 @@ export class Session implements ConnectionListener, MembershipListener {
     this.transmitter.bursts.uploadNextBurst(isButtonDown ? undefined : this.pool.findConnection(true));
     this.speaker.replay.advance(isButtonDown);
     if (readClock() < this.nextRefreshAt) return;
+    this.reception.catchUp.saveChanges(readClock());
     this.membership.expireChanges();
     this.floors.updateWatches();
     void this.names.fetchRequestedNames();

@@ -61,7 +61,8 @@ function TalkButton({ session }: { session: Session }) {
   const isReceiveOnly = group === undefined || (session.account.receiveOnlyGroups?.includes(group) ?? false);
   const isRefused = getRejection(session) !== undefined;
   const icon = isReceiveOnly || isRefused ? <MicOff /> : <Mic />;
-  const memberLabel = isReceiveOnly ? "Listen only" : "Hold to talk";
+  const restriction = group === undefined ? "No group" : "Listen only";
+  const memberLabel = isReceiveOnly ? restriction : "Hold to talk";
   const idleLabel = isRefused ? "No access" : memberLabel;
   return (
     <button
