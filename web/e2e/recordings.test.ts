@@ -43,13 +43,13 @@ test("a burst that was missed in a dead zone is listed after a reload, and its r
 });
 
 test("a page that ends without a pagehide event has stored what it heard", async () => {
-  const [talker, listener] = await fixture.signInPair("Quarry", "Truck 91", "Truck 92");
+  const [talker, listener] = await fixture.signInPair("Gravel pit", "Truck 91", "Truck 92");
   await talker.talkAndStore(25);
   await listener.waitForSilence();
-  const { token } = await cluster.showGroup("Quarry");
+  const { token } = await cluster.showGroup("Gravel pit");
   await expect
     .poll(() => listener.page.evaluate(() => localStorage.getItem("ringtalk.account.v2.Truck 92")))
-    .toContain(`"lastTokens":[["Quarry","${token}"]]`);
+    .toContain(`"lastTokens":[["Gravel pit","${token}"]]`);
 });
 
 test("speech that a talker could not send is stored after it reconnects", async () => {
