@@ -57,26 +57,36 @@ func (t *quorumTracker) observeRanges() {
 	for _, server := range c.Servers {
 		serversByID[server.ID] = server
 	}
-	for rangeID := range wire.RangeID(c.config.RangeCount) {
-		descriptor := c.LocateRange(rangeID)
-		var voters []*Server
+	listVoters := func(descriptor overlay.RangeDescriptor) (voters []*Server) {
 		for _, id := range descriptor.ListVoters() {
 			voters = append(voters, serversByID[id])
 		}
-		voterFaults := selectElements(faults, func(fault *Fault) bool {
-			return slices.ContainsFunc(voters, fault.affects)
-		})
-		// Both halves of a joint configuration have a majority if only one of its voters is missing.
-		required := max(len(voters)-1, min(len(voters), 2))
-		mayLack := len(voterFaults) > 0 && c.countConnected(voters, func(voter *Server) bool {
-			return voter.canCertainlyVote(descriptor, voterFaults)
-		}) < required
+		return voters
+	}
+	for rangeID := range wire.RangeID(c.config.RangeCount) {
+		descriptor := c.LocateRange(rangeID)
+		voters, applied := listVoters(descriptor), overlay.RangeDescriptor{}
+		// If only a failed leader knows that a change has committed, the others need a majority of the earlier voters.
+		for _, voter := range selectElements(voters, (*Server).IsHealthy) {
+			if local := voter.Node.Host.GetRange(rangeID); local != nil && local.Descriptor().Supersedes(applied) {
+				applied = local.Descriptor()
+			}
+		}
+		mayLack := c.mayLackMajority(descriptor, voters, faults) || c.mayLackMajority(applied, listVoters(applied), faults)
 		hasThreeVoters := len(descriptor.Replicas) == 3 && len(voters) == 3
-		isCertain := mayLack && hasThreeVoters && c.countConnected(voters, (*Server).IsRunning) < 2
 		t.updateLoss(quorumLossKey{rangeID, false}, mayLack)
-		t.updateLoss(quorumLossKey{rangeID, true}, isCertain)
+		t.updateLoss(quorumLossKey{rangeID, true}, mayLack && hasThreeVoters && c.countConnected(voters, (*Server).IsRunning) < 2)
 	}
 	t.observedAt = c.getHistoryTime()
+}
+
+func (c *Cluster) mayLackMajority(descriptor overlay.RangeDescriptor, voters []*Server, faults []*Fault) bool {
+	voterFaults := selectElements(faults, func(fault *Fault) bool { return slices.ContainsFunc(voters, fault.affects) })
+	// Both halves of a joint configuration have a majority if only one of its voters is missing.
+	required := max(len(voters)-1, min(len(voters), 2))
+	return len(voterFaults) > 0 && c.countConnected(voters, func(voter *Server) bool {
+		return voter.canCertainlyVote(descriptor, voterFaults)
+	}) < required
 }
 
 // countConnected returns the most available voters that any of them reaches in both directions.
