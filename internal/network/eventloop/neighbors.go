@@ -27,6 +27,9 @@ type neighborMeter struct {
 func (m *neighborMeter) readIdleTime(cores []int) (total time.Duration) {
 	content, _ := fs.ReadFile(m.root, "proc/stat")
 	for line := range strings.Lines(string(content)) {
+		if !strings.HasPrefix(line, "cpu") {
+			break
+		}
 		var core, user, nice, system, idle, waiting int
 		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d", &core, &user, &nice, &system, &idle, &waiting)
 		if err == nil && !strings.HasPrefix(line, "cpu ") && slices.Contains(cores, core) {

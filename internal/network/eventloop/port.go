@@ -201,7 +201,7 @@ func (p *Port) receive(now clock.Time, source netip.AddrPort, datagram []byte) {
 func (p *Port) deliver(source netip.AddrPort, datagram []byte) {
 	if p.isRunnable() {
 		now := p.loop.scheduler.Now()
-		if p.config.Impairment.Inbound != nil {
+		if p.config.Impairment.Inbound != nil && !p.config.SplitsQueues { // A server plays no frames.
 			now = Now() // A stall among many delayed datagrams would otherwise let expired frames play.
 		}
 		p.isExecuting = true

@@ -12,7 +12,7 @@ import (
 )
 
 // quotaSearchInterval is how long a new or changed quota can go unnoticed.
-const quotaSearchInterval = 2 * time.Second
+const quotaSearchInterval = 10 * time.Second
 
 // cpuQuota is the CPU bandwidth limit of one cgroup. The zero value is no limit.
 type cpuQuota struct {
