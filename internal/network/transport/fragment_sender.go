@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -10,7 +11,9 @@ import (
 )
 
 const (
-	minFragmentWindow = 32
+	initialFragmentWindow = 32
+	// minFragmentWindow is small, because every session of a server retransmits when its link is full.
+	minFragmentWindow = 4
 	// maxQueuedMessages bounds the unacknowledged bytes of a session, in messages of the maximum size.
 	maxQueuedMessages = 2
 	// retransmissionMargin is added to 1.5 round trips to give the retransmission timeout.
@@ -53,6 +56,7 @@ func (s *Session) sendFragmented(kind wire.Kind, payload []byte) {
 	case len(payload) > limit:
 		e.env.Logger.Error("message exceeds the size limit", "kind", kind, "size", len(payload), "limit", limit)
 		e.CountDrop(DropOversized)
+	case s.fragmentSender.isQueued(kind, payload):
 	case s.fragmentSender.queuedBytes+len(payload) > maxQueuedMessages*limit:
 		e.CountDrop(DropOverloaded)
 	default:
@@ -60,10 +64,16 @@ func (s *Session) sendFragmented(kind wire.Kind, payload []byte) {
 	}
 }
 
+func (f *fragmentSender) isQueued(kind wire.Kind, payload []byte) bool {
+	return slices.ContainsFunc(f.queue, func(queued queuedFragment) bool {
+		return queued.kind == kind && bytes.Equal(queued.message, payload)
+	})
+}
+
 func (f *fragmentSender) enqueue(kind wire.Kind, payload []byte) {
 	firstIndex := len(f.queue)
 	if firstIndex == 0 {
-		f.window, f.progressAt = minFragmentWindow, f.session.endpoint.now()
+		f.window, f.progressAt = initialFragmentWindow, f.session.endpoint.now()
 		f.timer.ResetAfter(f.computeTimeout())
 	}
 	f.queue = slices.Grow(f.queue, len(payload)/maxFragmentSize+1)

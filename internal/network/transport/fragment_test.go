@@ -38,6 +38,18 @@ func TestLargeMessagesArriveOnceAndInOrderOverALossyLink(t *testing.T) {
 	}
 }
 
+func TestLargeMessageIsNotQueuedWhileAnEqualOneIsUnacknowledged(t *testing.T) {
+	f := newFixture(t, 1)
+	session, first, second := f.connectHandset(), f.generateText(5000), f.generateText(5000)
+	for _, texts := range [][]string{{first, second, first}, {second}} {
+		for _, text := range texts {
+			session.Send(kindText, []byte(text))
+		}
+		f.waitUntil(func() bool { return session.fragmentSender.queuedBytes == 0 })
+	}
+	require.True(t, slices.Equal([]string{first, second, second}, f.server.texts))
+}
+
 func TestLargestUnfragmentedMessageUsesOneDatagram(t *testing.T) {
 	f := newFixture(t, 1)
 	session := f.connectHandset()

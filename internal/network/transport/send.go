@@ -26,7 +26,8 @@ type SendOptions struct {
 // while the session is not established.
 //
 // A payload above MaxUnfragmentedSize is fragmented and retransmitted. Such messages arrive in
-// order among themselves, and are lost only if the peer restarts or stops acknowledging.
+// order among themselves, and are lost only if the peer restarts or stops acknowledging. One that
+// equals an unacknowledged message is a retransmission of the caller, and is omitted.
 func (s *Session) Send(kind wire.Kind, payload []byte) {
 	s.SendWithOptions(kind, payload, SendOptions{})
 }
