@@ -29,6 +29,8 @@ const (
 	retryInterval     = 80 * time.Millisecond
 	retryIntervalStep = 20 * time.Millisecond
 	backoffDivisor    = 8
+	// While the link of a parent is full, only renewals and emergencies are repeated sooner than fullLinkInterval.
+	fullLinkInterval = 500 * time.Millisecond
 	// maxRetryInterval keeps an open request from expiring. A release backs off further.
 	maxRetryInterval = time.Second
 )
@@ -86,6 +88,11 @@ func (p *press) getParentIndex() int {
 func (p *press) computeRetransmissionTime(now clock.Time) clock.Time {
 	attemptCount := p.exchange.AttemptCount()
 	switch roundTrip, _ := p.call.uplink.GetRoundTripRange(); {
+	case p.call.uplink.HasFullLink() && p.phase != phaseHolding && !p.isEmergency():
+		if p.phase == phaseReleasing {
+			return now.Add(p.call.handset.env.AddJitter(max(fullLinkInterval, now.Sub(p.overdueAt))))
+		}
+		return now.Add(p.call.handset.env.AddJitter(fullLinkInterval))
 	case p.isEager() && attemptCount == 1 && roundTrip > eagerInterval:
 		return now.Add(firstEagerInterval)
 	case p.isEager() && attemptCount < eagerCopyCount:

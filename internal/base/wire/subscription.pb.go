@@ -392,6 +392,8 @@ type SubscribeReply struct {
 	StallMs uint32 `protobuf:"varint,12,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
 	// The parent has no capacity for the streams of another server.
 	IsBusy bool `protobuf:"varint,14,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// The parent's link drops datagrams for lack of capacity, so requests must be repeated less often.
+	IsLinkFull bool `protobuf:"varint,15,opt,name=is_link_full,json=isLinkFull,proto3" json:"is_link_full,omitempty"`
 	// The parent's Unix time minus its monotonic clock. Set only on a session with a long round trip.
 	WallClockOffsetNs int64 `protobuf:"varint,13,opt,name=wall_clock_offset_ns,json=wallClockOffsetNs,proto3" json:"wall_clock_offset_ns,omitempty"`
 	// As in AuthorizeReply, for group_version.
@@ -524,6 +526,13 @@ func (x *SubscribeReply) GetStallMs() uint32 {
 func (x *SubscribeReply) GetIsBusy() bool {
 	if x != nil {
 		return x.IsBusy
+	}
+	return false
+}
+
+func (x *SubscribeReply) GetIsLinkFull() bool {
+	if x != nil {
+		return x.IsLinkFull
 	}
 	return false
 }
@@ -1095,7 +1104,7 @@ const file_subscription_proto_rawDesc = "" +
 	"\aparents\x18\x03 \x03(\v2\x10.ringtalk.ParentR\aparents\x12\x1c\n" +
 	"\tdelegated\x18\x04 \x01(\bR\tdelegated\x12\x1f\n" +
 	"\vuses_relays\x18\x05 \x01(\bR\n" +
-	"usesRelays\"\xd2\x05\n" +
+	"usesRelays\"\xf4\x05\n" +
 	"\x0eSubscribeReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1112,7 +1121,9 @@ const file_subscription_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\fgroupVersion\x88\x01\x01\x12#\n" +
 	"\x0emay_be_cut_off\x18\v \x01(\bR\vmayBeCutOff\x12\x19\n" +
 	"\bstall_ms\x18\f \x01(\rR\astallMs\x12\x17\n" +
-	"\ais_busy\x18\x0e \x01(\bR\x06isBusy\x12/\n" +
+	"\ais_busy\x18\x0e \x01(\bR\x06isBusy\x12 \n" +
+	"\fis_link_full\x18\x0f \x01(\bR\n" +
+	"isLinkFull\x12/\n" +
 	"\x14wall_clock_offset_ns\x18\r \x01(\x03R\x11wallClockOffsetNs\x120\n" +
 	"\x05as_of\x18- \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04asOf\x12$\n" +
 	"\vended_token\x18\x19 \x01(\x04H\x01R\n" +

@@ -28,10 +28,12 @@ func computeLossShare(missingCount int64, receivedCount uint64) float64 {
 	return missing / max(missing+float64(receivedCount), 1)
 }
 
-// measureLink reports whether most peers had delay or loss at once, from the counters at the start and at
-// the end of a period of length elapsed. carriedRate is in packets per second, sent plus received.
+// measureLink reports whether most peers had delay or loss at once, and whether they had both, from the counters
+// at the start and at the end of a period of length elapsed. carriedRate is in packets per second, sent plus received.
 // linkRate is machine.Load.LinkPacketRate.
-func measureLink(start, end *transport.Stats, elapsed time.Duration, linkRate float64) (carriedRate float64, isCongested bool) {
+func measureLink(
+	start, end *transport.Stats, elapsed time.Duration, linkRate float64,
+) (carriedRate float64, isCongested, isFull bool) {
 	received, missing := end.DatagramsReceived-start.DatagramsReceived, end.DatagramsMissing-start.DatagramsMissing
 	timed, delayed := end.DatagramsTimed-start.DatagramsTimed, end.DatagramsDelayed-start.DatagramsDelayed
 	hasQueue := timed >= minTimedCount && float64(delayed) >= minDelayedShare*float64(timed)
@@ -41,5 +43,6 @@ func measureLink(start, end *transport.Stats, elapsed time.Duration, linkRate fl
 	// A full link loses at least that share of the sent datagrams, which come in bursts.
 	sent, lossShare := float64(end.DatagramsSent-start.DatagramsSent), computeLossShare(missing, received)
 	carriedRate = max((sent*(1-lossShare)+float64(received))/elapsed.Seconds(), linkRate*(1-lossShare/2))
-	return carriedRate, (hasQueue || hasLoss) && carriedRate >= minCongestedRate
+	isCongested = (hasQueue || hasLoss) && carriedRate >= minCongestedRate
+	return carriedRate, isCongested, isCongested && hasQueue && hasLoss
 }

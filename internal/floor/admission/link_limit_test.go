@@ -15,7 +15,7 @@ func (l *linkLimit) addSamples(now *clock.Time, duration time.Duration, stats tr
 	stats.DatagramsSent, stats.DatagramsReceived, stats.ServerDatagrams = 1500, 1000, 200
 	for range duration / sampleInterval {
 		*now = now.Add(sampleInterval)
-		carriedRate, isCongested := measureLink(&transport.Stats{}, &stats, sampleInterval, 0)
+		carriedRate, isCongested, _ := measureLink(&transport.Stats{}, &stats, sampleInterval, 0)
 		l.addSample(*now, carriedRate, isCongested)
 	}
 }
@@ -23,6 +23,18 @@ func (l *linkLimit) addSamples(now *clock.Time, duration time.Duration, stats tr
 const neededRate = 100_000
 
 var queueStats = transport.Stats{DatagramsTimed: 100, DatagramsDelayed: 95}
+
+func TestLinkIsFullOnlyWithBothAQueueAndLoss(t *testing.T) {
+	for _, delayedCount := range []uint64{0, 95} {
+		for _, missingCount := range []int64{0, 50} {
+			_, _, isFull := measureLink(&transport.Stats{}, &transport.Stats{
+				DatagramsReceived: 1000, ServerDatagrams: 200, DatagramsTimed: 100, DatagramsDelayed: delayedCount,
+				DatagramsMissing: 5 * missingCount, ServerDatagramsMissing: missingCount,
+			}, sampleInterval, 0)
+			assert.Equal(t, delayedCount > 0 && missingCount > 0, isFull)
+		}
+	}
+}
 
 func TestOnlySustainedDelayOrLossOfMostPeersSetsALimit(t *testing.T) {
 	for name, test := range map[string]struct {

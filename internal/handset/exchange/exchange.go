@@ -21,6 +21,8 @@ type Policy struct {
 	PromptCount int
 	// MaxInterval, with jitter, bounds the whole wait. No estimate of a path can extend it.
 	MaxInterval time.Duration
+	// IsBackground makes the wait at least path.FullLinkRetryInterval if the server's link is full.
+	IsBackground bool
 }
 
 // Table is shared by the exchanges of one handset.
@@ -140,6 +142,9 @@ func (e *Exchange) BeginAttempt(session *transport.Session, policy Policy) bool 
 	if canTransmit {
 		estimator := t.link.Acquire(session.Peer().ID)
 		interval = max(interval, min(interval+estimator.Timeout(), policy.MaxInterval))
+		if policy.IsBackground && estimator.HasFullLink() {
+			interval = max(interval, t.env.AddJitter(path.FullLinkRetryInterval))
+		}
 		t.link.Release(estimator)
 	}
 	e.timer.ResetAfter(interval)

@@ -24,7 +24,9 @@ const (
 )
 
 // replyPolicy allows for a server that must consult others.
-var replyPolicy = exchange.Policy{Backoff: 200 * time.Millisecond, PromptCount: 1, MaxInterval: 1200 * time.Millisecond}
+var replyPolicy = exchange.Policy{
+	Backoff: 200 * time.Millisecond, PromptCount: 1, MaxInterval: 1200 * time.Millisecond, IsBackground: true,
+}
 
 // request is an exchange with each of a group's servers in turn. Replies to its earlier rounds are ignored.
 type request struct {

@@ -22,7 +22,9 @@ const (
 	attemptsPerServer = 3
 )
 
-var retryPolicy = exchange.Policy{Backoff: 300 * time.Millisecond, PromptCount: 2, MaxInterval: 3 * time.Second}
+var retryPolicy = exchange.Policy{
+	Backoff: 300 * time.Millisecond, PromptCount: 2, MaxInterval: 3 * time.Second, IsBackground: true,
+}
 
 // Reporter supplies the call quality that requests carry.
 type Reporter interface {

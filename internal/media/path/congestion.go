@@ -19,6 +19,10 @@ const (
 	// stallRecoveryTime is how long a stall of this process is the probable cause of a silence.
 	stallRecoveryTime = 150 * time.Millisecond
 	maxLateDuration   = 2 * minimalLateDuration
+	// fullLinkMemory outlasts the interval to the next refresh, whose reply confirms or ends that state.
+	fullLinkMemory = 20 * time.Second
+	// FullLinkRetryInterval separates the attempts of a request for which no user waits, in that state.
+	FullLinkRetryInterval = 3 * time.Second
 )
 
 // lateAudio is a leaky bucket of the audio that has arrived late.
@@ -40,6 +44,7 @@ type congestion struct {
 	// delayedUntil and nearCapacityUntil are congestionMemory after the latest ObserveQueue and ObserveNearCapacity.
 	delayedUntil, nearCapacityUntil clock.Time
 	lateAudio                       lateAudio
+	linkFullUntil                   clock.Time
 }
 
 // ObserveQueue records that a batch of frameCount frames was late by excess, which is above MinQueueingDelay.
@@ -58,11 +63,21 @@ func (e *Estimator) ObserveNearCapacity() {
 	e.congestion.nearCapacityUntil = e.link.scheduler.Now().Add(congestionMemory)
 }
 
+// ReportLink records whether the peer says that its link is full.
+func (e *Estimator) ReportLink(isFull bool) {
+	if e.congestion.linkFullUntil = 0; isFull {
+		e.congestion.linkFullUntil = e.link.scheduler.Now().Add(fullLinkMemory)
+	}
+}
+
+// HasFullLink reports whether a repeated request to the peer would displace another datagram.
+func (e *Estimator) HasFullLink() bool { return e.link.scheduler.Now() < e.congestion.linkFullUntil }
+
 // GetIntensity returns how many datagrams a repair may take. Attempts for frames that are merely late add
 // to the load that delays them, so sustained lateness lowers it, as do the peer's statement and a local stall.
 func (e *Estimator) GetIntensity() repair.Intensity {
 	switch lateDuration := e.getLateDuration(); {
-	case lateDuration > minimalLateDuration || e.isNearCapacity() && e.link.scheduler.Now() < e.congestion.delayedUntil:
+	case e.HasFullLink(), lateDuration > minimalLateDuration || e.isNearCapacity() && e.link.scheduler.Now() < e.congestion.delayedUntil:
 		return repair.Minimal
 	case lateDuration > reducedLateDuration || e.isNearCapacity() || e.link.scheduler.HasStalled(stallRecoveryTime):
 		return repair.Reduced

@@ -114,7 +114,7 @@ func (s *Subscription) ProbeParents() {
 			s.nextProbe = now.Add(RefreshInterval / 3)
 		}
 		for _, parent := range s.parents {
-			if parent.unansweredCount == 0 {
+			if parent.unansweredCount == 0 && (!parent.HasFullLink() || now.Sub(parent.sentAt) > path.FullLinkRetryInterval) {
 				parent.unansweredCount++ // The reason for the probe counts as a first attempt.
 				s.RefreshParent(parent.Peer())
 			}

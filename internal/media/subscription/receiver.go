@@ -86,6 +86,7 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		return insertion
 	}
 	sender.deliveredAt = now
+	sender.ReportLink(batch.Flags&wire.BatchSenderLinkIsFull != 0)
 	if batch.Flags&wire.BatchSenderIsNearCapacity != 0 {
 		sender.ObserveNearCapacity()
 	}

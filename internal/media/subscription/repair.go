@@ -143,6 +143,9 @@ func (r *Receiver) HandleLinkProbe(server wire.ID, sequence uint32) {
 // they are needed only if the source has failed or lacks the frames, or the talker has left it.
 func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) clock.Time {
 	link, episode, roundTrip := r.config.Link, &target.repair, target.RoundTrip()
+	if target.HasFullLink() && (!missing.hasSuccessor || episode.NextAttempt != 0) {
+		return clock.Never // Each NACK displaces a frame, so a proven loss gets one and a silence none.
+	}
 	isStandby := target.requestedMode == ModeStandby
 	isSource := target.Peer() == r.source || !isStandby && r.buffer.lastArrival.Sub(target.deliveredAt) < maxDeliveryInterval
 	situation := repair.Situation{

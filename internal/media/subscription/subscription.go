@@ -204,6 +204,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		warmAt:         now.Add(time.Duration(reply.WarmUpMs) * time.Millisecond),
 	}
 	parent.ReportHost(time.Duration(reply.StallMs)*time.Millisecond, reply.IsBusy)
+	parent.ReportLink(reply.IsLinkFull)
 	s.refusalCount = 0
 	if !reply.MayBeCutOff {
 		s.discoveryAttempt, s.standbySearchCount = 0, 0
@@ -317,6 +318,9 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	}
 	roundTrip := parent.RoundTrip()
 	backoff := s.env.ComputeBackoff(roundTrip/4+replyAllowance, limit, parent.unansweredCount-maxUnansweredCount)
+	if parent.HasFullLink() {
+		backoff = s.env.AddJitter(path.FullLinkRetryInterval)
+	}
 	parent.nextSend = now.Add(roundTrip + backoff)
 }
 

@@ -117,7 +117,8 @@ func (u Uplink) SendRequest(kind wire.Kind, request proto.Message, copyIndex int
 	targets := path.Select(candidates, 1)
 	switch {
 	case len(targets) == 0:
-	case isOverdue && copyIndex < maxBroadcastCopyCount && !s.config.Link.IsStalled():
+	case isOverdue && copyIndex < maxBroadcastCopyCount && !s.config.Link.IsStalled() &&
+		(options.IsProtected || !u.HasFullLink()):
 		targets = candidates
 	case copyIndex > 0:
 		targets = candidates[copyIndex%len(candidates):][:1]
@@ -128,6 +129,11 @@ func (u Uplink) SendRequest(kind wire.Kind, request proto.Message, copyIndex int
 	if isOverdue {
 		s.endDiscoveryBackoff()
 	}
+}
+
+// HasFullLink reports whether the link of any parent is full.
+func (u Uplink) HasFullLink() bool {
+	return slices.ContainsFunc(u.subscription.parents, (*parent).HasFullLink)
 }
 
 // GetIntensity returns the lowest intensity of repair that any parent calls for.

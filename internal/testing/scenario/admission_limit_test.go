@@ -34,6 +34,27 @@ func TestLimitThatTheLinksNoLongerHaveEndsDuringASurge(t *testing.T) {
 	require.Greater(t, traffic.ServerPacketRate, 1.0*surgePacketRate)
 }
 
+// The admitted bursts overfill the reduced links, and the repeated requests must not keep them full.
+func TestFullLinksRecoverDuringASurge(t *testing.T) {
+	f := startLimitedCluster(t, sim.Config{ServerLinkPacketsPerSecond: surgePacketRate})
+	f.runSurge(3 * time.Second)
+	for _, server := range f.Servers {
+		server.PacketLimit.PacketsPerSecond = surgePacketRate * 2 / 3
+	}
+	f.runSurge(25 * time.Second)
+	f.presses = nil
+	f.runSurge(5 * time.Second)
+	f.RunFor(2 * time.Second)
+	grantCount := 0
+	for _, press := range f.presses {
+		require.NotContains(t, []handset.Reason{handset.ReasonNoQuorum, handset.ReasonLeaseExpired}, press.Reason)
+		if press.IsGranted() {
+			grantCount++
+		}
+	}
+	require.GreaterOrEqual(t, grantCount, 15, "the links carry about 30 grants in 5 s")
+}
+
 func TestOnlyAnAdmittedPressWakesTheListeners(t *testing.T) {
 	f := startSurgeCluster(t)
 	f.createGroup(false, f.AddHandsets(surgeGroupSize, handset.RelayConfig{}))

@@ -37,6 +37,7 @@ type fullLoad struct{}
 func (fullLoad) IsBusy() bool      { return true }
 func (fullLoad) IsSaturated() bool { return true }
 func (fullLoad) IsCongested() bool { return true }
+func (fullLoad) IsLinkFull() bool  { return false }
 
 // Retransmissions that multiply the load of servers which have fallen behind keep them behind.
 func TestQueuesAtBusyServersDoNotDoubleTheTraffic(t *testing.T) {
