@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	setUpTimeout = 5 * time.Minute
+	// setUpTimeout, plus setUpTimePerHandset, bounds the whole set-up.
+	setUpTimeout        = 5 * time.Minute
+	setUpTimePerHandset = 2 * time.Millisecond
 	// connectionsPerSecondPerLoop paces the handshakes, which share the host's cores with the servers.
 	connectionsPerSecondPerLoop = 80
 	// joinTimeout bounds the wait for the handsets to join after the last one has started.
@@ -60,9 +62,9 @@ func RunLocal(ctx context.Context, options Options, historyPath string) (*Report
 }
 
 func (h *host) setUpLocalRun(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, setUpTimeout)
-	defer cancel()
 	settings := h.plan.Workload
+	ctx, cancel := context.WithTimeout(ctx, setUpTimeout+time.Duration(settings.Handsets)*setUpTimePerHandset)
+	defer cancel()
 	h.logf("workload %s: starting %d servers in %d sites", settings.Name, settings.Servers, settings.Sites)
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Directory: h.getOverlayDirectory(), Binary: h.options.Binary, CoreCount: settings.ServerCores,
