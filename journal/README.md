@@ -92,6 +92,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | [upgrade](upgrade.md) | A rolling upgrade is tested with real processes and handsets of both versions | [protocol-version](protocol-version.md) and [test-harness](test-harness.md), in part |
 | [protocol-version](protocol-version.md) | One version number, in the handshake and the boot ID, replaces the detection of old peers | |
 | [layout](layout.md) | 42 sibling packages became enforced layers, and `client` declares its own types | |
+| [code-size](code-size.md) | No dead or copied code explains the growth; long lines were wrapped although that raises the count | |
 
 ## Testing
 
