@@ -103,6 +103,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | [link-models](link-models.md) | Simulator and benchmark share one model of outages, traces, DRX and NAT, with an oracle's bound | |
 | [audit](audit.md) | A second checker, written from the documentation alone, runs under faults on separate machines | |
 | [audit-recordings](audit-recordings.md) | The audit judges recordings and overload only by what users receive | |
+| [release-audit](release-audit.md) | The audit now keeps its deadlines during failures; what it and fresh seeds found before the second release | |
 | [fault-tests](fault-tests.md) | Each fault of e83e423, its test, and whether that failed there | |
 | [test-review](test-review.md) | An independent review of changed test limits, with the values behind each | |
 | [test-harness](test-harness.md) | One port reservation and one simulated user; the audit also tests upgrades; three excuses of the checker are gone | |
