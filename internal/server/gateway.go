@@ -73,6 +73,8 @@ func (n gatewayNode) ReachesMajority(group string) bool {
 	return 2*len(slices.DeleteFunc(slices.Clone(voters), n.Overlay.IsAlive)) < len(voters)
 }
 
+func (n gatewayNode) GetLoad() float64 { return n.Admission.Stats().Load }
+
 func (n gatewayNode) GetCredentials() *identity.Credentials { return n.Endpoint.Credentials() }
 
 func (n gatewayNode) IsDispatcher(peer identity.Identity) bool {

@@ -42,6 +42,8 @@ type Node interface {
 	FetchFloor(group string, done func(*wire.FloorDescription, error))
 	// ReachesMajority reports whether this server regards a majority of the group's voters as alive.
 	ReachesMajority(group string) bool
+	// GetLoad returns the share of the server's capacity that admission regards as used.
+	GetLoad() float64
 	// GetCredentials returns the server's own, which say whose certificates the overlay trusts.
 	GetCredentials() *identity.Credentials
 	// IsDispatcher reports whether peer is not revoked, and has the role of a dispatcher or operator.
@@ -183,7 +185,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case g.isDraining.Load():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonDraining)
-	case isSpare && g.load.isBusy.Load():
+	case isSpare && g.Utilization() >= fullUtilization, r.URL.Query().Has("moving") && g.getLoad() >= acceptingLoad:
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLoad)
 	case isSpare && acceptor.IsNearLimit():
 		acceptor.Refuse(w, wsconn.KindPage, wsconn.ReasonLimit)

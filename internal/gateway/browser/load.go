@@ -13,10 +13,13 @@ const (
 	loadSampleInterval = 250 * time.Millisecond
 	// sampleWeight is that of the newest sample in the average. One collection or stall then makes no gateway busy.
 	sampleWeight = 0.2
-	// A gateway is busy from busyUtilization until it is below recoveredUtilization.
-	// Admission keeps a server below that, unless it is much busier than those that carry its pages' groups.
-	busyUtilization      = 0.9
-	recoveredUtilization = 0.8
+	// A gateway asks pages to move from sheddingLoad until it is below recoveredLoad, and takes those of others below
+	// acceptingLoad. Admission refuses presses from a load of 0.8, so one slow server would silence every large group.
+	sheddingLoad  = 0.65
+	recoveredLoad = 0.55
+	acceptingLoad = 0.5
+	// From fullUtilization on, it accepts only pages that have no other gateway, and its load counts as 1.
+	fullUtilization = 0.9
 	// A gateway is congested for congestionDuration after a sample of saturatedUtilization, or after its pages have
 	// needed more than maxKeepaliveExcess keepalives each beyond a rate of usualKeepaliveRate per second.
 	congestionDuration   = 1500 * time.Millisecond
@@ -26,8 +29,8 @@ const (
 	// Fewer WebSockets than minSignificantSocketCount cannot overload a server or its host.
 	minSignificantSocketCount = 100
 	// A host counts as full from maxHostBusyShare on. A frame passes several of its threads, and waits for each.
-	maxHostBusyShare = 0.75
-	// While its utilization is above busyUtilization, one in sheddingDivisor pages is asked to move at each sample.
+	maxHostBusyShare = 0.8
+	// Above sheddingLoad, one in sheddingDivisor pages is asked to move at each sample.
 	sheddingDivisor = 100
 	// At most one in maxMovingDivisor is trying to, because each attempt costs a server a TLS handshake.
 	maxMovingDivisor = 20
@@ -44,13 +47,15 @@ type loadMeter struct {
 	loopShare float64
 	// latest is the server's utilization with the gateway's reserve, and average its moving average.
 	latest, average float64
+	// averageLoad is the moving average of Node.GetLoad.
+	averageLoad     float64
 	sampledAt       time.Time
 	sampledWrites   uint64
 	keepaliveExcess float64
 	congestedUntil  time.Time
 
 	// While isCongested, neither the gateway nor its pages react to late audio, since that would add to the load.
-	isBusy, isCongested atomic.Bool
+	isShedding, isCongested atomic.Bool
 	// keepaliveCount counts those that were due since the latest sample.
 	keepaliveCount atomic.Int64
 	// standbyCount is the number of sessions that are not their page's primary one.
@@ -62,6 +67,16 @@ func (g *Gateway) Utilization() float64 {
 	g.load.mutex.Lock()
 	defer g.load.mutex.Unlock()
 	return g.load.average
+}
+
+// getLoad returns the average share of the server's capacity that is in use.
+func (g *Gateway) getLoad() float64 {
+	g.load.mutex.Lock()
+	defer g.load.mutex.Unlock()
+	if g.load.average >= fullUtilization {
+		return 1
+	}
+	return g.load.averageLoad
 }
 
 // AddLoad returns the load of the server with its pages and tunnels, given that of its node and process.
@@ -97,18 +112,24 @@ func (m *loadMeter) addLoad(now time.Time, load machine.Load, host hostLoad, soc
 	standbyShare := min(float64(m.standbyCount.Load())/float64(max(socketCount, 1)), 0.5)
 	reserve := standbyShare * min(m.loopShare, load.Utilization)
 	m.latest = min(max(load.Utilization+reserve, utilization), 1)
-	// A full host refuses presses, but sheds no pages: the other hosts are probably as full, and a move is costly.
+	// Unrelated programs can fill the host, so that counts only in admission, which always allows some traffic.
 	load.Utilization = min(max(m.latest, host.busyShare/maxHostBusyShare), 1)
 	return load
 }
 
-func (g *Gateway) sampleLoad() { g.applyLoadSample(g.loops.sampleUtilization()) }
+func (g *Gateway) sampleLoad() {
+	var nodeLoad float64
+	if g.config.CallNode(func() { nodeLoad = g.config.Node.GetLoad() }) == nil {
+		g.applyLoadSample(g.loops.sampleUtilization(), nodeLoad)
+	}
+}
 
 // applyLoadSample asks pages to move, or to stay after all. A page leaves only once another gateway serves it.
-func (g *Gateway) applyLoadSample(loopShare float64) {
+func (g *Gateway) applyLoadSample(loopShare, nodeLoad float64) {
 	m := &g.load
 	m.mutex.Lock()
 	m.loopShare, m.average = loopShare, m.average+sampleWeight*(m.latest-m.average)
+	m.averageLoad += sampleWeight * (min(nodeLoad, 1) - m.averageLoad)
 	isCongested := time.Now().Before(m.congestedUntil)
 	m.mutex.Unlock()
 	if m.isCongested.Swap(isCongested) != isCongested {
@@ -116,12 +137,12 @@ func (g *Gateway) applyLoadSample(loopShare float64) {
 			s.reportCongestion(isCongested)
 		}
 	}
-	if utilization := g.Utilization(); utilization < recoveredUtilization && m.isBusy.Swap(false) {
+	if load := g.getLoad(); load < recoveredLoad && m.isShedding.Swap(false) {
 		for _, s := range g.listSessions() {
 			s.reportBusy(false)
 		}
-	} else if utilization >= busyUtilization {
-		m.isBusy.Store(true)
+	} else if load >= sheddingLoad {
+		m.isShedding.Store(true)
 		shedSessions(g.listSessions())
 	}
 }

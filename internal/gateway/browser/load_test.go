@@ -20,31 +20,38 @@ func TestOnlySustainedLoadRefusesAndOnlySpareSockets(t *testing.T) {
 		gateway.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/browser/socket"+query, nil))
 		return response.Code == http.StatusServiceUnavailable
 	}
-	applySamples := func(utilization float64, count int) {
+	applySamples := func(utilization, nodeLoad float64, count int) {
 		for range count {
 			gateway.AddLoad(machine.Load{Utilization: utilization})
-			gateway.applyLoadSample(0)
+			gateway.applyLoadSample(0, nodeLoad)
 		}
 	}
-	applySamples(0.3, 20)
-	applySamples(1, 2)
+	applySamples(0.3, 0.3, 20)
+	applySamples(1, 1, 2)
 	require.False(t, isRefused("?spare"))
-	applySamples(0.95, 20)
+	applySamples(0.95, 0.3, 20)
 	require.True(t, isRefused("?spare"))
 	require.False(t, isRefused(""))
-	applySamples(0.4, 20)
+	applySamples(0.4, 0.3, 20)
 	require.False(t, isRefused("?spare"))
 	refusal := wsconn.Refusal{Kind: wsconn.KindPage, Reason: wsconn.ReasonLoad}
 	require.EqualValues(t, 1, acceptor.Stats().RefusalCounts[refusal])
+
+	require.False(t, isRefused("?spare&moving"))
+	require.False(t, gateway.load.isShedding.Load())
+	applySamples(0.4, 0.7, 20)
+	require.True(t, gateway.load.isShedding.Load(), "before admission refuses presses")
+	require.True(t, isRefused("?spare&moving"))
+	require.False(t, isRefused("?spare"))
 }
 
 func TestOneBusyLoopFillsAServerWithIdleCores(t *testing.T) {
 	gateway := New(Config{Acceptor: wsconn.NewAcceptor(100)})
 	nodeLoad := machine.Load{Utilization: 0.1, NominalDatagramRate: 100_000}
 	require.Equal(t, nodeLoad, gateway.AddLoad(nodeLoad))
-	gateway.applyLoadSample(0.9)
+	gateway.applyLoadSample(0.9, 0)
 	require.Greater(t, gateway.AddLoad(nodeLoad).Utilization, 0.8)
-	gateway.applyLoadSample(0.9)
+	gateway.applyLoadSample(0.9, 0)
 	require.True(t, gateway.load.isCongested.Load())
 }
 
@@ -75,10 +82,10 @@ func TestWebSocketsCountInTheLoad(t *testing.T) {
 	require.InDelta(t, 0.8, load.Utilization, 0.01, "the reserve")
 }
 
-func TestBusyHostFillsAServerButShedsNoPage(t *testing.T) {
+func TestBusyHostCountsOnlyInAdmission(t *testing.T) {
 	var meter loadMeter
 	host := hostLoad{packetRate: 9000, busyShare: maxHostBusyShare}
 	load := meter.addLoad(time.Now(), machine.Load{Utilization: 0.2}, host, minSignificantSocketCount, 0)
 	require.Equal(t, machine.Load{Utilization: 1, LinkPacketRate: 9000}, load)
-	require.Less(t, meter.latest, recoveredUtilization)
+	require.Less(t, meter.latest, saturatedUtilization)
 }

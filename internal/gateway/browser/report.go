@@ -15,7 +15,7 @@ func (s *session) markAuthenticated() {
 	}
 	s.page.socket.SetReadLimit(maxAuthenticatedMessageSize)
 	s.page.gateway.addSession(s)
-	s.reportServers()
+	s.queueServers()
 	if s.page.gateway.isDraining.Load() {
 		s.reportDrain()
 	}

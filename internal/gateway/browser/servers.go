@@ -31,7 +31,7 @@ func (g *Gateway) refreshServers() {
 	}
 	if previous := g.servers.Swap(&servers); !slices.Equal(*previous, servers) {
 		for _, s := range g.listSessions() {
-			s.reportServers()
+			s.queueServers() // The next pong carries them, so a change of the ring causes no write to every page.
 		}
 	}
 }
@@ -45,6 +45,6 @@ func (g *Gateway) sampleServers() []Server {
 	return servers[:min(len(servers), maxListedServers)]
 }
 
-func (s *session) reportServers() {
-	s.page.sendMessage(gatewayMessage{"type": "servers", "servers": s.page.gateway.sampleServers()})
+func (s *session) queueServers() {
+	s.page.queueMessage(gatewayMessage{"type": "servers", "servers": s.page.gateway.sampleServers()})
 }

@@ -88,7 +88,7 @@ export class Connection {
   private unreadProfile: Profile | undefined;
   private watchedGroups: string[] = [];
   private isWatchingAlarms = false;
-  private isDraining = false;
+  isDraining = false;
   private isBusy = false;
   private version = PREVIOUS_PROTOCOL_VERSION;
   private hasSentHello = false;
@@ -99,15 +99,13 @@ export class Connection {
   /** The age of the oldest unanswered ping, or undefined if there is none. */
   private unansweredTime: number | undefined = 0;
 
-  /** isSpare says that the page has another gateway, and lets a busy one refuse it. */
+  /** query lets a busy gateway refuse a page that has another one ("spare"), or two others ("moving"). */
   constructor(
     public server: Server,
     private readonly listener: ConnectionListener,
-    isSpare: boolean,
+    query: string,
   ) {
-    this.socket = new WebSocket(
-      `${server.url.replace(/^http/, "ws")}/browser/socket${isSpare ? "?spare" : ""}`,
-    );
+    this.socket = new WebSocket(`${server.url.replace(/^http/, "ws")}/browser/socket${query}`);
     this.socket.binaryType = "arraybuffer";
     this.socket.onmessage = (event: MessageEvent<string | ArrayBuffer>) => this.receiveData(event.data);
     this.socket.onclose = () => this.close();

@@ -179,7 +179,11 @@ export class ConnectionPool {
         (a, b) => getDialTime(a) - getDialTime(b) || Number(isUsed(a, "site")) - Number(isUsed(b, "site")),
       );
     if (!server) return;
-    const connection = new Connection(server, this.listener, isSpare);
+    const stayingCount = this.connections.filter(
+      ({ isUsable, isDraining }) => isUsable && !isDraining,
+    ).length;
+    const spareQuery = stayingCount >= CONNECTION_COUNT ? "?spare&moving" : "?spare";
+    const connection = new Connection(server, this.listener, isSpare ? spareQuery : "");
     this.connections.push(connection);
     this.lastHealthyAt.set(connection, now);
     this.lastDialedAt.set(server.url, now);

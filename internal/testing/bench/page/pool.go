@@ -250,8 +250,11 @@ func (p *pool) dialServer(now client.Time) {
 		return
 	}
 	getDialTime := func(server browser.Server) client.Time { return max(p.dialedAt[server.URL], windowStart) }
-	candidates, siteCounts := slices.Clone(p.servers), map[string]int{}
+	candidates, siteCounts, stayingCount := slices.Clone(p.servers), map[string]int{}, 0
 	for _, c := range p.connections {
+		if c.isUsable() && !c.isDraining {
+			stayingCount++
+		}
 		candidates = slices.DeleteFunc(candidates, func(server browser.Server) bool {
 			return server.URL == c.server.URL
 		})
@@ -264,7 +267,9 @@ func (p *pool) dialServer(now client.Time) {
 		return cmp.Or(cmp.Compare(getDialTime(a), getDialTime(b)), siteCounts[a.Site]-siteCounts[b.Site])
 	})
 	query := ""
-	if isSpare {
+	if stayingCount >= connectionCount {
+		query = "?spare&moving"
+	} else if isSpare {
 		query = "?spare"
 	}
 	p.connections, p.dialedAt[server.URL] = append(p.connections, dialGateway(p.page, server, query)), now
