@@ -6,12 +6,15 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor/admission"
+	"ringtalk/internal/media/subscription"
 )
 
 // What a burst costs a server in datagrams per second, sent plus received, on a link with 1% loss.
 // The estimate matters only until the server has measured the burst.
 const (
 	datagramsPerListener = 18
+	// The handsets of a gateway share batches, and lose none.
+	datagramsPerPage = 9
 	// A large group has shorter batches.
 	datagramsPerDelegatedListener = 25
 	// datagramsPerSource covers the incoming frames, their acknowledgements and the lease renewals.
@@ -31,15 +34,28 @@ func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.C
 	}
 	// Every listener subscribes to every replica, but only the one nearest to the talker forwards.
 	source := s.ring.SelfID()
-	isTalker := func(child *subscriber) bool { return child.id == talker }
+	isTalker := func(child *subscriber) bool { return child.id == talker && child.mode != subscription.ModeStandby }
 	if index := slices.IndexFunc(t.subscribers, isTalker); index >= 0 {
 		if replicas := t.listReplicas(t.subscribers[index].site); len(replicas) > 0 {
 			source = replicas[0].ID
 		}
 	}
-	return []admission.Cost{
-		{Server: source, DatagramRate: float64(datagramsPerSource + datagramsPerListener*len(t.subscribers))},
+	rate := float64(datagramsPerSource)
+	for _, child := range t.subscribers {
+		rate += child.estimateDatagramRate()
 	}
+	return []admission.Cost{{Server: source, DatagramRate: rate}}
+}
+
+// estimateDatagramRate returns what the subscriber adds to the cost of a burst at the replica that forwards it.
+func (c *subscriber) estimateDatagramRate() float64 {
+	switch {
+	case c.sharingKey == 0:
+		return datagramsPerListener
+	case c.mode == subscription.ModeStandby:
+		return 0
+	}
+	return datagramsPerPage
 }
 
 // ListControllers implements admission.Topology.
