@@ -209,6 +209,7 @@ func (d *download) transmit() {
 func (d *download) handleReply(reply *wire.DownloadReply) {
 	switch {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
+		d.request.unavailableCount = 0
 		d.storeChunk(reply)
 	case d.done == nil:
 		d.requested = nil

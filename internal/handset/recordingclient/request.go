@@ -36,8 +36,10 @@ type request struct {
 
 	id uint64
 	// server answered last, and gets the first attempt of the next round.
-	server           wire.ID
+	server wire.ID
+	// unavailableCount counts the refusals since the last progress. refusingServer sent the latest.
 	unavailableCount int
+	refusingServer   wire.ID
 }
 
 type reply[T any] interface {
@@ -59,11 +61,8 @@ func newRequest[T any, P reply[T]](group *groupState, attempt func(), handleRepl
 func handleReplies[T any, P reply[T]](c *Client, endpoint *transport.Endpoint, kind wire.Kind) {
 	transport.HandleProto(endpoint, kind, transport.FromServers, func(session *transport.Session, message P) {
 		if r := c.requests[message.GetId()]; r != nil {
-			unavailableCount := r.unavailableCount
 			r.server = session.Peer().ID
-			if r.handleReply(message); r.unavailableCount == unavailableCount {
-				r.unavailableCount = 0
-			}
+			r.handleReply(message)
 		}
 	})
 }
@@ -84,7 +83,7 @@ func (r *request) register() {
 
 // retryElsewhere starts a round at the next server, with backoff.
 func (r *request) retryElsewhere() {
-	r.server = wire.ID{}
+	r.server, r.refusingServer = wire.ID{}, r.server
 	r.startRound(r.group.client.env.ComputeBackoff(unavailableInterval, maxUnavailableInterval, r.unavailableCount))
 	r.unavailableCount++
 }
@@ -108,9 +107,14 @@ func (r *request) beginAttempt(policy exchange.Policy) *transport.Session {
 // selectSession returns an established session for the next attempt, or nil.
 func (r *request) selectSession() *transport.Session {
 	config := &r.group.client.config
-	candidates := config.Exchanges.ListSessions(slices.Concat([]wire.ID{r.server}, r.group.servers))
+	servers, index := slices.Concat([]wire.ID{r.server}, r.group.servers), r.AttemptCount()
+	if r.server.IsZero() && r.unavailableCount > 0 {
+		servers = slices.DeleteFunc(servers, func(server wire.ID) bool { return server == r.refusingServer })
+		index += r.unavailableCount - 1
+	}
+	candidates := config.Exchanges.ListSessions(servers)
 	// A group that was left, or whose parents have all failed, is served by any other server.
-	if index := (r.AttemptCount() + r.unavailableCount) % (len(candidates) + 1); index < len(candidates) {
+	if index %= len(candidates) + 1; index < len(candidates) {
 		return candidates[index]
 	}
 	return config.Sessions.PickEntry(r.unavailableCount / discoveryRefusalCount)

@@ -176,6 +176,9 @@ func (r *tokenRange) resolveAsLive() {
 }
 
 func (r *tokenRange) handleReply(reply *wire.ListReply) {
+	if reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED {
+		r.request.unavailableCount = 0
+	}
 	if len(reply.Bursts) != 1 || !reply.Bursts[0].IsComplete() {
 		r.group.client.releasePrefetch(r.group, r.lastToken)
 	}
