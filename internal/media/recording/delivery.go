@@ -119,10 +119,10 @@ func (s *Service) collectEvidence(group string, token uint64, handset []byte, do
 	id := wire.GroupID(group)
 	s.listBursts(newBurstKey(id, token, askStoresOrEveryone), func(l *listing) {
 		switch {
-		case len(l.bursts) > 0 && l.bursts[0].StartedAtMs != 0:
+		case len(l.bursts) > 0 && l.bursts[0].StartedAtMs != 0 && (l.bursts[0].IsComplete() || !l.mayLackConfirmed):
 			s.collectReceipts(proto.CloneOf(l.bursts[0]), handset, done)
 		case l.isPartial:
-			done(nil, fmt.Errorf("no server that answers knows burst %d of group %q", token, group))
+			done(nil, fmt.Errorf("the servers that store burst %d of group %q do not answer", token, group))
 		default:
 			done(nil, newNotFoundError(group, token))
 		}

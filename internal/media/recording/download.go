@@ -127,7 +127,7 @@ func (s *Service) loadBurst(id wire.ID, token uint64, scope scope, done func(*bu
 			refusal = notFound
 		case !b.info.HasEnded && !b.info.IsFinal:
 			refusal = unavailable
-		case b.info.PresentFrameCount == 0 && b.hasSilentSource:
+		case b.info.PresentFrameCount == 0 && b.isPartial, !b.info.IsComplete() && b.mayLackConfirmed:
 			refusal = unavailable
 		case b.info.PresentFrameCount == 0:
 			refusal = notFound

@@ -7,8 +7,8 @@ type gathering struct {
 	gatherWaiters []func(wire.RecordingRefusal)
 	// mergedCounts has how many frames each server had when it was last read.
 	mergedCounts map[wire.ID]uint32
-	// hasSilentSource says that a server which may have frames did not answer the last listing.
-	hasSilentSource bool
+	// coverage is that of the last listing.
+	coverage
 }
 
 // gather adds the description and the frames that any server has, and then runs done. With the
@@ -29,10 +29,10 @@ func (b *burst) gather(scope scope, done func(wire.RecordingRefusal)) {
 
 func (b *burst) mergeListing(l *listing) {
 	sources := l.sources[b.token]
-	b.hasSilentSource = l.isPartial
+	b.coverage = l.coverage
 	for _, found := range sources {
 		if b.mergeInfo(found.info); found.info.IsAwaited {
-			b.hasTimelyFrame, b.awaitedUntil = true, l.startedAt.Add(awaitedLifetime)
+			b.awaitedUntil = max(b.awaitedUntil, l.startedAt.Add(awaitedLifetime))
 		}
 	}
 	switch {

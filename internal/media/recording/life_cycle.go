@@ -37,6 +37,9 @@ const (
 	timelyFrameAge = 250 * time.Millisecond
 	// maxReplicaLag bounds how much later than the others a current replica applies a command.
 	maxReplicaLag = time.Second
+	// Listeners query a burst once more wire.SettleDelay after its hold, which outlasts each timely frame. So they
+	// find a version that follows such a frame within awaitedDuration. A later one is an amendment.
+	awaitedDuration = wire.SettleDelay - maxReplicaLag
 	// awaitedLifetime is how long BurstInfo.IsAwaited stays true.
 	awaitedLifetime = time.Second
 )
@@ -48,8 +51,7 @@ type lifeCycle struct {
 	// isGrantObserved says that grantedAt is accurate. The disk then has nothing that memory lacks, except
 	// for an archived burst.
 	isGrantObserved bool
-	hasTimelyFrame  bool
-	// awaitedUntil is awaitedLifetime after the start of the latest lookup whose answer had BurstInfo.IsAwaited.
+	// awaitedUntil follows from the timely frames of this server, or from another's BurstInfo.IsAwaited.
 	awaitedUntil clock.Time
 	// liveFrameCount is the length that the burst's last live batch stated, or zero.
 	liveFrameCount uint32
@@ -140,7 +142,9 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 	s.payloads = s.payloads[:0]
 	for _, frame := range batch.Frames {
 		s.payloads = append(s.payloads, frame.Payload)
-		b.hasTimelyFrame = b.hasTimelyFrame || s.env.Scheduler.Since(frame.Capture) < timelyFrameAge
+		if s.env.Scheduler.Since(frame.Capture) < timelyFrameAge {
+			b.awaitedUntil = s.getTime().Add(awaitedDuration)
+		}
 	}
 	b.addFrames(batch.FirstSequence, s.payloads)
 	if batch.Flags&wire.BatchEndsBurst != 0 {
@@ -229,17 +233,17 @@ func (b *burst) storeGathered() {
 	}
 }
 
-// isAwaitedFor reports whether, by the local replica, listeners wait for a further version for at least duration.
-func (b *burst) isAwaitedFor(duration time.Duration) bool {
+// mayHaveSettled reports whether, by the local replica, listeners may have stopped waiting for a further version.
+func (b *burst) mayHaveSettled() bool {
 	s := b.service
-	return b.isGrantObserved && s.hasCurrentReplica(b.group.id) &&
-		(b.endedAt == 0 || s.env.Scheduler.Since(b.endedAt)+duration <= wire.SettleDelay-maxReplicaLag)
+	return b.isGrantObserved &&
+		(!s.hasCurrentReplica(b.group.id) || b.endedAt != 0 && s.env.Scheduler.Since(b.endedAt) > awaitedDuration)
 }
 
 // store enters phaseStoring: it makes the present version durable in two sites, and tells the uploader.
 func (b *burst) store() {
 	s := b.service
-	isAmendment := b.info.PresentFrameCount > 0 && !b.isAwaitedFor(0) && s.getTime() >= b.awaitedUntil
+	isAmendment := b.info.PresentFrameCount > 0 && s.getTime() >= b.awaitedUntil
 	b.announce(isAmendment)
 	if b.phase == phaseStoring {
 		return

@@ -45,8 +45,15 @@ type listing struct {
 	isStale bool
 	// bursts has the best description of the newest bursts, newest first.
 	bursts []*wire.BurstInfo
-	// isPartial says that a server which may have more did not answer.
+	coverage
+}
+
+// coverage says what the servers that did not answer a listing may have.
+type coverage struct {
+	// isPartial says that they may have more than the others.
 	isPartial bool
+	// mayLackConfirmed says that they may have both copies of a version that was confirmed as stored.
+	mayLackConfirmed bool
 }
 
 type source struct {
@@ -83,7 +90,7 @@ func (s *Service) listBursts(key listingKey, done func(*listing)) {
 	case l != nil && !isRunning && !l.isOutdated(s.getTime()):
 		done(l)
 	case isRunning, len(s.listings) >= maxListingCount:
-		done(&listing{isPartial: true})
+		done(&listing{coverage: coverage{isPartial: true, mayLackConfirmed: true}})
 	default:
 		s.useGroup(key.group)
 		s.listings[key] = &listing{listingKey: key, waiters: []func(*listing){done}}
@@ -107,7 +114,7 @@ func (s *Service) runListing(l *listing) {
 			s.runListing(l)
 			return
 		}
-		l.finishedAt, l.isPartial = s.getTime(), s.mayHideRecords(silent)
+		l.finishedAt, l.coverage = s.getTime(), coverage{s.mayHideRecords(silent), s.mayHideBothCopies(silent)}
 		for _, done := range l.waiters {
 			done(l)
 		}
@@ -186,7 +193,7 @@ func (s *Service) addTiming(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
 	if b := s.findBurst(id, info.Token); b != nil && b.isGrantObserved {
 		info = proto.CloneOf(info)
 		info.AgeMs = uint32(s.env.Scheduler.Since(b.grantedAt).Milliseconds())
-		info.IsAwaited = b.hasTimelyFrame && b.isAwaitedFor(awaitedLifetime)
+		info.IsAwaited = s.getTime().Add(awaitedLifetime) <= b.awaitedUntil
 	}
 	return info
 }

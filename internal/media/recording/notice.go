@@ -107,7 +107,7 @@ func (b *burst) announce(isAmendment bool) {
 	if b.info.IsComplete() {
 		b.notifyWatchers()
 	}
-	if s := b.service; isAmendment || b.info.PresentFrameCount > 0 && !b.hasTimelyFrame {
+	if s := b.service; isAmendment {
 		notice := &wire.BurstNotice{Group: b.group.id.Bytes(), Token: b.token}
 		for _, server := range s.listReplicas(b.group.id) {
 			s.layers.Overlay.SendProto(server, wire.KindBurstNotice, notice)

@@ -144,6 +144,13 @@ func (s *Service) mayHideRecords(silent []wire.ID) bool {
 	return !member.IsFailed
 }
 
+// mayHideBothCopies reports whether the silent servers of a query may be the two stores of a record.
+func (s *Service) mayHideBothCopies(silent []wire.ID) bool {
+	return slices.ContainsFunc(silent, func(server wire.ID) bool {
+		return server.IsZero() || s.areSeparate(silent[0], server)
+	})
+}
+
 // nameServers returns the sorted names of the silent servers of a dispatcher's query.
 func (s *Service) nameServers(silent []wire.ID) (names []string, err error) {
 	names = []string{}

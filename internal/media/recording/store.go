@@ -17,7 +17,7 @@ func (s *Service) serveCopy(caller wire.ID, request *wire.ArchiveCall_Copy, repl
 	}
 	id, isAmendment := wire.GroupID(info.Group), request.IsAmendment
 	if b := s.findBurst(id, info.Token); b != nil && len(request.Audio) > 0 && !b.hasVersion(info) {
-		isAmendment = isAmendment || b.isGrantObserved && !b.isAwaitedFor(0)
+		isAmendment = isAmendment || b.mayHaveSettled()
 		if b.mergeAudio(info, request.Audio) != nil {
 			reply(&wire.ArchiveResult{Refusal: unavailable})
 			return
