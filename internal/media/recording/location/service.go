@@ -19,7 +19,7 @@ const (
 	// Changes are collected for publishDelay. Lookups ask the replicas in any case, so those wait for
 	// replicaPublishDelay, or until their range changes.
 	publishDelay        = 100 * time.Millisecond
-	replicaPublishDelay = 20 * time.Second
+	replicaPublishDelay = 5 * time.Minute
 	// checkInterval is how often a store looks for a restored range, and repeats a failed command.
 	checkInterval = 2 * time.Second
 	// rebuildDuration is how long after an upgrade, a restore or a recovery the stores may take to publish.
