@@ -27,7 +27,7 @@ func runForEachSite(t *testing.T, test func(t *testing.T, f *recordingFixture, s
 
 func TestBurstIsStoredPromptlyWhileASiteIsIsolated(t *testing.T) {
 	for talkerIndex := range 3 {
-		runForEachSite(t, func(t *testing.T, f *recordingFixture, siteServers []*sim.Server) {
+		runForEachSite(t, func(_ *testing.T, f *recordingFixture, siteServers []*sim.Server) {
 			talker := f.members[talkerIndex]
 			f.storeBurst(f.members[5]) // Its frames reorder the talker's servers.
 			press := f.startTalking(talker)
