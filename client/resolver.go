@@ -14,7 +14,7 @@ const (
 	minUnresolvedInterval = 500 * time.Millisecond
 )
 
-// resolveUDPAddress is replaced only by tests.
+// resolveUDPAddress is replaced only by tests. A lookup can outlast its handset, so it must not read the variable.
 var resolveUDPAddress = net.ResolveUDPAddr
 
 // serverList has the addresses of Config.Servers. Each name has its own resolver, so that it delays no other.
@@ -29,7 +29,7 @@ func parseServerList(servers []string) (*serverList, error) {
 	if len(servers) == 0 {
 		return nil, fmt.Errorf("%w: the list Servers is empty", ErrInvalidConfig)
 	}
-	list := &serverList{}
+	list, lookUp := &serverList{}, resolveUDPAddress
 	for _, server := range servers {
 		host, portName, _ := net.SplitHostPort(server)
 		port, _ := net.LookupPort("udp", portName)
@@ -41,7 +41,7 @@ func parseServerList(servers []string) (*serverList, error) {
 			continue
 		}
 		resolve := func() ([]netip.AddrPort, error) {
-			resolved, err := resolveUDPAddress("udp", server)
+			resolved, err := lookUp("udp", server)
 			return []netip.AddrPort{netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(port))}, err
 		}
 		list.resolvers = append(list.resolvers, &serverResolver{
