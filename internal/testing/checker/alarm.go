@@ -101,7 +101,7 @@ func (a *analysis) computeAlarmDeadline(raiseTime history.Time, sender, dispatch
 	for _, offline := range slices.Concat(sender.offline, dispatcher.offline) {
 		obstacles = append(obstacles, offline.extend(0, recoveryAllowance))
 	}
-	for _, removal := range a.listRevocations(sender, history.ActionRemove) {
+	for _, removal := range a.listRevocations(sender) {
 		obstacles = append(obstacles, removal.extend(0, recoveryAllowance))
 	}
 	for _, fault := range a.faults.scheduled {

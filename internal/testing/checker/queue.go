@@ -51,7 +51,7 @@ func (a *analysis) checkIdlePeriod(waiting *request, idle interval) {
 	if idle.end-idle.start <= silentHolderTimeout || a.overload.overlaps(idle) {
 		return
 	}
-	removals := a.listRevocations(waiting.handset, history.ActionRemove) // No server answers a revoked handset.
+	removals := a.listRevocations(waiting.handset) // No server answers a revoked handset.
 	if a.mayBeDisconnected(waiting, idle) || slices.ContainsFunc(removals, idle.overlaps) {
 		return
 	}

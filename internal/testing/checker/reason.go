@@ -18,13 +18,13 @@ func (a *analysis) checkHoldEnd(hold *request) {
 }
 
 // checkMaxBurst counts from the last instant at which a replica can have started, because a new
-// controller may not know when the hold began. A disconnected talker cannot be told to stop.
+// controller may not know when the hold began. A disconnected or revoked talker cannot be told to stop.
 func (a *analysis) checkMaxBurst(hold *request) {
 	group, held := hold.group, interval{hold.grantTime, min(hold.endTime, a.endTime)}
 	if held.end-held.start <= group.maxBurst+maxBurstExcess {
 		return
 	}
-	restarts := a.listDisconnections(hold)
+	restarts := append(a.listDisconnections(hold), a.listRevocations(hold.handset)...)
 	for _, fault := range a.faults.scheduled {
 		if isServerFault(fault) && fault.isPlanned() {
 			restarts = append(restarts, fault.window)

@@ -33,7 +33,7 @@ func (a *analysis) checkRecoveries(group *groupHistory, listener *member) {
 // good, before it had recoveryAllowance to hand over the end of the burst.
 func (a *analysis) hasTalkerDeparted(hold *request) bool {
 	upload := findFreePeriod(a.listDisconnections(hold), hold.endTime, recoveryAllowance)
-	removals := a.listRevocations(hold.handset, history.ActionRemove)
+	removals := a.listRevocations(hold.handset)
 	departures := slices.Concat(hold.handset.resets, removals)
 	return upload.end >= never || slices.ContainsFunc(departures, interval{hold.grantTime, upload.end}.overlaps)
 }

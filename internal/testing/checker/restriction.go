@@ -20,9 +20,9 @@ func (a *analysis) listRestrictions(handset *handsetHistory, group *groupHistory
 	return periods
 }
 
-// listRevocations returns the periods of the restrictions with action that cover all groups of handset.
-func (a *analysis) listRevocations(handset *handsetHistory, action string) []interval {
-	return a.listRestrictions(handset, &groupHistory{}, action)
+// listRevocations returns the periods in which handset may have been removed from all groups.
+func (a *analysis) listRevocations(handset *handsetHistory) []interval {
+	return a.listRestrictions(handset, &groupHistory{}, history.ActionRemove)
 }
 
 // mayBeRestricted reports whether the requester may have lacked the permission to talk during the
