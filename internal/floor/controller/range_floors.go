@@ -115,14 +115,15 @@ func (f *rangeFloors) syncLeadership() bool {
 
 // Close implements replica.StateMachine.
 func (f *rangeFloors) Close() {
-	f.epoch = nil
 	f.removeArbiters()
 	if f.service.ranges[f.replica.ID()] == f {
 		delete(f.service.ranges, f.replica.ID())
 	}
 }
 
+// removeArbiters also ends the epoch, so that no pending proposal or confirmation calls a removed arbiter.
 func (f *rangeFloors) removeArbiters() {
+	f.epoch = nil
 	for _, removed := range f.arbiters {
 		removed.timer.Stop()
 		f.service.lostStamps[f.replica.ID()] = max(f.service.lostStamps[f.replica.ID()], removed.stampedExpiry)

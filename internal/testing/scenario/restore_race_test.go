@@ -37,3 +37,19 @@ func TestHoldThatTheBackupContainsIsHeardThroughTheRestore(t *testing.T) {
 	require.False(t, holder.IsEnded())
 	f.requireEveryFrame()
 }
+
+// The commit of a proposal must not revive the timer of an arbiter that the restore has replaced.
+func TestProposalThatRacesARestoreEndsNoHold(t *testing.T) {
+	for delay := time.Duration(0); delay <= 60*time.Millisecond; delay += 10 * time.Millisecond {
+		t.Run(fmt.Sprint("restore after ", delay), func(t *testing.T) {
+			f := startSmallGroup(t)
+			hold := f.startTalking(f.members[0])
+			restore := f.backUpRange()
+			f.members[1].PressButton(f.group, sim.PressConfig{})
+			f.RunFor(delay)
+			restore()
+			f.RunFor(8 * time.Second)
+			require.False(t, hold.IsEnded(), "the hold ended with reason %q", hold.Reason)
+		})
+	}
+}
