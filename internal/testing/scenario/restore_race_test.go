@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/simnet"
 )
 
 // With some delays, the controller proposes the grant after the import and before it has applied that.
@@ -38,18 +39,18 @@ func TestHoldThatTheBackupContainsIsHeardThroughTheRestore(t *testing.T) {
 	f.requireEveryFrame()
 }
 
-// The commit of a proposal must not revive the timer of an arbiter that the restore has replaced.
+// A proposal that is applied together with a restore must not revive the timer of a replaced arbiter.
 func TestProposalThatRacesARestoreEndsNoHold(t *testing.T) {
-	for delay := time.Duration(0); delay <= 60*time.Millisecond; delay += 10 * time.Millisecond {
-		t.Run(fmt.Sprint("restore after ", delay), func(t *testing.T) {
-			f := startSmallGroup(t)
-			hold := f.startTalking(f.members[0])
-			restore := f.backUpRange()
-			f.members[1].PressButton(f.group, sim.PressConfig{})
-			f.RunFor(delay)
-			restore()
-			f.RunFor(8 * time.Second)
-			require.False(t, hold.IsEnded(), "the hold ended with reason %q", hold.Reason)
-		})
+	f := startSmallGroup(t)
+	hold := f.startTalking(f.members[0])
+	restore := f.backUpRange()
+	controller := f.FindController(f.group)
+	f.members[1].PressButton(f.group, sim.PressConfig{})
+	f.Filter = func(packet simnet.Packet) bool { // The followers acknowledge both entries at once.
+		return packet.Source != controller.Host || !f.isServer(packet.Destination)
 	}
+	f.AfterFunc(100*time.Millisecond, func() { f.Filter = nil })
+	restore()
+	f.RunFor(8 * time.Second)
+	require.False(t, hold.IsEnded(), "the hold ended with reason %q", hold.Reason)
 }
