@@ -36,7 +36,7 @@ emulated page. A cut of 8,700 lines would have to remove some of them.
 | `rpc.VisitAll` in place of recording's countdown; the server's stores and metrics grouped by job | -30 | Yes |
 | Subconditions named and lines above 120 columns wrapped | +1,066 | Yes. The long lines were the density that the goal excludes |
 | Argument counts of commands derived from their usage lines | -32 before wrapping | No. Its calls were long lines, and wrapping them undid the gain |
-| Splitting long messages too | +150 in the commands, the server and `bench` alone | No. A search no longer finds a split message |
+| Splitting long messages too | Over +100 in the commands, the server and `bench` alone | No. A search no longer finds a split message |
 
 ## Kept without a trial
 

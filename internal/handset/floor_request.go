@@ -54,7 +54,8 @@ func (p *press) sendRequest() {
 	p.nonces = append(slices.DeleteFunc(p.nonces, isExpired), now)
 	request := &wire.FloorRequest{
 		Group: p.call.group.Bytes(), Entry: p.entry, Nonce: int64(now), Overdue: now >= p.overdueAt,
-		Release: p.phase == phaseReleasing, Acknowledged: p.position != 0 || p.token != 0, DeclinedToken: p.declinedToken,
+		Release: p.phase == phaseReleasing, Acknowledged: p.position != 0 || p.token != 0,
+		DeclinedToken: p.declinedToken,
 	}
 	// Another gateway may have held a resumed press.
 	request.Holding = p.token != 0 || request.Release && (p.isResumed || p.wasForgotten)

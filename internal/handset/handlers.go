@@ -59,17 +59,16 @@ func (h *Handset) registerHandlers() {
 			}
 		})
 	subscription.HandleLinkProbe(h.endpoint, transport.FromServers, h.handleLinkProbe)
-	subscription.HandleRange(h.endpoint, wire.KindTalkAck, transport.FromServers,
-		func(session *transport.Session, ack wire.FrameRange) {
-			if c := h.findCall(ack.Group); c != nil && c.sender != nil {
-				previousEnd := c.sender.acknowledgedEnd
-				c.sender.handleAck(session.Peer().ID, ack)
-				h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
-				if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd {
-					h.remoteUser.ConfirmFrames(c.name, ack.Token, c.sender.acknowledgedEnd)
-				}
+	subscription.HandleTalkAck(h.endpoint, func(session *transport.Session, ack wire.TalkAck) {
+		if c := h.findCall(ack.Group); c != nil && c.sender != nil {
+			previousEnd := c.sender.acknowledgedEnd
+			c.sender.handleAck(session.Peer().ID, ack)
+			h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
+			if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd {
+				h.remoteUser.ConfirmFrames(c.name, ack.Token, c.sender.acknowledgedEnd)
 			}
-		})
+		}
+	})
 }
 
 func (h *Handset) handleLinkProbe(session *transport.Session, probe wire.LinkProbe) {

@@ -14,7 +14,7 @@ const (
 	KindAuthorizeRequest                          // AuthorizeRequest
 	KindAuthorizeReply                            // AuthorizeReply
 	KindTalk                                      // FrameBatch, from the talker toward a replica
-	KindTalkAck                                   // FrameRange that a replica accepted
+	KindTalkAck                                   // TalkAck
 	KindFrames                                    // FrameBatch, toward the listeners
 	KindBurstAck                                  // FrameRange whose token the subscriber has seen
 	KindNack                                      // FrameRange to send again

@@ -47,7 +47,8 @@ func (h *Host) handleEnvelope(server wire.ID, envelope *wire.RangeEnvelope) {
 		return
 	}
 	r := h.ranges[rangeID]
-	if isForAny := to == anyReplica && envelope.GetRecoveryQuery() != nil; r == nil || (r.replicaID != to && !isForAny) {
+	isForAny := to == anyReplica && envelope.GetRecoveryQuery() != nil
+	if r == nil || (r.replicaID != to && !isForAny) {
 		r = h.handleAbsentReplica(server, envelope)
 	}
 	if r != nil && r.admitSender(member{id: from, server: server}, envelope) {
@@ -67,9 +68,11 @@ func (h *Host) handleAbsentReplica(server wire.ID, envelope *wire.RangeEnvelope)
 			return created
 		}
 	}
-	if envelope.GetRaft() != nil || envelope.GetNotice() == wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY || envelope.GetRecoveryQuery() != nil {
+	isLeaderQuery := envelope.GetNotice() == wire.RangeNotice_RANGE_NOTICE_LEADER_QUERY
+	if envelope.GetRaft() != nil || isLeaderQuery || envelope.GetRecoveryQuery() != nil {
 		absence := &wire.RangeAbsence{
-			BootId: h.overlay.Self().BootID, IsRemoved: isRemoved, HasNeverRun: replicaID < cmp.Or(h.firstReplicaIDs[rangeID], maxCounter),
+			BootId: h.overlay.Self().BootID, IsRemoved: isRemoved,
+			HasNeverRun: replicaID < cmp.Or(h.firstReplicaIDs[rangeID], maxCounter),
 		}
 		h.overlay.SendProto(server, wire.KindRangeEnvelope, &wire.RangeEnvelope{
 			RangeId: envelope.RangeId, FromReplica: replicaID, ToReplica: envelope.FromReplica,

@@ -134,7 +134,8 @@ func (r *Range) checkReplication() {
 // isReplicationComplete reports whether a majority is reachable and every reachable follower knows
 // that the whole log is committed.
 func (r *Range) isReplicationComplete() bool {
-	isComplete := r.applied.index == r.log.getLast().index && len(r.leadership.reads) == 0 && r.configuration.hasQuorum(r.isReachable)
+	isComplete := r.applied.index == r.log.getLast().index &&
+		len(r.leadership.reads) == 0 && r.configuration.hasQuorum(r.isReachable)
 	r.visitFollowers(func(m member, progress tracker.Progress) {
 		isComplete = isComplete && !r.isFollowerBehind(m, progress)
 	})
@@ -143,7 +144,8 @@ func (r *Range) isReplicationComplete() bool {
 
 func (r *Range) isFollowerBehind(m member, progress tracker.Progress) bool {
 	state := r.getFollower(m.id)
-	return r.isReachable(m) && (progress.State != tracker.StateReplicate || state.commit < r.log.getLast().index || state.caughtUpSince == 0)
+	return r.isReachable(m) &&
+		(progress.State != tracker.StateReplicate || state.commit < r.log.getLast().index || state.caughtUpSince == 0)
 }
 
 // areAnswersInFlight reports whether a read is pending or a follower is behind, and each of those has

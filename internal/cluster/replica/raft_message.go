@@ -80,7 +80,8 @@ func isWellFormed(message *raftpb.Message) bool {
 	case raftpb.MsgApp:
 		previous := position{max(message.GetLogTerm(), 1), message.GetIndex()}
 		for _, entry := range message.Entries {
-			if entry.GetIndex() != previous.index+1 || entry.GetTerm() < previous.term || entry.GetTerm() > message.GetTerm() {
+			isTermInvalid := entry.GetTerm() < previous.term || entry.GetTerm() > message.GetTerm()
+			if entry.GetIndex() != previous.index+1 || isTermInvalid {
 				return false
 			}
 			previous = position{entry.GetTerm(), entry.GetIndex()}
@@ -158,8 +159,11 @@ func (r *Range) prepareStep(message *raftpb.Message, leaderCommit uint64) bool {
 // itself as a learner could refuse every candidate that regards it as a voter.
 func (r *Range) learnConfiguration(body *wire.RangeRaftMessage) {
 	committed := position{body.ConfigurationTerm, body.ConfigurationIndex}
-	if r.leadership == nil && committed.index > r.hardState.Commit && committed.term != 0 && r.log.getPosition(committed.index) == committed {
-		r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.leaderID), Term: new(r.Term()), Commit: new(committed.index)})
+	if r.leadership == nil && committed.index > r.hardState.Commit &&
+		committed.term != 0 && r.log.getPosition(committed.index) == committed {
+		r.stepNode(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(r.leaderID), Term: new(r.Term()), Commit: new(committed.index),
+		})
 		r.processReady()
 	}
 }

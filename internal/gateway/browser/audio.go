@@ -77,7 +77,9 @@ func (a *audioOutput) ExpectBurst(group string) { a.page.gateway.floors.signalCh
 // ConfirmFrames implements client.FrameSink.
 func (a *audioOutput) ConfirmFrames(group string, token uint64, endSequence uint32) {
 	if a.page.version == protocolVersion {
-		a.page.sendEvent(EventFields{Type: EventFramesConfirmed, Group: group, Token: token, FrameCount: int(endSequence)})
+		a.page.sendEvent(EventFields{
+			Type: EventFramesConfirmed, Group: group, Token: token, FrameCount: int(endSequence),
+		})
 	}
 }
 

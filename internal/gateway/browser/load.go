@@ -89,7 +89,9 @@ func (g *Gateway) AddLoad(load machine.Load) machine.Load {
 	return g.load.addLoad(time.Now(), load, host, socketCount, writeCount)
 }
 
-func (m *loadMeter) addLoad(now time.Time, load machine.Load, host hostLoad, socketCount int, writeCount uint64) machine.Load {
+func (m *loadMeter) addLoad(
+	now time.Time, load machine.Load, host hostLoad, socketCount int, writeCount uint64,
+) machine.Load {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	elapsedSeconds := max(now.Sub(m.sampledAt), time.Millisecond).Seconds()

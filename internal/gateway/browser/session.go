@@ -65,8 +65,10 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		admin:       &adminProxy{handler: gateway.config.AdminHandler, remoteAddress: page.remoteAddress},
 		floors:      floorSubscription{page: page},
 		pressInputs: map[string]*pressInput{},
-		audio:       audioOutput{page: page, isStandby: reception == client.ReceptionStandby, encoded: &loop.encodedFrame},
-		reception:   reception,
+		audio: audioOutput{
+			page: page, isStandby: reception == client.ReceptionStandby, encoded: &loop.encodedFrame,
+		},
+		reception: reception,
 	}
 	s.admin.credentials.Store(credentials)
 	var addresses []string

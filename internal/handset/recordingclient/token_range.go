@@ -107,7 +107,8 @@ func (r *tokenRange) getPlayoutEnd() clock.Time {
 	case !r.isPlayedCountKnown():
 		return r.lastArrival.Add(correctionTimeout)
 	case r.hasEnd && r.firstExpiry != 0:
-		return min(r.firstExpiry.Add(time.Duration(r.frameCount)*wire.FrameDuration), r.lastArrival.Add(correctionTimeout))
+		return min(r.firstExpiry.Add(time.Duration(r.frameCount)*wire.FrameDuration),
+			r.lastArrival.Add(correctionTimeout))
 	}
 	return r.lastArrival.Add(playoutTimeout)
 }

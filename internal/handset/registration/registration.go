@@ -49,7 +49,8 @@ type Registration struct {
 	// candidates are the untried servers of the latest redirect.
 	candidates []*wire.RegistrarAddress
 	revision   *wire.DirectoryRevision
-	// serverAttemptCount counts the attempts to reach registrar, and redirectCount the redirects since the last success.
+	// serverAttemptCount counts the attempts to reach registrar, and redirectCount the redirects
+	// since the last success.
 	serverAttemptCount, redirectCount int
 	isRegistered                      bool
 	isClosed                          bool
@@ -171,7 +172,9 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {
 	r.replaceRegistrar(nil)
 	if len(r.candidates) == 0 {
-		r.env.Random.Shuffle(len(registrars), func(i, j int) { registrars[i], registrars[j] = registrars[j], registrars[i] })
+		r.env.Random.Shuffle(len(registrars), func(i, j int) {
+			registrars[i], registrars[j] = registrars[j], registrars[i]
+		})
 		r.candidates = registrars
 	}
 	// Later redirects wait for the retry timer, since servers may redirect to each other.
@@ -185,7 +188,9 @@ func (r *Registration) handleProfile(session *transport.Session, profile *wire.H
 	if isNew {
 		r.revision = profile.Revision
 	}
-	session.SendProto(wire.KindRegistrationRequest, &wire.RegistrationRequest{ProfileRevision: r.revision, IsAcknowledgement: true})
+	session.SendProto(wire.KindRegistrationRequest, &wire.RegistrationRequest{
+		ProfileRevision: r.revision, IsAcknowledgement: true,
+	})
 	if isNew {
 		r.onProfile(decodeProfile(profile))
 	}

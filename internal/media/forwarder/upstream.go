@@ -36,14 +36,13 @@ func (s *Service) registerUpstreamHandlers() {
 				t.upstream.RefreshParent(session.Peer().ID)
 			}
 		})
-	subscription.HandleRange(s.endpoint, wire.KindTalkAck, transport.FromServers,
-		func(session *transport.Session, ack wire.FrameRange) {
-			if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
-				t.upstream.Uplink().HandleTalkAck(session.Peer().ID, ack, 1)
-				ack.CopyCount = cmp.Or(ack.CopyCount, wire.AckAfterServerDelay)
-				subscription.SendRange(t.talker, wire.KindTalkAck, ack)
-			}
-		})
+	subscription.HandleTalkAck(s.endpoint, func(session *transport.Session, ack wire.TalkAck) {
+		if t := s.findUpstreamUser(ack.Group); t != nil && t.talker != nil {
+			t.upstream.Uplink().HandleTalkAck(session.Peer().ID, ack, 1)
+			ack.Cause = cmp.Or(ack.Cause, wire.AckAfterServerDelay)
+			subscription.SendTalkAck(t.talker, ack)
+		}
+	})
 	s.endpoint.OnEstablished(func(session *transport.Session) { s.refreshUpstreamUsers(session.Peer().ID) })
 	s.ring.OnMemberChange(s.refreshUpstreamUsers)
 }

@@ -77,7 +77,8 @@ func (e *Estimator) HasFullLink() bool { return e.link.scheduler.Now() < e.conge
 // to the load that delays them, so sustained lateness lowers it, as do the peer's statement and a local stall.
 func (e *Estimator) GetIntensity() repair.Intensity {
 	switch lateDuration := e.getLateDuration(); {
-	case e.HasFullLink(), lateDuration > minimalLateDuration || e.isNearCapacity() && e.link.scheduler.Now() < e.congestion.delayedUntil:
+	case e.HasFullLink(),
+		lateDuration > minimalLateDuration || e.isNearCapacity() && e.link.scheduler.Now() < e.congestion.delayedUntil:
 		return repair.Minimal
 	case lateDuration > reducedLateDuration || e.isNearCapacity() || e.link.scheduler.HasStalled(stallRecoveryTime):
 		return repair.Reduced

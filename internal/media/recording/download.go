@@ -37,7 +37,8 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 		if !request.IncludesEarlierMemberships {
 			access = access[len(access)-1:]
 		}
-		s.listBursts(listingKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}, func(l *listing) {
+		key := listingKey{group: id, afterToken: request.AfterToken, lastToken: request.LastToken}
+		s.listBursts(key, func(l *listing) {
 			recent := s.selectRecent(l.bursts, request.MaxAgeMs)
 			s.selectEntitled(peer, access, recent, func(bursts []*wire.BurstInfo, err error) {
 				if err != nil {
@@ -45,7 +46,8 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 					return
 				}
 				// A page is the last if a filter has removed its oldest burst, and so every earlier one.
-				mayContinue := len(bursts) == len(l.bursts) || len(recent) == len(l.bursts) && hasEarlierAccess(access, l.bursts)
+				mayContinue := len(bursts) == len(l.bursts) ||
+					len(recent) == len(l.bursts) && hasEarlierAccess(access, l.bursts)
 				if mayContinue && len(l.bursts) == listingLimit {
 					reply.NextToken = l.bursts[listingLimit-1].Token - 1
 				}

@@ -76,8 +76,10 @@ func (b *burst) readSource(next source, done func(hasFailed bool)) {
 		return
 	}
 	read := &wire.ArchiveCall_Read{Group: b.group.id.Bytes(), Token: b.token}
-	s.call(next.server, &wire.ArchiveCall{Method: &wire.ArchiveCall_Read_{Read: read}}, func(result *wire.ArchiveResult) {
-		if result.Refusal != accepted || len(result.Bursts) != 1 || b.mergeAudio(result.Bursts[0], result.Audio) != nil {
+	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Read_{Read: read}}
+	s.call(next.server, request, func(result *wire.ArchiveResult) {
+		if result.Refusal != accepted || len(result.Bursts) != 1 ||
+			b.mergeAudio(result.Bursts[0], result.Audio) != nil {
 			done(true)
 			return
 		}
@@ -105,7 +107,8 @@ func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply replyFunc) {
 		if len(result.Bursts) > 0 {
 			stored = result.Bursts[0]
 		}
-		if b := s.findBurst(id, read.Token); b != nil && b.info.GetPresentFrameCount() > 0 && b.info.Supersedes(stored) {
+		b := s.findBurst(id, read.Token)
+		if b != nil && b.info.GetPresentFrameCount() > 0 && b.info.Supersedes(stored) {
 			result = &wire.ArchiveResult{Bursts: []*wire.BurstInfo{b.info}, Audio: b.frames.acquireAudio()}
 		}
 		reply(result)

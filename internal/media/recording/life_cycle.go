@@ -133,7 +133,8 @@ func (s *Service) HandleTalk(batch *wire.FrameBatch) {
 		b = s.findBurst(batch.Group, batch.Token)
 	}
 	if (b == nil || b.grantedAt == 0) && s.layers.Controller.GetFloor(batch.Group).GetHeld() {
-		b = s.startHold(s.layers.Controller.GetFloor(batch.Group), time.Duration(batch.FirstSequence)*wire.FrameDuration)
+		b = s.startHold(s.layers.Controller.GetFloor(batch.Group),
+			time.Duration(batch.FirstSequence)*wire.FrameDuration)
 	}
 	if b == nil || b.info == nil || b.archived != nil && batch.EndSequence() <= b.archived.FrameCount ||
 		batch.EndSequence() > maxLiveSpeed*b.info.FrameLimit {

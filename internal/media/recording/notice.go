@@ -44,7 +44,9 @@ func (s *Service) HandleParentReply(id wire.ID, reply *wire.SubscribeReply) {
 		return
 	}
 	if g := s.useGroup(id); g.endedToken == nil || reply.GetEndedToken() >= *g.endedToken {
-		g.parentStatus = parentStatus{new(reply.GetEndedToken()), reply.IsHeld, reply.AmendmentCount, reply.AmendedToken}
+		g.parentStatus = parentStatus{
+			new(reply.GetEndedToken()), reply.IsHeld, reply.AmendmentCount, reply.AmendedToken,
+		}
 	}
 }
 

@@ -51,7 +51,9 @@ func (s *Service) askStores(q storeQuery, done func(silent []wire.ID)) {
 	case askReplicas:
 		q.askServers(s.listReplicas(q.group))
 	default:
-		q.request.Locate = &wire.ArchiveCall_Lookup{Group: q.group.Bytes(), AfterToken: q.afterToken, LastToken: q.lastToken}
+		q.request.Locate = &wire.ArchiveCall_Lookup{
+			Group: q.group.Bytes(), AfterToken: q.afterToken, LastToken: q.lastToken,
+		}
 		q.askServers(append(s.listReplicas(q.group), s.layers.Overlay.SelfID()))
 	}
 	q.advance()

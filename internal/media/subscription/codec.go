@@ -123,6 +123,17 @@ func HandleRange(
 	handleParsed(endpoint, kind, access, wire.ParseFrameRange, handler)
 }
 
+// HandleTalkAck registers the handler of wire.KindTalkAck.
+func HandleTalkAck(endpoint *transport.Endpoint, handler func(*transport.Session, wire.TalkAck)) {
+	handleParsed(endpoint, wire.KindTalkAck, transport.FromServers, wire.ParseTalkAck, handler)
+}
+
+// SendTalkAck sends ack to a talker.
+func SendTalkAck(session *transport.Session, ack wire.TalkAck) {
+	message := ack.Encode()
+	session.Send(wire.KindTalkAck, message[:])
+}
+
 // HandleLinkProbe registers the handler of wire.KindLinkProbe.
 func HandleLinkProbe(
 	endpoint *transport.Endpoint, access transport.Access, handler func(*transport.Session, wire.LinkProbe),

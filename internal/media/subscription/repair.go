@@ -58,9 +58,11 @@ func (r *Receiver) findGap(now clock.Time) (gap, bool) {
 		}
 		*cursor = max(*cursor, following.Sequence-min(following.Sequence, slotCount))
 		distance := time.Duration(following.Sequence-*cursor) * wire.FrameDuration
-		if deadline := GetDeadline(&following.Frame).Add(-distance); distance > 0 && deadline.Sub(now) > r.repairTime*3/4 {
+		deadline := GetDeadline(&following.Frame).Add(-distance)
+		if distance > 0 && deadline.Sub(now) > r.repairTime*3/4 {
 			// Single frames are close enough together for jitter to reorder them.
-			overdueAt := min(following.Arrival.Add(wire.FrameDuration), following.Capture.Add(r.ArrivalDelay()-distance))
+			overdueAt := min(following.Arrival.Add(wire.FrameDuration),
+				following.Capture.Add(r.ArrivalDelay()-distance))
 			return gap{Span{*cursor, following.Sequence}, overdueAt, deadline, true}, true
 		}
 	}
@@ -73,7 +75,8 @@ func (r *Receiver) findGap(now clock.Time) (gap, bool) {
 	deadline := buffer.lastDeadline.Add(wire.FrameDuration)
 	overdueAt := buffer.lastCapture.Add(wire.FrameDuration + r.ArrivalDelay())
 	// The allowance for jitter yields to the time that a repair needs.
-	overdueAt = max(min(overdueAt, deadline.Add(-r.repairTime-minInitialSlack)), overdueAt.Add(-2*r.arrival.Deviation()))
+	overdueAt = max(min(overdueAt, deadline.Add(-r.repairTime-minInitialSlack)),
+		overdueAt.Add(-2*r.arrival.Deviation()))
 	return gap{SpanFrom(*cursor), overdueAt, deadline, false}, now.Sub(buffer.lastArrival) < BurstTimeout
 }
 
@@ -90,7 +93,8 @@ func (r *Receiver) requestRepair() {
 		r.silentBurstUntil = 0
 		return
 	}
-	isNewGap = isNewGap || missing.First != state.requested && (!missing.hasSuccessor || r.hasFrameIn(now, Span{state.requested, missing.First}))
+	isNewGap = isNewGap || missing.First != state.requested &&
+		(!missing.hasSuccessor || r.hasFrameIn(now, Span{state.requested, missing.First}))
 	state.requested, r.silentBurstUntil = missing.First, r.buffer.lastArrival.Add(BurstTimeout)
 	wakeAt := missing.overdueAt
 	if now >= missing.overdueAt {
@@ -131,7 +135,8 @@ func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
 
 // HandleLinkProbe records that server has sent the frame sequence before a probe that has just arrived.
 func (r *Receiver) HandleLinkProbe(server wire.ID, sequence uint32) {
-	if sender := r.findParent(server); sender != nil && sender.repair.NextAttempt != 0 && sequence >= r.repair.requested {
+	sender := r.findParent(server)
+	if sender != nil && sender.repair.NextAttempt != 0 && sequence >= r.repair.requested {
 		sender.repair.ProveLoss(r.env.Scheduler.Now(), r.config.Link.GetBudget(path.Downlink))
 		r.requestRepair()
 	}
@@ -147,7 +152,8 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		return clock.Never // Each NACK displaces a frame, so a proven loss gets one and a silence none.
 	}
 	isStandby := target.requestedMode == ModeStandby
-	isSource := target.Peer() == r.source || !isStandby && r.buffer.lastArrival.Sub(target.deliveredAt) < maxDeliveryInterval
+	isSource := target.Peer() == r.source ||
+		!isStandby && r.buffer.lastArrival.Sub(target.deliveredAt) < maxDeliveryInterval
 	situation := repair.Situation{
 		Slack: missing.deadline.Sub(now) - roundTrip, RoundTrip: roundTrip,
 		RoundTime: min(computeRoundTime(roundTrip), maxRoundTime), TimerLateness: r.env.Scheduler.PeakLateness(),

@@ -87,16 +87,16 @@ func (u Uplink) ExpectTalkAck(server wire.ID, end uint32) {
 }
 
 // HandleTalkAck records server's acknowledgement of a batch of batchSize frames.
-func (u Uplink) HandleTalkAck(server wire.ID, ack wire.FrameRange, batchSize int) {
+func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck, batchSize int) {
 	s := u.subscription
 	if parent := s.findParent(server); parent != nil {
-		if ack.CopyCount == wire.AckNearCapacity {
+		if ack.Cause == wire.AckNearCapacity {
 			parent.ObserveNearCapacity()
 		}
 		excess := parent.Confirm(s.buildKey(wire.KindTalk, uint64(ack.End)))
-		if excess > path.MinQueueingDelay && ack.CopyCount != wire.AckOfRetransmission {
-			parent.ObserveQueue(batchSize, excess, ack.CopyCount == wire.AckOfOriginal)
-			if ack.CopyCount != wire.AckOfOriginal {
+		if excess > path.MinQueueingDelay && ack.Cause != wire.AckOfRetransmission {
+			parent.ObserveQueue(batchSize, excess, ack.Cause == wire.AckOfOriginal)
+			if ack.Cause != wire.AckOfOriginal {
 				s.ProbeParents() // The replies show whether another server would be better.
 			}
 		}

@@ -37,7 +37,8 @@ func readNumbers(root fs.FS, name string) (numbers []int64) {
 func readQuota(root fs.FS, directory string) cpuQuota {
 	limit, quota := readNumbers(root, directory+"/cpu.max"), cpuQuota{0, directory + "/cpu.stat", time.Microsecond}
 	if limit == nil {
-		limit = append(readNumbers(root, directory+"/cpu.cfs_quota_us"), readNumbers(root, directory+"/cpu.cfs_period_us")...)
+		limit = append(readNumbers(root, directory+"/cpu.cfs_quota_us"),
+			readNumbers(root, directory+"/cpu.cfs_period_us")...)
 		quota = cpuQuota{0, directory + "/cpuacct.usage", time.Nanosecond}
 	}
 	if len(limit) != 2 || slices.Min(limit) <= 0 { // No limit is "max" in version 2, and -1 in version 1.

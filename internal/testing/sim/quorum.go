@@ -72,10 +72,12 @@ func (t *quorumTracker) observeRanges() {
 				applied = local.Descriptor()
 			}
 		}
-		mayLack := c.mayLackMajority(descriptor, voters, faults) || c.mayLackMajority(applied, listVoters(applied), faults)
+		mayLack := c.mayLackMajority(descriptor, voters, faults) ||
+			c.mayLackMajority(applied, listVoters(applied), faults)
 		hasThreeVoters := len(descriptor.Replicas) == 3 && len(voters) == 3
 		t.updateLoss(quorumLossKey{rangeID, false}, mayLack)
-		t.updateLoss(quorumLossKey{rangeID, true}, mayLack && hasThreeVoters && c.countConnected(voters, (*Server).IsRunning) < 2)
+		t.updateLoss(quorumLossKey{rangeID, true},
+			mayLack && hasThreeVoters && c.countConnected(voters, (*Server).IsRunning) < 2)
 	}
 	t.observedAt = c.getHistoryTime()
 }

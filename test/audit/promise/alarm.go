@@ -25,7 +25,8 @@ func (c *checker) checkAlarms(sender participant, entries []record.Entry) {
 				return seen.Kind == record.AlarmSeen && coversPresses && seen.Time <= entry.Time
 			})
 			if !wasSeen {
-				c.addViolation(RuleAlarmState, sender, entry.Time, "alarm %s is %s, but no dispatcher has seen it", entry.Alarm, entry.Reason)
+				c.addViolation(RuleAlarmState, sender, entry.Time,
+					"alarm %s is %s, but no dispatcher has seen it", entry.Alarm, entry.Reason)
 			}
 		}
 	}
@@ -36,22 +37,29 @@ func claimsDisplay(entry record.Entry) bool {
 }
 
 // checkAlarmDelivery checks the press with the given number, which counts from 1.
-func (c *checker) checkAlarmDelivery(sender participant, pressedAt time.Duration, pressNumber int, entries []record.Entry) {
+func (c *checker) checkAlarmDelivery(
+	sender participant, pressedAt time.Duration, pressNumber int, entries []record.Entry,
+) {
 	c.report.Counts["alarms"]++
 	deadline := c.computeDeadline(pressedAt, alarmTimeout)
-	if member := c.findMembership(sender, deadline); member != nil && member.isRevoked && member.expulsion.start <= deadline {
+	member := c.findMembership(sender, deadline)
+	if member != nil && member.isRevoked && member.expulsion.start <= deadline {
 		return
 	}
-	wasTold := slices.ContainsFunc(entries, func(entry record.Entry) bool { return entry.Time >= pressedAt && claimsDisplay(entry) })
+	wasTold := slices.ContainsFunc(entries, func(entry record.Entry) bool {
+		return entry.Time >= pressedAt && claimsDisplay(entry)
+	})
 	if !wasTold && deadline+noticeTimeout < c.finishedAt && !c.isRevoked(sender) {
 		c.addViolation(RuleAlarmState, sender, pressedAt, "was never told that a console showed emergency press %d", pressNumber)
 	}
 	for _, dispatcher := range c.dispatchers {
 		switch seenAt := findDisplayTime(entries, dispatcher, pressNumber); {
 		case seenAt == never && deadline < c.finishedAt:
-			c.addViolation(RuleAlarmDelivery, sender, pressedAt, "%s never saw emergency press %d", dispatcher, pressNumber)
+			c.addViolation(RuleAlarmDelivery, sender, pressedAt,
+				"%s never saw emergency press %d", dispatcher, pressNumber)
 		case seenAt != never && seenAt > deadline:
-			c.addViolation(RuleAlarmDelay, sender, pressedAt, "%s saw emergency press %d after %v", dispatcher, pressNumber, seenAt-pressedAt)
+			c.addViolation(RuleAlarmDelay, sender, pressedAt,
+				"%s saw emergency press %d after %v", dispatcher, pressNumber, seenAt-pressedAt)
 		}
 	}
 }

@@ -13,7 +13,8 @@ const (
 	joinTimeoutAfterFailure = 25 * time.Second
 )
 
-// getExpulsionDeadline allows for a majority that is cut off from range 0: it learns of a revocation when it reconnects.
+// getExpulsionDeadline allows for a majority that is cut off from range 0: it learns of a revocation
+// when it reconnects.
 func (c *checker) getExpulsionDeadline(group string, member *membership) time.Duration {
 	if member.expulsion.end == never {
 		return never
@@ -34,7 +35,8 @@ func (c *checker) checkDirectory() {
 	for member, memberships := range c.memberships {
 		latest := memberships[len(memberships)-1]
 		if isExpected := latest.expulsion.start == never || latest.isRevoked; c.isListed[member] != isExpected {
-			c.addViolation(RuleDurableDirectory, member, c.finishedAt, "is listed: %t; expected %t after the confirmed changes", !isExpected, isExpected)
+			c.addViolation(RuleDurableDirectory, member, c.finishedAt,
+				"is listed: %t; expected %t after the confirmed changes", !isExpected, isExpected)
 		}
 		for _, period := range memberships {
 			c.checkJoin(member, period)
@@ -46,7 +48,8 @@ func (c *checker) checkDirectory() {
 func (c *checker) checkJoin(member participant, period *membership) {
 	admittedAt := period.admission.end
 	deadline := admittedAt + joinTimeout
-	if fault := c.findFault("", interval{admittedAt - joinTimeoutAfterFailure, deadline}); fault.Severity >= QuorumLoss {
+	fault := c.findFault("", interval{admittedAt - joinTimeoutAfterFailure, deadline})
+	if fault.Severity >= QuorumLoss {
 		deadline = max(admittedAt, fault.End) + joinTimeoutAfterFailure
 	} else if fault.Severity == Failure {
 		deadline = admittedAt + joinTimeoutAfterFailure

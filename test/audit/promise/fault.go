@@ -73,7 +73,8 @@ func ParseFaults(input io.Reader, origin float64) ([]Fault, error) {
 		for _, group := range groups {
 			faults = append(faults, Fault{
 				Name: name, Severity: Severity(severity), Group: group,
-				Start: time.Duration((start - origin) * float64(time.Second)), End: time.Duration((end - origin) * float64(time.Second)),
+				Start: time.Duration((start - origin) * float64(time.Second)),
+				End:   time.Duration((end - origin) * float64(time.Second)),
 			})
 		}
 	}
