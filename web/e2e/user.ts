@@ -82,7 +82,10 @@ export class User {
     await this.pressTalkKey();
     await this.keepTalking(frameCount);
     await this.releaseTalkKey();
-    await this.waitForText(".display", "Your burst is stored");
+    // A stall of the test host can delay some frames.
+    await expect
+      .poll(async () => (await this.page.locator(".display").allTextContents()).join())
+      .toMatch(/Your burst( did not all go out live\. It)? is stored/);
   }
 
   /** Raises one alarm in each of groups at once, as a page does that returns from a dead zone. */

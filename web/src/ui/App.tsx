@@ -1,4 +1,4 @@
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { AudioDevices } from "../audio/devices";
 import { Console } from "../console/Console";
 import { deleteAccount, loadAccount, watchAccount, type Account } from "../core/account";
@@ -23,7 +23,8 @@ function takeLinkCode(): string | undefined {
 export function App({ devices }: { devices: AudioDevices }) {
   const [linkCode, setLinkCode] = useState(takeLinkCode);
   const [account, setAccount] = useState(loadAccount);
-  useEffect(() => addEventListener("hashchange", () => setLinkCode(takeLinkCode())), []);
+  // An ordinary effect runs after the first paint, and would miss a link that is opened before then.
+  useLayoutEffect(() => addEventListener("hashchange", () => setLinkCode(takeLinkCode())), []);
   useEffect(() => {
     const watch = new AbortController();
     if (account) watchAccount(account, () => setAccount(loadAccount()), watch.signal);
