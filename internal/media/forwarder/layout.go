@@ -101,11 +101,14 @@ func (s *Service) ListFanoutServers(group wire.ID, memberCount int) []overlay.Me
 	return servers
 }
 
+// computeLayout returns a layout whose replicas are valid until the next call of this method or of listReplicas.
 func (t *stream) computeLayout() layout {
 	ring := t.service.ring
-	result := layout{descriptor: ring.LocateRange(t.rangeID)}
-	if local := t.service.host.GetRange(t.rangeID); t.isSource() && local.Descriptor().Supersedes(result.descriptor) {
-		result.descriptor = local.Descriptor()
+	result := layout{descriptor: ring.LocateRange(t.rangeID), replicas: t.service.replicaBuffer[:0]}
+	if local := t.service.host.GetRange(t.rangeID); t.isSource() {
+		if own := local.Descriptor(); own.Supersedes(result.descriptor) {
+			result.descriptor = own
+		}
 	}
 	var down, stopping []overlay.Member
 	for _, id := range result.descriptor.ListServers() {
@@ -184,7 +187,7 @@ func (t *stream) assignParents(child *subscriber) []overlay.Member {
 }
 
 // listReplicas orders the replicas for a talker in site. Those that probably have a majority come
-// first, and among them that of the site, then the leader.
+// first, and among them that of the site, then the leader. The result is valid until the next call.
 func (t *stream) listReplicas(site string) []overlay.Member {
 	getRank := func(member overlay.Member) (rank int) {
 		if member.Site != site {
@@ -195,7 +198,7 @@ func (t *stream) listReplicas(site string) []overlay.Member {
 		}
 		return rank
 	}
-	replicas := slices.Clone(t.layout.replicas)
+	replicas := append(t.service.replicaBuffer[:0], t.layout.replicas...)
 	preferred := replicas[:t.layout.liveCount]
 	if t.layout.mayBeCutOff {
 		slices.Reverse(replicas)

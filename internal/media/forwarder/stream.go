@@ -83,6 +83,7 @@ func (t *stream) scheduleUpdate() { t.timer.ResetAfter(0) }
 func (t *stream) refreshRole() {
 	t.readLocalReplica()
 	if current := t.computeLayout(); !current.isEqual(t.layout) {
+		current.replicas = slices.Clone(current.replicas)
 		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
