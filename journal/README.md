@@ -21,6 +21,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | [alarms](alarms.md) | An alarm has a random ID, is stored on every server and merges without consensus | |
 | [admission](admission.md) | The leader refuses a press from the load that the carrying servers report | [admission-budget](admission-budget.md), in part |
 | [admission-budget](admission-budget.md) | Listener streams spend one budget, which also reflects packet limits, CPU quotas and busy neighbors | |
+| [full-links](full-links.md) | A server says that its link is full, and handsets then repeat their requests less often | |
 | [overload](overload.md) | Repairs lengthened the queues that caused them, so they are limited under congestion | [media-paths](media-paths.md), in part |
 
 ## Media
@@ -69,6 +70,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | [wake-up-cost](wake-up-cost.md) | Wake-ups dominate at low load, so the event loop coalesces them and has two ways to wait | |
 | [cost-reduction](cost-reduction.md) | Datagrams that can wait go to a second socket, which does not wake the loop | |
 | [cores](cores.md) | Workers seal and send, which at most doubles a server's load; a loop per shard was not built | |
+| [busy-core](busy-core.md) | Early collections and a prioritized loop keep a busy core on time. The send workers stay, and 75 datagrams per burst would cost repair | |
 
 ## Browser and SIP
 
