@@ -16,18 +16,20 @@ import (
 
 	"ringtalk/internal/gateway/sip/mcptt"
 	"ringtalk/internal/gateway/sip/media"
+	"ringtalk/internal/testing/clustertest"
 )
 
 const opusPayloadType = 96
 
-// testSocket is a loopback socket whose datagrams arrive on a channel.
+// testSocket is a loopback socket whose datagrams arrive on a channel. Its port is reserved, because the
+// servers of other tests still send to the ephemeral ports of their former handsets.
 type testSocket struct {
 	*net.UDPConn
 	datagrams chan []byte
 }
 
 func openTestSocket(t testing.TB) testSocket {
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(clustertest.ReserveAddress(t))))
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	datagrams := make(chan []byte, 10000)
