@@ -55,7 +55,9 @@ func (a *analysis) checkIdlePeriod(waiting *request, idle interval) {
 	if a.mayBeDisconnected(waiting, idle) || slices.ContainsFunc(removals, idle.overlaps) {
 		return
 	}
-	controllerCount := a.faults.countRecentChanges(idle.extend(recoveryAllowance, 0), isServerFault)
+	recent, isWipe := idle.extend(recoveryAllowance, 0), func(fault *fault) bool { return fault.Action == "wipe" }
+	// The replacement of a wiped replica is a handoff, and so has a new controller of its own.
+	controllerCount := a.faults.countRecentChanges(recent, isServerFault) + a.faults.countRecentChanges(recent, isWipe)
 	leaseCount := 1 + controllerCount + a.countWaiting(waiting, idle, func(other *request) bool {
 		return a.mayBeDisconnected(other, interval{other.pressTime, idle.end}) || a.mayBeRestricted(other)
 	})
