@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -122,13 +123,15 @@ func TestRestartedHandsetAsksForWhatItMissed(t *testing.T) {
 	assert.Empty(t, f.listEvents(listener, handset.EventBurstMissed, heard.Token))
 }
 
+var catchUpHandsetCount = flag.Int("catch-up-handsets", 400, "the handsets of TestMassCatchUpDisturbsNoCall")
+
 func TestMassCatchUpDisturbsNoCall(t *testing.T) {
-	acceleration := sim.Acceleration{StubsCryptography: true}
-	f := startRecordedGroup(
-		t,
-		sim.Config{ServerCount: 3, CatchUp: true, ServerPacketsPerSecond: 12000, Acceleration: acceleration},
-	)
-	crowd := f.AddHandsets(400, handset.RelayConfig{})
+	const packetsPerHandsetSecond = 30
+	f := startRecordedGroup(t, sim.Config{
+		ServerCount: 3, CatchUp: true, ServerPacketsPerSecond: packetsPerHandsetSecond * *catchUpHandsetCount,
+		Acceleration: sim.Acceleration{StubsCryptography: true},
+	})
+	crowd := f.AddHandsets(*catchUpHandsetCount, handset.RelayConfig{})
 	incident, err := f.CreateGroup("storm", true, crowd)
 	require.NoError(t, err)
 	f.RunFor(3 * time.Second)
@@ -143,7 +146,7 @@ func TestMassCatchUpDisturbsNoCall(t *testing.T) {
 	for _, server := range f.Servers {
 		chunkCount += server.Node.Recordings.Stats().ChunksSent
 	}
-	assert.Greater(t, chunkCount, uint64(399*40))
+	assert.Greater(t, chunkCount, uint64(len(crowd)-1)*40)
 	assert.Zero(t, f.requireEveryFrame().UnrecoveredPairs)
 }
 
