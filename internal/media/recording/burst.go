@@ -30,6 +30,14 @@ type burst struct {
 // isInUse reports whether dropping the burst would lose frames or a callback.
 func (b *burst) isInUse() bool { return b.phase != phaseSettled || len(b.gatherWaiters) > 0 }
 
+// getBestInfo describes the frames in memory, or those on the disk if only they are complete.
+func (b *burst) getBestInfo() *wire.BurstInfo {
+	if b.archived != nil && !b.info.IsComplete() {
+		return b.archived
+	}
+	return b.info
+}
+
 func (b *burst) evict() {
 	b.service.stats.MemoryBytes -= b.memoryBytes
 	b.memoryBytes = 0

@@ -113,7 +113,8 @@ func (s *Service) serveRead(read *wire.ArchiveCall_Read, reply replyFunc) {
 		}
 		reply(result)
 	}
-	if s.isInMemory(id, read.Token-1, read.Token) {
+	b := s.findBurst(id, read.Token)
+	if b != nil && b.getBestInfo() == b.info && s.isInMemory(id, read.Token-1, read.Token) {
 		finish(&wire.ArchiveResult{})
 	} else {
 		s.readStoredBurst(id, read.Token, finish)

@@ -202,7 +202,7 @@ func (s *Service) addTiming(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
 func (s *Service) isInMemory(id wire.ID, afterToken, lastToken uint64) bool {
 	for token := lastToken; token > afterToken && lastToken-token < listingLimit; token-- {
 		b := s.findBurst(id, token)
-		if b == nil || s.hasExpired(b.info) || !b.info.IsComplete() && (!b.isGrantObserved || b.archived != nil) {
+		if b == nil || s.hasExpired(b.getBestInfo()) || !b.getBestInfo().IsComplete() && !b.isGrantObserved {
 			return false
 		}
 	}
@@ -219,7 +219,7 @@ func (s *Service) mergeLocalBursts(query *wire.ArchiveCall_Lookup, bursts []*wir
 	if g := s.groups[id]; g != nil {
 		for token, b := range g.bursts {
 			if b.info != nil && !isOutside(token) {
-				bursts = slices.Insert(bursts, 0, b.info)
+				bursts = slices.Insert(bursts, 0, b.getBestInfo())
 			}
 		}
 	}
