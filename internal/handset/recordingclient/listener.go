@@ -120,9 +120,25 @@ func (g *groupState) reportMissedAfter(token uint64) {
 	case !g.hasLatestToken:
 		g.latestToken, g.hasLatestToken, g.firstToken = token, true, token
 	case token < g.firstToken:
-		g.addTokenRange(token, g.firstToken).queryAfter(0)
-		g.firstToken = token
+		g.lowerFirstToken(token)
 	}
+}
+
+// lowerFirstToken opens a range for the tokens after token that precede the join. It takes them from the query
+// of a slow join, since a second range of one burst would count only some of its frames.
+func (g *groupState) lowerFirstToken(token uint64) {
+	for _, open := range slices.Clone(g.tokenRanges) {
+		switch {
+		case open.notBefore == 0 || open.lastArrival != 0 || open.lastToken <= token || open.lastToken > g.firstToken:
+		case open.afterToken >= token:
+			open.remove()
+		default:
+			open.lastToken = token
+			open.queryAfter(0)
+		}
+	}
+	g.addTokenRange(token, g.firstToken).queryAfter(0)
+	g.firstToken = token
 }
 
 func (c *Client) handleNotice(_ *transport.Session, notice *wire.BurstNotice) {

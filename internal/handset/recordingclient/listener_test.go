@@ -167,3 +167,19 @@ func TestBurstThatAnEarlierRunMayHavePlayedGetsALowerBound(t *testing.T) {
 		assert.Equal(t, test.expectedIsLowerBound, missed.receipt.IsLowerBound, name)
 	}
 }
+
+func TestBacklogAfterASlowJoinHasOneRange(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.Join("south")
+	f.group = f.findGroup("south")
+	f.advanceTime(2 * slowJoinDuration)
+	f.deliverRefresh(3, 0, 0)
+	frames := []wire.Frame{{Expiry: f.getTime().Add(playoutTimeout)}}
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 3, Frames: frames})
+
+	var bounds [][2]uint64
+	for _, open := range f.group.tokenRanges {
+		bounds = append(bounds, [2]uint64{open.afterToken, open.lastToken})
+	}
+	assert.Equal(t, [][2]uint64{{0, 2}, {2, 3}}, bounds)
+}

@@ -61,8 +61,7 @@ func (g *groupState) openLiveRange(batch *wire.FrameBatch) *tokenRange {
 		g.firstLiveToken = batch.Token
 	}
 	if isPlayable && batch.Token <= min(g.earlierToken, g.firstToken) { // Its hold ended before the join.
-		g.addTokenRange(batch.Token-1, g.firstToken).queryAfter(0)
-		g.firstToken = batch.Token - 1
+		g.lowerFirstToken(batch.Token - 1)
 	}
 	observed := g.isolateToken(batch.Token)
 	isInProgressAtJoin := now.Sub(g.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration

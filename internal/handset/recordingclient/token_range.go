@@ -223,7 +223,9 @@ func (r *tokenRange) split(reply *wire.ListReply) {
 		if previousToken < info.Token-1 {
 			r.copyRange(previousToken, info.Token-1).awaitAmendment(reply.IsPartial)
 		}
-		r.group.addTokenRange(info.Token-1, info.Token).applyInfo(info, reply.IsPartial)
+		if r.group.findTokenRange(info.Token) == nil { // An existing range has the played count, and its own query.
+			r.group.addTokenRange(info.Token-1, info.Token).applyInfo(info, reply.IsPartial)
+		}
 		previousToken = info.Token
 	}
 	if previousToken < r.lastToken {
