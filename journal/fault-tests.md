@@ -38,11 +38,11 @@ in three ways:
 | I8 | `TestHandsetThatStartsWithoutNameServiceDeliversItsAlarmLater` | Not run: it needs a new hook. By hand: `examples/talk` exits with an invalid configuration |
 | I9 | `TestDefaultHandsetOutlivesItsFirstCertificate`, `TestDamagedAlarmFileIsReported`, `TestDocumentedAccountIsRenewedByDefault` | Copied, the last adapted: all fail. The page's part was not run |
 | J1 | `TestServersFindEachOtherAfterAllAddressesChange` | Copied: fails |
-| J2, J3, J5 | `TestServerReportsAndBypassesItsFailedStores` | Binary: fails at J5's file modes, before the stores. By hand: a damaged recording index ends the server, and one whose alarm and audit stores do not open stays unreachable. **No failing `fdatasync` was injected, and neither unit ran under systemd** |
-| J4 | `TestNewestServerReplacesThoseWithItsNameOrPort` | Not run: the package is new. The old unit names the old `server.yaml` |
+| J2, J3, J5 | `TestServerReportsAndBypassesItsFailedStores` | Binary: fails at J5's file modes, before the stores. By hand: a damaged recording index ends the server, and one whose alarm and audit stores do not open stays unreachable. Today's build, by hand: `strace -e inject=fdatasync:error=EIO` on each store shows in status and metrics, and bursts are stored within 3 s; with the unit's capabilities and umask, an unprivileged user serves port 443 and its own volume. **Neither unit ran under systemd** |
+| J4 | `TestNewestServerReplacesThoseWithItsNameOrPort` | Not run: the package is new. The old unit names the old `server.yaml`. Today's build, by hand: it starts with the keys of `replace-server` |
 | J6 | None | By hand: `lintian` has three errors. It has none today, with the package's overrides |
 | J7 | `TestInputFilesAreBoundedAndMayHaveAByteOrderMark` | Binary: fails. By hand: out of memory with 3 GiB |
-| J8 | `TestTransfersDoNotCrowdOutLocalRecordsAndReads` | Copied: fails. The request itself takes 4 s on three servers of either build; **1,000 servers were not run** |
+| J8 | `TestTransfersDoNotCrowdOutLocalRecordsAndReads` | Copied: fails. The request itself takes 4 s on three servers of either build. On 24 servers today's takes 4.2 s, with all 500 audit entries; **1,000 servers were not run** |
 | L1 | `verifyFetch` and `verifyDeliveries` in every seed; `TestEachRuleDetectsItsViolation` | Not run: they are checks, not the product |
 | L2 | The checker's cases "excuses no late revocation" | Not run, likewise. The excuse for revocations is gone |
 | L3, L4 | [test-review.md](test-review.md) | |
@@ -68,6 +68,5 @@ in three ways:
   same secrets. Without them, a restore would refuse the speech that talkers had not yet stored when the servers were lost.
 - **Fresh clusters that stay unready** did not recur in 87 starts of 3 or 9 servers on one or two cores, with busy loops or with staggered
   starts and pauses. One start failed, because a test's lock held a founder's port; the others then wait, as documented.
-- Just after the first server starts with a new `recording_retention`, the others still grant with 24 hours: 1 of 6 bursts by hand. A store
-  reads the retention again before it deletes a burst.
-- A dispatcher can delete a group and create it again, which gives its later bursts the overlay's retention.
+- **Any enrolled handset can store reports about itself,** also in a group of which it is no member. They grant nothing and name only their sender.
+  A check would cost fan-out servers a read of the range per listener, and would drop the last reports of a removed member.

@@ -70,10 +70,27 @@ whole windows repeated after a timeout, gave 1,699 ms. Neither a higher minimum 
 
 ## Cost
 
-Frames are now collected in their stored format in pooled buffers, the local copy bypasses the loopback, and the transport reuses its
-large buffers. In `storm_small.json` on 6 servers, recording's own call stacks are 5% of the CPU profile. Alternate runs still need
-7 to 17% more CPU and 3.5% more datagrams than a build without recording, so the target of 5% is missed. The rest was not traced; the
-candidates are those datagrams, the wake-ups of two syncs per second, and collections.
+Frames are collected in their stored format in pooled buffers, the local copy bypasses the loopback, and the transport reuses its
+large buffers. Alternate runs gave 7 to 17% more CPU than a build without recording. `benchmarks/recording_cost.sh` runs both
+builds at once instead, so that they share the host's noise:
+
+| Change | 6 servers | 30 servers |
+|---|---|---|
+| Before | 6.1, 10.2%; 8.9% on a disturbed host | 4.1, 6.1%; one invalid run |
+| Replicas publish their own intervals after 5 minutes instead of 20 s, which removes 12% of all Raft appends | 5.2, 5.7, 6.3% | 6.1, 6.3, 7.4% |
+
+The first row had runs of 35 s and the second of 45 s, so only the count of appends shows that gain. The target of 5% is missed, and no single cost remains:
+in a profile the receipts take 0.7% of the CPU time, commits 0.8%, live frames and refreshes 0.4% each, and lookups about 1%. Datagrams grow by 2%, of which
+the second copy is over half. Caching complete listings for 3 s saved 0.03 of 114 datagrams per listener and burst, and was dropped.
+
+## Partitions
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Catch-up p99 of 9.5 s on `lte_trace.json` with an isolated site | The isolated server acknowledged each upload before it refused it. That reset the count which selects the next server | Only progress resets it, and the refusing server is skipped: 3.2 s in a smaller workload that had 10.9 s. Most of the rest is the wait for the silent store |
+| An isolated server returned 336 of 594 frames of a stored burst | An incomplete copy counted as the answer | It is refused if the silent servers span two sites. Refusing for any silent server would hide incomplete bursts during a site's outage |
+| Seeds 51007720 and 51027244: a listener never learned of a late upload | A replica that had just returned still showed the hold, and called the burst awaited | Awaited now means within 2 s of a timely frame, which needs no replica |
+| Seed 51063273: `heard` counted 3 of 4 played frames | A slow join and a backlog opened two ranges for one token | The backlog takes its token from the join's range |
 
 ## Restarts under a wrong wall clock
 
@@ -84,7 +101,6 @@ Asking the leader for the first token would also do, at the cost of a read per j
 
 ## Not done
 
-- The second copy is 13 datagrams per burst. Delaying their acknowledgements by 2 ms cut those from 3.38 to 0.30 per listener and burst,
-  after the CPU was measured. A stream with segmentation offload would save most of that.
+- The second copy is 13 datagrams per burst. A stream with segmentation offload would save most of that.
 - The index keeps one entry for each group and each server that ever stored it.
 - No scrub reads old audio in the background.

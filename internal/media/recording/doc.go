@@ -1,16 +1,19 @@
 // Package recording is a server's part of recording. Any server answers any request, and asks the
 // others for what it lacks. The package is deterministic and not safe for concurrent use.
 //
-// One burst, from capture to replay:
+// One burst, from capture to replay. The handset's files are in package recordingclient.
 //
-//  1. Its grant defines it, and the talker gets that definition as a ticket (package controller).
-//  2. The replica that accepts the talker's frames keeps them in memory (life_cycle.go, frames.go).
-//  3. After the hold, the talker states the frame count and uploads what no server has (upload.go). If
-//     it does not, the burst settles as incomplete or empty, and a later upload amends it.
-//  4. Two servers in different sites commit it (placement.go, writer.go, package archive), and publish
-//     that in the index of the group's range (package location).
-//  5. A listener that did not play it whole asks once (download.go), and is told when it changes (notice.go).
-//     The server asks the replicas and the indexed stores (query.go), and reads the audio (gather.go).
-//  6. What each listener played is stored in the same way (receipts.go), and answers dispatchers (delivery.go).
-//  7. Each store keeps a second copy in existence (repair.go) until the retention ends (retention.go).
+//	Step                                                      Handset          Server
+//	The grant defines the burst, and yields a ticket                           controller/ticket.go
+//	The talker and its replica keep each live frame           upload.go        life_cycle.go, frames.go
+//	The talker states the count, and uploads what is missing  upload.go        upload.go
+//	Without that the burst settles; a later upload amends it  saved.go         life_cycle.go
+//	Two servers in different sites commit it                                   placement.go, store.go, writer.go
+//	They publish that in the index of the group's range                        package location
+//	A listener counts the frames that it plays                playout.go
+//	Refreshes and notices name the bursts that have changed   listener.go      notice.go
+//	It asks about a burst that it did not play whole          token_range.go   download.go, listing.go, query.go
+//	It downloads the audio, which package client replays      download.go      download.go, gather.go
+//	Its reports are stored, and answer dispatchers            receipts.go      receipts.go, delivery.go
+//	Each store keeps a second copy until the retention ends                    repair.go, retention.go
 package recording
