@@ -128,7 +128,9 @@ test("a dispatcher searches, plays and exports recordings, and sees who heard on
   };
   await expect.poll(checkDelivery, { interval: 500 }).toContain("played the whole burst live");
   const names = dispatcher.page.locator("dialog .row strong");
-  await expect.poll(() => names.allTextContents()).toEqual(["Truck 99", "Ann (Truck 5)", "Truck 6"]);
+  // The dispatcher is listed too once the receipt of its replay has arrived.
+  const listMembers = async () => (await names.allTextContents()).filter((name) => name !== "Dispatch 1");
+  await expect.poll(listMembers).toEqual(["Truck 99", "Ann (Truck 5)", "Truck 6"]);
   await checkLayout(dispatcher.page, "console-delivery");
 });
 
