@@ -24,6 +24,9 @@ const (
 	minNominalShare = 0.2
 	// Beyond ownPacketsPerDatagram, a write and its acknowledgement, the packets are those of the host's other servers.
 	ownPacketsPerDatagram = 2
+	// pagePacketsPerDatagram is what a page's stream costs the link, over datagramsPerStream. An idle gateway measures
+	// less, and would admit more bursts than its link carries.
+	pagePacketsPerDatagram = 2.5
 	// maxPacketsPerDatagram keeps the traffic of other programs from leaving a server no capacity at all.
 	maxPacketsPerDatagram = 10
 	// headroomDuration is how long a server keeps capacity for a preferred burst that did not fit.
@@ -131,7 +134,11 @@ func selectLimit(first, second float64) float64 {
 
 // setLinkLimit takes the link's limit in packets per second, or zero for none.
 func (g *gauge) setLinkLimit(packetRate float64) {
-	g.linkCapacity = usableLinkShare * packetRate / g.packetsPerDatagram.median
+	packetsPerDatagram := g.packetsPerDatagram.median
+	if g.latest.LinkPacketRate > 0 {
+		packetsPerDatagram = max(packetsPerDatagram, pagePacketsPerDatagram)
+	}
+	g.linkCapacity = usableLinkShare * packetRate / packetsPerDatagram
 }
 
 func (g *gauge) getCapacity() float64 {

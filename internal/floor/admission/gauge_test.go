@@ -110,12 +110,21 @@ func TestServersOfOneHostShareItsNominalRate(t *testing.T) {
 }
 
 func TestEveryPacketOfTheHostCountsAgainstTheLinksLimit(t *testing.T) {
-	for linkRate, admits := range map[float64]bool{0: true, 3000: true, 7000: false} {
+	for linkRate, admits := range map[float64]bool{0: true, 2000: true, 7000: false} {
 		var limited gauge
-		light := buildSample(0.1, 3000)
+		light := buildSample(0.1, 2000)
 		light.LinkPacketRate = linkRate
 		limited.addSamples(5*time.Second, light)
 		limited.setLinkLimit(10_000)
 		require.Equal(t, admits, limited.admitsOrdinaryPress(), "%v packets per second", linkRate)
 	}
+}
+
+func TestIdleGatewayExpectsThePacketsOfPages(t *testing.T) {
+	var limited gauge
+	idle := buildSample(0.05, 500)
+	idle.LinkPacketRate = 600
+	limited.addSamples(5*time.Second, idle)
+	limited.setLinkLimit(10_000)
+	require.InDelta(t, usableLinkShare*10_000/pagePacketsPerDatagram, limited.getCapacity(), 1)
 }
