@@ -77,7 +77,7 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | Entry | Outcome | Replaced by |
 |---|---|---|
 | [browser-failover](browser-failover.md) | A page keeps two gateways, numbers its own presses and alone releases the floor | [browser-gateway](browser-gateway.md), in part |
-| [browser-gateway](browser-gateway.md) | A page no longer listens through both gateways at all times; its frame costs about five times a UDP handset's | |
+| [browser-gateway](browser-gateway.md) | A page no longer listens through both gateways at all times; its frame costs about four times a UDP handset's, and admission counts its host's packets and busy time | |
 | [browser-state](browser-state.md) | One pure function derives what the page claims about a group | [page-visibility-and-notices](page-visibility-and-notices.md), in part |
 | [page-visibility-and-notices](page-visibility-and-notices.md) | An alarm counts as shown only when it is visible; notices store facts, not sentences | |
 | [sip-gateway](sip-gateway.md) | A separate process runs one handset per SIP account | |

@@ -60,3 +60,57 @@ delay was taken from the first round trip, which let frames play up to 409 ms af
 Four Chromium pages among 60 emulated ones had the same bytes, but 35 TCP segments upward against 22. A real page asks for each
 new talker's display name. With that added, both have 463 segments down and 35 up in 40 s, and their bytes differ by 0.1%.
 Neither missed a burst, of 68 and 1,020. A cache of 2 s for those names hid a change for five minutes, so only calls in progress are shared.
+
+## Second pass: cost, failover and shared hosts
+
+| Change | Gain |
+|---|---|
+| One datagram per batch and gateway loop, which names its recipients (`13d4df4`) | Datagrams per listener-frame 0.67 to 0.22 |
+| A talker copies overdue frames to its standby, and related changes (`d9ea4a7`) | A quarter of `storm_small` on clean links: 0.52 to 0.025% missed, single runs |
+| All cost changes together, three runs | 35 to 40 µs before, 27 to 30 after: 4.1 to 4.4 times UDP. Idle 5.5 to 6.0 times. One server admits 114,000 to 125,000 |
+
+The profile is flat now: system calls are half of it, TCP writes 13%, the goroutines that read 8% and the scheduler 13%.
+
+### The collapse on separate machines
+
+`storm_small` with pages on 12 three-core hosts missed 65% while the servers used 11 of 36 cores. We guessed a packet limit. Half of that
+workload on 6 hosts reproduced it, and refuted the guess: trains measured 150,000 packets per second, and a host carried about 25,000.
+The tunnel took as much CPU time as the servers. From about 70% busy, steal time rose to 10 to 28% of a core, and audio was lost at every ring change and large burst.
+A server saw idle time, so its utilization was 0.5, and its nominal capacity assumed the whole host.
+
+| Step, single runs of the half workload | Server hosts, loss | Missed | Of those admitted | Violations |
+|---|---|---|---|---|
+| No reaction to late audio while congested | 6, 1% | 73% | 33% | 4,961 |
+| The host is full at 75% busy, and its servers share the nominal rate | 6, 1% | 83% | 0.9% | 2 |
+| The same | 15, none | 18% | 0.019% | 0 |
+| Full at 80%; pages move from a load of 0.65 | 15, none | 3.4% | 0.021% | 0 |
+
+In the third row one slow host refused every large group. Its gateway shed pages only at a utilization of 0.9, which admission never let it reach. In the fourth,
+a group of 96 pages reserved half of a server, because each standby counted as a listener. That was removed before the runs in `docs/browser.md`; the 6 hosts were not run again.
+
+Per second and 2,000 pages at about 85,000 listener-frames: 21,400 writes of audio, 3,900 talkers' frames, 1,300 pings, 9,300 batches to gateways, 2,100 refreshes
+and 1,100 acknowledgements of a burst's start. With TCP's acknowledgements, `pages_cost.json` has 0.95 packets on the link per listener-frame, of which 0.5 are
+audio segments and their acknowledgements. Notices of congestion and lists of servers each cost up to 1,000 to 1,700 writes per second during a change, and now wait for the next write.
+
+### A link with a packet limit
+
+Three servers in network namespaces, each behind one `tbf` queue of 6,000 packets per second for both directions; `pages_cost.json` offers 9,000.
+
+| Code | Admitted bursts missed |
+|---|---|
+| Writes count as one datagram; the limit falls to about 4,700 after the start | 98%, with `no_quorum` |
+| The host's packets count; the limit exists from the start | 0 |
+| The same; the limit falls after the trains | 98%. The retries of 1,200 sessions per server keep the link full. **Open** |
+| No reservation for standbys | 97 and 98%. The wrong reservation had hidden that an idle gateway measures too few packets per datagram |
+| At least 2.5 packets per datagram (kept) | 0 in two runs, at 3,300 to 3,700 listener-frames per second |
+
+| Not built | Why |
+|---|---|
+| A gateway's handsets subscribe only to their own server | It would save four of six sessions per handset, but add a hop. In a large ring a gateway has one or two members of a small group, so little would be shared |
+| A talker sends one segment per batch | About 6% of the packets, but TCP would notice a lost segment 60 ms later |
+
+### Using the page
+
+A new tab listed two bursts as missed that the first tab had played: the last tokens were stored only on a change of selection or `pagehide`, which a phone need not send.
+Revoke was active at once for the next holder, so a slow double click could end two holds. Both are fixed. Deleted groups, 64-character names, a revoked or demoted
+dispatcher, paused servers and full storage showed true texts. A stored account or alarm list that is valid JSON of another shape stops the page; the page never writes one.
