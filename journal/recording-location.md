@@ -90,6 +90,7 @@ the second copy is over half. Caching complete listings for 3 s saved 0.03 of 11
 | Catch-up p99 of 9.5 s on `lte_trace.json` with an isolated site | The isolated server acknowledged each upload before it refused it. That reset the count which selects the next server | Only progress resets it, and the refusing server is skipped: 3.2 s in a smaller workload that had 10.9 s. Most of the rest is the wait for the silent store |
 | An isolated server returned 336 of 594 frames of a stored burst | An incomplete copy counted as the answer | It is refused if the silent servers span two sites. Refusing for any silent server would hide incomplete bursts during a site's outage |
 | Seeds 51007720 and 51027244: a listener never learned of a late upload | A replica that had just returned still showed the hold, and called the burst awaited | Awaited now means within 2 s of a timely frame, which needs no replica |
+| Seed 64001612: a burst during a slow join was never reported | Its controller's clock was an hour behind, and replicas that had just restarted stated no age | They state a lower bound, which can only add a notice |
 | Seed 51063273: `heard` counted 3 of 4 played frames | A slow join and a backlog opened two ranges for one token | The backlog takes its token from the join's range |
 
 ## Restarts under a wrong wall clock

@@ -188,9 +188,10 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 	}, finish)
 }
 
-// addTiming returns info, or a copy with AgeMs and IsAwaited if the local replica observed the grant.
+// addTiming returns info, or a copy with AgeMs and IsAwaited if the local replica showed the hold. AgeMs is a
+// lower bound, and a listing takes the greatest. It can only add a burst to a listener's missed ones.
 func (s *Service) addTiming(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
-	if b := s.findBurst(id, info.Token); b != nil && b.isGrantObserved {
+	if b := s.findBurst(id, info.Token); b != nil && b.grantedAt != 0 {
 		info = proto.CloneOf(info)
 		info.AgeMs = uint32(s.env.Scheduler.Since(b.grantedAt).Milliseconds())
 		info.IsAwaited = s.getTime().Add(awaitedLifetime) <= b.awaitedUntil
