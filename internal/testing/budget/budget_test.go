@@ -36,24 +36,23 @@ var (
 		"out Frames":            65.4,
 		"out LinkProbe":         8.0,
 		"in LinkProbe":          1.3,
-		"between RangeEnvelope": 10.0,
+		"between RangeEnvelope": 9.6,
 		"in Talk":               7.3,
 		"out TalkAck":           7.0,
-		"between ArchiveCall":   4.2,
+		"between ArchiveCall":   3.4,
 		"between FragmentAck":   0.5,
 		"in Subscribe":          2.9,
 		"out SubscribeReply":    2.9,
-		"out FloorStatus":       2.5,
+		"out FloorStatus":       2.2,
 		"in Nack":               5.0,
 		"in FloorRequest":       2.1,
-		"out BurstNotice":       2.1,
 		"in BurstAck":           1.5,
-		"between ArchiveResult": 1.5,
+		"between ArchiveResult": 0.5,
 		"between FloorRequest":  1.4,
-		"between FloorStatus":   1.4,
+		"between FloorStatus":   0.8,
 		"out WakeUp":            1.3,
-		rowUnlisted:             8.0,
-		rowTotal:                129,
+		rowUnlisted:             5.8,
+		rowTotal:                126,
 	}
 	raftMessagesPerGrant = budget{
 		"MsgHeartbeat":     8.4,
@@ -76,7 +75,7 @@ var (
 
 const (
 	// maxAllocatedBytesPerBurst covers the servers, the handsets and the simulator.
-	maxAllocatedBytesPerBurst = 900_000
+	maxAllocatedBytesPerBurst = 510_000
 	maxMissedPairs            = 3
 )
 
