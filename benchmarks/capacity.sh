@@ -2,15 +2,16 @@
 # Runs workloads/capacity.json, changed by a jq filter, with each server pinned to CORE_COUNT cores and
 # the generator on the others. Prints the load after the first 10 s and what was missed.
 # The exit status is that of ringtalk bench: 1 for a violation, 2 for an invalid run.
-# Usage, in a directory with ./ringtalk of any release: benchmarks/capacity.sh CORE_COUNT [JQ_FILTER]
+# Usage, in a directory with ./ringtalk of any release: benchmarks/capacity.sh CORE_COUNT [JQ_FILTER [LOOP_COUNT]]
 set -euo pipefail
 
-core_count=${1:?usage: benchmarks/capacity.sh CORE_COUNT [JQ_FILTER]}
+core_count=${1:?usage: benchmarks/capacity.sh CORE_COUNT [JQ_FILTER [LOOP_COUNT]]}
 directory=$(mktemp -d)
 trap 'rm -r "$directory"' EXIT
 jq "${2:-.}" "$(dirname "$0")/../workloads/capacity.json" >"$directory/workload.json"
 
-./ringtalk bench --workload "$directory/workload.json" --report "$directory/report.json" >"$directory/log" 2>&1 &
+./ringtalk bench ${3:+--loops "$3"} --workload "$directory/workload.json" \
+  --report "$directory/report.json" >"$directory/log" 2>&1 &
 bench_id=$!
 until grep -qs connecting "$directory/log"; do
   kill -0 "$bench_id" || { cat "$directory/log" >&2; exit 2; }

@@ -50,3 +50,25 @@ The target of 75 allows 5 for the last four rows, which take 48. It needs larger
 | No acknowledgement of a commit index | 1.5, estimated | A follower that misses a grant refuses the talker's frames |
 
 Four in five NACKs ask for frames that the server sent long enough ago to be lost, so suppressing needless ones would gain little. A gap costs about 40 datagrams.
+
+## Runs that docs/cost.md omits
+
+| Run | Result |
+|---|---|
+| 260 presses/s, alone on the machine, before the change for full links was landed | None refused, 0.012% missed, no violation, 1.53 cores |
+| Three runs at once, while the virtual CPUs waited 50 s for their host | 2.6 and 5.3% missed, and 4.7% at 69fb68a. Later 69fb68a alone missed 28% with 287 s of such waits |
+| Earlier surges to 600, 1,500 and 3,000 presses/s | 0.072, 0.089 and 0.11% of admitted bursts, with 0, 1 and 2 violations of P3 |
+| The same with the quota, to 80, 200 and 400 | 0.042, 0.030 and 0.008%, without a violation |
+| The same with the packet limit, to 100, 250 and 500 | 0, 0.15 and 0.056%, with one violation of P3 |
+| Eight servers at 1,200 presses/s, with 16 generator loops | Invalid: the generator lagged by 116 ms at p99. It had 3,183 `no_quorum`, 5 violations of P8 and 20% of admitted bursts missed. Whether the generator alone caused that is not known |
+
+## Ten times the fleet on one machine
+
+`control_plane_10x.json` without faults and with few presses, on 32 vCPUs and 125 GB. The local set-up had a timeout of five minutes, which now grows with the handsets.
+
+| Servers | Result |
+|---|---|
+| 1,000 | The ring had not formed after 400 s. The load average was 2,900, and 40 GB were in use. Leaders logged 314,000 times that a disk write does not complete |
+| 100 | All 60,000 groups were created in 97 s, with no warning or error. The 400,000 handsets were still connecting when we stopped the run 340 s later, at a load average of 169 |
+
+So the creation of groups that failed on 1,000 servers works on 100, and is untested on more. An idle server of a large ring takes about 2% of a core, so 1,000 leave this machine little for anything else.
