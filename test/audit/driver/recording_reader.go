@@ -94,22 +94,36 @@ func (r *recordingReader) fetchRandomBursts(load context.Context, server string)
 	r.storedBursts.sampleBursts(load, "", func(ctx context.Context, b burstKey) { r.fetchBurst(ctx, server, b, false) })
 }
 
+type delivery struct {
+	Handset, Outcome    string
+	PlayedCount         int  `json:"played_frame_count"`
+	FrameCount          int  `json:"frame_count"`
+	IsMembershipUnknown bool `json:"is_membership_unknown"`
+}
+
 func (r *recordingReader) fetchDeliveries(ctx context.Context, server string, burst burstKey) {
 	entry := record.Entry{Kind: record.Heard, Time: r.getTime(), Group: burst.group, Token: burst.token}
-	var answer struct {
-		Deliveries []struct {
-			Handset, Outcome string
-			PlayedCount      int `json:"played_frame_count"`
-			FrameCount       int `json:"frame_count"`
+	var answer struct{ Deliveries []delivery }
+	url := burst.formatURL(server) + "/delivery"
+	err := r.getJSON(ctx, url, &answer)
+	// The list of a burst from before an upgrade may lack members, and then says so.
+	if slices.ContainsFunc(answer.Deliveries, func(d delivery) bool { return d.IsMembershipUnknown }) {
+		for _, m := range r.members {
+			isListed := slices.ContainsFunc(answer.Deliveries, func(d delivery) bool { return d.Handset == m.name })
+			if err == nil && !isListed && (m.group == burst.group || m.isResponder && burst.group == incidentGroup) {
+				var single delivery
+				if err = r.getJSON(ctx, url+"/"+m.name, &single); err == nil {
+					answer.Deliveries = append(answer.Deliveries, single)
+				}
+			}
 		}
 	}
-	if err := r.getJSON(ctx, burst.formatURL(server)+"/delivery", &answer); err != nil {
+	if err != nil {
 		entry.Reason = err.Error()
 		r.recordEntry(entry)
 	}
-	for _, delivery := range answer.Deliveries {
-		entry.Handset, entry.Reason = delivery.Handset, delivery.Outcome
-		entry.PlayedCount, entry.FrameCount = delivery.PlayedCount, delivery.FrameCount
+	for _, d := range answer.Deliveries {
+		entry.Handset, entry.Reason, entry.PlayedCount, entry.FrameCount = d.Handset, d.Outcome, d.PlayedCount, d.FrameCount
 		r.recordEntry(entry)
 	}
 }

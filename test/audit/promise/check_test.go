@@ -371,3 +371,12 @@ func TestParseFaultsConvertsUnixTimes(t *testing.T) {
 	_, err = ParseFaults(strings.NewReader("1 2 crash one_host\n"), 0)
 	require.ErrorContains(t, err, `severity "crash"`)
 }
+
+func TestFalseAnswerAboutARestartedHandsetIsOnlyCountedInAnUpgrade(t *testing.T) {
+	e := buildExecution()
+	e.findEntry("b", record.Heard).Reason = "offline"
+	e.addEntry("b", record.Entry{Kind: record.Depart, Time: 30 * time.Second})
+	require.Equal(t, []Rule{RuleHeardAnswer}, e.listViolatedRules(t))
+	e.addEntry("c", record.Entry{Kind: record.Peer})
+	require.Empty(t, e.listViolatedRules(t))
+}
