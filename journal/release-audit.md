@@ -22,10 +22,49 @@ Leadership under overload, the labelling of replays and alarms that nobody ackno
 | Local audit | A cut-off server returned its 336 frames of a burst of 594 that was confirmed as stored | Fixed in the recordings |
 | Seeds 51007720 and 51027244 (P7) | A listener never fetched a burst that was uploaded late | Fixed in the recordings |
 | Seed 12, on a branch | The simulator missed a lost majority: only the isolated leader knew that a joint configuration had ended | It also judges the voters that the healthy replicas know |
-| Seed 41000961 (P3) | A join in a dead zone retries only its latest entry server, and finds another up to 4 s later | Open. Retrying three entries fixed it, but `busy_stalls` then missed more bursts in five of ten seeds and fewer in none (mean 19.5% to 20.0%) |
-| Seed 51000723 (P3) | Both parents of a listener are killed at once. It takes that for a stall of its link for 2 s, and loses 1.18 s | Open: the wait is what keeps stalls from causing failovers |
+| Seed 51051349 (P2) | A proposal that was applied together with a restore revived the timer of a replaced arbiter, which then expired live holds by its stale times | A restore ends the epoch. The first two regression tests were wrong: one failed with the fix, one passed without it. The followers must acknowledge both entries at once |
+| Seeds 51053307, 51075134, 51077588 | The checker expected a revoked talker to hear of the maximum burst, missed a joint configuration with a half of two voters, and allowed no lease for the handoff after a wipe | Corrected; seeds 1 to 300 keep their share of enforced frames |
+| Upgrade, with the stricter deadlines | The list of who heard a burst of a closed incident omits handsets whose reports e83e423 stored, and says that it may | Asked singly, none is missing |
+| The same | A handset of this release restarted among old servers, and `heard` said `offline` for two bursts that it had played. e83e423 does not store that a count is a lower bound; that this server was an old one is inferred | Counted, not required, in an upgrade |
 
-Seeds 41000352 and 51024947 (P4) have a `cut_access` whose effect begins during a planned change; see [test-harness.md](test-harness.md).
+## Open failures
+
+From seeds 51000000 to 51126999, each run on the main branch of its time. A seed reproduces a failure only near that commit.
+
+| Seeds | Failure |
+|---|---|
+| 41000961 | P3: a join in a dead zone retries only its latest entry server, and finds another up to 4 s later. Retrying three entries fixed it, but `busy_stalls` then missed more bursts in five of ten seeds and fewer in none (mean 19.5% to 20.0%) |
+| 51000723, 51100397 | P3: both parents of a listener fail together. It takes that for a stall of its link for 2 s. That wait is what keeps stalls from causing failovers |
+| 51088277 | P3: a listener that is cut off from the talker's replica loses 1.26 s |
+| 51093708 | P2: a leader with a lossy, slow link alternates between up and down for 1.7 s, and a press gets `no_quorum` |
+| 51123538 | P7: a burst is on one server a minute after the other store was wiped, which happened between its copy and the confirmation |
+| 51062761 | P4: the last frame of a burst waits 300 ms for its end marker |
+| 41000352, 51024947 | P4, misattributed: a `cut_access` whose effect begins during a planned change; see [test-harness.md](test-harness.md) |
+| 51110727, 51114536 | P6, false: an alarm that one dispatcher acknowledged is not sent to a console that returns, because a clock step of 1 h makes it older than the backlog. Both pass with a longer backlog |
+| 51125717 | Progress, false: a range loses its majority just after the scenario's operator found it available, and the operator does not ask again |
+| 51117379 | P5, probably false: a full disk in a joint configuration, one half of which seems to have two voters |
+| About 20 others | P3 or P4, not traced |
+
+## Separate machines
+
+Nine servers of 2 cores in three sites, 30 ms apart, and a driver 40 ms from them. Two overlays shared the hosts: 60 groups and an incident of 160,
+and 25 groups and an incident of 104 with a drain always in progress. In 420 s: power loss on a host, a site and all; a pause; site, one-way and three-way partitions;
+slow disks in a site and everywhere; packet loss; a join; three restarts; a destroyed host that returns empty; and a destroyed site.
+
+| Commit | Frames played | Alarms | Stored bursts | Result |
+|---|---|---|---|---|
+| 9a9d6da | 6.5 million | 486 | 7,716 | The overstated lease, and the driver's relays |
+| 59330b6 | 6.5 million | 489 | 7,812 | No violation. Frames were lost only without a majority, up to 3.0 s per listener |
+
+## Flaky tests
+
+| Test | Cause |
+|---|---|
+| Two SIP tests | A ringtalk datagram, apparently for a former handset's ephemeral port, reached a caller's socket. The callers' ports are now reserved |
+| A client test with `-race` | A name lookup outlasted its test, and read a hook that the test restored |
+| Three browser tests | The page missed a sign-in link before its first paint; a helper required a stored burst to have been live too; a list raced with the receipt of a replay |
+
+On two cores that other processes also used, up to ten browser tests failed in a run, mostly on lost audio.
 
 ## Overload
 

@@ -52,4 +52,5 @@ Another model, which wrote none of these changes, measured the values again and 
 | `TestReportedQualityMatchesChecker`: runs of 12 losses instead of 3 | Runs of 3 miss no burst in 12 seeds, so the comparison of missed bursts was vacuous; runs of 12 miss 2 to 7, and the reports equal the checker's | The link is accepted. But the loss rate of one connection, within 0.04, then held for only 7 of 12 seeds. It is now that of eight connections, with the same tolerance. The whole test passes 54 of 60 seeds |
 | `policy_test.go`: a train's extra copies count as answers | 27 answers without them, 30 with them; the limit is 30 | Accepted. Each is a datagram on the downlink and so shortens a run of losses, and their bytes are charged too. The limit has no slack |
 | `TestOnlyLateTimersCountAsStalls` | It asserts both sides of the threshold and of the period | As strict for the code that remains. "Two stalls, not one" went with `IsStalling`; `TestTalkersAvoidAReplicaThatKeepsStalling` is unchanged |
+| `TestMassCatchUpDisturbsNoCall` takes a number of handsets | The default gives the same 400 handsets, capacity and limit | As strict |
 | `TestNodesWithoutRelayVersionStayOnTheServer` deleted | e83e423 always sends version 2, and this code still sends it | Justified: only the release before it sent none. The upgrade audit has relays of both releases |
