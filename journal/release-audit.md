@@ -29,7 +29,7 @@ Leadership under overload, the labelling of replays and alarms that nobody ackno
 
 ## Open failures
 
-From seeds 51000000 to 51126999, each run on the main branch of its time. A seed reproduces a failure only near that commit.
+From seeds 51000000 to 51128200, each run on the main branch of its time. A seed reproduces a failure only near that commit.
 
 | Seeds | Failure |
 |---|---|
@@ -38,6 +38,7 @@ From seeds 51000000 to 51126999, each run on the main branch of its time. A seed
 | 51088277 | P3: a listener that is cut off from the talker's replica loses 1.26 s |
 | 51093708 | P2: a leader with a lossy, slow link alternates between up and down for 1.7 s, and a press gets `no_quorum` |
 | 51123538 | P7: a burst is on one server a minute after the other store was wiped, which happened between its copy and the confirmation |
+| 51128200 | P7: a listener never learns of a burst from before a power loss of all replicas. A server omits it from a list that is limited by age, apparently because the stored start time is from a clock that was 1 h off |
 | 51062761 | P4: the last frame of a burst waits 300 ms for its end marker |
 | 41000352, 51024947 | P4, misattributed: a `cut_access` whose effect begins during a planned change; see [test-harness.md](test-harness.md) |
 | 51110727, 51114536 | P6, false: an alarm that one dispatcher acknowledged is not sent to a console that returns, because a clock step of 1 h makes it older than the backlog. Both pass with a longer backlog |
@@ -64,7 +65,7 @@ slow disks in a site and everywhere; packet loss; a join; three restarts; a dest
 | A client test with `-race` | A name lookup outlasted its test, and read a hook that the test restored |
 | Three browser tests | The page missed a sign-in link before its first paint; a helper required a stored burst to have been live too; a list raced with the receipt of a replay |
 
-On two cores that other processes also used, up to ten browser tests failed in a run, mostly on lost audio.
+On two cores that other processes also used, up to 12 browser tests failed in a run, mostly on lost audio.
 
 ## Overload
 
