@@ -31,7 +31,9 @@ time; [docs/](../docs/architecture.md) describes today's. The last column names 
 | [media-topology](media-topology.md) | Batching saves 29% of the CPU time; a home server per handset costs 32% more | |
 | [loss-repair](loss-repair.md) | NACKs instead of redundancy; talkers and listeners fail over without a failure detector | [media-paths](media-paths.md), in part |
 | [media-paths](media-paths.md) | One estimate per server, and evidence against a server counts only if another one answers | [repair-policy](repair-policy.md), in part |
-| [repair-policy](repair-policy.md) | One policy for links that drop and links that queue: many small probes, few copies | |
+| [repair-policy](repair-policy.md) | One policy for links that drop and links that queue: many small probes, few copies | [noisy-hosts](noisy-hosts.md) and [stalling-links](stalling-links.md), in part |
+| [noisy-hosts](noisy-hosts.md) | Delay and load are kept per server, and talkers avoid a host that stalls | |
+| [stalling-links](stalling-links.md) | After a stall, repairs and downloads add fewer bytes to the link's queue | |
 | [playout](playout.md) | The target delay is at most 280 ms, and a frame whose successor is missing waits | |
 | [relay-nat](relay-nat.md) | The server tells relay and child each other's address, and each opens its own NAT | |
 | [stale-replicas](stale-replicas.md) | A replica that is behind stops vouching for memberships | [removal-stamps](removal-stamps.md), in part |

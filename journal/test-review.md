@@ -54,3 +54,14 @@ Another model, which wrote none of these changes, measured the values again and 
 | `TestOnlyLateTimersCountAsStalls` | It asserts both sides of the threshold and of the period | As strict for the code that remains. "Two stalls, not one" went with `IsStalling`; `TestTalkersAvoidAReplicaThatKeepsStalling` is unchanged |
 | `TestMassCatchUpDisturbsNoCall` takes a number of handsets | The default gives the same 400 handsets, capacity and limit | As strict |
 | `TestNodesWithoutRelayVersionStayOnTheServer` deleted | e83e423 always sends version 2, and this code still sends it | Justified: only the release before it sent none. The upgrade audit has relays of both releases |
+
+## The audit's own changes
+
+A model that did not write them read four changes.
+
+| Commit | Change | Outcome |
+|---|---|---|
+| 15f2e98 | A revoked talker need not stop at the maximum burst | Accepted: no server answers it, and `removed_talker` bounds its audio |
+| 9d363f5 | A wipe allows one more lease at an idle floor; a joint configuration of three needs all three | Accepted: both follow from the handoff |
+| 59330b6 | A browser test ignores the dispatcher's row | Accepted: it still compares all other rows exactly |
+| bcc5391 | In an upgrade, a false `heard` answer about a restarted handset is only counted | Weaker than before. The cause is inferred, so this stays an open fault; docs/guarantees.md states it |

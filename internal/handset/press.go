@@ -279,7 +279,8 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 		return
 	}
 	p.leaseEnd = leaseEnd
-	p.exchange.Start(nonce.Add(renewalInterval).Sub(now))
+	// After a stall many old grants arrive together, and the latest request stands for the renewal of each.
+	p.exchange.Start(max(nonce.Add(renewalInterval), slices.Max(p.nonces).Add(retryInterval)).Sub(now))
 	if p.phase == phaseHolding {
 		p.emitEvent(Event{Type: EventLeaseRenewed, Lease: leaseEnd.Sub(now)})
 		return

@@ -24,7 +24,7 @@ func (h *Handset) Recordings() *recordingclient.Client { return h.recordings }
 func (h *Handset) startRecordingClient() {
 	h.recordings = recordingclient.New(h.env, h.endpoint, recordingclient.Config{
 		Sessions: h.pool, Exchanges: h.exchanges, Prefetch: h.config.PrefetchMissed, OnOutcome: h.quality.countBurst,
-		ReportsPlayout: h.config.ReportsPlayout, Save: h.config.SaveBursts,
+		ReportsPlayout: h.config.ReportsPlayout, Save: h.config.SaveBursts, MayHaveQueue: h.link.MayHaveQueue,
 		OnUploadEnded: func(outcome recordingclient.UploadOutcome) {
 			event := Event{
 				Type: EventBurstStored, Group: outcome.Group, Token: outcome.Token, FrameCount: outcome.FrameCount,

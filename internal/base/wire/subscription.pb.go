@@ -100,9 +100,11 @@ type Subscribe struct {
 	// Identifies the handset among those.
 	SharingIndex uint32 `protobuf:"varint,41,opt,name=sharing_index,json=sharingIndex,proto3" json:"sharing_index,omitempty"`
 	// Always RelayVersion.
-	RelayVersion  uint32 `protobuf:"varint,35,opt,name=relay_version,json=relayVersion,proto3" json:"relay_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayVersion uint32 `protobuf:"varint,35,opt,name=relay_version,json=relayVersion,proto3" json:"relay_version,omitempty"`
+	// The sender's link stalls much and loses little, so repetitions would mostly lengthen its queue.
+	IsLinkQueueing bool `protobuf:"varint,10,opt,name=is_link_queueing,json=isLinkQueueing,proto3" json:"is_link_queueing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -217,6 +219,13 @@ func (x *Subscribe) GetRelayVersion() uint32 {
 		return x.RelayVersion
 	}
 	return 0
+}
+
+func (x *Subscribe) GetIsLinkQueueing() bool {
+	if x != nil {
+		return x.IsLinkQueueing
+	}
+	return false
 }
 
 // Parent is a server that a subscriber should subscribe to.
@@ -1077,7 +1086,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\x90\x03\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xba\x03\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1091,7 +1100,9 @@ const file_subscription_proto_rawDesc = "" +
 	"\vsharing_key\x18( \x01(\x06R\n" +
 	"sharingKey\x12#\n" +
 	"\rsharing_index\x18) \x01(\rR\fsharingIndex\x12#\n" +
-	"\rrelay_version\x18# \x01(\rR\frelayVersionJ\x04\b\t\x10\n" +
+	"\rrelay_version\x18# \x01(\rR\frelayVersion\x12(\n" +
+	"\x10is_link_queueing\x18\n" +
+	" \x01(\bR\x0eisLinkQueueingJ\x04\b\t\x10\n" +
 	"\"h\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +

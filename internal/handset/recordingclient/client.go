@@ -61,6 +61,8 @@ type Sessions interface {
 type Config struct {
 	Sessions  Sessions
 	Exchanges *exchange.Table
+	// MayHaveQueue, if not nil, reports whether live audio may be waiting in the queue of the link.
+	MayHaveQueue func() bool
 	// Prefetch asks for the audio of a missed burst together with its description.
 	Prefetch bool
 	// ReportsPlayout counts frames as played only by ReportPlayed.

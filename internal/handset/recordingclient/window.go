@@ -42,7 +42,7 @@ func (w *window) addSample(datagramCount int, duration time.Duration) {
 // other transfers have otherCount.
 func (c *Client) getWindowSize(w window, otherCount int) int {
 	limit, maxSize := idleQueueingLimit, maxIdleWindowSize
-	if c.hasLiveAudio() {
+	if c.hasLiveAudio() || c.config.MayHaveQueue != nil && c.config.MayHaveQueue() {
 		limit, maxSize = liveQueueingLimit, maxLiveWindowSize
 	}
 	size := min(max(int(limit/cmp.Or(w.datagramTime, assumedDatagramTime)), minWindowSize), maxSize)

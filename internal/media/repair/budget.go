@@ -10,24 +10,38 @@ const (
 	maxFrameCount = 16
 )
 
+// LinkClass selects the size of a Budget. Every size repairs every kind of link: the wrong one costs a few
+// frames of a burst that is missed anyway.
+type LinkClass uint8
+
+// The values of LinkClass.
 const (
-	// reserveSize is the part of a budget that only final phases may use. It suffices for two of them,
-	// in two groups or toward two parents.
-	reserveSize = 11_000
-	// smallUplinkReserveSize replaces it on an uplink that may queue, where each byte delays every listener.
-	smallUplinkReserveSize = 3000
-	// smallSurplusSize suffices for the attempts before a final phase, and largeSurplusSize also for those after it.
-	smallSurplusSize = 2500
-	largeSurplusSize = 20_000
+	// UnknownDownlink has shown neither stalls nor losses. Its reserve suffices for two final phases, in two groups
+	// or toward two parents.
+	UnknownDownlink LinkClass = iota
+	// UnknownUplink has a smaller reserve, because each byte in its queue delays every listener.
+	UnknownUplink
+	// Dropping has lost datagrams. Its surplus also suffices for the attempts after a final phase.
+	Dropping
+	// QueueingDownlink has recently stalled and lost little since, so its next long silence is probably a stall too.
+	// Its reserve suffices for one final phase.
+	QueueingDownlink
+	// QueueingBlind is such a link for a sender that repeats without a request: a talker, or a server at a burst's start.
+	QueueingBlind
 )
 
-// Budget bounds the bytes that attempts may add to the queue of one direction of a link. The zero
-// value is a full, small budget.
+// budgetSizes has the bytes that any attempt may use, and the further ones that only final phases may.
+var budgetSizes = [...]struct{ surplus, reserve int }{
+	UnknownDownlink:  {2500, 11_000},
+	UnknownUplink:    {2500, 3000},
+	Dropping:         {20_000, 11_000},
+	QueueingDownlink: {800, 5500},
+	QueueingBlind:    {800, 1200},
+}
+
+// Budget bounds the bytes that attempts may add to the queue of one direction of a link. The zero value is full.
 type Budget struct {
-	// IsLarge suits a link whose latest long silence was a loss. Either size repairs both kinds of link:
-	// the wrong one costs a few frames of a burst that is missed anyway.
-	IsLarge    bool
-	IsUplink   bool
+	Class      LinkClass
 	spentBytes int
 }
 
@@ -36,7 +50,7 @@ func (b *Budget) Refill() { b.spentBytes = 0 }
 
 // TryCharge counts a copy of frameCount frames, unless it returns false because the surplus is used up.
 func (b *Budget) TryCharge(frameCount uint32) bool {
-	if !b.hasSurplus() {
+	if !b.HasSurplus() {
 		return false
 	}
 	b.charge(0, frameCount)
@@ -51,15 +65,8 @@ func (b *Budget) charge(probeCount int, frameCount uint32) {
 }
 
 func (b *Budget) getRemainingBytes() int {
-	if b.IsLarge {
-		return reserveSize + largeSurplusSize - b.spentBytes
-	}
-	if b.IsUplink {
-		return smallUplinkReserveSize + smallSurplusSize - b.spentBytes
-	}
-	return reserveSize + smallSurplusSize - b.spentBytes
+	return budgetSizes[b.Class].surplus + budgetSizes[b.Class].reserve - b.spentBytes
 }
 
-func (b *Budget) hasSurplus() bool {
-	return b.spentBytes < smallSurplusSize || b.IsLarge && b.spentBytes < largeSurplusSize
-}
+// HasSurplus reports whether few bytes of attempts can be in the link's queue.
+func (b *Budget) HasSurplus() bool { return b.spentBytes < budgetSizes[b.Class].surplus }

@@ -198,10 +198,10 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 	untilFinalPhase, lateness := situation.GetTimeUntilFinalPhase(), -situation.Slack
 	switch {
 	case untilFinalPhase > 0:
-		if budget.hasSurplus() {
+		if budget.HasSurplus() {
 			attempt.FrameCount = copyFrameCount
 		}
-		if budget.hasSurplus() && situation.IsUrgent {
+		if budget.HasSurplus() && situation.IsUrgent {
 			attempt.ProbeCount = urgentProbeCount
 		}
 		if untilFinalPhase < situation.RoundTime+finalInterval {
@@ -212,7 +212,7 @@ func (e *Episode) planPhase(now clock.Time, situation *Situation, budget *Budget
 		attempt.ProbeCount = 1
 		return attempt, max(lateness/3, wire.FrameDuration)
 	case lateness >= maxFinalLateness:
-		if attempt.ProbeCount = 1; budget.hasSurplus() {
+		if attempt.ProbeCount = 1; budget.HasSurplus() {
 			attempt.FrameCount = outageFrameCount
 		}
 		return attempt, 2 * finalInterval

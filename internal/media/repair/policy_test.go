@@ -38,7 +38,7 @@ func runSilence(situation Situation, budget Budget, duration time.Duration) (tot
 }
 
 func TestEitherBudgetOutlastsALongRunOfLossesAndALongOutage(t *testing.T) {
-	for _, budget := range []Budget{{}, {IsLarge: true}} {
+	for _, budget := range []Budget{{}, {Class: Dropping}} {
 		totals := runSilence(Situation{}, budget, time.Second)
 		require.GreaterOrEqual(t, totals.answerCount, 30)
 		require.GreaterOrEqual(t, totals.requestCount, 13)
@@ -51,6 +51,14 @@ func TestLongStallQueuesFewerBytesThanItsAudioAndIsProbedThroughout(t *testing.T
 	totals := runSilence(Situation{}, Budget{}, stall)
 	require.Less(t, totals.byteCount, 25*(copyHeaderSize+4*frameSize))
 	require.Less(t, totals.lastAttemptSlack, -stall/2)
+}
+
+func TestQueueingLinkStillGetsATrainButOnlyProbesAfterIt(t *testing.T) {
+	const stall = 2 * time.Second
+	totals := runSilence(Situation{}, Budget{Class: QueueingBlind}, stall)
+	require.GreaterOrEqual(t, totals.answerCount, 20)
+	require.Positive(t, totals.lastCopySlack)
+	require.Less(t, totals.byteCount, 5000, "bytes that delay the frames behind them by 50 ms at 100 kB/s")
 }
 
 func TestLowerIntensityTakesFewerDatagramsButStillCopies(t *testing.T) {
@@ -73,7 +81,7 @@ func TestMinimalIntensityEscalatesOnceInALongSilence(t *testing.T) {
 
 func TestProofLiftsTheBoundOncePerRoundTrip(t *testing.T) {
 	var episode Episode
-	now, budget := clock.Time(time.Hour), Budget{spentBytes: reserveSize + smallSurplusSize}
+	now, budget := clock.Time(time.Hour), Budget{spentBytes: (&Budget{}).getRemainingBytes()}
 	situation := Situation{Slack: -time.Second, RoundTrip: 100 * time.Millisecond}
 	require.Zero(t, episode.PlanAttempt(now, situation, &budget).FrameCount)
 	for _, expected := range []uint32{allFrames, 0, allFrames} {

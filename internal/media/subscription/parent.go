@@ -51,6 +51,7 @@ type parent struct {
 	// deliveredAt is when the parent last sent frames.
 	deliveredAt       clock.Time
 	acknowledgedToken uint64
+	acknowledgedAt    clock.Time
 	// repair is that of the current gap, and nackedAt the time of its latest attempt.
 	repair   repair.Episode
 	nackedAt clock.Time

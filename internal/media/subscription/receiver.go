@@ -19,6 +19,8 @@ const (
 	maxArrivalExcess = 60 * time.Millisecond
 	// maxDeliveryInterval is the longest time between two batches of a parent that delivers a burst.
 	maxDeliveryInterval = 150 * time.Millisecond
+	// minAckInterval separates the acknowledgements of the repetitions of a burst's start.
+	minAckInterval = 10 * time.Millisecond
 )
 
 // Receiver fills a Buffer from the parents of a Subscription, and requests what is missing.
@@ -90,8 +92,10 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 	if batch.Flags&wire.BatchSenderIsNearCapacity != 0 {
 		sender.ObserveNearCapacity()
 	}
-	if batch.Flags&wire.BatchRequestsAck != 0 || batch.FirstSequence == 0 && sender.acknowledgedToken != batch.Token {
-		sender.acknowledgedToken = batch.Token
+	isAcknowledged := sender.acknowledgedToken == batch.Token
+	isJustAcknowledged := isAcknowledged && now.Sub(sender.acknowledgedAt) < minAckInterval
+	if batch.Flags&wire.BatchRequestsAck != 0 && !isJustAcknowledged || batch.FirstSequence == 0 && !isAcknowledged {
+		sender.acknowledgedToken, sender.acknowledgedAt = batch.Token, now
 		SendRange(session, wire.KindBurstAck, wire.FrameRange{Group: batch.Group, Token: batch.Token})
 	}
 	isNew := insertion.StartsBurst || !insertion.New.IsEmpty()

@@ -298,6 +298,7 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	parent.minNonce = min(parent.minNonce, nonce)
 	if session := parent.Session(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
+		request.IsLinkQueueing = s.config.Link.IsQueueing()
 		s.config.CompleteRequest(parent.Peer(), request)
 		session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isPeriodic})
 		parent.Expect(s.buildKey(wire.KindSubscribe, uint64(nonce)), replyAllowance)

@@ -120,7 +120,7 @@ func (u Uplink) SendRequest(kind wire.Kind, request proto.Message, copyIndex int
 	case isOverdue && copyIndex < maxBroadcastCopyCount && !s.config.Link.IsStalled() &&
 		(options.IsProtected || !u.HasFullLink()):
 		targets = candidates
-	case copyIndex > 0:
+	case copyIndex > 0 || s.config.Link.IsStalled():
 		targets = candidates[copyIndex%len(candidates):][:1]
 	}
 	for _, target := range targets {
