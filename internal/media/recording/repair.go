@@ -29,6 +29,8 @@ type repair struct {
 	retryCount int
 	timer      *clock.Timer
 	members    map[wire.ID]memberStatus
+	// restartedAt has the time at which each server's boot ID last changed.
+	restartedAt map[wire.ID]clock.Time
 	// lacksCopyFrom has the partners of the copies that were found damaged.
 	lacksCopyFrom map[wire.ID]bool
 }
@@ -54,7 +56,7 @@ func getMemberStatus(member overlay.Member) memberStatus {
 func (s *Service) initializeRepair() {
 	s.repair = repair{
 		due: map[wire.ID]clock.Time{}, members: map[wire.ID]memberStatus{}, lacksCopyFrom: map[wire.ID]bool{},
-		timer: s.env.Scheduler.NewTimer(s.startRound),
+		restartedAt: map[wire.ID]clock.Time{}, timer: s.env.Scheduler.NewTimer(s.startRound),
 	}
 	s.layers.Overlay.OnMemberChange(s.handleMemberChange)
 }
@@ -75,6 +77,9 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	}
 	if current == previous {
 		return
+	}
+	if previous.bootID != 0 && current.bootID != previous.bootID {
+		s.repair.restartedAt[server] = s.getTime()
 	}
 	self := s.layers.Overlay.Self()
 	mayTightenRule := !s.rule.separatesSites && member.Site != self.Site ||
@@ -98,6 +103,13 @@ func (s *Service) isValidPartner(partner wire.ID) bool {
 	isPermanent := isKnown && !isLeaving(member) && !member.IsFailed
 	isSecondCopy := isPermanent && s.areSeparate(ring.SelfID(), partner)
 	return !isLeaving(ring.Self()) && (isSecondCopy || s.countRequiredCopies() == 1)
+}
+
+// mayHaveLostCopy reports whether partner may have restarted after its commit of a record that this server commits
+// now. The two commits of a confirmed record are less than transferTimeout apart.
+func (s *Service) mayHaveLostCopy(partner wire.ID) bool {
+	restartedAt, hasRestarted := s.repair.restartedAt[partner]
+	return hasRestarted && s.env.Scheduler.Since(restartedAt) < transferTimeout
 }
 
 // IsDrained reports whether a draining server has given every record that it can read to two others.

@@ -86,8 +86,8 @@ func (s *Service) adoptRecord(caller wire.ID, write *archive.Write) {
 	case !s.isValidPartner(partner): // The caller may have known fewer servers than this one.
 		s.retryRepair(partner)
 	// A draining caller may fail before the partner that it has named has the record. The new partner of a
-	// report lacks its earlier receipts.
-	case isLeaving(member), record.Report != nil && write.HasChangedPartner:
+	// report lacks its earlier receipts. The pass for a partner's restart may have preceded this commit.
+	case isLeaving(member), record.Report != nil && write.HasChangedPartner, s.mayHaveLostCopy(partner):
 		s.scheduleRepair(partner, transferTimeout)
 	}
 }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -169,4 +170,22 @@ func TestHandsetKilledAfterItsFirstBurstWasNotOnAnotherGroup(t *testing.T) {
 	f.InjectHandsetFault(workload.ActionKill, added)
 	f.flushCaches()
 	assert.Equal(t, recording.OutcomeUnknown, f.fetchDelivery(press.Token, "added").Outcome)
+}
+
+func TestCopyIsRestoredIfItsPartnerIsWipedBeforeTheCommit(t *testing.T) {
+	for index := range 3 { // One of the servers is the talker's replica, which confirms the burst.
+		t.Run(strconv.Itoa(index), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			f.RunFor(20 * time.Second)
+			talker, stalled := f.members[0], f.Servers[index]
+			stalled.Recordings.SetStalled(true)
+			press := f.talk(talker)
+			f.requireWithin(time.Second, func() bool { return len(f.listStorageServers(press)) > 0 })
+			f.InjectServerFault(workload.ActionWipe, f.listStorageServers(press)[0]).End()
+			f.RunFor(1500 * time.Millisecond) // The restart's repair pass runs before the stalled commit completes.
+			stalled.Recordings.SetStalled(false)
+			f.requireEvent(talker, handset.EventBurstStored, press.Token, 10*time.Second)
+			f.requireWithin(20*time.Second, func() bool { return f.isInTwoSites(press) })
+		})
+	}
 }
