@@ -77,15 +77,22 @@ func (s *Service) followListReply(session *transport.Session, request *wire.List
 	}
 }
 
-func (s *Service) selectRecent(bursts []*wire.BurstInfo, maxAgeMillis uint32) []*wire.BurstInfo {
-	return slices.DeleteFunc(slices.Clone(bursts), func(info *wire.BurstInfo) bool {
+// selectRecent omits the bursts that ended more than maxAgeMillis ago, unless that is zero. bursts is in
+// descending order of token. A burst that follows a recent one is recent, even if a wrong wall clock has dated it.
+func (s *Service) selectRecent(bursts []*wire.BurstInfo, maxAgeMillis uint32) (recent []*wire.BurstInfo) {
+	followsRecent, limit := maxAgeMillis == 0, int64(maxAgeMillis)
+	for _, info := range slices.Backward(bursts) {
 		now := s.getWallMillis()
 		if info.AgeMs != 0 { // It does not depend on two wall clocks.
 			now = info.StartedAtMs + int64(info.AgeMs)
 		}
-		ageMillis := now - getEndMillis(info)
-		return maxAgeMillis != 0 && ageMillis > int64(maxAgeMillis)
-	})
+		if ageMillis := now - getEndMillis(info); followsRecent || ageMillis <= limit {
+			// A date far in the future is wrong, and implies nothing about the later bursts.
+			recent, followsRecent = append(recent, info), followsRecent || ageMillis >= -limit
+		}
+	}
+	slices.Reverse(recent)
+	return recent
 }
 
 func fillListReply(reply *wire.ListReply, bursts []*wire.BurstInfo) {

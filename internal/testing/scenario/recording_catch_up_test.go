@@ -329,3 +329,28 @@ func TestBurstsBetweenLeaveAndJoinWereOnAnotherGroup(t *testing.T) {
 		assert.EqualValues(t, recordingclient.ReasonOtherGroup, event.Reason)
 	}
 }
+
+func TestSlowJoinReportsABurstDatedBeforeItsPredecessor(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, CertificateAge: 24 * time.Hour})
+	talker, listener := f.members[0], f.members[5]
+	stepWallClocks := func(offset time.Duration) {
+		for _, server := range f.Servers {
+			server.StepWallClock(offset)
+		}
+	}
+	listener.Call(func() { listener.Core.Leave(f.group.Name) })
+	f.RunFor(time.Second)
+	beforeJoin := f.storeBurst(talker)
+	f.RunFor(2 * time.Second)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	listener.JoinGroup(f.group)
+	correctlyDated := f.storeBurst(talker)
+	stepWallClocks(-time.Hour)
+	misdated := f.storeBurst(talker)
+	stepWallClocks(time.Hour)
+	f.flushCaches()
+	deadZone.End()
+	f.requireEvent(listener, handset.EventBurstMissed, correctlyDated.Token, 20*time.Second)
+	f.requireEvent(listener, handset.EventBurstMissed, misdated.Token, 5*time.Second)
+	assert.Empty(t, f.listEvents(listener, handset.EventBurstMissed, beforeJoin.Token))
+}
