@@ -195,7 +195,7 @@ were moved to their grant's time before merging. `bccebcc` fixed the recorder.
 
 ## Fifth series: one repair policy, removal stamps and admission by streams
 
-The figures are in `docs/full-scale.md`. The series cost about 730 core-hours. These runs came before them:
+Reports: `benchmarks/results/full-scale/fifth-series`. The series cost about 730 core-hours. These runs came before those of the next two sections:
 
 | Workload | Code | Missed | Violations |
 |---|---|---|---|
@@ -215,6 +215,62 @@ Open:
 - Seed 21 of the quarter and seed 5 of the full storm, the two worst runs, also had the highest generator lag of their kind. That is a
   correlation only. Both are of 71ede40, so a regression since f4c951b is not excluded.
 - Handsets need a fifth more CPU than at 69fb68a, which a starved generator host feels first.
+
+### Fifth series, full size
+
+A run has 1.3 million (listener, burst) pairs and about 1,000 alarms. The cellular run has the links and the catch-up of
+`storm_cellular.json`, and 500 members of the busiest group stall together for 3 s. Seed 5 ran at commit `71ede40`, and the
+others at `f4c951b` with the admission change of `c4ea6f5`.
+
+| | Target | Seed 3 | Seed 4 | Seed 5 | Cellular, seed 3 |
+|---|---|---|---|---|---|
+| Generator lag p99; a run is valid up to 50 | | 24 | 21 | **90** | 38 |
+| Violations of P2, P3, P4 | None | **1, 24, 88** | 0, **13, 10** | 0, **7, 68** | 0, **201, 78** |
+| Missed bursts | | 0.075% | 0.064% | 0.23% | 0.56% |
+| Admitted bursts missed | 0.01% | **0.063%** | **0.056%** | **0.22%** | 0.50% |
+| Missed outside the stall | 0.2% | | | | **0.34%** |
+| Pairs not recovered; catch-up p99 | 0; 2,000 | | | | 0; 1,947 |
+| Presses refused as `overloaded` | | 0 | 0 | 0 | 1 |
+| Press to grant p99 | 200 | **212** | **203** | **216** | 284 |
+| Press to ear p99 | 400 | **403** | 388 | **404** | 458 |
+| Join to audio p99 | 350 | **462** | **430** | **476** | 454 |
+| Alarm p99 | 2,000 at most | 149 | 135 | 209 | 241 |
+| Server cores | 30 | 30.0 | 29.7 | 29.9 | 30.7 |
+| Idle CPU per server | 2% | **2.05%** | 1.92% | **2.05%** | 1.85% |
+| Largest server RSS | 100 MB | **149** | **161** | **181** | **139** |
+| Busiest server over the mean | 3 | 2.1 | 1.9 | 2.0 | 2.0 |
+| Worst host's steal time | | 50% | 48% | 47% | 40% |
+
+The P2 violation is one `no_quorum` just after the site was cut off. Nearly all others are audio gaps or losses above 200 ms. Their cause is not known.
+
+`restart_all.json` kills all 300 servers for 5 s. Its one run is invalid: the generators fell 4 s behind while their handsets reconnected.
+Grants were back to their normal rate about 10 s after the restart. It had **2,509 violations of P3, 352 of P5 and 15 late alarms**, the latest after 34 s.
+
+### Fifth series, a quarter
+
+`workloads/storm_quarter.json` has 75 servers and 10,000 handsets. Each seed ran on its own 60 machines, once at `71ede40` and once
+at the first release, which does not record and has its own checker. All six runs are valid.
+
+| | Seed 21 | Seed 22 | Seed 23 |
+|---|---|---|---|
+| Admitted bursts missed (target 0.01%) | **0.19%** | 0.006% | **0.055%** |
+| Missed bursts; first release | **0.19%**; 0.035% | 0.030%; 0.067% | 0.066%; 0.070% |
+| Violations of P3 and P4; first release | **4**; 2 | 0; 1 | **1**; 2 |
+| Press to ear p99; first release | 414; 409 | 404; 407 | 452; 415 |
+| Server CPU per listener-frame in µs; first release | 12.4; 10.7 | 13.6; 10.8 | 13.4; 10.9 |
+
+**The same 90 server cores do not carry this workload when every handset is a [page](../docs/browser.md#cost-and-capacity).** One run, invalid
+with a generator lag of 60, refused 37% of the presses and missed 19% of the admitted bursts. It had 21,287 violations, 21 of them of P8,
+and used 62 µs per listener-frame.
+
+## Sixth series: after the changes for contended hosts
+
+The figures are in `docs/full-scale.md`; [noisy-hosts](noisy-hosts.md) has the changes. The full storm ran once, without a violation. Its
+generators lagged less than in the fifth series (p99 8 against 21 to 90 ms), so quieter hosts may explain part of the gain.
+
+- Its three `overloaded` presses are 157 of the 358 missed pairs. The largest came just after the site returned; the cause was not traced.
+- Most other misses are a burst's last frames. In the quarter, one such burst of seed 21 is missed by both releases in every run.
+- Two more quarter pairs, seeds 22 and 23, ran and were lost: their histories exceeded a size limit for copying, and we deleted them unchecked.
 
 ## Simulator seeds in the first series
 

@@ -218,3 +218,8 @@ Alternating runs on another quiet machine, where d26d14d itself did worse than a
 
 The ranges overlap, and the servers' CPU time follows the generator's, so the host's speed varies more than the commits differ.
 Three runs cannot exclude a small regression.
+
+## Simulated at bd9d872
+
+Seeds 1 to 10: delay_spikes missed 0.0054%; lte_trace 12.5%, 1.29 times its bound, with 979 violations; lte_with_loss 13.2%, 1.35 times, with 2,233.
+busy_stalls, seeds 1 to 3, missed 5.3% of its admitted bursts. Seeds 21 to 23 of storm_cellular, at d26d14d, had one P3 and one P4 violation.

@@ -24,6 +24,8 @@ Leadership under overload, the labelling of replays and alarms that nobody ackno
 | Seed 12, on a branch | The simulator missed a lost majority: only the isolated leader knew that a joint configuration had ended | It also judges the voters that the healthy replicas know |
 | Seed 51051349 (P2) | A proposal that was applied together with a restore revived the timer of a replaced arbiter, which then expired live holds by its stale times | A restore ends the epoch. The first two regression tests were wrong: one failed with the fix, one passed without it. The followers must acknowledge both entries at once |
 | Seeds 51053307, 51075134, 51077588 | The checker expected a revoked talker to hear of the maximum burst, missed a joint configuration with a half of two voters, and allowed no lease for the handoff after a wipe | Corrected; seeds 1 to 300 keep their share of enforced frames |
+| Seed 51123538 (P7) | The repair pass for a wiped partner's restart ran before a pending commit, which then kept one copy | A commit within 15 s of that restart schedules another pass |
+| Seed 51128200 (P7) | A slow join omitted a burst dated by a clock that was 1 h behind | A burst that follows a recent one is recent. Listing every burst of unknown age would report a group's whole history |
 | Upgrade, with the stricter deadlines | The list of who heard a burst of a closed incident omits handsets whose reports e83e423 stored, and says that it may | Asked singly, none is missing |
 | The same | A handset of this release restarted among old servers, and `heard` said `offline` for two bursts that it had played. e83e423 does not store that a count is a lower bound; that this server was an old one is inferred | Counted, not required, in an upgrade |
 
@@ -37,8 +39,7 @@ From seeds 51000000 to 51128200, each run on the main branch of its time. A seed
 | 51000723, 51100397 | P3: both parents of a listener fail together. It takes that for a stall of its link for 2 s. That wait is what keeps stalls from causing failovers |
 | 51088277 | P3: a listener that is cut off from the talker's replica loses 1.26 s |
 | 51093708 | P2: a leader with a lossy, slow link alternates between up and down for 1.7 s, and a press gets `no_quorum` |
-| 51123538 | P7: a burst is on one server a minute after the other store was wiped, which happened between its copy and the confirmation |
-| 51128200 | P7: a listener never learns of a burst from before a power loss of all replicas. A server omits it from a list that is limited by age, apparently because the stored start time is from a clock that was 1 h off |
+| Like 51128200 | P7: a slow join omits a burst that a wrong wall clock dated too early, if no replica remembers the hold and no recent burst precedes it |
 | 51062761 | P4: the last frame of a burst waits 300 ms for its end marker |
 | 41000352, 51024947 | P4, misattributed: a `cut_access` whose effect begins during a planned change; see [test-harness.md](test-harness.md) |
 | 51110727, 51114536 | P6, false: an alarm that one dispatcher acknowledged is not sent to a console that returns, because a clock step of 1 h makes it older than the backlog. Both pass with a longer backlog |

@@ -41,3 +41,4 @@ The talker and the repetitions of a burst's start keep 2 kB. No test covers an o
 
 The price is in the catch-up: its p99 on lte_trace rose from 1,881 to 2,039 ms. A window of 3 chunks gave 18 violations and 2,139 ms.
 An idle window of 36 chunks regained nothing. Live audio ranks higher.
+With server faults it was 1,889 ms before this change, and 2,109 ms with one site killed and another isolated; neither was repeated.
