@@ -223,3 +223,16 @@ Three runs cannot exclude a small regression.
 
 Seeds 1 to 10: delay_spikes missed 0.0054%; lte_trace 12.5%, 1.29 times its bound, with 979 violations; lte_with_loss 13.2%, 1.35 times, with 2,233.
 busy_stalls, seeds 1 to 3, missed 5.3% of its admitted bursts. Seeds 21 to 23 of storm_cellular, at d26d14d, had one P3 and one P4 violation.
+
+## Three one-core servers at ae2d3b0
+
+260 presses/s for 60 s, alone on a 32-core machine, alternating with 69fb68a. No press was refused for load.
+
+| | ae2d3b0 | 69fb68a, by its own checker |
+|---|---|---|
+| Missed bursts | 0.011, 0.009, 0.015% | 0.003, 0.002, 0.054% |
+| Violations of P3 | 1, 0, 1 | None |
+| Server cores | 1.56, 1.55, 1.52 | 1.59, 1.54, 1.74 |
+| Press to grant p99, ms | 171, 171, 171 | 202, 190, 228 |
+
+The median miss rate is four times the first release's, and the worst run is better than its worst. The cause was not traced.

@@ -45,6 +45,8 @@ From seeds 51000000 to 51128200, each run on the main branch of its time. A seed
 | 51110727, 51114536 | P6, false: an alarm that one dispatcher acknowledged is not sent to a console that returns, because a clock step of 1 h makes it older than the backlog. Both pass with a longer backlog |
 | 51125717 | Progress, false: a range loses its majority just after the scenario's operator found it available, and the operator does not ask again |
 | 51117379 | P5, probably false: a full disk in a joint configuration, one half of which seems to have two voters |
+| 52015217, at dae2adf | P2: a `queue_full` that nothing in the history permits. Not traced |
+| 52000831, 52001484, 52010117, 52011058, 52012419, at dae2adf | P3 or P4, not traced |
 | About 20 others | P3 or P4, not traced |
 
 ## Separate machines
