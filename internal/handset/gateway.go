@@ -17,6 +17,41 @@ type RemoteUser interface {
 	GetOutputDelay() time.Duration
 }
 
+// SilenceReporter is a RemoteUser whose link can fail while the gateway runs.
+type SilenceReporter interface {
+	// GetSilence returns the time since the user's latest message.
+	GetSilence() time.Duration
+}
+
+// postponeForSilentUser postpones a renewal or poll while the remote user is silent, and reports whether it did. The
+// request then expires like that of a handset without coverage. Each lease that the user was told of runs in full.
+func (p *press) postponeForSilentUser() bool {
+	user, isReporter := p.call.handset.remoteUser.(SilenceReporter)
+	if !isReporter || p.isEager() || user.GetSilence() <= renewalInterval {
+		return false
+	}
+	p.exchange.Start(retryInterval)
+	return true
+}
+
+// ReleaseRequest ends request at the controller, also if another handset with the same Config.Instance made it.
+// Unlike Release, it does not state where the burst ends.
+func (h *Handset) ReleaseRequest(group string, request RequestID) {
+	c, err := h.findJoinedCall(group)
+	if err != nil {
+		return
+	}
+	if open := c.getOpenPress(); open != nil && open.id == request {
+		open.end(ReasonCancelled)
+		open.startRelease()
+		return
+	}
+	h.lastResumedRequest = max(h.lastResumedRequest, request)
+	released := c.addPress(request, PriorityNormal)
+	released.isResumed = true
+	released.startRelease()
+}
+
 // SetRemoteUser makes this the handset of a gateway.
 func (h *Handset) SetRemoteUser(user RemoteUser) { h.remoteUser, h.link.IsReliable = user, true }
 
