@@ -12,6 +12,8 @@ const (
 	ProtocolVersion1 ProtocolVersion = 1
 	// ProtocolVersion2 is the first version that is announced.
 	ProtocolVersion2 ProtocolVersion = 2
+	// ProtocolVersion3 adds the messages and log commands that docs/transport.md lists.
+	ProtocolVersion3 ProtocolVersion = 3
 	// CurrentProtocolVersion is the highest version of this release.
-	CurrentProtocolVersion = ProtocolVersion2
+	CurrentProtocolVersion = ProtocolVersion3
 )

@@ -1,0 +1,27 @@
+package knownissue
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFailingCheckPasses(t *testing.T) {
+	for name, check := range map[string]func(T){
+		"assert":  func(t T) { assert.Equal(t, 1, 2) },
+		"require": func(t T) { require.Equal(t, 1, 2); panic("FailNow returned") },
+		"Fatalf":  func(t T) { t.Fatalf("got %d", 1); panic("Fatalf returned") },
+	} {
+		outer := &failureRecorder{TB: t}
+		ExpectFailure(outer, "example", check)
+		assert.False(t, outer.Failed(), name)
+	}
+}
+
+func TestAPassingCheckFails(t *testing.T) {
+	outer := &failureRecorder{TB: t}
+	ExpectFailure(outer, "example", func(t T) { require.Len(t, "ab", 2) })
+	require.Len(t, outer.getMessages(), 1)
+	assert.Contains(t, outer.getMessages()[0], "known issue example no longer fails")
+}
