@@ -29,7 +29,9 @@ type OperationRequest struct {
 	CallId uint64                 `protobuf:"fixed64,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	Method string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
 	// JSON, in the types of the HTTP API.
-	Argument      []byte `protobuf:"bytes,3,opt,name=argument,proto3" json:"argument,omitempty"`
+	Argument []byte `protobuf:"bytes,3,opt,name=argument,proto3" json:"argument,omitempty"`
+	// As in RangeRequest.
+	Deadline      int64 `protobuf:"varint,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *OperationRequest) GetArgument() []byte {
 		return x.Argument
 	}
 	return nil
+}
+
+func (x *OperationRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
 }
 
 type OperationReply struct {
@@ -150,11 +159,12 @@ var File_operation_proto protoreflect.FileDescriptor
 
 const file_operation_proto_rawDesc = "" +
 	"\n" +
-	"\x0foperation.proto\x12\bringtalk\"_\n" +
+	"\x0foperation.proto\x12\bringtalk\"{\n" +
 	"\x10OperationRequest\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1a\n" +
-	"\bargument\x18\x03 \x01(\fR\bargument\"[\n" +
+	"\bargument\x18\x03 \x01(\fR\bargument\x12\x1a\n" +
+	"\bdeadline\x18\x04 \x01(\x03R\bdeadline\"[\n" +
 	"\x0eOperationReply\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x18\n" +

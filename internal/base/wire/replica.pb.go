@@ -1172,7 +1172,9 @@ type RangeRequest struct {
 	// is_retry means that an earlier attempt was not answered.
 	IsRetry bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	// is_background marks a fetch whose cost grows with the range.
-	IsBackground  bool `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	IsBackground bool `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// deadline is when the caller gives up on a write, on its monotonic clock. 0 if the caller states none.
+	Deadline      int64 `protobuf:"varint,8,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1256,13 @@ func (x *RangeRequest) GetIsBackground() bool {
 		return x.IsBackground
 	}
 	return false
+}
+
+func (x *RangeRequest) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
 }
 
 // RangeResponse answers a RangeRequest.
@@ -1413,7 +1422,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf2\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8e\x02\n" +
 	"\fRangeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x19\n" +
@@ -1422,7 +1431,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x06module\x18\x04 \x01(\rR\x06module\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12\x19\n" +
 	"\bis_retry\x18\x06 \x01(\bR\aisRetry\x12#\n" +
-	"\ris_background\x18\a \x01(\bR\fisBackground\"\x90\x01\n" +
+	"\ris_background\x18\a \x01(\bR\fisBackground\x12\x1a\n" +
+	"\bdeadline\x18\b \x01(\x03R\bdeadline\"\x90\x01\n" +
 	"\rRangeResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +

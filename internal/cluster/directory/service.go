@@ -24,6 +24,12 @@ import (
 
 // Service is one server's part of the directory. Its changes and queries work on any server.
 type Service struct {
+	*serverState
+	origin Origin
+}
+
+// serverState is shared by a Service and the results of its WithOrigin.
+type serverState struct {
 	env      machine.Environment
 	endpoint *transport.Endpoint
 	overlay  *overlay.Overlay
@@ -55,7 +61,9 @@ type Stats struct {
 
 // New returns a Service and registers its state machine. It must be called before host.Start.
 func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Overlay, host *replica.Host) *Service {
-	s := &Service{env: env, endpoint: endpoint, overlay: ring, host: host, shards: map[wire.RangeID]*shard{}}
+	s := &Service{serverState: &serverState{
+		env: env, endpoint: endpoint, overlay: ring, host: host, shards: map[wire.RangeID]*shard{},
+	}}
 	s.outboxSender = newOutboxSender(s)
 	s.registrar = newRegistrar(s)
 	startRegistrarMonitor(s)

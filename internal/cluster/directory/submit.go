@@ -153,7 +153,7 @@ func (b *batch) submit(done func([]Outcome)) {
 func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 	part := b.parts[rangeID]
 	command := &wire.DirectoryCommand{
-		OperationId: b.service.env.Random.Uint64() | 1, Actor: b.actor, Changes: part.changes,
+		OperationId: b.service.chooseOperationID(b.actor, part.changes), Actor: b.actor, Changes: part.changes,
 		KnownRevocations: part.knownRevocations,
 	}
 	b.service.storeCommand(rangeID, command, func(result *wire.DirectoryResult, err error) {
@@ -213,7 +213,8 @@ func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {
 func (s *Service) storeCommand(
 	rangeID wire.RangeID, command *wire.DirectoryCommand, done func(*wire.DirectoryResult, error),
 ) {
-	s.host.Store(rangeID, wire.ModuleDirectory, s.encodeCommand(command), func(encoded []byte, err error) {
+	payload, isAbandoned := s.encodeCommand(command), s.origin.IsAbandoned
+	s.host.StoreUnlessAbandoned(rangeID, wire.ModuleDirectory, payload, isAbandoned, func(encoded []byte, err error) {
 		result := &wire.DirectoryResult{}
 		done(result, decodeResponse(rangeID, encoded, err, result))
 	})

@@ -3,10 +3,19 @@ package replica
 import (
 	"errors"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/network/transport"
 )
+
+var errDeadlinePassed = errors.New("replica: the request's deadline has passed")
+
+func isWrite(request *wire.RangeRequest) bool {
+	return request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE ||
+		request.Operation == wire.RangeOperation_RANGE_OPERATION_IMPORT ||
+		request.Operation == wire.RangeOperation_RANGE_OPERATION_REBUILD
+}
 
 func (h *Host) isValidRequest(request *wire.RangeRequest) bool {
 	needsModule := request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE ||
@@ -16,11 +25,10 @@ func (h *Host) isValidRequest(request *wire.RangeRequest) bool {
 }
 
 func (h *Host) serveRequest(
-	_ *transport.Session, request *wire.RangeRequest, reply func(*wire.RangeResponse, rpc.ReplyOptions),
+	session *transport.Session, request *wire.RangeRequest, reply func(*wire.RangeResponse, rpc.ReplyOptions),
 ) {
-	isWrite := request.Operation == wire.RangeOperation_RANGE_OPERATION_STORE ||
-		request.Operation == wire.RangeOperation_RANGE_OPERATION_IMPORT
-	h.executeRequest(request, func(result []byte, err error) {
+	deadline := min(rpc.ConvertDeadline(session, request.Deadline), h.env.Scheduler.Now().Add(RequestTimeout))
+	h.executeRequest(request, deadline, func(result []byte, err error) {
 		response := &wire.RangeResponse{}
 		switch {
 		case err == nil:
@@ -30,17 +38,20 @@ func (h *Host) serveRequest(
 		default:
 			response.Leader = h.findLeader(wire.RangeID(request.RangeId)).Bytes()
 		}
-		reply(response, rpc.ReplyOptions{IsCached: isWrite && err == nil})
+		reply(response, rpc.ReplyOptions{IsCached: isWrite(request) && err == nil})
 	})
 }
 
-// executeRequest calls respond exactly once.
-func (h *Host) executeRequest(request *wire.RangeRequest, respond func(result []byte, err error)) {
+// executeRequest calls respond exactly once. No write starts after deadline, because a sender that has given up
+// may since have made a later change.
+func (h *Host) executeRequest(request *wire.RangeRequest, deadline clock.Time, respond func(result []byte, err error)) {
 	rangeID := wire.RangeID(request.RangeId)
 	switch r := h.GetRange(rangeID); {
 	case !h.isValidRequest(request):
 		h.endpoint.CountDrop(transport.DropMalformed)
 		respond(nil, ErrInvalidRequest)
+	case h.env.Scheduler.Now() >= deadline:
+		respond(nil, errDeadlinePassed)
 	case request.Operation == wire.RangeOperation_RANGE_OPERATION_INSPECT:
 		respond(h.inspectReplica(rangeID), nil)
 	case request.Operation == wire.RangeOperation_RANGE_OPERATION_REBUILD:
@@ -51,16 +62,18 @@ func (h *Host) executeRequest(request *wire.RangeRequest, respond func(result []
 		if request.IsRetry {
 			r.SuspectLeader()
 		}
-		r.executeLeaderRequest(request, respond)
+		r.executeLeaderRequest(request, deadline, respond)
 	}
 }
 
-func (r *Range) executeLeaderRequest(request *wire.RangeRequest, respond func(result []byte, err error)) {
+func (r *Range) executeLeaderRequest(
+	request *wire.RangeRequest, deadline clock.Time, respond func(result []byte, err error),
+) {
 	switch request.Operation {
 	case wire.RangeOperation_RANGE_OPERATION_STORE:
-		r.proposeRequest(wire.Module(request.Module), request.Payload, respond)
+		r.proposeRequest(wire.Module(request.Module), request.Payload, deadline, respond)
 	case wire.RangeOperation_RANGE_OPERATION_IMPORT:
-		r.proposeRequest(importModule, request.Payload, respond)
+		r.proposeRequest(importModule, request.Payload, deadline, respond)
 	case wire.RangeOperation_RANGE_OPERATION_FETCH:
 		query := func() []byte { return r.findStateMachine(request.Module).Query(request.Payload) }
 		r.readLinearizably(query, request.IsBackground, respond)
@@ -89,7 +102,9 @@ func (r *Range) readLinearizably(readState func() []byte, isBackground bool, res
 }
 
 // proposeRequest proposes a command, in the background if it is large.
-func (r *Range) proposeRequest(module wire.Module, command []byte, respond func(result []byte, err error)) {
+func (r *Range) proposeRequest(
+	module wire.Module, command []byte, deadline clock.Time, respond func(result []byte, err error),
+) {
 	queue, scheduler := r.host.background, r.host.env.Scheduler
 	if len(command) < minBulkBytes || !r.IsLeader() {
 		r.Propose(module, command, respond)
@@ -103,11 +118,9 @@ func (r *Range) proposeRequest(module wire.Module, command []byte, respond func(
 		queue.release(len(command))
 		respond(result, err)
 	}
-	receivedAt := scheduler.Now()
 	queue.add(backgroundJob{byteCount: len(command), run: func() {
-		// A sender that has given up may since have made a later change.
-		if scheduler.Since(receivedAt) >= RequestTimeout {
-			finish(nil, ErrOverloaded)
+		if scheduler.Now() >= deadline {
+			finish(nil, errDeadlinePassed)
 		} else {
 			r.Propose(module, command, finish)
 		}

@@ -22,9 +22,21 @@ type rangeCall = rpc.Call[*wire.RangeRequest, *wire.RangeResponse]
 
 // Store applies a command to a range from any server, and calls done with the result of Apply. It
 // follows redirects and retries for RequestTimeout. A retry under a new leader can apply the command
-// again, so it must be idempotent.
+// again, so it must be idempotent. After an error, the command cannot follow one that is stored later.
 func (h *Host) Store(rangeID wire.RangeID, module wire.Module, command []byte, done func(result []byte, err error)) {
-	h.callLeader(newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_STORE, module, command), RequestTimeout, done)
+	h.StoreUnlessAbandoned(rangeID, module, command, nil, done)
+}
+
+// StoreUnlessAbandoned is Store, but sends nothing more once isAbandoned, which may be nil, returns true.
+func (h *Host) StoreUnlessAbandoned(
+	rangeID wire.RangeID, module wire.Module, command []byte, isAbandoned func() bool, done func([]byte, error),
+) {
+	if isAbandoned != nil && isAbandoned() {
+		h.deferCall(func() { done(nil, errDeadlinePassed) })
+		return
+	}
+	request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_STORE, module, command)
+	h.startCall(wire.ID{}, rangeCall{Request: request, Timeout: RequestTimeout, IsAbandoned: isAbandoned}, done)
 }
 
 // Fetch runs a linearizable Query on a range from any server. It retries like Store.
@@ -56,12 +68,17 @@ func (h *Host) callLeader(request *wire.RangeRequest, timeout time.Duration, don
 // callServer sends request to server, or to the range's leader if server is zero. It retries until timeout
 // even if the server seems to be down.
 func (h *Host) callServer(server wire.ID, request *wire.RangeRequest, timeout time.Duration, done func([]byte, error)) {
-	if !h.isValidRequest(request) {
+	h.startCall(server, rangeCall{Request: request, Timeout: timeout}, done)
+}
+
+func (h *Host) startCall(server wire.ID, call rangeCall, done func([]byte, error)) {
+	if !h.isValidRequest(call.Request) {
 		h.deferCall(func() { done(nil, ErrInvalidRequest) })
 		return
 	}
-	call := rangeCall{
-		Router: &router{host: h, request: request, fixedServer: server}, Request: request, Timeout: timeout,
+	call.Router = &router{host: h, request: call.Request, fixedServer: server}
+	if isWrite(call.Request) {
+		call.Deadline = &call.Request.Deadline
 	}
 	h.calls.Start(call, func(response *wire.RangeResponse, err error) {
 		switch {

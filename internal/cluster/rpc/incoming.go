@@ -3,6 +3,7 @@ package rpc
 import (
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
@@ -19,6 +20,16 @@ type ReplyOptions struct {
 	IsDeferrable bool
 	// IsCached answers a retransmitted request with the same response, while that is in a bounded cache.
 	IsCached bool
+}
+
+// ConvertDeadline returns the earliest local time at which the peer's clock may reach a Call.Deadline, or
+// clock.Never if deadline is zero.
+func ConvertDeadline(session *transport.Session, deadline int64) clock.Time {
+	if deadline == 0 {
+		return clock.Never
+	}
+	local, uncertainty := session.ConvertPeerTime(clock.Time(deadline))
+	return local.Add(-uncertainty)
 }
 
 type incomingKey struct {

@@ -31,6 +31,11 @@ type Call[Request, Response proto.Message] struct {
 	Timeout time.Duration
 	// ServiceTime is how long a healthy callee may take. It delays the first retransmission.
 	ServiceTime time.Duration
+	// Deadline, if not nil, is the field of Request that receives the end of the timeout. The call does not fail
+	// earlier, so a callee that observes ConvertDeadline never executes a request whose call has failed.
+	Deadline *int64
+	// IsAbandoned, if not nil, ends the retransmissions once it returns true.
+	IsAbandoned func() bool
 }
 
 // Router selects the destinations of a call that more than one server can answer.
@@ -66,6 +71,9 @@ func (t *Table[Request, Response]) Start(call Call[Request, Response], done func
 	c := &outgoingCall[Request, Response]{Call: call, done: done, attemptTimeout: minAttemptTimeout}
 	c.transmissionTime = estimateTransmissionTime(proto.Size(call.Request))
 	c.deadline = t.scheduler.Now().Add(call.Timeout + 2*c.transmissionTime)
+	if call.Deadline != nil {
+		*call.Deadline = int64(c.deadline)
+	}
 	c.timer = t.scheduler.NewTimer(func() { t.retryCall(c) })
 	t.outgoing[t.lastCallID] = c
 	t.transmitCall(c, call.ServiceTime)
@@ -81,7 +89,8 @@ func (t *Table[Request, Response]) transmitCall(c *outgoingCall[Request, Respons
 }
 
 func (t *Table[Request, Response]) retryCall(c *outgoingCall[Request, Response]) {
-	if t.scheduler.Now() >= c.deadline || c.Router == nil && !t.ring.IsAlive(c.Server) {
+	failsEarly := c.Router == nil && c.Deadline == nil && !t.ring.IsAlive(c.Server)
+	if t.scheduler.Now() >= c.deadline || failsEarly || c.IsAbandoned != nil && c.IsAbandoned() {
 		var none Response
 		t.finishCall(c, none, ErrNoResponse)
 		return

@@ -1,6 +1,7 @@
 // Package rpc carries requests and responses between servers. A caller retransmits until it has a response,
 // and the callee does not execute a request again while it is in progress. A retransmission that arrives
-// later can execute again, so requests must be idempotent.
+// later can execute again, so requests must be idempotent. A request that could undo a later one also needs
+// Call.Deadline.
 //
 // The package is deterministic and not safe for concurrent use.
 package rpc

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,6 +35,9 @@ const (
 	// fails. A single one may be on the minority side of a partition.
 	maxUnavailableResponses = 2
 )
+
+// OperationIDHeader has the same random value in all attempts of one Call.
+const OperationIDHeader = "Ringtalk-Operation-Id"
 
 var defaultHTTPClient = &http.Client{Transport: NewTransport()}
 
@@ -89,11 +93,12 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 		}
 	}
 	var failures []error
+	operationID := rand.Text()
 	firstIndex, unavailableCount := int(c.preferredIndex.Load()), 0
 	for offset := range c.config.URLs {
 		index := (firstIndex + offset) % len(c.config.URLs)
-		err := c.callServer(ctx, method, c.config.URLs[index], path, body, output)
-		if err == nil || IsRefusal(err) {
+		err := c.callServer(ctx, method, c.config.URLs[index], path, operationID, body, output)
+		if err == nil || IsRefusal(err) && GetStatus(err) != http.StatusTooManyRequests {
 			return err
 		}
 		c.preferredIndex.Store(int64(index + 1))
@@ -108,12 +113,15 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 	return errors.Join(failures...)
 }
 
-func (c *Caller) callServer(ctx context.Context, method, baseURL, path string, body []byte, output any) error {
+func (c *Caller) callServer(
+	ctx context.Context, method, baseURL, path, operationID string, body []byte, output any,
+) error {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(baseURL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(OperationIDHeader, operationID)
 	if c.config.Credentials != nil {
 		token := signToken(c.config.Credentials,
 			time.Now().Add(requestTokenLifetime), digestRequest(method, path, body))

@@ -102,7 +102,7 @@ func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) 
 				"operator %q cannot revoke, delete or demote itself, or set its own expiry; another operator can", change.Name)
 		}
 	}
-	return applyChanges(r, h.config.Directory.ChangeHandsets, changes)
+	return applyChanges(r, r.getDirectory().ChangeHandsets, changes)
 }
 
 func (h *Handler) listDisplayNames(r *request) (any, error) {

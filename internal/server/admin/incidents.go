@@ -21,12 +21,12 @@ const (
 func (h *Handler) addIncidentRoutes() {
 	const incidentPath, role = incidentsPath + "/{name}", identity.RoleDispatcher
 	h.routeWrite("POST "+incidentsPath, role, withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
-		return h.changeIncident(r, spec, h.config.Directory.OpenIncident)
+		return h.changeIncident(r, spec, r.getDirectory().OpenIncident)
 	}))
 	h.routeWrite("POST "+incidentPath+"/members", role,
 		withBody(func(r *request, spec directory.IncidentSpec) (any, error) {
 			spec.Name = r.PathValue("name")
-			return h.changeIncident(r, spec, h.config.Directory.ExtendIncident)
+			return h.changeIncident(r, spec, r.getDirectory().ExtendIncident)
 		}))
 	h.route("GET "+incidentsPath, role, func(r *request) (any, error) {
 		return awaitValue(r, h.config.Directory.ListIncidents)
@@ -34,7 +34,7 @@ func (h *Handler) addIncidentRoutes() {
 	h.route("GET "+incidentPath, role, func(r *request) (any, error) { return h.fetchIncident(r, r.PathValue("name")) })
 	h.routeWrite("DELETE "+incidentPath, role, func(r *request) (any, error) {
 		return noContent{}, awaitError(r, func(done func(error)) {
-			h.config.Directory.CloseIncident(r.caller.Name, r.PathValue("name"), done)
+			r.getDirectory().CloseIncident(r.caller.Name, r.PathValue("name"), done)
 		})
 	})
 }

@@ -51,7 +51,7 @@ func (h *Handler) changeGroups(r *request, changes []directory.GroupChange) ([]C
 			results = append(results, newChangeResult(directory.Outcome{Err: h.applyLargeChange(r, batch[0])}))
 			continue
 		}
-		batchResults, err := applyChanges(r, h.config.Directory.ChangeGroups, batch)
+		batchResults, err := applyChanges(r, r.getDirectory().ChangeGroups, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -74,7 +74,7 @@ func (h *Handler) applyLargeChange(r *request, change directory.GroupChange) err
 		return err
 	}
 	for index, part := range parts {
-		_, err := takeResult(applyChanges(r, h.config.Directory.ChangeGroups, []directory.GroupChange{part}))
+		_, err := takeResult(applyChanges(r, r.getDirectory().ChangeGroups, []directory.GroupChange{part}))
 		if err != nil && index > 0 {
 			return httpapi.NewError(http.StatusServiceUnavailable,
 				"group %q has only %d of the %d parts of the change; repeat it, with mode merge instead of create: %v", change.Name, index, len(parts), err)

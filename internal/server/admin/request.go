@@ -105,6 +105,17 @@ func parseParameter[T any](r *request, name string, parse func(string) (T, error
 	return value, nil
 }
 
+// getDirectory returns the directory for the changes of this request.
+func (r *request) getDirectory() *directory.Service {
+	ctx := r.Context()
+	deadline, _ := ctx.Deadline()
+	return r.handler.config.Directory.WithOrigin(directory.Origin{
+		OperationID: r.Header.Get(httpapi.OperationIDHeader),
+		// After a pause of the process, the event loop may run before the context's timer.
+		IsAbandoned: func() bool { return ctx.Err() != nil || time.Now().After(deadline) },
+	})
+}
+
 // await runs start on the event loop and waits until it has called done, or the request has ended.
 func await[T any](r *request, start func(done func(T, error))) (value T, err error) {
 	type result struct {

@@ -73,6 +73,9 @@ func (m method[Argument, Result]) call(s *Service, server wire.ID, argument Argu
 		Server: server, Request: &wire.OperationRequest{Method: string(m), Argument: encoded},
 		Timeout: callTimeout, ServiceTime: callServiceTime,
 	}
+	if isOrderSensitive(call.Request) {
+		call.Deadline = &call.Request.Deadline
+	}
 	s.calls.Start(call, func(reply *wire.OperationReply, err error) {
 		switch {
 		case errors.Is(err, rpc.ErrNoResponse):
@@ -102,6 +105,11 @@ func (m method[Argument, Result]) callAll(
 	}, func() { done(results) })
 }
 
+// isOrderSensitive reports whether a late or repeated execution of request could undo a later one.
+func isOrderSensitive(request *wire.OperationRequest) bool {
+	return request.Method == string(drainMethod)
+}
+
 func (s *Service) serveRequest(
 	session *transport.Session, request *wire.OperationRequest, reply func(*wire.OperationReply, rpc.ReplyOptions),
 ) {
@@ -113,7 +121,11 @@ func (s *Service) serveRequest(
 		if err != nil {
 			encoded.Refusal = err.Error()
 		}
-		reply(encoded, rpc.ReplyOptions{})
+		reply(encoded, rpc.ReplyOptions{IsCached: isOrderSensitive(request)})
+	}
+	if s.env.Scheduler.Now() >= rpc.ConvertDeadline(session, request.Deadline) {
+		encodeReply(nil, fmt.Errorf("the request for method %q arrived after its deadline", request.Method))
+		return
 	}
 	if handle := s.handlers[request.Method]; handle != nil {
 		handle(session.Peer(), request.Argument, encodeReply)

@@ -1,0 +1,10 @@
+# core-7 = access-7: a change that got 503 undid a later one
+
+- **Found by** two independent testers (models), in the core and in access control.
+- **Symptom:** after a partition of 5 to 10 s, a removed member was back.
+- **Cause:** the transport retransmitted a fragmented request after its call had failed, and the leader knew no deadline.
+- **Fix:** stores, imports, rebuilds and drains carry the caller's deadline, and the callee checks its earliest possible local time.
+  A server stops sending a change whose HTTP request has ended. A client's attempts share an operation ID, so a range applies one.
+- **Test:** `TestCommandIsNotAppliedAfterItsCallHasFailed` failed on the old code. It covers only the deadline of a store.
+- **Cost:** one field per write. A drain of an unreachable server fails after 2 s instead of at the failure verdict.
+- **Rejected:** withdrawing the fragments, which misses a paused leader and a delayed datagram.
