@@ -112,6 +112,14 @@ func CountQueuedEmergencies(state *wire.FloorState) (count int) {
 	return count
 }
 
+// CountOtherQueued returns the length of the queue of state, which may be nil, without the entry that request replaces.
+func CountOtherQueued(state *wire.FloorState, request *wire.FloorEntry) int {
+	if _, status := findLatestRequest(state, request); status.Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED {
+		return len(state.Queue) - 1
+	}
+	return len(state.GetQueue())
+}
+
 // isQueueFull reports whether a request of the given priority does not fit. Stored commands depend
 // on the doubled limit of an emergency.
 func isQueueFull(queueLength int, priority uint32, queueLimit int) bool {

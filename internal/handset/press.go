@@ -62,6 +62,8 @@ type press struct {
 	firstSequence uint32
 	leaseEnd      clock.Time
 	maxBurstEnd   clock.Time
+	// lateGrantAt is when a grant first arrived with less than minInitialLease, or zero.
+	lateGrantAt clock.Time
 	// wasForgotten marks a press that was created again only to end it, and may have held the floor.
 	wasForgotten bool
 	// isResumed marks the press of a user behind a gateway; see Handset.Resume.
@@ -266,13 +268,31 @@ func (p *press) handleQueued(position int) {
 	}
 }
 
+// handleLateGrant requests a new grant. If that one is late too, the link is too slow for a hold, and the press
+// ends so that the next request need not wait for the lease.
+func (p *press) handleLateGrant(now, nonce clock.Time) {
+	switch {
+	case p.lateGrantAt == 0:
+		p.lateGrantAt = now
+		p.exchange.Start(0)
+	case nonce >= p.lateGrantAt && slices.Contains(p.nonces, nonce):
+		p.end(ReasonLeaseExpired)
+	case now >= p.overdueAt || p.exchange.AttemptCount() == 0:
+		p.exchange.Start(0) // A poll that is not overdue shows the controller that its answers arrive.
+	}
+}
+
 func (p *press) handleGrant(status *wire.FloorStatus) {
 	now, nonce := p.call.getTime(), clock.Time(status.Nonce)
 	leaseEnd := nonce.Add(floor.LeaseDuration)
 	if !p.isOpen() || leaseEnd <= p.leaseEnd {
 		return
 	}
-	if !slices.Contains(p.nonces, nonce) || p.phase != phaseHolding && leaseEnd.Sub(now) < minInitialLease {
+	if p.phase != phaseHolding && leaseEnd.Sub(now) < minInitialLease {
+		p.handleLateGrant(now, nonce)
+		return
+	}
+	if !slices.Contains(p.nonces, nonce) {
 		if p.exchange.AttemptCount() == 0 {
 			p.exchange.Start(0)
 		}

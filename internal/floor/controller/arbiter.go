@@ -44,6 +44,8 @@ type arbiter struct {
 type leaderState struct {
 	contacts  map[requester]*contact
 	renewedAt clock.Time
+	// holdConfirmedAt is the time of the latest renewal by a handset that had received its grant.
+	holdConfirmedAt clock.Time
 	// endingToken is a hold whose end has been proposed. It is never renewed again, and has no
 	// frame later than endingAt.
 	endingToken uint64
@@ -54,7 +56,9 @@ type leaderState struct {
 	// nextProposalAt is clock.Never while a proposal of the arbiter's own is in progress.
 	nextProposalAt                           clock.Time
 	pendingQueueCount, pendingEmergencyCount int
-	notice                                   notice
+	// pendingGrantCount counts the proposals among those that also grant the floor, of which one succeeds.
+	pendingGrantCount int
+	notice            notice
 	// imminentToken is one more than the latest token at the last report of an imminent grant.
 	imminentToken uint64
 	// ticket is that of the burst with ticketToken.

@@ -17,6 +17,8 @@ const (
 	// revocationGrace is how long the frames of a revoked holder are still forwarded. It covers a
 	// lost notice and the holder's next renewal.
 	revocationGrace = time.Second
+	// maxOverduePollCount is how many overdue polls a queued handset sends in about one lease.
+	maxOverduePollCount = 10
 )
 
 // notice is the grant or revocation that the leader is pushing to the holder.
@@ -73,9 +75,13 @@ func (a *arbiter) renewLease(request transmission) {
 	if !a.isRenewable(request) || a.isAnsweredByNotice(request) {
 		return
 	}
+	if !request.Holding && a.isOfferClosed(request) {
+		a.startGrantNotice(a.notice.request) // Its lease is covered by renewedAt.
+		return
+	}
 	a.renewedAt = a.getTime()
 	if request.Holding {
-		a.notice.remainingCount = 0
+		a.notice.remainingCount, a.holdConfirmedAt = 0, a.renewedAt
 	}
 	confirmLeadership := a.floors.replica.ConfirmLeadership
 	if request.Holding && !request.Overdue {
@@ -89,6 +95,17 @@ func (a *arbiter) renewLease(request transmission) {
 			a.startGrantNotice(request)
 		}
 	})
+}
+
+// isOfferClosed reports whether a grantee that does not hold the floor gets no further lease, because it has had
+// one lease to take its grant, or has received no answer for that long. spec/grant.pml is the model.
+func (a *arbiter) isOfferClosed(request transmission) bool {
+	if a.notice.token != a.heldToken {
+		return false
+	}
+	sender := a.contacts[getRequester(request.Entry)]
+	return a.getTime().Sub(max(a.grantedAt, a.floors.leaderSince, a.holdConfirmedAt)) > floor.LeaseDuration ||
+		sender != nil && sender.overduePollCount >= maxOverduePollCount
 }
 
 // isAnsweredByNotice reports whether request is an eager copy of one whose grant is still being pushed.

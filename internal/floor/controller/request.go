@@ -22,6 +22,8 @@ const (
 type contact struct {
 	latest     transmission
 	receivedAt clock.Time
+	// overduePollCount counts the consecutive transmissions that say that no answer has arrived.
+	overduePollCount int
 	// isProposing suppresses duplicate log entries for retransmissions.
 	isProposing bool
 }
@@ -146,6 +148,11 @@ func (a *arbiter) recordContact(request transmission) *contact {
 		a.contacts[key] = sender
 	}
 	if request.Entry.Request >= sender.latest.Entry.Request {
+		if !request.Overdue || !request.Acknowledged {
+			sender.overduePollCount = 0
+		} else if request.Nonce > sender.latest.Nonce {
+			sender.overduePollCount++
+		}
 		sender.latest, sender.receivedAt = request, a.getTime()
 	}
 	return sender
@@ -195,7 +202,11 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	requestedPriority := request.Entry.Priority
 	request.Entry.Priority = min(max(request.Entry.Priority, 1), allowed.maxPriority)
 	// Counting the proposals in progress keeps a flood of presses out of the log.
-	isFull, emergencyCount := len(state.GetQueue())+a.pendingQueueCount >= allowed.queueLimit, 0
+	waitingCount := floor.CountOtherQueued(state, request.Entry) + a.pendingQueueCount
+	if a.pendingGrantCount > 0 && !state.GetHeld() {
+		waitingCount--
+	}
+	isFull, emergencyCount, grantCount := waitingCount >= allowed.queueLimit, 0, 0
 	if request.Entry.Priority >= floor.EmergencyPriority {
 		// Only other emergencies can fill the queue for an emergency, whose alarm handleRequest has raised.
 		isFull, emergencyCount = floor.CountQueuedEmergencies(state)+a.pendingEmergencyCount >= maxQueuedEmergencies, 1
@@ -211,21 +222,19 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 		QueueLimit: uint32(allowed.queueLimit), Token: state.GetToken(),
 	}
 	if !state.GetHeld() && a.getTime() >= a.getEarliestHold().Add(-grantLeadTime) {
-		command.Operation = wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT
+		command.Operation, grantCount = wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT, 1
 	}
-	isGrantedAtOnce := command.Operation == wire.FloorCommand_OPERATION_ENQUEUE_AND_GRANT
-	if !a.tryAdmitPress(request, requestedPriority, isGrantedAtOnce) {
+	if !a.tryAdmitPress(request, requestedPriority, grantCount > 0) {
 		return
-	}
-	if emergencyCount > 0 {
-		a.announcePreemption()
 	}
 	sender.isProposing = true
 	a.pendingQueueCount++
+	a.pendingGrantCount += grantCount
 	a.pendingEmergencyCount += emergencyCount
 	a.floors.propose(command, func(isCommitted bool) {
 		sender.isProposing = false
 		a.pendingQueueCount--
+		a.pendingGrantCount -= grantCount
 		a.pendingEmergencyCount -= emergencyCount
 		a.timer.ResetAfter(0)
 		if !isCommitted {

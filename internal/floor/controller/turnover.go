@@ -77,18 +77,3 @@ func (s *Service) shortenTurnover(group wire.ID, session *transport.Session, req
 	saving := lifetime - silence - remainingTime - clock.MaxDrift(remainingTime)
 	request.SilenceMs += min(uint32(max(saving, 0).Milliseconds()), request.MaxSavingMs)
 }
-
-// announcePreemption tells the holder to stop while the emergency's request is still being committed.
-// Ending a hold early is always safe.
-func (a *arbiter) announcePreemption() {
-	state := a.getState()
-	if !state.GetHeld() || state.Grantee.Priority >= floor.EmergencyPriority {
-		return
-	}
-	holder := a.contacts[getRequester(state.Grantee)]
-	if holder != nil && holder.latest.Entry.Request == state.Grantee.Request {
-		a.floors.sendStatus(holder.latest, floor.Status{
-			Phase: wire.FloorPhase_FLOOR_PHASE_REVOKED, Reason: wire.Reason_REASON_PREEMPTED, Token: state.Token,
-		})
-	}
-}

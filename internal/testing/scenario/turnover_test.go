@@ -25,7 +25,8 @@ func TestTurnoverWaitsOnlyUntilTheForwardedFramesExpire(t *testing.T) {
 	require.Less(t, f.requireEveryFrame().ReleaseToGrant.P50, 480.0)
 }
 
-func TestPreemptionDoesNotWaitForTheCommit(t *testing.T) {
+func TestPreemptionWaitsForOnlyOneCommit(t *testing.T) {
+	const commitRoundTripMs = 30
 	f := startSmallGroup(t)
 	for index := range 12 {
 		f.startTalking(f.members[index%len(f.members)])
@@ -34,7 +35,7 @@ func TestPreemptionDoesNotWaitForTheCommit(t *testing.T) {
 		f.requireWithin(2*time.Second, f.members[(index+1)%len(f.members)].PressButton(f.group, config).IsEnded)
 		f.RunFor(time.Second)
 	}
-	require.Less(t, f.requireEveryFrame().EmergencyToGrant.P50, 590.0)
+	require.Less(t, f.requireEveryFrame().EmergencyToGrant.P50, 590.0+commitRoundTripMs)
 }
 
 func TestReplicaCrashAtTheReleaseLosesNoFrame(t *testing.T) {
