@@ -37,7 +37,7 @@ const (
 
 // sendRequest makes one attempt of the press's exchange.
 func (p *press) sendRequest() {
-	if !p.checkDeadlines() {
+	if !p.checkDeadlines() || p.postponeForSilentUser() {
 		return
 	}
 	now := p.call.getTime()

@@ -142,6 +142,8 @@ func (p *press) checkHold() bool {
 	case p.phase != phaseHolding:
 	case now >= p.leaseEnd:
 		p.end(ReasonLeaseExpired)
+	case now >= p.maxBurstEnd && p.isResumed && !p.isEndReported:
+		p.stopRemoteUser(ReasonMaxBurst)
 	case now >= p.maxBurstEnd:
 		p.end(ReasonMaxBurst)
 	}
@@ -152,8 +154,8 @@ func (p *press) checkHold() bool {
 func (p *press) end(reason Reason) {
 	switch {
 	case p.phase == phaseHolding:
-		// A resumed burst may continue on another gateway unless its user ends it.
-		endsBurst := !p.isResumed || reason != ReasonOffline && reason != ReasonLeaseExpired
+		// Only its user's release ends a resumed burst, because the user may have frames that this handset lacks.
+		endsBurst := !p.isResumed || reason == ReasonReleased
 		frameCount := p.call.sender.finish(endsBurst)
 		if endsBurst && reason != ReasonReleased {
 			p.call.handset.recordings.MarkTruncated(p.call.group)
@@ -230,8 +232,12 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 // stopRemoteUser reports the end of a resumed hold. Its burst ends with Handset.Release, because the user
 // talks until the event reaches it.
 func (p *press) stopRemoteUser(reason Reason) {
+	if p.isEndReported {
+		return
+	}
+	p.call.handset.recordings.MarkTruncated(p.call.group)
 	p.emitEvent(Event{Type: EventFloorEnded, Reason: reason, FrameCount: p.call.sender.finish(false)})
-	p.isEndReported, p.maxBurstEnd = true, min(p.maxBurstEnd, p.call.getTime().Add(resumedEndTimeout))
+	p.isEndReported, p.maxBurstEnd = true, p.call.getTime().Add(resumedEndTimeout)
 	p.timer.ResetIfEarlier(p.maxBurstEnd)
 }
 
