@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"ringtalk/internal/handset"
+)
 
 // This file has the methods for a gateway, which runs a handset on behalf of a remote user.
 
@@ -9,7 +13,8 @@ import "time"
 // token, and continues the burst at nextSequence. It joins group for the press if necessary.
 //
 // Only Release ends such a request at the controller, also after EventRefused or EventFloorEnded,
-// because only the user knows when it has stopped talking.
+// because only the user knows when it has stopped talking. For the same reason, the recording is complete only
+// after Release or UploadBurst: call the latter if no EventBurstStored follows a hold that ended before Release.
 func (h *Handset) Resume(group string, request RequestID, priority Priority, nextSequence uint32) error {
 	return h.callInline(func() error {
 		err := h.scanner.joinGroup(group, false)
@@ -27,6 +32,11 @@ func (h *Handset) Abandon(group string) {
 		h.inline.Abandon(group)
 		h.scanner.setPressOpen(group, false)
 	})
+}
+
+// ReleaseRequest ends a request that the user has made through any gateway, without completing its recording.
+func (h *InlineHandset) ReleaseRequest(group string, request RequestID) {
+	h.core.ReleaseRequest(group, handset.RequestID(request))
 }
 
 // SetCredentials replaces the credentials with newer ones of the same handset, such as its user's
@@ -78,6 +88,9 @@ func (h *InlineHandset) setReception(reception Reception) {
 
 // FrameSink receives frames on the loop's goroutine, without a queue or a copy. Its methods must not block or
 // use the handset.
+//
+// If the sink also has the method GetSilence() time.Duration, which returns the time since the user's latest message,
+// the handset renews a hold or a queued request only while that is at most 700 ms.
 type FrameSink interface {
 	// ExpectBurst says that the floor of group is about to be granted.
 	ExpectBurst(group string)

@@ -121,3 +121,59 @@ test("a press after a reload joins the open alarm, and no double tap withdraws i
   await sender.clickAndConfirm("Withdraw");
   await expect.poll(listAlarms).toMatchObject([{ sequence: 2, is_withdrawn: true }]);
 });
+
+test("an alarm that moves under the pointer cannot be acknowledged at once", async () => {
+  const [dispatcher, sender] = await Promise.all([
+    fixture.signIn("Dispatch 8", { role: "dispatcher" }),
+    fixture.signIn("Truck 8"),
+  ]);
+  await dispatcher.page.setViewportSize({ width: 1366, height: 768 });
+  await sender.raiseStoredAlarms("Truck 8", ["A", "B", "C", "D", "E"]);
+  await dispatcher.waitForText(".alarms", "5 open alarms");
+  await expect.poll(() => dispatcher.page.locator(".alarm-row button:disabled").count()).toBe(0);
+  // The page records each row that is active just after a move, so the result does not depend on the test's timing.
+  const movedRows = await dispatcher.page.evaluateHandle(() => {
+    const positions = new Map<Element, number>();
+    const isActiveAfterMove: boolean[] = [];
+    const measureRows = () => {
+      for (const row of document.querySelectorAll(".alarm-row")) {
+        const { top } = row.getBoundingClientRect();
+        if (Math.abs(top - (positions.get(row) ?? top)) > 10)
+          isActiveAfterMove.push(row.querySelector("button:enabled") !== null);
+        positions.set(row, top);
+      }
+      requestAnimationFrame(measureRows);
+    };
+    measureRows();
+    return isActiveAfterMove;
+  });
+  for (const openCount of [4, 3, 2]) {
+    await dispatcher.page.getByRole("button", { name: "Acknowledge" }).last().click();
+    await dispatcher.waitForText(".alarms", `${openCount} open alarms`);
+  }
+  await expect.poll(() => movedRows.jsonValue()).toContain(false);
+  expect(await movedRows.jsonValue()).not.toContain(true);
+});
+
+test("both sides learn of a withdrawal that follows the acknowledgement, and it affects one alarm", async () => {
+  const [dispatcher, sender] = await Promise.all([
+    fixture.signIn("Dispatch 9", { role: "dispatcher" }),
+    fixture.signIn("Truck 9"),
+  ]);
+  await sender.page.setViewportSize({ width: 390, height: 720 });
+  await sender.raiseStoredAlarms("Truck 9", ["East", "West"]);
+  await dispatcher.waitForText(".alarms", "2 open alarms");
+  await sender.waitUntilReady();
+  await sender.waitForText(".notice", "Alarm shown on a console");
+  await sender.setCoverage(false);
+  await sender.waitForText(".connection", "Offline");
+  await dispatcher.page.locator(".alarm-row:has-text('West')").getByText("Acknowledge").click();
+  await dispatcher.waitForText(".alarms", "1 open alarm");
+  await sender.clickAndConfirm("Withdraw");
+  await sender.waitForText(".notice", "Withdrawal not sent yet. Still trying…Raised in West");
+  await sender.page.setViewportSize({ width: 390, height: 844 });
+  await sender.setCoverage(true);
+  await sender.waitForText(".notice.danger", "without your withdrawal. Help may be coming");
+  await dispatcher.waitForText(".notice", "Truck 9 has withdrawn the alarm that Dispatch 9 acknowledged");
+  expect(await listAlarms()).toEqual([expect.not.objectContaining({ is_withdrawn: true })]);
+});

@@ -17,6 +17,10 @@ export class User {
     await this.page.evaluate(() => window.resetProbe());
   }
 
+  async setCoverage(hasCoverage: boolean): Promise<void> {
+    await this.page.evaluate((value) => window.setCoverage(value), hasCoverage);
+  }
+
   async waitForText(selector: string, text: string): Promise<void> {
     await expect
       .poll(async () => (await this.page.locator(selector).allTextContents()).join())

@@ -31,6 +31,8 @@ type page struct {
 	// version and isConsole are set by the hello.
 	isConsole bool
 	version   int
+	// receivedAt is the client.Time of the page's latest message.
+	receivedAt atomic.Int64
 	// linkDelay is the time.Duration that getLinkDelay returns.
 	linkDelay  atomic.Int64
 	isProbing  atomic.Bool
@@ -84,6 +86,7 @@ func (p *page) receiveMessage(ctx context.Context, session *session) error {
 	if err != nil {
 		return err
 	}
+	p.receivedAt.Store(int64(client.Now()))
 	if messageType == websocket.MessageBinary {
 		return session.receiveFrame(content)
 	}

@@ -73,7 +73,7 @@ type selectionFields struct {
 	Revision int `json:"revision"`
 }
 
-// pressFields belong to "press". "release" and "abandon" set only Group.
+// pressFields belong to "press". "release" and "abandon" set Group, and a repeated "release" also Request.
 type pressFields struct {
 	Group        string           `json:"group"`
 	Request      client.RequestID `json:"request"`

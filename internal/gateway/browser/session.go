@@ -145,7 +145,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	case "press":
 		s.openPress(message.pressFields)
 	case "release":
-		s.closePress(message.Group, s.handset.Release)
+		s.releasePress(message.pressFields)
 	case "abandon":
 		s.closePress(message.Group, s.handset.Abandon)
 	case "delegation":

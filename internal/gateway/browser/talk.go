@@ -22,6 +22,7 @@ const (
 // a move of the hold, the frames that precede the grant are forwarded at once, and wait here for the recording.
 // It belongs to the loop's goroutine.
 type pressInput struct {
+	request client.RequestID
 	// token is zero until the grant.
 	token         uint64
 	waitingFrames []Frame
@@ -35,12 +36,17 @@ func (s *session) setLinkDelay(delayMillis float64) {
 
 func (p *page) getLinkDelay() time.Duration { return time.Duration(p.linkDelay.Load()) }
 
+// GetSilence keeps the handset from renewing the press of a page that has stopped sending its ping every 500 ms.
+func (a *audioOutput) GetSilence() time.Duration {
+	return client.Now().Sub(client.Time(a.page.receivedAt.Load()))
+}
+
 // openPress uses Resume for new presses too. The page numbers them, so it can move a press even if
 // this gateway fails before it answers.
 func (s *session) openPress(press pressFields) {
 	s.handset.Post(func(inline *client.InlineHandset) {
 		inline.Abandon(press.Group)
-		s.pressInputs[press.Group] = &pressInput{}
+		s.pressInputs[press.Group] = &pressInput{request: press.Request}
 	})
 	if err := s.handset.Resume(press.Group, press.Request, press.Priority, press.NextSequence); err != nil {
 		s.handset.Post(func(*client.InlineHandset) { delete(s.pressInputs, press.Group) })
@@ -48,6 +54,21 @@ func (s *session) openPress(press pressFields) {
 			Type: client.EventRefused, Group: press.Group, Request: press.Request, Reason: client.ReasonOffline,
 		})
 	}
+}
+
+// releasePress ends the page's press. If release names the request, the page made it through another gateway.
+func (s *session) releasePress(release pressFields) {
+	if release.Request != 0 {
+		s.handset.Post(func(inline *client.InlineHandset) { inline.ReleaseRequest(release.Group, release.Request) })
+		return
+	}
+	s.handset.Post(func(inline *client.InlineHandset) {
+		// The handset lacks the waiting frames, so its frame count is not that of the burst.
+		if input := s.pressInputs[release.Group]; input != nil && len(input.waitingFrames) > 0 {
+			inline.ReleaseRequest(release.Group, input.request)
+		}
+	})
+	s.closePress(release.Group, s.handset.Release)
 }
 
 // closePress calls end, which is the handset's Release or Abandon.

@@ -40,8 +40,8 @@ export function AlarmPanel(context: ConsoleContext) {
       </div>
       {others.length > 0 && canShowEarlierAlarms() && <EarlierAlarms {...context} />}
       <div class="rows">
-        {pinned.map((alarm, index) => (
-          <AlarmRow key={getAlarmKey(alarm)} {...context} alarm={alarm} index={others.length + index} />
+        {pinned.map((alarm) => (
+          <AlarmRow key={getAlarmKey(alarm)} {...context} alarm={alarm} />
         ))}
       </div>
     </section>
@@ -59,9 +59,7 @@ export function EarlierAlarms(context: ConsoleContext) {
         getText={(alarm) => `${names.lookUpBoth(alarm.handset)} ${alarm.group}`}
         emptyText="No earlier alarm is open."
         noMatchText="No earlier alarm matches. The latest are always shown."
-        renderItem={(alarm, index) => (
-          <AlarmRow key={getAlarmKey(alarm)} {...context} alarm={alarm} index={index} />
-        )}
+        renderItem={(alarm) => <AlarmRow key={getAlarmKey(alarm)} {...context} alarm={alarm} />}
       />
     </section>
   );

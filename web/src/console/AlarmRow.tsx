@@ -27,12 +27,13 @@ function useOnScreen(element: RefObject<Element | null>): boolean {
 }
 
 /** Tells the sender that alarm is shown, once the row is on the screen. */
-export function AlarmRow({ session, api, alarm, index }: ConsoleContext & { alarm: Alarm; index: number }) {
+export function AlarmRow({ session, api, alarm }: ConsoleContext & { alarm: Alarm }) {
   const reportOutcome = useReportOutcome();
   const { membership } = session;
   const { board } = session.alarms;
   const { group, sequence, location } = alarm;
-  const isSettled = useSettled(`${index} ${sequence}`);
+  const acknowledgeButton = useRef<HTMLButtonElement>(null);
+  const isSettled = useSettled(`${sequence} ${alarm.isWithdrawn ?? false}`, acknowledgeButton);
   const sender = useRef<HTMLElement>(null);
   const isOnScreen = useOnScreen(sender);
   useEffect(() => {
@@ -68,6 +69,7 @@ export function AlarmRow({ session, api, alarm, index }: ConsoleContext & { alar
         </button>
       )}
       <button
+        ref={acknowledgeButton}
         class="button"
         disabled={!isSettled || isAcknowledging}
         onClick={() => board.acknowledgeAlarm(alarm)}

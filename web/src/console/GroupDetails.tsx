@@ -1,5 +1,5 @@
 import { Mic } from "lucide-preact";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { Priority, type FloorRequest } from "../core/protocol";
 import type { Session } from "../core/session";
 import { Confirmation } from "../ui/Dialog";
@@ -82,7 +82,8 @@ function FloorSection({ session, api, group }: DetailsProps) {
   const reportOutcome = useReportOutcome();
   const floor = session.getFloor(group);
   const holder = floor?.holder;
-  const isSettled = useSettled(`${group} ${floor?.token ?? ""}`);
+  const revokeButton = useRef<HTMLButtonElement>(null);
+  const isSettled = useSettled(`${group} ${floor?.token ?? ""}`, revokeButton);
   const revokeHolder = async (token: string) => {
     const result = await api.revokeHolder(group, token);
     return result.holder
@@ -102,6 +103,7 @@ function FloorSection({ session, api, group }: DetailsProps) {
           <Mic />
           <RequestLabel session={session} request={holder} />
           <button
+            ref={revokeButton}
             class="button danger"
             disabled={!isSettled}
             onClick={() => reportOutcome(revokeHolder(floor.token))}

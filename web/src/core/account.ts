@@ -10,6 +10,8 @@ const ACCOUNT_KEY_PREFIX = "ringtalk.account.v2.";
 const NAME_KEY = "ringtalk.name.v2";
 /** The servers that any account knew last. They outlast a sign-out, so that one of them can take the next code. */
 const SERVERS_KEY = "ringtalk.servers.v1";
+/** The handset's name follows. The value is the result of getBurstOwnerId, and outlasts the account. */
+const BURST_OWNER_KEY_PREFIX = "ringtalk.burst_owner.v1.";
 /** Version 1 kept a copy of the account in each of the two storages. */
 const VERSION_1_KEY = "ringtalk.account.v1";
 
@@ -40,6 +42,7 @@ export interface Account {
 
 /** Stores a newly enrolled account, and makes it that of this tab and of new tabs. */
 export function addAccount(account: Account): void {
+  saveBurstOwnerId(readAccount(account.name) ?? account);
   writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, account);
   for (const storage of [sessionStorage, localStorage]) writeStoredValue(storage, NAME_KEY, account.name);
 }
@@ -64,7 +67,18 @@ export function loadKnownServers(): Server[] {
   return (readStoredValue(localStorage, SERVERS_KEY) as Server[] | undefined) ?? loadAccount()?.servers ?? [];
 }
 
+/** Returns the ID under which unstored bursts are kept. A later enrollment of the same name inherits it. */
+export function getBurstOwnerId({ id, name }: Account): string {
+  const storedId = readStoredValue(localStorage, BURST_OWNER_KEY_PREFIX + name);
+  return typeof storedId === "string" ? storedId : id;
+}
+
+function saveBurstOwnerId(account: Account): void {
+  writeStoredValue(localStorage, BURST_OWNER_KEY_PREFIX + account.name, getBurstOwnerId(account));
+}
+
 export function deleteAccount(account: Account): void {
+  saveBurstOwnerId(account);
   writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, null);
 }
 

@@ -1,12 +1,19 @@
 import { getAlarmKey, isOpen, type Broadcast } from "./alarms";
 import type { Alarm } from "./protocol";
 
+/** As many as a server keeps. */
+const MAX_ACKNOWLEDGED_ALARMS = 16_384;
+
 /** A console's list of everyone's open alarms. It keeps them while no gateway is reachable. */
 export class AlarmBoard {
   /** In the order in which their latest presses reached this page. The last ones are pinned. */
   private readonly alarms = new Map<string, Alarm>();
   /** The acknowledgements that no server has confirmed, each for the sequence that was displayed. */
   private readonly acknowledgements = new Map<string, Alarm>();
+  /** The keys of the alarms that were not withdrawn when they were acknowledged, oldest first. */
+  private readonly acknowledgedKeys = new Set<string>();
+  /** Those of them that have been withdrawn since, until the dispatcher dismisses them. */
+  lateWithdrawals: Alarm[] = [];
 
   constructor(private readonly broadcast: Broadcast) {}
 
@@ -62,6 +69,7 @@ export class AlarmBoard {
     const key = getAlarmKey(report);
     const knownSequence = this.alarms.get(key)?.sequence ?? 0;
     if (report.sequence < knownSequence) return false;
+    this.trackWithdrawal(report);
     if (isOpen(report)) {
       this.alarms.set(key, report);
       if (report.sequence > knownSequence) this.pinAlarm(report);
@@ -81,6 +89,28 @@ export class AlarmBoard {
     for (const [key, { sequence }] of this.acknowledgements) {
       if (!isListed(key) && this.alarms.get(key)?.sequence === sequence) this.removeAlarm(key);
     }
+  }
+
+  dismissWithdrawal(alarm: Alarm): void {
+    this.lateWithdrawals = this.lateWithdrawals.filter((other) => getAlarmKey(other) !== getAlarmKey(alarm));
+  }
+
+  private trackWithdrawal(report: Alarm): void {
+    const key = getAlarmKey(report);
+    if (isOpen(report)) {
+      this.acknowledgedKeys.delete(key);
+      // A sender that needs help again must not be shown as having called it off.
+      if (!report.isWithdrawn)
+        this.lateWithdrawals = this.lateWithdrawals.filter(
+          ({ handset, group }) => handset !== report.handset || group !== report.group,
+        );
+      return;
+    }
+    const displayed = this.acknowledgements.get(key) ?? this.alarms.get(key) ?? report;
+    if (!displayed.isWithdrawn) this.acknowledgedKeys.add(key);
+    if (report.isWithdrawn && this.acknowledgedKeys.delete(key)) this.lateWithdrawals.push(report);
+    const [oldestKey = ""] = this.acknowledgedKeys;
+    if (this.acknowledgedKeys.size > MAX_ACKNOWLEDGED_ALARMS) this.acknowledgedKeys.delete(oldestKey);
   }
 
   private removeAlarm(key: string): void {

@@ -21,6 +21,16 @@ export function isOpen(alarm: Alarm): boolean {
   return alarm.state !== "acknowledged";
 }
 
+export function isWithdrawalUnsent(alarm: Alarm): boolean {
+  return isOpen(alarm) && alarm.isWithdrawn === true && !alarm.isWithdrawalStored;
+}
+
+/** Returns whether an own alarm was acknowledged before a server was known to have its withdrawal. */
+export function isWithdrawalLate(alarm: Alarm): boolean {
+  const wasStoredFirst = Date.parse(alarm.withdrawalStoredAt ?? "") < Date.parse(alarm.acknowledgedAt ?? "");
+  return !isOpen(alarm) && alarm.isWithdrawn === true && !wasStoredFirst;
+}
+
 /** Returns the most advanced of several gateways' reports of one alarm. A partition can make them differ. */
 export function selectLatestReport(reports: Alarm[]): Alarm | undefined {
   const compareReports = (a: Alarm, b: Alarm) =>
@@ -90,11 +100,13 @@ export class OwnAlarms {
       state: "not_sent",
       isWithdrawn: false,
       isWithdrawalStored: false,
+      withdrawalStoredAt: undefined,
     });
   }
 
-  withdrawAlarms(): void {
-    for (const alarm of this.activeAlarms) this.sendChange(alarm, { isWithdrawn: true });
+  withdrawAlarm(id: string): void {
+    const alarm = this.activeAlarms.find((candidate) => candidate.id === id);
+    if (alarm) this.sendChange(alarm, { isWithdrawn: true });
   }
 
   setLocation(location: AlarmLocation): void {
@@ -120,6 +132,7 @@ export class OwnAlarms {
     const previousState = alarm.state;
     const { sequence, state, isWithdrawalStored, acknowledgedBy, acknowledgedAt } = report;
     Object.assign(alarm, { sequence, state, isWithdrawalStored, acknowledgedBy, acknowledgedAt });
+    if (isOpen(alarm) && isWithdrawalStored) alarm.withdrawalStoredAt ??= new Date().toISOString();
     this.saveAlarms();
     if (state === "acknowledged") return previousState === state ? undefined : "acknowledged";
     return previousState === "not_sent" ? "alarmSent" : undefined;

@@ -17,16 +17,23 @@ export interface BurstChunk {
 type BurstName = Pick<BurstChunk, "group" | "token">;
 type ChunkKey = [burstKey: string, firstSequence: number];
 
+const openStore = () => createStore("ringtalk.bursts.v1", "chunks");
+
+/** Resolves to whether IndexedDB has a burst of ownerId. */
+export async function hasSavedBursts(ownerId: string): Promise<boolean> {
+  return (await keys<ChunkKey>(openStore())).some(([burstKey]) => burstKey.startsWith(ownerId));
+}
+
 /**
- * Keeps an account's unstored bursts in IndexedDB. A tab holds a lock for each burst that it is responsible for,
+ * Keeps a handset's unstored bursts in IndexedDB. A tab holds a lock for each burst that it is responsible for,
  * so that another tab restores it only after that one has closed.
  */
 export class BurstStore {
-  private readonly store = createStore("ringtalk.bursts.v1", "chunks");
+  private readonly store = openStore();
   private readonly releaseLocks = new Map<string, () => void>();
 
   constructor(
-    private readonly accountId: string,
+    private readonly ownerId: string,
     private readonly signal: AbortSignal,
   ) {
     signal.addEventListener("abort", () => this.releaseLocks.forEach((releaseLock) => releaseLock()));
@@ -61,7 +68,7 @@ export class BurstStore {
     keys<ChunkKey>(this.store)
       .then((chunkKeys) => {
         for (const [burstKey] of chunkKeys) {
-          if (burstKey.startsWith(this.accountId) && !this.releaseLocks.has(burstKey))
+          if (burstKey.startsWith(this.ownerId) && !this.releaseLocks.has(burstKey))
             this.holdLock(burstKey, () => restoreBurst(burstKey));
         }
       })
@@ -69,7 +76,7 @@ export class BurstStore {
   }
 
   private getBurstKey({ group, token }: BurstName): string {
-    return `${this.accountId} ${token} ${group}`;
+    return `${this.ownerId} ${token} ${group}`;
   }
 
   private async listChunkKeys(burstKey: string): Promise<ChunkKey[]> {

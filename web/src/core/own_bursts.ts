@@ -9,20 +9,25 @@ import type { HandsetEvent } from "./protocol";
 const UPLOAD_DELAY_MS = 3000;
 /** After this long without a confirmation, the user is told that there is none. The page keeps trying. */
 const CONFIRMATION_TIMEOUT_MS = 10_000;
+/** The mean interval between the repetitions of failed uploads, over all pending bursts. */
+const RETRY_INTERVAL_MS = 10_000;
 const MAX_PENDING_BURSTS = 100;
-/** Three minutes, which keeps the message within the gateway's limit. Of a longer burst, the end is uploaded. */
+/** Three minutes, which keeps the message within the gateway's limit. A longer burst goes in parts, the last first. */
 const MAX_UPLOADED_FRAMES = 9000;
 /** A crash of the page loses at most this many frames that no gateway has. */
 const FRAMES_PER_CHUNK = 10;
 /** The outcomes that the page's own copy can improve. */
-const PENDING_STATES = ["storing", "unknown", "incomplete", "offline", "storage_failed"];
+const PENDING_STATES = ["storing", "unknown", "incomplete", "offline", "storage_failed", "disk_full"];
 
 export interface OwnBurst extends BurstChunk, BurstOutcome {
   /** Undefined for a burst of an earlier page load. */
   press?: Press;
   lastCapturedAt: number;
   savedFrameCount: number;
-  uploadedThrough?: PressConnection;
+  /** The latest upload. retryAt is Infinity until it has failed. */
+  upload?: { connection: PressConnection; firstSequence: number; retryAt: number };
+  /** The end of the next upload, if the servers have stored the frames from there on. */
+  uploadEnd?: number;
 }
 
 /** Keeps the page's bursts until they are stored, and uploads those whose frames did not all reach a gateway. */
@@ -33,6 +38,10 @@ export class OwnBursts {
   onOutcome: ((outcome: BurstOutcome) => void) | undefined;
   private pending: OwnBurst[] = [];
   private store: BurstStore | undefined;
+
+  get pendingCount(): number {
+    return this.pending.length;
+  }
 
   /** Makes the bursts survive a reload, and continues with those of earlier page loads. */
   attachStore(store: BurstStore): void {
@@ -71,7 +80,12 @@ export class OwnBursts {
       this.changeBurst(burst, { storage: frameCount >= burst.payloads.length ? "stored" : "incomplete" });
     // The report for a short burst arrives after its end, when the press no longer follows it.
     if (type === "live_lost" && !burst.press?.isOpen) this.changeBurst(burst, { wasDelayed: true });
-    if (type === "burst_not_stored") this.changeBurst(burst, { storage: reason });
+    if (type !== "burst_not_stored") return;
+    this.changeBurst(burst, { storage: reason });
+    if (!burst.upload) return;
+    const hasEarlierPart = reason === "incomplete" && burst.upload.firstSequence > 0;
+    burst.uploadEnd = hasEarlierPart ? burst.upload.firstSequence : undefined;
+    burst.upload.retryAt = readClock() + (hasEarlierPart ? 0 : RETRY_INTERVAL_MS * this.pending.length);
   }
 
   /** Uploads at most one burst. connection is undefined while there is none, or while the user is talking. */
@@ -81,14 +95,15 @@ export class OwnBursts {
       if (burst.storage === "storing" && computeAge(burst) > CONFIRMATION_TIMEOUT_MS)
         this.changeBurst(burst, { storage: "unknown" });
     }
+    const isDue = ({ upload }: OwnBurst) => !upload?.connection.isUsable || readClock() >= upload.retryAt;
     const burst = this.pending.find(
-      (candidate) => !candidate.uploadedThrough?.isUsable && computeAge(candidate) > UPLOAD_DELAY_MS,
+      (candidate) => isDue(candidate) && computeAge(candidate) > UPLOAD_DELAY_MS,
     );
-    if (!burst || !connection || burst.uploadedThrough === connection) return;
-    burst.uploadedThrough = connection;
-    const { group, token, ticket, payloads } = burst;
-    const nextSequence = Math.max(0, payloads.length - MAX_UPLOADED_FRAMES);
-    const frames = payloads.slice(nextSequence).map(encodeBase64);
+    if (!burst || !connection) return;
+    const { group, token, ticket, payloads, uploadEnd = payloads.length } = burst;
+    const nextSequence = Math.max(0, uploadEnd - MAX_UPLOADED_FRAMES);
+    burst.upload = { connection, firstSequence: nextSequence, retryAt: Infinity };
+    const frames = payloads.slice(nextSequence, uploadEnd).map(encodeBase64);
     connection.send({ type: "upload", group, token, ticket, nextSequence, frames });
   }
 

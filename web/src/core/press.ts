@@ -4,6 +4,8 @@ import type { HandsetEvent, Priority } from "./protocol";
 
 /** A request or release that no gateway has answered ends after this long. Tick latency keeps it under 2 s. */
 const ANSWER_TIMEOUT_MS = 1900;
+/** A release that no gateway has confirmed is repeated to each new one for this long. */
+const RELEASE_TIMEOUT_MS = 60_000;
 /** Frames younger than this are sent again when the press moves; listeners discard the duplicates. */
 const RESEND_WINDOW_MS = 300;
 /** A frame is confirmed within a round trip plus this, which covers its batch, the servers and jitter. */
@@ -58,6 +60,8 @@ export class Press {
   private phaseStartedAt = readClock();
   /** When the target last answered, or became the target. */
   private answeredAt = 0;
+  /** Undefined while the press is open. */
+  private repeatReleaseUntil: number | undefined;
   private confirmedCount = 0;
   private copiedCount = 0;
   private target: PressConnection | undefined;
@@ -112,8 +116,13 @@ export class Press {
   /** Opens the press on connection, under the same request ID, so that it keeps its token or queue position. */
   moveTo(connection: PressConnection): void {
     this.checkDeadlines();
-    if (this.phase === "ended" || connection === this.target) return;
+    if (connection === this.target) return;
     this.target = connection;
+    if (this.phase === "ended") {
+      if (readClock() < (this.repeatReleaseUntil ?? 0))
+        connection.send({ type: "release", group: this.group, request: this.request });
+      return;
+    }
     this.answeredAt = readClock();
     if (!this.routes.has(connection)) this.openRoute(connection);
     this.sendPendingFrames();
@@ -204,6 +213,7 @@ export class Press {
       // After a move, the target does not know that the request was acknowledged, so its refusal is not final.
       this.openRoute(connection);
     } else {
+      if (this.phase === "releasing") this.repeatReleaseUntil = -Infinity;
       this.end(reason);
     }
   }
@@ -269,6 +279,7 @@ export class Press {
   private setPhase(phase: PressPhase): void {
     this.phase = phase;
     this.phaseStartedAt = readClock();
+    if (!this.isOpen) this.repeatReleaseUntil ??= this.target ? readClock() + RELEASE_TIMEOUT_MS : -Infinity;
     this.onPhaseChange();
   }
 }

@@ -75,6 +75,8 @@ export interface Alarm {
   state: AlarmState;
   isWithdrawn?: boolean;
   isWithdrawalStored?: boolean;
+  /** Only the sender's page sets it: when it learned that the withdrawal was stored with the alarm still open. */
+  withdrawalStoredAt?: string;
   acknowledgedBy?: string;
   acknowledgedAt?: string;
 }
@@ -203,7 +205,9 @@ export type PageMessage =
   | ({ type: "mode"; mode: Mode } & Pick<Hello, "lastTokens">)
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
-  | { type: "release" | "abandon"; group: string }
+  /** request is set if the press was made through another gateway. */
+  | { type: "release"; group: string; request?: number }
+  | { type: "abandon"; group: string }
   | { type: "watch_alarms" }
   | { type: "watch"; groups: string[] }
   | { type: "alarm" | "alarm_shown" | "acknowledge_alarm"; alarm: Alarm }

@@ -1,7 +1,7 @@
 import type { Microphone } from "../audio/microphone";
 import type { Speaker } from "../audio/speaker";
 import type { Tone } from "../audio/tones";
-import { saveAccount, type Account } from "./account";
+import { getBurstOwnerId, saveAccount, type Account } from "./account";
 import { AlarmCenter } from "./alarm_center";
 import { BurstOutcomes } from "./burst_outcomes";
 import { BurstStore } from "./burst_store";
@@ -73,7 +73,7 @@ export class Session implements ConnectionListener, MembershipListener {
       (press) => this.handlePressChange(press),
     );
     this.transmitter.bursts.onOutcome = (outcome) => this.outcomes.applyOutcome(outcome);
-    this.transmitter.bursts.attachStore(new BurstStore(account.id, signal));
+    this.transmitter.bursts.attachStore(new BurstStore(getBurstOwnerId(account), signal));
     for (const type of ["online", "offline"])
       addEventListener(type, () => this.pool.handleNetworkChange(), { signal });
     addEventListener("resize", () => this.notifyChange(), { signal });

@@ -301,3 +301,47 @@ test("a burst whose capture stops while the button is down lacks its end", async
   captureFrames(20, 3500);
   expect([tones.at(-1), transmitter.bursts.latest?.isTruncated]).toEqual(["revoked", true]);
 });
+
+test.each([
+  [false, ["release"]],
+  [true, []],
+])(
+  "a cancellation is repeated to the next gateway unless it was confirmed: %s",
+  async (isConfirmed, expectedLog) => {
+    await first.emitEvent("queued", { position: 1 });
+    transmitter.releaseButton("talk");
+    if (isConfirmed) await first.emitEvent("refused", { reason: "cancelled" });
+    now = 5000;
+    press.moveTo(second);
+    press.moveTo(second);
+    expect(second.log).toEqual(expectedLog);
+  },
+);
+
+test("a burst for which the servers had no room is kept and offered again", async () => {
+  await first.grantFloor();
+  captureFrames(20, 40);
+  for (now of [4000, 20_000]) {
+    transmitter.bursts.uploadNextBurst(second);
+    await second.emitEvent("burst_not_stored", { reason: "disk_full" });
+    transmitter.bursts.uploadNextBurst(second);
+  }
+  expect(second.log).toEqual(["upload", "upload"]);
+});
+
+test("a burst that exceeds one message is uploaded in parts, the last first", async () => {
+  await first.grantFloor();
+  captureFrames(...Array<number>(9100).fill(20));
+  const uploads: number[][] = [];
+  second.send = (message) => {
+    if (message.type === "upload") uploads.push([message.nextSequence, message.frames.length]);
+  };
+  now = 4000;
+  transmitter.bursts.uploadNextBurst(second);
+  await second.emitEvent("burst_not_stored", { reason: "incomplete" });
+  transmitter.bursts.uploadNextBurst(second);
+  expect(uploads).toEqual([
+    [100, 9000],
+    [0, 100],
+  ]);
+});

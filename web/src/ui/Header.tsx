@@ -1,5 +1,6 @@
 import { LogOut, Settings, VolumeX } from "lucide-preact";
 import { useState } from "preact/hooks";
+import { isWithdrawalUnsent } from "../core/alarms";
 import type { Session } from "../core/session";
 import { viewConnection } from "../view/page_view";
 import { Confirmation } from "./Dialog";
@@ -11,6 +12,15 @@ export function Brand() {
       <img src="/assets/icon.svg" alt="" />
       <span>Ringtalk</span>
     </div>
+  );
+}
+
+export function UnstoredSpeechWarning({ name }: { name: string }) {
+  return (
+    <p class="error">
+      Some of your speech is NOT stored yet. This device keeps it, and sends it only when {name} is signed in
+      here.
+    </p>
   );
 }
 
@@ -51,6 +61,12 @@ export function Header({ session, onSignOut }: { session: Session; onSignOut: ()
           onClose={closeDialog}
         >
           {hasUnsentAlarm && <p class="error">Your alarm has NOT been sent.</p>}
+          {session.alarms.own.alarms.some(isWithdrawalUnsent) && (
+            <p class="error">Your withdrawal has NOT been sent.</p>
+          )}
+          {session.transmitter.bursts.pendingCount > 0 && (
+            <UnstoredSpeechWarning name={session.account.name} />
+          )}
           <p>Signing in again requires a new enrollment code.</p>
         </Confirmation>
       )}

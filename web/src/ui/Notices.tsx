@@ -1,5 +1,6 @@
 import { ChevronUp } from "lucide-preact";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
+import type { Alarm } from "../core/protocol";
 import type { Session } from "../core/session";
 import { Confirmation } from "./Dialog";
 import { listNotices, type Notice } from "./notice_list";
@@ -11,19 +12,25 @@ import { useReportOutcome } from "./Toast";
 export function Notices({ session }: { session: Session }) {
   const reportOutcome = useReportOutcome();
   const [isExpanded, setExpanded] = useState(false);
-  const [isWithdrawing, setWithdrawing] = useState(false);
+  const [withdrawalTarget, setWithdrawalTarget] = useState<Pick<Alarm, "id" | "sequence">>();
   const { own, board } = session.alarms;
-  const notices = listNotices(session, { reportOutcome, confirmWithdrawal: () => setWithdrawing(true) });
+  const notices = listNotices(session, {
+    reportOutcome,
+    confirmWithdrawal: ({ id, sequence }) => setWithdrawalTarget({ id, sequence }),
+  });
   const limit = Math.max(1, countSpareRows() - board.openCount);
   const excessCount = notices.length - limit;
   if (isExpanded && excessCount <= 0) setExpanded(false);
-  if (isWithdrawing && own.activeAlarms.length === 0) setWithdrawing(false);
+  const withdrawnAlarm = own.activeAlarms.find(
+    ({ id, sequence }) => id === withdrawalTarget?.id && sequence === withdrawalTarget.sequence,
+  );
+  if (withdrawalTarget && !withdrawnAlarm) setWithdrawalTarget(undefined);
   if (notices.length === 0) return null;
   return (
     <div class="notices">
       <div class="notice-list">
-        {(isExpanded ? notices : notices.slice(0, limit)).map((notice, index) => (
-          <NoticeRow key={notice.id} notice={notice} index={index} />
+        {(isExpanded ? notices : notices.slice(0, limit)).map((notice) => (
+          <NoticeRow key={notice.id} notice={notice} />
         ))}
       </div>
       {excessCount > 0 && (
@@ -36,23 +43,27 @@ export function Notices({ session }: { session: Session }) {
           {isExpanded ? <ChevronUp /> : `+${excessCount}`}
         </button>
       )}
-      {isWithdrawing && (
+      {withdrawnAlarm && (
         <Confirmation
           title="Withdraw your alarm?"
           label="Yes, withdraw"
-          onConfirm={() => own.withdrawAlarms()}
-          onClose={() => setWithdrawing(false)}
+          onConfirm={() => own.withdrawAlarm(withdrawnAlarm.id)}
+          onClose={() => setWithdrawalTarget(undefined)}
         >
-          <p>This tells the dispatchers that you no longer need help.</p>
+          <p>
+            This tells the dispatchers that you no longer need help
+            {withdrawnAlarm.group && ` in ${withdrawnAlarm.group}`}.
+          </p>
         </Confirmation>
       )}
     </div>
   );
 }
 
-function NoticeRow({ notice, index }: { notice: Notice; index: number }) {
+function NoticeRow({ notice }: { notice: Notice }) {
   const { kind, Icon, text, detail, action } = notice;
-  const isSettled = useSettled(`${index} ${action?.label ?? ""}`);
+  const button = useRef<HTMLButtonElement>(null);
+  const isSettled = useSettled(action?.label, button);
   return (
     <div class={`notice ${kind}`} role="alert">
       <Icon />
@@ -61,7 +72,7 @@ function NoticeRow({ notice, index }: { notice: Notice; index: number }) {
         {detail && <small>{detail}</small>}
       </span>
       {action && (
-        <button class="button" disabled={!isSettled} onClick={action.run}>
+        <button ref={button} class="button" disabled={!isSettled} onClick={action.run}>
           {action.label}
         </button>
       )}

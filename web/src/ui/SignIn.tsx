@@ -1,8 +1,9 @@
 import { useEffect, useState } from "preact/hooks";
-import type { Account } from "../core/account";
+import { getBurstOwnerId, type Account } from "../core/account";
+import { hasSavedBursts } from "../core/burst_store";
 import { enrollAccount } from "../core/enrollment";
 import { describeError } from "../view/text";
-import { Brand } from "./Header";
+import { Brand, UnstoredSpeechWarning } from "./Header";
 
 interface SignInProps {
   /** Submitted at once if not empty. */
@@ -28,6 +29,10 @@ export function SignIn({ linkCode, previous, onSignIn }: SignInProps) {
   useEffect(() => {
     if (linkCode) submitCode();
   }, [linkCode]);
+  const [hasUnstoredSpeech, setUnstoredSpeech] = useState(false);
+  useEffect(() => {
+    if (previous) hasSavedBursts(getBurstOwnerId(previous)).then(setUnstoredSpeech, console.warn);
+  }, [previous]);
   return (
     <form class="sign-in" onSubmit={submitCode}>
       <Brand />
@@ -35,6 +40,7 @@ export function SignIn({ linkCode, previous, onSignIn }: SignInProps) {
       <p class="muted">
         Enter the code from your dispatcher. It works once, and this device then stays signed in.
       </p>
+      {previous && hasUnstoredSpeech && <UnstoredSpeechWarning name={previous.name} />}
       <label class="field">
         Enrollment code
         <input

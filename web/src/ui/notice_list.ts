@@ -1,6 +1,6 @@
 // Each notice is derived from the present state whenever it is rendered, so none can become outdated.
 import { ArrowRightLeft, History, Mic, RefreshCw, Siren, WifiOff, Zap, type LucideIcon } from "lucide-preact";
-import { isOpen } from "../core/alarms";
+import { getAlarmKey, isOpen, isWithdrawalLate, isWithdrawalUnsent } from "../core/alarms";
 import type { Alarm } from "../core/protocol";
 import { replayOldestMissedBurst } from "../core/recordings";
 import type { Session } from "../core/session";
@@ -28,19 +28,27 @@ export interface Notice {
 
 interface NoticeHandlers {
   reportOutcome: (action: Promise<unknown>) => void;
-  confirmWithdrawal: () => void;
+  confirmWithdrawal: (alarm: Alarm) => void;
 }
 
 /** Returns the most urgent first. */
 export function listNotices(session: Session, handlers: NoticeHandlers): Notice[] {
   const { own } = session.alarms;
+  const alarms = own.alarms.toReversed();
   const activeAlarms = own.activeAlarms.toReversed();
-  const otherAlarms = own.alarms.filter((alarm) => !activeAlarms.includes(alarm)).toReversed();
+  const urgentAlarms = new Set([
+    ...activeAlarms.filter(({ state }) => state === "not_sent"),
+    ...alarms.filter(isWithdrawalUnsent),
+    ...activeAlarms,
+    ...alarms.filter(isWithdrawalLate),
+  ]);
+  const otherAlarms = alarms.filter((alarm) => !urgentAlarms.has(alarm));
   return [
-    ...activeAlarms.map((alarm) => buildAlarmNotice(session, alarm, handlers)),
+    ...[...urgentAlarms].map((alarm) => buildAlarmNotice(session, alarm, handlers)),
     buildConnectionNotice(session),
     buildAlarmWatchNotice(session),
     ...otherAlarms.map((alarm) => buildAlarmNotice(session, alarm, handlers)),
+    ...session.alarms.board.lateWithdrawals.map((alarm) => buildWithdrawalNotice(session, alarm)),
     buildTalkGroupNotice(session),
     ...buildOutcomeNotices(session),
     buildIncidentNotice(session),
@@ -54,15 +62,33 @@ export function listNotices(session: Session, handlers: NoticeHandlers): Notice[
 function buildAlarmNotice(session: Session, alarm: Alarm, { confirmWithdrawal }: NoticeHandlers): Notice {
   const dismiss = { label: "OK", run: () => session.alarms.own.dismissAlarm(alarm) };
   const openKind = alarm.isWithdrawalStored ? "warning" : "danger";
-  const openAction = alarm.isWithdrawn ? undefined : { label: "Withdraw", run: confirmWithdrawal };
+  const closedKind = isWithdrawalLate(alarm) ? "danger" : "success";
+  const openAction = alarm.isWithdrawn
+    ? undefined
+    : { label: "Withdraw", run: () => confirmWithdrawal(alarm) };
   return {
     id: alarm.id,
-    kind: isOpen(alarm) ? openKind : "success",
+    kind: isOpen(alarm) ? openKind : closedKind,
     Icon: Siren,
     text: describeOwnAlarm(session, alarm),
-    detail: `Raised at ${formatTime(alarm.raisedAt)}, ${alarm.location ? "with your location" : "without a location"}`,
+    detail: `${describeOrigin(alarm)}, ${alarm.location ? "with your location" : "without a location"}`,
     action: isOpen(alarm) ? openAction : dismiss,
   };
+}
+
+function buildWithdrawalNotice({ alarms, names }: Session, alarm: Alarm): Notice {
+  return {
+    id: `withdrawal ${getAlarmKey(alarm)}`,
+    kind: "warning",
+    Icon: Siren,
+    text: `${names.lookUpBoth(alarm.handset)} has withdrawn the alarm that ${names.lookUp(alarm.acknowledgedBy ?? "")} acknowledged.`,
+    detail: describeOrigin(alarm),
+    action: { label: "OK", run: () => alarms.board.dismissWithdrawal(alarm) },
+  };
+}
+
+function describeOrigin({ group, raisedAt }: Alarm): string {
+  return `Raised ${group && `in ${group} `}at ${formatTime(raisedAt)}`;
 }
 
 function buildConnectionNotice(session: Session): Notice | undefined {

@@ -1,4 +1,5 @@
 // What the page says about its connection, its alarms and its latest burst.
+import { isWithdrawalLate } from "../core/alarms";
 import { needsNotice, type BurstOutcome } from "../core/burst_outcomes";
 import { readClock } from "../core/clock";
 import { Priority, type Alarm, type Rejection } from "../core/protocol";
@@ -26,6 +27,8 @@ const STORAGE_TEXTS: Record<string, string> = {
   recording_off: "is not stored: this group is not recorded",
   disk_full: "is not stored: the servers have no room",
   storage_failed: "is not stored: the servers' disks have failed",
+  upload_refused: "is not stored in full: the servers refused this device's copy",
+  discarded: "is not confirmed as stored, and this device had no room to keep it",
   offline: "is not confirmed as stored",
   unknown: "is not confirmed as stored",
 };
@@ -78,6 +81,8 @@ export function viewConnection(session: Session): ConnectionView {
 export function describeOwnAlarm(session: Session, alarm: Alarm): string {
   if (alarm.state === "acknowledged") {
     const text = `acknowledged by ${session.names.lookUp(alarm.acknowledgedBy ?? "")} at ${formatTime(alarm.acknowledgedAt ?? "")}`;
+    if (isWithdrawalLate(alarm))
+      return `Alarm ${text}, without your withdrawal. Help may be coming: tell your dispatcher`;
     return alarm.isWithdrawn ? `Alarm withdrawn, and ${text}` : `Alarm ${text}`;
   }
   if (getRejection(session) && !alarm.isWithdrawalStored) {
