@@ -13,8 +13,13 @@ export function DeliveryDialog(props: { api: AdminApi; recording: RecordingInfo;
   const { api, recording, onClose } = props;
   const [checkCount, setCheckCount] = useState(0);
   const fetchPage: PageFetcher<Delivery> = async () => {
-    const { deliveries } = await api.listDeliveries(recording);
-    return { items: (deliveries ?? []).sort((a, b) => Number(isHeard(a)) - Number(isHeard(b))) };
+    const { deliveries, is_membership_unknown } = await api.listDeliveries(recording);
+    return {
+      items: (deliveries ?? []).sort((a, b) => Number(isHeard(a)) - Number(isHeard(b))),
+      warning: is_membership_unknown
+        ? "The group has no majority, so members that sent no report are missing here."
+        : undefined,
+    };
   };
   return (
     <Dialog

@@ -20,11 +20,15 @@ export function IncidentPanel(context: ConsoleContext) {
 }
 
 function IncidentList(context: ConsoleContext) {
-  const listing = usePolling(context.api.listIncidents, POLL_INTERVAL_MS);
+  const fetchListing = async () => ({ listedAt: new Date(), ...(await context.api.listIncidents()) });
+  const listing = usePolling(fetchListing, POLL_INTERVAL_MS);
   if (!listing) return <p class="muted">Waiting for the servers…</p>;
   const isPartial = listing.unanswered_range_count > 0;
   return (
     <>
+      <p class="muted">
+        As of {formatTime(listing.listedAt)}. This list updates every {POLL_INTERVAL_MS / 1000} s.
+      </p>
       {isPartial && <p class="warning">Some servers did not answer, so incidents may be missing here.</p>}
       <SearchList
         label="incidents"

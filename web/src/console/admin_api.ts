@@ -1,4 +1,5 @@
 // The part of the admin API that the console uses. Go encodes an empty list as null.
+import { CallError } from "../core/connection";
 import type { Priority } from "../core/protocol";
 import type { RecordedFrames } from "../core/recordings";
 import type { Session } from "../core/session";
@@ -127,7 +128,9 @@ export class AdminApi {
     }>(`/v1/recordings${formatQuery({ ...filter, cursor })}`);
   fetchRecording = (burst: BurstName) => this.fetchPath<RecordedFrames>(formatRecordingPath(burst));
   listDeliveries = (burst: BurstName) =>
-    this.fetchPath<{ deliveries: Delivery[] | null }>(`${formatRecordingPath(burst)}/delivery`);
+    this.fetchPath<{ deliveries: Delivery[] | null; is_membership_unknown?: boolean }>(
+      `${formatRecordingPath(burst)}/delivery`,
+    );
   downloadRecording = (burst: BurstName) => this.downloadFile(`${formatRecordingPath(burst)}/audio`);
   exportRecordings = (filter: RecordingFilter) =>
     this.downloadFile(`/v1/recordings/export${formatQuery(filter)}`);
@@ -169,15 +172,21 @@ export class AdminApi {
     for (let start = 0; start < groups.length; start += MAX_BATCH_SIZE) {
       const batch = groups.slice(start, start + MAX_BATCH_SIZE);
       const changes = batch.map((group) => ({ mode: "update", name: group, members: [{ name }] }));
-      const results = await this.sendChange<{ failure?: unknown }[]>("POST", "/v1/group-changes", changes);
-      failures.push(...batch.filter((_, index) => results[index]?.failure));
+      const results = await this.sendChange<{ failure?: { status: number; error: string } }[]>(
+        "POST",
+        "/v1/group-changes",
+        changes,
+      );
+      batch.forEach((group, index) => {
+        const failure = results[index]?.failure;
+        if (failure) failures.push(`${group}: ${describeChangeFailure(failure.error, failure.status)}`);
+      });
       this.session.membership.applyChange(
-        batch.filter((group) => !failures.includes(group)),
+        batch.filter((_, index) => !results[index]?.failure),
         "added",
       );
     }
-    if (failures.length > 0)
-      throw new Error(`These groups are unavailable and were not added: ${failures.join(", ")}`);
+    if (failures.length > 0) throw new Error(failures.join("; "));
   }
 
   private fetchPath<Result>(path: string): Promise<Result> {
@@ -185,7 +194,13 @@ export class AdminApi {
   }
 
   private sendChange<Result>(method: string, path: string, body?: unknown): Promise<Result> {
-    return this.session.pool.sendCall({ type: "call", method, path, body });
+    return this.session.pool
+      .sendCall<Result>({ type: "call", method, path, body })
+      .catch((cause: unknown) => {
+        throw cause instanceof CallError
+          ? new Error(describeChangeFailure(cause.message, cause.status), { cause })
+          : cause;
+      });
   }
 
   /** A file may be larger than the page's memory, so the gateway streams it from a single-use URL. */
@@ -194,6 +209,11 @@ export class AdminApi {
     const href = connection.server.url + ((await connection.sendCall({ type: "download", path })) as string);
     Object.assign(document.createElement("a"), { href, target: "_blank" }).click();
   }
+}
+
+/** Only a status below 500 says that nothing was changed. */
+function describeChangeFailure(message: string, status = 0): string {
+  return status < 500 ? message : `The outcome is unknown: the change may still take effect. (${message})`;
 }
 
 function formatQuery(parameters: Record<string, string>): string {

@@ -1,4 +1,4 @@
-import { getAlarmKey, isOpen, type Broadcast } from "./alarms";
+import { getAlarmKey, getArrivalTime, isOpen, type Broadcast } from "./alarms";
 import type { Alarm } from "./protocol";
 
 /** As many as a server keeps. */
@@ -24,7 +24,7 @@ export class AlarmBoard {
   /** Returns the alarms oldest first, so that a new one does not move the others. */
   listOpenAlarms(): Alarm[] {
     return [...this.alarms.values()]
-      .map((alarm) => ({ alarm, time: Date.parse(alarm.receivedAt ?? alarm.raisedAt) }))
+      .map((alarm) => ({ alarm, time: getArrivalTime(alarm) }))
       .sort((a, b) => a.time - b.time || a.alarm.id.localeCompare(b.alarm.id))
       .map(({ alarm }) => alarm);
   }

@@ -1,7 +1,7 @@
 import type { Tone } from "../audio/tones";
 import { AlarmBoard } from "./alarm_board";
 import { AlarmLocator } from "./alarm_location";
-import { getAlarmKey, OwnAlarms, selectLatestReport } from "./alarms";
+import { getAlarmKey, getArrivalTime, OwnAlarms, selectLatestReport } from "./alarms";
 import { readClock } from "./clock";
 import type { ConnectionPool } from "./connection_pool";
 import type { Alarm, PageMessage } from "./protocol";
@@ -48,6 +48,8 @@ export class AlarmCenter {
       );
       return selectLatestReport(reports) ?? [];
     });
+    // A restarted server lists its alarms in any order, and the board pins those that it gets last.
+    latestReports.sort((a, b) => getArrivalTime(a) - getArrivalTime(b));
     for (const report of latestReports) {
       const tone = this.own.applyReport(report);
       if (tone) this.listener.playTone(tone);
@@ -59,14 +61,16 @@ export class AlarmCenter {
   }
 
   /** Runs on the worker's tick, which a background tab does not throttle. */
-  handleTick(isButtonDown: boolean, isDispatcher: boolean): void {
+  handleTick(isButtonDown: boolean, isDispatcher: boolean, hasLostAccess: boolean): void {
     const { connections } = this.pool;
     if (isDispatcher) connections.forEach((connection) => connection.watchAlarms());
     if (this.isBoardCurrent)
       this.board.removeUnlistedAlarms((key) => connections.some(({ alarms }) => alarms.has(key)));
     this.locator.followAlarm(this.own.activeAlarms.length > 0, isButtonDown);
-    updateTitle(this.board.openCount);
-    if (this.board.openCount === 0 || isButtonDown || readClock() < this.nextToneAt) return;
+    // A page that has lost its role or access can neither acknowledge an alarm nor learn that another has.
+    const openCount = isDispatcher && !hasLostAccess ? this.board.openCount : 0;
+    updateTitle(openCount);
+    if (openCount === 0 || isButtonDown || readClock() < this.nextToneAt) return;
     this.nextToneAt = readClock() + ALARM_TONE_INTERVAL_MS;
     this.listener.playTone("emergency");
   }

@@ -17,6 +17,10 @@ export function getAlarmKey(alarm: Alarm): string {
   return `${alarm.id} ${alarm.handset}`;
 }
 
+export function getArrivalTime(alarm: Alarm): number {
+  return Date.parse(alarm.receivedAt ?? alarm.raisedAt);
+}
+
 export function isOpen(alarm: Alarm): boolean {
   return alarm.state !== "acknowledged";
 }

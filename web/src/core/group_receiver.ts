@@ -12,6 +12,8 @@ export class Burst {
   hasEnded = false;
   /** One more than the highest sequence that arrived, in time or not. */
   frameCount = 0;
+  /** The frames that arrived in order. Scan makes a gateway omit others. */
+  arrivedCount = 0;
   /** Whether frames arrived in time, but another group or a replay had precedence. */
   wasMuted = false;
   /** Wall clock time, for display only. */
@@ -45,6 +47,7 @@ export class GroupReceiver {
   acceptFrame(frame: Frame, expiry: number): Burst | undefined {
     const burst = this.resolveBurst(frame.token);
     if (!burst) return undefined;
+    if (frame.sequence >= burst.frameCount) burst.arrivedCount++;
     burst.frameCount = Math.max(burst.frameCount, frame.sequence + 1);
     if (frame.sequence < this.nextSequence || readClock() >= expiry) return undefined;
     this.nextSequence = frame.sequence + 1;

@@ -63,7 +63,8 @@ export class PlayoutReports {
       // One gateway may have reported a miss of frames that the other one delivered.
       this.catchUp.removeHeardBursts();
       if (burst.hasEnded && isMonitored) this.catchUp.advanceLastToken(group, burst.token);
-    } else if (burst?.frameCount) {
+    } else if (burst?.arrivedCount && this.catchUp.getPlayedCount(name) < burst.arrivedCount) {
+      // Only the gateway knows why a frame did not arrive.
       connection.send({ type: "unheard", ...name, reason: burst.wasMuted ? "other_group" : "frames_lost" });
     }
     // The count of a burst that was replayed or dismissed is no longer known.

@@ -13,7 +13,14 @@ import { FloorWatch } from "./floor_watch";
 import { MissingKeyError, renewIdentityIfDue, signDelegation, type CertificateResponse } from "./identity";
 import { Membership, type MembershipListener } from "./membership";
 import type { Press } from "./press";
-import { Priority, type Floor, type Frame, type GatewayMessage, type Rejection } from "./protocol";
+import {
+  Priority,
+  type Floor,
+  type Frame,
+  type GatewayMessage,
+  type Profile,
+  type Rejection,
+} from "./protocol";
 import { Reception } from "./reception";
 import { Transmitter } from "./transmitter";
 
@@ -127,7 +134,9 @@ export class Session implements ConnectionListener, MembershipListener {
   }
 
   handleSelectionChange(isLocal: boolean): void {
-    this.reception.catchUp.retainGroups((group) => this.membership.isMonitored(group));
+    // Without a connection the user may return to a group whose missed bursts are still unreported.
+    if (this.pool.primary?.isUsable)
+      this.reception.catchUp.retainGroups((group) => this.membership.isMonitored(group));
     saveAccount(this.account);
     if (isLocal)
       this.pool.connections.forEach((connection) => connection.sendSelection(this.membership.selection));
@@ -138,7 +147,7 @@ export class Session implements ConnectionListener, MembershipListener {
     return {
       instance: this.instance,
       selection: this.membership.selection,
-      lastTokens: this.account.lastTokens,
+      lastTokens: this.account.lastTokens?.filter(([group]) => this.membership.isMonitored(group)),
     };
   }
 
@@ -206,7 +215,20 @@ export class Session implements ConnectionListener, MembershipListener {
     press?.copyOverdueFrames(this.pool.findConnection(true));
     // Only the primary's profile counts, because a standby that is cut off has an outdated one.
     const profile = this.pool.primary.takeProfile();
-    if (profile) this.membership.applyProfile(profile);
+    if (profile) this.applyProfile(profile, this.pool.primary);
+  }
+
+  /** A crew may have missed any burst of an incident that is new to the page, which a new gateway cannot know. */
+  private applyProfile(profile: Profile, primary: Connection): void {
+    const { knownGroups } = this.account;
+    this.membership.applyProfile(profile);
+    if (!knownGroups || this.membership.isDispatcher) return;
+    for (const { group } of this.membership.selection.incidents ?? []) {
+      if (knownGroups.includes(group)) continue;
+      this.reception.catchUp.advanceLastToken(group, 0n);
+      if (primary.hasCurrentVersion)
+        primary.send({ type: "mode", mode: "primary", lastTokens: [[group, "0"]] });
+    }
   }
 
   private handleTick(): void {
@@ -216,7 +238,9 @@ export class Session implements ConnectionListener, MembershipListener {
     this.transmitter.checkDeadlines();
     this.updateStatus();
     this.reception.handleTick(this.status === "online" ? this.pool.connections : [], this.pool.primary);
-    this.alarms.handleTick(isButtonDown, this.membership.isDispatcher);
+    const hasLostAccess =
+      this.status !== "online" && (this.rejection === "revoked" || this.rejection === "expired");
+    this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, hasLostAccess);
     this.transmitter.bursts.uploadNextBurst(isButtonDown ? undefined : this.pool.findConnection(true));
     this.speaker.replay.advance(isButtonDown);
     if (readClock() < this.nextRefreshAt) return;

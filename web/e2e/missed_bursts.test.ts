@@ -1,0 +1,37 @@
+import { test } from "vitest";
+import { Fixture } from "./fixture";
+
+const fixture = new Fixture(3);
+const { cluster } = fixture;
+
+test("a page lists what it missed offline in a group that it reselected, and in a new incident", async () => {
+  const [talker, listener] = await fixture.signInPair("North", "Truck 1", "Truck 2");
+  await cluster.runCommand("group", "create", "South", "Truck 2");
+  await listener.waitForText(".card-select", "South");
+  await listener.waitForText(".display", "Floor is free");
+  await listener.setCoverage(false);
+  await listener.waitForText(".connection", "Offline");
+  await talker.talkAndStore(15);
+  for (const group of ["South", "North"])
+    await listener.page.locator(".card-select", { hasText: group }).click();
+  await cluster.runCommand("incident", "open", "Storm", "--group=North", "--wait=0s");
+  await talker.waitForText(".display", "StormIncidentFloor is free");
+  await talker.talkAndStore(15);
+  await listener.setCoverage(true);
+  await listener.waitForText(".notice", "You missed 2 bursts.");
+});
+
+test("a console says when its list of listeners is incomplete, and how old its list of incidents is", async () => {
+  await cluster.runCommand("group", "create", "West", "Dispatch 1");
+  const dispatcher = await fixture.signIn("Dispatch 1", { role: "dispatcher" });
+  await dispatcher.talkAndStore(15);
+  await dispatcher.page.evaluate(() => {
+    const parse = JSON.parse;
+    JSON.parse = (text): unknown => parse(text.replace('"deliveries":', '"is_membership_unknown":true,$&'));
+  });
+  await dispatcher.selectTab("Incidents");
+  await dispatcher.waitForText("[aria-label=Incidents]", "As of ");
+  await dispatcher.selectTab("Recordings");
+  await dispatcher.clickButton("Who heard this?");
+  await dispatcher.waitForText("dialog", "members that sent no report are missing");
+});

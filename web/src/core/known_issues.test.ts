@@ -1,0 +1,33 @@
+// Each test asserts the right result of an open bug, and fails the suite once it passes.
+import { afterEach, expect, test, vi } from "vitest";
+import type { Account } from "./account";
+import { OwnAlarms } from "./alarms";
+import { CatchUp } from "./catch_up";
+import { readClock } from "./clock";
+
+afterEach(() => vi.restoreAllMocks());
+
+test.fails("page-2: the next gateway is asked for the bursts that precede a reported one", () => {
+  const account: Account = {
+    id: "1",
+    name: "truck",
+    role: "crew",
+    servers: [],
+    lastTokens: [["north", "0"]],
+  };
+  const burst = { group: "north", token: "4", talker: "van", startedAt: "2027", frameCount: 9 };
+  new CatchUp(account).applyReport({ ...burst, priority: 1, isComplete: true, isAvailable: true }, "offline");
+  expect(account.lastTokens).toEqual([["north", "0"]]);
+});
+
+test.fails("K62: a stored alarm list of another shape does not stop the page", () => {
+  vi.stubGlobal("localStorage", { getItem: () => "{}" });
+  vi.stubGlobal("addEventListener", vi.fn());
+  expect(new OwnAlarms("truck", vi.fn(), vi.fn(), new AbortController().signal).activeAlarms).toEqual([]);
+});
+
+test.fails("K87: a forward step of the wall clock does not use up a lease", () => {
+  const [startedAt, readWallClock] = [readClock(), Date.now];
+  vi.spyOn(Date, "now").mockImplementation(() => readWallClock() + 60_000);
+  expect(readClock() - startedAt).toBeLessThan(3000);
+});
