@@ -1,4 +1,4 @@
-import { test } from "vitest";
+import { expect, test } from "vitest";
 import { Fixture } from "./fixture";
 
 const fixture = new Fixture(3);
@@ -34,4 +34,38 @@ test("a console says when its list of listeners is incomplete, and how old its l
   await dispatcher.selectTab("Recordings");
   await dispatcher.clickButton("Who heard this?");
   await dispatcher.waitForText("dialog", "members that sent no report are missing");
+});
+
+test("a console finds the recordings of a closed incident", async () => {
+  await cluster.runCommand("group", "create", "East", "Truck 3");
+  const [dispatcher, talker] = await Promise.all([
+    fixture.signIn("Dispatch 3", { role: "dispatcher" }),
+    fixture.signIn("Truck 3"),
+  ]);
+  await cluster.runCommand("incident", "open", "Flood", "--group=East", "--wait=0s");
+  await talker.waitForText(".display", "FloodIncidentFloor is free");
+  await talker.talkAndStore(15);
+  await cluster.runCommand("incident", "close", "Flood");
+  await dispatcher.selectTab("Recordings");
+  await dispatcher.clickButton("Group");
+  await dispatcher.page.getByLabel("Search groups").fill("Flood");
+  await dispatcher.waitForText("dialog .choice", "Flood");
+  await dispatcher.clickButton("Flood");
+  await dispatcher.waitForText("[aria-label=Recordings] .card", "Truck 3");
+});
+
+test("repeated clicks on Revoke send one request", async () => {
+  await cluster.runCommand("group", "create", "Hill", "Dispatch 4", "Truck 4");
+  const [dispatcher, talker] = await Promise.all([
+    fixture.signIn("Dispatch 4", { role: "dispatcher" }),
+    fixture.signIn("Truck 4"),
+  ]);
+  await talker.pressTalkKey();
+  const isDisabled = await dispatcher.page.waitForFunction(() => {
+    const button = document.querySelector<HTMLButtonElement>("[aria-label=Floor] button:enabled");
+    button?.click();
+    return button && new Promise((resolve) => queueMicrotask(() => resolve([button.disabled])));
+  });
+  expect(await isDisabled.jsonValue()).toEqual([true]);
+  await dispatcher.waitForText(".toast", "Took the floor from Truck 4");
 });

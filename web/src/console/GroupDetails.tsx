@@ -84,8 +84,13 @@ function FloorSection({ session, api, group }: DetailsProps) {
   const holder = floor?.holder;
   const revokeButton = useRef<HTMLButtonElement>(null);
   const isSettled = useSettled(`${group} ${floor?.token ?? ""}`, revokeButton);
+  const [revokedToken, setRevokedToken] = useState<string>();
   const revokeHolder = async (token: string) => {
-    const result = await api.revokeHolder(group, token);
+    setRevokedToken(token);
+    const result = await api.revokeHolder(group, token).catch((error: unknown) => {
+      setRevokedToken(undefined);
+      throw error;
+    });
     return result.holder
       ? `Took the floor from ${session.names.lookUp(result.holder)}`
       : "That hold had already ended.";
@@ -105,7 +110,7 @@ function FloorSection({ session, api, group }: DetailsProps) {
           <button
             ref={revokeButton}
             class="button danger"
-            disabled={!isSettled}
+            disabled={!isSettled || floor.token === revokedToken}
             onClick={() => reportOutcome(revokeHolder(floor.token))}
           >
             Revoke

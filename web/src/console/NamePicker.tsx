@@ -8,15 +8,19 @@ import type { AdminApi, NameKind, NameMatch } from "./admin_api";
 interface NameSearchProps {
   api: AdminApi;
   kind: NameKind;
+  acceptsAnyName?: boolean;
   renderItem: (match: NameMatch) => ComponentChild;
 }
 
 /** Searches all groups, tags or handsets of the overlay. */
-function NameSearch({ api, kind, renderItem }: NameSearchProps) {
+function NameSearch({ api, kind, acceptsAnyName, renderItem }: NameSearchProps) {
   const fetchPage: PageFetcher<NameMatch> = async (text, cursor) => {
     const { matches, has_more, unanswered_range_count } = await api.searchNames(kind, text, cursor);
+    const name = text.trim();
+    const isUnlisted =
+      acceptsAnyName && name && !cursor && !has_more && !matches.some((match) => match.name === name);
     return {
-      items: matches,
+      items: isUnlisted ? [...matches, { name, handset_count: 0 }] : matches,
       nextCursor: has_more ? matches.at(-1)?.name : undefined,
       warning:
         unanswered_range_count > 0
@@ -42,9 +46,11 @@ interface NamePickerProps {
   onToggle: (name: string) => void;
   /** Names that cannot be chosen, because they are already in use. */
   existing?: string[];
+  /** Also offers the typed name, since a closed incident or a deleted handset still has recordings. */
+  acceptsAnyName?: boolean;
 }
 
-export function NamePicker({ api, kind, chosen, onToggle, existing = [] }: NamePickerProps) {
+export function NamePicker({ api, kind, chosen, onToggle, existing = [], acceptsAnyName }: NamePickerProps) {
   const renderItem = ({ name, display_name, handset_count }: NameMatch) => (
     <button
       key={name}
@@ -58,7 +64,7 @@ export function NamePicker({ api, kind, chosen, onToggle, existing = [] }: NameP
       {kind !== "handset" && <small>{formatCount(handset_count, "handset")}</small>}
     </button>
   );
-  return <NameSearch api={api} kind={kind} renderItem={renderItem} />;
+  return <NameSearch api={api} kind={kind} acceptsAnyName={acceptsAnyName} renderItem={renderItem} />;
 }
 
 /** Shows what is chosen, whatever the search shows. */

@@ -146,7 +146,7 @@ function NameField({ api, kind, label, value, onChange }: NameFieldProps) {
       </div>
       {isOpen && (
         <Dialog title={label} onClose={() => setOpen(false)}>
-          <NamePicker api={api} kind={kind} chosen={[value]} onToggle={chooseName} />
+          <NamePicker api={api} kind={kind} chosen={[value]} onToggle={chooseName} acceptsAnyName />
         </Dialog>
       )}
     </div>
