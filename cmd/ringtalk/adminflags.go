@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -67,6 +68,10 @@ func (f *connectionFlags) completeCommand(
 		session.ctx = command.Context()
 		if session.config, err = f.loadClientConfig(); err != nil {
 			return err
+		}
+		var warning sync.Once
+		session.config.OnPartialView = func(cause string) {
+			warning.Do(func() { fmt.Fprintln(command.ErrOrStderr(), "warning:", cause) })
 		}
 		if session.client, err = admin.NewClient(session.config); err != nil {
 			return err

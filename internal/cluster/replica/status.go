@@ -136,7 +136,7 @@ func (h *Host) CheckRemoval() error {
 		if index := slices.IndexFunc(successors, lacksVoter); index >= 0 {
 			after = after.addMember(member{server: successors[index], isVoter: true})
 		}
-		if len(successors) == 0 || !r.configuration.hasQuorum(r.isReachable) || !after.hasQuorum(r.isReachable) {
+		if len(successors) == 0 || !r.configuration.hasQuorum(r.canAcknowledge) || !after.hasQuorum(r.canAcknowledge) {
 			return fmt.Errorf("%w: range %d, with %d other active servers", ErrUnsafeRemoval, r.id, len(successors))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/admin"
 )
 
@@ -12,6 +13,9 @@ const alarmsName = "alarms.json"
 
 func (m *Manifest) addAlarms(ctx context.Context, client *admin.Client, file *fileWriter) error {
 	alarms, err := client.ListAlarms(ctx, false)
+	if httpapi.IsPartialView(err) {
+		return nil // No server that answers has an alarm, and the backup's status request has reported the partial view.
+	}
 	if m.AlarmCount = len(alarms); err != nil || m.AlarmCount == 0 {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,8 @@ type CallerConfig struct {
 	Credentials *identity.Credentials
 	// HTTPClient may be nil.
 	HTTPClient *http.Client
+	// OnPartialView, unless nil, receives the cause whenever a call returns a response with PartialViewHeader.
+	OnPartialView func(cause string)
 }
 
 // Caller sends JSON requests and tries the next server when one fails. It is safe for concurrent use.
@@ -94,6 +97,8 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 	}
 	var failures []error
 	operationID := rand.Text()
+	var fallback *partialResponse
+	var fallbackIndex int
 	firstIndex, unavailableCount := int(c.preferredIndex.Load()), 0
 	for offset := range c.config.URLs {
 		index := (firstIndex + offset) % len(c.config.URLs)
@@ -103,14 +108,32 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 		}
 		c.preferredIndex.Store(int64(index + 1))
 		failures = append(failures, err)
-		if GetStatus(err) == http.StatusServiceUnavailable {
+		if partial, isPartial := errors.AsType[*partialResponse](err); isPartial && fallback == nil {
+			fallback, fallbackIndex = partial, index
+		}
+		if GetStatus(err) == http.StatusServiceUnavailable && !IsPartialView(err) {
 			unavailableCount++
 		}
 		if unavailableCount == maxUnavailableResponses || ctx.Err() != nil {
 			break
 		}
 	}
-	return errors.Join(failures...)
+	if fallback == nil {
+		return errors.Join(failures...)
+	}
+	c.preferredIndex.Store(int64(fallbackIndex))
+	if c.config.OnPartialView != nil {
+		c.config.OnPartialView(fallback.cause)
+	}
+	return decodeResponse(bytes.NewReader(fallback.body), path, output)
+}
+
+// ListURLs returns a copy of the configured URLs.
+func (c *Caller) ListURLs() []string { return slices.Clone(c.config.URLs) }
+
+// CallServer is Call without input, for the one server at baseURL. A partial view is an error.
+func (c *Caller) CallServer(ctx context.Context, baseURL, method, path string, output any) error {
+	return c.callServer(ctx, method, baseURL, path, rand.Text(), nil, output)
 }
 
 func (c *Caller) callServer(
@@ -138,8 +161,16 @@ func (c *Caller) callServer(
 		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(failure)
 		return failure
 	}
-	if err := json.NewDecoder(response.Body).Decode(cmp.Or[any](output, &json.RawMessage{})); err != nil {
-		return fmt.Errorf("decode response of %s: %w", request.URL, err)
+	if cause := response.Header.Get(PartialViewHeader); cause != "" {
+		body, err := io.ReadAll(response.Body)
+		return cmp.Or[error](err, &partialResponse{cause, body})
+	}
+	return decodeResponse(response.Body, request.URL.String(), output)
+}
+
+func decodeResponse(body io.Reader, source string, output any) error {
+	if err := json.NewDecoder(body).Decode(cmp.Or[any](output, &json.RawMessage{})); err != nil {
+		return fmt.Errorf("decode response of %s: %w", source, err)
 	}
 	return nil
 }

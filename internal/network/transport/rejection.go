@@ -19,6 +19,8 @@ var (
 	ErrWrongVersion = errors.New("wrong protocol version")
 	// ErrUnexpectedPeer means that the node at the dialed address is not the one passed to Dial.
 	ErrUnexpectedPeer = errors.New("unexpected peer")
+	// ErrRejectedByPeer accompanies a reason that concerns this endpoint's certificate, not the peer's.
+	ErrRejectedByPeer = errors.New("rejected the handshake")
 )
 
 const maxRejectionTextSize = 512
@@ -42,8 +44,8 @@ func (s *Session) handleReject(payload []byte) {
 		return
 	}
 	s.discardKeys()
-	s.dialer.reportRejection(fmt.Errorf("%s %q rejected the handshake: %w: %s",
-		s.peer.Kind, s.peer.Name, rejectionCauses[payload[0]], strings.ToValidUTF8(string(payload[1:]), "")))
+	s.dialer.reportRejection(fmt.Errorf("%s %q %w: %w: %s", s.peer.Kind, s.peer.Name,
+		ErrRejectedByPeer, rejectionCauses[payload[0]], strings.ToValidUTF8(string(payload[1:]), "")))
 }
 
 // checkCompatibility checks the version and the overlay ID that follow the prefix of an initiation

@@ -32,15 +32,7 @@ type GroupAcknowledgement struct {
 
 func (h *Handler) addAlarmRoutes() {
 	const role = identity.RoleDispatcher
-	h.route("GET "+alarmsPath, role, func(r *request) (any, error) {
-		includesAcknowledged, err := parseParameter(r, "all", strconv.ParseBool)
-		if err != nil {
-			return nil, err
-		}
-		return awaitValue(r, func(done func([]alarm.Info)) {
-			done(h.config.Operations.Alarms.ListAlarms(includesAcknowledged))
-		})
-	})
+	h.route("GET "+alarmsPath, role, withConfirmedView(h.config.Operations.ConfirmAlarms, h.listAlarms))
 	h.route("POST "+acknowledgeAlarmPath, role, withBody(func(r *request, seen AlarmReference) (any, error) {
 		return await(r, func(done func(alarm.Info, error)) {
 			key := alarm.Key{Handset: seen.Handset, ID: seen.ID}
@@ -74,6 +66,22 @@ func (h *Handler) acknowledgeGroup(r *request) (any, error) {
 		_, err = h.getGroup(r)
 	}
 	return result, err
+}
+
+// listAlarms returns the alarms that this server knows even from a partial view, but never states from
+// one that there are none.
+func (h *Handler) listAlarms(r *request) (any, error) {
+	includesAcknowledged, err := parseParameter(r, "all", strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	alarms, err := awaitValue(r, func(done func([]alarm.Info)) {
+		done(h.config.Operations.Alarms.ListAlarms(includesAcknowledged))
+	})
+	if err == nil && len(alarms) == 0 {
+		err = r.viewErr
+	}
+	return alarms, err
 }
 
 // ListAlarms returns the unacknowledged alarms, and optionally the acknowledged ones, oldest first.

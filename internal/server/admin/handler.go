@@ -97,6 +97,7 @@ func (h *Handler) route(pattern string, requiredRole identity.Role, serve serveF
 }
 
 func (h *Handler) routeWithLimit(pattern string, requiredRole identity.Role, limit requestLimit, serve serveFunc) {
+	serve = h.requireMembership(serve)
 	h.addEndpoint(pattern, func(r *request) (any, error) {
 		token, err := h.authenticate(r)
 		if err != nil {

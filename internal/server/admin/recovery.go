@@ -42,7 +42,10 @@ func (c *Client) PlanRecovery(ctx context.Context) (Recovery, error) {
 	for _, unavailable := range status.WithoutMajority {
 		plan.Ranges = append(plan.Ranges, operations.RangeRecovery{ID: unavailable.ID})
 	}
-	return c.requestRecovery(ctx, http.MethodGet, plan, func(wire.RangeID) {})
+	if plan, err = c.requestRecovery(ctx, http.MethodGet, plan, func(wire.RangeID) {}); err != nil {
+		return plan, err
+	}
+	return plan, c.checkStopped(ctx, status, plan.Lost)
 }
 
 // ApplyRecovery executes plan, provided that confirmedLost includes every server of plan.Lost.

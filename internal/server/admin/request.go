@@ -14,6 +14,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
 )
 
 // request is an HTTP request whose body has been read.
@@ -26,6 +27,8 @@ type request struct {
 	caller identity.Identity
 	// isSignedByKey means that the caller's own private key signed exactly this request.
 	isSignedByKey bool
+	// viewErr says why other servers may know a different answer.
+	viewErr error
 }
 
 // noContent is the response of a request that returns nothing.
@@ -154,6 +157,8 @@ func convertError(err error) *httpapi.Error {
 		converted.Reason = string(refusal.Reason)
 	} else if response, isResponse := errors.AsType[*httpapi.Error](err); isResponse {
 		converted.Status, converted.Reason = response.Status, response.Reason
+	} else if errors.Is(err, operations.ErrPartialView) {
+		converted.Reason = httpapi.ReasonPartialView
 	}
 	return converted
 }

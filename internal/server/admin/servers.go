@@ -35,18 +35,26 @@ type Isolation struct {
 func (h *Handler) addServerRoutes() {
 	const serverPath = serversPath + "/{name}"
 	service := h.config.Operations
-	h.route("GET "+statusPath, identity.RoleDispatcher, func(r *request) (any, error) {
-		return awaitValue(r, service.FetchStatus)
-	})
-	h.route("GET "+serverPath, identity.RoleDispatcher, func(r *request) (any, error) {
-		return await(r, func(done func(operations.ServerStatus, error)) {
-			service.FetchServerStatus(r.PathValue("name"), done)
-		})
-	})
+	h.route("GET "+statusPath, identity.RoleDispatcher,
+		withConfirmedView(service.ConfirmMajority, func(r *request) (any, error) {
+			return awaitValue(r, service.FetchStatus)
+		}))
+	h.route("GET "+serverPath, identity.RoleDispatcher, h.getServerStatus)
 	h.route("DELETE "+serverPath, identity.RoleOperator, h.removeServer)
 	h.route("PUT "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
 	h.route("DELETE "+serverPath+"/drain", identity.RoleOperator, h.setDraining)
 	h.route("PUT "+isolationPath, identity.RoleOperator, withBody(h.setIsolation))
+}
+
+// getServerStatus needs a majority only to state that the server is unknown or does not answer.
+func (h *Handler) getServerStatus(r *request) (any, error) {
+	status, err := await(r, func(done func(operations.ServerStatus, error)) {
+		h.config.Operations.FetchServerStatus(r.PathValue("name"), done)
+	})
+	if status.IsReachable {
+		return status, err
+	}
+	return withConfirmedView(h.config.Operations.ConfirmMajority, func(*request) (any, error) { return status, err })(r)
 }
 
 func (h *Handler) removeServer(r *request) (any, error) {
@@ -137,7 +145,18 @@ func (c *Client) CancelDrain(ctx context.Context, name string) error {
 func (c *Client) RemoveServer(ctx context.Context, name string, isForced bool) (validFrom time.Time, err error) {
 	path := joinPath(serversPath, name) + "?force=" + strconv.FormatBool(isForced)
 	response, err := callForResult[revocationResponse](ctx, c, http.MethodDelete, path, nil)
-	return response.ValidFrom, err
+	if isForced || !httpapi.IsPartialView(err) {
+		return response.ValidFrom, err
+	}
+	// No server that answers reaches a majority, so the client looks for the server itself.
+	server, err := c.GetServerStatus(ctx, name)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if c.isServerRunning(ctx, server) {
+		return time.Time{}, convertError(operations.NewRunningServerError(name))
+	}
+	return c.RemoveServer(ctx, name, true)
 }
 
 // SetIsolation applies an Isolation to the server that receives the request.

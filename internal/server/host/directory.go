@@ -4,7 +4,6 @@ package host
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,12 +46,21 @@ func ListServers(directory string) (servers []Server, _ error) {
 		return nil, fmt.Errorf("neither %s nor a subdirectory of it has a %s", directory, configFileName)
 	}
 	slices.SortStableFunc(servers, func(a, b Server) int { return b.identity.IssuedAt.Compare(a.identity.IssuedAt) })
-	for index := range servers {
-		if newer := slices.IndexFunc(servers[:index], servers[index].conflictsWith); newer >= 0 {
+	markReplaced(servers, func(a, b Server) bool { return a.identity.Name == b.identity.Name })
+	markReplaced(servers, func(a, b Server) bool { return a.Config.SharesSocketWith(b.Config) })
+	return servers, nil
+}
+
+// markReplaced sets ReplacedBy of each server that conflicts with an earlier one. Only servers that would run count.
+func markReplaced(servers []Server, conflicts func(a, b Server) bool) {
+	for index, server := range servers {
+		newer := slices.IndexFunc(servers[:index], func(other Server) bool {
+			return server.canRun() && other.canRun() && conflicts(server, other)
+		})
+		if newer >= 0 {
 			servers[index].ReplacedBy = servers[newer].ConfigPath
 		}
 	}
-	return servers, nil
 }
 
 func loadServer(path string) Server {
@@ -67,12 +75,4 @@ func loadServer(path string) Server {
 	return server
 }
 
-func (s Server) conflictsWith(other Server) bool {
-	if s.Err != nil || other.Err != nil {
-		return false
-	}
-	_, port, _ := net.SplitHostPort(s.Config.Address)
-	_, otherPort, _ := net.SplitHostPort(other.Config.Address)
-	hasSameListener := s.Config.HTTP.GetListenAddress() == other.Config.HTTP.GetListenAddress()
-	return s.identity.Name == other.identity.Name || port == otherPort && hasSameListener
-}
+func (s Server) canRun() bool { return s.Err == nil && s.ReplacedBy == "" }

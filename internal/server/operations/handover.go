@@ -61,7 +61,7 @@ func (s *Service) CheckReadiness() error {
 		stats := s.Host.Stats()
 		return fmt.Errorf("not all replicas have caught up with a leader (%d replicas, %d recovering)", stats.ReplicaCount, stats.RecoveringCount)
 	default:
-		return nil
+		return s.checkContact()
 	}
 }
 

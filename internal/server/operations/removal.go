@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
 )
+
+// serverStatusMethod asks a peer for its view of the named server.
+const serverStatusMethod method[string, ServerStatus] = "server_status"
 
 // RemoveServer revokes a server's certificates and removes it from the ring. It passes the earliest valid
 // issue date of a new one to done. Unless isForced, it refuses a server that is in service or unknown.
@@ -19,10 +23,10 @@ func (s *Service) RemoveServer(name string, isForced bool, done func(validFrom t
 		done(time.Time{}, err)
 		return
 	}
-	reportMethod.call(s, member.ID, false, func(result report, err error) {
+	s.checkRemovable(member, isForced, func(err error) {
 		switch {
-		case err == nil && !isForced && result.Server.State != overlay.StateLeft.String():
-			done(time.Time{}, newRefusal(directory.CodeConflict, "server %s is running; drain it instead", name))
+		case err != nil:
+			done(time.Time{}, err)
 		case member.ID == s.Overlay.SelfID():
 			// This is no refusal, so that the client tries its next server.
 			done(time.Time{}, fmt.Errorf("server %s cannot remove itself; send the request to another server", name))
@@ -33,4 +37,39 @@ func (s *Service) RemoveServer(name string, isForced bool, done func(validFrom t
 			})
 		}
 	})
+}
+
+// checkRemovable refuses a member that is in service according to this server or to any peer. If they are no
+// majority, the member's silence proves nothing, and the result is ErrPartialView.
+func (s *Service) checkRemovable(member overlay.Member, isForced bool, done func(error)) {
+	if isForced {
+		done(nil)
+		return
+	}
+	witnesses := append(s.Overlay.ListPeers(), s.Overlay.SelfID())
+	serverStatusMethod.callAll(s, witnesses, member.Name, func(views map[wire.ID]ServerStatus) {
+		hasLeft := member.State == overlay.StateLeft
+		for _, view := range views {
+			if view.IsInService() {
+				done(NewRunningServerError(member.Name))
+				return
+			}
+			hasLeft = hasLeft || view.IsReachable
+		}
+		if hasLeft {
+			done(nil)
+			return
+		}
+		s.ConfirmMajority(done)
+	})
+}
+
+// IsInService reports whether the server has answered, and has not left.
+func (s ServerStatus) IsInService() bool {
+	return s.IsReachable && s.State != overlay.StateLeft.String()
+}
+
+// NewRunningServerError returns the refusal to remove a server that is in service.
+func NewRunningServerError(name string) error {
+	return newRefusal(directory.CodeConflict, "server %s is running; drain it instead", name)
 }

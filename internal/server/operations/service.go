@@ -44,6 +44,7 @@ type Service struct {
 	auditReplication
 	authorityCustody
 	certificateIssuer
+	ownRevocation
 	// statusWaiters share the round of calls in progress. The HTTP API bounds their number.
 	statusWaiters []func(ClusterStatus)
 }
@@ -55,7 +56,10 @@ func New(env machine.Environment, layers Layers) *Service {
 	s.initializeHandover()
 	s.initializeQuality()
 	s.startRateSampling()
+	s.watchOwnRevocation()
 	reportMethod.register(s, s.buildReport)
+	serverStatusMethod.registerAsync(s, s.FetchServerStatus)
+	openAlarmsMethod.register(s, s.listOpenAlarmVersions)
 	treeNodeMethod.register(s, s.describeTreeNode)
 	releaseMethod.register(s, func(struct{}) (struct{}, error) { return struct{}{}, nil })
 	shareMethod.registerWithCaller(s, s.supplyShare)

@@ -57,13 +57,15 @@ func (c Config) GetListenAddress(advertised netip.AddrPort) netip.AddrPort {
 func (h HTTP) UsesTLS() bool { return strings.HasPrefix(h.URL, "https://") && !h.Plaintext }
 
 // GetListenAddress returns the local address of the listener, in the form of net.Listen.
-func (h HTTP) GetListenAddress() string {
-	hostPort := h.getHostPort()
+func (h HTTP) GetListenAddress() string { return selectListenAddress(h.Listen, h.getHostPort()) }
+
+// selectListenAddress returns listen, or its default for the advertised hostPort.
+func selectListenAddress(listen, hostPort string) string {
 	if httpapi.IsLoopback(hostPort) {
-		return cmp.Or(h.Listen, hostPort)
+		return cmp.Or(listen, hostPort)
 	}
 	_, port, _ := net.SplitHostPort(hostPort)
-	return cmp.Or(h.Listen, ":"+port)
+	return cmp.Or(listen, ":"+port)
 }
 
 func (h HTTP) getHostPort() string {
@@ -73,4 +75,22 @@ func (h HTTP) getHostPort() string {
 	}
 	defaultPort := map[string]string{"http": "80", "https": "443"}[parsed.Scheme]
 	return net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
+}
+
+// SharesSocketWith reports whether the two servers cannot bind their UDP sockets or their HTTP listeners on one host.
+func (c Config) SharesSocketWith(other Config) bool {
+	return listenersOverlap(c.formatListenAddress(), other.formatListenAddress()) ||
+		listenersOverlap(c.HTTP.GetListenAddress(), other.HTTP.GetListenAddress())
+}
+
+// formatListenAddress is GetListenAddress without resolving Address.
+func (c Config) formatListenAddress() string { return selectListenAddress(c.Listen, c.Address) }
+
+// listenersOverlap reports whether two addresses have the same port, and are not distinct specific IP addresses.
+func listenersOverlap(first, second string) bool {
+	firstHost, firstPort, _ := net.SplitHostPort(first)
+	secondHost, secondPort, _ := net.SplitHostPort(second)
+	firstIP, secondIP := net.ParseIP(firstHost), net.ParseIP(secondHost)
+	isSpecific := func(ip net.IP) bool { return ip != nil && !ip.IsUnspecified() }
+	return firstPort == secondPort && (!isSpecific(firstIP) || !isSpecific(secondIP) || firstIP.Equal(secondIP))
 }

@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
+)
+
+// serverProbeTimeout bounds a client's question to one server about another.
+const serverProbeTimeout = 5 * time.Second
+
+// requireMembership refuses every request on a server that has been removed.
+func (h *Handler) requireMembership(serve serveFunc) serveFunc {
+	return func(r *request) (any, error) {
+		if err := awaitError(r, func(done func(error)) { done(h.config.Operations.CheckMembership()) }); err != nil {
+			return nil, err
+		}
+		return serve(r)
+	}
+}
+
+// withConfirmedView runs confirm before serve. After operations.ErrPartialView it still serves the request,
+// and marks the response, so that a client asks its other servers first.
+func withConfirmedView(confirm func(done func(error)), serve serveFunc) serveFunc {
+	return func(r *request) (any, error) {
+		if r.viewErr = awaitError(r, confirm); errors.Is(r.viewErr, operations.ErrPartialView) {
+			r.writer.Header().Set(httpapi.PartialViewHeader, r.viewErr.Error())
+		} else if r.viewErr != nil {
+			return nil, r.viewErr
+		}
+		return serve(r)
+	}
+}
+
+// isServerRunning reports whether server is in service according to its own URL or to any of the client's.
+func (c *Client) isServerRunning(ctx context.Context, server operations.ServerStatus) bool {
+	ctx, cancel := context.WithTimeout(ctx, serverProbeTimeout)
+	defer cancel()
+	var isRunning atomic.Bool
+	var group sync.WaitGroup
+	for _, baseURL := range append(c.ListURLs(), server.URL) {
+		group.Go(func() {
+			var status operations.ServerStatus
+			err := c.CallServer(ctx, baseURL, http.MethodGet, joinPath(serversPath, server.Name), &status)
+			if err == nil && status.IsInService() {
+				isRunning.Store(true)
+				cancel()
+			}
+		})
+	}
+	group.Wait()
+	return isRunning.Load()
+}
+
+// checkStopped refuses if one of lostNames runs, although the server that reported status does not reach it.
+func (c *Client) checkStopped(ctx context.Context, status operations.ClusterStatus, lostNames []string) error {
+	var group errgroup.Group
+	group.SetLimit(recoveryConcurrency)
+	for _, server := range status.Servers {
+		if server.IsReachable || !slices.Contains(lostNames, server.Name) {
+			continue
+		}
+		group.Go(func() error {
+			if c.isServerRunning(ctx, server) {
+				return httpapi.NewError(http.StatusConflict,
+					"nothing was changed: server %s is running, but %s does not reach it; repair the network, or stop %[1]s",
+					server.Name, status.ReportedBy)
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}

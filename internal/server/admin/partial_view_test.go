@@ -1,0 +1,113 @@
+package admin_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/serverconfig"
+)
+
+// startViewFixture also returns a function that creates an operator's client for servers, in that order.
+func startViewFixture(t *testing.T) (*directoryFixture, func(servers ...*localcluster.Server) *admin.Client) {
+	options := serverconfig.Options{FaultInjection: &serverconfig.FaultInjection{}}
+	f := startDirectoryFixture(t, localcluster.Config{Options: options, RangeCount: 1})
+	credentials := (*identity.Credentials)(f.enrollHandset("dana", "operator"))
+	return f, func(servers ...*localcluster.Server) *admin.Client {
+		config := admin.ClientConfig{Credentials: credentials}
+		for _, server := range servers {
+			config.URLs = append(config.URLs, server.URL)
+		}
+		created, err := admin.NewClient(config)
+		require.NoError(t, err)
+		return created
+	}
+}
+
+func importOpenAlarm(t *testing.T, server *localcluster.Server) {
+	alarms, err := json.Marshal([]alarm.Info{{
+		Handset: "alice", ID: "0123456789abcdef", Group: "line", Sequence: 1, PressCount: 1, ReceivedAt: time.Now(),
+	}})
+	require.NoError(t, err)
+	require.NoError(t, server.Admin.ImportAlarms(t.Context(), alarms))
+}
+
+func TestCutOffServerGivesNoFalseAnswer(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	ctx, servers := t.Context(), f.cluster.Servers()
+	if status, err := f.GetServerStatus(ctx, servers[0].Name); assert.NoError(t, err) && status.LeaderCount > 0 {
+		servers[0], servers[1] = servers[1], servers[0]
+	}
+	isolated, healthy := servers[0], servers[1]
+	require.NoError(t, isolated.Isolate(ctx))
+	importOpenAlarm(t, healthy)
+
+	_, err := newClient(isolated).ListAlarms(ctx, false)
+	assert.Equal(t, http.StatusServiceUnavailable, httpapi.GetStatus(err), "an empty list of alarms")
+	alarms, err := newClient(servers...).ListAlarms(ctx, false)
+	require.NoError(t, err)
+	assert.Len(t, alarms, 1)
+
+	plan, err := newClient(servers...).PlanRecovery(ctx)
+	require.NoError(t, err)
+	assert.Empty(t, plan.Ranges)
+	_, err = newClient(isolated).PlanRecovery(ctx)
+	assert.ErrorContains(t, err, "is running, but "+isolated.Name+" does not reach it")
+
+	assert.Eventually(t, func() bool {
+		status, err := isolated.Admin.GetServerStatus(ctx, isolated.Name)
+		return err == nil && !status.IsReady
+	}, 20*time.Second, 50*time.Millisecond, "readiness ends")
+
+	err = newClient(isolated).Call(ctx, http.MethodDelete, "/v1/servers/"+healthy.Name, nil, nil)
+	assert.Equal(t, http.StatusServiceUnavailable, httpapi.GetStatus(err))
+	_, err = newClient(isolated).RemoveServer(ctx, healthy.Name, false)
+	assert.ErrorContains(t, err, "is running; drain it instead")
+}
+
+func TestServerBehindOneFailedLinkIsNotRemoved(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	servers := f.cluster.Servers()
+	require.NoError(t, servers[0].Isolate(t.Context(), servers[1].Name))
+	err := newClient(servers[0]).Call(t.Context(), http.MethodDelete, "/v1/servers/"+servers[2].Name, nil, nil)
+	assert.ErrorContains(t, err, "is running; drain it instead")
+}
+
+func TestLastServerListsItsAlarmsAndRemovesLostServers(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	ctx, servers := t.Context(), f.cluster.Servers()
+	importOpenAlarm(t, servers[0])
+	servers[1].Kill()
+	servers[2].Kill()
+	alarms, err := newClient(servers...).ListAlarms(ctx, false)
+	require.NoError(t, err)
+	assert.Len(t, alarms, 1)
+	_, err = newClient(servers...).RemoveServer(ctx, servers[1].Name, false)
+	assert.NoError(t, err)
+}
+
+func TestRemovedServerRefusesRequests(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	ctx, servers := t.Context(), f.cluster.Servers()
+	removed := servers[0]
+	_, err := servers[1].Admin.RemoveServer(ctx, removed.Name, true)
+	require.NoError(t, err)
+	f.waitUntil("the server knows of its removal", func() bool {
+		_, err = newClient(removed).GetStatus(ctx)
+		return err != nil
+	})
+	assert.ErrorContains(t, err, "was removed")
+	importOpenAlarm(t, servers[1])
+	alarms, err := newClient(removed, removed, servers[2]).ListAlarms(ctx, false)
+	require.NoError(t, err)
+	assert.Len(t, alarms, 1)
+}

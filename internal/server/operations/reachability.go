@@ -1,0 +1,97 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/network/transport"
+)
+
+// contactTimeout is the silence of all peers, in three heartbeats, that makes a server without replicas unready.
+const contactTimeout = 3 * time.Second
+
+// ErrPartialView means that other servers may know a different answer than this one.
+var ErrPartialView = errors.New("the answer may be incomplete")
+
+// ownRevocation is what a server knows about its own removal.
+type ownRevocation struct {
+	// rejectedAt is when a peer last rejected this server's certificate as revoked, or zero.
+	rejectedAt clock.Time
+}
+
+func (s *Service) watchOwnRevocation() {
+	s.Endpoint.OnRejected(func(_ *transport.Session, err error) {
+		if errors.Is(err, transport.ErrRejectedByPeer) && errors.Is(err, identity.ErrRevoked) {
+			s.rejectedAt = s.env.Scheduler.Now()
+		}
+	})
+}
+
+// CheckMembership returns ErrPartialView if a peer has rejected this server as revoked, and none has answered since.
+func (s *Service) CheckMembership() error {
+	if s.rejectedAt == 0 || s.rejectedAt < s.Overlay.GetLastContact() {
+		return nil
+	}
+	return fmt.Errorf("%w: server %s was removed, and its keys are revoked", ErrPartialView, s.Overlay.Self().Name)
+}
+
+// checkContact returns an error if the other servers can commit changes that this one does not receive.
+func (s *Service) checkContact() error {
+	if err := s.CheckMembership(); err != nil {
+		return err
+	}
+	localRanges := s.Host.ListLocalRanges()
+	for _, local := range localRanges {
+		if hasMajority, _ := s.AssessRange(local); !hasMajority {
+			return fmt.Errorf("the replica of range %d reaches no leader with a majority", local.ID())
+		}
+	}
+	isSilent := s.env.Scheduler.Since(s.Overlay.GetLastContact()) > contactTimeout
+	if len(localRanges) == 0 && isSilent && len(s.Overlay.ListPeers()) > 0 {
+		return fmt.Errorf("no other server has answered for %s", contactTimeout)
+	}
+	return nil
+}
+
+// checkMajority returns ErrPartialView unless this server and peerCount others are a majority of the members.
+func (s *Service) checkMajority(peerCount int) error {
+	memberCount := len(s.Overlay.ListCurrentMembers())
+	silentCount := len(s.Overlay.ListPeers()) - peerCount
+	if 2*silentCount < memberCount {
+		return nil
+	}
+	return fmt.Errorf("%w: %d of %d servers do not answer server %s",
+		ErrPartialView, silentCount, memberCount, s.Overlay.Self().Name)
+}
+
+// contactMajority calls every peer. It passes those that have answered to done as soon as they form a majority
+// with this server, or with ErrPartialView once all calls have ended.
+func (s *Service) contactMajority(done func(responders []wire.ID, err error)) {
+	var responders []wire.ID
+	isDone := false
+	rpc.VisitAll(s.Overlay.ListPeers(), func(server wire.ID, finish func()) {
+		releaseMethod.call(s, server, struct{}{}, func(_ struct{}, err error) {
+			if err == nil && !isDone {
+				responders = append(responders, server)
+				if isDone = s.checkMajority(len(responders)) == nil; isDone {
+					done(responders, nil)
+				}
+			}
+			finish()
+		})
+	}, func() {
+		if !isDone {
+			done(responders, s.checkMajority(len(responders)))
+		}
+	})
+}
+
+// ConfirmMajority passes ErrPartialView to done unless this server reaches a majority of the members now.
+func (s *Service) ConfirmMajority(done func(error)) {
+	s.contactMajority(func(_ []wire.ID, err error) { done(err) })
+}
