@@ -44,9 +44,20 @@ func (s *Session) handleReject(payload []byte) {
 		return
 	}
 	s.discardKeys()
-	s.dialer.reportRejection(fmt.Errorf("%s %q %w: %w: %s", s.peer.Kind, s.peer.Name,
-		ErrRejectedByPeer, rejectionCauses[payload[0]], strings.ToValidUTF8(string(payload[1:]), "")))
+	cause := rejectionCauses[payload[0]]
+	s.dialer.reportRejection(&peerRejection{cause: cause, message: fmt.Sprintf("%s %q %v: %v: %s",
+		s.peer.Kind, s.peer.Name, ErrRejectedByPeer, cause, strings.ToValidUTF8(string(payload[1:]), ""))})
 }
+
+// peerRejection matches ErrRejectedByPeer. It wraps only its cause, so that errors.Unwrap returns that.
+type peerRejection struct {
+	cause   error
+	message string
+}
+
+func (r *peerRejection) Error() string        { return r.message }
+func (r *peerRejection) Unwrap() error        { return r.cause }
+func (r *peerRejection) Is(target error) bool { return target == ErrRejectedByPeer }
 
 // checkCompatibility checks the version and the overlay ID that follow the prefix of an initiation
 // or a refusal.
