@@ -2006,7 +2006,9 @@ type ArchiveRecord struct {
 	AudioChecksum uint32          `protobuf:"fixed32,6,opt,name=audio_checksum,json=audioChecksum,proto3" json:"audio_checksum,omitempty"`
 	Report        *DeliveryReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
 	// The record is part of its partner's digests. Not so in archive format 1.
-	IsInDigest    bool `protobuf:"varint,8,opt,name=is_in_digest,json=isInDigest,proto3" json:"is_in_digest,omitempty"`
+	IsInDigest bool `protobuf:"varint,8,opt,name=is_in_digest,json=isInDigest,proto3" json:"is_in_digest,omitempty"`
+	// The audio is not in the segment of its expiry, and a pin counts it. Only in archive format 3.
+	IsPinned      bool `protobuf:"varint,9,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2093,6 +2095,13 @@ func (x *ArchiveRecord) GetReport() *DeliveryReport {
 func (x *ArchiveRecord) GetIsInDigest() bool {
 	if x != nil {
 		return x.IsInDigest
+	}
+	return false
+}
+
+func (x *ArchiveRecord) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
 	}
 	return false
 }
@@ -2863,7 +2872,7 @@ const file_recording_proto_rawDesc = "" +
 	"hour_at_ms\x18\x03 \x01(\x03R\bhourAtMs\x12$\n" +
 	"\x0ereported_at_ms\x18\x04 \x01(\x03R\freportedAtMs\x12\"\n" +
 	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x1a\n" +
-	"\breceipts\x18\x06 \x01(\fR\breceipts\"\xa9\x02\n" +
+	"\breceipts\x18\x06 \x01(\fR\breceipts\"\xc6\x02\n" +
 	"\rArchiveRecord\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.ringtalk.BurstInfoR\x04info\x12\x18\n" +
 	"\apartner\x18\x02 \x01(\fR\apartner\x12\x18\n" +
@@ -2874,7 +2883,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x0eaudio_checksum\x18\x06 \x01(\aR\raudioChecksum\x120\n" +
 	"\x06report\x18\a \x01(\v2\x18.ringtalk.DeliveryReportR\x06report\x12 \n" +
 	"\fis_in_digest\x18\b \x01(\bR\n" +
-	"isInDigest*\xcc\x02\n" +
+	"isInDigest\x12\x1b\n" +
+	"\tis_pinned\x18\t \x01(\bR\bisPinned*\xcc\x02\n" +
 	"\x10RecordingRefusal\x12!\n" +
 	"\x1dRECORDING_REFUSAL_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dRECORDING_REFUSAL_UNAVAILABLE\x10\x01\x12\"\n" +

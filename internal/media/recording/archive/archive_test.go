@@ -208,9 +208,9 @@ func TestExtendedBurstOutlivesItsSegment(t *testing.T) {
 		requireWrite(t, archive, &Write{Action: ActionRemove, Record: write.Record})
 	}
 	require.NoError(t, archive.RemoveSegments(now))
-	assert.Equal(t, expectedCount, countKeys())
+	assert.Equal(t, expectedCount+1, countKeys(), "only the pin is added")
 	segments, _ := filepath.Glob(filepath.Join(directory, "*.audio"))
-	assert.Equal(t, []string{filepath.Join(directory, formatSegmentName(extension.Record.Info.ExpiresAtMs))}, segments)
+	assert.Equal(t, []string{filepath.Join(directory, formatSegmentName(kept.Record.Info.ExpiresAtMs))}, segments)
 	_, audio, err := archive.Read(north, 1, now)
 	require.NoError(t, err)
 	assert.Equal(t, kept.Audio, audio)

@@ -2,9 +2,6 @@ package archive
 
 import (
 	"encoding/binary"
-	"errors"
-	"maps"
-	"slices"
 
 	"ringtalk/internal/base/wire"
 )
@@ -42,17 +39,22 @@ func (t *transaction) addToDigest(key recordKey, record *wire.ArchiveRecord, sig
 
 func (t *transaction) updateDigests() error {
 	for changed, delta := range t.digestDeltas {
-		change := Change{Key: buildKey(digestPrefix, changed.partner[:], encodeNumber(changed.hour))}
-		stored, err := t.volume.Get(change.Key)
-		if err != nil {
+		if err := t.updateSum(buildKey(digestPrefix, changed.partner[:], encodeNumber(changed.hour)), delta); err != nil {
 			return err
 		}
-		if sum := decodeDigest(stored).add(delta); sum.RecordCount != 0 {
-			change.Value, _ = binary.Append(nil, binary.BigEndian, sum) // Every field has a fixed size.
-		}
-		t.changes = append(t.changes, change)
 	}
 	return nil
+}
+
+// updateSum adds delta to the value of key, and deletes the key with its last record.
+func (t *transaction) updateSum(key []byte, delta digest) error {
+	change := Change{Key: key}
+	stored, err := t.volume.Get(key)
+	if sum := decodeDigest(stored).add(delta); sum.RecordCount != 0 {
+		change.Value, _ = binary.Append(nil, binary.BigEndian, sum) // Every field has a fixed size.
+	}
+	t.changes = append(t.changes, change)
+	return err
 }
 
 // MeasurePartners returns, for each partner that a record names, the bytes of audio that are shared with it.
@@ -63,33 +65,6 @@ func (a *Archive) MeasurePartners() (audioBytes map[wire.ID]int64, err error) {
 		return true
 	})
 	return audioBytes, err
-}
-
-// FindLostAudio returns some records whose segment was deleted or truncated. It reads no intact segment.
-func (a *Archive) FindLostAudio(now int64) (lost []*wire.ArchiveRecord, err error) {
-	const maxLostCount = 4096
-	segmentSizes := map[int64]int64{}
-	err = a.volume.Scan([]byte{digestPrefix}, []byte{digestPrefix + 1}, Ascending, func(key, value []byte) bool {
-		segmentSizes[int64(binary.BigEndian.Uint64(key[1+wire.IDSize:]))] += decodeDigest(value).AudioBytes
-		return true
-	})
-	for _, hour := range slices.Sorted(maps.Keys(segmentSizes)) {
-		if err != nil || segmentSizes[hour] == 0 {
-			continue
-		}
-		if _, readErr := a.volume.ReadSegment(formatSegmentName(hour), segmentSizes[hour]-1, 1); readErr == nil {
-			continue
-		}
-		err = a.scanExpiryKeys(Selection{FromMs: max(hour, now), ToMs: hour + HourMillis}, func(key, _ []byte) bool {
-			if record, _ := readRecord(a.volume, key[expiryKeyPrefix:]); record != nil {
-				if _, readErr := readAudio(a.volume, record); errors.Is(readErr, ErrDamaged) {
-					lost = append(lost, record)
-				}
-			}
-			return len(lost) < maxLostCount
-		})
-	}
-	return lost, err
 }
 
 // ListDigests returns the digests of the records that name partner, by the start of their period of expiry.

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -264,7 +265,7 @@ func (v *DiskVolume) getPath(name string) string {
 func (v *DiskVolume) AppendSegment(name string, parts [][]byte) (offset int64, err error) {
 	file, err := v.config.FileSystem.OpenReadWrite(v.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return 0, err
+		return 0, markFullDisk(err)
 	}
 	defer func() { err = markFullDisk(errors.Join(err, file.Close())) }()
 	status, err := file.Stat()
@@ -309,15 +310,35 @@ func (v *DiskVolume) ReadSegment(name string, offset int64, size int) ([]byte, e
 	return data, err
 }
 
-// RemoveSegmentsBefore implements Volume.
-func (v *DiskVolume) RemoveSegmentsBefore(name string) error {
+// ListSegments implements Volume.
+func (v *DiskVolume) ListSegments() ([]string, error) {
 	names, err := v.config.FileSystem.List(v.config.Directory)
-	for _, candidate := range names {
-		if strings.HasPrefix(candidate, segmentNamePrefix) && candidate < name {
-			err = errors.Join(err, v.config.FileSystem.Remove(v.getPath(candidate)))
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, segmentNamePrefix) }), err
+}
+
+// RemoveSegment implements Volume.
+func (v *DiskVolume) RemoveSegment(name string) error {
+	return v.config.FileSystem.Remove(v.getPath(name))
+}
+
+// DiscardRanges implements Volume.
+func (v *DiskVolume) DiscardRanges(name string, ranges []ByteRange) error {
+	file, err := v.config.FileSystem.OpenReadWrite(v.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	status, err := file.Stat()
+	zeros := make([]byte, writeBufferBytes)
+	for index := 0; index < len(ranges) && err == nil; index++ {
+		start, end := ranges[index].Start, min(ranges[index].End, status.Size())
+		if start >= end || punchHole(file.Fd(), start, end-start) == nil {
+			continue
+		}
+		for ; start < end && err == nil; start += writeBufferBytes {
+			_, err = file.WriteAt(zeros[:min(end-start, writeBufferBytes)], start)
 		}
 	}
-	return err
+	return errors.Join(err, file.Close())
 }
 
 // MeasureFreeBytes implements Volume.

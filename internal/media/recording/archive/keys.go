@@ -11,7 +11,11 @@ import (
 )
 
 // formatVersion is the version of the keys, their values and the segments. migration.go converts version 1.
-const formatVersion = 2
+// An index keeps unpinnedFormatVersion until it has a pin, whose segment an earlier release would delete.
+const (
+	formatVersion         = 3
+	unpinnedFormatVersion = 2
+)
 
 // The first byte of each key. Integers are big-endian, and times are Unix milliseconds.
 const (
@@ -22,6 +26,7 @@ const (
 	searchPrefix = 's' // scope position
 	expiryPrefix = 'x' // time record key -> partner fingerprint
 	digestPrefix = 'd' // partner hour -> digest
+	pinPrefix    = 'g' // hour segment -> digest without fingerprints
 )
 
 const (

@@ -171,7 +171,32 @@ func (v *MemoryVolume) ReadSegment(name string, offset int64, size int) ([]byte,
 	return extents[index-1].data[offset-extents[index-1].offset:][:size], nil
 }
 
-// RemoveSegmentsBefore implements Volume.
+// ListSegments implements Volume.
+func (v *MemoryVolume) ListSegments() ([]string, error) {
+	return slices.Sorted(maps.Keys(v.segments)), nil
+}
+
+// RemoveSegment implements Volume.
+func (v *MemoryVolume) RemoveSegment(name string) error {
+	delete(v.segments, name)
+	return nil
+}
+
+// DiscardRanges implements Volume. It copies the data that it changes, which a clone may share.
+func (v *MemoryVolume) DiscardRanges(name string, ranges []ByteRange) error {
+	for _, discarded := range ranges {
+		for index := range v.segments[name] {
+			e := &v.segments[name][index]
+			if start, end := max(discarded.Start-e.offset, 0), min(discarded.End-e.offset, int64(len(e.data))); start < end {
+				e.data = bytes.Clone(e.data)
+				clear(e.data[start:end])
+			}
+		}
+	}
+	return nil
+}
+
+// RemoveSegmentsBefore removes the segments whose names sort before name.
 func (v *MemoryVolume) RemoveSegmentsBefore(name string) error {
 	maps.DeleteFunc(v.segments, func(candidate string, _ []extent) bool { return candidate < name })
 	return nil

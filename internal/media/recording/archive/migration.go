@@ -23,7 +23,7 @@ const (
 	migrationPageSize = 4096
 )
 
-// upgradeFormat marks a new index, or one of format 1, as having formatVersion.
+// upgradeFormat marks a new index, or one of format 1, as having unpinnedFormatVersion.
 func upgradeFormat(index *pebble.DB) error {
 	batch := index.NewBatch()
 	defer batch.Close()
@@ -34,14 +34,15 @@ func upgradeFormat(index *pebble.DB) error {
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		err = nil
-	case err != nil || bytes.Equal(stored, []byte{formatVersion}):
+	case err != nil || bytes.Equal(stored, []byte{formatVersion}) || bytes.Equal(stored, []byte{unpinnedFormatVersion}):
 		return err
 	case bytes.Equal(stored, []byte{1}):
 		err = batch.Set([]byte{migrationPrefix}, []byte{expiryPrefix}, nil)
 	default:
 		return fmt.Errorf("the recordings have format version %d, expected 1 to %d", stored, formatVersion)
 	}
-	return errors.Join(err, batch.Set([]byte{formatPrefix}, []byte{formatVersion}, nil), batch.Commit(pebble.Sync))
+	err = errors.Join(err, batch.Set([]byte{formatPrefix}, []byte{unpinnedFormatVersion}, nil))
+	return errors.Join(err, batch.Commit(pebble.Sync))
 }
 
 // Migrate converts some entries of format 1, and reports whether none remains. Until then the digests and
@@ -61,6 +62,8 @@ func (a *Archive) Migrate(now int64) (isFinished bool, err error) {
 		}
 		return next == nil
 	})
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	t := a.beginTransaction()
 	for index := 0; index < len(expiryKeys) && err == nil; index++ {
 		err = t.convertEntry(expiryKeys[index], now)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -22,15 +23,19 @@ type transaction struct {
 	// newAudio has the audio of the records that do not have their offset yet.
 	newAudio     map[*wire.ArchiveRecord][]byte
 	digestDeltas map[digestKey]digest
-	changes      []Change
-	receipts     [][]byte
-	arena        []byte
+	pinDeltas    map[pinKey]digest
+	// trimmedSegments has the segments whose records have not changed since RemoveSegments selected them.
+	trimmedSegments map[string]bool
+	changes         []Change
+	receipts        [][]byte
+	arena           []byte
 }
 
 func newTransaction(volume Volume) transaction {
 	return transaction{
 		volume: volume, stored: map[recordKey]*wire.ArchiveRecord{}, changed: map[recordKey]*wire.ArchiveRecord{},
 		newAudio: map[*wire.ArchiveRecord][]byte{}, digestDeltas: map[digestKey]digest{},
+		pinDeltas: map[pinKey]digest{}, trimmedSegments: map[string]bool{},
 	}
 }
 
@@ -40,6 +45,7 @@ func (a *Archive) beginTransaction() *transaction {
 	clear(t.changed)
 	clear(t.newAudio)
 	clear(t.digestDeltas)
+	clear(t.pinDeltas)
 	t.freeBytes, t.changes, t.arena = a.volume.MeasureFreeBytes(), t.changes[:0], t.arena[:0]
 	return t
 }
@@ -72,13 +78,6 @@ func (t *transaction) cloneRecord(record *wire.ArchiveRecord) *wire.ArchiveRecor
 	return clone
 }
 
-func (t *transaction) getAudio(record *wire.ArchiveRecord) ([]byte, error) {
-	if audio := t.newAudio[record]; audio != nil {
-		return audio, nil
-	}
-	return readAudio(t.volume, record)
-}
-
 func (t *transaction) reserveSpace(byteCount int) error {
 	if t.freeBytes <= int64(byteCount) {
 		return ErrFull
@@ -107,7 +106,7 @@ func (t *transaction) commit() error {
 		}
 		t.replaceRecord(key, t.stored[key], t.changed[key])
 	}
-	if err := t.updateDigests(); err != nil || len(t.changes) == 0 {
+	if err := cmp.Or(t.updateDigests(), t.updatePins()); err != nil || len(t.changes) == 0 {
 		return err
 	}
 	return t.volume.Commit(t.changes)
@@ -136,6 +135,7 @@ func (t *transaction) replaceRecord(key recordKey, previous, next *wire.ArchiveR
 	if previous != nil {
 		t.changes = append(t.changes, Change{Key: buildExpiryKey(GetExpiry(previous), key[:])})
 		t.changes = appendSearchChanges(t.changes, previous, nil)
+		t.addReference(previous, -1)
 		if previous.IsInDigest {
 			t.addToDigest(key, previous, -1)
 		}
@@ -144,6 +144,8 @@ func (t *transaction) replaceRecord(key recordKey, previous, next *wire.ArchiveR
 		t.changes = append(t.changes, Change{Key: key[:]})
 		return
 	}
+	next.IsPinned = next.AudioSize > 0 && next.Segment != formatSegmentName(GetExpiry(next))
+	t.addReference(next, 1)
 	// An empty burst that never had a second copy does not need one.
 	partner, copyValue := getPartner(next), []byte{}
 	if next.IsInDigest = next.AudioSize > 0 || next.Report != nil || !partner.IsZero(); next.IsInDigest {

@@ -27,11 +27,16 @@ type Volume interface {
 	// AppendSegment durably appends parts to a segment, which it creates if necessary.
 	AppendSegment(name string, parts [][]byte) (offset int64, err error)
 	ReadSegment(name string, offset int64, size int) ([]byte, error)
-	// RemoveSegmentsBefore removes the segments whose names sort before name.
-	RemoveSegmentsBefore(name string) error
+	ListSegments() ([]string, error)
+	RemoveSegment(name string) error
+	// DiscardRanges replaces parts of a segment by zeros, and frees their space if the file system can.
+	DiscardRanges(name string, ranges []ByteRange) error
 	// MeasureFreeBytes returns the free space less that which the ranges need, or zero.
 	MeasureFreeBytes() int64
 }
+
+// ByteRange is the offsets with Start <= offset < End.
+type ByteRange struct{ Start, End int64 }
 
 // Order is the direction of a scan.
 type Order bool

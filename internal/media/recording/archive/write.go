@@ -1,8 +1,8 @@
 package archive
 
 import (
-	"encoding/binary"
 	"errors"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +20,8 @@ var (
 // other methods on its readers. Every time is in Unix milliseconds.
 type Archive struct {
 	volume Volume
+	// mutex excludes a commit while a reader measures or shortens segments.
+	mutex sync.Mutex
 	// transaction is reused, so that a commit allocates no buffers.
 	transaction transaction
 }
@@ -57,6 +59,8 @@ type Write struct {
 // Apply executes writes with one commit, and sets their outcomes. Audio is durable before the index
 // refers to it. The error is that of the commit.
 func (a *Archive) Apply(writes []*Write) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	t := a.beginTransaction()
 	for _, write := range writes {
 		write.Err = t.applyWrite(write)
@@ -84,7 +88,7 @@ func (t *transaction) applyWrite(write *Write) error {
 		next, err = t.mergeBurst(current, write)
 	case current == nil:
 	case write.Action == ActionExtend:
-		next, err = t.extendRecord(current, GetExpiry(write.Record))
+		next = t.extendRecord(current, GetExpiry(write.Record))
 	case computeFingerprint(key, current) == computeFingerprint(key, write.Record):
 		next = nil
 	}
@@ -107,7 +111,7 @@ func (t *transaction) mergeBurst(current *wire.ArchiveRecord, write *Write) (*wi
 			current = t.cloneRecord(current)
 			current.Partner = write.Record.Partner
 		}
-		return t.extendRecord(current, info.ExpiresAtMs)
+		return t.extendRecord(current, info.ExpiresAtMs), nil
 	}
 	if info.PresentFrameCount > 0 && len(write.Audio) == 0 {
 		return nil, ErrAudioRequired
@@ -120,36 +124,16 @@ func (t *transaction) mergeBurst(current *wire.ArchiveRecord, write *Write) (*wi
 	return next, t.appendAudio(next, write.Audio)
 }
 
-// extendRecord returns current with an expiry of at least expiresAt. The audio moves to the segment of that time.
-func (t *transaction) extendRecord(current *wire.ArchiveRecord, expiresAt int64) (*wire.ArchiveRecord, error) {
+// extendRecord returns current with an expiry of at least expiresAt.
+func (t *transaction) extendRecord(current *wire.ArchiveRecord, expiresAt int64) *wire.ArchiveRecord {
 	if expiresAt <= GetExpiry(current) {
-		return current, nil
+		return current
 	}
 	next := t.cloneRecord(current)
 	if next.Report != nil {
 		next.Report.ExpiresAtMs = expiresAt
-		return next, nil
+	} else {
+		next.Info.ExpiresAtMs = expiresAt
 	}
-	if next.Info.ExpiresAtMs = expiresAt; next.AudioSize == 0 || formatSegmentName(expiresAt) == next.Segment {
-		return next, nil
-	}
-	audio, err := t.getAudio(current)
-	if errors.Is(err, ErrDamaged) {
-		return next, nil // The next read finds the damage too, and has the partner replace the copy.
-	} else if err != nil {
-		return nil, err
-	}
-	return next, t.appendAudio(next, audio)
-}
-
-// RemoveSegments deletes the audio of the hours that have ended by now and precede every record.
-func (a *Archive) RemoveSegments(now int64) error {
-	err := a.scanExpiryKeys(Selection{ToMs: now}, func(key, _ []byte) bool {
-		now = int64(binary.BigEndian.Uint64(key[1:]))
-		return false
-	})
-	if err != nil {
-		return err
-	}
-	return a.volume.RemoveSegmentsBefore(formatSegmentName(now))
+	return next
 }
