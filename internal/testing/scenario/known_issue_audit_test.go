@@ -1,0 +1,70 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/alarm"
+	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// fetchAuditActions returns the action of each entry that a query through server lists.
+func (f *fixture) fetchAuditActions(server *sim.Server) (actions []string, err error) {
+	page, err := awaitCall(f, server.Call, func(done func(audit.Page, error)) {
+		server.Node.Operations.FetchAuditPage(audit.Filter{Limit: 100}, done)
+	})
+	for _, entry := range page.Entries {
+		actions = append(actions, entry.Action)
+	}
+	return actions, err
+}
+
+func TestStaleArchivistDoesNotReturnItsLogAsComplete(t *testing.T) {
+	f := startCluster(t, 3)
+	stale, current := f.Servers[0], f.Servers[1]
+	outage := f.InjectServerFault(workload.ActionIsolate, stale)
+	current.Call(func() { current.Node.Directory.RecordAudit(audit.Entry{Action: "recording.fetch"}) })
+	f.RunFor(5 * time.Second)
+	actions, err := f.fetchAuditActions(current)
+	require.NoError(t, err)
+	require.Contains(t, actions, "recording.fetch")
+	f.InjectServerFault(workload.ActionKill, f.Servers[1:]...)
+	f.RunFor(time.Second)
+	outage.End()
+	f.RunFor(5 * time.Second)
+	actions, err = f.fetchAuditActions(stale)
+	knownissue.ExpectFailure(t, "review-2", func(t knownissue.T) {
+		assert.True(t, err != nil || slices.Contains(actions, "recording.fetch"), "no error, and only the actions %v", actions)
+	})
+}
+
+func TestAuditEntryOfAConfirmedAlarmSurvivesACrash(t *testing.T) {
+	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 3, SiteDelay: 2 * time.Millisecond})
+	require.NoError(t, err)
+	f := &fixture{Cluster: cluster, t: t}
+	f.createGroup(false, f.AddHandsets(1, handset.RelayConfig{}))
+	sender, isStored := f.members[0], false
+	sender.OnEvent = func(event handset.Event) {
+		isStored = isStored || event.Type == handset.EventAlarmChanged && event.Alarm.State == alarm.StateStored
+	}
+	for _, server := range f.Servers[1:] {
+		f.CutAccess(server, f.members)
+	}
+	f.RunFor(5 * time.Second)
+	sender.RaiseAlarm(f.group.Name)
+	require.True(t, f.RunUntil(func() bool { return isStored }, 10*time.Second))
+	f.InjectServerFault(workload.ActionKill, f.Servers[0]).EndAfter(time.Second)
+	f.RunFor(30 * time.Second)
+	require.Len(t, f.Servers[1].Node.Alarms.ListAlarms(true), 1)
+	actions, err := f.fetchAuditActions(f.Servers[1])
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "stores-5", func(t knownissue.T) { assert.Contains(t, actions, "alarm.raise") })
+}
