@@ -8,9 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/testing/knownissue"
 )
 
 func TestVolumeWithoutFreeInodesIsFull(t *testing.T) {
@@ -23,6 +21,5 @@ func TestVolumeWithoutFreeInodesIsFull(t *testing.T) {
 	}))
 	volume := openVolume(t, DiskConfig{Directory: t.TempDir(), FileSystem: fileSystem})
 	_, err := volume.AppendSegment(segmentName, [][]byte{[]byte("audio")})
-	require.Error(t, err)
-	knownissue.ExpectFailure(t, "files-5", func(t knownissue.T) { assert.ErrorIs(t, err, ErrFull) })
+	assert.ErrorIs(t, err, ErrFull)
 }
