@@ -70,12 +70,3 @@ func getDefaultAlarmFile(credentials *Credentials) AlarmFile {
 	}
 	return AlarmFile(filepath.Join(os.TempDir(), fmt.Sprint("ringtalk-", os.Getuid()), name))
 }
-
-// newAlarmSaver returns the saver of a handset with config, and the state of its previous run.
-func newAlarmSaver(config Config, post func(func()) error) (saver *stateSaver, saved []byte) {
-	if config.AlarmStore == nil {
-		config.AlarmStore = getDefaultAlarmFile(config.Credentials)
-	}
-	saver = newStateSaver(config.AlarmStore, "alarms", EventAlarmStoreFailed, config, post)
-	return saver, saver.load()
-}

@@ -18,11 +18,8 @@ func selectBurstStore(config Config, alarms AlarmStore) BurstStore {
 	return config.BurstStore
 }
 
-// newBurstSaver is like newAlarmSaver for the bursts. Without a store, the saver must not be given a state.
-func newBurstSaver(config Config, alarms AlarmStore, post func(func()) error) (saver *stateSaver, saved []byte) {
-	saver = newStateSaver(selectBurstStore(config, alarms), "bursts", EventBurstStoreFailed, config, post)
-	if saver.store == nil {
-		return saver, nil
-	}
-	return saver, saver.load()
+// HasUnconfirmedBursts reports whether the handset talks, or still uploads a burst of this run or an earlier one.
+func (h *Handset) HasUnconfirmedBursts() (hasBursts bool) {
+	h.runOnLoop(func() { hasBursts = h.inline.core.Recordings().HasUnconfirmedBursts() })
+	return hasBursts
 }

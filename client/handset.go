@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"sync"
+
+	"ringtalk/internal/network/eventloop"
 )
 
 // Handset is one connected handset with its own socket. It is safe for concurrent use, also from
@@ -48,8 +50,13 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 	h := &Handset{loop: share, callbacks: newCallbackQueue(config)}
 	h.scanner = newScanner(h.queueEvent, h.queueFrame)
 	config.OnEvent, config.OnFrame = h.scanner.handleEvent, h.scanner.handleFrame
+	var savers stateSavers
+	if config.Credentials != nil {
+		savers = loadStates(config) // A store may block, which the loop must not.
+	}
 	err := share.Call(func() (err error) {
-		if h.inline, err = share.loop.AddHandset(config, Link{}); err != nil {
+		h.inline, err = share.loop.addHandset(config, eventloop.PortConfig{}, func(Config) stateSavers { return savers })
+		if err != nil {
 			return err
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
@@ -155,7 +162,8 @@ func (h *Handset) Stats() (stats Stats) {
 }
 
 // Close ends all presses, hands over any relay children, leaves all groups and closes the socket.
-// It takes at most about 1 s, does not wait for callbacks, and may be called repeatedly.
+// It takes at most about 1 s and the last write to each store, does not wait for callbacks, and may be
+// called repeatedly.
 func (h *Handset) Close() { h.closeWithCause(nil) }
 
 func (h *Handset) closeWithCause(cause error) {
@@ -166,8 +174,9 @@ func (h *Handset) closeWithCause(cause error) {
 		case <-departed:
 		case <-h.loop.lifetime.Done():
 		}
-		h.inline.alarmSaver.flush()
 		h.closeCause = errors.Join(cause, h.loop.Close(h.inline))
+		h.inline.alarmSaver.close()
+		h.inline.burstSaver.close()
 	})
 }
 

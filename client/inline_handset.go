@@ -13,10 +13,10 @@ import (
 // a copy. They must not block. All of its methods belong to that goroutine. Those that it shares
 // with Handset must be called from Invoke or from the handset's callbacks and timers.
 type InlineHandset struct {
-	core                   *handset.Handset
-	port                   *eventloop.Port
-	scheduler              *clock.Scheduler
-	alarmSaver, burstSaver *stateSaver
+	core      *handset.Handset
+	port      *eventloop.Port
+	scheduler *clock.Scheduler
+	stateSavers
 	// fallback is nil with Config.DisableFallback.
 	fallback *fallback
 }
@@ -89,11 +89,18 @@ func (h *InlineHandset) Stats() Stats { return Stats(h.core.Stats()) }
 // which is usually Abort.
 func (h *InlineHandset) Close(done func()) { h.core.Close(done) }
 
-// Abort removes the handset from its loop without notice to anyone.
+// Abort removes the handset from its loop without notice to anyone. It waits for Config.BurstStore.
 func (h *InlineHandset) Abort() {
+	h.leaveLoop()
+	h.burstSaver.close()
+}
+
+// leaveLoop is Abort without the wait.
+func (h *InlineHandset) leaveLoop() {
 	h.port.Close()
 	if h.fallback != nil {
 		h.fallback.stop()
 	}
-	h.burstSaver.flush()
+	h.alarmSaver.stop()
+	h.burstSaver.stop()
 }

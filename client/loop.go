@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"ringtalk/internal/handset"
@@ -36,6 +37,8 @@ type Loop struct {
 	// lifetime ends when the loop has stopped.
 	lifetime context.Context
 	runErr   error
+	// stateWriters counts the goroutines that write to the stores of the handsets.
+	stateWriters sync.WaitGroup
 }
 
 // StartLoop starts a loop without handsets.
@@ -86,10 +89,13 @@ func (l *Loop) NewTimer(callback func()) *Timer {
 
 // AddHandset starts a handset. Call it on the loop's goroutine.
 func (l *Loop) AddHandset(config Config, link Link) (*InlineHandset, error) {
-	return l.addHandset(config, eventloop.PortConfig{Address: link.Address})
+	return l.addHandset(config, eventloop.PortConfig{Address: link.Address}, loadStates)
 }
 
-func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*InlineHandset, error) {
+// addHandset calls load for the result of loadStates, if config is valid.
+func (l *Loop) addHandset(
+	config Config, portConfig eventloop.PortConfig, load func(Config) stateSavers,
+) (*InlineHandset, error) {
 	config.applyDefaults()
 	coreConfig, err := config.buildCoreConfig()
 	if err != nil {
@@ -107,22 +113,21 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 	if err != nil {
 		return nil, err
 	}
-	saver, savedAlarms := newAlarmSaver(config, port.Post)
-	coreConfig.SavedAlarms, coreConfig.SaveAlarms = savedAlarms, saver.scheduleSave
-	burstSaver, savedBursts := newBurstSaver(config, saver.store, port.Post)
-	if burstSaver.store != nil {
-		coreConfig.SavedBursts, coreConfig.SaveBursts = savedBursts, burstSaver.scheduleSave
+	savers := load(config)
+	coreConfig.SavedAlarms = savers.alarmSaver.start(l, EventAlarmStoreFailed, config, port.Post)
+	coreConfig.SavedBursts = savers.burstSaver.start(l, EventBurstStoreFailed, config, port.Post)
+	coreConfig.SaveAlarms = savers.alarmSaver.scheduleSave
+	if savers.burstSaver.store != nil {
+		coreConfig.SaveBursts = savers.burstSaver.scheduleSave
 	}
-	inline := &InlineHandset{
-		port: port, scheduler: port.Environment().Scheduler, alarmSaver: saver, burstSaver: burstSaver,
-	}
+	inline := &InlineHandset{port: port, scheduler: port.Environment().Scheduler, stateSavers: savers}
 	env, attach := port.Environment(), func(core *handset.Handset) { port.Attach(core) }
 	if !config.DisableFallback {
 		inline.fallback, env = newFallback(l.lifetime, config, port)
 		attach = inline.fallback.attach
 	}
 	if inline.core, err = handset.New(env, coreConfig); err != nil {
-		port.Close()
+		inline.leaveLoop()
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	servers.onResolved = func() { _ = port.Post(inline.core.NotifyNetworkChange) } // It fails only after Close.
@@ -135,5 +140,6 @@ func (l *Loop) addHandset(config Config, portConfig eventloop.PortConfig) (*Inli
 func (l *Loop) Close() error {
 	l.events.Stop()
 	<-l.lifetime.Done()
+	l.stateWriters.Wait()
 	return l.runErr
 }

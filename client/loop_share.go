@@ -32,7 +32,7 @@ func (s *loopShare) Call(operation func() error) error {
 func (s *loopShare) Close(handset *InlineHandset) error {
 	err := s.loop.Call(func() error {
 		if handset != nil {
-			handset.Abort()
+			handset.leaveLoop()
 			s.loop.sharing.RemoveHandset(handset.core)
 		}
 		s.stop()

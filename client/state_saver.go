@@ -1,56 +1,121 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"ringtalk/internal/base/clock"
 )
 
-// stateSaver writes the latest state to a store without blocking the loop.
+const saveRetryInterval = time.Second
+
+// stateSaver writes the latest state to a store without blocking the loop, and repeats a write that failed.
 type stateSaver struct {
 	store AlarmStore
 	// content names the state in errors.
-	content     string
+	content string
+	// loaded is the state of the previous run, until start returns it.
+	loaded  []byte
+	loadErr error
+
 	reportError func(error)
+	// When lifetime ends, a failed write is repeated for the last time.
+	lifetime context.Context
+	stop     context.CancelFunc
+	// writers counts the saver's goroutines, and loopWriters those of all savers of its loop.
+	writers     sync.WaitGroup
+	loopWriters *sync.WaitGroup
+
 	// pending is the state that no call of flush has taken yet, or nil.
 	pending    atomic.Pointer[[]byte]
 	writeMutex sync.Mutex
+	// unsaved is the latest state that flush has taken, unless it is written. It requires writeMutex.
+	unsaved *[]byte
 }
 
-func (s *stateSaver) scheduleSave(state []byte) {
-	if s.pending.Swap(&state) == nil {
-		go s.flush()
+// stateSavers has the savers of one handset.
+type stateSavers struct {
+	alarmSaver, burstSaver *stateSaver
+}
+
+// loadStates reads the stores of config, which may block. config.Credentials must not be nil.
+func loadStates(config Config) stateSavers {
+	if config.AlarmStore == nil {
+		config.AlarmStore = getDefaultAlarmFile(config.Credentials)
+	}
+	return stateSavers{
+		loadState(config.AlarmStore, "alarms"), loadState(selectBurstStore(config, config.AlarmStore), "bursts"),
 	}
 }
 
-// flush returns once every state that was scheduled before the call has been written.
-func (s *stateSaver) flush() {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if state := s.pending.Swap(nil); state != nil {
-		if err := s.store.Save(*state); err != nil {
-			s.reportError(fmt.Errorf("save the %s: %w", s.content, err))
-		}
+// loadState returns the saver of store. If that is nil, the saver must not be given a state.
+func loadState(store AlarmStore, content string) *stateSaver {
+	s := &stateSaver{store: store, content: content}
+	if store != nil {
+		s.loaded, s.loadErr = store.Load()
 	}
+	return s
 }
 
-// newStateSaver returns a saver that reports errors as events of type failure. post runs a function on the
-// handset's goroutine.
-func newStateSaver(
-	store AlarmStore, content string, failure EventType, config Config, post func(func()) error,
-) *stateSaver {
-	return &stateSaver{store: store, content: content, reportError: func(err error) {
+// start returns the state of the previous run. The saver reports errors as events of type failure. post runs
+// a function on the handset's goroutine.
+func (s *stateSaver) start(loop *Loop, failure EventType, config Config, post func(func()) error) (loaded []byte) {
+	s.lifetime, s.stop = context.WithCancel(loop.lifetime)
+	s.loopWriters = &loop.stateWriters
+	s.reportError = func(err error) {
 		config.Logger.Error("a store of the handset failed", "error", err)
 		// The post fails only after Close. The loop itself may be the caller, and must not wait for it.
 		go func() { _ = post(func() { config.OnEvent(Event{Type: failure, Err: err}) }) }()
-	}}
+	}
+	if s.loadErr != nil {
+		s.reportError(fmt.Errorf("load the %s: %w", s.content, s.loadErr))
+	}
+	loaded, s.loaded = s.loaded, nil
+	return loaded
 }
 
-// load returns the state of the previous run.
-func (s *stateSaver) load() []byte {
-	saved, err := s.store.Load()
-	if err != nil {
-		s.reportError(fmt.Errorf("load the %s: %w", s.content, err))
+func (s *stateSaver) scheduleSave(state []byte) {
+	if s.pending.Swap(&state) != nil {
+		return
 	}
-	return saved
+	s.writers.Add(1)
+	s.loopWriters.Go(func() {
+		defer s.writers.Done()
+		// A later state has a goroutine of its own.
+		for failed := s.flush(); failed != nil; {
+			isRunning := clock.Sleep(s.lifetime, saveRetryInterval)
+			if s.flush() != failed || !isRunning {
+				return
+			}
+		}
+	})
+}
+
+// flush writes the latest state that was scheduled before the call, and returns it if that fails. It reports
+// only the first failure of each state.
+func (s *stateSaver) flush() (failed *[]byte) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	scheduled := s.pending.Swap(nil)
+	if scheduled != nil {
+		s.unsaved = scheduled
+	}
+	if s.unsaved == nil {
+		return nil
+	}
+	if err := s.store.Save(*s.unsaved); err == nil {
+		s.unsaved = nil
+	} else if scheduled != nil {
+		s.reportError(fmt.Errorf("save the %s: %w", s.content, err))
+	}
+	return s.unsaved
+}
+
+// close returns after the last attempt to write. The handset must have left its loop.
+func (s *stateSaver) close() {
+	s.stop()
+	s.writers.Wait()
 }

@@ -64,6 +64,9 @@ func (h *Handset) registerHandlers() {
 			previousEnd := c.sender.acknowledgedEnd
 			c.sender.handleAck(session.Peer().ID, ack)
 			h.recordings.ObserveTalkAck(session.Peer().ID, ack.Group)
+			if c.sender.acknowledgedEnd > previousEnd && ack.First > previousEnd {
+				h.recordings.ObserveTalkGap(ack.Group)
+			}
 			if h.remoteUser != nil && c.sender.acknowledgedEnd > previousEnd {
 				h.remoteUser.ConfirmFrames(c.name, ack.Token, c.sender.acknowledgedEnd)
 			}

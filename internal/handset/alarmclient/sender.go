@@ -127,16 +127,23 @@ func (s *Sender) RaiseAlarm(group string) alarm.Info {
 // findAlarmToRepeat returns the alarm that a press in group belongs to, or nil for a new one. A saved
 // alarm takes no further press: it may be an old copy, whose next sequence is already acknowledged.
 func (s *Sender) findAlarmToRepeat(group string) *ownAlarm {
-	if len(s.alarms) == 0 {
-		return nil
-	}
-	latest := s.alarms[len(s.alarms)-1]
+	acceptsPress := func(own *ownAlarm) bool { return own.origin == originPress && alarm.IsOpen(own.record) }
+	target := s.findLatestAlarm(func(own *ownAlarm) bool { return acceptsPress(own) && own.info.Group == group })
 	// Half of the servers' limit leaves capacity for the alarms of later runs.
-	isAtLimit := s.countOpenAlarms() >= alarm.MaxOpenPerHandset/2
-	if latest.origin == originPress && alarm.IsOpen(latest.record) && (latest.info.Group == group || isAtLimit) {
-		return latest
+	if target == nil && s.countOpenAlarms() >= alarm.MaxOpenPerHandset/2 {
+		return s.findLatestAlarm(acceptsPress)
 	}
-	return nil
+	return target
+}
+
+// findLatestAlarm returns the matching alarm with the latest press, or nil.
+func (s *Sender) findLatestAlarm(matches func(*ownAlarm) bool) (latest *ownAlarm) {
+	for _, own := range s.alarms {
+		if matches(own) && (latest == nil || own.info.Sequence >= latest.info.Sequence) {
+			latest = own
+		}
+	}
+	return latest
 }
 
 func (s *Sender) countOpenAlarms() (count int) {
@@ -170,8 +177,9 @@ func (s *Sender) ResumeAlarm(resumed alarm.Info) error {
 
 // WithdrawAlarms marks the latest alarm and every open one as withdrawn.
 func (s *Sender) WithdrawAlarms() {
-	for index, own := range s.alarms {
-		if alarm.IsOpen(own.record) || index == len(s.alarms)-1 {
+	latest := s.findLatestAlarm(func(*ownAlarm) bool { return true })
+	for _, own := range s.alarms {
+		if alarm.IsOpen(own.record) || own == latest {
 			own.applyReport(&wire.AlarmRecord{
 				Id: own.record.Id, Press: own.record.Press, WithdrawnSequence: own.info.Sequence,
 			})

@@ -33,6 +33,18 @@ func (c *Client) scheduleSave() {
 	}
 }
 
+// ObserveTalkGap notes that frames of the hold in group expired without an acknowledgement. Until the upload,
+// the handset may have their only copy.
+func (c *Client) ObserveTalkGap(group wire.ID) {
+	if hold := c.findHold(group); hold != nil {
+		hold.isSaved = true
+		c.scheduleSave()
+	}
+}
+
+// HasUnconfirmedBursts is like IsBusy, but also counts the bursts in progress.
+func (c *Client) HasUnconfirmedBursts() bool { return c.IsBusy() || len(c.holds) > 0 }
+
 func (u *upload) isAtRisk() bool {
 	c, limit := u.group.client, maxUnsavedSilence
 	if u.hasReachedServer {
