@@ -2,9 +2,15 @@ package sip
 
 import (
 	"errors"
+	"maps"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 )
+
+// sourceLifetime is how long after an authenticated request its source may send ACK and CANCEL. It exceeds
+// joinTimeout and the retransmissions of a rejection.
+const sourceLifetime = time.Minute
 
 // filterDatagram returns datagram if it may reach the transaction layer, and otherwise nil.
 //
@@ -19,17 +25,37 @@ func (g *Gateway) filterDatagram(properties sip.TransportReadProps, datagram []b
 		return nil, nil //nolint:nilerr // An error would stop the listener.
 	}
 	message.SetSource(source)
-	if request, isRequest := message.(*sip.Request); isRequest && !request.IsAck() && !request.IsCancel() {
-		if response := g.buildStatelessResponse(request); response != nil {
-			_, _ = g.socket.WriteTo([]byte(response.String()), properties.RemoteAddr) // The caller retransmits.
-			return nil, nil
-		}
-		g.admittedSources[source] = true
-	}
-	if !g.admittedSources[source] {
+	if !g.admitMessage(message) {
 		return nil, nil
 	}
 	return datagram, nil
+}
+
+func (g *Gateway) admitMessage(message sip.Message) bool {
+	request, isRequest := message.(*sip.Request)
+	if !isRequest {
+		return g.findCall(message) != nil
+	}
+	startsTransaction := !request.IsAck() && !request.IsCancel()
+	if startsTransaction {
+		if response := g.buildStatelessResponse(request); response != nil {
+			sendStatelessResponse(g.socket, request, response)
+			return false
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sourceExpiry.Do(func() {
+		maps.DeleteFunc(g.admittedSources, func(_ string, at time.Time) bool { return time.Since(at) > sourceLifetime })
+	})
+	if startsTransaction {
+		g.admittedSources[request.Source()] = time.Now()
+	}
+	if existing := g.calls[getDialogID(request)]; existing != nil {
+		return existing.admitRequest(request)
+	}
+	_, isAdmitted := g.admittedSources[request.Source()]
+	return isAdmitted
 }
 
 // buildStatelessResponse returns nil for an authenticated INVITE and for a request within a call.

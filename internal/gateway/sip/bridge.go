@@ -18,17 +18,18 @@ import (
 // concurrent use.
 type bridge struct {
 	audio, control *mediaSocket
+	account        *sharedHandset
 
 	mutex sync.Mutex
 	// isRunning is false before setHandset and after the call ended. The caller's input
-	// is ignored then, because another call may be using the handset's group.
+	// can only raise an alarm then, because another call may be using the handset's group.
 	isRunning bool
 	downlink  *media.Downlink
 	keys      media.KeyDetector
 	proxy     *floorproxy.Proxy
 }
 
-func newBridge(config *Config, group string) (*bridge, error) {
+func newBridge(config *Config, group string, account *sharedHandset) (*bridge, error) {
 	audio, control, err := bindMediaSockets(config.Listen.Addr(), config.MediaPorts)
 	if err != nil {
 		return nil, err
@@ -38,7 +39,7 @@ func newBridge(config *Config, group string) (*bridge, error) {
 		message.SSRC = downlink.SSRC()
 		control.sendPacket(message)
 	}}
-	return &bridge{audio: audio, control: control, downlink: downlink, proxy: proxy}, nil
+	return &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy}, nil
 }
 
 // run exchanges media until ctx ends.
@@ -92,7 +93,21 @@ func (b *bridge) updateState(update func()) {
 
 func (b *bridge) announceFloor() { b.updateState(b.proxy.AnnounceFloor) }
 
-func (b *bridge) handleKey(key byte) { b.updateState(func() { b.proxy.HandleKey(key) }) }
+// handleInput is updateState for the caller's input. An emergency raises its alarm even after the call has ended.
+func (b *bridge) handleInput(isEmergency bool, update func()) {
+	isHandled := false
+	b.updateState(func() {
+		update()
+		isHandled = true
+	})
+	if isEmergency && !isHandled {
+		_, _ = b.account.raiseAlarm(b.proxy.Group) // It logs its error.
+	}
+}
+
+func (b *bridge) handleKey(key byte) {
+	b.handleInput(key == floorproxy.EmergencyKey, func() { b.proxy.HandleKey(key) })
+}
 
 func (b *bridge) handleEvent(event client.Event) {
 	b.updateState(func() { b.proxy.HandleEvent(event) })
@@ -105,22 +120,25 @@ func (b *bridge) handleFrame(frame client.Frame) {
 }
 
 func (b *bridge) handleAudioPacket(packet *rtp.Packet) {
-	b.updateState(func() {
-		b.proxy.HandleAudio(packet)
-		if eventType := b.downlink.Session.EventPayloadType; eventType != 0 && packet.PayloadType == eventType {
-			if key, isNew := b.keys.DetectKey(packet); isNew {
-				b.proxy.HandleKey(key)
-			}
-		}
-	})
+	b.updateState(func() { b.proxy.HandleAudio(packet) })
+	if key, isNew := b.detectKey(packet); isNew {
+		b.handleKey(key)
+	}
+}
+
+func (b *bridge) detectKey(packet *rtp.Packet) (key byte, isNew bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if eventType := b.downlink.Session.EventPayloadType; eventType == 0 || packet.PayloadType != eventType {
+		return 0, false
+	}
+	return b.keys.DetectKey(packet)
 }
 
 func (b *bridge) handleFloorMessages(messages []mcptt.Message) {
-	b.updateState(func() {
-		for _, message := range messages {
-			b.proxy.HandleMessage(message)
-		}
-	})
+	for _, message := range messages {
+		b.handleInput(floorproxy.IsEmergencyRequest(message), func() { b.proxy.HandleMessage(message) })
+	}
 }
 
 func (b *bridge) sendAudioPacket(packet *rtp.Packet) {

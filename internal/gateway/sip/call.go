@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,12 @@ type call struct {
 	logger  *slog.Logger
 	group   string
 	dialog  *sipgo.DialogServerSession
+	socket  *net.UDPConn
+	account *sharedHandset
+	// source is the address from which the caller's latest request arrived.
+	source atomic.Pointer[string]
+	// requests has the INFO requests and re-INVITEs in order of arrival.
+	requests chan *sip.Request
 	// isEmergency means that the call raises an alarm, and does not depend on its group.
 	isEmergency bool
 	// end cancels ctx with the reason for ending the call.
@@ -48,12 +55,14 @@ type call struct {
 	// pendingOffer is the gateway's offer that awaits the ACK with the CSeq pendingSequence, or nil.
 	pendingOffer    *media.Offer
 	pendingSequence uint32
-	// nextSequence is the lowest CSeq that the caller's next request may have.
-	nextSequence uint32
+	// nextSequence and nextKeySequence are the lowest CSeq that the caller's next INVITE and INFO may have.
+	nextSequence, nextKeySequence uint32
+	// results has the latest results of applyOnce, oldest first.
+	results []requestResult
 }
 
 // run returns why the INVITE must be rejected, or else nil once the answered call has ended.
-func (c *call) run(handset *sharedHandset, invite sip.ServerTransaction) error {
+func (c *call) run(invite sip.ServerTransaction) error {
 	defer c.end(nil)
 	defer context.AfterFunc(c.dialog.Context(), func() { c.end(errEndedByCaller) })()
 	if err := c.createBridge(); err != nil {
@@ -64,7 +73,7 @@ func (c *call) run(handset *sharedHandset, invite sip.ServerTransaction) error {
 	if err != nil {
 		return err
 	}
-	listener, err := c.joinGroup(handset)
+	listener, err := c.joinGroup()
 	if err != nil {
 		return err
 	}
@@ -72,7 +81,7 @@ func (c *call) run(handset *sharedHandset, invite sip.ServerTransaction) error {
 	var signalling sync.WaitGroup
 	signalling.Go(func() { c.runDialog(invite, response) })
 	c.bridge.run(c.ctx)
-	handset.detachListener(listener)
+	c.account.detachListener(listener)
 	signalling.Wait()
 	c.logger.Info("SIP call ended", "reason", context.Cause(c.ctx))
 	return nil
@@ -81,7 +90,7 @@ func (c *call) run(handset *sharedHandset, invite sip.ServerTransaction) error {
 func (c *call) createBridge() (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.bridge, err = newBridge(c.config, c.group); err != nil {
+	if c.bridge, err = newBridge(c.config, c.group, c.account); err != nil {
 		return err
 	}
 	c.origin = media.Origin{
@@ -94,7 +103,7 @@ func (c *call) createBridge() (err error) {
 }
 
 // joinGroup returns an attached listener once a server has admitted the handset to the group.
-func (c *call) joinGroup(shared *sharedHandset) (*groupListener, error) {
+func (c *call) joinGroup() (*groupListener, error) {
 	joined := make(chan struct{})
 	signalJoined := sync.OnceFunc(func() { close(joined) })
 	listener := &groupListener{group: c.group, cancel: c.end, onFrame: c.bridge.handleFrame}
@@ -106,13 +115,15 @@ func (c *call) joinGroup(shared *sharedHandset) (*groupListener, error) {
 		}
 		c.bridge.handleEvent(event)
 	}
-	handset, err := shared.attachListener(listener)
+	handset, err := c.account.attachListener(listener)
 	if err != nil {
 		return nil, err
 	}
-	c.bridge.setHandset(handset)
+	c.bridge.setHandset(callHandset{handset, c.account})
+	c.announceAlarm(handset)
 	if c.isEmergency {
-		c.startEmergency(handset)
+		// The call is answered without waiting for a server, and hears the group once it is admitted.
+		_ = handset.Join(c.group) // The group may be empty or invalid.
 		return listener, nil
 	}
 	if err := handset.Join(c.group); err != nil {
@@ -125,7 +136,7 @@ func (c *call) joinGroup(shared *sharedHandset) (*groupListener, error) {
 		c.end(errJoinTimeout)
 	case <-c.ctx.Done():
 	}
-	shared.detachListener(listener)
+	c.account.detachListener(listener)
 	return nil, context.Cause(c.ctx)
 }
 

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/emiago/sipgo/sip"
 
 	"ringtalk/internal/base/clock"
-	"ringtalk/internal/gateway/sip/media"
 )
 
 const (
@@ -25,6 +25,7 @@ var errMissingAck = errors.New("the caller sent no ACK")
 func (c *call) runDialog(invite sip.ServerTransaction, response *sip.Response) {
 	// WriteResponse retransmits until the ACK arrives or the transaction terminates.
 	defer context.AfterFunc(c.ctx, invite.Terminate)()
+	go c.forwardAcks(invite)
 	if err := c.dialog.WriteResponse(response); err != nil {
 		c.end(errMissingAck)
 	} else {
@@ -33,7 +34,7 @@ func (c *call) runDialog(invite sip.ServerTransaction, response *sip.Response) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), byeTimeout)
 	defer cancel()
-	if err := c.dialog.Bye(ctx); err != nil {
+	if err := c.dialog.WriteBye(ctx, c.newRequest(sip.BYE)); err != nil {
 		c.logger.Debug("SIP BYE failed", "error", err)
 	}
 }
@@ -42,7 +43,7 @@ func (c *call) runDialog(invite sip.ServerTransaction, response *sip.Response) {
 // dialog. A media timeout cannot detect that, because a listening console may send no RTP for hours.
 func (c *call) probeCaller() error {
 	for clock.Sleep(c.ctx, probeInterval) {
-		response, err := c.dialog.Do(c.ctx, sip.NewRequest(sip.OPTIONS, c.dialog.InviteRequest.Contact().Address))
+		response, err := c.dialog.Do(c.ctx, c.newRequest(sip.OPTIONS))
 		if response == nil {
 			// A NAT may have dropped only the binding for SIP, which is idle during a call.
 			if time.Since(c.bridge.audio.getReceiveTime()) < probeInterval {
@@ -58,7 +59,7 @@ func (c *call) probeCaller() error {
 	return c.ctx.Err()
 }
 
-// handleRequest processes an ACK, BYE, INFO or re-INVITE of the dialog.
+// handleRequest processes an ACK, BYE or re-INVITE of the dialog.
 func (c *call) handleRequest(request *sip.Request, transaction sip.ServerTransaction) {
 	var err error
 	switch request.Method {
@@ -68,8 +69,6 @@ func (c *call) handleRequest(request *sip.Request, transaction sip.ServerTransac
 		_ = c.dialog.ReadAck(request, transaction) // It accepts only the ACK of the first INVITE.
 	case sip.BYE:
 		err = c.dialog.ReadBye(request, transaction)
-	case sip.INFO:
-		err = c.handleInfo(request, transaction)
 	case sip.INVITE:
 		err = c.handleReinvite(request, transaction)
 	default:
@@ -80,36 +79,37 @@ func (c *call) handleRequest(request *sip.Request, transaction sip.ServerTransac
 	}
 }
 
-// advanceSequence rejects a request that arrives after a later one. It requires c.mutex.
-func (c *call) advanceSequence(request *sip.Request) error {
-	sequence := request.CSeq().SeqNo
-	if sequence < c.nextSequence {
-		return statusError{sip.StatusInternalServerError, fmt.Errorf("CSeq %d is below %d", sequence, c.nextSequence)}
+// forwardAcks handles an ACK that repeats the branch of its INVITE, which the transaction layer passes to invite.
+func (c *call) forwardAcks(invite sip.ServerTransaction) {
+	for {
+		select {
+		case ack := <-invite.Acks():
+			c.handleRequest(ack, invite)
+		case <-invite.Done():
+			return
+		}
 	}
-	c.nextSequence = sequence + 1
-	return nil
 }
 
-func (c *call) handleInfo(request *sip.Request, transaction sip.ServerTransaction) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err := c.advanceSequence(request); err != nil {
-		return err
-	}
-	if key, isKey := media.ParseDTMFRelay(request.Body()); isKey {
-		c.bridge.handleKey(key)
-	}
-	sendResponse(transaction, buildResponse(request, sip.StatusOK))
-	return nil
+// newRequest returns a request of the dialog. Without a route, it goes to the caller's latest source address,
+// which also works behind NAT. Laddr prevents sipgo from opening another socket for it.
+func (c *call) newRequest(method sip.RequestMethod) *sip.Request {
+	request := sip.NewRequest(method, c.dialog.InviteRequest.Contact().Address)
+	local := c.socket.LocalAddr().(*net.UDPAddr)
+	request.Laddr = sip.Addr{IP: local.IP, Port: local.Port, Zone: local.Zone}
+	request.SetDestination(*c.source.Load())
+	return request
 }
 
 // handleReinvite answers a session refresh, a hold or another change, and retransmits the answer
 // until it is acknowledged (RFC 3261, section 13.3.1.4).
 func (c *call) handleReinvite(request *sip.Request, transaction sip.ServerTransaction) error {
+	c.raiseAlarmOfReinvite(request) // No response may precede the alarm.
 	response, err := c.negotiateSession(request)
 	if err != nil {
 		return err
 	}
+	go c.forwardAcks(transaction)
 	deadline := time.After(64 * sip.T1)
 	for interval := sip.T1; c.acknowledgedSequence.Load() < request.CSeq().SeqNo; interval = min(2*interval, sip.T2) {
 		sendResponse(transaction, response)

@@ -17,7 +17,7 @@ import (
 func (c *call) negotiateSession(invite *sip.Request) (*sip.Response, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.advanceSequence(invite); err != nil {
+	if err := advanceSequence(&c.nextSequence, invite); err != nil {
 		return nil, err
 	}
 	var description []byte

@@ -37,8 +37,9 @@ type Gateway struct {
 	authenticator *authenticator
 	// handsets is keyed by SIP user name.
 	handsets map[string]*sharedHandset
-	// admittedSources holds the addresses that have authenticated. Only filterDatagram uses it.
-	admittedSources map[string]bool
+	// admittedSources has the time of each address's latest authenticated request. It requires mutex.
+	admittedSources map[string]time.Time
+	sourceExpiry    rate.Sometimes
 	// failureLog limits the log records that unauthenticated callers can cause.
 	failureLog rate.Sometimes
 
@@ -59,8 +60,8 @@ func Listen(config Config, logger *slog.Logger) (g *Gateway, err error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("invalid SIP configuration: %w", err)
 	}
-	g = &Gateway{config: config, logger: logger, admittedSources: make(map[string]bool), calls: make(map[string]*call)}
-	g.failureLog.Interval = time.Second
+	g = &Gateway{config: config, logger: logger, admittedSources: map[string]time.Time{}, calls: map[string]*call{}}
+	g.failureLog.Interval, g.sourceExpiry.Interval = time.Second, sourceLifetime
 	if err := g.loadAccounts(); err != nil {
 		return nil, err
 	}
@@ -81,7 +82,13 @@ func (g *Gateway) Address() netip.AddrPort {
 
 // Run serves calls until ctx ends. It then ends every call with a BYE and closes the socket.
 func (g *Gateway) Run(ctx context.Context) (err error) {
-	g.activeCalls.Go(g.repeatSavedAlarms)
+	g.activeCalls.Go(func() {
+		for _, account := range g.handsets {
+			if g.callContext.Err() == nil {
+				account.resumeSavedState()
+			}
+		}
+	})
 	for _, account := range g.handsets {
 		g.activeCalls.Go(func() { account.renewWhileIdle(g.callContext) })
 	}
@@ -96,8 +103,14 @@ func (g *Gateway) Run(ctx context.Context) (err error) {
 	g.endCalls(errShutdown)
 	g.mutex.Unlock()
 	g.activeCalls.Wait()
-	g.closeHandsets()
-	return errors.Join(err, g.socket.Close(), g.server.UserAgent.Close())
+	// The socket closes first, so that no emergency call is answered after its account has stopped.
+	err = errors.Join(err, g.socket.Close(), g.server.UserAgent.Close())
+	var stopping sync.WaitGroup
+	for _, account := range g.handsets {
+		stopping.Go(account.stop)
+	}
+	stopping.Wait()
+	return err
 }
 
 func (g *Gateway) loadAccounts() error {
@@ -117,6 +130,7 @@ func (g *Gateway) loadAccounts() error {
 		passwords[credentials.Name] = account.Password
 		g.handsets[credentials.Name] = &sharedHandset{
 			credentialsFile: account.CredentialsFile,
+			credentials:     credentials,
 			config:          &g.config,
 			logger:          g.logger.With("user", credentials.Name),
 		}
@@ -135,8 +149,7 @@ func (g *Gateway) createUserAgent() error {
 	}
 	host, port := g.config.Advertise.String(), int(g.Address().Port())
 	g.dialogAgent = sipgo.DialogUA{
-		ContactHDR:     sip.ContactHeader{Address: sip.Uri{User: "ringtalk", Host: host, Port: port}},
-		RewriteContact: true, // Requests go to the source of the INVITE, which also works behind NAT.
+		ContactHDR: sip.ContactHeader{Address: sip.Uri{User: "ringtalk", Host: host, Port: port}},
 	}
 	g.dialogAgent.Client, err = sipgo.NewClient(agent,
 		sipgo.WithClientLogger(g.logger), sipgo.WithClientHostname(host), sipgo.WithClientPort(port))
@@ -168,8 +181,10 @@ func (g *Gateway) handleInvite(request *sip.Request, transaction sip.ServerTrans
 		sendResponse(transaction, g.authenticator.buildChallenge(request, true))
 		return
 	}
+	if group, isEmergency, _ := parseDestination(request); isEmergency {
+		_, _ = g.handsets[credentials.Username].raiseAlarm(group) // It logs its error.
+	}
 	if required := request.GetHeader("Require"); required != nil {
-		g.raiseAlarmOfRejectedCall(request, credentials.Username)
 		sendResponse(transaction,
 			buildResponse(request, sip.StatusBadExtension, sip.NewHeader("Unsupported", required.Value())))
 		return
@@ -177,10 +192,9 @@ func (g *Gateway) handleInvite(request *sip.Request, transaction sip.ServerTrans
 	created, err := g.addCall(request, transaction, credentials.Username)
 	if err == nil {
 		defer g.removeCall(created)
-		err = created.run(g.handsets[credentials.Username], transaction)
+		err = created.run(transaction)
 	}
 	if err != nil {
-		g.raiseAlarmOfRejectedCall(request, credentials.Username)
 		g.logger.Info("SIP call rejected", "user", credentials.Username, "group", request.Recipient.User, "reason", err)
 		sendResponse(transaction, buildRejection(request, err))
 	}
@@ -206,12 +220,17 @@ func (g *Gateway) addCall(request *sip.Request, transaction sip.ServerTransactio
 		logger:  g.logger.With("user", username, "group", group),
 		group:   group,
 		dialog:  dialog,
+		socket:  g.socket,
+		account: g.handsets[username],
 
-		isEmergency: isEmergency,
+		isEmergency:     isEmergency,
+		requests:        make(chan *sip.Request, maxQueuedRequests),
+		nextKeySequence: request.CSeq().SeqNo + 1,
 	}
+	created.source.Store(new(request.Source()))
 	created.ctx, created.end = context.WithCancelCause(g.callContext)
 	g.calls[dialog.ID] = created
-	g.activeCalls.Add(1)
+	g.activeCalls.Go(created.processRequests)
 	return created, nil
 }
 
@@ -219,16 +238,21 @@ func (g *Gateway) removeCall(ended *call) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.calls, ended.dialog.ID)
-	g.activeCalls.Done()
+	close(ended.requests)
 }
 
-// findCall returns the call to whose dialog request belongs, or nil.
-func (g *Gateway) findCall(request *sip.Request) *call {
-	dialogID, err := sip.DialogIDFromRequestUAS(request)
-	if err != nil {
-		return nil
-	}
+// findCall returns the call to whose dialog a message from the caller belongs, or nil.
+func (g *Gateway) findCall(message sip.Message) *call {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.calls[dialogID]
+	return g.calls[getDialogID(message)]
+}
+
+func getDialogID(message sip.Message) string {
+	localTag, _ := message.To().Params.Get("tag")
+	remoteTag, _ := message.From().Params.Get("tag")
+	if _, isResponse := message.(*sip.Response); isResponse {
+		localTag, remoteTag = remoteTag, localTag
+	}
+	return sip.DialogIDMake(message.CallID().Value(), localTag, remoteTag)
 }

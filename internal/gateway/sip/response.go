@@ -1,8 +1,11 @@
 package sip
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"strconv"
 
 	"github.com/emiago/sipgo/sip"
@@ -57,4 +60,14 @@ func newAllowHeader() sip.Header { return sip.NewHeader("Allow", allowedMethods)
 // sendResponse ignores errors: the transaction has been cancelled, or the caller will retransmit.
 func sendResponse(transaction sip.ServerTransaction, response *sip.Response) {
 	_ = transaction.Respond(response)
+}
+
+// sendStatelessResponse sends response once: to the source of request, at the port that its Via header
+// selects (RFC 3261, section 18.2.2, and RFC 3581).
+func sendStatelessResponse(socket *net.UDPConn, request *sip.Request, response *sip.Response) {
+	destination, _ := netip.ParseAddrPort(request.Source()) // The transport sets a numeric address.
+	if via := request.Via(); !via.Params.Has("rport") {
+		destination = netip.AddrPortFrom(destination.Addr(), uint16(cmp.Or(via.Port, sip.DefaultUdpPort)))
+	}
+	_, _ = socket.WriteToUDPAddrPort([]byte(response.String()), destination) // The caller retransmits.
 }

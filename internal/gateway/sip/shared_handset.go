@@ -4,10 +4,16 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
+	"time"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/clock"
 )
+
+// usageCheckInterval is how often the gateway checks whether a handset without calls is still needed.
+const usageCheckInterval = time.Second
 
 var errReplaced = errors.New("replaced by a newer call of the same account to the same group")
 
@@ -27,10 +33,12 @@ type groupListener struct {
 type handsetConnection struct {
 	handset   *client.Handset
 	listeners map[string]*groupListener
+	// refusal is why the servers refuse the handset's certificate, or nil.
+	refusal error
 }
 
 // sharedHandset lets all calls of one account use one handset, which is connected only while there
-// is a call or an open alarm. It is safe for concurrent use.
+// is a call, an open alarm or a burst that is not stored yet. It is safe for concurrent use.
 type sharedHandset struct {
 	credentialsFile string
 	config          *Config
@@ -40,6 +48,10 @@ type sharedHandset struct {
 	// mutex also protects the listeners of every connection.
 	mutex      sync.Mutex
 	connection *handsetConnection
+	// credentials is the latest readable content of credentialsFile.
+	credentials *client.Credentials
+	// isStopped means that the gateway no longer runs, so that no handset stays connected.
+	isStopped bool
 }
 
 // attachListener returns the handset and starts to deliver the group's events to listener. It first
@@ -54,11 +66,14 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 		<-previous.detached
 		s.mutex.Lock()
 	}
-	s.closeIfWithoutCalls() // One that only repeats an alarm may have outdated credentials.
-	if s.connection == nil {
-		if err := s.connectHandset(); err != nil {
-			return nil, err
-		}
+	if err := s.reloadCredentials(); err != nil {
+		return nil, err
+	}
+	if err := s.connectHandset(); err != nil {
+		return nil, err
+	}
+	if s.connection.refusal != nil {
+		return nil, s.connection.refusal
 	}
 	listener.connection, listener.detached = s.connection, make(chan struct{})
 	s.connection.listeners[listener.group] = listener
@@ -76,24 +91,73 @@ func (s *sharedHandset) detachListener(listener *groupListener) {
 	s.closeIfUnused()
 }
 
-// connectHandset reads the credentials file again, so that a renewed certificate needs no restart.
-func (s *sharedHandset) connectHandset() (err error) {
-	connection := &handsetConnection{listeners: make(map[string]*groupListener)}
-	config := client.Config{
-		Servers:   s.config.Servers,
-		Site:      s.config.Site,
-		Selection: client.Selection{MixesAudio: true, IgnoresIncidents: true},
-		Renewal:   s.renewal,
-		Logger:    s.logger,
+// useHandset connects the handset for use, and keeps it only as long as closeIfUnused does.
+func (s *sharedHandset) useHandset(use func(*client.Handset) error) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.closeIfUnused()
+	_ = s.reloadCredentials() // An unreadable file must not prevent an alarm.
+	const maxAttempts = 2
+	for range maxAttempts {
+		if err = s.connectHandset(); err != nil {
+			return err
+		}
+		if err = use(s.connection.handset); !errors.Is(err, client.ErrClosed) {
+			return err
+		}
+		s.closeHandset()
 	}
-	if config.Credentials, err = client.LoadCredentials(s.credentialsFile); err != nil {
+	return err
+}
+
+// resumeSavedState connects the account if an earlier handset saved an open alarm or a burst.
+func (s *sharedHandset) resumeSavedState() {
+	if err := s.useHandset(func(*client.Handset) error { return nil }); err != nil {
+		s.logger.Error("cannot send the account's saved alarms and bursts", "error", err)
+	}
+}
+
+// reloadCredentials reads the credentials file, so that a new certificate needs no restart. A connected handset
+// is not replaced for it, because it may have the only copy of an alarm or a burst. It requires s.mutex.
+func (s *sharedHandset) reloadCredentials() error {
+	loaded, err := client.LoadCredentials(s.credentialsFile)
+	if err != nil {
 		return err
 	}
+	switch {
+	case s.connection == nil || slices.Equal(loaded.Certificate.Marshal(), s.credentials.Certificate.Marshal()):
+	case loaded.OverlayID == s.credentials.OverlayID && loaded.ID == s.credentials.ID:
+		s.connection.handset.SetCredentials(loaded)
+		if s.connection.refusal != nil {
+			s.connection.refusal = nil
+			s.connection.handset.NotifyNetworkChange()
+		}
+	default:
+		s.closeHandset()
+	}
+	s.credentials = loaded
+	return nil
+}
+
+// connectHandset sets s.connection, unless there is one. It requires s.mutex.
+func (s *sharedHandset) connectHandset() (err error) {
+	if s.connection != nil {
+		return nil
+	}
+	connection := &handsetConnection{listeners: make(map[string]*groupListener)}
+	config := client.Config{
+		Credentials: s.credentials,
+		Servers:     s.config.Servers,
+		Site:        s.config.Site,
+		Selection:   client.Selection{MixesAudio: true, IgnoresIncidents: true},
+		Renewal:     s.renewal,
+		Logger:      s.logger,
+	}
 	config.OnEvent = func(event client.Event) {
+		s.handleEvent(connection, event)
 		for _, listener := range s.listListeners(connection, event.Group) {
 			listener.onEvent(event)
 		}
-		s.handleAlarmEvent(event)
 	}
 	config.OnFrame = func(frame client.Frame) {
 		for _, listener := range s.listListeners(connection, frame.Group) {
@@ -104,13 +168,75 @@ func (s *sharedHandset) connectHandset() (err error) {
 		return err
 	}
 	s.connection = connection
+	go s.runHandset(connection)
+	return nil
+}
+
+// runHandset delivers the callbacks of connection until its handset is closed, and replaces one that failed.
+func (s *sharedHandset) runHandset(connection *handsetConnection) {
+	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
-		err := connection.handset.Run(context.Background())
-		for _, listener := range s.listListeners(connection, "") {
-			listener.cancel(err)
+		for clock.Sleep(ctx, usageCheckInterval) {
+			s.mutex.Lock()
+			if connection.refusal != nil {
+				_ = s.reloadCredentials() // The next call reports the error.
+			}
+			s.closeIfUnused()
+			s.mutex.Unlock()
 		}
 	}()
-	return nil
+	err := connection.handset.Run(ctx)
+	cancel()
+	for _, listener := range s.listListeners(connection, "") {
+		listener.cancel(err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connection == connection {
+		s.logger.Error("the account's handset failed", "error", err)
+		s.connection = nil
+		time.AfterFunc(usageCheckInterval, s.resumeSavedState)
+	}
+}
+
+func (s *sharedHandset) handleEvent(connection *handsetConnection, event client.Event) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch refusal := findPermanentRefusal(event); {
+	case event.Type == client.EventConnected, event.Type == client.EventDisconnected && refusal != nil:
+		connection.refusal = refusal
+	case event.Type == client.EventAlarmChanged:
+		s.logger.Info("alarm changed", "group", event.Alarm.Group, "state", event.Alarm.State,
+			"is_withdrawn", event.Alarm.IsWithdrawn)
+	case event.Type == client.EventBurstNotStored && event.Reason != client.ReasonRecordingOff:
+		s.logger.Warn("burst not stored", "group", event.Group, "token", event.Token, "reason", event.Reason)
+	}
+}
+
+// closeHandset requires s.mutex: closing under it keeps two instances of one identity from being
+// connected at once.
+func (s *sharedHandset) closeHandset() {
+	s.connection.handset.Close()
+	s.connection = nil
+}
+
+// closeIfUnused keeps a handset that has a call, or must still send an alarm or a burst. It requires s.mutex.
+func (s *sharedHandset) closeIfUnused() {
+	if s.connection == nil || len(s.connection.listeners) > 0 {
+		return
+	}
+	handset := s.connection.handset
+	if s.isStopped || !handset.HasUnconfirmedBursts() && !slices.ContainsFunc(handset.OwnAlarms(), needsRepetition) {
+		s.closeHandset()
+	}
+}
+
+// stop closes the handset, which saves its alarms and bursts for the next run. The last call must have ended.
+func (s *sharedHandset) stop() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopped = true
+	s.closeIfUnused()
 }
 
 // listListeners returns the listener of group, or all listeners if group is empty.

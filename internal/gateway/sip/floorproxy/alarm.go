@@ -33,13 +33,17 @@ type alarmAnnouncer struct {
 	isRepeated bool
 }
 
-// raiseAlarmUnlessPressed raises the alarm of an emergency request that starts no press now. A phone's
-// key always raises one, while an MCPTT client retransmits the request of an open press.
-func (p *Proxy) raiseAlarmUnlessPressed(priority client.Priority) {
-	startsPress := p.state == stateIdle && p.session.CallerSends
-	isOpen := p.state != stateIdle && max(p.priority, p.nextPriority) == client.PriorityEmergency
-	isRetransmission := isOpen && p.session.FloorAddress.IsValid()
-	if priority == client.PriorityEmergency && !startsPress && !isRetransmission {
+// isEmergencyUnanswered reports whether an emergency Floor Request is a retransmission: the previous one has had
+// no answer, and its alarm is still in effect.
+func (p *Proxy) isEmergencyUnanswered() bool {
+	isWaiting := p.nextPriority == client.PriorityEmergency ||
+		p.state == stateRequested && p.queuePosition == 0 && p.priority == client.PriorityEmergency
+	return isWaiting && p.alarm.latest.State != client.AlarmAcknowledged && !p.alarm.latest.IsWithdrawn
+}
+
+// raiseAlarmUnlessPressed raises the alarm of an emergency request, unless that starts a press, which raises it.
+func (p *Proxy) raiseAlarmUnlessPressed() {
+	if startsPress := p.state == stateIdle && p.session.CallerSends; !startsPress {
 		if _, err := p.Handset.RaiseAlarm(p.Group); err != nil {
 			p.PlayTone(alarmTones[client.AlarmNotSent])
 		}

@@ -7,13 +7,17 @@ import (
 	"ringtalk/internal/gateway/sip/media"
 )
 
+// EmergencyKey is the DTMF key that raises an alarm.
+const EmergencyKey = '9'
+
 // HandleKey processes a DTMF key: * requests the floor, 9 requests it for an emergency, # releases it
 // or cancels the request, and 0 withdraws the alarm of an emergency.
 func (p *Proxy) HandleKey(key byte) {
 	switch key {
 	case '*':
 		p.requestFloor(client.PriorityNormal)
-	case '9':
+	case EmergencyKey:
+		p.raiseAlarmUnlessPressed()
 		p.requestFloor(client.PriorityEmergency)
 	case '0':
 		p.withdrawAlarms()

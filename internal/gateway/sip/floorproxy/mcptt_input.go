@@ -11,10 +11,18 @@ import (
 // highFloorPriority is the lowest MCPTT Floor Priority that maps to client.PriorityHigh.
 const highFloorPriority = 128
 
+// IsEmergencyRequest reports whether message raises an alarm.
+func IsEmergencyRequest(message mcptt.Message) bool {
+	return message.Type == mcptt.FloorRequest && message.GetUint16(mcptt.FieldIndicator)&mcptt.IndicatorEmergency != 0
+}
+
 // HandleMessage processes a floor control message from the caller.
 func (p *Proxy) HandleMessage(message mcptt.Message) {
 	switch message.Type {
 	case mcptt.FloorRequest:
+		if IsEmergencyRequest(message) && !p.isEmergencyUnanswered() {
+			p.raiseAlarmUnlessPressed()
+		}
 		p.requestFloor(p.getRequestedPriority(message))
 	case mcptt.FloorRelease:
 		if message.RequiresAcknowledgement {
@@ -36,7 +44,7 @@ func (p *Proxy) getRequestedPriority(request mcptt.Message) client.Priority {
 		cmp.Or(p.session.MaxFloorPriority, math.MaxUint8))
 	indicator := request.GetUint16(mcptt.FieldIndicator)
 	switch {
-	case indicator&mcptt.IndicatorEmergency != 0:
+	case IsEmergencyRequest(request):
 		return client.PriorityEmergency
 	case indicator&mcptt.IndicatorImminentPeril != 0, floorPriority >= highFloorPriority:
 		return client.PriorityHigh

@@ -173,7 +173,6 @@ func (p *Proxy) HandleEvent(event client.Event) {
 // requestFloor answers a repeated request with the state of the open press. A request with a
 // higher priority replaces a press that is still waiting.
 func (p *Proxy) requestFloor(priority client.Priority) {
-	p.raiseAlarmUnlessPressed(priority)
 	switch {
 	case !p.session.CallerSends:
 		p.notifier.notifyRefused(client.ReasonReceiveOnly)
