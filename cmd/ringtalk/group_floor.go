@@ -71,7 +71,7 @@ func printFloor(w io.Writer, status operations.GroupStatus) {
 }
 
 func revokeHolder(s *adminSession, args []string) error {
-	status, err := s.client.ShowGroup(s.ctx, args[0])
+	status, err := s.client.ShowGroupFloor(s.ctx, args[0])
 	switch {
 	case err != nil:
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
@@ -25,22 +26,35 @@ type RevokeResult struct {
 
 func (h *Handler) addFloorRoutes() {
 	const groupPath, role = groupsPath + "/{name}", identity.RoleDispatcher
-	h.route("GET "+groupPath+"/status", role, func(r *request) (any, error) {
-		return await(r, func(done func(operations.GroupStatus, error)) {
-			h.config.Operations.FetchGroupStatus(r.PathValue("name"), func(status operations.GroupStatus, err error) {
-				if err == nil {
-					h.addGroupAlarms(r, &status)
-				}
-				done(status, err)
-			})
-		})
-	})
+	h.route("GET "+groupPath+"/status", role, h.getGroupStatus)
 	h.route("GET "+groupPath+"/tree", role, func(r *request) (any, error) {
 		return awaitValue(r, func(done func(operations.GroupStatus)) {
 			h.config.Operations.FetchGroupTree(r.PathValue("name"), done)
 		})
 	})
 	h.route("POST "+groupPath+"/revoke-holder", role, withBody(h.revokeHolder))
+}
+
+// getGroupStatus counts the group's alarms as seen by the caller, unless it omits them.
+func (h *Handler) getGroupStatus(r *request) (any, error) {
+	omitsAlarms, err := parseParameter(r, "omit_emergencies", strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	serve := func(r *request) (any, error) {
+		return await(r, func(done func(operations.GroupStatus, error)) {
+			h.config.Operations.FetchGroupStatus(r.PathValue("name"), func(status operations.GroupStatus, err error) {
+				if err == nil && !omitsAlarms {
+					h.addGroupAlarms(r, &status)
+				}
+				done(status, err)
+			})
+		})
+	}
+	if omitsAlarms {
+		return serve(r)
+	}
+	return withConfirmedView(h.config.Operations.ConfirmAlarms, serve)(r)
 }
 
 func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
@@ -67,6 +81,11 @@ func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
 // ShowGroup returns a group with its controller, floor and tree.
 func (c *Client) ShowGroup(ctx context.Context, name string) (operations.GroupStatus, error) {
 	return fetchJSON[operations.GroupStatus](ctx, c, joinPath(groupsPath, name)+"/status")
+}
+
+// ShowGroupFloor is ShowGroup without Emergencies, for a caller that would not display them.
+func (c *Client) ShowGroupFloor(ctx context.Context, name string) (operations.GroupStatus, error) {
+	return fetchJSON[operations.GroupStatus](ctx, c, joinPath(groupsPath, name)+"/status?omit_emergencies=true")
 }
 
 // ShowGroupTree is a cheaper ShowGroup that sets only Name, Range, Controller and Tree.

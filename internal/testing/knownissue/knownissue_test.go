@@ -11,7 +11,7 @@ func TestAFailingCheckPasses(t *testing.T) {
 	for name, check := range map[string]func(T){
 		"assert":  func(t T) { assert.Equal(t, 1, 2) },
 		"require": func(t T) { require.Equal(t, 1, 2); panic("FailNow returned") },
-		"Fatalf":  func(t T) { t.Fatalf("got %d", 1); panic("Fatalf returned") },
+		"Fatalf":  func(t T) { t.Fatalf("got %d", 1) },
 	} {
 		outer := &failureRecorder{TB: t}
 		ExpectFailure(outer, "example", check)

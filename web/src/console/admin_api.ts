@@ -107,7 +107,8 @@ export class AdminApi {
   constructor(private readonly session: Pick<Session, "pool" | "account" | "membership">) {}
 
   fetchCluster = () => this.fetchPath<ClusterStatus>("/v1/status");
-  fetchGroup = (group: string) => this.fetchPath<GroupStatus>(`${formatGroupPath(group)}/status`);
+  fetchGroup = (group: string) =>
+    this.fetchPath<GroupStatus>(`${formatGroupPath(group)}/status?omit_emergencies=true`);
   searchNames = (kind: NameKind, text: string, after: string) =>
     this.fetchPath<{ matches: NameMatch[]; has_more: boolean; unanswered_range_count: number }>(
       `/v1/search${formatQuery({ kind, text, after })}`,
