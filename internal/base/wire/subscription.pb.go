@@ -103,8 +103,10 @@ type Subscribe struct {
 	RelayVersion uint32 `protobuf:"varint,35,opt,name=relay_version,json=relayVersion,proto3" json:"relay_version,omitempty"`
 	// The sender's link stalls much and loses little, so repetitions would mostly lengthen its queue.
 	IsLinkQueueing bool `protobuf:"varint,10,opt,name=is_link_queueing,json=isLinkQueueing,proto3" json:"is_link_queueing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The servers of the sender's delegated route that do not answer it.
+	SilentParents [][]byte `protobuf:"bytes,11,rep,name=silent_parents,json=silentParents,proto3" json:"silent_parents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -226,6 +228,13 @@ func (x *Subscribe) GetIsLinkQueueing() bool {
 		return x.IsLinkQueueing
 	}
 	return false
+}
+
+func (x *Subscribe) GetSilentParents() [][]byte {
+	if x != nil {
+		return x.SilentParents
+	}
+	return nil
 }
 
 // Parent is a server that a subscriber should subscribe to.
@@ -1086,7 +1095,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xba\x03\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xe1\x03\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1102,7 +1111,8 @@ const file_subscription_proto_rawDesc = "" +
 	"\rsharing_index\x18) \x01(\rR\fsharingIndex\x12#\n" +
 	"\rrelay_version\x18# \x01(\rR\frelayVersion\x12(\n" +
 	"\x10is_link_queueing\x18\n" +
-	" \x01(\bR\x0eisLinkQueueingJ\x04\b\t\x10\n" +
+	" \x01(\bR\x0eisLinkQueueing\x12%\n" +
+	"\x0esilent_parents\x18\v \x03(\fR\rsilentParentsJ\x04\b\t\x10\n" +
 	"\"h\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +

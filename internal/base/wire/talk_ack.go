@@ -5,10 +5,11 @@ type DelayCause uint8
 
 // The values of DelayCause.
 const (
-	AckOfOriginal       DelayCause = iota // Only the talker's link.
-	AckOfRetransmission                   // The loss of earlier copies.
-	AckAfterServerDelay                   // A stall of the server, or a further hop.
-	AckNearCapacity                       // The queues of a server that has no capacity for speculative repeats.
+	AckOfOriginal        DelayCause = iota // Only the talker's link.
+	AckOfRetransmission                    // The loss of earlier copies.
+	AckAfterServerDelay                    // A stall of the server, or a further hop.
+	AckNearCapacity                        // The queues of a server that has no capacity for speculative repeats.
+	AckOfIsolatedReplica                   // No other replica answers this one, so listeners behind them get no frames.
 )
 
 // TalkAck names the frames that a replica has accepted. It has the layout of a FrameRange, with Cause as copy_count.

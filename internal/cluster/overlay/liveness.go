@@ -10,6 +10,8 @@ import (
 
 const (
 	heartbeatInterval = time.Second
+	// pollInterval is how long an answer satisfies PollPeer.
+	pollInterval = 300 * time.Millisecond
 	// keepaliveInterval keeps a dialed session from expiring at the peer.
 	keepaliveInterval = 20 * time.Second
 	// A peer is down once probeCount pings, probeInterval apart, are unanswered for a round trip.
@@ -49,6 +51,9 @@ type liveness struct {
 	// downSequence is sentSequence at the time of the latest detection.
 	downSequence uint64
 	probeTimer   *clock.Timer
+	// pollCount counts the pings of PollPeer since confirmedAt. The latest is overdue at nextPollAt.
+	pollCount  int
+	nextPollAt clock.Time
 }
 
 // Watch starts heartbeats with a server, which need not be a known member yet. Calls are counted.
@@ -106,6 +111,20 @@ func (o *Overlay) Suspect(id wire.ID) {
 	if _, link := o.routeMessage(id); link != nil {
 		o.scheduleProbe(link, max(o.env.Scheduler.Now(), link.confirmedAt.Add(o.getProbeInterval())))
 	}
+}
+
+// PollPeer returns how many consecutive polls a server has left unanswered, and sends the next one if it is due.
+// Repeated calls notice a failure sooner than heartbeats. Unlike Suspect, they never declare the server down.
+func (o *Overlay) PollPeer(id wire.ID) (unansweredCount int) {
+	session, link := o.routeMessage(id)
+	if link == nil {
+		return 0
+	}
+	if now := o.env.Scheduler.Now(); now >= link.nextPollAt {
+		link.pollCount, link.nextPollAt = link.pollCount+1, now.Add(probeInterval+estimateRoundTrip(session))
+		o.sendPing(link, session, true)
+	}
+	return max(link.pollCount-1, 0)
 }
 
 func (o *Overlay) scheduleProbe(link *link, start clock.Time) {
@@ -218,6 +237,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	o.setHealth(link, link.isDown && !isRoundTrip, ping.IsDiskStalled)
 	if isRoundTrip {
 		link.confirmedSequence, link.confirmedAt = ping.EchoedSequence, now
+		link.pollCount, link.nextPollAt = 0, now.Add(pollInterval)
 		link.probeTimer.Stop()
 	}
 	// One exchange per interval serves both sides, so the side that answers defers its own heartbeat

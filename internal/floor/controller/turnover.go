@@ -42,6 +42,12 @@ func (s *Service) StampFrames(batch *wire.FrameBatch) *wire.FloorEntry {
 	return grantee
 }
 
+// IsFloorHeld reports whether the local replica shows a hold in group.
+func (s *Service) IsFloorHeld(group wire.ID) bool {
+	floors := s.ranges[s.getRangeID(group)]
+	return floors != nil && floors.table.GetFloor(group).GetHeld()
+}
+
 // findGranteeArbiter returns nil unless the local replica shows that handset holds or last held token.
 func (s *Service) findGranteeArbiter(group wire.ID, token uint64, handset string) *arbiter {
 	floors := s.ranges[s.getRangeID(group)]

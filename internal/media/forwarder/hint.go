@@ -15,13 +15,13 @@ const (
 	hintDuration = 3 * hintInterval
 )
 
-// sendBurstHints tells the other replicas which listeners have not acknowledged the burst. Only
+// sendBurstHints tells the other replicas which subscribers have not acknowledged the burst. Only
 // the talker's replica sends to them, so one that cannot reach it would hear nothing until its
 // next refresh.
 func (t *stream) sendBurstHints() {
 	var handsets [][]byte
 	for _, child := range t.subscribers {
-		if !child.isServer && !t.isDelegated(child) && child.acknowledgedToken < t.burst.token && t.isBurstFor(child) {
+		if !child.isEntry && !t.isDelegated(child) && child.acknowledgedToken < t.burst.token && t.isBurstFor(child) {
 			handsets = append(handsets, child.id[:])
 		}
 	}
@@ -44,6 +44,9 @@ func (s *Service) handleBurstHint(_ *transport.Session, hint *wire.BurstHint) {
 	t, handsets := s.streams[wire.ParseID(hint.Group)], hint.Handsets
 	if t == nil {
 		return
+	}
+	if len(handsets) == 0 && t.upstream != nil {
+		t.upstream.HandleBurstHint(hint) // This server is the subscriber.
 	}
 	hint.Handsets = nil
 	for _, child := range t.subscribers {

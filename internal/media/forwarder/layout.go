@@ -183,6 +183,11 @@ func (t *stream) assignParents(child *subscriber) []overlay.Member {
 	if !isFound {
 		return []overlay.Member{primary}
 	}
+	// During a silence only a parent can reach a handset, so one must remain after failures in two sites.
+	isThirdSite := func(site string) bool { return site != primary.Site && site != standby.Site }
+	if spare, _ := selectServer(candidates, child.id, primary.ID, isThirdSite); isThirdSite(spare.Site) {
+		return []overlay.Member{primary, standby, spare}
+	}
 	return []overlay.Member{primary, standby}
 }
 

@@ -87,7 +87,8 @@ func (t *stream) refreshRole() {
 		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
-			needsNotice := isUrgent || child.useHomeServer || hasLostReplica && child.isServer
+			needsNotice := isUrgent || child.useHomeServer || hasLostReplica && child.isServer ||
+				current.mayBeCutOff && child.id == t.burst.talker && !t.buffer.HasEnded()
 			if needsNotice && child.routeFingerprint != 0 &&
 				child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
 				child.requestRefresh()

@@ -64,14 +64,32 @@ func (s *Service) findUpstreamUser(group wire.ID) *stream {
 }
 
 // needsUpstream reports whether child needs frames or membership checks from other replicas.
-// Replicas do not bridge for each other, since two that did would never stop.
 func (t *stream) needsUpstream(child *subscriber) bool {
 	if child.isServer && !child.isEntry {
-		return child.requestedMode == subscription.ModeAll && t.isSource() && !t.layout.descriptor.HasReplica(child.id)
+		return child.requestedMode == subscription.ModeAll && t.isSource()
 	}
 	// A handset that has every replica as a standby gets the start of a burst from the one that accepts it.
 	isReplicaStandby := child.requestedMode == subscription.ModeStandby && !child.isEntry && !t.isDelegated(child)
 	return !t.isSource() || child.requestedMode != subscription.ModeSource && !isReplicaStandby
+}
+
+// getBridging returns when the other replicas must forward each other's frames to this server. A replica that
+// serves only replicas never requests that, since two that did would keep each other subscribed.
+func (t *stream) getBridging() subscription.Bridging {
+	if !t.isSource() {
+		return subscription.BridgeSilent
+	}
+	bridging := subscription.BridgeNever
+	for _, child := range t.subscribers {
+		switch {
+		case !t.needsUpstream(child) || child.isServer && t.layout.descriptor.HasReplica(child.id):
+		case child.hasLostReplica && t.service.controller.IsFloorHeld(t.group):
+			return subscription.BridgeUnconfirmed
+		default:
+			bridging = subscription.BridgeSilent
+		}
+	}
+	return bridging
 }
 
 // canDeliver reports whether frames of the group reach this server. One that is cut off from the
@@ -94,7 +112,7 @@ func (t *stream) updateUpstream() {
 			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) {
 				request.Site, request.IsEntry = t.service.ring.Self().Site, t.usesFanoutServers()
 			},
-			OnChange: t.admitSubscribers,
+			OnChange: t.admitSubscribers, GetBridging: t.getBridging,
 		})
 		t.upstream = subscription.NewReceiver(parents, &t.buffer)
 		t.offerLocalRoute()

@@ -48,6 +48,8 @@ type parent struct {
 	// reportedBootID is the latest boot ID other than that of report which a route gave.
 	reportedBootID uint64
 
+	// isolatedUntil is until when a talker's frames need another path besides this one.
+	isolatedUntil clock.Time
 	// deliveredAt is when the parent last sent frames.
 	deliveredAt       clock.Time
 	acknowledgedToken uint64

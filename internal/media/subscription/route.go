@@ -151,6 +151,16 @@ func (s *Subscription) adoptRoute(route *wire.Route) {
 	s.timer.ResetAfter(0)
 }
 
+// Bridging says when a subscriber asks one replica for the frames that another accepts.
+type Bridging uint8
+
+// The values of Bridging.
+const (
+	BridgeNever       Bridging = iota
+	BridgeSilent               // Once the other has left several requests unanswered.
+	BridgeUnconfirmed          // Until the other has answered, because a listener is already without audio.
+)
+
 // selectMode returns the mode that the route requires of an assigned parent.
 func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
 	if s.isPassive {
@@ -164,8 +174,15 @@ func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
 		return ModeStandby
 	}
 	// The talker may be using the replica that this node cannot reach.
-	isAssignedAndSilent := func(other *parent) bool { return other.isAssigned && !other.isResponsive() }
-	if isPrimary && slices.ContainsFunc(s.parents, isAssignedAndSilent) {
+	bridging := BridgeSilent
+	if s.config.GetBridging != nil {
+		bridging = s.config.GetBridging()
+	}
+	needsBridge := func(other *parent) bool {
+		return other.isAssigned && (isPrimary && !other.isResponsive() ||
+			bridging == BridgeUnconfirmed && other != assigned && !other.isConfirmed())
+	}
+	if bridging != BridgeNever && slices.ContainsFunc(s.parents, needsBridge) {
 		return ModeAll
 	}
 	return ModeSource

@@ -3,6 +3,7 @@ package subscription
 import (
 	"slices"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
 
@@ -31,6 +32,23 @@ func (s *Subscription) needsStandby() bool {
 	return s.route.GetDelegated() && s.standbySearchCount < maxStandbySearchCount &&
 		slices.ContainsFunc(s.parents, (*parent).isResponsive) &&
 		!slices.ContainsFunc(s.parents, (*parent).mayReachReplicas)
+}
+
+// listSilentParents returns the IDs of the fan-out servers that do not answer.
+func (s *Subscription) listSilentParents() (servers [][]byte) {
+	for _, parent := range s.parents {
+		if s.route.GetDelegated() && parent.isAssigned && !parent.isResponsive() {
+			servers = append(servers, parent.Peer().Bytes())
+		}
+	}
+	return servers
+}
+
+// reportSilentParents refreshes the primary, which replaces a standby that has failed.
+func (s *Subscription) reportSilentParents(now clock.Time) {
+	if primary := s.getPrimary(); s.route.GetDelegated() && primary != nil && primary.unansweredCount == 0 {
+		primary.nextSend = now
+	}
 }
 
 func (p *parent) mayReachReplicas() bool { return p.isResponsive() && !p.report.mayBeCutOff }

@@ -61,6 +61,8 @@ type Config struct {
 	CompleteRequest func(server wire.ID, request *wire.Subscribe)
 	// OnChange runs after the state or the route has changed.
 	OnChange func()
+	// GetBridging, if not nil, replaces BridgeSilent.
+	GetBridging func() Bridging
 }
 
 // Subscription keeps one node subscribed to a group: it refreshes its parents, follows route
@@ -298,7 +300,7 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	parent.minNonce = min(parent.minNonce, nonce)
 	if session := parent.Session(); session != nil {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
-		request.IsLinkQueueing = s.config.Link.IsQueueing()
+		request.IsLinkQueueing, request.SilentParents = s.config.Link.IsQueueing(), s.listSilentParents()
 		s.config.CompleteRequest(parent.Peer(), request)
 		session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isPeriodic})
 		parent.Expect(s.buildKey(wire.KindSubscribe, uint64(nonce)), replyAllowance)
@@ -312,6 +314,7 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	parent.unansweredCount++
 	if parent.unansweredCount == maxUnansweredCount+1 {
 		s.timer.ResetAt(now) // The other parents' modes change.
+		s.reportSilentParents(now)
 	}
 	limit := maxRetryInterval
 	if s.state == Refused {

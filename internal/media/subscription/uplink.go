@@ -18,6 +18,8 @@ const (
 	ProxyAllowance = 40 * time.Millisecond
 	// maxBroadcastCopyCount is how many copies of a request may go to several parents each.
 	maxBroadcastCopyCount = 5
+	// isolationMemory is how long one wire.AckOfIsolatedReplica describes a parent.
+	isolationMemory = 500 * time.Millisecond
 )
 
 // Uplink selects the parents of a Subscription that get a talker's frames and a node's requests.
@@ -37,8 +39,10 @@ func (u Uplink) measureParents(getDelay func(*path.Estimator) time.Duration) (sh
 	for _, parent := range u.subscription.parents {
 		bestState = min(bestState, parent.State())
 	}
-	for _, parent := range u.subscription.parents {
-		if parent.State() <= max(bestState, path.Probing) {
+	for index, parent := range u.subscription.parents {
+		// The second standby of a delegated route carries no frames while an earlier parent is usable.
+		isSpare := index > 1 && longest > 0 && parent.isAssigned && u.subscription.route.GetDelegated()
+		if !isSpare && parent.State() <= max(bestState, path.Probing) {
 			delay := getDelay(parent.Estimator)
 			shortest, longest = min(cmp.Or(shortest, delay), delay), max(longest, delay)
 		}
@@ -64,8 +68,9 @@ func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
 	s := u.subscription
 	candidates := s.listCandidates((*parent).hasSession)
 	for index := range candidates {
-		isCold := !s.route.GetDelegated() && s.env.Scheduler.Now() < s.findParent(candidates[index].Peer()).report.warmAt
-		candidates[index].IsPartial = candidates[index].IsPartial || isCold
+		now, parent := s.env.Scheduler.Now(), s.findParent(candidates[index].Peer())
+		isCold := !s.route.GetDelegated() && now < parent.report.warmAt
+		candidates[index].IsPartial = candidates[index].IsPartial || isCold || now < parent.isolatedUntil
 	}
 	return path.Select(candidates, requiredCount)
 }
@@ -92,6 +97,9 @@ func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck, batchSize int) {
 	if parent := s.findParent(server); parent != nil {
 		if ack.Cause == wire.AckNearCapacity {
 			parent.ObserveNearCapacity()
+		}
+		if ack.Cause == wire.AckOfIsolatedReplica {
+			parent.isolatedUntil = s.env.Scheduler.Now().Add(isolationMemory)
 		}
 		excess := parent.Confirm(s.buildKey(wire.KindTalk, uint64(ack.End)))
 		if excess > path.MinQueueingDelay && ack.Cause != wire.AckOfRetransmission {

@@ -8,12 +8,20 @@ const maxSymmetricUncertainty = 50 * time.Millisecond
 // maxSiteRoundTrip is the part of a round trip that may lie between sites, where both directions are equally fast.
 const maxSiteRoundTrip = 60 * time.Millisecond
 
+// maxSuspectedDelay is the one-way delay that the talker's and the listener's links may both have, with time left
+// for batching and jitter.
+const maxSuspectedDelay = 130 * time.Millisecond
+
 // The midpoint of ConvertPeerTime is wrong by half the difference between the two directions' delays,
 // which no exchange of messages can measure. On a slow session the wall clocks therefore serve as
 // evidence. They can only make frames count as older, and expiry does not depend on them.
 
 // asymmetry holds the age that a dialed session adds to frames in each direction.
-type asymmetry struct{ sendBias, receiveBias time.Duration }
+type asymmetry struct {
+	sendBias, receiveBias time.Duration
+	// isMeasured says that the wall clocks have been compared since the latest handshake, and may be right.
+	isMeasured bool
+}
 
 // OfferWallClock returns the argument of the peer's ObserveWallClock, or zero if the session needs none.
 func (s *Session) OfferWallClock() time.Duration {
@@ -37,23 +45,33 @@ func (s *Session) ObserveWallClock(peerOffset time.Duration) {
 	midpoint, uncertainty := s.ConvertPeerTime(peerTime)
 	midpointError := peerTime.Add(peerOffset - s.endpoint.getWallClockOffset()).Sub(midpoint)
 	if midpointError.Abs() <= uncertainty {
-		s.asymmetry = asymmetry{max(midpointError, 0), max(-midpointError, 0)}
+		s.asymmetry = asymmetry{max(midpointError, 0), max(-midpointError, 0), true}
 		return
 	}
 	// A wall clock is wrong, so either direction may be the slow one.
-	s.asymmetry = asymmetry{uncertainty, uncertainty}
+	s.asymmetry = asymmetry{uncertainty, uncertainty, false}
 }
 
 // EstimateSendBias returns by how much the peer may underestimate the age of a local time. The peer converts with
 // its own bounds. They lack the sample of the initiation, so its midpoint can be later than the local one.
 func (s *Session) EstimateSendBias() time.Duration {
 	midpointDifference := max(s.peerClock.peerBoundExcess-roundTripTolerance, 0) / 2
-	return max(s.EstimateClockBias(), s.limitBias(s.asymmetry.sendBias)) + midpointDifference
+	return s.combineBiases(s.asymmetry.sendBias) + midpointDifference
 }
 
 // EstimateReceiveBias returns by how much ConvertPeerTime may underestimate the age of a peer's time.
 func (s *Session) EstimateReceiveBias() time.Duration {
-	return max(s.EstimateClockBias(), s.limitBias(s.asymmetry.receiveBias))
+	return s.combineBiases(s.asymmetry.receiveBias)
+}
+
+// combineBiases returns the bias of a direction for which the wall clocks show wallClockBias. A round trip that has
+// grown suggests a queue, but may be a slower link, so without their support it leaves frames the time to play.
+func (s *Session) combineBiases(wallClockBias time.Duration) time.Duration {
+	suspectedBias := s.EstimateClockBias()
+	if suspectedBias > 0 && s.asymmetry.isMeasured {
+		suspectedBias = min(suspectedBias, max(wallClockBias, maxSuspectedDelay-s.MinRoundTripTime()/2))
+	}
+	return max(suspectedBias, s.limitBias(wallClockBias))
 }
 
 // limitBias lets a bias grow from zero with the round trip of the node's own link. Wall clocks commonly

@@ -60,5 +60,5 @@ func (s *Session) replacePeerClock(replacement peerClock) {
 	if history.settledAt != 0 {
 		history.previousRoundTrip = s.MinRoundTripTime() - 2*s.EstimateClockBias()
 	}
-	s.peerClock, history.settledAt = replacement, now.Add(clockSettlingTime)
+	s.peerClock, history.settledAt, s.asymmetry.isMeasured = replacement, now.Add(clockSettlingTime), false
 }
