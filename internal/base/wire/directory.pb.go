@@ -1019,6 +1019,7 @@ type GroupChange struct {
 	Group           *GroupRecord           `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	RemovedMembers  []string               `protobuf:"bytes,3,rep,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
 	RejoinedMembers map[string]uint64      `protobuf:"bytes,4,rep,name=rejoined_members,json=rejoinedMembers,proto3" json:"rejoined_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The version that added each again, in a history that was lost.
+	ResentMembers   []string               `protobuf:"bytes,20,rep,name=resent_members,json=resentMembers,proto3" json:"resent_members,omitempty"`                                                                                 // If not empty, the change only sends their assignments again.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1077,6 +1078,13 @@ func (x *GroupChange) GetRemovedMembers() []string {
 func (x *GroupChange) GetRejoinedMembers() map[string]uint64 {
 	if x != nil {
 		return x.RejoinedMembers
+	}
+	return nil
+}
+
+func (x *GroupChange) GetResentMembers() []string {
+	if x != nil {
+		return x.ResentMembers
 	}
 	return nil
 }
@@ -3666,12 +3674,13 @@ const file_directory_proto_rawDesc = "" +
 	"\flist_version\x18\x05 \x01(\x04R\vlistVersion\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rrevoked_at_ms\x18\a \x01(\x03R\vrevokedAtMs\x12G\n" +
-	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\"\xa1\x03\n" +
+	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\"\xc8\x03\n" +
 	"\vGroupChange\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.ringtalk.GroupChange.ModeR\x04mode\x12+\n" +
 	"\x05group\x18\x02 \x01(\v2\x15.ringtalk.GroupRecordR\x05group\x12'\n" +
 	"\x0fremoved_members\x18\x03 \x03(\tR\x0eremovedMembers\x12U\n" +
-	"\x10rejoined_members\x18\x04 \x03(\v2*.ringtalk.GroupChange.RejoinedMembersEntryR\x0frejoinedMembers\x1aB\n" +
+	"\x10rejoined_members\x18\x04 \x03(\v2*.ringtalk.GroupChange.RejoinedMembersEntryR\x0frejoinedMembers\x12%\n" +
+	"\x0eresent_members\x18\x14 \x03(\tR\rresentMembers\x1aB\n" +
 	"\x14RejoinedMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +

@@ -62,6 +62,8 @@ type GroupChange struct {
 	// RejoinedMembers has the members that were removed and added again in a history that a restore or a recovery
 	// lost, with the version of the addition. They lose access to the earlier bursts.
 	RejoinedMembers map[string]uint64 `json:"rejoined_members,omitempty"`
+	// ResentMembers have their membership copied to their handsets' records again. It excludes any other effect.
+	ResentMembers []string `json:"resent_members,omitempty"`
 
 	// selections has the members that groups or tags bring into an incident.
 	selections map[string]*wire.MemberSelection
@@ -146,6 +148,7 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 		},
 		RemovedMembers:  c.RemovedMembers,
 		RejoinedMembers: c.RejoinedMembers,
+		ResentMembers:   c.ResentMembers,
 	}}}
 }
 

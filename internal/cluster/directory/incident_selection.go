@@ -145,7 +145,7 @@ func (s *incidentSelection) selectTags(done func()) {
 	unusedTags := slices.Clone(s.spec.Tags)
 	s.service.searchHandsets(s.spec.Tags, func(record *wire.HandsetRecord) {
 		unusedTags = slices.DeleteFunc(unusedTags, func(tag string) bool { return slices.Contains(record.Tags, tag) })
-		if !record.IsRevoked {
+		if !isLockedOut(record) {
 			s.individuals[record.Name] = record
 			s.addSources(record.Name, &wire.MemberSelection{Tags: slices.DeleteFunc(record.Tags, isUnselected)})
 		}
@@ -165,7 +165,7 @@ func (s *incidentSelection) selectNames(done func()) {
 		var unknown []string
 		for _, name := range names {
 			switch record := records[name]; {
-			case record.GetIsRevoked():
+			case isLockedOut(record):
 				s.refuse(CodeInvalid, "handset %q is revoked", name)
 			case record != nil:
 				s.individuals[name] = record

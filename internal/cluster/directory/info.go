@@ -35,7 +35,7 @@ const (
 	// StateUndefined is the state of a name that is only a member of groups. It can connect if
 	// the CA issued a certificate for it directly.
 	StateUndefined HandsetState = "undefined"
-	StatePending   HandsetState = "pending" // Defined, but never enrolled.
+	StatePending   HandsetState = "pending" // Defined, and not enrolled since its last revocation.
 	StateEnrolled  HandsetState = "enrolled"
 	StateRevoked   HandsetState = "revoked"
 	StateExpired   HandsetState = "expired" // Its ExpiresAt has passed.
@@ -111,24 +111,38 @@ func describeHandset(record *wire.HandsetRecord, nowMillis int64) HandsetInfo {
 			info.FormerGroups[assignment.Group] = assignment.Version
 		}
 	}
-	if record.IsDefined {
+	if isListed(record) {
 		info.Role = record.Role
 	}
 	if record.ExpiresAtMs != 0 {
 		info.ExpiresAt = time.UnixMilli(record.ExpiresAtMs).UTC()
 	}
 	switch {
-	case record.IsRevoked:
+	case isLockedOut(record):
 		info.State = StateRevoked
 	case checkExpiry(record.Name, record.ExpiresAtMs, nowMillis) != nil:
 		info.State = StateExpired
-	case record.IsEnrolled:
+	case record.IsEnrolled && !record.IsRevoked:
 		info.State = StateEnrolled
 	case record.IsDefined:
 		info.State = StatePending
 	}
-	if len(record.CodeHash) > 0 && len(record.RedeemerKeyHash) == 0 {
+	if hasUnusedCode(record) {
 		info.CodeExpiresAt = time.UnixMilli(record.CodeExpiresAtMs).UTC()
 	}
 	return info
+}
+
+// isListed includes an enrolled handset whose definition a restore has removed, because it keeps its access.
+func isListed(record *wire.HandsetRecord) bool {
+	return record.IsDefined || record.IsEnrolled && !record.IsRevoked
+}
+
+func hasUnusedCode(record *wire.HandsetRecord) bool {
+	return len(record.CodeHash) > 0 && len(record.RedeemerKeyHash) == 0
+}
+
+// isLockedOut reports whether record, which may be nil, has neither a valid certificate nor a code to get one.
+func isLockedOut(record *wire.HandsetRecord) bool {
+	return record.GetIsRevoked() && !hasUnusedCode(record)
 }

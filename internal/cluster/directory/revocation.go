@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -261,6 +262,14 @@ func (c *revocationCache) repairRanges() {
 		command := &wire.DirectoryCommand{KnownRevocations: selectRepairBatch(missingByRange[rangeID])}
 		s.storeCommand(rangeID, command, func(*wire.DirectoryResult, error) { c.scheduleRepair() })
 	}
+	for _, local := range s.shards {
+		if generation := local.replica.Generation(); local.replica.IsLeader() && generation > local.publishedGeneration {
+			missing := local.listUnpublishedAccess(c.entries)
+			if unlisted = append(unlisted, missing...); len(missing) == 0 {
+				local.publishedGeneration = generation
+			}
+		}
+	}
 	if len(unlisted) > 0 {
 		s.storeRevocations(selectRepairBatch(unlisted), func(error) { c.scheduleRepair() })
 	}
@@ -271,4 +280,6 @@ func selectRepairBatch(revocations []*wire.Revocation) []*wire.Revocation {
 	return revocations[:min(len(revocations), maxRepairBatchSize)]
 }
 
-func compareRevocations(a, b *wire.Revocation) int { return strings.Compare(a.Handset, b.Handset) }
+func compareRevocations(a, b *wire.Revocation) int {
+	return cmp.Or(strings.Compare(a.Handset, b.Handset), cmp.Compare(a.Version, b.Version))
+}

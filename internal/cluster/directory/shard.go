@@ -15,6 +15,8 @@ type shard struct {
 	replica *replica.Range
 	// generation is that of the last Restore.
 	generation uint64
+	// publishedGeneration is the latest one in which the revocation list was found to agree with the records.
+	publishedGeneration uint64
 	// isProposingReceipts is set while a proposal of outbox receipts is pending.
 	isProposingReceipts bool
 }

@@ -62,7 +62,7 @@ func (t *transaction) redeemCode(redemption *wire.CodeRedemption) *Error {
 func (t *transaction) enrollHandset(record *wire.HandsetRecord) {
 	var details []string
 	// A recovered range may have lost the record of an earlier certificate.
-	if record.LastIssuedAtS != 0 || t.isRecovered && t.minorVersion > 0 {
+	if record.LastIssuedAtS != 0 || t.isRecovered && t.minorVersion > 0 || t.isCertified(record.Name) {
 		details = append(details, t.revokeEarlierCertificates(record))
 	} else {
 		record.LastIssuedAtS = t.timeMillis / 1000

@@ -23,6 +23,9 @@ type identifiedMember struct {
 func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	groupID := wire.GroupID(change.Group.GetName())
 	group, isPresent := t.groups[groupID]
+	if len(change.ResentMembers) > 0 {
+		return t.resendAssignments(group, change.ResentMembers)
+	}
 	if !isPresent && t.isUpgraded && isRetentionChange(change) && len(t.closedGroups[groupID]) > 0 {
 		return t.changeClosedRetention(change.Group)
 	}

@@ -16,6 +16,23 @@ import (
 // the earlier assignment cannot undo it.
 const tombstoneLifetime = 24 * time.Hour
 
+const (
+	// firstOperatorName is the handset whose certificates the CA issues directly, without its record's knowledge.
+	firstOperatorName = "operator"
+	// accessMinorVersion is that of the commands that take hasValidCertificate into account.
+	accessMinorVersion = 3
+)
+
+// hasValidCertificate reports whether the handset can have access even if its record is undefined.
+func hasValidCertificate(record *wire.HandsetRecord) bool {
+	return !record.IsRevoked && (record.IsEnrolled || record.LastIssuedAtS != 0 || record.Name == firstOperatorName)
+}
+
+func (t *transaction) isCertified(name string) bool {
+	record := cmp.Or(t.handsets[wire.HandsetID(name)], &wire.HandsetRecord{Name: name})
+	return t.minorVersion >= accessMinorVersion && hasValidCertificate(record)
+}
+
 // ensureHandset returns the handset's record, creating an undefined one if necessary. Records are
 // never removed, because their versions and revocation dates must not decrease.
 func (s *state) ensureHandset(name string) *wire.HandsetRecord {
@@ -31,6 +48,7 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 	switch {
 	case isDefined && change.Mode == wire.HandsetChange_MODE_CREATE:
 		return newError(CodeConflict, "handset %q already exists", change.Name)
+	case t.isCertified(change.Name):
 	case !isDefined && (change.Mode == wire.HandsetChange_MODE_UPDATE || change.Mode == wire.HandsetChange_MODE_DELETE):
 		return newError(CodeNotFound, "handset %q does not exist", change.Name)
 	}
@@ -86,13 +104,17 @@ func (t *transaction) setDisplayName(record *wire.HandsetRecord, displayName str
 
 // changePrivileges applies the role and the expiry of change, and returns audit details.
 func (t *transaction) changePrivileges(record *wire.HandsetRecord, change *wire.HandsetChange) (details []string) {
-	if !record.IsDefined {
+	isCertified, defaultRole := t.isCertified(record.Name), identity.RoleCrew.String()
+	if isCertified && (record.Name == firstOperatorName || record.Name == t.actor) {
+		defaultRole = identity.RoleOperator.String()
+	}
+	if !record.IsDefined && !isCertified {
 		record.Role = ""
 	}
 	isPublished := false
-	if role := cmp.Or(change.Role, record.Role, identity.RoleCrew.String()); role != record.Role {
-		record.Role, isPublished = role, record.IsDefined
-		if record.IsDefined && !record.IsRevoked && role == identity.RoleCrew.String() {
+	if role := cmp.Or(change.Role, record.Role, defaultRole); role != record.Role {
+		record.Role, isPublished = role, record.IsDefined || isCertified
+		if isPublished && !record.IsRevoked && role == identity.RoleCrew.String() {
 			record.RevokedAtMs = t.timeMillis
 		}
 		details = append(details, "role "+role)

@@ -78,6 +78,6 @@ func (s *state) selectHandsets(query *wire.DirectoryQuery_Handsets) []*wire.Hand
 		if len(query.Tags) > 0 {
 			return !slices.ContainsFunc(record.Tags, isSelectedTag)
 		}
-		return !query.WithDeleted && !record.IsDefined && len(listMemberships(record)) == 0
+		return !query.WithDeleted && !isListed(record) && len(listMemberships(record)) == 0
 	})
 }

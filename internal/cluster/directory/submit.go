@@ -20,7 +20,9 @@ const maxRangeRequests = 64
 func (s *Service) ChangeGroups(actor string, changes []GroupChange, done func([]Outcome)) {
 	b := s.newBatch(actor, len(changes))
 	for index, change := range changes {
-		if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
+		if len(change.ResentMembers) > 0 && s.overlay.ClusterVersion() < wire.ProtocolVersion3 {
+			b.outcomes[index].Err = newError(CodeConflict, "resent_members needs protocol version 3 on every server")
+		} else if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
 			b.add(index, s.findRange(wire.GroupID(change.Name)), change.encodeForActor(actor))
 			for _, observer := range s.submitObservers {
 				observer(change)
@@ -41,6 +43,8 @@ func (s *Service) ChangeHandsets(actor string, changes []HandsetChange, done fun
 	}
 	s.removeFromAllGroups(actor, deletedNames, func(wasMember map[string]bool, removalErr error) {
 		s.submitHandsetChanges(actor, changes, removalErr == nil, func(outcomes []Outcome) {
+			revocations := s.newBatch(actor, 0)
+			revocations.outcomes = outcomes
 			for index, change := range changes {
 				switch outcome := &outcomes[index]; {
 				case change.Mode != ModeDelete:
@@ -49,10 +53,12 @@ func (s *Service) ChangeHandsets(actor string, changes []HandsetChange, done fun
 					outcome.Err = fmt.Errorf("handset %q is revoked, but may still be in groups; repeat the deletion: %s",
 						change.Name, removalErr.Error())
 				case wasMember[change.Name] && hasErrorCode(outcome.Err, CodeNotFound):
-					outcome.Err = nil // The name had only memberships, and no record.
+					// The name had no record, but the CA may have issued a certificate for it directly.
+					outcome.Err, change.Mode = nil, ModeRevoke
+					revocations.addForHandset(index, change.Name, change.encode())
 				}
 			}
-			done(outcomes)
+			revocations.submit(done)
 		})
 	})
 }
@@ -185,7 +191,7 @@ func (b *batch) confirmRevocations(part *batchPart, revocations []*wire.Revocati
 	b.service.storeRevocations(revocations, func(err error) {
 		names := sortUnique(convertAll(revocations, (*wire.Revocation).GetHandset))
 		for index, change := range part.changes {
-			name := cmp.Or(change.GetHandset().GetName(), change.GetRenewal().GetHandset())
+			name := cmp.Or(change.GetHandset().GetName(), change.GetRenewal().GetHandset(), b.actor)
 			if _, isAffected := slices.BinarySearch(names, name); isAffected && err != nil {
 				part.outcomes[index].Err = fmt.Errorf(
 					"the change of handset %q is stored, but takes effect only when the revocation list is writable: %w", name, err)
@@ -204,6 +210,9 @@ func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {
 	command.FormatVersion, command.MinorVersion = formatVersion, previousMinorVersion
 	if s.overlay.ClusterVersion() >= wire.ProtocolVersion2 {
 		command.MinorVersion = minorVersion
+	}
+	if s.overlay.ClusterVersion() >= wire.ProtocolVersion3 {
+		command.MinorVersion = accessMinorVersion
 	}
 	command.TimeMs, command.DefaultRetention = s.env.WallClock().UnixMilli(), s.getDefaultRetention()
 	return marshal(command)

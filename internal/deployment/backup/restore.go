@@ -57,6 +57,8 @@ func (b *Backup) Restore(
 	}
 	if err != nil {
 		err = fmt.Errorf("the restore is incomplete; repeat it with --overwrite: %w", err)
+	} else {
+		corrector.RepairMemberships(ctx)
 	}
 	return corrector.GetReport(), err
 }

@@ -137,6 +137,9 @@ func (p *planner) planMemberships(row Row) {
 		delete(unlisted, group)
 		expected := existing
 		expected.Name, expected.ReceiveOnly = row.Name, index >= len(row.Groups)
+		if row.ReceiveOnlyGroups == nil {
+			expected.ReceiveOnly = existing.ReceiveOnly
+		}
 		_, isInRecord := slices.BinarySearch(p.current.handsets[row.Name].Groups, group)
 		switch {
 		case !isMember:

@@ -33,6 +33,7 @@ type AccessCorrector struct {
 	since      time.Time
 	// auditErr and handsetErr are nil once that source is in history.
 	auditErr, handsetErr error
+	repairErr            error
 	history              directory.AccessHistory
 	groupsByRange        map[wire.RangeID][]string
 
@@ -136,6 +137,10 @@ func (a *AccessCorrector) GetReport() AccessReport {
 	}
 	if a.handsetErr != nil {
 		report.UnreadSources = append(report.UnreadSources, "the handsets' records: "+a.handsetErr.Error())
+	}
+	if a.repairErr != nil {
+		report.UnreadSources = append(report.UnreadSources,
+			"the memberships that handsets' records lack: "+a.repairErr.Error())
 	}
 	return report
 }

@@ -100,6 +100,10 @@ func (h *Handler) routeWithLimit(pattern string, requiredRole identity.Role, lim
 	serve = h.requireMembership(serve)
 	h.addEndpoint(pattern, func(r *request) (any, error) {
 		token, err := h.authenticate(r)
+		if err == nil {
+			// A refused caller must not occupy a slot.
+			err = h.checkRole(r, requiredRole)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -73,6 +73,7 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost
 		group.Go(func() error { return corrector.CorrectRange(ctx, recovered.ID) })
 	}
 	err = errors.Join(err, group.Wait())
+	corrector.RepairMemberships(ctx)
 	recovery.AccessReport = corrector.GetReport()
 	return recovery, err
 }

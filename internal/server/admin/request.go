@@ -61,6 +61,9 @@ func (r *request) readBody(maxSize int64) (err error) {
 
 // decodeBody decodes the JSON body into value. An unknown field is an error.
 func (r *request) decodeBody(value any) error {
+	if err := checkValueCounts(r.body, value); err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(r.body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
