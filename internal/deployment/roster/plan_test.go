@@ -34,11 +34,12 @@ func TestPlanSummaries(t *testing.T) {
 	for content, expected := range map[string]Summary{
 		"name\nalice": {},
 		"name,role,groups,receive_only_groups,tags\nalice,crew,north,weather,line": {},
-		"name,groups\nalice,":                      {MembershipsRemoved: 1},
-		"name,groups,receive_only_groups\nalice,,": {MembershipsRemoved: 2},
-		"name,groups\nalice,north;weather":         {MembershipsModified: 1},
-		"name,tags\nalice,":                        {HandsetsUpdated: 1},
-		"name,groups\ndave,north;south":            {HandsetsCreated: 1, CodesIssued: 1, GroupsCreated: 1, MembershipsAdded: 2},
+		"name,groups\nalice,":                                   {MembershipsRemoved: 1},
+		"name,groups,receive_only_groups\nalice,,":              {MembershipsRemoved: 2},
+		"name,groups\nalice,north;weather":                      {},
+		"name,groups,receive_only_groups\nalice,north;weather,": {MembershipsModified: 1},
+		"name,tags\nalice,":                                     {HandsetsUpdated: 1},
+		"name,groups\ndave,north;south":                         {HandsetsCreated: 1, CodesIssued: 1, GroupsCreated: 1, MembershipsAdded: 2},
 	} {
 		plan, err := planImport(t, content, false)
 		require.NoError(t, err)
