@@ -176,7 +176,7 @@ func TestReenrollmentRevokesCertificateRenewedOnFastClock(t *testing.T) {
 	requireFailure(t, f.applyChanges(newRenewal(renewed)), "revoked")
 
 	f.issueCode("second")
-	assert.Equal(t, StateRevoked, f.getHandset().State)
+	assert.Equal(t, StatePending, f.getHandset().State)
 	replacement := f.applyChanges(newRedemption("second", "key 2"))
 	assert.Greater(t, replacement.Revocations[0].MinIssuedAtS, renewed.IssuedAtS)
 	assert.Equal(t, replacement.Revocations[0].MinIssuedAtS, replacement.Approval.IssuedAtS)
