@@ -20,7 +20,7 @@ func TestImportWithoutReceiveOnlyColumnKeepsRestrictions(t *testing.T) {
 	})
 	s.runCommand(0, "roster import crews.csv")
 	members := s.runCommand(0, "member list north")
-	knownissue.ExpectFailure(t, "access-11", func(t knownissue.T) { assert.Regexp(t, "trainee +true", members) })
+	assert.Regexp(t, "trainee +true", members)
 }
 
 func TestImportChecksTheImportersOwnRowFirst(t *testing.T) {
