@@ -18,6 +18,8 @@ const (
 	// BurstTimeout ends a burst whose talker has disappeared.
 	BurstTimeout = 3 * time.Second
 
+	// minPause is the interruption of the capture after which listeners only rarely request the next frame.
+	minPause = PlayoutDeadline
 	// slotCount also limits a talker's rate, to slotCount frames per PlayoutDeadline.
 	slotCount = 32
 	// minExpiryGain exceeds the difference between the clock uncertainties of two healthy paths.
@@ -80,7 +82,9 @@ func GetDeadline(frame *wire.Frame) clock.Time {
 type Insertion struct {
 	// StartsBurst is set for the first batch of a higher token.
 	StartsBurst bool
-	New         Span
+	// Resumes is set for the first new frames after the talker has paused, or after BurstTimeout.
+	Resumes bool
+	New     Span
 	// NewFromOrigin also covers frames that had arrived only from other origins.
 	NewFromOrigin Span
 }
@@ -97,6 +101,8 @@ type Buffer struct {
 	lastCapture, lastDeadline clock.Time
 	lastArrival               clock.Time
 	endOrigins                Origin
+	// hasPaused says that a frame was captured minPause late, and that none has been stored since.
+	hasPaused bool
 }
 
 // Burst returns the token, talker, priority and packetization of the latest burst.
@@ -168,7 +174,8 @@ func (b *Buffer) Insert(now clock.Time, batch *wire.FrameBatch, origin Origin) (
 		insertion.record(b.nextSequence, &b.endOrigins, origin)
 	}
 	if !insertion.New.IsEmpty() {
-		b.lastArrival = now
+		insertion.Resumes = b.hasPaused || now.Sub(b.lastArrival) >= BurstTimeout
+		b.lastArrival, b.hasPaused = now, false
 		b.burst.FramesPerDatagram = batch.FramesPerDatagram
 	}
 	return insertion
@@ -177,7 +184,7 @@ func (b *Buffer) Insert(now clock.Time, batch *wire.FrameBatch, origin Origin) (
 func (b *Buffer) startBurst(now clock.Time, batch *wire.FrameBatch) {
 	b.burst.Group, b.burst.Token, b.burst.Priority = batch.Group, batch.Token, batch.Priority
 	b.burst.Talker = append(b.burst.Talker[:0], batch.Talker...)
-	b.nextSequence, b.endOrigins, b.lastArrival = 0, 0, now
+	b.nextSequence, b.endOrigins, b.lastArrival, b.hasPaused = 0, 0, now, false
 	b.lastCapture, b.lastDeadline = now, now.Add(PlayoutDeadline)
 	if b.slots == nil {
 		b.slots = make([]Slot, slotCount)
@@ -192,6 +199,8 @@ func (b *Buffer) insertFrame(now clock.Time, sequence uint32, frame *wire.Frame,
 		return
 	}
 	if sequence >= b.nextSequence {
+		expectedCapture := b.lastCapture.Add(time.Duration(sequence+1-b.nextSequence) * wire.FrameDuration)
+		b.hasPaused = b.hasPaused || frame.Capture.Sub(expectedCapture) >= minPause
 		b.nextSequence, b.lastCapture = sequence+1, frame.Capture
 		b.lastDeadline = min(frame.Expiry, frame.Capture.Add(PlayoutDeadline))
 	}

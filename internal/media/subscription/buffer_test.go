@@ -23,9 +23,9 @@ func buildBatch(token uint64, first uint32, frameCount, payloadSize int) *wire.F
 
 func TestBufferDeduplicatesPerOrigin(t *testing.T) {
 	var buffer Buffer
-	require.Equal(t, Insertion{true, Span{0, 2}, Span{0, 2}}, buffer.Insert(testTime, buildBatch(7, 0, 2, 1), FromParent))
+	require.Equal(t, Insertion{true, false, Span{0, 2}, Span{0, 2}}, buffer.Insert(testTime, buildBatch(7, 0, 2, 1), FromParent))
 	require.Equal(t, Insertion{}, buffer.Insert(testTime, buildBatch(7, 0, 2, 1), FromParent))
-	require.Equal(t, Insertion{false, Span{2, 3}, Span{0, 3}}, buffer.Insert(testTime, buildBatch(7, 0, 3, 1), FromTalker))
+	require.Equal(t, Insertion{false, false, Span{2, 3}, Span{0, 3}}, buffer.Insert(testTime, buildBatch(7, 0, 3, 1), FromTalker))
 }
 
 func TestHigherTokenDiscardsLowerToken(t *testing.T) {

@@ -82,6 +82,9 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		initial := min(path.GetRoundTrip(session), maxInitialArrival)
 		r.arrival.Restart(initial, (initial+GetBatchingDelay(batchSize))/24)
 	}
+	if insertion.Resumes {
+		r.burstStartedAt = now
+	}
 	if sender == nil {
 		Unsubscribe(r.issueNonce(), session, batch.Group)
 		r.requestRepair() // The parents may never send this burst's start.

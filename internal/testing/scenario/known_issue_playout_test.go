@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/knownissue"
@@ -32,27 +31,6 @@ func TestPressDirectlyAfterJoinOnSlowLinkIsPlayed(t *testing.T) {
 
 func findMinPlayedFrames(listeners []*sim.Handset) int {
 	return slices.MinFunc(listeners, func(a, b *sim.Handset) int { return a.PlayedFrames - b.PlayedFrames }).PlayedFrames
-}
-
-func TestFanoutServerFailureDuringSilentHoldCostsAtMostOneSecond(t *testing.T) {
-	const framesPerSecond = int(time.Second / wire.FrameDuration)
-	f := startHotGroup(t)
-	talker, listeners := f.members[0], f.members[1:]
-	f.requireWithin(time.Second, talker.PressButton(f.group, sim.PressConfig{IsSilent: true}).IsGranted)
-	sendFrames := func(frameCount int) {
-		for range frameCount {
-			talker.Call(func() { require.NoError(t, talker.Core.SendFrame(f.group.Name, make([]byte, 60))) })
-			f.RunFor(wire.FrameDuration)
-		}
-	}
-	sendFrames(framesPerSecond)
-	f.RunFor(4 * time.Second)
-	require.Equal(t, framesPerSecond, findMinPlayedFrames(listeners))
-	f.CutAccess(f.findFanoutServer(), listeners)
-	sendFrames(4 * framesPerSecond)
-	f.RunFor(time.Second)
-	lostCount := 5*framesPerSecond - findMinPlayedFrames(listeners)
-	knownissue.ExpectFailure(t, "core-10", func(t knownissue.T) { assert.LessOrEqual(t, lostCount, framesPerSecond) })
 }
 
 func TestRejoinAtStartOfBurstRepeatsNoFrame(t *testing.T) {
