@@ -36,7 +36,26 @@ func (r runResults) writeQuorumRecords(sink history.Sink, injections []superviso
 		if len(record.Groups) > 0 {
 			sink.Add(&record)
 		}
+		if r.isEveryServerStopped(injections, record.Time) {
+			sink.Add(&history.Record{Type: history.TypeServerOutage, Time: record.Time, EndTime: record.EndTime})
+		}
 	}
+}
+
+// isEveryServerStopped reports whether handsets may reach no server at instant.
+func (r runResults) isEveryServerStopped(injections []supervisor.Injection, instant history.Time) bool {
+	stopped := map[string]bool{}
+	for index, injection := range injections {
+		action := r.plan.Workload.Faults[index].Action
+		keepsAnswering := action == workload.ActionIsolate || action == workload.ActionStall || action == workload.ActionAdd
+		if !keepsAnswering && injection.Start <= instant && instant < getRecoveryTime(injection) {
+			for _, name := range injection.Targets {
+				stopped[name] = true
+			}
+		}
+	}
+	isRunning := func(member overlay.Member) bool { return !stopped[member.Name] }
+	return !slices.ContainsFunc(r.listMembers(injections, instant, getRecoveryTime), isRunning)
 }
 
 // neverRecovered is the recovery time of a fault that did not end.

@@ -8,7 +8,7 @@ import (
 	"ringtalk/internal/testing/history"
 )
 
-// alarmEvent is an alarm_raised or an alarm_seen record.
+// alarmEvent is an alarm_raised, alarm_stored or alarm_seen record.
 type alarmEvent struct {
 	time     history.Time
 	sequence uint64
@@ -16,7 +16,7 @@ type alarmEvent struct {
 
 // alarmHistory is the alarms of one sender.
 type alarmHistory struct {
-	raised []alarmEvent
+	raised, stored []alarmEvent
 	// seen is indexed by dispatcher.
 	seen map[*handsetHistory][]alarmEvent
 	// pressCount counts the sender's floor requests of emergency priority.
@@ -25,8 +25,12 @@ type alarmHistory struct {
 
 func (c *Checker) addAlarmRecord(record *history.Record) {
 	alarms, event := &c.getHandset(record.Handset).alarms, alarmEvent{record.Time, record.Sequence}
-	if record.Type == history.TypeAlarmRaised {
+	switch record.Type {
+	case history.TypeAlarmRaised:
 		alarms.raised = append(alarms.raised, event)
+		return
+	case history.TypeAlarmStored:
+		alarms.stored = append(alarms.stored, event)
 		return
 	}
 	if alarms.seen == nil {
@@ -70,7 +74,7 @@ func (a *analysis) checkAlarm(sender *handsetHistory, raised alarmEvent, dispatc
 				seenTime = min(seenTime, seen.time)
 			}
 		}
-		deadline := a.computeAlarmDeadline(raised.time, sender, dispatcher)
+		deadline := a.computeAlarmDeadline(raised, sender, dispatcher)
 		if seenTime == never {
 			isLost = isLost || deadline < never
 			continue
@@ -92,31 +96,29 @@ func (a *analysis) checkAlarm(sender *handsetHistory, raised alarmEvent, dispatc
 	}
 }
 
-// computeAlarmDeadline returns the end of the first maxAlarmDelay from raiseTime in which sender and
-// dispatcher are connected and no failure can separate them. It is at least never if there is none.
-func (a *analysis) computeAlarmDeadline(raiseTime history.Time, sender, dispatcher *handsetHistory) history.Time {
+// computeAlarmDeadline returns when dispatcher must have seen an alarm: maxAlarmDistribution after a server has
+// confirmed it, and maxAlarmDelay after the press. Both periods must be free of obstacles. A partition between
+// servers is none, because the sender crosses it. The result is at least never if there is no such period.
+func (a *analysis) computeAlarmDeadline(raised alarmEvent, sender, dispatcher *handsetHistory) history.Time {
 	// A shorter stall fits into the time that maxAlarmDelay allows for reaching a server.
-	pending, minStall := interval{raiseTime, never}, maxAlarmDelay/4
+	pending, minStall := interval{raised.time, never}, maxAlarmDelay/4
 	obstacles := slices.Concat(a.listStalls(sender, pending, minStall), a.listStalls(dispatcher, pending, minStall))
-	for _, offline := range slices.Concat(sender.offline, dispatcher.offline) {
-		obstacles = append(obstacles, offline.extend(0, recoveryAllowance))
+	for _, absence := range slices.Concat(sender.offline, dispatcher.offline, a.listRevocations(sender), a.serverOutages) {
+		obstacles = append(obstacles, absence.extend(0, recoveryAllowance))
 	}
-	for _, removal := range a.listRevocations(sender) {
-		obstacles = append(obstacles, removal.extend(0, recoveryAllowance))
-	}
-	for _, fault := range a.faults.scheduled {
-		// One server that has stopped separates nobody, once its failure has been detected.
-		isOneStoppedServer := len(fault.Targets) == 1 && (fault.Action == "kill" || fault.Action == "pause") &&
-			a.faults.countRecentChanges(fault.window, isServerFault) == 1
-		switch {
-		case fault.Action == "stall": // It waives no limit.
-		case fault.isServerFailure() && isOneStoppedServer:
-			obstacles = append(obstacles, interval{fault.Time, fault.Time + electionAllowance})
-		case fault.isServerFailure(), fault.Action == history.ActionRestart && len(fault.Targets) > 1:
-			obstacles = append(obstacles, fault.window)
+	deadline := never
+	for _, stored := range sender.alarms.stored {
+		if stored.sequence == raised.sequence {
+			deadline = min(deadline, findFreePeriod(obstacles, stored.time, maxAlarmDistribution).end)
 		}
 	}
-	return findFreePeriod(obstacles, raiseTime, maxAlarmDelay).end
+	for _, fault := range a.faults.scheduled {
+		// The sender needs time to notice that its server has failed. A server that stalls waives no limit.
+		if fault.isServerFailure() && fault.Action != "stall" {
+			obstacles = append(obstacles, interval{fault.Time, fault.Time + electionAllowance})
+		}
+	}
+	return min(deadline, findFreePeriod(obstacles, raised.time, maxAlarmDelay).end)
 }
 
 func isServerFault(fault *fault) bool { return len(fault.handsets) == 0 }

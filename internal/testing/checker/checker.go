@@ -27,13 +27,14 @@ type Options struct {
 
 // Checker is a history.Sink that indexes records for Check. It is not safe for concurrent use.
 type Checker struct {
-	handsets     map[string]*handsetHistory
-	hosts        map[string]*hostHistory
-	groups       map[string]*groupHistory
-	requests     map[string]*request
-	faults       []*fault
-	restrictions []history.Record
-	linkRecords  []history.Record
+	handsets      map[string]*handsetHistory
+	hosts         map[string]*hostHistory
+	groups        map[string]*groupHistory
+	requests      map[string]*request
+	faults        []*fault
+	restrictions  []history.Record
+	linkRecords   []history.Record
+	serverOutages []interval
 	// overload spans the requests that were refused as overloaded.
 	overload interval
 	endTime  history.Time
@@ -79,6 +80,7 @@ func (c *Checker) Check(options Options) (*Report, error) {
 		loadEnd:          cmp.Or(options.LoadEnd, never),
 		faults:           newFaultIndex(c.faults, c.handsets),
 		restrictions:     c.restrictions,
+		serverOutages:    c.serverOutages,
 		overload:         c.overload.extend(recoveryAllowance, recoveryAllowance),
 		hasLosslessLinks: options.HasLosslessLinks,
 		report:           newReport(),
@@ -104,6 +106,7 @@ type analysis struct {
 	loadEnd          history.Time
 	faults           *faultIndex
 	restrictions     []history.Record
+	serverOutages    []interval
 	overload         interval
 	hasLosslessLinks bool
 	report           *Report

@@ -16,6 +16,8 @@ type fault struct {
 	window interval
 	// handsets are the targets that are handsets. A fault without any targets servers.
 	handsets []*handsetHistory
+	// cutHandsets are the only handsets that lose the target servers, if there are any.
+	cutHandsets []*handsetHistory
 }
 
 func newFault(record *history.Record) *fault {
@@ -65,7 +67,8 @@ func (f *fault) isPending(lastPlayed, limit history.Time) bool {
 // canAffect reports whether the fault can be on the path from the talker of hold to listener.
 // A history does not name the servers or the relay of a path, so any of them may be.
 func (f *fault) canAffect(hold *request, listener *member) bool {
-	return len(f.handsets) == 0 || slices.ContainsFunc(f.handsets, func(target *handsetHistory) bool {
+	affected := slices.Concat(f.handsets, f.cutHandsets)
+	return len(affected) == 0 || slices.ContainsFunc(affected, func(target *handsetHistory) bool {
 		return target == hold.handset || target == listener.handset ||
 			(listener.usesRelay && hold.group.members[target] != nil)
 	})
@@ -83,6 +86,11 @@ func newFaultIndex(faults []*fault, handsets map[string]*handsetHistory) *faultI
 		for _, target := range fault.Targets {
 			if handset := handsets[target]; handset != nil {
 				fault.handsets = append(fault.handsets, handset)
+			}
+		}
+		for _, name := range fault.CutHandsets {
+			if handset := handsets[name]; handset != nil {
+				fault.cutHandsets = append(fault.cutHandsets, handset)
 			}
 		}
 		if !fault.Churn {

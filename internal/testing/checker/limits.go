@@ -26,8 +26,10 @@ const (
 	joinAllowance = second
 	// maxRemovalDelay is how long a removed member may still listen and talk.
 	maxRemovalDelay = 5 * second
-	// maxAlarmDelay is the 1 s of P6, and another for the alarm to reach a server.
-	maxAlarmDelay = 2 * second
+	// maxAlarmDistribution is the time from a server to every dispatcher (P6).
+	maxAlarmDistribution = second
+	// maxAlarmDelay adds a second for the alarm to reach a server.
+	maxAlarmDelay = maxAlarmDistribution + second
 	// minPlayedPercent is the share of a burst's frames below which a listener has missed it.
 	minPlayedPercent = 99
 )

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 
 	"ringtalk/internal/testing/history"
@@ -29,42 +28,85 @@ func (l *lossAccount) checkBurst(hold *request, runs []playRun, gaps []gap) {
 			l.measureGap(gap, l.listener)
 		}
 		gaps = l.subtractForcedPauses(gaps, l.listener)
-		l.checkUnexplainedLoss(slices.DeleteFunc(l.subtractExcuses(gaps, l.listExcuses(hold, l.listener)), l.chargeGap))
+		var unexplained []gap
+		for _, gap := range l.subtractExcuses(gaps, l.listExcuses(hold, l.listener)) {
+			_, failures := l.faults.findCauses(hold, l.listener, gap.getTransitPeriod())
+			unexplained = append(unexplained, l.chargeGap(gap, failures)...)
+		}
+		l.checkUnexplainedLoss(unexplained)
 	}
 	if len(runs) > 0 {
 		l.lastPlayed = hold.getCaptureTime(int(runs[len(runs)-1].lastSequence))
 	}
 }
 
-// chargeGap charges the lost audio to failures, and reports whether any can explain it.
-// Pending failures share a gap, and suspend P4. Of the others, only the latest can be charged.
-func (l *lossAccount) chargeGap(gap gap) (isExplained bool) {
-	period := gap.getTransitPeriod()
-	planned, failures := l.faults.findCauses(gap.hold, l.listener, period)
-	slices.SortStableFunc(failures, func(a, b *fault) int {
-		return cmp.Compare(a.getLatestChange(period.end), b.getLatestChange(period.end))
-	})
-	lastPlayed := l.lastPlayed
-	if gap.playedSequence >= 0 {
-		lastPlayed = gap.hold.getCaptureTime(gap.playedSequence)
+// chargeGap charges the lost audio to those of failures that can explain it, and returns the parts
+// that none can. A pending failure suspends P4. Of the others, only the latest can be charged.
+func (l *lossAccount) chargeGap(whole gap, failures []*fault) (unexplained []gap) {
+	period, lastPlayed := whole.getTransitPeriod(), l.lastPlayed
+	if whole.playedSequence >= 0 {
+		lastPlayed = whole.hold.getCaptureTime(whole.playedSequence)
 	}
-	firstPending := slices.IndexFunc(failures, func(failure *fault) bool {
-		return failure.isPending(lastPlayed, period.end)
-	})
-	// A change did not cause a gap whose first frame was overdue before the change began.
-	isPlanned := len(planned) > 0 && planned[0].Time <= period.start+history.MaxFrameDelay
-	switch {
-	case firstPending >= 0:
-		l.chargeFailures(gap, failures[firstPending:])
-	case isPlanned && gap.duration > maxPlannedGap:
-		l.addViolation(rulePlannedGap, period.start,
-			"handset %s had %v during the %v", l.listener.handset.name, gap, planned[0])
-	case len(failures) > 0:
-		l.chargeFailures(gap, failures[len(failures)-1:])
-	default:
-		return false
+	charged := selectPendingFailures(failures, lastPlayed, period.end)
+	if len(charged) == 0 {
+		// A change did not cause a gap whose first frame was overdue before the change began.
+		planned, _ := l.faults.findCauses(whole.hold, l.listener, period)
+		if len(planned) > 0 && planned[0].Time <= period.start+history.MaxFrameDelay && whole.duration > maxPlannedGap {
+			l.addViolation(rulePlannedGap, period.start,
+				"handset %s had %v during the %v", l.listener.handset.name, whole, planned[0])
+			return nil
+		}
+		if len(failures) == 0 {
+			return []gap{whole}
+		}
+		charged = []*fault{findLatestChanged(failures, period.end)}
 	}
-	return true
+	// A failure does not explain the frames that were overdue before it began.
+	if whole.lostCount > 0 {
+		earlier, laterCount := whole.appendPartsOutside(nil, interval{charged[0].Time - history.MaxFrameDelay, never})
+		for _, part := range earlier {
+			unexplained = l.chargeGap(part, slices.DeleteFunc(slices.Clone(failures), func(failure *fault) bool {
+				return failure.Time >= charged[0].Time
+			}))
+			whole.firstSequence, whole.lostCount = part.firstSequence+part.lostCount, laterCount
+			whole.duration = whole.getLostAudio()
+		}
+	}
+	l.chargeFailures(whole, charged)
+	return unexplained
+}
+
+// selectPendingFailures returns, in order of time, the pending failures that share one gap: the one that began
+// last, those that began at most maxFailureLoss before it, and the intermittent ones. The end of a failure
+// explains a gap only if no other failure does.
+func selectPendingFailures(failures []*fault, lastPlayed, limit history.Time) []*fault {
+	pending := slices.DeleteFunc(slices.Clone(failures), func(failure *fault) bool {
+		return !failure.isPending(lastPlayed, limit)
+	})
+	latestStart := -never
+	for _, failure := range pending {
+		if !failure.isIntermittent() && failure.Time+maxFailureLoss > lastPlayed {
+			latestStart = failure.Time
+		}
+	}
+	sharing := slices.DeleteFunc(slices.Clone(pending), func(failure *fault) bool {
+		return !failure.isIntermittent() && (latestStart == -never || failure.Time < latestStart-maxFailureLoss)
+	})
+	if len(sharing) == 0 && len(pending) > 0 {
+		return []*fault{findLatestChanged(pending, limit)}
+	}
+	return sharing
+}
+
+// findLatestChanged returns the last of failures, which must not be empty, to begin or end until limit.
+func findLatestChanged(failures []*fault, limit history.Time) *fault {
+	latest := failures[0]
+	for _, failure := range failures {
+		if failure.getLatestChange(limit) >= latest.getLatestChange(limit) {
+			latest = failure
+		}
+	}
+	return latest
 }
 
 // chargeFailures uses up the allowance of each failure in turn. The last one takes any excess.

@@ -76,6 +76,26 @@ var lossCases = []ruleCase{
 		b.addRun("c", 0, 249)
 		b.addRun("c", 340, 499)
 	}},
+	{"the return of one server lends no allowance to the failure of another", ruleAudioLoss, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(selectValue[uint32](violates, 51, 50))
+		b.addFault(-8000, 1200, "kill")
+		b.addFault(1000, 0, "kill")
+	}},
+	{"failures that are seconds apart share no limit after a silence", ruleAudioLoss, func(b *historyBuilder, violates bool) {
+		b.addBurst()
+		b.addFault(selectValue[history.Time](violates, -9000, -1000), 0, "kill")
+		b.addFault(-100, 0, "kill")
+		b.addRun("c", 75, 199)
+	}},
+	{"a failure explains no frame that was overdue before it", ruleLossWithoutFailure, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(45)
+		b.addFault(selectValue[history.Time](violates, 1900, 1400), 0, "kill")
+	}},
+	{"another handset is cut off from a server", rulePlannedGap, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(15)
+		b.addFault(900, 2000, "drain")
+		b.addFault(900, 2000, "cut_access").CutHandsets = []string{selectValue(violates, "b", "c")}
+	}},
 	{"a server that stalls waives no limit", ruleAudioLoss, func(b *historyBuilder, violates bool) {
 		b.addPeriodicLoss(50, selectValue[uint32](violates, 6, 5))
 		b.addFault(0, 10_000, "stall")

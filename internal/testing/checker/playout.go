@@ -50,7 +50,7 @@ func (a *analysis) checkRunFrames(group *groupHistory, listener *member, run *pl
 	if hold == nil {
 		return
 	}
-	if a.isLate(run) && !a.hasFailureOnPath(hold, listener, run.interval) {
+	if a.isLate(run) {
 		report(ruleLateFrame, "up to "+run.maxDelay.String()+" after capture")
 	}
 	if run.isCorrupt {
@@ -59,12 +59,6 @@ func (a *analysis) checkRunFrames(group *groupHistory, listener *member, run *pl
 	if hold.endTime != never && int(run.lastSequence) >= hold.frameCount {
 		report(ruleAlteredFrame, "although the talker captured fewer")
 	}
-}
-
-// hasFailureOnPath reports whether a failure can explain a late frame, which then only counts as lost.
-func (a *analysis) hasFailureOnPath(hold *request, listener *member, period interval) bool {
-	_, failures := a.faults.findCauses(hold, listener, period)
-	return len(failures) > 0
 }
 
 // checkRunOrder checks that run repeats no frame of the previous run and follows it in order (P3).

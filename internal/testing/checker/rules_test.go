@@ -93,13 +93,12 @@ var floorCases = []ruleCase{
 	}},
 	{"frame is late during a planned change", ruleLateFrame, func(b *historyBuilder, violates bool) {
 		b.addLossyBurst(1)
-		b.addRun("c", 50, 50).MaxDelay = 400_001
-		b.addFault(900, 2000, selectValue(violates, "drain", "kill"))
+		b.addRun("c", 50, 50).MaxDelay = selectValue[history.Time](violates, 400_001, 400_000)
+		b.addFault(900, 2000, "drain")
 	}},
-	{"late frames during a failure count as lost", ruleAudioLoss, func(b *historyBuilder, violates bool) {
-		lateCount := selectValue[uint32](violates, 51, 50)
-		b.addLossyBurst(lateCount)
-		b.addRun("c", 50, 49+lateCount).MaxDelay = 400_001
+	{"frame is late during a failure", ruleLateFrame, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(1)
+		b.addRun("c", 50, 50).MaxDelay = selectValue[history.Time](violates, 400_001, 400_000)
 		b.addFault(900, 2000, "kill")
 	}},
 	{"payload is altered", ruleAlteredFrame, func(b *historyBuilder, violates bool) {
@@ -143,6 +142,14 @@ func TestRules(t *testing.T) {
 			assert.Contains(t, report.FormatSummary(), testCase.expected.name)
 		})
 	}
+}
+
+func TestLateFramesAlsoCountAsLost(t *testing.T) {
+	builder := newHistory()
+	builder.addLossyBurst(51)
+	builder.addRun("c", 50, 100).MaxDelay = 400_001
+	builder.addFault(900, 2000, "kill")
+	assert.Equal(t, map[string]int{"late_frame": 1, "audio_loss": 1}, builder.requireReport(t).ViolationsByRule)
 }
 
 func TestClockErrorExcusesOnlySmallerOverlap(t *testing.T) {

@@ -27,12 +27,27 @@ var serviceCases = []ruleCase{
 		b.addAlarm(0, 1, selectValue[history.Time](violates, 2001, 2000))
 	}},
 	{"alarm waits for one failed server", ruleLateAlarm, func(b *historyBuilder, violates bool) {
-		b.addFault(0, 9000, selectValue(violates, "kill", "isolate"))
-		b.addAlarm(0, 1, 9000)
+		b.addFault(0, 9000, "kill")
+		b.addAlarm(0, 1, selectValue[history.Time](violates, 4001, 4000))
 	}},
 	{"alarm waits for a stalling server", ruleLateAlarm, func(b *historyBuilder, violates bool) {
-		b.addFault(0, 9000, selectValue(violates, "stall", "isolate"))
-		b.addAlarm(0, 1, 9000)
+		b.addFault(0, 9000, "stall")
+		b.addAlarm(0, 1, selectValue[history.Time](violates, 2001, 2000))
+	}},
+	{"alarm waits for the end of a partition", ruleLateAlarm, func(b *historyBuilder, violates bool) {
+		b.addFault(-3000, 9000, "isolate")
+		b.addAlarm(0, 1, selectValue[history.Time](violates, 2001, 2000))
+	}},
+	{"alarm waits although some server runs", ruleLateAlarm, func(b *historyBuilder, violates bool) {
+		b.addFault(-3000, 9000, "kill").Targets = []string{"server-1", "server-2"}
+		if b.addAlarm(0, 1, 9000); !violates {
+			b.addRecord(history.TypeServerOutage, -3000, "").EndTime = 9 * second
+		}
+	}},
+	{"alarm is late after a server has confirmed it", ruleLateAlarm, func(b *historyBuilder, violates bool) {
+		b.addFault(0, 9000, "kill")
+		b.addRecord(history.TypeAlarmStored, 100, "a").Sequence = 1
+		b.addAlarm(0, 1, selectValue[history.Time](violates, 1101, 1100))
 	}},
 	{"alarm was not raised", ruleUnraisedAlarm, func(b *historyBuilder, violates bool) {
 		b.addAlarm(0, 1, 100)

@@ -38,12 +38,14 @@ const (
 	TypePlay     Type = "play"      // Handset, Group, Token, EndTime and the fields of a run of frames
 	TypeFault    Type = "fault"     // EndTime if it ends, and the fields of a fault
 
-	TypeRecovered   Type = "recovered"    // Handset, Group, Token, FrameCount
-	TypeAlarmRaised Type = "alarm_raised" // Handset, Sequence
-	TypeAlarmSeen   Type = "alarm_seen"   // Handset, Sequence, Dispatcher
-	TypeQuorumLoss  Type = "quorum_loss"  // Groups, Certain; EndTime if it ends
-	TypeRestriction Type = "restriction"  // Action; Handset and Group, or empty for all; EndTime if it ends
-	TypeGroupLimits Type = "group_limits" // Group, MaxBurst, QueueLimit; 0 is the default; confirmed at Time
+	TypeRecovered    Type = "recovered"     // Handset, Group, Token, FrameCount
+	TypeAlarmRaised  Type = "alarm_raised"  // Handset, Sequence
+	TypeAlarmStored  Type = "alarm_stored"  // Handset, Sequence; the sender learns that a server has the alarm
+	TypeServerOutage Type = "server_outage" // EndTime if it ends; handsets may reach no server at all
+	TypeAlarmSeen    Type = "alarm_seen"    // Handset, Sequence, Dispatcher
+	TypeQuorumLoss   Type = "quorum_loss"   // Groups, Certain; EndTime if it ends
+	TypeRestriction  Type = "restriction"   // Action; Handset and Group, or empty for all; EndTime if it ends
+	TypeGroupLimits  Type = "group_limits"  // Group, MaxBurst, QueueLimit; 0 is the default; confirmed at Time
 
 	TypeLinkModel Type = "link_model" // Model; only with outages or traces
 	TypeLink      Type = "link"       // Handset, Site, Seed; Time is the start of the link's schedule
@@ -126,6 +128,8 @@ type Record struct {
 	Action string `json:"action,omitzero"`
 	// Targets names servers, or handsets.
 	Targets []string `json:"targets,omitzero"`
+	// CutHandsets limits a fault of servers to their links with these handsets.
+	CutHandsets []string `json:"cut_handsets,omitzero"`
 	// Churn marks a routine relay departure, which does not open a fault window in the report.
 	Churn bool `json:"churn,omitzero"`
 	// NoQuorumGroups names groups that certainly have no majority from Time to EndTime.
@@ -155,7 +159,7 @@ func (r *Record) Validate() error {
 	switch r.Type {
 	case TypeJoin, TypeLeave, TypeRecovered:
 		isValid, requirement = r.Handset != "" && r.Group != "", "handset and group"
-	case TypeOffline, TypeOnline, TypeAlarmRaised:
+	case TypeOffline, TypeOnline, TypeAlarmRaised, TypeAlarmStored:
 		isValid, requirement = r.Handset != "", "handset"
 	case TypeRequest:
 		isValid, requirement = r.Handset != "" && r.Group != "" && r.Request != "", "handset, group and request"
@@ -177,6 +181,8 @@ func (r *Record) Validate() error {
 		requirement = "the action revoke_hold, mute, remove or exclude"
 	case TypeGroupLimits:
 		isValid, requirement = r.Group != "", "group"
+	case TypeServerOutage:
+		return nil
 	case TypeLinkModel:
 		return r.Model.validate()
 	case TypeLink:

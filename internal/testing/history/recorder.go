@@ -53,6 +53,11 @@ func (r *Recorder) RecordAlarmRaised(now Time, sequence uint64) {
 	r.sink.Add(&Record{Type: TypeAlarmRaised, Time: now, Handset: r.handset, Sequence: sequence})
 }
 
+// RecordAlarmStored records that a server has confirmed the alarm.
+func (r *Recorder) RecordAlarmStored(now Time, sequence uint64) {
+	r.sink.Add(&Record{Type: TypeAlarmStored, Time: now, Handset: r.handset, Sequence: sequence})
+}
+
 // RecordDispatcher records that the handset is a console, which must see every alarm of the run.
 func (r *Recorder) RecordDispatcher(now Time) {
 	r.sink.Add(&Record{Type: TypeOnline, Time: now, Handset: r.handset, Dispatcher: r.handset})

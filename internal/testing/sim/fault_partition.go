@@ -46,7 +46,7 @@ func (c *Cluster) InjectPartition(servers []*Server, handsets []*Handset) *Fault
 // CutAccess separates server from handsets, and from nobody else. The handsets count as connected.
 func (c *Cluster) CutAccess(server *Server, handsets []*Handset) *Fault {
 	fault := c.BeginFault(actionCutAccess, []string{server.Name()})
-	fault.unavailable = []*Server{server}
+	fault.unavailable, fault.Record.CutHandsets = []*Server{server}, listNames(handsets)
 	c.quorum.startTracking()
 	c.Logger().Info("fault includes handsets", "targets", listNames(handsets))
 	for _, user := range handsets {

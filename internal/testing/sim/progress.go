@@ -73,10 +73,10 @@ func (s *scenario) logReplicas() {
 }
 
 // VerifyBurst lets a random member of group talk, and returns an error unless the floor is granted
-// and every other healthy member hears most of the burst. No other press may be open.
+// and every other healthy member hears all but 200 ms of the burst. No other press may be open.
 func (c *Cluster) VerifyBurst(group *Group) error {
 	// A handset that crashed while queued keeps its turn, which costs one lease.
-	const burstTimeout = 30 * time.Second
+	const burstTimeout, maxLostFrameCount = 30 * time.Second, 10
 	members := selectElements(c.Handsets, func(user *Handset) bool {
 		return user.IsHealthy() && !user.isRevoked && user.findMembership(group.Name) != nil
 	})
@@ -95,7 +95,7 @@ func (c *Cluster) VerifyBurst(group *Group) error {
 	c.RunFor(time.Second)
 	for index, member := range members {
 		playedCount := member.PlayedFrames - playedBefore[index]
-		if member != talker && playedCount <= press.FrameCount/2 {
+		if member != talker && playedCount < press.FrameCount-maxLostFrameCount {
 			return fmt.Errorf("%s played %d of %d frames in %s",
 				member.Name(), playedCount, press.FrameCount, group.Name)
 		}

@@ -27,8 +27,10 @@ type quorumLossKey struct {
 // quorumTracker derives from the faults, not from the replicas' behavior, when each range has no
 // majority. The checker waives limits only for those groups and periods.
 type quorumTracker struct {
-	cluster   *Cluster
-	losses    map[quorumLossKey][]history.Record
+	cluster *Cluster
+	losses  map[quorumLossKey][]history.Record
+	// outages are the periods in which every server has a fault that can keep handsets from reaching it.
+	outages   []history.Record
 	isPolling bool
 	// observedAt is the time of the previous observation.
 	observedAt history.Time
@@ -81,6 +83,28 @@ func (t *quorumTracker) observeRanges() {
 			mayLack && hasThreeVoters && c.countConnected(voters, (*Server).IsRunning) < 2)
 	}
 	t.observedAt = c.getHistoryTime()
+	t.updateOutage(!slices.ContainsFunc(c.Servers, func(server *Server) bool { return server.canCertainlyAnswer(faults) }))
+}
+
+// canCertainlyAnswer reports whether none of faults keeps a handset from reaching the server.
+func (s *Server) canCertainlyAnswer(faults []*Fault) bool {
+	isJoining := slices.ContainsFunc(s.cluster.faults, func(fault *Fault) bool {
+		return fault.Record.Action == history.ActionAdd && !fault.IsEnded() && fault.Record.Targets[0] == s.Name()
+	})
+	return s.IsRunning() && s.isPermanent() && !isJoining && !slices.ContainsFunc(faults, func(fault *Fault) bool {
+		action := workload.Action(fault.Record.Action)
+		return fault.affects(s) && !fault.IsEnded() && !slices.Contains(linkActions, action) && action != ActionFillDisk
+	})
+}
+
+func (t *quorumTracker) updateOutage(isOutage bool) {
+	switch last := len(t.outages) - 1; {
+	case isOutage == (last >= 0 && t.outages[last].EndTime == 0):
+	case isOutage:
+		t.outages = append(t.outages, history.Record{Type: history.TypeServerOutage, Time: t.observedAt})
+	default:
+		t.outages[last].EndTime = t.observedAt
+	}
 }
 
 func (c *Cluster) mayLackMajority(descriptor overlay.RangeDescriptor, voters []*Server, faults []*Fault) bool {
@@ -140,8 +164,11 @@ func (t *quorumTracker) updateLoss(key quorumLossKey, isLost bool) {
 	}
 }
 
-// recordLosses adds the periods without a majority to the history.
+// recordLosses adds the periods without a majority, or without any server, to the history.
 func (t *quorumTracker) recordLosses() {
+	for index := range t.outages {
+		t.cluster.sink.Add(&t.outages[index])
+	}
 	c, groupsByRange := t.cluster, map[wire.RangeID]map[string]bool{}
 	for _, user := range c.Handsets {
 		for _, joined := range user.memberships {

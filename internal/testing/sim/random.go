@@ -44,6 +44,9 @@ const (
 // selectKind depends only on seed, so that consecutive seeds cover every kind.
 func selectKind(seed uint64) scenarioKind {
 	const largeRingInterval = 60
+	if seed >= FirstLinkSeed {
+		return linkKinds[seed%uint64(len(linkKinds))]
+	}
 	if seed%largeRingInterval == 0 {
 		return kindLargeRing
 	}
@@ -168,6 +171,13 @@ func (s *scenario) runFaultPhase() {
 		s.schedulePlannedChanges()
 	case kindRecovery:
 		s.scheduleRecoveries()
+	case kindSiteLink:
+		s.repeatRandomly(time.Second, s.cutSiteLink)
+	case kindDelayStep:
+		s.repeatRandomly(5*time.Second, s.stepLinkDelay)
+		s.repeatRandomly(time.Second, s.restartServer)
+	case kindRepeatedChange:
+		s.repeatRandomly(2*time.Second, s.repeatLargeChange)
 	default:
 		s.scheduleFaults()
 	}

@@ -56,12 +56,14 @@ func (s *scenario) scheduleFaults() {
 // schedulePlannedChanges adds, drains and restarts servers, and lets relays depart.
 func (s *scenario) schedulePlannedChanges() {
 	s.repeatRandomly(sampleElement(s.random, time.Second, 3*time.Second), s.changeMembership)
-	s.repeatRandomly(3*time.Second, func() {
-		if target := s.sampleServer(); target.isPermanent() && s.areServersRecovered() {
-			s.InjectServerFault(ActionRestart, target).EndAfter(recoveryDuration + s.sampleFaultDuration())
-		}
-	})
+	s.repeatRandomly(3*time.Second, s.restartServer)
 	s.repeatRandomly(3*time.Second, func() { s.failRelay(workload.ActionDrain) })
+}
+
+func (s *scenario) restartServer() {
+	if target := s.sampleServer(); target.isPermanent() && s.areServersRecovered() {
+		s.InjectServerFault(ActionRestart, target).EndAfter(recoveryDuration + s.sampleFaultDuration())
+	}
 }
 
 func (s *scenario) sampleFaultDuration() time.Duration {

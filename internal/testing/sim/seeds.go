@@ -53,8 +53,13 @@ func runScenario(result *Result, options SeedOptions) error {
 	config.StubsCryptography = options.StubsCryptography
 	kind := selectKind(result.Seed)
 	config.CatchUp = result.Seed%2 == 0 && kind != kindRecovery
-	if kind == kindLargeRing {
+	switch kind {
+	case kindLargeRing:
 		enlargeRing(&config, random)
+	case kindSiteLink:
+		config.SiteCount = 3
+	case kindDelayStep:
+		config.HandsetLink = fastLink
 	}
 	result.Coverage[string(kind)+"_scenario"]++
 	cluster, err := NewCluster(config)

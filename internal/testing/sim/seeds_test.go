@@ -39,6 +39,18 @@ func TestFixedSeedsPassAndCoverEveryFault(t *testing.T) {
 	assert.Less(t, totals.Enforcement.WaivedPlannedFrames*2, totals.Enforcement.PlannedFrames, "%v", totals.Enforcement)
 }
 
+func TestLinkSeedsPassAndCoverTheirFaults(t *testing.T) {
+	const seedCount = 30
+	var totals Totals
+	require.NoError(t, RunSeeds(t.Context(), FirstLinkSeed, seedCount, runtime.GOMAXPROCS(0), SeedOptions{}, func(result Result) {
+		assert.NoError(t, result.Err, "reproduce with: ringtalk sim --seed %d --log", result.Seed)
+		totals.AddResult(result)
+	}))
+	for _, name := range []string{string(ActionCutLinks), string(actionDelayStep), "repeated_change"} {
+		assert.Contains(t, totals.Coverage, name)
+	}
+}
+
 func TestSeedReproducesExecution(t *testing.T) {
 	for seed := range uint64(12) {
 		first, second := RunSeed(seed, SeedOptions{}), RunSeed(seed, SeedOptions{Output: Output{Log: io.Discard}})

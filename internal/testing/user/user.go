@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/history"
 )
@@ -83,6 +84,9 @@ func (u *User) RecordAlarm() {
 // HandleEvent records event, and lets the open press in its group react.
 func (u *User) HandleEvent(now history.Time, event handset.Event) {
 	u.RecordEvent(now, event)
+	if u.RecordsAlarms && event.Type == handset.EventAlarmChanged && event.Alarm.State == alarm.StateStored {
+		u.RecordAlarmStored(now, event.Alarm.Sequence)
+	}
 	if press := u.FindPress(event.Group); press != nil {
 		press.handleEvent(event)
 	}

@@ -124,6 +124,9 @@ func (h *simulatedHandset) findMembership(groupName string) *membership {
 }
 
 func (h *simulatedHandset) handleEvent(event client.Event) {
+	if event.Type == client.EventAlarmChanged && event.Alarm.State == client.AlarmStored && h.user.RecordsAlarms {
+		h.user.RecordAlarmStored(h.readArrivalTime(), event.Alarm.Sequence)
+	}
 	if membership := h.findMembership(event.Group); membership != nil && h.state == stateOnline {
 		eventTime := h.readArrivalTime()
 		if event.Type == client.EventFloorEnded { // The handset accepts no frame after its decision.
