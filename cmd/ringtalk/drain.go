@@ -58,9 +58,9 @@ func drainServer(s *adminSession, name string) error {
 	return s.client.DrainServer(s.ctx, name, func(status operations.ServerStatus) {
 		progress.Do(func() {
 			fmt.Fprintf(s.command.ErrOrStderr(),
-				"%s holds %d replicas, leads %d ranges and has %d subscriptions; %.1f MB of recordings remain to copy\n",
+				"%s holds %d replicas, leads %d ranges and has %d subscriptions; %.1f MB of recordings and %d alarms remain to copy\n",
 				name, status.ReplicaCount, status.LeaderCount, status.SubscriptionCount,
-				float64(status.PendingRecordingBytes)/1e6)
+				float64(status.PendingRecordingBytes)/1e6, status.PendingAlarmCount)
 		})
 	})
 }

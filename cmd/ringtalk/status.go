@@ -48,6 +48,7 @@ func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
 	}
 	printSection(w, "Groups without a majority", status.GroupsWithoutMajority, strings.Clone)
 	printSection(w, "Failed stores", listStoreFaults(status.Servers), strings.Clone)
+	printSection(w, "Recordings without a confirmed second copy", listPendingRecordings(status.Servers), strings.Clone)
 	printSection(w, "Ranges without a majority", status.WithoutMajority, formatRange)
 	printSection(w, "Under-replicated ranges", status.UnderReplicated, formatRange)
 	printSection(w, "Handoffs", status.Handoffs, formatRange)
@@ -61,6 +62,15 @@ func listStoreFaults(servers []operations.ServerStatus) (faults []string) {
 		}
 	}
 	return faults
+}
+
+func listPendingRecordings(servers []operations.ServerStatus) (lines []string) {
+	for _, server := range servers {
+		if server.PendingRecordingBytes > 0 {
+			lines = append(lines, fmt.Sprintf("%s: %d bytes", server.Name, server.PendingRecordingBytes))
+		}
+	}
+	return lines
 }
 
 func formatHealth(server operations.ServerStatus) string {

@@ -34,12 +34,15 @@ func (s *Service) commitRecords(records []*wire.AlarmRecord, done func(error)) {
 			done(nil)
 			return
 		}
-		var substitutes []wire.ID
-		for _, member := range s.ring.ListSuccessorsWhere(hubPosition, "", maxSubstituteCount, s.canSubstitute) {
-			substitutes = append(substitutes, member.ID)
-		}
-		s.commitRemotely(substitutes, records, done)
+		s.commitRemotely(s.listSubstitutes(maxSubstituteCount), records, done)
 	})
+}
+
+func (s *Service) listSubstitutes(maxCount int) (substitutes []wire.ID) {
+	for _, member := range s.ring.ListSuccessorsWhere(hubPosition, "", maxCount, s.canSubstitute) {
+		substitutes = append(substitutes, member.ID)
+	}
+	return substitutes
 }
 
 func (s *Service) canSubstitute(server wire.ID) bool {
@@ -71,6 +74,10 @@ func (s *Service) commitRemotely(servers []wire.ID, records []*wire.AlarmRecord,
 func (s *Service) serveStoreRequest(
 	_ *transport.Session, update *wire.AlarmUpdate, reply func(*wire.AlarmReceipt, rpc.ReplyOptions),
 ) {
+	if s.isLeaving() {
+		reply(&wire.AlarmReceipt{}, rpc.ReplyOptions{})
+		return
+	}
 	isMalformed := func(record *wire.AlarmRecord) bool { return alarm.Validate(record) != nil }
 	s.store.commitRecords(slices.DeleteFunc(update.Records, isMalformed), func(isStored bool) {
 		receipt := &wire.AlarmReceipt{}

@@ -54,6 +54,7 @@ type Service struct {
 	store      *store
 	mesh       *mesh
 	consoles   *consoleTable
+	handover   handover
 	storeCalls *rpc.Table[*wire.AlarmUpdate, *wire.AlarmReceipt]
 }
 
@@ -72,6 +73,7 @@ func New(
 		return nil, err
 	}
 	s.initializeStoreCalls()
+	s.initializeHandover()
 	groups.OnRevocationChange(s.applyRevocations)
 	transport.HandleProto(endpoint, wire.KindAlarmReport, transport.FromHandsets, s.handleReport)
 	endpoint.Handle(wire.KindAlarmQuery, transport.FromHandsets, s.handleQuery)
@@ -97,6 +99,14 @@ func (s *Service) Stats() Stats {
 
 // StoreFault returns why this server cannot store alarms, or nil.
 func (s *Service) StoreFault() error { return s.store.disk.Fault() }
+
+// GetStoredSequence returns the latest press of an alarm that is on this server's disk, or zero.
+func (s *Service) GetStoredSequence(key alarm.Key) uint64 {
+	if known := s.table.entries[key]; known != nil {
+		return known.stored.GetPress().GetSequence()
+	}
+	return 0
+}
 
 // ListAlarms returns the open alarms, and optionally the retained acknowledged ones, oldest first.
 func (s *Service) ListAlarms(includesAcknowledged bool) []alarm.Info {
@@ -138,6 +148,9 @@ func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 	}
 	if !proto.Equal(changed.stored, merged) {
 		s.store.scheduleWrite(alarm.GetKey(merged), source.IsZero())
+	}
+	if source.IsZero() {
+		s.addToHandover(alarm.GetKey(merged))
 	}
 	s.mesh.notifyChange(changed)
 	s.consoles.notifyChange()

@@ -1257,6 +1257,7 @@ type ArchiveCall struct {
 	//	*ArchiveCall_Digests_
 	//	*ArchiveCall_Reports_
 	//	*ArchiveCall_Extend_
+	//	*ArchiveCall_CatchUp_
 	Method        isArchiveCall_Method `protobuf_oneof:"method"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1394,6 +1395,15 @@ func (x *ArchiveCall) GetExtend() *ArchiveCall_Extend {
 	return nil
 }
 
+func (x *ArchiveCall) GetCatchUp() *ArchiveCall_CatchUp {
+	if x != nil {
+		if x, ok := x.Method.(*ArchiveCall_CatchUp_); ok {
+			return x.CatchUp
+		}
+	}
+	return nil
+}
+
 type isArchiveCall_Method interface {
 	isArchiveCall_Method()
 }
@@ -1435,6 +1445,11 @@ type ArchiveCall_Extend_ struct {
 	Extend *ArchiveCall_Extend `protobuf:"bytes,10,opt,name=extend,proto3,oneof"`
 }
 
+type ArchiveCall_CatchUp_ struct {
+	// This needs protocol version 3.
+	CatchUp *ArchiveCall_CatchUp `protobuf:"bytes,12,opt,name=catch_up,json=catchUp,proto3,oneof"`
+}
+
 func (*ArchiveCall_Lookup_) isArchiveCall_Method() {}
 
 func (*ArchiveCall_Read_) isArchiveCall_Method() {}
@@ -1453,6 +1468,8 @@ func (*ArchiveCall_Reports_) isArchiveCall_Method() {}
 
 func (*ArchiveCall_Extend_) isArchiveCall_Method() {}
 
+func (*ArchiveCall_CatchUp_) isArchiveCall_Method() {}
+
 type ArchiveResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1469,9 +1486,11 @@ type ArchiveResult struct {
 	IsLocated bool     `protobuf:"varint,7,opt,name=is_located,json=isLocated,proto3" json:"is_located,omitempty"`
 	Stores    [][]byte `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
 	// Of a write: the size of the server's recordings divided by the space that they may take.
-	FillRatio     float32 `protobuf:"fixed32,9,opt,name=fill_ratio,json=fillRatio,proto3" json:"fill_ratio,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FillRatio float32 `protobuf:"fixed32,9,opt,name=fill_ratio,json=fillRatio,proto3" json:"fill_ratio,omitempty"`
+	// Of CatchUp: the callee has known an earlier run of the caller.
+	KnowsEarlierRun bool `protobuf:"varint,10,opt,name=knows_earlier_run,json=knowsEarlierRun,proto3" json:"knows_earlier_run,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveResult) Reset() {
@@ -1565,6 +1584,13 @@ func (x *ArchiveResult) GetFillRatio() float32 {
 		return x.FillRatio
 	}
 	return 0
+}
+
+func (x *ArchiveResult) GetKnowsEarlierRun() bool {
+	if x != nil {
+		return x.KnowsEarlierRun
+	}
+	return false
 }
 
 // StoreInterval says that server may have records of a group, and bursts from first_token to last_token.
@@ -2229,7 +2255,9 @@ type ArchiveCall_Copy struct {
 	Partner  []byte `protobuf:"bytes,3,opt,name=partner,proto3" json:"partner,omitempty"`
 	IsUrgent bool   `protobuf:"varint,4,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// Listeners may already regard the burst as settled.
-	IsAmendment   bool `protobuf:"varint,5,opt,name=is_amendment,json=isAmendment,proto3" json:"is_amendment,omitempty"`
+	IsAmendment bool `protobuf:"varint,5,opt,name=is_amendment,json=isAmendment,proto3" json:"is_amendment,omitempty"`
+	// The boot ID of partner when the caller sent both copies. Protocol version 2 omits it.
+	PartnerBootId uint64 `protobuf:"fixed64,6,opt,name=partner_boot_id,json=partnerBootId,proto3" json:"partner_boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2297,6 +2325,13 @@ func (x *ArchiveCall_Copy) GetIsAmendment() bool {
 		return x.IsAmendment
 	}
 	return false
+}
+
+func (x *ArchiveCall_Copy) GetPartnerBootId() uint64 {
+	if x != nil {
+		return x.PartnerBootId
+	}
+	return 0
 }
 
 // The newest stored bursts from from_ms on that precede the position before.
@@ -2567,6 +2602,7 @@ type ArchiveCall_Reports struct {
 	Reports       []*DeliveryReport      `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
 	Partner       []byte                 `protobuf:"bytes,2,opt,name=partner,proto3" json:"partner,omitempty"`
 	IsUrgent      bool                   `protobuf:"varint,3,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	PartnerBootId uint64                 `protobuf:"fixed64,4,opt,name=partner_boot_id,json=partnerBootId,proto3" json:"partner_boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2622,6 +2658,13 @@ func (x *ArchiveCall_Reports) GetIsUrgent() bool {
 	return false
 }
 
+func (x *ArchiveCall_Reports) GetPartnerBootId() uint64 {
+	if x != nil {
+		return x.PartnerBootId
+	}
+	return 0
+}
+
 // Applies the present retention to the stored records of group, or without it of all groups.
 type ArchiveCall_Extend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2665,6 +2708,51 @@ func (x *ArchiveCall_Extend) GetGroup() []byte {
 		return x.Group
 	}
 	return nil
+}
+
+// Succeeds once the callee has restored the records that name the caller, whose run has boot_id.
+type ArchiveCall_CatchUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCall_CatchUp) Reset() {
+	*x = ArchiveCall_CatchUp{}
+	mi := &file_recording_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCall_CatchUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCall_CatchUp) ProtoMessage() {}
+
+func (x *ArchiveCall_CatchUp) ProtoReflect() protoreflect.Message {
+	mi := &file_recording_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCall_CatchUp.ProtoReflect.Descriptor instead.
+func (*ArchiveCall_CatchUp) Descriptor() ([]byte, []int) {
+	return file_recording_proto_rawDescGZIP(), []int{13, 9}
+}
+
+func (x *ArchiveCall_CatchUp) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
 }
 
 var File_recording_proto protoreflect.FileDescriptor
@@ -2768,7 +2856,7 @@ const file_recording_proto_rawDesc = "" +
 	"\vBurstNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12&\n" +
-	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\xa0\v\n" +
+	"\x0fis_for_watchers\x18\x03 \x01(\bR\risForWatchers\"\xd1\f\n" +
 	"\vArchiveCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\x06locate\x18\v \x01(\v2\x1c.ringtalk.ArchiveCall.LookupR\x06locate\x126\n" +
@@ -2781,7 +2869,8 @@ const file_recording_proto_rawDesc = "" +
 	"\adigests\x18\b \x01(\v2\x1d.ringtalk.ArchiveCall.DigestsH\x00R\adigests\x129\n" +
 	"\areports\x18\t \x01(\v2\x1d.ringtalk.ArchiveCall.ReportsH\x00R\areports\x126\n" +
 	"\x06extend\x18\n" +
-	" \x01(\v2\x1c.ringtalk.ArchiveCall.ExtendH\x00R\x06extend\x1a^\n" +
+	" \x01(\v2\x1c.ringtalk.ArchiveCall.ExtendH\x00R\x06extend\x12:\n" +
+	"\bcatch_up\x18\f \x01(\v2\x1d.ringtalk.ArchiveCall.CatchUpH\x00R\acatchUp\x1a^\n" +
 	"\x06Lookup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1f\n" +
 	"\vafter_token\x18\x02 \x01(\x04R\n" +
@@ -2790,13 +2879,14 @@ const file_recording_proto_rawDesc = "" +
 	"last_token\x18\x03 \x01(\x04R\tlastToken\x1a2\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\x1a\x9f\x01\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x1a\xc7\x01\n" +
 	"\x04Copy\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.ringtalk.BurstInfoR\x04info\x12\x14\n" +
 	"\x05audio\x18\x02 \x01(\fR\x05audio\x12\x18\n" +
 	"\apartner\x18\x03 \x01(\fR\apartner\x12\x1b\n" +
 	"\tis_urgent\x18\x04 \x01(\bR\bisUrgent\x12!\n" +
-	"\fis_amendment\x18\x05 \x01(\bR\visAmendment\x1a}\n" +
+	"\fis_amendment\x18\x05 \x01(\bR\visAmendment\x12&\n" +
+	"\x0fpartner_boot_id\x18\x06 \x01(\x06R\rpartnerBootId\x1a}\n" +
 	"\x06Search\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06talker\x18\x02 \x01(\tR\x06talker\x12\x17\n" +
@@ -2816,14 +2906,17 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"hour_at_ms\x18\x01 \x01(\x03R\bhourAtMs\x12\x1d\n" +
 	"\n" +
-	"lacks_copy\x18\x02 \x01(\bR\tlacksCopy\x1at\n" +
+	"lacks_copy\x18\x02 \x01(\bR\tlacksCopy\x1a\x9c\x01\n" +
 	"\aReports\x122\n" +
 	"\areports\x18\x01 \x03(\v2\x18.ringtalk.DeliveryReportR\areports\x12\x18\n" +
 	"\apartner\x18\x02 \x01(\fR\apartner\x12\x1b\n" +
-	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\x1a\x1e\n" +
+	"\tis_urgent\x18\x03 \x01(\bR\bisUrgent\x12&\n" +
+	"\x0fpartner_boot_id\x18\x04 \x01(\x06R\rpartnerBootId\x1a\x1e\n" +
 	"\x06Extend\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\fR\x05groupB\b\n" +
-	"\x06method\"\x99\x03\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
+	"\aCatchUp\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB\b\n" +
+	"\x06method\"\xc5\x03\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -2835,7 +2928,9 @@ const file_recording_proto_rawDesc = "" +
 	"is_located\x18\a \x01(\bR\tisLocated\x12\x16\n" +
 	"\x06stores\x18\b \x03(\fR\x06stores\x12\x1d\n" +
 	"\n" +
-	"fill_ratio\x18\t \x01(\x02R\tfillRatio\x1a:\n" +
+	"fill_ratio\x18\t \x01(\x02R\tfillRatio\x12*\n" +
+	"\x11knows_earlier_run\x18\n" +
+	" \x01(\bR\x0fknowsEarlierRun\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"g\n" +
@@ -2919,7 +3014,7 @@ func file_recording_proto_rawDescGZIP() []byte {
 }
 
 var file_recording_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_recording_proto_goTypes = []any{
 	(RecordingRefusal)(0),        // 0: ringtalk.RecordingRefusal
 	(ReceiptType)(0),             // 1: ringtalk.ReceiptType
@@ -2954,7 +3049,8 @@ var file_recording_proto_goTypes = []any{
 	(*ArchiveCall_Digests)(nil),  // 30: ringtalk.ArchiveCall.Digests
 	(*ArchiveCall_Reports)(nil),  // 31: ringtalk.ArchiveCall.Reports
 	(*ArchiveCall_Extend)(nil),   // 32: ringtalk.ArchiveCall.Extend
-	nil,                          // 33: ringtalk.ArchiveResult.DigestsEntry
+	(*ArchiveCall_CatchUp)(nil),  // 33: ringtalk.ArchiveCall.CatchUp
+	nil,                          // 34: ringtalk.ArchiveResult.DigestsEntry
 }
 var file_recording_proto_depIdxs = []int32{
 	0,  // 0: ringtalk.UploadReply.refusal:type_name -> ringtalk.RecordingRefusal
@@ -2977,22 +3073,23 @@ var file_recording_proto_depIdxs = []int32{
 	30, // 17: ringtalk.ArchiveCall.digests:type_name -> ringtalk.ArchiveCall.Digests
 	31, // 18: ringtalk.ArchiveCall.reports:type_name -> ringtalk.ArchiveCall.Reports
 	32, // 19: ringtalk.ArchiveCall.extend:type_name -> ringtalk.ArchiveCall.Extend
-	0,  // 20: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
-	2,  // 21: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
-	11, // 22: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
-	33, // 23: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
-	17, // 24: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
-	18, // 25: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
-	20, // 26: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
-	2,  // 27: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
-	22, // 28: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
-	2,  // 29: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
-	22, // 30: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	33, // 20: ringtalk.ArchiveCall.catch_up:type_name -> ringtalk.ArchiveCall.CatchUp
+	0,  // 21: ringtalk.ArchiveResult.refusal:type_name -> ringtalk.RecordingRefusal
+	2,  // 22: ringtalk.ArchiveResult.bursts:type_name -> ringtalk.BurstInfo
+	11, // 23: ringtalk.ArchiveResult.receipts:type_name -> ringtalk.Receipt
+	34, // 24: ringtalk.ArchiveResult.digests:type_name -> ringtalk.ArchiveResult.DigestsEntry
+	17, // 25: ringtalk.GroupLocation.stores:type_name -> ringtalk.StoreInterval
+	18, // 26: ringtalk.Locations.groups:type_name -> ringtalk.GroupLocation
+	20, // 27: ringtalk.SavedUploads.uploads:type_name -> ringtalk.SavedUpload
+	2,  // 28: ringtalk.ArchiveRecord.info:type_name -> ringtalk.BurstInfo
+	22, // 29: ringtalk.ArchiveRecord.report:type_name -> ringtalk.DeliveryReport
+	2,  // 30: ringtalk.ArchiveCall.Copy.info:type_name -> ringtalk.BurstInfo
+	22, // 31: ringtalk.ArchiveCall.Reports.reports:type_name -> ringtalk.DeliveryReport
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_recording_proto_init() }
@@ -3010,6 +3107,7 @@ func file_recording_proto_init() {
 		(*ArchiveCall_Digests_)(nil),
 		(*ArchiveCall_Reports_)(nil),
 		(*ArchiveCall_Extend_)(nil),
+		(*ArchiveCall_CatchUp_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3017,7 +3115,7 @@ func file_recording_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recording_proto_rawDesc), len(file_recording_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

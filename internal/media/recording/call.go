@@ -94,6 +94,8 @@ func (s *Service) serveCall(caller wire.ID, request *wire.ArchiveCall, send repl
 		s.serveReports(caller, method.Reports, reply)
 	case *wire.ArchiveCall_Extend_:
 		s.serveExtend(method.Extend, reply)
+	case *wire.ArchiveCall_CatchUp_:
+		reply(s.serveCatchUp(caller, method.CatchUp))
 	default:
 		reply(&wire.ArchiveResult{Refusal: unavailable})
 	}

@@ -208,6 +208,7 @@ func (s *Service) placeCopies(p placement, done func(storedCount int, refusal wi
 }
 
 func (s *Service) sendCopy(server wire.ID, request *wire.ArchiveCall_Copy, done func(wire.RecordingRefusal)) {
+	request.PartnerBootId = s.getBootID(wire.ParseID(request.Partner))
 	s.sendWrite(server, &wire.ArchiveCall{Method: &wire.ArchiveCall_Copy_{Copy: request}}, done)
 }
 
@@ -216,6 +217,7 @@ func (s *Service) sendReports(server wire.ID, request *wire.ArchiveCall_Reports,
 		done(unavailable)
 		return
 	}
+	request.PartnerBootId = s.getBootID(wire.ParseID(request.Partner))
 	s.sendWrite(server, &wire.ArchiveCall{Method: &wire.ArchiveCall_Reports_{Reports: request}}, done)
 }
 
@@ -223,7 +225,7 @@ func (s *Service) sendWrite(server wire.ID, request *wire.ArchiveCall, done func
 	s.call(server, request, func(result *wire.ArchiveResult) {
 		status := s.storeStatuses[server]
 		if result.Refusal == storeFailed && status.refusal != storeFailed && server != s.layers.Overlay.SelfID() {
-			s.scheduleRepair(server, repairDelay)
+			s.verifyPartner(server, repairDelay)
 		}
 		if result.Refusal == diskFull || result.Refusal == storeFailed {
 			status.refusal, status.refusedUntil = result.Refusal, s.getTime().Add(refusalLifetime)

@@ -33,6 +33,12 @@ type repair struct {
 	restartedAt map[wire.ID]clock.Time
 	// lacksCopyFrom has the partners of the copies that were found damaged.
 	lacksCopyFrom map[wire.ID]bool
+	// unverified has the servers that may lack records which name them, each with the value of lossCount at
+	// its latest possible loss. Only a round that started later removes one. roundLossCount is the running round's.
+	unverified                map[wire.ID]uint64
+	lossCount, roundLossCount uint64
+	// sharedBytes has the audio of the records that name each partner, less what the running pass has repaired.
+	sharedBytes map[wire.ID]int64
 }
 
 // memberStatus has the properties of a server whose change starts a pass.
@@ -48,6 +54,39 @@ func (r *repair) countPasses() int {
 	return len(r.due)
 }
 
+func (r *repair) isPending(partner wire.ID) bool {
+	_, isDue := r.due[partner]
+	_, areAllDue := r.due[allPartners]
+	return isDue || areAllDue || r.unverified[partner] != 0 || slices.Contains(r.queue, partner)
+}
+
+func (r *repair) markUnverified(partner wire.ID) {
+	r.lossCount++
+	r.unverified[partner] = r.lossCount
+}
+
+func (r *repair) markVerified(partner wire.ID) {
+	if r.unverified[partner] <= r.roundLossCount {
+		delete(r.unverified, partner)
+	}
+}
+
+// verifyPartner schedules a pass for a partner that may have lost records.
+func (s *Service) verifyPartner(partner wire.ID, delay time.Duration) {
+	s.repair.markUnverified(partner)
+	s.scheduleRepair(partner, delay)
+}
+
+// countPendingBytes returns the audio here that is not known to have a second copy.
+func (s *Service) countPendingBytes() (byteCount int64) {
+	for partner, sharedBytes := range s.repair.sharedBytes {
+		if s.repair.unverified[partner] != 0 || s.repair.isPending(partner) && !s.isValidPartner(partner) {
+			byteCount += sharedBytes
+		}
+	}
+	return byteCount
+}
+
 func getMemberStatus(member overlay.Member) memberStatus {
 	isGone := member.IsFailed || member.State == overlay.StateLeft
 	return memberStatus{member.BootID, isGone, member.State == overlay.StateDraining}
@@ -57,6 +96,7 @@ func (s *Service) initializeRepair() {
 	s.repair = repair{
 		due: map[wire.ID]clock.Time{}, members: map[wire.ID]memberStatus{}, lacksCopyFrom: map[wire.ID]bool{},
 		restartedAt: map[wire.ID]clock.Time{}, timer: s.env.Scheduler.NewTimer(s.startRound),
+		unverified: map[wire.ID]uint64{}, sharedBytes: map[wire.ID]int64{},
 	}
 	s.layers.Overlay.OnMemberChange(s.handleMemberChange)
 }
@@ -80,6 +120,9 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	}
 	if previous.bootID != 0 && current.bootID != previous.bootID {
 		s.repair.restartedAt[server] = s.getTime()
+	}
+	if !isSelf && current.bootID != previous.bootID {
+		s.repair.markUnverified(server)
 	}
 	self := s.layers.Overlay.Self()
 	mayTightenRule := !s.rule.separatesSites && member.Site != self.Site ||
@@ -105,11 +148,19 @@ func (s *Service) isValidPartner(partner wire.ID) bool {
 	return !isLeaving(ring.Self()) && (isSecondCopy || s.countRequiredCopies() == 1)
 }
 
-// mayHaveLostCopy reports whether partner may have restarted after its commit of a record that this server commits
-// now. The two commits of a confirmed record are less than transferTimeout apart.
-func (s *Service) mayHaveLostCopy(partner wire.ID) bool {
+// mayHaveLostCopy reports whether partner may have restarted after its commit of a record that was sent to its run
+// with bootID. A caller that states none is assumed to confirm two commits less than transferTimeout apart.
+func (s *Service) mayHaveLostCopy(partner wire.ID, bootID uint64) bool {
+	if bootID != 0 {
+		return bootID != s.getBootID(partner)
+	}
 	restartedAt, hasRestarted := s.repair.restartedAt[partner]
 	return hasRestarted && s.env.Scheduler.Since(restartedAt) < transferTimeout
+}
+
+func (s *Service) getBootID(server wire.ID) uint64 {
+	member, _ := s.layers.Overlay.GetMember(server)
+	return member.BootID
 }
 
 // IsDrained reports whether a draining server has given every record that it can read to two others.
@@ -167,17 +218,20 @@ func (s *Service) startRound() {
 		r.timer.ResetAt(slices.Min(slices.Collect(maps.Values(r.due))))
 		return
 	}
+	r.roundLossCount = r.lossCount
 	s.measurePartners(func(sharedBytes map[wire.ID]int64, isMeasured bool) {
-		if s.stats.PendingRepairBytes = 0; !isMeasured {
+		if !isMeasured {
 			s.retryRepair(allPartners)
 		}
 		partners := slices.Concat(wire.SortedIDs(sharedBytes), wire.SortedIDs(r.lacksCopyFrom))
 		for _, partner := range partners {
-			if !due[partner] && !due[allPartners] || slices.Contains(r.queue, partner) {
-				continue
+			if (due[partner] || due[allPartners]) && !slices.Contains(r.queue, partner) {
+				r.queue = append(r.queue, partner)
 			}
-			if r.queue = append(r.queue, partner); !s.isValidPartner(partner) {
-				s.stats.PendingRepairBytes += sharedBytes[partner]
+		}
+		for partner := range r.unverified {
+			if _, isNamed := sharedBytes[partner]; isMeasured && !isNamed {
+				r.markVerified(partner)
 			}
 		}
 		s.continueRound()
@@ -195,6 +249,9 @@ func (s *Service) measurePartners(done func(sharedBytes map[wire.ID]int64, isMea
 		for _, byteCount := range sharedBytes {
 			s.writer.usedBytes += byteCount
 		}
+		if result.Refusal == accepted {
+			s.repair.sharedBytes = sharedBytes
+		}
 		done(sharedBytes, result.Refusal == accepted)
 	})
 }
@@ -202,11 +259,14 @@ func (s *Service) measurePartners(done func(sharedBytes map[wire.ID]int64, isMea
 func (s *Service) continueRound() {
 	r := &s.repair
 	if r.isRunning = len(r.queue) > 0; !r.isRunning {
+		s.measurePartners(func(map[wire.ID]int64, bool) {}) // The passes have changed partners and sharedBytes.
 		r.timer.ResetAfter(0)
 		return
 	}
 	s.runPass(r.queue[0], func(isRepaired bool) {
-		if !isRepaired {
+		if isRepaired {
+			r.markVerified(r.queue[0])
+		} else {
 			s.retryRepair(r.queue[0])
 		}
 		r.queue = r.queue[1:]

@@ -119,7 +119,7 @@ func (p *repairPass) selectDifferences(hour int64, own, other map[int64]uint64) 
 
 func (s *Service) serveDigests(caller wire.ID, request *wire.ArchiveCall_Digests, reply replyFunc) {
 	if request.LacksCopy {
-		s.scheduleRepair(caller, 0)
+		s.verifyPartner(caller, 0)
 	}
 	switch {
 	case s.writer.state == storeStateFailed:
@@ -153,7 +153,7 @@ func (p *repairPass) repairPage(records []*wire.ArchiveRecord, next func()) {
 			if refusal != accepted {
 				p.hasFailed, hasShortage = true, true
 			} else {
-				s.stats.PendingRepairBytes = max(s.stats.PendingRepairBytes-int64(record.AudioSize), 0)
+				s.repair.sharedBytes[p.partner] = max(s.repair.sharedBytes[p.partner]-int64(record.AudioSize), 0)
 			}
 			finish()
 		})

@@ -71,7 +71,7 @@ type Stats struct {
 	MemoryBytes int
 	// PendingRepairCount is the number of passes over the archive that have not succeeded yet.
 	PendingRepairCount int
-	// PendingRepairBytes is the audio for which those passes must still find another server.
+	// PendingRepairBytes is the audio whose second copy those passes must still confirm or restore.
 	PendingRepairBytes int64
 	// BurstsStored and StoreFailures count the attempts that this server made for a talker.
 	BurstsStored  uint64
@@ -110,6 +110,7 @@ type Service struct {
 	storageServerTable
 	writer      writer
 	repair      repair
+	catchUp     catchUp
 	chunkBudget *rate.Limiter
 	expiry      expiry
 	reports     reportQueue
@@ -141,6 +142,7 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 	s.initializeReports()
 	s.initializeWriter()
 	s.initializeRepair()
+	s.catchUp.timer = env.Scheduler.NewTimer(s.pollCatchUp)
 	layers.Host.OnRangeChange(s.handleRangeChange)
 	layers.Controller.OnHoldEvent(s.handleHoldEvent)
 	layers.Forwarder.SetObserver(s)
@@ -156,9 +158,7 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 // Stats returns the gauges and counters.
 func (s *Service) Stats() Stats {
 	stats := s.stats
-	if stats.PendingRepairCount = s.repair.countPasses(); stats.PendingRepairCount == 0 {
-		stats.PendingRepairBytes = 0
-	}
+	stats.PendingRepairCount, stats.PendingRepairBytes = s.repair.countPasses(), s.countPendingBytes()
 	if s.writer.fault != nil {
 		stats.Fault = s.writer.fault.Error()
 	}

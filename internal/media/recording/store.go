@@ -25,7 +25,7 @@ func (s *Service) serveCopy(caller wire.ID, request *wire.ArchiveCall_Copy, repl
 	}
 	write := &archive.Write{Record: &wire.ArchiveRecord{Info: info, Partner: request.Partner}, Audio: request.Audio}
 	isUrgent := request.IsUrgent || len(request.Audio) == 0 && info.PresentFrameCount > 0
-	s.acceptWrites(caller, []*archive.Write{write}, isUrgent, func(result *wire.ArchiveResult) {
+	s.acceptWrites(caller, request.PartnerBootId, []*archive.Write{write}, isUrgent, func(result *wire.ArchiveResult) {
 		if isAmendment && result.Refusal == accepted {
 			s.locations.AddAmendment(id, info)
 		}
@@ -50,11 +50,13 @@ func (s *Service) serveReports(caller wire.ID, request *wire.ArchiveCall_Reports
 	for _, report := range request.Reports {
 		writes = append(writes, &archive.Write{Record: &wire.ArchiveRecord{Report: report, Partner: request.Partner}})
 	}
-	s.acceptWrites(caller, writes, request.IsUrgent, reply)
+	s.acceptWrites(caller, request.PartnerBootId, writes, request.IsUrgent, reply)
 }
 
 // acceptWrites commits the copies that caller has sent, and takes over their location and repair.
-func (s *Service) acceptWrites(caller wire.ID, writes []*archive.Write, isUrgent bool, reply replyFunc) {
+func (s *Service) acceptWrites(
+	caller wire.ID, partnerBootID uint64, writes []*archive.Write, isUrgent bool, reply replyFunc,
+) {
 	if isLeaving(s.layers.Overlay.Self()) {
 		reply(&wire.ArchiveResult{Refusal: unavailable})
 		return
@@ -72,22 +74,25 @@ func (s *Service) acceptWrites(caller wire.ID, writes []*archive.Write, isUrgent
 			result.Refusal = unavailable
 		default:
 			for _, write := range writes {
-				s.adoptRecord(caller, write)
+				s.adoptRecord(caller, partnerBootID, write)
 			}
 		}
 		reply(result)
 	})
 }
 
-func (s *Service) adoptRecord(caller wire.ID, write *archive.Write) {
+func (s *Service) adoptRecord(caller wire.ID, partnerBootID uint64, write *archive.Write) {
 	record, partner := write.Record, wire.ParseID(write.Record.Partner)
 	s.locations.AddRecord(archive.GetGroup(record), max(record.Info.GetToken(), record.Report.GetToken()))
+	s.repair.sharedBytes[partner] += write.AddedBytes
 	switch member, _ := s.layers.Overlay.GetMember(caller); {
 	case !s.isValidPartner(partner): // The caller may have known fewer servers than this one.
 		s.retryRepair(partner)
+	case s.mayHaveLostCopy(partner, partnerBootID): // The pass for its restart may have preceded this commit.
+		s.verifyPartner(partner, repairDelay)
 	// A draining caller may fail before the partner that it has named has the record. The new partner of a
-	// report lacks its earlier receipts. The pass for a partner's restart may have preceded this commit.
-	case isLeaving(member), record.Report != nil && write.HasChangedPartner, s.mayHaveLostCopy(partner):
+	// report lacks its earlier receipts.
+	case isLeaving(member), record.Report != nil && write.HasChangedPartner:
 		s.scheduleRepair(partner, transferTimeout)
 	}
 }

@@ -143,7 +143,7 @@ func (s *Service) finishCommit(result commitResult) {
 	w.usedBytes, w.freeBytes = w.usedBytes+int64(batch.byteCount), result.freeBytes
 	s.locations.AddIntervals(result.intervals)
 	if result.openErr == nil && !w.isOpen || result.isMigrated && !w.isMigrated {
-		s.scheduleRepair(allPartners, repairDelay) // The store may have missed any change.
+		s.beginCatchUp(len(result.intervals) > 0)
 	}
 	w.isOpen, w.isMigrated = result.openErr == nil, result.isMigrated
 	err := cmp.Or(result.openErr, result.writeErr)

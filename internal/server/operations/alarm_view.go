@@ -2,6 +2,7 @@ package operations
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// alarmCatchUpTimeout covers the batches in which a server without consoles receives alarms.
 	alarmCatchUpTimeout = 1500 * time.Millisecond
 	alarmPollInterval   = 100 * time.Millisecond
+	// alarmWriteDuration is the usual time until an alarm of another server is on the disk.
+	alarmWriteDuration = 600 * time.Millisecond
 )
 
 // alarmVersion names the latest press of an alarm.
@@ -77,4 +80,50 @@ func (s *Service) waitForAlarms(expected map[alarm.Key]uint64, deadline clock.Ti
 	default:
 		s.env.Scheduler.AfterFunc(alarmPollInterval, func() { s.waitForAlarms(expected, deadline, done) })
 	}
+}
+
+func (s *Service) checkAlarmCatchUp() error {
+	if !s.hasStoredAlarms && s.Alarms.StoreFault() == nil {
+		return errors.New("the open alarms of the other servers are not yet on this server's disk")
+	}
+	return nil
+}
+
+// catchUpAlarms polls one live peer in each site, until all their open alarms are on this server's disk.
+func (s *Service) catchUpAlarms() {
+	retry := func(delay time.Duration) { s.env.Scheduler.AfterFunc(delay, s.catchUpAlarms) }
+	if !s.Overlay.IsJoined() || s.Alarms.StoreFault() != nil {
+		retry(alarmPollInterval)
+		return
+	}
+	var peers []wire.ID
+	for _, site := range s.Overlay.Sites() {
+		for _, peer := range s.Overlay.ListSuccessorsWhere(s.Overlay.SelfID(), site, 1, s.canListAlarms) {
+			peers = append(peers, peer.ID)
+		}
+	}
+	openAlarmsMethod.callAll(s, peers, struct{}{}, func(results map[wire.ID][]alarmVersion) {
+		var missing []alarmVersion
+		for _, versions := range results {
+			missing = append(missing, slices.DeleteFunc(versions, s.isAlarmStored)...)
+		}
+		if len(results) < len(peers) {
+			retry(alarmPollInterval)
+		} else if s.hasStoredAlarms = len(missing) == 0; !s.hasStoredAlarms {
+			s.env.Scheduler.AfterFunc(alarmWriteDuration, func() {
+				if s.hasStoredAlarms = len(slices.DeleteFunc(missing, s.isAlarmStored)) == 0; !s.hasStoredAlarms {
+					s.catchUpAlarms()
+				}
+			})
+		}
+	})
+}
+
+func (s *Service) canListAlarms(server wire.ID) bool {
+	member, _ := s.Overlay.GetMember(server)
+	return server != s.Overlay.SelfID() && s.Overlay.IsAlive(server) && member.ProtocolVersion() >= wire.ProtocolVersion3
+}
+
+func (s *Service) isAlarmStored(version alarmVersion) bool {
+	return s.Alarms.GetStoredSequence(version.Key) >= version.Sequence
 }

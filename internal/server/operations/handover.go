@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -19,6 +20,8 @@ const (
 	settlePeriod = 750 * time.Millisecond
 	// probeDuration is how long a drain request waits for the failure detector.
 	probeDuration = 700 * time.Millisecond
+	// maxStopDelay is how long a stop waits for the copies that a restarted partner lacks. The handover follows.
+	maxStopDelay = 5 * time.Second
 )
 
 var errDrainCancelled = errors.New("a later request cancelled the drain")
@@ -32,6 +35,7 @@ type handover struct {
 	busyAt        clock.Time
 	finalArrival  uint64
 	hasBegunStop  bool
+	stopDeadline  clock.Time
 	isGatewayIdle func() bool
 	// drainWaiters share the probe that probeTimer ends.
 	drainWaiters []func(ServerStatus, error)
@@ -47,7 +51,7 @@ func (s *Service) initializeHandover() {
 // SetGatewayCheck makes every handover also wait until isIdle returns true.
 func (s *Service) SetGatewayCheck(isIdle func() bool) { s.isGatewayIdle = isIdle }
 
-// CheckReadiness returns nil if the server has joined, has recovered its replicas and is active.
+// CheckReadiness returns nil if the server has joined, has recovered its replicas and stores, and is active.
 // Only then is it safe to stop the next server of a rolling restart.
 func (s *Service) CheckReadiness() error {
 	switch self := s.Overlay.Self(); {
@@ -61,18 +65,28 @@ func (s *Service) CheckReadiness() error {
 		stats := s.Host.Stats()
 		return fmt.Errorf("not all replicas have caught up with a leader (%d replicas, %d recovering)", stats.ReplicaCount, stats.RecoveringCount)
 	default:
-		return s.checkContact()
+		return cmp.Or(s.checkContact(), s.checkAlarmCatchUp(), s.Recordings.CheckCatchUp())
 	}
 }
 
 // BeginStop hands over leadership and subscribers before a restart. The replicas stay.
 func (s *Service) BeginStop() {
 	if s.Overlay.Self().State == overlay.StateActive {
-		s.changeState(overlay.StateStopping)
+		s.stopDeadline = cmp.Or(s.stopDeadline, s.env.Scheduler.Now().Add(maxStopDelay))
+		s.stopAfterRepair()
 	} else if s.isLeaving() && !s.hasBegunStop && !s.isArchiveHandedOver(s.Archive.LastArrival()) {
 		s.restartHandover()
 	}
 	s.hasBegunStop = true
+}
+
+// stopAfterRepair keeps the server active, until stopDeadline, while it may have the only copy of a recording.
+func (s *Service) stopAfterRepair() {
+	if s.Recordings.ExpediteRepair() && s.env.Scheduler.Now() < s.stopDeadline {
+		s.handoverTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(handoverPollInterval))
+	} else {
+		s.changeState(overlay.StateStopping)
+	}
 }
 
 // BeginDrain hands over everything, and then announces that the server has left. It refuses if a
@@ -81,7 +95,7 @@ func (s *Service) BeginDrain() error {
 	if s.isLeaving() {
 		return nil
 	}
-	if s.Overlay.Self().State == overlay.StateStopping {
+	if s.hasBegunStop {
 		return errors.New("the server is stopping")
 	}
 	if err := s.Host.CheckRemoval(); err != nil {
@@ -121,10 +135,13 @@ func (s *Service) restartHandover() {
 func (s *Service) pollHandover() {
 	state := s.Overlay.Self().State
 	if state == overlay.StateActive {
+		if s.stopDeadline != 0 {
+			s.stopAfterRepair()
+		}
 		return
 	}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
-	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained()
+	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained() && s.Alarms.CountUncopied() == 0
 	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && isDrained
 	if !isEmpty {
 		s.busyAt = s.env.Scheduler.Now()

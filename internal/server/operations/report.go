@@ -75,6 +75,7 @@ func (s *Service) describeSelf() ServerStatus {
 	status.IsReachable, status.IsReady = true, s.CheckReadiness() == nil
 	status.IsDiskStalled, status.StoreFaults = replicaStats.IsDiskStalled, s.ListStoreFaults()
 	status.PendingRecordingBytes = s.Recordings.Stats().PendingRepairBytes
+	status.PendingAlarmCount = s.Alarms.CountUncopied()
 	status.ProtocolVersion = s.Endpoint.ProtocolVersion()
 	status.IsDrained = s.Overlay.Self().State == overlay.StateLeft && s.IsHandedOver()
 	status.ReplicaCount, status.LeaderCount = replicaStats.ReplicaCount, replicaStats.LeaderCount

@@ -45,6 +45,8 @@ type Service struct {
 	authorityCustody
 	certificateIssuer
 	ownRevocation
+	// hasStoredAlarms says that the open alarms of the peers at this server's start are on its disk.
+	hasStoredAlarms bool
 	// statusWaiters share the round of calls in progress. The HTTP API bounds their number.
 	statusWaiters []func(ClusterStatus)
 }
@@ -57,6 +59,7 @@ func New(env machine.Environment, layers Layers) *Service {
 	s.initializeQuality()
 	s.startRateSampling()
 	s.watchOwnRevocation()
+	s.catchUpAlarms()
 	reportMethod.register(s, s.buildReport)
 	serverStatusMethod.registerAsync(s, s.FetchServerStatus)
 	openAlarmsMethod.register(s, s.listOpenAlarmVersions)

@@ -59,8 +59,10 @@ type ServerStatus struct {
 	IsDrained    bool `json:"is_drained"`
 	ReplicaCount int  `json:"replica_count"`
 	LeaderCount  int  `json:"leader_count"`
-	// PendingRecordingBytes is the audio that this server must still copy to others, for a drain or a repair.
+	// PendingRecordingBytes is the audio here whose second copy is not confirmed, in a drain or after a loss.
 	PendingRecordingBytes int64 `json:"pending_recording_bytes"`
+	// PendingAlarmCount counts the alarms that a draining server must still have stored by an active one.
+	PendingAlarmCount int `json:"pending_alarm_count,omitempty"`
 	// HandoffRanges lists the ranges that this server leads and is moving now.
 	HandoffRanges        []wire.RangeID `json:"handoff_ranges,omitempty"`
 	SessionCount         int            `json:"session_count"`

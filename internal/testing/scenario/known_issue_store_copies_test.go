@@ -10,7 +10,6 @@ import (
 	"ringtalk/internal/media/recording"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
-	"ringtalk/internal/testing/workload"
 )
 
 func TestReportOnAnEarlierBurstIsKeptAfterRecordingIsTurnedOff(t *testing.T) {
@@ -27,13 +26,4 @@ func TestReportOnAnEarlierBurstIsKeptAfterRecordingIsTurnedOff(t *testing.T) {
 	knownissue.ExpectFailure(t, "stores-7", func(t knownissue.T) {
 		require.Equal(t, recording.OutcomeOffline, delivery.Outcome)
 	})
-}
-
-func TestWipedServerIsReadyOnlyWithItsRecordings(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
-	press := f.storeBurst(f.members[0])
-	wiped := f.listStorageServers(press)[0]
-	f.InjectServerFault(workload.ActionWipe, wiped).End()
-	f.requireWithin(time.Minute, func() bool { return wiped.IsRunning() && wiped.Node.IsReady() })
-	knownissue.ExpectFailure(t, "operator-4", func(t knownissue.T) { require.True(t, f.isInTwoSites(press)) })
 }

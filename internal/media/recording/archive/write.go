@@ -54,6 +54,8 @@ type Write struct {
 	Err error
 	// HasChangedPartner says that the stored version named another partner.
 	HasChangedPartner bool
+	// AddedBytes is the change of the audio that is shared with the record's partner.
+	AddedBytes int64
 }
 
 // Apply executes writes with one commit, and sets their outcomes. Audio is durable before the index
@@ -95,6 +97,9 @@ func (t *transaction) applyWrite(write *Write) error {
 	if err == nil && next != current {
 		t.changed[key] = next
 		write.HasChangedPartner = current != nil && getPartner(current) != getPartner(next)
+		if write.AddedBytes = int64(next.GetAudioSize()); !write.HasChangedPartner {
+			write.AddedBytes -= int64(current.GetAudioSize())
+		}
 	}
 	return err
 }

@@ -1,0 +1,165 @@
+package recording
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
+)
+
+const (
+	// The polls of a peer that is still copying slow down from minCatchUpInterval to maxCatchUpInterval.
+	minCatchUpInterval = 50 * time.Millisecond
+	maxCatchUpInterval = 2 * time.Second
+	maxCatchUpCalls    = 32
+	// A store without records first asks witnessCountPerSite servers of each site whether it has run before.
+	witnessCountPerSite = 3
+)
+
+// catchUp collects the evidence that a store which has just opened lacks nothing: each peer has compared the
+// records that name this server, and this server those that name the peer.
+type catchUp struct {
+	// unconfirmed has the peers whose evidence is outstanding. It is nil until the store is open and the server has joined.
+	unconfirmed map[wire.ID]bool
+	// wasEmpty says that the store opened without a record. includesAllPeers is false for a server that is new to the ring.
+	wasEmpty, includesAllPeers bool
+	timer                      *clock.Timer
+	pollCount                  int
+}
+
+// beginCatchUp runs when the store has opened. It may have missed any change.
+func (s *Service) beginCatchUp(hasRecords bool) {
+	for _, peer := range s.layers.Overlay.ListPeers() {
+		s.repair.markUnverified(peer)
+	}
+	s.scheduleRepair(allPartners, repairDelay)
+	if c := &s.catchUp; c.unconfirmed == nil && !c.timer.IsArmed() {
+		c.wasEmpty = !hasRecords
+		c.timer.ResetAfter(0)
+	}
+}
+
+// CheckCatchUp returns an error while this server may lack a copy that a live peer has, or the reverse.
+// A store that has failed does not catch up; its partners make other copies.
+func (s *Service) CheckCatchUp() error {
+	switch peers := s.listUnconfirmedPeers(); {
+	case s.writer.state == storeStateFailed:
+		return nil
+	case s.catchUp.unconfirmed == nil:
+		return errors.New("the store of recordings is opening")
+	case len(peers) > 0:
+		member, _ := s.layers.Overlay.GetMember(peers[0])
+		return fmt.Errorf("the recordings are still being compared with those of %d servers, such as %s",
+			len(peers), member.Name)
+	}
+	return nil
+}
+
+func (s *Service) listUnconfirmedPeers() []wire.ID {
+	return slices.DeleteFunc(wire.SortedIDs(s.catchUp.unconfirmed), func(peer wire.ID) bool {
+		return !s.layers.Overlay.IsAlive(peer)
+	})
+}
+
+func (s *Service) includeAllPeers() {
+	if c := &s.catchUp; !c.includesAllPeers {
+		c.includesAllPeers = true
+		for _, peer := range s.layers.Overlay.ListPeers() {
+			c.unconfirmed[peer] = true
+		}
+	}
+}
+
+// selectPeers spares a new ring a session between every two servers.
+func (s *Service) selectPeers() {
+	c, ring := &s.catchUp, s.layers.Overlay
+	c.unconfirmed = map[wire.ID]bool{}
+	isWitness := func(server wire.ID) bool { return server != ring.SelfID() && ring.IsAlive(server) }
+	for _, site := range ring.Sites() {
+		for _, witness := range ring.ListSuccessorsWhere(ring.SelfID(), site, witnessCountPerSite, isWitness) {
+			c.unconfirmed[witness.ID] = true
+		}
+	}
+	if !c.wasEmpty || len(c.unconfirmed) == 0 {
+		s.includeAllPeers()
+	}
+}
+
+func (s *Service) pollCatchUp() {
+	c := &s.catchUp
+	if !s.layers.Overlay.IsJoined() || !s.writer.isMigrated {
+		c.timer.ResetAfter(minCatchUpInterval)
+		return
+	}
+	if c.unconfirmed == nil {
+		s.selectPeers()
+		s.scheduleRepair(allPartners, 0)
+	}
+	for peer := range c.unconfirmed {
+		// A peer that is down compares when it returns. Only a store that was empty waits for that.
+		member, _ := s.layers.Overlay.GetMember(peer)
+		if !s.layers.Overlay.IsAlive(peer) && !c.wasEmpty || member.State == overlay.StateLeft {
+			delete(c.unconfirmed, peer)
+		}
+	}
+	rpc.VisitWithLimit(maxCatchUpCalls, s.listUnconfirmedPeers(), s.askPeer, func() {
+		if len(c.unconfirmed) > 0 {
+			c.timer.ResetAfter(s.env.ComputeBackoff(minCatchUpInterval, maxCatchUpInterval, c.pollCount/4))
+			c.pollCount++
+		}
+	})
+}
+
+func (s *Service) askPeer(peer wire.ID, finish func()) {
+	handleResult := func(result *wire.ArchiveResult) {
+		if result.KnowsEarlierRun {
+			s.includeAllPeers()
+		}
+		isVerified := s.repair.unverified[peer] == 0
+		if result.Refusal == storeFailed || result.Refusal == accepted && isVerified {
+			delete(s.catchUp.unconfirmed, peer)
+		} else if !isVerified {
+			s.scheduleRepair(peer, 0)
+		}
+		finish()
+	}
+	// An earlier release restores the copies too, but does not say when it has finished.
+	if member, _ := s.layers.Overlay.GetMember(peer); member.BootID != 0 && member.ProtocolVersion() < wire.ProtocolVersion3 {
+		handleResult(&wire.ArchiveResult{KnowsEarlierRun: true})
+		return
+	}
+	request := &wire.ArchiveCall_CatchUp{BootId: s.layers.Overlay.Self().BootID}
+	s.call(peer, &wire.ArchiveCall{Method: &wire.ArchiveCall_CatchUp_{CatchUp: request}}, handleResult)
+}
+
+func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp) *wire.ArchiveResult {
+	_, hasRestarted := s.repair.restartedAt[caller]
+	result := &wire.ArchiveResult{KnowsEarlierRun: hasRestarted}
+	switch {
+	case s.writer.state == storeStateFailed:
+		result.Refusal = storeFailed
+	case !s.writer.isMigrated || s.repair.members[caller].bootID != request.BootId:
+		result.Refusal = unavailable
+	case s.repair.unverified[caller] != 0:
+		result.Refusal = unavailable
+		s.scheduleRepair(caller, 0)
+	}
+	return result
+}
+
+// ExpediteRepair starts the passes for the available partners that may lack records, and reports whether there is any.
+func (s *Service) ExpediteRepair() (isPending bool) {
+	for _, partner := range wire.SortedIDs(s.repair.unverified) {
+		if _, isNamed := s.repair.sharedBytes[partner]; isNamed && s.isAvailable(partner) && s.writer.isOpen {
+			if isPending = true; !slices.Contains(s.repair.queue, partner) {
+				s.scheduleRepair(partner, 0)
+			}
+		}
+	}
+	return isPending
+}

@@ -1,0 +1,113 @@
+package scenario
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func (f *fixture) waitUntilReady(server *sim.Server) {
+	f.t.Helper()
+	f.requireWithin(time.Minute, func() bool { return server.IsRunning() && server.Node.IsReady() })
+}
+
+func (f *recordingFixture) countPendingBytes() uint64 {
+	return f.sumStats(func(stats recording.Stats) uint64 { return uint64(stats.PendingRepairBytes) })
+}
+
+func TestWipedServerIsReadyOnlyWithItsRecordings(t *testing.T) {
+	for _, serverCount := range []int{3, 24} {
+		t.Run(strconv.Itoa(serverCount), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: serverCount})
+			presses := f.storeBursts(3)
+			for _, wiped := range f.ListReplicas(f.group) {
+				f.InjectServerFault(workload.ActionWipe, wiped).End()
+				f.waitUntilReady(wiped)
+				require.True(t, f.isInTwoSites(presses...))
+			}
+		})
+	}
+}
+
+func TestServerIsNotReadyWhileItsPartnerCannotRestoreIt(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press := f.storeBurst(f.members[0])
+	wiped, partner := f.listStorageServers(press)[0], f.listStorageServers(press)[1]
+	partner.Recordings.SetStalled(true)
+	f.InjectServerFault(workload.ActionWipe, wiped).End()
+	wiped.Recordings.SetStalled(true)
+	f.RunFor(30 * time.Second)
+	require.False(t, f.isInTwoSites(press))
+	require.Positive(t, partner.Node.Recordings.Stats().PendingRepairBytes)
+	require.False(t, wiped.Node.IsReady())
+	partner.Recordings.SetStalled(false)
+	wiped.Recordings.SetStalled(false)
+	f.waitUntilReady(wiped)
+	require.True(t, f.isInTwoSites(press))
+	f.requireWithin(5*time.Second, func() bool { return f.countPendingBytes() == 0 })
+}
+
+func TestStopWaitsForTheCopiesThatAWipedPartnerLacks(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press := f.storeBurst(f.members[0])
+	wiped, partner := f.listStorageServers(press)[0], f.listStorageServers(press)[1]
+	f.InjectServerFault(workload.ActionWipe, wiped).End()
+	f.RunFor(300 * time.Millisecond)
+	partner.Call(partner.Node.Operations.BeginStop)
+	f.requireWithin(10*time.Second, partner.Node.Operations.IsHandedOver)
+	require.True(t, f.isInTwoSites(press))
+}
+
+func TestCopyThatIsCommittedAfterItsPartnerWasWipedIsPendingUntilRestored(t *testing.T) {
+	for index := range 3 {
+		t.Run(strconv.Itoa(index), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			f.RunFor(20 * time.Second)
+			talker, stalled := f.members[0], f.Servers[index]
+			stalled.Recordings.SetStalled(true)
+			press := f.talk(talker)
+			f.requireWithin(time.Second, func() bool { return len(f.listStorageServers(press)) > 0 })
+			f.InjectServerFault(workload.ActionWipe, f.listStorageServers(press)[0]).End()
+			f.RunFor(1500 * time.Millisecond)
+			stalled.Recordings.SetStalled(false)
+			f.requireEvent(talker, handset.EventBurstStored, press.Token, 10*time.Second)
+			require.True(t, f.isInTwoSites(press) || f.countPendingBytes() > 0)
+			f.requireWithin(3*time.Second, func() bool { return f.isInTwoSites(press) })
+		})
+	}
+}
+
+func TestWipedServerIsReadyOnlyWithTheOpenAlarmsOnItsDisk(t *testing.T) {
+	f := startCluster(t, 24)
+	raiseAtServer(f.Servers[0])
+	f.RunFor(2 * time.Second)
+	for _, wiped := range f.Servers {
+		f.InjectServerFault(workload.ActionWipe, wiped).End()
+		f.waitUntilReady(wiped)
+		require.Positive(t, wiped.Disk.GetVolume("alarms").Clone().ByteCount(), wiped.Name())
+	}
+}
+
+func TestDrainWaitsUntilAnotherServerHasStoredItsAlarms(t *testing.T) {
+	f := startCluster(t, 6)
+	draining, others := f.Servers[0], slices.Clone(f.Servers[1:])
+	for _, other := range others {
+		other.Disk.GetVolume("alarms").SetFull(true)
+	}
+	raiseAtServer(draining)
+	drain := f.DrainServer(draining)
+	f.RunFor(time.Minute)
+	require.False(t, drain.IsEnded())
+	others[2].Disk.GetVolume("alarms").SetFull(false)
+	f.requireWithin(10*time.Second, drain.IsEnded)
+	f.InjectServerFault(workload.ActionKill, others...).End()
+	f.requireOpenOnServers(5*time.Second, others, 1)
+}
