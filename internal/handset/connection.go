@@ -3,6 +3,7 @@ package handset
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,10 +43,12 @@ func (h *Handset) startConnectionMonitor() {
 		isRelay := slices.ContainsFunc(h.calls, func(candidate *call) bool {
 			return candidate.relayLink.session == session
 		})
-		// A revoked or expired certificate fails at every server. Other errors may concern only one.
-		isGeneral := errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrExpired)
+		isGeneral := h.isGeneralRejection(err)
 		// The text of err also names the server.
-		cause := cmp.Or(errors.Unwrap(err), err).Error()
+		cause := fmt.Sprint(h.Credentials().Serial, isGeneral, cmp.Or(errors.Unwrap(err), err))
+		if !isGeneral && IsCertificateRefusal(err) {
+			err = errors.New(err.Error())
+		}
 		if isRelay || h.connection.isConnected && !isGeneral || h.connection.rejection == cause {
 			return
 		}
@@ -54,6 +57,19 @@ func (h *Handset) startConnectionMonitor() {
 		h.connection.rejection, h.connection.rejectedAt = cause, h.env.Scheduler.Now()
 		h.reportConnection(Event{Type: EventDisconnected, Err: err})
 	})
+}
+
+// IsCertificateRefusal reports whether the Err of an EventDisconnected says that the handset's own certificate is
+// revoked or expired. Other errors may concern only one server.
+func IsCertificateRefusal(err error) bool {
+	return errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrExpired)
+}
+
+// isGeneralRejection reports whether every server will reject the handshake with err. That excludes a server
+// whose own certificate has expired, or whose clock is ahead.
+func (h *Handset) isGeneralRejection(err error) bool {
+	isExpired := errors.Is(err, identity.ErrExpired) && h.Credentials().CheckExpiry(h.env.WallClock()) != nil
+	return errors.Is(err, transport.ErrRejectedByPeer) && (isExpired || errors.Is(err, identity.ErrRevoked))
 }
 
 func (h *Handset) reportConnection(event Event) {

@@ -114,6 +114,9 @@ func (h *Handset) Stats() Stats {
 	return stats
 }
 
+// Credentials returns those of Config, or of the latest SetCredentials.
+func (h *Handset) Credentials() *identity.Credentials { return h.endpoint.Credentials() }
+
 // SetCredentials replaces the certificate with a renewed one of the same name. Calls continue.
 func (h *Handset) SetCredentials(credentials *identity.Credentials) {
 	h.endpoint.SetCredentials(credentials)

@@ -16,6 +16,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/gateway/sip/media"
+	"ringtalk/internal/handset"
 )
 
 const joinTimeout = 10 * time.Second
@@ -143,7 +144,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 // findPermanentRefusal returns an error if event means that the account may not hear the group.
 func findPermanentRefusal(event client.Event) error {
 	switch {
-	case event.Type == client.EventDisconnected && event.Err != nil:
+	case event.Type == client.EventDisconnected && handset.IsCertificateRefusal(event.Err):
 		return statusError{sip.StatusForbidden, event.Err}
 	case event.Type == client.EventJoinRefused && event.Reason == client.ReasonNotMember:
 		return statusError{sip.StatusForbidden, fmt.Errorf("not a member of group %q", event.Group)}

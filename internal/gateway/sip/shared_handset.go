@@ -205,6 +205,8 @@ func (s *sharedHandset) handleEvent(connection *handsetConnection, event client.
 	switch refusal := findPermanentRefusal(event); {
 	case event.Type == client.EventConnected, event.Type == client.EventDisconnected && refusal != nil:
 		connection.refusal = refusal
+	case event.Type == client.EventDisconnected && event.Err != nil:
+		s.logger.Warn("a server refused the handshake", "error", event.Err)
 	case event.Type == client.EventAlarmChanged:
 		s.logger.Info("alarm changed", "group", event.Alarm.Group, "state", event.Alarm.State,
 			"is_withdrawn", event.Alarm.IsWithdrawn)
