@@ -40,9 +40,9 @@ func (h *InlineHandset) ReleaseRequest(group string, request RequestID) {
 }
 
 // SetCredentials replaces the credentials with newer ones of the same handset, such as its user's
-// next delegation. Sessions and holds continue.
+// next delegation. Sessions and holds continue, and automatic renewal starts from them.
 func (h *Handset) SetCredentials(credentials *Credentials) {
-	h.runOnLoop(func() { h.inline.SetCredentials(credentials) })
+	h.runOnLoop(func() { h.replaceCredentials(credentials) })
 }
 
 // SendFrameCapturedAt is SendFrame for audio that was captured age ago.

@@ -14,11 +14,12 @@ type Handset struct {
 	loop      *loopShare
 	inline    *InlineHandset
 	callbacks *callbackQueue
-	// scanner, replayer, frameOutput and hasOverflowed belong to the loop's goroutine.
+	// scanner, replayer, frameOutput, hasOverflowed and cancelRenewal belong to the loop's goroutine.
 	scanner       *scanner
 	replayer      replayer
 	frameOutput   *frameOutput
 	hasOverflowed bool
+	cancelRenewal context.CancelFunc
 
 	closeOnce  sync.Once
 	closeCause error

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"ringtalk/internal/base/clock"
-	"ringtalk/internal/network/httpapi"
 )
 
 const (
@@ -53,34 +51,71 @@ func (c *RenewalConfig) validate() (err error) {
 	return err
 }
 
-// renewAutomatically renews the certificate whenever that is due, until the handset is closed or
-// the certificate can no longer be renewed. Sessions, subscriptions and a held floor continue.
+// renewAutomatically renews the certificate whenever that is due, until the handset is closed. Sessions,
+// subscriptions and a held floor continue.
 func (h *Handset) renewAutomatically(config Config) {
-	ctx := h.loop.lifetime
-	current, retryInterval := config.Credentials, time.Duration(0)
-	renew := func() (*Credentials, error) { return Renew(ctx, config.Renewal.EnrollmentConfig, current) }
-	usesHTTPS := len(config.Renewal.URLs) > 0
-	if !usesHTTPS {
-		answers := h.receiveRenewalAnswers()
-		renew = func() (*Credentials, error) { return h.renewInSession(ctx, current, answers) }
+	renew := func(ctx context.Context, current *Credentials) (*Credentials, error) {
+		return Renew(ctx, config.Renewal.EnrollmentConfig, current)
 	}
-	for h.waitUntilRenewalDue(current, retryInterval, usesHTTPS) {
-		renewed, err := renew()
+	if len(config.Renewal.URLs) == 0 {
+		answers := h.receiveRenewalAnswers()
+		renew = func(ctx context.Context, current *Credentials) (*Credentials, error) {
+			return h.renewInSession(ctx, current, answers)
+		}
+	}
+	for minDelay := time.Duration(0); ; {
+		ctx, current, err := h.watchCredentials()
+		if err != nil {
+			return
+		}
+		h.renewUntilReplaced(ctx, config, current, minDelay, renew)
+		// The delay bounds the renewals of a device whose wall clock is far ahead.
+		minDelay = min(current.ExpiresAt.Sub(current.IssuedAt)/20, renewalCheckInterval)
+	}
+}
+
+// watchCredentials returns the credentials in use, and a context that ends with SetCredentials or Close.
+func (h *Handset) watchCredentials() (ctx context.Context, current *Credentials, err error) {
+	err = h.callInline(func() error {
+		ctx, h.cancelRenewal = context.WithCancel(h.loop.lifetime)
+		current = (*Credentials)(h.inline.core.Credentials())
+		return nil
+	})
+	return ctx, current, err
+}
+
+// renewUntilReplaced also repeats a refused renewal, because a proxy may have refused it, and access can be extended.
+func (h *Handset) renewUntilReplaced(
+	ctx context.Context, config Config, current *Credentials, delay time.Duration,
+	renew func(context.Context, *Credentials) (*Credentials, error),
+) {
+	for h.waitUntilRenewalDue(ctx, current, delay, len(config.Renewal.URLs) > 0) {
+		renewed, err := renew(ctx, current)
+		if ctx.Err() != nil {
+			return
+		}
 		if err == nil {
 			err = config.Renewal.Save(renewed)
 		}
 		if err == nil {
-			// The delay bounds the renewals of a device whose wall clock is far ahead.
-			current, retryInterval = renewed, min(renewed.ExpiresAt.Sub(renewed.IssuedAt)/20, renewalCheckInterval)
-			h.SetCredentials(renewed)
+			h.runOnLoop(func() {
+				if ctx.Err() == nil {
+					h.replaceCredentials(renewed)
+				}
+			})
 			config.Logger.Info("certificate renewed", "expires_at", renewed.ExpiresAt)
-			continue
-		}
-		config.Logger.Warn("certificate renewal failed", "expires_at", current.ExpiresAt, "error", err)
-		if httpapi.GetStatus(err) == http.StatusForbidden {
 			return
 		}
-		retryInterval = min(2*retryInterval+time.Second, maxRenewalRetryInterval)
+		config.Logger.Warn("certificate renewal failed", "expires_at", current.ExpiresAt, "error", err)
+		delay = min(2*delay+time.Second, maxRenewalRetryInterval)
+	}
+}
+
+// replaceCredentials belongs to the loop's goroutine.
+func (h *Handset) replaceCredentials(credentials *Credentials) {
+	h.inline.SetCredentials(credentials)
+	if h.cancelRenewal != nil {
+		h.cancelRenewal()
 	}
 }
 
@@ -127,13 +162,15 @@ func (h *Handset) renewInSession(
 	return nil, failure
 }
 
-// waitUntilRenewalDue waits at least minDelay. It returns false if the handset is closed.
-func (h *Handset) waitUntilRenewalDue(current *Credentials, minDelay time.Duration, followsRole bool) bool {
+// waitUntilRenewalDue waits at least minDelay. It returns false if ctx ends.
+func (h *Handset) waitUntilRenewalDue(
+	ctx context.Context, current *Credentials, minDelay time.Duration, followsRole bool,
+) bool {
 	lifetime := max(current.ExpiresAt.Sub(current.IssuedAt), time.Second)
 	// The random part spreads the renewals of handsets that enrolled together.
 	dueAt := current.IssuedAt.Add(lifetime/2 + rand.N(lifetime/6))
 	checkInterval := min(renewalCheckInterval, lifetime/20)
-	for delay := minDelay; clock.Sleep(h.loop.lifetime, delay); delay = checkInterval {
+	for delay := minDelay; clock.Sleep(ctx, delay); delay = checkInterval {
 		if time.Now().After(dueAt) || followsRole && h.hasOtherRole(current) {
 			return true
 		}

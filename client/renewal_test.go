@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,4 +68,28 @@ func TestDamagedAlarmFileIsReported(t *testing.T) {
 		require.ErrorContains(t, sender.waitForEvent(t, client.EventAlarmStoreFailed).Err, "damaged")
 		sender.Close()
 	}
+}
+
+func TestRenewalContinuesAfterRefusalByProxy(t *testing.T) {
+	options := serverconfig.Options{CertificateLifetime: 2 * time.Second}
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1, Options: options})
+	outcome, err := cluster.Servers()[0].Admin.ChangeHandset(t.Context(), directory.HandsetChange{Name: "bo", IssueCode: true})
+	require.NoError(t, err)
+	credentials, err := client.Enroll(t.Context(), client.EnrollmentConfig{URLs: cluster.ListURLs()}, outcome.EnrollmentCode)
+	require.NoError(t, err)
+	var requestCount atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		http.Error(writer, "denied by policy", http.StatusForbidden)
+	}))
+	defer proxy.Close()
+	handset, err := client.Connect(client.Config{
+		Credentials: credentials, Servers: cluster.ListAddressStrings(), AlarmStore: &client.MemoryAlarmStore{},
+		Renewal: &client.RenewalConfig{
+			EnrollmentConfig: client.EnrollmentConfig{URLs: []string{proxy.URL}}, Save: func(*client.Credentials) error { return nil },
+		},
+	})
+	require.NoError(t, err)
+	defer handset.Close()
+	require.Eventually(t, func() bool { return requestCount.Load() > 2 }, eventTimeout, 10*time.Millisecond)
 }

@@ -107,7 +107,7 @@ func (c *call) createBridge() (err error) {
 func (c *call) joinGroup() (*groupListener, error) {
 	joined := make(chan struct{})
 	signalJoined := sync.OnceFunc(func() { close(joined) })
-	listener := &groupListener{group: c.group, cancel: c.end, onFrame: c.bridge.handleFrame}
+	listener := &groupListener{group: c.group, cancel: c.end, onFrame: c.bridge.handleFrame, isEmergency: c.isEmergency}
 	listener.onEvent = func(event client.Event) {
 		if event.Type == client.EventJoined {
 			signalJoined()

@@ -2,12 +2,16 @@ package sip
 
 import (
 	"testing"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/localcluster"
+	"ringtalk/internal/server/serverconfig"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -35,4 +39,40 @@ func (c *caller) waitForAudioPackets(packetCount int) {
 	for range packetCount {
 		receiveValue(c.t, c.audio.datagrams)
 	}
+}
+
+func TestKeptHandsetIsRenewedAfterNewEnrollment(t *testing.T) {
+	t.Parallel()
+	options := serverconfig.Options{CertificateLifetime: 10 * time.Second}
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1, Options: options})
+	enroll := func() *client.Credentials {
+		change := directory.HandsetChange{Name: testUser, IssueCode: true}
+		outcome, err := cluster.Servers()[0].Admin.ChangeHandset(t.Context(), change)
+		require.NoError(t, err)
+		credentials, err := client.Enroll(t.Context(), client.EnrollmentConfig{URLs: cluster.ListURLs()}, outcome.EnrollmentCode)
+		require.NoError(t, err)
+		return credentials
+	}
+	gateway, _ := startGateway(t, enroll(), cluster.ListAddressStrings())
+	connectCaller(t, gateway, "*9").sendRequest(sip.BYE, "") // The open alarm keeps the handset.
+
+	path, enrolled := gateway.handsets[testUser].credentialsFile, enroll()
+	require.NoError(t, enrolled.Save(path))
+	require.Eventually(t, func() bool {
+		current, err := client.LoadCredentials(path)
+		return err == nil && current.PublicKey == enrolled.PublicKey && current.ExpiresAt.After(enrolled.ExpiresAt)
+	}, testTimeout, 50*time.Millisecond)
+}
+
+func TestEarlierRefusalRejectsNoEmergencyCall(t *testing.T) {
+	network := startNetwork(t)
+	emergency := connectCaller(t, network.gateway, "*9")
+	change := directory.HandsetChange{Mode: directory.ModeRevoke, Name: testUser}
+	_, err := network.cluster.Servers()[0].Admin.ChangeHandset(t.Context(), change)
+	require.NoError(t, err)
+	emergency.answerBye()
+	for _, server := range network.cluster.Servers() {
+		server.Kill()
+	}
+	connectCaller(t, network.gateway, "*9")
 }

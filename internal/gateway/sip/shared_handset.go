@@ -24,6 +24,8 @@ type groupListener struct {
 	onFrame func(client.Frame)
 	// cancel asks the listener's owner to call detachListener.
 	cancel context.CancelCauseFunc
+	// isEmergency means that an earlier refusal of the certificate, which may be outdated, does not apply.
+	isEmergency bool
 
 	connection *handsetConnection
 	detached   chan struct{}
@@ -72,7 +74,7 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 	if err := s.connectHandset(); err != nil {
 		return nil, err
 	}
-	if s.connection.refusal != nil {
+	if s.connection.refusal != nil && !listener.isEmergency {
 		return nil, s.connection.refusal
 	}
 	listener.connection, listener.detached = s.connection, make(chan struct{})
