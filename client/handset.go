@@ -53,7 +53,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 	config.OnEvent, config.OnFrame = h.scanner.handleEvent, h.scanner.handleFrame
 	var savers stateSavers
 	if config.Credentials != nil {
-		savers = loadStates(config) // A store may block, which the loop must not.
+		savers = share.loop.loadStates(config) // A store may block, which the loop must not.
 	}
 	err := share.Call(func() (err error) {
 		h.inline, err = share.loop.addHandset(config, eventloop.PortConfig{}, func(Config) stateSavers { return savers })
@@ -170,14 +170,13 @@ func (h *Handset) Close() { h.closeWithCause(nil) }
 func (h *Handset) closeWithCause(cause error) {
 	h.closeOnce.Do(func() {
 		departed := make(chan struct{})
-		h.runOnLoop(func() { h.inline.Close(func() { close(departed) }) })
+		h.runOnLoop(func() { h.inline.core.Close(func() { close(departed) }) })
 		select {
 		case <-departed:
 		case <-h.loop.lifetime.Done():
 		}
 		h.closeCause = errors.Join(cause, h.loop.Close(h.inline))
-		h.inline.alarmSaver.close()
-		h.inline.burstSaver.close()
+		h.inline.closeSavers()
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 // with Handset must be called from Invoke or from the handset's callbacks and timers.
 type InlineHandset struct {
 	core      *handset.Handset
+	loop      *Loop
 	port      *eventloop.Port
 	scheduler *clock.Scheduler
 	stateSavers
@@ -85,17 +86,31 @@ func (h *InlineHandset) Profile() Profile { return convertProfile(h.core.Profile
 // Stats is like Handset.Stats.
 func (h *InlineHandset) Stats() Stats { return Stats(h.core.Stats()) }
 
-// Close ends all presses, hands over any relay children and leaves all groups. It then calls done,
-// which is usually Abort.
-func (h *InlineHandset) Close(done func()) { h.core.Close(done) }
-
-// Abort removes the handset from its loop without notice to anyone. It waits for Config.BurstStore.
-func (h *InlineHandset) Abort() {
-	h.leaveLoop()
-	h.burstSaver.close()
+// Close ends all presses, hands over any relay children and leaves all groups. After the last write
+// to each store it calls done, which is usually Abort.
+func (h *InlineHandset) Close(done func()) {
+	h.core.Close(func() {
+		h.loop.stateWriters.Go(func() {
+			h.alarmSaver.flush()
+			h.burstSaver.flush()
+			_ = h.port.Post(done) // It fails only after Loop.Close.
+		})
+	})
 }
 
-// leaveLoop is Abort without the wait.
+// Abort removes the handset from its loop without notice to anyone. Writes to its stores continue, and Loop.Close
+// and a further start of the same handset on that loop wait for them.
+func (h *InlineHandset) Abort() {
+	h.leaveLoop()
+	id := h.core.Credentials().ID
+	h.loop.abortedSavers.Store(id, h.stateSavers)
+	h.loop.stateWriters.Go(func() {
+		h.closeSavers()
+		h.loop.abortedSavers.CompareAndDelete(id, h.stateSavers)
+	})
+}
+
+// leaveLoop stops the handset. The caller must then wait for its savers.
 func (h *InlineHandset) leaveLoop() {
 	h.port.Close()
 	if h.fallback != nil {

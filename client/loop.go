@@ -39,6 +39,8 @@ type Loop struct {
 	runErr   error
 	// stateWriters counts the goroutines that write to the stores of the handsets.
 	stateWriters sync.WaitGroup
+	// abortedSavers has, by handset ID, the stateSavers that still write after InlineHandset.Abort.
+	abortedSavers sync.Map
 }
 
 // StartLoop starts a loop without handsets.
@@ -87,9 +89,9 @@ func (l *Loop) NewTimer(callback func()) *Timer {
 	return &Timer{l.events.Scheduler().NewTimer(callback)}
 }
 
-// AddHandset starts a handset. Call it on the loop's goroutine.
+// AddHandset starts a handset. Call it on the loop's goroutine, where it calls Load of the handset's stores.
 func (l *Loop) AddHandset(config Config, link Link) (*InlineHandset, error) {
-	return l.addHandset(config, eventloop.PortConfig{Address: link.Address}, loadStates)
+	return l.addHandset(config, eventloop.PortConfig{Address: link.Address}, l.loadStates)
 }
 
 // addHandset calls load for the result of loadStates, if config is valid.
@@ -120,7 +122,7 @@ func (l *Loop) addHandset(
 	if savers.burstSaver.store != nil {
 		coreConfig.SaveBursts = savers.burstSaver.scheduleSave
 	}
-	inline := &InlineHandset{port: port, scheduler: port.Environment().Scheduler, stateSavers: savers}
+	inline := &InlineHandset{loop: l, port: port, scheduler: port.Environment().Scheduler, stateSavers: savers}
 	env, attach := port.Environment(), func(core *handset.Handset) { port.Attach(core) }
 	if !config.DisableFallback {
 		inline.fallback, env = newFallback(l.lifetime, config, port)

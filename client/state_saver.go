@@ -41,8 +41,17 @@ type stateSavers struct {
 	alarmSaver, burstSaver *stateSaver
 }
 
+// closeSavers returns after the last attempt to write. The handset must have left its loop.
+func (s stateSavers) closeSavers() {
+	s.alarmSaver.close()
+	s.burstSaver.close()
+}
+
 // loadStates reads the stores of config, which may block. config.Credentials must not be nil.
-func loadStates(config Config) stateSavers {
+func (l *Loop) loadStates(config Config) stateSavers {
+	if earlier, isFound := l.abortedSavers.Load(config.Credentials.ID); isFound {
+		earlier.(stateSavers).closeSavers()
+	}
 	if config.AlarmStore == nil {
 		config.AlarmStore = getDefaultAlarmFile(config.Credentials)
 	}
@@ -114,7 +123,6 @@ func (s *stateSaver) flush() (failed *[]byte) {
 	return s.unsaved
 }
 
-// close returns after the last attempt to write. The handset must have left its loop.
 func (s *stateSaver) close() {
 	s.stop()
 	s.writers.Wait()

@@ -109,3 +109,81 @@ func TestStoresAreNotCalledOnSharedLoop(t *testing.T) {
 	talker.Close()
 	assert.True(t, store.hasState())
 }
+
+func TestInlineHandsetWaitsForItsStoreOutsideTheLoop(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
+	require.NoError(t, cluster.PutGroup(t.Context(), testGroup, "talker"))
+	credentials, err := cluster.IssueHandset("talker", identity.RoleCrew)
+	require.NoError(t, err)
+	loop, err := client.StartLoop(client.LoopConfig{})
+	require.NoError(t, err)
+	defer loop.Close()
+	var isSlow atomic.Bool
+	store := &hookedStore{onAccess: func() error {
+		if isSlow.Load() {
+			time.Sleep(2 * time.Second) // This exceeds the timeout of Close.
+			done := make(chan struct{})
+			assert.NoError(t, loop.Post(func() { close(done) }))
+			select {
+			case <-done:
+			case <-time.After(eventTimeout / 3):
+				t.Error("the loop is blocked during a call of the store")
+			}
+		}
+		return nil
+	}}
+	events := &testHandset{events: make(chan client.Event, 1000)}
+	var talker *client.InlineHandset
+	require.NoError(t, loop.Call(func() (err error) {
+		talker, err = loop.AddHandset(client.Config{
+			Credentials: credentials, Servers: cluster.ListAddressStrings(), AlarmStore: &client.MemoryAlarmStore{},
+			BurstStore: store, OnEvent: func(event client.Event) { events.events <- event },
+		}, client.Link{})
+		return err
+	}))
+	invoke := func(operation func()) { require.NoError(t, loop.Post(func() { talker.Invoke(operation) })) }
+	invoke(func() { assert.NoError(t, talker.Join(testGroup)) })
+	events.waitForEvent(t, client.EventJoined)
+	invoke(func() { _, _ = talker.Press(testGroup, client.PriorityNormal) })
+	events.waitForEvent(t, client.EventGranted)
+	cluster.Servers()[0].Kill()
+	isSlow.Store(true)
+	hasState := make(chan bool, 1)
+	invoke(func() {
+		assert.NoError(t, talker.SendFrame(testGroup, []byte("speech")))
+		talker.Close(func() {
+			talker.Abort()
+			hasState <- store.hasState()
+		})
+	})
+	require.True(t, receiveValue(t, hasState))
+}
+
+func TestRestartAfterAbortLoadsTheLastWrite(t *testing.T) {
+	loop, err := client.StartLoop(client.LoopConfig{})
+	require.NoError(t, err)
+	defer loop.Close()
+	config := createOfflineConfig(t)
+	config.AlarmStore = &slowStore{}
+	require.NoError(t, loop.Call(func() error {
+		first, err := loop.AddHandset(config, client.Link{})
+		if err != nil {
+			return err
+		}
+		first.Invoke(func() { _, err = first.RaiseAlarm(testGroup) })
+		assert.NoError(t, err)
+		first.Abort()
+		second, err := loop.AddHandset(config, client.Link{})
+		if err == nil {
+			assert.Len(t, second.OwnAlarms(), 1)
+		}
+		return err
+	}))
+}
+
+type slowStore struct{ client.MemoryAlarmStore }
+
+func (s *slowStore) Save(state []byte) error {
+	time.Sleep(100 * time.Millisecond)
+	return s.MemoryAlarmStore.Save(state)
+}

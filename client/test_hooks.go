@@ -12,7 +12,7 @@ func TestHooks() testhook.Hooks[Loop, Config, InlineHandset] {
 
 func (l *Loop) addImpairedHandset(config Config, port eventloop.PortConfig) (*InlineHandset, testhook.Parts, error) {
 	config.DisableFallback = true // A tunnel would bypass the port's impairment.
-	inline, err := l.addHandset(config, port, loadStates)
+	inline, err := l.addHandset(config, port, l.loadStates)
 	if err != nil {
 		return nil, testhook.Parts{}, err
 	}
