@@ -1689,8 +1689,11 @@ type DirectoryCommand struct {
 	// Servers that know only minor version 0 apply the command too, and ignore the fields that they lack.
 	MinorVersion uint32 `protobuf:"varint,7,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
 	// Applied before the changes, to the records that lost them in a restore or a forced recovery.
-	KnownRevocations []*Revocation     `protobuf:"bytes,8,rep,name=known_revocations,json=knownRevocations,proto3" json:"known_revocations,omitempty"`
-	DefaultRetention *DefaultRetention `protobuf:"bytes,9,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"` // As the proposer knows it.
+	KnownRevocations []*Revocation      `protobuf:"bytes,8,rep,name=known_revocations,json=knownRevocations,proto3" json:"known_revocations,omitempty"`
+	DefaultRetention *DefaultRetention  `protobuf:"bytes,9,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"` // As the proposer knows it.
+	Base             *DirectoryRevision `protobuf:"bytes,10,opt,name=base,proto3" json:"base,omitempty"`                                                // If present, a conflicting write of another request since then refuses the command.
+	RequestId        uint64             `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                   // If not 0, the command is recorded as a DirectoryWrite.
+	DeletedHandsets  []string           `protobuf:"bytes,12,rep,name=deleted_handsets,json=deletedHandsets,proto3" json:"deleted_handsets,omitempty"`   // Conflict with their addition to a group.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1788,6 +1791,87 @@ func (x *DirectoryCommand) GetDefaultRetention() *DefaultRetention {
 	return nil
 }
 
+func (x *DirectoryCommand) GetBase() *DirectoryRevision {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *DirectoryCommand) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DirectoryCommand) GetDeletedHandsets() []string {
+	if x != nil {
+		return x.DeletedHandsets
+	}
+	return nil
+}
+
+type DirectoryWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	RequestId     uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Keys          []uint64               `protobuf:"fixed64,3,rep,packed,name=keys,proto3" json:"keys,omitempty"` // Hashes of the handsets, members and parts of groups that were written.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryWrite) Reset() {
+	*x = DirectoryWrite{}
+	mi := &file_directory_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryWrite) ProtoMessage() {}
+
+func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryWrite.ProtoReflect.Descriptor instead.
+func (*DirectoryWrite) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DirectoryWrite) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DirectoryWrite) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DirectoryWrite) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type ChangeFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // In DirectoryCommand.changes.
@@ -1800,7 +1884,7 @@ type ChangeFailure struct {
 
 func (x *ChangeFailure) Reset() {
 	*x = ChangeFailure{}
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1896,7 @@ func (x *ChangeFailure) String() string {
 func (*ChangeFailure) ProtoMessage() {}
 
 func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1909,7 @@ func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFailure.ProtoReflect.Descriptor instead.
 func (*ChangeFailure) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{18}
+	return file_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeFailure) GetIndex() uint32 {
@@ -1868,7 +1952,7 @@ type CertificateApproval struct {
 
 func (x *CertificateApproval) Reset() {
 	*x = CertificateApproval{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1964,7 @@ func (x *CertificateApproval) String() string {
 func (*CertificateApproval) ProtoMessage() {}
 
 func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1977,7 @@ func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateApproval.ProtoReflect.Descriptor instead.
 func (*CertificateApproval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CertificateApproval) GetHandset() string {
@@ -1922,15 +2006,16 @@ type DirectoryResult struct {
 	OperationId   uint64                 `protobuf:"fixed64,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Failures      []*ChangeFailure       `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
 	Approval      *CertificateApproval   `protobuf:"bytes,3,opt,name=approval,proto3" json:"approval,omitempty"`
-	Revocations   []*Revocation          `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`      // Those that the command added to the outbox.
-	TimeMs        int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // Of the command.
+	Revocations   []*Revocation          `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`                        // Those that the command added to the outbox.
+	TimeMs        int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                   // Of the command.
+	IsSuperseded  bool                   `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"` // Nothing was applied, because of a write since the command's base.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryResult) Reset() {
 	*x = DirectoryResult{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2027,7 @@ func (x *DirectoryResult) String() string {
 func (*DirectoryResult) ProtoMessage() {}
 
 func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2040,7 @@ func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResult.ProtoReflect.Descriptor instead.
 func (*DirectoryResult) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DirectoryResult) GetOperationId() uint64 {
@@ -1993,6 +2078,13 @@ func (x *DirectoryResult) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *DirectoryResult) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
 type AuditRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -2008,7 +2100,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2112,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2125,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditRecord) GetTimeMs() int64 {
@@ -2096,7 +2188,7 @@ type MemberChanges struct {
 
 func (x *MemberChanges) Reset() {
 	*x = MemberChanges{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2200,7 @@ func (x *MemberChanges) String() string {
 func (*MemberChanges) ProtoMessage() {}
 
 func (x *MemberChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2213,7 @@ func (x *MemberChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChanges.ProtoReflect.Descriptor instead.
 func (*MemberChanges) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberChanges) GetAdded() []*MemberRecord {
@@ -2162,7 +2254,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2266,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2279,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryQuery) GetQuery() isDirectoryQuery_Query {
@@ -2297,6 +2389,7 @@ type DirectoryAnswer struct {
 	Handsets        []*HandsetRecord       `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
 	Generation      uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // Of the range.
 	Revocations     []*Revocation          `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Version         uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"` // Of the range.
 	RecordingAccess *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search          *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -2305,7 +2398,7 @@ type DirectoryAnswer struct {
 
 func (x *DirectoryAnswer) Reset() {
 	*x = DirectoryAnswer{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2410,7 @@ func (x *DirectoryAnswer) String() string {
 func (*DirectoryAnswer) ProtoMessage() {}
 
 func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2423,7 @@ func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAnswer.ProtoReflect.Descriptor instead.
 func (*DirectoryAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
@@ -2361,6 +2454,13 @@ func (x *DirectoryAnswer) GetRevocations() []*Revocation {
 	return nil
 }
 
+func (x *DirectoryAnswer) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 func (x *DirectoryAnswer) GetRecordingAccess() *RecordingAccessAnswer {
 	if x != nil {
 		return x.RecordingAccess
@@ -2386,7 +2486,7 @@ type RecordingAccessQuery struct {
 
 func (x *RecordingAccessQuery) Reset() {
 	*x = RecordingAccessQuery{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2498,7 @@ func (x *RecordingAccessQuery) String() string {
 func (*RecordingAccessQuery) ProtoMessage() {}
 
 func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2511,7 @@ func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
 func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecordingAccessQuery) GetGroup() []byte {
@@ -2452,7 +2552,7 @@ type RecordingAccessAnswer struct {
 
 func (x *RecordingAccessAnswer) Reset() {
 	*x = RecordingAccessAnswer{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2564,7 @@ func (x *RecordingAccessAnswer) String() string {
 func (*RecordingAccessAnswer) ProtoMessage() {}
 
 func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2577,7 @@ func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
 func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
@@ -2537,27 +2637,29 @@ func (x *RecordingAccessAnswer) GetStandingRetentionS() int64 {
 }
 
 type DirectorySnapshot struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion      uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Version            uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Groups             []*GroupRecord         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Handsets           []*HandsetRecord       `protobuf:"bytes,4,rep,name=handsets,proto3" json:"handsets,omitempty"`
-	Revocations        []*Revocation          `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	RevocationsVersion uint64                 `protobuf:"varint,6,opt,name=revocations_version,json=revocationsVersion,proto3" json:"revocations_version,omitempty"`
-	Outbox             []*DirectoryChange     `protobuf:"bytes,7,rep,name=outbox,proto3" json:"outbox,omitempty"`
-	Audit              []*AuditRecord         `protobuf:"bytes,8,rep,name=audit,proto3" json:"audit,omitempty"` // Only the latest, which may not be archived yet.
-	Results            []*DirectoryResult     `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
-	MinorVersion       uint32                 `protobuf:"varint,10,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
-	IsUpgraded         bool                   `protobuf:"varint,11,opt,name=is_upgraded,json=isUpgraded,proto3" json:"is_upgraded,omitempty"` // A command of minor version 2 has been applied.
-	DeletedGroups      []*GroupRecord         `protobuf:"bytes,12,rep,name=deleted_groups,json=deletedGroups,proto3" json:"deleted_groups,omitempty"`
-	ClosedIncidents    []*GroupRecord         `protobuf:"bytes,25,rep,name=closed_incidents,json=closedIncidents,proto3" json:"closed_incidents,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion         uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Version               uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Groups                []*GroupRecord         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Handsets              []*HandsetRecord       `protobuf:"bytes,4,rep,name=handsets,proto3" json:"handsets,omitempty"`
+	Revocations           []*Revocation          `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	RevocationsVersion    uint64                 `protobuf:"varint,6,opt,name=revocations_version,json=revocationsVersion,proto3" json:"revocations_version,omitempty"`
+	Outbox                []*DirectoryChange     `protobuf:"bytes,7,rep,name=outbox,proto3" json:"outbox,omitempty"`
+	Audit                 []*AuditRecord         `protobuf:"bytes,8,rep,name=audit,proto3" json:"audit,omitempty"` // Only the latest, which may not be archived yet.
+	Results               []*DirectoryResult     `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
+	MinorVersion          uint32                 `protobuf:"varint,10,opt,name=minor_version,json=minorVersion,proto3" json:"minor_version,omitempty"`
+	IsUpgraded            bool                   `protobuf:"varint,11,opt,name=is_upgraded,json=isUpgraded,proto3" json:"is_upgraded,omitempty"` // A command of minor version 2 has been applied.
+	DeletedGroups         []*GroupRecord         `protobuf:"bytes,12,rep,name=deleted_groups,json=deletedGroups,proto3" json:"deleted_groups,omitempty"`
+	Writes                []*DirectoryWrite      `protobuf:"bytes,13,rep,name=writes,proto3" json:"writes,omitempty"`                                                               // Oldest first.
+	DiscardedWriteVersion uint64                 `protobuf:"varint,14,opt,name=discarded_write_version,json=discardedWriteVersion,proto3" json:"discarded_write_version,omitempty"` // Of the latest write that is not in writes.
+	ClosedIncidents       []*GroupRecord         `protobuf:"bytes,25,rep,name=closed_incidents,json=closedIncidents,proto3" json:"closed_incidents,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2671,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2684,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -2669,6 +2771,20 @@ func (x *DirectorySnapshot) GetDeletedGroups() []*GroupRecord {
 	return nil
 }
 
+func (x *DirectorySnapshot) GetWrites() []*DirectoryWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *DirectorySnapshot) GetDiscardedWriteVersion() uint64 {
+	if x != nil {
+		return x.DiscardedWriteVersion
+	}
+	return 0
+}
+
 func (x *DirectorySnapshot) GetClosedIncidents() []*GroupRecord {
 	if x != nil {
 		return x.ClosedIncidents
@@ -2687,7 +2803,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2815,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2828,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -2741,7 +2857,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2869,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2882,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -2802,7 +2918,7 @@ type QualityReport struct {
 
 func (x *QualityReport) Reset() {
 	*x = QualityReport{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2930,7 @@ func (x *QualityReport) String() string {
 func (*QualityReport) ProtoMessage() {}
 
 func (x *QualityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2943,7 @@ func (x *QualityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
 func (*QualityReport) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *QualityReport) GetSite() string {
@@ -2863,7 +2979,7 @@ type QualityInterval struct {
 
 func (x *QualityInterval) Reset() {
 	*x = QualityInterval{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2991,7 @@ func (x *QualityInterval) String() string {
 func (*QualityInterval) ProtoMessage() {}
 
 func (x *QualityInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +3004,7 @@ func (x *QualityInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
 func (*QualityInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{31}
+	return file_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QualityInterval) GetId() uint64 {
@@ -2924,7 +3040,7 @@ type ForwardedInterval struct {
 
 func (x *ForwardedInterval) Reset() {
 	*x = ForwardedInterval{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3052,7 @@ func (x *ForwardedInterval) String() string {
 func (*ForwardedInterval) ProtoMessage() {}
 
 func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3065,7 @@ func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
 func (*ForwardedInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{32}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ForwardedInterval) GetHandset() []byte {
@@ -2983,7 +3099,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3111,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3124,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{33}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -3036,7 +3152,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3164,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3177,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{34}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -3098,7 +3214,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3226,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3239,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{35}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -3168,7 +3284,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3296,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3309,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{36}
+	return file_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -3241,7 +3357,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3369,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3382,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{37}
+	return file_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -3293,7 +3409,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3421,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3434,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{38}
+	return file_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -3346,7 +3462,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3474,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3487,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{39}
+	return file_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -3405,7 +3521,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3533,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3575,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3587,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[42]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3600,7 @@ func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Groups.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Groups) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23, 0}
+	return file_directory_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *DirectoryQuery_Groups) GetNames() []string {
@@ -3526,7 +3642,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3654,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3667,7 @@ func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Handsets.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Handsets) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23, 1}
+	return file_directory_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *DirectoryQuery_Handsets) GetNames() []string {
@@ -3750,7 +3866,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa6\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa1\x04\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -3760,7 +3876,17 @@ const file_directory_proto_rawDesc = "" +
 	"\breceipts\x18\x06 \x03(\v2\x17.ringtalk.OutboxReceiptR\breceipts\x12#\n" +
 	"\rminor_version\x18\a \x01(\rR\fminorVersion\x12A\n" +
 	"\x11known_revocations\x18\b \x03(\v2\x14.ringtalk.RevocationR\x10knownRevocations\x12G\n" +
-	"\x11default_retention\x18\t \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\"k\n" +
+	"\x11default_retention\x18\t \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\x12/\n" +
+	"\x04base\x18\n" +
+	" \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04base\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\v \x01(\x06R\trequestId\x12)\n" +
+	"\x10deleted_handsets\x18\f \x03(\tR\x0fdeletedHandsets\"]\n" +
+	"\x0eDirectoryWrite\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\x06R\x04keys\"k\n" +
 	"\rChangeFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
@@ -3769,13 +3895,14 @@ const file_directory_proto_rawDesc = "" +
 	"\x13CertificateApproval\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1e\n" +
-	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\xf5\x01\n" +
+	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\x9a\x02\n" +
 	"\x0fDirectoryResult\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x06R\voperationId\x123\n" +
 	"\bfailures\x18\x02 \x03(\v2\x17.ringtalk.ChangeFailureR\bfailures\x129\n" +
 	"\bapproval\x18\x03 \x01(\v2\x1d.ringtalk.CertificateApprovalR\bapproval\x126\n" +
 	"\vrevocations\x18\x04 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xd3\x01\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12#\n" +
+	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\"\xd3\x01\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
@@ -3806,14 +3933,15 @@ const file_directory_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\x12!\n" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeletedB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\xcf\x02\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\xe9\x02\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x126\n" +
-	"\vrevocations\x18\x05 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12J\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
 	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06searchJ\x04\b\x03\x10\x04\"v\n" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
@@ -3829,7 +3957,7 @@ const file_directory_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12(\n" +
 	"\x10is_unknown_group\x18\x06 \x01(\bR\x0eisUnknownGroup\x12\"\n" +
 	"\rcreated_at_ms\x18\a \x01(\x03R\vcreatedAtMs\x120\n" +
-	"\x14standing_retention_s\x18\b \x01(\x03R\x12standingRetentionS\"\xfc\x04\n" +
+	"\x14standing_retention_s\x18\b \x01(\x03R\x12standingRetentionS\"\xe6\x05\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -3844,7 +3972,9 @@ const file_directory_proto_rawDesc = "" +
 	" \x01(\rR\fminorVersion\x12\x1f\n" +
 	"\vis_upgraded\x18\v \x01(\bR\n" +
 	"isUpgraded\x12<\n" +
-	"\x0edeleted_groups\x18\f \x03(\v2\x15.ringtalk.GroupRecordR\rdeletedGroups\x12@\n" +
+	"\x0edeleted_groups\x18\f \x03(\v2\x15.ringtalk.GroupRecordR\rdeletedGroups\x120\n" +
+	"\x06writes\x18\r \x03(\v2\x18.ringtalk.DirectoryWriteR\x06writes\x126\n" +
+	"\x17discarded_write_version\x18\x0e \x01(\x04R\x15discardedWriteVersion\x12@\n" +
 	"\x10closed_incidents\x18\x19 \x03(\v2\x15.ringtalk.GroupRecordR\x0fclosedIncidents\"M\n" +
 	"\x11DirectoryRevision\x12\x1e\n" +
 	"\n" +
@@ -3916,7 +4046,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -3938,38 +4068,39 @@ var file_directory_proto_goTypes = []any{
 	(*DirectoryChange)(nil),         // 17: ringtalk.DirectoryChange
 	(*OutboxReceipt)(nil),           // 18: ringtalk.OutboxReceipt
 	(*DirectoryCommand)(nil),        // 19: ringtalk.DirectoryCommand
-	(*ChangeFailure)(nil),           // 20: ringtalk.ChangeFailure
-	(*CertificateApproval)(nil),     // 21: ringtalk.CertificateApproval
-	(*DirectoryResult)(nil),         // 22: ringtalk.DirectoryResult
-	(*AuditRecord)(nil),             // 23: ringtalk.AuditRecord
-	(*MemberChanges)(nil),           // 24: ringtalk.MemberChanges
-	(*DirectoryQuery)(nil),          // 25: ringtalk.DirectoryQuery
-	(*DirectoryAnswer)(nil),         // 26: ringtalk.DirectoryAnswer
-	(*RecordingAccessQuery)(nil),    // 27: ringtalk.RecordingAccessQuery
-	(*RecordingAccessAnswer)(nil),   // 28: ringtalk.RecordingAccessAnswer
-	(*DirectorySnapshot)(nil),       // 29: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 30: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 31: ringtalk.RegistrationRequest
-	(*QualityReport)(nil),           // 32: ringtalk.QualityReport
-	(*QualityInterval)(nil),         // 33: ringtalk.QualityInterval
-	(*ForwardedInterval)(nil),       // 34: ringtalk.ForwardedInterval
-	(*RegistrarAddress)(nil),        // 35: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 36: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 37: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 38: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 39: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 40: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 41: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 42: ringtalk.MemberSelection.Group
-	nil,                             // 43: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 44: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 45: ringtalk.DirectoryQuery.Handsets
-	(*SearchQuery)(nil),             // 46: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 47: ringtalk.SearchAnswer
+	(*DirectoryWrite)(nil),          // 20: ringtalk.DirectoryWrite
+	(*ChangeFailure)(nil),           // 21: ringtalk.ChangeFailure
+	(*CertificateApproval)(nil),     // 22: ringtalk.CertificateApproval
+	(*DirectoryResult)(nil),         // 23: ringtalk.DirectoryResult
+	(*AuditRecord)(nil),             // 24: ringtalk.AuditRecord
+	(*MemberChanges)(nil),           // 25: ringtalk.MemberChanges
+	(*DirectoryQuery)(nil),          // 26: ringtalk.DirectoryQuery
+	(*DirectoryAnswer)(nil),         // 27: ringtalk.DirectoryAnswer
+	(*RecordingAccessQuery)(nil),    // 28: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 29: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 30: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 31: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 32: ringtalk.RegistrationRequest
+	(*QualityReport)(nil),           // 33: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 34: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 35: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 36: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 37: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 38: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 39: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 40: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 41: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 42: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 43: ringtalk.MemberSelection.Group
+	nil,                             // 44: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 45: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 46: ringtalk.DirectoryQuery.Handsets
+	(*SearchQuery)(nil),             // 47: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 48: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
-	42, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	43, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,  // 2: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	4,  // 3: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
 	3,  // 4: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
@@ -3979,7 +4110,7 @@ var file_directory_proto_depIdxs = []int32{
 	9,  // 8: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
 	0,  // 9: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
 	5,  // 10: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	43, // 11: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	44, // 11: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
 	1,  // 12: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
 	6,  // 13: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
 	6,  // 14: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
@@ -3994,47 +4125,49 @@ var file_directory_proto_depIdxs = []int32{
 	18, // 23: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
 	10, // 24: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
 	9,  // 25: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	20, // 26: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	21, // 27: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 28: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	24, // 29: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 30: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 31: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 32: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	44, // 33: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	45, // 34: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	27, // 35: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	46, // 36: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 37: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 38: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 39: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	28, // 40: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	47, // 41: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	28, // 42: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 43: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 44: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 45: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	17, // 46: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	23, // 47: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	22, // 48: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 49: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	5,  // 50: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	30, // 51: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	32, // 52: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	33, // 53: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	33, // 54: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	30, // 55: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 56: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	35, // 57: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	36, // 58: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	30, // 59: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	30, // 60: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 61: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	31, // 26: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	21, // 27: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	22, // 28: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 29: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	25, // 30: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 31: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 32: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 33: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	45, // 34: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	46, // 35: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	28, // 36: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	47, // 37: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 38: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 39: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 40: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	29, // 41: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	48, // 42: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	29, // 43: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 44: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 45: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 46: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	17, // 47: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	24, // 48: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	23, // 49: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 50: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	20, // 51: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 52: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	31, // 53: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	33, // 54: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	34, // 55: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	34, // 56: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	31, // 57: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 58: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	36, // 59: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	37, // 60: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	31, // 61: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	31, // 62: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 63: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -4054,7 +4187,7 @@ func file_directory_proto_init() {
 		(*DirectoryChange_Renewal)(nil),
 		(*DirectoryChange_Lapse)(nil),
 	}
-	file_directory_proto_msgTypes[23].OneofWrappers = []any{
+	file_directory_proto_msgTypes[24].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
@@ -4068,7 +4201,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,8 +13,8 @@ type shard struct {
 	*state
 	service *Service
 	replica *replica.Range
-	// generation is that of the last Restore.
-	generation uint64
+	// restoredGeneration is that of the last Restore.
+	restoredGeneration uint64
 	// publishedGeneration is the latest one in which the revocation list was found to agree with the records.
 	publishedGeneration uint64
 	// isProposingReceipts is set while a proposal of outbox receipts is pending.
@@ -28,7 +28,7 @@ func (s *Service) createShard(r *replica.Range) replica.StateMachine {
 }
 
 func (s *shard) Apply(command []byte) []byte {
-	s.isRecovered = s.replica.Generation() > 0
+	s.isRecovered, s.generation = s.replica.Generation() > 0, s.replica.Generation()
 	t := s.apply(command)
 	s.service.publishAudit(t.auditRecords)
 	s.service.notifyGroupObservers(t.changedGroups)
@@ -39,7 +39,7 @@ func (s *shard) Apply(command []byte) []byte {
 
 func (s *shard) Query(request []byte) []byte {
 	answer := s.answerQuery(request, s.service.revocations.entries)
-	answer.Generation = s.replica.Generation()
+	answer.Generation, answer.Version = s.replica.Generation(), s.version
 	return marshal(answer)
 }
 
@@ -52,10 +52,10 @@ func (s *shard) Restore(snapshot []byte) error {
 	}
 	// Only an import starts a generation in the entry that is being applied. A generation is a Unix time.
 	descriptor := s.replica.Descriptor()
-	if descriptor.Generation > s.generation && descriptor.ConfigIndex == s.replica.AppliedIndex() {
+	if descriptor.Generation > s.restoredGeneration && descriptor.ConfigIndex == s.replica.AppliedIndex() {
 		restored.keepLaterHistory(s.state, int64(descriptor.Generation+1)*1000)
 	}
-	s.generation = descriptor.Generation
+	s.restoredGeneration = descriptor.Generation
 	restored.keepLaterAccess(s.state)
 	affectedGroups := s.groups
 	maps.Copy(affectedGroups, restored.groups)

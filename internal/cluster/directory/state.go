@@ -28,6 +28,8 @@ type state struct {
 	rangeCount int
 	// isRecovered means that a restore or a forced recovery may have removed changes from the history.
 	isRecovered bool
+	// generation is the range's in the command that is being applied.
+	generation uint64
 	// isUpgraded is set by the first command of minorVersion, whose rules apply from then on.
 	isUpgraded bool
 	// version rises with each change, and is at least the command's time in microseconds, so
@@ -45,6 +47,9 @@ type state struct {
 	results            []*wire.DirectoryResult
 	// closedGroups has the closed and deleted incarnations of each name that may have recordings, oldest first.
 	closedGroups map[wire.ID][]*Group
+	// writes has the clients' commands after discardedWriteVersion, oldest first.
+	writes                []*wire.DirectoryWrite
+	discardedWriteVersion uint64
 }
 
 func newState(rangeCount int) *state {
@@ -87,6 +92,9 @@ func (s *state) apply(encoded []byte) *transaction {
 		t.result = result
 		return t
 	}
+	if t.result.IsSuperseded = s.isSuperseded(command); t.result.IsSuperseded {
+		return t
+	}
 	t.timeMillis, t.actor, t.minorVersion = max(command.TimeMs, 1), command.Actor, command.MinorVersion
 	t.defaultRetention, s.isUpgraded = command.DefaultRetention, s.isUpgraded || command.MinorVersion >= minorVersion
 	for _, revocation := range command.KnownRevocations {
@@ -98,6 +106,7 @@ func (s *state) apply(encoded []byte) *transaction {
 			t.recordFailure(index, err)
 		}
 	}
+	t.recordWrite(command)
 	t.updateAuditTail()
 	for _, receipt := range command.Receipts {
 		s.outbox.applyReceipt(receipt)

@@ -22,6 +22,9 @@ func (s *state) encodeSnapshot() []byte {
 		Audit:              s.audit,
 		Results:            s.results,
 		IsUpgraded:         s.isUpgraded,
+
+		Writes:                s.writes,
+		DiscardedWriteVersion: s.discardedWriteVersion,
 	}
 	for _, closed := range slices.Concat(listByID(s.closedGroups)...) {
 		if closed.IsIncident {
@@ -48,6 +51,7 @@ func decodeSnapshot(encoded []byte, rangeCount int) (*state, error) {
 	s := newState(rangeCount)
 	s.version, s.revocationsVersion = snapshot.Version, snapshot.RevocationsVersion
 	s.audit, s.results, s.isUpgraded = snapshot.Audit, snapshot.Results, snapshot.IsUpgraded
+	s.writes, s.discardedWriteVersion = snapshot.Writes, snapshot.DiscardedWriteVersion
 	for _, record := range snapshot.Groups {
 		s.groups[wire.GroupID(record.Name)] = decodeGroup(record)
 	}

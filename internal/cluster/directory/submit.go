@@ -41,7 +41,7 @@ func (s *Service) ChangeHandsets(actor string, changes []HandsetChange, done fun
 			deletedNames = append(deletedNames, change.Name)
 		}
 	}
-	s.removeFromAllGroups(actor, deletedNames, func(wasMember map[string]bool, removalErr error) {
+	s.endMemberships(actor, deletedNames, func(wasMember map[string]bool, removalErr error) {
 		s.submitHandsetChanges(actor, changes, removalErr == nil, func(outcomes []Outcome) {
 			revocations := s.newBatch(actor, 0)
 			revocations.outcomes = outcomes
@@ -82,16 +82,25 @@ func (s *Service) submitHandsetChanges(
 	b.submit(done)
 }
 
+// endMemberships removes handsets from their groups, and keeps delayed commands from adding them again.
+func (s *Service) endMemberships(actor string, handsets []string, done func(wasMember map[string]bool, err error)) {
+	if handsets = sortUnique(handsets); len(handsets) == 0 {
+		done(nil, nil)
+		return
+	}
+	s.fenceAdditions(handsets, func(fenceErr error) {
+		s.removeFromAllGroups(actor, handsets, func(wasMember map[string]bool, err error) {
+			done(wasMember, cmp.Or(err, fenceErr))
+		})
+	})
+}
+
 // removeFromAllGroups searches the groups themselves, because the copy of the memberships in a
 // handset's record lags behind them.
 func (s *Service) removeFromAllGroups(
 	actor string, handsets []string, done func(wasMember map[string]bool, err error),
 ) {
 	wasMember := map[string]bool{}
-	if handsets = sortUnique(handsets); len(handsets) == 0 {
-		done(wasMember, nil)
-		return
-	}
 	var removals []GroupChange
 	query := newGroupQuery(&wire.DirectoryQuery_Groups{WithMembers: true, Members: handsets})
 	s.fetchAllRanges(query, func(answer *wire.DirectoryAnswer) {
@@ -162,7 +171,7 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 		OperationId: b.service.chooseOperationID(b.actor, part.changes), Actor: b.actor, Changes: part.changes,
 		KnownRevocations: part.knownRevocations,
 	}
-	b.service.storeCommand(rangeID, command, func(result *wire.DirectoryResult, err error) {
+	b.service.storeInOrder(rangeID, command, func(result *wire.DirectoryResult, err error) {
 		for _, outcome := range part.outcomes {
 			outcome.approval = result.Approval
 			if err != nil {

@@ -35,10 +35,22 @@ const (
 	// maxUnavailableResponses is how many servers must report a missing majority before a call
 	// fails. A single one may be on the minority side of a partition.
 	maxUnavailableResponses = 2
+	// maxSupersededRetries is how often a call repeats a request after ReasonSuperseded, per server.
+	maxSupersededRetries = 8
 )
 
 // OperationIDHeader has the same random value in all attempts of one Call.
 const OperationIDHeader = "Ringtalk-Operation-Id"
+
+type operationIDKey struct{}
+
+// WithOperationID returns a context whose calls are attempts of one operation. It keeps the operation of ctx, if any.
+func WithOperationID(ctx context.Context) context.Context {
+	if ctx.Value(operationIDKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, operationIDKey{}, rand.Text())
+}
 
 var defaultHTTPClient = &http.Client{Transport: NewTransport()}
 
@@ -96,13 +108,16 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 		}
 	}
 	var failures []error
-	operationID := rand.Text()
+	operationID, _ := WithOperationID(ctx).Value(operationIDKey{}).(string)
 	var fallback *partialResponse
 	var fallbackIndex int
 	firstIndex, unavailableCount := int(c.preferredIndex.Load()), 0
 	for offset := range c.config.URLs {
 		index := (firstIndex + offset) % len(c.config.URLs)
 		err := c.callServer(ctx, method, c.config.URLs[index], path, operationID, body, output)
+		for retryCount := 0; retryCount < maxSupersededRetries && isSuperseded(err); retryCount++ {
+			err = c.callServer(ctx, method, c.config.URLs[index], path, operationID, body, output)
+		}
 		if err == nil || IsRefusal(err) && GetStatus(err) != http.StatusTooManyRequests {
 			return err
 		}

@@ -6,6 +6,10 @@ import (
 	"net/http"
 )
 
+// ReasonSuperseded is the Reason of a delayed change that might have undone a later one. Only a client that is still
+// waiting for the response may repeat it.
+const ReasonSuperseded = "superseded"
+
 // Error is the body of every unsuccessful response.
 type Error struct {
 	// Status is the HTTP status code. After a status below 500, nothing was changed.
@@ -28,6 +32,11 @@ func GetStatus(err error) int {
 		return response.Status
 	}
 	return 0
+}
+
+func isSuperseded(err error) bool {
+	response, isResponse := errors.AsType[*Error](err)
+	return isResponse && response.Reason == ReasonSuperseded
 }
 
 // IsRefusal reports whether err is a response after which nothing was changed.

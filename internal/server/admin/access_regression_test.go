@@ -1,11 +1,13 @@
 package admin_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
@@ -41,4 +43,30 @@ func TestRestoredGroupReturnsToHandsetRecords(t *testing.T) {
 	require.NoError(t, f.ImportRange(ctx, rangeID, snapshot))
 	f.NewAccessCorrector(status.RangeCount, time.Time{}).RepairMemberships(ctx)
 	waitForRecords(3)
+}
+
+func TestBatchAppliesEqualLargeChangesAgain(t *testing.T) {
+	f := startDirectoryFixture(t, localcluster.Config{})
+	addition, removal := directory.GroupChange{Name: "north"}, directory.GroupChange{Name: "north"}
+	for index := range 2000 {
+		removal.RemovedMembers = append(removal.RemovedMembers, fmt.Sprint("truck-", index))
+	}
+	addition.Members = directory.NewMembers(removal.RemovedMembers...)
+	changes := []directory.GroupChange{addition, removal, addition}
+	require.NoError(t, f.Call(t.Context(), http.MethodPost, "/v1/group-changes", changes, nil))
+	group, err := f.GetGroup(t.Context(), "north")
+	require.NoError(t, err)
+	require.Equal(t, 2000, group.MemberCount)
+}
+
+func TestConcurrentChangesOfOneMemberAllSucceed(t *testing.T) {
+	f := startDirectoryFixture(t, localcluster.Config{})
+	var group errgroup.Group
+	for index := range 16 {
+		member := directory.MemberSpec{Name: "ann", MaxPriority: 1 + index%3}
+		group.Go(func() error {
+			return f.ChangeGroup(t.Context(), directory.GroupChange{Name: "north", Members: []directory.MemberSpec{member}})
+		})
+	}
+	require.NoError(t, group.Wait())
 }

@@ -79,6 +79,7 @@ func takeResult(results []ChangeResult, err error) (ChangeResult, error) {
 func postChanges[Change any](
 	ctx context.Context, c *Client, path string, changes []Change, retryCount int,
 ) ([]ChangeResult, error) {
+	ctx = httpapi.WithOperationID(ctx)
 	results, err := callForResult[[]ChangeResult](ctx, c, http.MethodPost, path, changes)
 	if err != nil {
 		return nil, err

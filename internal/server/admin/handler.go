@@ -125,7 +125,7 @@ func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		ctx, cancel := context.WithTimeout(httpRequest.Context(), httpapi.RequestTimeout)
 		defer cancel()
-		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer}
+		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer, arrivedAt: time.Now()}
 		response, err := serve(r)
 		status := http.StatusOK
 		if file, isFile := response.(attachment); isFile && err == nil {

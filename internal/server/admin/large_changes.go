@@ -76,8 +76,10 @@ func (h *Handler) applyLargeChange(r *request, change directory.GroupChange) err
 	for index, part := range parts {
 		_, err := takeResult(applyChanges(r, r.getDirectory().ChangeGroups, []directory.GroupChange{part}))
 		if err != nil && index > 0 {
-			return httpapi.NewError(http.StatusServiceUnavailable,
+			failure := httpapi.NewError(http.StatusServiceUnavailable,
 				"group %q has only %d of the %d parts of the change; repeat it, with mode merge instead of create: %v", change.Name, index, len(parts), err)
+			failure.Reason = convertError(err).Reason
+			return failure
 		} else if err != nil {
 			return err
 		}

@@ -28,7 +28,10 @@ type request struct {
 	// isSignedByKey means that the caller's own private key signed exactly this request.
 	isSignedByKey bool
 	// viewErr says why other servers may know a different answer.
-	viewErr error
+	viewErr   error
+	arrivedAt time.Time
+	// directory is nil before the first getDirectory.
+	directory *directory.Service
 }
 
 // noContent is the response of a request that returns nothing.
@@ -113,13 +116,18 @@ func parseParameter[T any](r *request, name string, parse func(string) (T, error
 
 // getDirectory returns the directory for the changes of this request.
 func (r *request) getDirectory() *directory.Service {
+	if r.directory != nil {
+		return r.directory
+	}
 	ctx := r.Context()
 	deadline, _ := ctx.Deadline()
-	return r.handler.config.Directory.WithOrigin(directory.Origin{
+	r.directory = r.handler.config.Directory.WithOrigin(directory.Origin{
 		OperationID: r.Header.Get(httpapi.OperationIDHeader),
 		// After a pause of the process, the event loop may run before the context's timer.
 		IsAbandoned: func() bool { return ctx.Err() != nil || time.Now().After(deadline) },
+		GetAge:      func() time.Duration { return time.Since(r.arrivedAt) },
 	})
+	return r.directory
 }
 
 // await runs start on the event loop and waits until it has called done, or the request has ended.
@@ -162,6 +170,8 @@ func convertError(err error) *httpapi.Error {
 		converted.Status, converted.Reason = response.Status, response.Reason
 	} else if errors.Is(err, operations.ErrPartialView) {
 		converted.Reason = httpapi.ReasonPartialView
+	} else if errors.Is(err, directory.ErrSuperseded) {
+		converted.Reason = httpapi.ReasonSuperseded
 	}
 	return converted
 }
