@@ -8,7 +8,7 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -25,6 +25,8 @@ type adminSession struct {
 	config  admin.ClientConfig
 	client  *admin.Client
 	isJSON  bool
+	// isPartial means that no server could confirm that some answer is complete.
+	isPartial atomic.Bool
 }
 
 // connectionFlags are the flags that select the servers and the caller.
@@ -69,9 +71,10 @@ func (f *connectionFlags) completeCommand(
 		if session.config, err = f.loadClientConfig(); err != nil {
 			return err
 		}
-		var warning sync.Once
 		session.config.OnPartialView = func(cause string) {
-			warning.Do(func() { fmt.Fprintln(command.ErrOrStderr(), "warning:", cause) })
+			if !session.isPartial.Swap(true) {
+				fmt.Fprintln(command.ErrOrStderr(), "warning:", cause)
+			}
 		}
 		if session.client, err = admin.NewClient(session.config); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -45,11 +46,15 @@ func printAudit(s *adminSession, filter audit.Filter) error {
 		entries = entries[:limit]
 		defer fmt.Fprintf(s.command.ErrOrStderr(), "older entries exist; pass --limit 0 for all, or --before %s\n", entries[limit-1].ID)
 	}
-	return s.printResult(entries, func(w io.Writer) {
+	err = s.printResult(entries, func(w io.Writer) {
 		fmt.Fprintln(w, "TIME\tACTOR\tACTION\tTARGET\tDETAIL")
 		for _, entry := range entries {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n",
 				formatLocalTime(entry.Time), entry.Actor, entry.Action, entry.Target, entry.Detail)
 		}
 	})
+	if err == nil && s.isPartial.Load() {
+		return errors.New("entries may be missing; repeat the command when more servers run")
+	}
+	return err
 }

@@ -64,13 +64,12 @@ func (s *Service) SetDefaultRetention(actor string, retention Retention, done fu
 		version := max(s.revocations.entries[retentionEntryID].GetVersion()+1, uint64(s.env.WallClock().UnixMicro()))
 		entries := s.newRetentionEntries(retention, version)
 		s.storeRevocations(entries, func(err error) {
-			if err == nil {
-				s.announceRevocations(entries)
-				s.RecordAudit(AuditEntry{
-					Actor: actor, Action: "overlay.update", Detail: "retention " + retention.String(),
-				})
+			if err != nil {
+				done(err)
+				return
 			}
-			done(err)
+			s.announceRevocations(entries)
+			s.CommitAudit(AuditEntry{Actor: actor, Action: "overlay.update", Detail: "retention " + retention.String()}, done)
 		})
 	})
 }

@@ -39,6 +39,7 @@ type serverState struct {
 	groupObservers  []func(groupID wire.ID)
 	submitObservers []func(GroupChange)
 	readAudit       func(audit.Filter, func(audit.Page, error))
+	writeAudit      func(*wire.AuditRecord, func(error))
 	auditObservers  []func(*wire.AuditRecord)
 	// handleRetentionRaise may be nil.
 	handleRetentionRaise func()

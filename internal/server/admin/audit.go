@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
 )
 
 const auditPath = "/v1/audit"
@@ -25,6 +27,11 @@ const (
 func (h *Handler) addAuditRoutes() {
 	h.route("GET "+auditPath, identity.RoleOperator, h.listAudit)
 	h.route("POST "+auditPath, identity.RoleOperator, withBody(func(r *request, entries []audit.Entry) (any, error) {
+		for index, entry := range entries {
+			if _, err := entry.Time.UTC().MarshalText(); err != nil {
+				return nil, httpapi.NewError(http.StatusBadRequest, "the time of entry %d is invalid in UTC: %v", index, err)
+			}
+		}
 		importEntries := func(done func(error)) { h.config.Operations.Archive.Import(entries, done) }
 		if err := awaitError(r, importEntries); err != nil {
 			return nil, err
@@ -33,10 +40,10 @@ func (h *Handler) addAuditRoutes() {
 	}))
 }
 
-// recordAudit records an action of the caller that changes no range.
+// recordAudit stores an action of the caller that changes no range.
 func (h *Handler) recordAudit(r *request, action, target, detail string) error {
 	entry := audit.Entry{Actor: r.caller.Name, Action: action, Target: target, Detail: detail}
-	return h.config.Post(func() { h.config.Directory.RecordAudit(entry) })
+	return awaitError(r, func(done func(error)) { h.config.Directory.CommitAudit(entry, done) })
 }
 
 func (h *Handler) listAudit(r *request) (any, error) {
@@ -63,6 +70,10 @@ func (h *Handler) fetchAudit(r *request, filter audit.Filter) ([]audit.Entry, er
 	entries := []audit.Entry{}
 	for {
 		page, err := await(r, func(done func(audit.Page, error)) { h.config.Operations.FetchAuditPage(filter, done) })
+		if errors.Is(err, operations.ErrPartialView) {
+			r.writer.Header().Set(httpapi.PartialViewHeader, err.Error())
+			err = nil
+		}
 		entries = append(entries, page.Entries...)
 		if err != nil || page.Next == "" || len(page.Entries) == filter.Limit {
 			return entries, err

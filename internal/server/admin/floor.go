@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -67,13 +68,14 @@ func (h *Handler) revokeHolder(r *request, body revokeRequest) (any, error) {
 	group := r.PathValue("name")
 	return await(r, func(done func(RevokeResult, error)) {
 		h.config.Operations.Controller.RevokeHolder(wire.GroupID(group), body.Token, func(holder string, err error) {
-			if holder != "" {
-				h.config.Directory.RecordAudit(directory.AuditEntry{
-					Actor: r.caller.Name, Action: "floor.revoke", Target: group,
-					Detail: fmt.Sprintf("holder %q, token %d", holder, body.Token),
-				})
+			if holder == "" {
+				done(RevokeResult{}, err)
+				return
 			}
-			done(RevokeResult{Holder: holder}, err)
+			h.config.Directory.CommitAudit(directory.AuditEntry{
+				Actor: r.caller.Name, Action: "floor.revoke", Target: group,
+				Detail: fmt.Sprintf("holder %q, token %d", holder, body.Token),
+			}, func(auditErr error) { done(RevokeResult{Holder: holder}, cmp.Or(err, auditErr)) })
 		})
 	})
 }

@@ -11,17 +11,19 @@ import (
 	"ringtalk/internal/network/httpapi"
 )
 
-// awaitAudited is await for an access to recordings. It records entry before the caller gets the result.
+// awaitAudited is await for an access to recordings. It stores entry before the caller gets the result.
 func awaitAudited[T any](
 	r *request, entry directory.AuditEntry, start func(*recording.Service, func(T, error)),
 ) (T, error) {
 	operations := r.handler.config.Operations
 	return await(r, func(done func(T, error)) {
 		start(operations.Recordings, func(value T, err error) {
-			if entry.Actor = r.caller.Name; err == nil {
-				operations.Directory.RecordAudit(entry)
+			if err != nil {
+				done(value, err)
+				return
 			}
-			done(value, err)
+			entry.Actor = r.caller.Name
+			operations.Directory.CommitAudit(entry, func(err error) { done(value, err) })
 		})
 	})
 }

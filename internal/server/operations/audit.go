@@ -71,6 +71,7 @@ func (s *Service) OpenArchive(config audit.Config) (err error) {
 	}
 	s.auditBypass = newAuditBypass(s, config.Table.Fault)
 	s.Directory.OnAudit(s.auditBypass.appendRecord)
+	s.Directory.SetAuditWriter(newAuditCommitter(s).commitRecord)
 	s.Directory.SetAuditReader(s.FetchAuditPage)
 	registerArchiveMethod(s, auditTransferMethod, s.Archive.AcceptTransfer)
 	registerArchiveMethod(s, auditPageMethod, func(query auditQuery, done func(audit.Page, error)) {
@@ -180,9 +181,10 @@ func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
 
 // FetchAuditPage returns the newest entries that filter selects. It first asks the other servers for
 // what they have not yet copied, and then the archivists, so it misses no entry that is in transit.
+// If only a minority of the archivists answers, it passes their page together with ErrPartialView.
 func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, error)) {
 	archivists := s.listArchivists()
-	others := slices.DeleteFunc(s.Overlay.ListPeers(), func(peer wire.ID) bool {
+	others := slices.DeleteFunc(append(s.Overlay.ListPeers(), s.Overlay.SelfID()), func(peer wire.ID) bool {
 		return !s.Overlay.IsAlive(peer) || slices.Contains(archivists, peer)
 	})
 	auditPageMethod.callAll(s, others, auditQuery{filter, archivists}, func(pages map[wire.ID]audit.Page) {
@@ -191,8 +193,13 @@ func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, erro
 				done(audit.Page{}, errNoArchivist)
 				return
 			}
+			var err error
+			if !s.isArchivistMajority(len(archivistPages)) {
+				err = fmt.Errorf("%w: the audit log is on the replicas of range %d, and only %d of them can be read",
+					ErrPartialView, archivistRange, len(archivistPages))
+			}
 			maps.Copy(pages, archivistPages)
-			done(audit.MergePages(slices.Collect(maps.Values(pages)), filter.Limit), nil)
+			done(audit.MergePages(slices.Collect(maps.Values(pages)), filter.Limit), err)
 		})
 	})
 }

@@ -30,6 +30,9 @@ func (s *Service) RemoveServer(name string, isForced bool, done func(validFrom t
 		case member.ID == s.Overlay.SelfID():
 			// This is no refusal, so that the client tries its next server.
 			done(time.Time{}, fmt.Errorf("server %s cannot remove itself; send the request to another server", name))
+		case s.Overlay.Self().State == overlay.StateLeft:
+			// Its own removal may be in progress, and a revoked server cannot pass on what it has done.
+			done(time.Time{}, fmt.Errorf("server %s is drained; send the request to another server", s.Overlay.Self().Name))
 		default:
 			// Once it is revoked, the server cannot refute its removal.
 			s.Directory.RevokeServer(name, func(validFrom time.Time) {
@@ -60,7 +63,8 @@ func (s *Service) checkRemovable(member overlay.Member, isForced bool, done func
 			done(nil)
 			return
 		}
-		s.ConfirmMajority(done)
+		// A peer of an earlier release answers without a view, so it does not count.
+		done(s.checkMajority(len(views) - 1))
 	})
 }
 

@@ -1,7 +1,7 @@
 package scenario
 
 import (
-	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/server/operations"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -40,10 +40,42 @@ func TestStaleArchivistDoesNotReturnItsLogAsComplete(t *testing.T) {
 	f.RunFor(time.Second)
 	outage.End()
 	f.RunFor(5 * time.Second)
-	actions, err = f.fetchAuditActions(stale)
-	knownissue.ExpectFailure(t, "review-2", func(t knownissue.T) {
-		assert.True(t, err != nil || slices.Contains(actions, "recording.fetch"), "no error, and only the actions %v", actions)
-	})
+	_, err = f.fetchAuditActions(stale)
+	assert.ErrorIs(t, err, operations.ErrPartialView)
+}
+
+func TestCommittedAuditEntrySurvivesTheLossOfItsServer(t *testing.T) {
+	for index := range 6 {
+		t.Run(strconv.Itoa(index), func(t *testing.T) {
+			f := startCluster(t, 6)
+			server, isDone := f.Servers[index], false
+			server.Call(func() {
+				server.Node.Directory.CommitAudit(audit.Entry{Action: "recording.fetch"}, func(err error) { isDone = err == nil })
+			})
+			require.True(t, f.RunUntil(func() bool { return isDone }, time.Second))
+			f.InjectServerFault(workload.ActionWipe, server)
+			f.RunFor(5 * time.Second)
+			actions, err := f.fetchAuditActions(f.Servers[(index+1)%6])
+			require.NoError(t, err)
+			assert.Contains(t, actions, "recording.fetch", server.Name())
+		})
+	}
+}
+
+func TestIsolatedServerCommitsAnAuditEntryToItsOwnDisk(t *testing.T) {
+	f := startCluster(t, 6)
+	for _, server := range f.Servers {
+		outage := f.InjectServerFault(workload.ActionIsolate, server)
+		_, err := awaitCall(f, server.Call, func(done func(struct{}, error)) {
+			server.Node.Directory.CommitAudit(audit.Entry{Action: server.Name()}, func(err error) { done(struct{}{}, err) })
+		})
+		require.NoError(t, err)
+		outage.End()
+		f.RunFor(10 * time.Second)
+		actions, err := f.fetchAuditActions(server)
+		require.NoError(t, err)
+		assert.Contains(t, actions, server.Name())
+	}
 }
 
 func TestAuditEntryOfAConfirmedAlarmSurvivesACrash(t *testing.T) {
@@ -66,5 +98,5 @@ func TestAuditEntryOfAConfirmedAlarmSurvivesACrash(t *testing.T) {
 	require.Len(t, f.Servers[1].Node.Alarms.ListAlarms(true), 1)
 	actions, err := f.fetchAuditActions(f.Servers[1])
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "stores-5", func(t knownissue.T) { assert.Contains(t, actions, "alarm.raise") })
+	assert.Contains(t, actions, "alarm.raise")
 }

@@ -1,0 +1,44 @@
+package operations_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/server/operations"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func (f auditFixture) removeServer(through, target *sim.Server) (result error) {
+	isDone := false
+	through.Call(func() {
+		through.Node.Operations.RemoveServer(target.Name(), false, func(_ time.Time, err error) { isDone, result = true, err })
+	})
+	require.True(f.t, f.RunUntil(func() bool { return isDone }, time.Minute))
+	return result
+}
+
+func TestPeersOfAnEarlierReleaseDoNotProveThatAServerIsDown(t *testing.T) {
+	f := startAuditFixture(t)
+	for _, server := range f.Servers[1:] {
+		server.Node.Operations.RemoveServerStatusMethod()
+	}
+	f.InjectServerFault(sim.ActionCutLinks, f.Servers[0], f.Servers[1])
+	f.RunFor(10 * time.Second)
+	assert.ErrorIs(t, f.removeServer(f.Servers[0], f.Servers[1]), operations.ErrPartialView)
+}
+
+func TestDrainedServerRemovesNoOther(t *testing.T) {
+	f := startAuditFixture(t)
+	drained, stopped := f.Servers[0], f.Servers[1]
+	drained.Call(func() { require.NoError(t, drained.Node.Operations.BeginDrain()) })
+	require.True(t, f.WaitUntil(func() bool { return drained.Node.Overlay.Self().State == overlay.StateLeft }, time.Minute))
+	f.InjectServerFault(workload.ActionKill, stopped)
+	f.RunFor(10 * time.Second)
+	assert.ErrorContains(t, f.removeServer(drained, stopped), "is drained")
+	assert.NoError(t, f.removeServer(f.Servers[2], stopped))
+}
