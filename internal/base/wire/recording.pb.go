@@ -630,8 +630,10 @@ type ListRequest struct {
 	PlayedFrameCount uint32           `protobuf:"varint,7,opt,name=played_frame_count,json=playedFrameCount,proto3" json:"played_frame_count,omitempty"`
 	// Also lists the bursts of closed incidents of that name that precede the handset's latest membership.
 	IncludesEarlierMemberships bool `protobuf:"varint,8,opt,name=includes_earlier_memberships,json=includesEarlierMemberships,proto3" json:"includes_earlier_memberships,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// If not zero, asks for older_token.
+	MinAgeMs      uint32 `protobuf:"varint,9,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -720,6 +722,13 @@ func (x *ListRequest) GetIncludesEarlierMemberships() bool {
 	return false
 }
 
+func (x *ListRequest) GetMinAgeMs() uint32 {
+	if x != nil {
+		return x.MinAgeMs
+	}
+	return 0
+}
+
 type ListReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -729,7 +738,9 @@ type ListReply struct {
 	// The last_token of the next page, or zero.
 	NextToken uint64 `protobuf:"varint,4,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
 	// A server that may have further bursts did not answer.
-	IsPartial     bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	IsPartial bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// The newest burst of the page that began at least min_age_ms ago, or zero. Protocol version 2 omits it.
+	OlderToken    *uint64 `protobuf:"varint,6,opt,name=older_token,json=olderToken,proto3,oneof" json:"older_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +808,13 @@ func (x *ListReply) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+func (x *ListReply) GetOlderToken() uint64 {
+	if x != nil && x.OlderToken != nil {
+		return *x.OlderToken
+	}
+	return 0
 }
 
 // DownloadRequest asks for chunks of a burst's audio.
@@ -2800,7 +2818,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x121\n" +
 	"\amissing\x18\x03 \x03(\v2\x17.ringtalk.SequenceRangeR\amissing\x12+\n" +
-	"\x06stored\x18\x04 \x01(\v2\x13.ringtalk.BurstInfoR\x06stored\"\xb8\x02\n" +
+	"\x06stored\x18\x04 \x01(\v2\x13.ringtalk.BurstInfoR\x06stored\"\xd6\x02\n" +
 	"\vListRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x1f\n" +
@@ -2812,7 +2830,9 @@ const file_recording_proto_rawDesc = "" +
 	"max_age_ms\x18\x05 \x01(\rR\bmaxAgeMs\x125\n" +
 	"\bprefetch\x18\x06 \x01(\v2\x19.ringtalk.DownloadRequestR\bprefetch\x12,\n" +
 	"\x12played_frame_count\x18\a \x01(\rR\x10playedFrameCount\x12@\n" +
-	"\x1cincludes_earlier_memberships\x18\b \x01(\bR\x1aincludesEarlierMemberships\"\xbc\x01\n" +
+	"\x1cincludes_earlier_memberships\x18\b \x01(\bR\x1aincludesEarlierMemberships\x12\x1c\n" +
+	"\n" +
+	"min_age_ms\x18\t \x01(\rR\bminAgeMs\"\xf2\x01\n" +
 	"\tListReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -2820,7 +2840,10 @@ const file_recording_proto_rawDesc = "" +
 	"\n" +
 	"next_token\x18\x04 \x01(\x04R\tnextToken\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x05 \x01(\bR\tisPartial\"r\n" +
+	"is_partial\x18\x05 \x01(\bR\tisPartial\x12$\n" +
+	"\volder_token\x18\x06 \x01(\x04H\x00R\n" +
+	"olderToken\x88\x01\x01B\x0e\n" +
+	"\f_older_token\"r\n" +
 	"\x0fDownloadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x14\n" +
@@ -3097,6 +3120,7 @@ func file_recording_proto_init() {
 	if File_recording_proto != nil {
 		return
 	}
+	file_recording_proto_msgTypes[6].OneofWrappers = []any{}
 	file_recording_proto_msgTypes[13].OneofWrappers = []any{
 		(*ArchiveCall_Lookup_)(nil),
 		(*ArchiveCall_Read_)(nil),

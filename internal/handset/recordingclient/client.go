@@ -199,7 +199,7 @@ func (c *Client) IsBusy() bool { return len(c.uploads) > 0 }
 func (c *Client) IsCatchingUp() bool {
 	isImminent := func(open *tokenRange) bool { return open.state < awaitingAmendment }
 	for _, group := range c.groups {
-		if slices.ContainsFunc(group.tokenRanges, isImminent) {
+		if slices.ContainsFunc(group.tokenRanges, isImminent) || len(group.departures) > 0 {
 			return true
 		}
 	}

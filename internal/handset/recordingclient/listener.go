@@ -17,8 +17,10 @@ const (
 	maxParentLag = 2 * time.Second
 	// A join within assignmentWindow of a new membership counts from the start of that membership.
 	assignmentWindow = 30 * time.Second
-	// maxTokenRangeCount bounds the unresolved ranges of a group.
-	maxTokenRangeCount = 256
+	// Above maxTokenRangeCount, a group's ranges that have been reported stop waiting. The others may
+	// reach maxUnreportedRangeCount.
+	maxTokenRangeCount      = 256
+	maxUnreportedRangeCount = 4096
 	// amendmentDelay separates the queries after an amendment, and outlasts a server's cached answer.
 	amendmentDelay = 140 * time.Millisecond
 )
@@ -51,6 +53,9 @@ type listener struct {
 	// isResumed says that bursts from before the join are reported.
 	isResumed   bool
 	tokenRanges []*tokenRange
+	departures  []*departure
+	// reportedTokens has the latest bursts of Config.OnMissed. One can be in the ranges of two joins.
+	reportedTokens []uint64
 	// amendmentCount is that of the latest refresh.
 	amendmentCount uint64
 }
@@ -71,6 +76,9 @@ func (c *Client) SetTracking(isTracking bool) {
 			if !open.hasPlayoutReport {
 				open.remove()
 			}
+		}
+		for _, pending := range slices.Clone(state.departures) {
+			pending.remove()
 		}
 		if state.hasLatestToken = false; state.joinedAt != 0 {
 			state.joinedAt = c.getTime()
@@ -100,6 +108,7 @@ func (c *Client) Leave(group wire.ID) {
 	if latest != nil && latest.isPlaying() && !latest.hasEnd && latest.reason == "" && !c.isClosing {
 		latest.reason = ReasonOtherGroup
 	}
+	state.addDeparture()
 	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false
 	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
@@ -109,7 +118,7 @@ func (c *Client) Leave(group wire.ID) {
 // ReportMissedAfter makes every burst after token that this handset does not play count as missed.
 func (c *Client) ReportMissedAfter(group string, token uint64) {
 	if state := c.addNamedGroup(group); state != nil {
-		state.earlierToken, state.knowsEarlierRuns = 0, true
+		state.earlierToken, state.knowsEarlierRuns, state.reportedTokens = 0, true, nil
 		state.reportMissedAfter(token)
 	}
 }
@@ -244,6 +253,9 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 		g.assignmentToken = token
 	}
 	if !g.hasLatestToken {
+		for _, pending := range g.departures {
+			pending.lastToken = min(pending.lastToken, baseline)
+		}
 		resolvedToken := g.latestToken
 		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
 		if baseline > resolvedToken && g.client.env.Scheduler.Since(g.joinedAt) > slowJoinDuration {
@@ -296,17 +308,32 @@ func (g *groupState) reopenToken(token uint64) *tokenRange {
 	return open
 }
 
-// reduceTokenRanges drops the oldest range that has settled, or else merges the oldest two.
+// reduceTokenRanges ends the oldest range that has nothing new to report. Only beyond maxUnreportedRangeCount does it
+// merge two adjacent ones, which loses their played counts.
 func (g *groupState) reduceTokenRanges() {
-	isSettled := func(open *tokenRange) bool { return open.state == awaitingAmendment }
+	isFinished := func(open *tokenRange) bool { return open.isCompletionReported && open.completeInfo != nil }
+	if index := slices.IndexFunc(g.tokenRanges, isFinished); index >= 0 {
+		g.tokenRanges[index].applyInfo(g.tokenRanges[index].completeInfo, false)
+		return
+	}
+	isAtLimit := len(g.tokenRanges) >= maxUnreportedRangeCount
+	isSettled := func(open *tokenRange) bool { return open.state == awaitingAmendment || isAtLimit && open.isReported }
 	if index := slices.IndexFunc(g.tokenRanges, isSettled); index >= 0 {
 		g.tokenRanges[index].remove()
 		return
 	}
-	first, second := g.tokenRanges[0], g.tokenRanges[1]
-	first.remove()
-	second.remove()
-	g.addTokenRange(min(first.afterToken, second.afterToken), max(first.lastToken, second.lastToken)).queryAfter(0)
+	if !isAtLimit {
+		return
+	}
+	for index, first := range g.tokenRanges[:len(g.tokenRanges)-1] {
+		if second := g.tokenRanges[index+1]; first.lastToken == second.afterToken {
+			first.remove()
+			second.remove()
+			first.copyRange(first.afterToken, second.lastToken).queryAfter(0)
+			return
+		}
+	}
+	g.tokenRanges[0].remove()
 }
 
 func (g *groupState) addTokenRange(afterToken, lastToken uint64) *tokenRange {

@@ -18,7 +18,7 @@ const (
 	// stateRepeatInterval keeps the state of a group that stays unjoined from expiring at the servers.
 	stateRepeatInterval = time.Hour
 	// maxReceiptCount bounds the unacknowledged receipts of a group. The oldest is then dropped.
-	maxReceiptCount = 1024
+	maxReceiptCount = 16384
 )
 
 // receiptPolicy allows for the 5 s that a server may take to make receipts durable.

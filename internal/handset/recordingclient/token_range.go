@@ -1,7 +1,6 @@
 package recordingclient
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -160,7 +159,7 @@ func (r *tokenRange) buildQuery() *wire.ListRequest {
 		IncludesEarlierMemberships: !r.mayPrecedeAssignment,
 	}
 	if r.notBefore != 0 && r.lastArrival == 0 {
-		query.MaxAgeMs = uint32(min(c.env.Scheduler.Since(r.notBefore).Milliseconds()+1, math.MaxUint32))
+		query.MaxAgeMs = encodeAge(c.env.Scheduler.Since(r.notBefore))
 	}
 	if c.config.Prefetch && r.isSingle() && r.request.AttemptCount() == 1 {
 		query.PlayedFrameCount, query.Prefetch = r.getPlayedCount(), c.requestPrefetch(r.group, r.lastToken)
@@ -242,7 +241,7 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.endedAt = c.getTime()
 	}
 	switch untilSettlement := r.endedAt.Add(wire.SettleDelay).Sub(c.getTime()); {
-	case info.Talker == c.name, info.IsComplete() && info.FrameCount == 0:
+	case info.Talker == c.name, info.IsComplete() && info.FrameCount == 0, r.isDuplicate():
 		r.remove()
 	case info.IsComplete() && r.getPlayedCount() >= info.FrameCount:
 		r.resolveAsLive()
@@ -267,6 +266,12 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 			r.reportMissed(info)
 		}
 	}
+}
+
+// isDuplicate reports whether another range has reported the burst, of which this one knows nothing.
+func (r *tokenRange) isDuplicate() bool {
+	isUnused := !r.isReported && r.lastArrival == 0 && !r.hasPlayoutReport && r.reason == ""
+	return isUnused && slices.Contains(r.group.reportedTokens, r.lastToken)
 }
 
 func (r *tokenRange) awaitAmendment(isPartial bool) {
@@ -326,6 +331,9 @@ func (r *tokenRange) reportMissed(info *wire.BurstInfo) {
 	if r.getPlayedCount() < info.FrameCount {
 		r.isReported, info.Group = true, r.group.name
 		r.group.noteComplete(info)
+		if r.group.reportedTokens = append(r.group.reportedTokens, info.Token); len(r.group.reportedTokens) > maxTokenRangeCount {
+			r.group.reportedTokens = r.group.reportedTokens[1:]
+		}
 		r.group.client.config.OnMissed(info, int(r.getPlayedCount()), r.getReason())
 	}
 }

@@ -52,9 +52,11 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 					reply.NextToken = l.bursts[listingLimit-1].Token - 1
 				}
 				reply.IsPartial = l.isPartial && mayContinue
-				fillListReply(reply, bursts)
+				if fillListReply(reply, bursts); request.MinAgeMs != 0 {
+					reply.OlderToken = new(s.findOlderToken(bursts, request.MinAgeMs))
+				}
 				send(accepted)
-				if len(bursts) == 1 {
+				if len(bursts) == 1 && request.MinAgeMs == 0 {
 					s.followListReply(session, request, bursts[0])
 				}
 			})
@@ -82,17 +84,31 @@ func (s *Service) followListReply(session *transport.Session, request *wire.List
 func (s *Service) selectRecent(bursts []*wire.BurstInfo, maxAgeMillis uint32) (recent []*wire.BurstInfo) {
 	followsRecent, limit := maxAgeMillis == 0, int64(maxAgeMillis)
 	for _, info := range slices.Backward(bursts) {
-		now := s.getWallMillis()
-		if info.AgeMs != 0 { // It does not depend on two wall clocks.
-			now = info.StartedAtMs + int64(info.AgeMs)
-		}
-		if ageMillis := now - getEndMillis(info); followsRecent || ageMillis <= limit {
+		if ageMillis := s.measureAge(info) - (getEndMillis(info) - info.StartedAtMs); followsRecent || ageMillis <= limit {
 			// A date far in the future is wrong, and implies nothing about the later bursts.
 			recent, followsRecent = append(recent, info), followsRecent || ageMillis >= -limit
 		}
 	}
 	slices.Reverse(recent)
 	return recent
+}
+
+// measureAge returns the milliseconds since the start of a burst.
+func (s *Service) measureAge(info *wire.BurstInfo) int64 {
+	if info.AgeMs != 0 { // It does not depend on two wall clocks.
+		return int64(info.AgeMs)
+	}
+	return s.getWallMillis() - info.StartedAtMs
+}
+
+// findOlderToken returns the first of bursts that began at least minAgeMillis ago, or zero.
+func (s *Service) findOlderToken(bursts []*wire.BurstInfo, minAgeMillis uint32) uint64 {
+	for _, info := range bursts {
+		if info.StartedAtMs != 0 && s.measureAge(info) >= int64(minAgeMillis) {
+			return info.Token
+		}
+	}
+	return 0
 }
 
 func fillListReply(reply *wire.ListReply, bursts []*wire.BurstInfo) {

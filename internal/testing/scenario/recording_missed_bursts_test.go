@@ -41,9 +41,7 @@ func TestEachOfHundredsOfMissedBurstsIsReportedOnce(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, len(f.events[listener]), burstCount)
-	knownissue.ExpectFailure(t, "stores-3", func(t knownissue.T) {
-		assert.Equal(t, burstCount, reportedOnceCount, "the listener got %d events", len(f.events[listener]))
-	})
+	assert.Equal(t, burstCount, reportedOnceCount, "the listener got %d events", len(f.events[listener]))
 }
 
 func TestBurstMissedBeforeLeavingWithoutCoverageIsReported(t *testing.T) {
@@ -59,7 +57,7 @@ func TestBurstMissedBeforeLeavingWithoutCoverageIsReported(t *testing.T) {
 	f.requireEvent(listener, handset.EventBurstMissed, press.Token, time.Second)
 	f.requireDownload(leaver, press)
 	events := f.listEvents(leaver, handset.EventBurstMissed, press.Token)
-	knownissue.ExpectFailure(t, "stores-4", func(t knownissue.T) { assert.Len(t, events, 1) })
+	assert.Len(t, events, 1)
 }
 
 func TestReplayOfAnIncompleteRecordingDoesNotCountAsReplayed(t *testing.T) {
@@ -79,4 +77,29 @@ func TestReplayOfAnIncompleteRecordingDoesNotCountAsReplayed(t *testing.T) {
 	f.RunFor(20 * time.Second)
 	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
 	knownissue.ExpectFailure(t, "stores-6", func(t knownissue.T) { assert.Equal(t, recording.OutcomeFramesLost, outcome) })
+}
+
+func TestOnlyTheBurstsOfEachJoinWithoutCoverageAreReported(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	talker, leaver := f.members[0], f.members[1]
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, leaver)
+	var missed, skipped []*sim.Press
+	for range 2 {
+		missed = append(missed, f.storeBursts(1)[0], f.storeBurst(talker))
+		leaver.Call(func() { leaver.Core.Leave(f.group.Name) })
+		for range 20 { // They fill a page of the list.
+			skipped = append(skipped, f.storeBurst(talker))
+		}
+		f.RunFor(time.Second)
+		leaver.Call(func() { require.NoError(t, leaver.Core.Join(f.group.Name)) })
+	}
+	deadZone.End()
+	f.RunFor(2 * time.Minute)
+	for _, press := range missed {
+		assert.Len(t, f.listEvents(leaver, handset.EventBurstMissed, press.Token), 1, press.Token)
+		assert.Equal(t, recording.OutcomeOffline, f.fetchDelivery(press.Token, leaver.Name()).Outcome, press.Token)
+	}
+	for _, press := range skipped {
+		assert.Empty(t, f.listEvents(leaver, handset.EventBurstMissed, press.Token), press.Token)
+	}
 }

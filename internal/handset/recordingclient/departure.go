@@ -1,0 +1,103 @@
+package recordingclient
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+)
+
+const maxDepartureCount = 16
+
+// departure finds the last burst that began before the handset left a group. Without coverage, the handset
+// may have learned of none of the bursts after afterToken, and no refresh follows.
+type departure struct {
+	group                 *groupState
+	afterToken, lastToken uint64
+	// joinedAt is zero if a server had answered the join.
+	joinedAt, leftAt     clock.Time
+	mayPrecedeAssignment bool
+	request              *request
+	retryCount           int
+}
+
+// addDeparture runs before the group's state changes.
+func (g *groupState) addDeparture() {
+	c := g.client
+	if !g.isTracked() || c.isClosing || !g.hasLatestToken && c.env.Scheduler.Since(g.joinedAt) <= slowJoinDuration {
+		return
+	}
+	if len(g.departures) == maxDepartureCount {
+		latest := g.departures[maxDepartureCount-1]
+		latest.leftAt, latest.lastToken = c.getTime(), math.MaxUint64
+		latest.request.startRound(0)
+		return
+	}
+	d := &departure{
+		group: g, afterToken: g.latestToken, lastToken: math.MaxUint64, leftAt: c.getTime(),
+		mayPrecedeAssignment: g.assignmentToken == math.MaxUint64 || !g.hasLatestToken,
+	}
+	if !g.hasLatestToken {
+		d.joinedAt = g.joinedAt
+	}
+	d.request, g.departures = newRequest(g, d.sendQuery, d.handleReply), append(g.departures, d)
+	d.request.startRound(0)
+}
+
+func (d *departure) sendQuery() {
+	if session := d.request.beginAttempt(replyPolicy); session != nil {
+		// The audio of a later burst may still have been on its way.
+		minAge := d.group.client.env.Scheduler.Since(d.leftAt) + playoutTimeout
+		session.SendProto(wire.KindListRequest, &wire.ListRequest{
+			Id: d.request.id, Group: d.group.id.Bytes(), AfterToken: d.afterToken, LastToken: d.lastToken,
+			IncludesEarlierMemberships: !d.mayPrecedeAssignment, MinAgeMs: encodeAge(minAge),
+		})
+	}
+}
+
+func encodeAge(age time.Duration) uint32 { return uint32(min(age.Milliseconds()+1, math.MaxUint32)) }
+
+func (d *departure) handleReply(reply *wire.ListReply) {
+	switch found := min(reply.GetOlderToken(), d.lastToken); {
+	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
+		d.request.retryElsewhere()
+	case reply.OlderToken == nil: // The server refuses, or has protocol version 2.
+		d.remove()
+	case found > d.afterToken:
+		d.addRange(found)
+		d.finishPage(reply.IsPartial)
+	case reply.NextToken > d.afterToken && !reply.IsPartial:
+		d.lastToken = min(reply.NextToken, d.lastToken)
+		d.request.startRound(0)
+	default:
+		d.finishPage(reply.IsPartial)
+	}
+}
+
+func (d *departure) finishPage(isPartial bool) {
+	if !isPartial {
+		d.remove()
+		return
+	}
+	env := d.group.client.env
+	d.request.startRound(env.ComputeBackoff(partialRetryInterval, maxPartialRetryInterval, d.retryCount/2))
+	d.retryCount++
+}
+
+func (d *departure) addRange(lastToken uint64) {
+	g := d.group
+	missed := g.addTokenRange(d.afterToken, lastToken)
+	missed.notBefore, missed.mayPrecedeAssignment = d.joinedAt, d.mayPrecedeAssignment
+	missed.queryAfter(0)
+	if !g.hasLatestToken || g.latestToken >= d.afterToken { // ReportMissedAfter can ask for earlier bursts.
+		g.latestToken = max(g.latestToken, lastToken)
+	}
+	d.afterToken, g.leftToken = lastToken, max(g.leftToken, lastToken)
+}
+
+func (d *departure) remove() {
+	d.request.close()
+	d.group.departures = slices.DeleteFunc(d.group.departures, func(other *departure) bool { return other == d })
+}
