@@ -148,6 +148,7 @@ type MemberRecord struct {
 	KeepsReceiveOnly bool                   `protobuf:"varint,5,opt,name=keeps_receive_only,json=keepsReceiveOnly,proto3" json:"keeps_receive_only,omitempty"` // In a change: an existing member keeps its value.
 	Selection        *MemberSelection       `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`                                          // Absent for a member that was added by name.
 	IsRestricted     bool                   `protobuf:"varint,7,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`               // Its permissions in an incident were lowered by name.
+	IsInherited      bool                   `protobuf:"varint,8,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`                  // In a change: it was added by name to a selected incident.
 	VersionAge       uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`                    // In a stored group: its version minus the version that added the member.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -228,6 +229,13 @@ func (x *MemberRecord) GetSelection() *MemberSelection {
 func (x *MemberRecord) GetIsRestricted() bool {
 	if x != nil {
 		return x.IsRestricted
+	}
+	return false
+}
+
+func (x *MemberRecord) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
 	}
 	return false
 }
@@ -372,11 +380,12 @@ type GroupRecord struct {
 	Members         []*MemberRecord        `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
 	MemberCount     uint32                 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`             // Also set when a query omits the members.
 	ExcludedMembers []string               `protobuf:"bytes,10,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"` // Were removed from an incident by name. Sorted.
-	// The next four are only in snapshots.
+	// The next five are only in snapshots. A change may have sources.
 	RemovalVersion    uint64           `protobuf:"varint,11,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"` // Of the creation or the latest removal of a member. 0 means version.
 	FormerMembers     []*FormerMember  `protobuf:"bytes,12,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
 	LongestRetentionS int64            `protobuf:"varint,13,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"`
 	Sources           *MemberSelection `protobuf:"bytes,14,opt,name=sources,proto3" json:"sources,omitempty"`                                // The union of an incident's selections, with the version of the first.
+	Restrictions      []*MemberRecord  `protobuf:"bytes,15,rep,name=restrictions,proto3" json:"restrictions,omitempty"`                      // Set by name in an incident, also on former members. Sorted.
 	RetentionS        *int64           `protobuf:"varint,25,opt,name=retention_s,json=retentionS,proto3,oneof" json:"retention_s,omitempty"` // Of recordings: 0 is the overlay's default, -1 is off. Absent keeps it.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -506,6 +515,13 @@ func (x *GroupRecord) GetLongestRetentionS() int64 {
 func (x *GroupRecord) GetSources() *MemberSelection {
 	if x != nil {
 		return x.Sources
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetRestrictions() []*MemberRecord {
+	if x != nil {
+		return x.Restrictions
 	}
 	return nil
 }
@@ -1019,6 +1035,7 @@ type GroupChange struct {
 	Group           *GroupRecord           `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	RemovedMembers  []string               `protobuf:"bytes,3,rep,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
 	RejoinedMembers map[string]uint64      `protobuf:"bytes,4,rep,name=rejoined_members,json=rejoinedMembers,proto3" json:"rejoined_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The version that added each again, in a history that was lost.
+	IsDerived       bool                   `protobuf:"varint,5,opt,name=is_derived,json=isDerived,proto3" json:"is_derived,omitempty"`                                                                                             // The permissions and removals follow from an incident's groups and tags.
 	ResentMembers   []string               `protobuf:"bytes,20,rep,name=resent_members,json=resentMembers,proto3" json:"resent_members,omitempty"`                                                                                 // If not empty, the change only sends their assignments again.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1080,6 +1097,13 @@ func (x *GroupChange) GetRejoinedMembers() map[string]uint64 {
 		return x.RejoinedMembers
 	}
 	return nil
+}
+
+func (x *GroupChange) GetIsDerived() bool {
+	if x != nil {
+		return x.IsDerived
+	}
+	return false
 }
 
 func (x *GroupChange) GetResentMembers() []string {
@@ -3695,7 +3719,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\xb9\x02\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\xdc\x02\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
@@ -3703,7 +3727,8 @@ const file_directory_proto_rawDesc = "" +
 	"\ris_self_added\x18\x04 \x01(\bR\visSelfAdded\x12,\n" +
 	"\x12keeps_receive_only\x18\x05 \x01(\bR\x10keepsReceiveOnly\x127\n" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12#\n" +
-	"\ris_restricted\x18\a \x01(\bR\fisRestricted\x12\x1f\n" +
+	"\ris_restricted\x18\a \x01(\bR\fisRestricted\x12!\n" +
+	"\fis_inherited\x18\b \x01(\bR\visInherited\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
 	"versionAge\"\xaf\x01\n" +
 	"\x0fMemberSelection\x12\x18\n" +
@@ -3716,7 +3741,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fFormerMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\radded_version\x18\x02 \x01(\x04R\faddedVersion\x12'\n" +
-	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xe5\x04\n" +
+	"\x0fremoved_version\x18\x03 \x01(\x04R\x0eremovedVersion\"\xa1\x05\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -3736,7 +3761,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x0fremoval_version\x18\v \x01(\x04R\x0eremovalVersion\x12=\n" +
 	"\x0eformer_members\x18\f \x03(\v2\x16.ringtalk.FormerMemberR\rformerMembers\x12.\n" +
 	"\x13longest_retention_s\x18\r \x01(\x03R\x11longestRetentionS\x123\n" +
-	"\asources\x18\x0e \x01(\v2\x19.ringtalk.MemberSelectionR\asources\x12$\n" +
+	"\asources\x18\x0e \x01(\v2\x19.ringtalk.MemberSelectionR\asources\x12:\n" +
+	"\frestrictions\x18\x0f \x03(\v2\x16.ringtalk.MemberRecordR\frestrictions\x12$\n" +
 	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
 	"retentionS\x88\x01\x01B\x0e\n" +
 	"\f_retention_s\"\x92\x02\n" +
@@ -3790,12 +3816,14 @@ const file_directory_proto_rawDesc = "" +
 	"\flist_version\x18\x05 \x01(\x04R\vlistVersion\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rrevoked_at_ms\x18\a \x01(\x03R\vrevokedAtMs\x12G\n" +
-	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\"\xc8\x03\n" +
+	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\"\xe7\x03\n" +
 	"\vGroupChange\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.ringtalk.GroupChange.ModeR\x04mode\x12+\n" +
 	"\x05group\x18\x02 \x01(\v2\x15.ringtalk.GroupRecordR\x05group\x12'\n" +
 	"\x0fremoved_members\x18\x03 \x03(\tR\x0eremovedMembers\x12U\n" +
-	"\x10rejoined_members\x18\x04 \x03(\v2*.ringtalk.GroupChange.RejoinedMembersEntryR\x0frejoinedMembers\x12%\n" +
+	"\x10rejoined_members\x18\x04 \x03(\v2*.ringtalk.GroupChange.RejoinedMembersEntryR\x0frejoinedMembers\x12\x1d\n" +
+	"\n" +
+	"is_derived\x18\x05 \x01(\bR\tisDerived\x12%\n" +
 	"\x0eresent_members\x18\x14 \x03(\tR\rresentMembers\x1aB\n" +
 	"\x14RejoinedMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4104,70 +4132,71 @@ var file_directory_proto_depIdxs = []int32{
 	2,  // 2: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	4,  // 3: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
 	3,  // 4: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
-	3,  // 5: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
-	6,  // 6: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	8,  // 7: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	9,  // 8: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	0,  // 9: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 10: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	44, // 11: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 12: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 13: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 14: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	11, // 15: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	12, // 16: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	13, // 17: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 18: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	15, // 19: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	16, // 20: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	14, // 21: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	17, // 22: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	18, // 23: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 24: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 25: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	31, // 26: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	21, // 27: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	22, // 28: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 29: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	25, // 30: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 31: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 32: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 33: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	45, // 34: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	46, // 35: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	28, // 36: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	47, // 37: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 38: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 39: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 40: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	29, // 41: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	48, // 42: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	29, // 43: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 44: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 45: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 46: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	17, // 47: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	24, // 48: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	23, // 49: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 50: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	20, // 51: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 52: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	31, // 53: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	33, // 54: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	34, // 55: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	34, // 56: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	31, // 57: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 58: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	36, // 59: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	37, // 60: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	31, // 61: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	31, // 62: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 63: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	2,  // 5: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
+	3,  // 6: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
+	6,  // 7: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
+	8,  // 8: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	9,  // 9: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	0,  // 10: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 11: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	44, // 12: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 13: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 14: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 15: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	11, // 16: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	12, // 17: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	13, // 18: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 19: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	15, // 20: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	16, // 21: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	14, // 22: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	17, // 23: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	18, // 24: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 25: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 26: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	31, // 27: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	21, // 28: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	22, // 29: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 30: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	25, // 31: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 32: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 33: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 34: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	45, // 35: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	46, // 36: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	28, // 37: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	47, // 38: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 39: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 40: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 41: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	29, // 42: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	48, // 43: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	29, // 44: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 45: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 46: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 47: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	17, // 48: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	24, // 49: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	23, // 50: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 51: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	20, // 52: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 53: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	31, // 54: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	33, // 55: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	34, // 56: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	34, // 57: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	31, // 58: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 59: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	36, // 60: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	37, // 61: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	31, // 62: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	31, // 63: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 64: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

@@ -36,7 +36,7 @@ func (t *transaction) resendAssignments(group *Group, handsets []string) *Error 
 	var edit memberEdit
 	for _, id := range convertAll(handsets, wire.HandsetID) {
 		if member, isMember := group.members[id]; isMember {
-			edit.stored = append(edit.stored, identifiedMember{id, member, group.selections[id]})
+			edit.stored = append(edit.stored, identifiedMember{id: id, Member: member, selection: group.selections[id]})
 		}
 	}
 	t.sendAssignments(group, edit)

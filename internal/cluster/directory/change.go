@@ -64,9 +64,16 @@ type GroupChange struct {
 	RejoinedMembers map[string]uint64 `json:"rejoined_members,omitempty"`
 	// ResentMembers have their membership copied to their handsets' records again. It excludes any other effect.
 	ResentMembers []string `json:"resent_members,omitempty"`
+	// IsDerived means that the permissions and removals follow from an incident's groups and tags, so that they count
+	// as neither restrictions nor removals by name.
+	IsDerived bool `json:"is_derived,omitempty"`
 
 	// selections has the members that groups or tags bring into an incident.
 	selections map[string]*wire.MemberSelection
+	// isInherited has the members that were added by name to a selected incident.
+	isInherited map[string]bool
+	// sources has the selected groups and tags, including those without members. It may be nil.
+	sources *wire.MemberSelection
 }
 
 // HandsetChange creates, modifies, revokes or deletes one handset.
@@ -145,7 +152,9 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 			QueueLimit: uint32(c.QueueLimit),
 			RetentionS: (*int64)(c.Retention),
 			Members:    convertAll(c.Members, MemberSpec.encode),
+			Sources:    c.sources,
 		},
+		IsDerived:       c.IsDerived,
 		RemovedMembers:  c.RemovedMembers,
 		RejoinedMembers: c.RejoinedMembers,
 		ResentMembers:   c.ResentMembers,
@@ -157,6 +166,7 @@ func (c GroupChange) encodeForActor(actor string) *wire.DirectoryChange {
 	for _, member := range encoded.GetGroup().Group.Members {
 		member.IsSelfAdded = member.Name == actor && !c.IsImport
 		member.KeepsReceiveOnly, member.Selection = member.KeepsReceiveOnly && !c.IsImport, c.selections[member.Name]
+		member.IsInherited = c.isInherited[member.Name]
 	}
 	return encoded
 }

@@ -46,6 +46,9 @@ type Group struct {
 	selections map[wire.ID]*wire.MemberSelection
 	// sources is the union of all selections so far, with the version of the first.
 	sources *wire.MemberSelection
+	// isSourceGroup indexes sources.
+	isSourceGroup map[string]bool
+	restrictions  map[string]restriction
 	// isExcluded has the handsets that were removed from an incident by name.
 	isExcluded map[string]bool
 }
@@ -83,12 +86,16 @@ func decodeGroup(record *wire.GroupRecord) *Group {
 		Retention:        Retention(record.GetRetentionS()),
 		removalVersion:   record.RemovalVersion,
 		formerMembers:    record.FormerMembers,
-		sources:          record.Sources,
 		longestRetention: Retention(max(record.LongestRetentionS, record.GetRetentionS())),
 	}
 	if group.IsIncident {
 		group.selections, group.isExcluded = map[wire.ID]*wire.MemberSelection{}, map[string]bool{}
+		group.restrictions = map[string]restriction{}
+		for _, limit := range record.Restrictions {
+			group.restrictions[limit.Name] = restriction{limit.ReceiveOnly, uint8(limit.MaxPriority)}
+		}
 	}
+	group.setSources(record.Sources)
 	for _, member := range record.Members {
 		// A member of a snapshot without ages was a member at the group's version.
 		id, addedVersion := wire.HandsetID(member.Name), record.Version-min(member.VersionAge, record.Version)
@@ -136,5 +143,6 @@ func (g *Group) encodeWithHistory() *wire.GroupRecord {
 	record := g.encode(true)
 	record.RemovalVersion, record.FormerMembers = g.removalVersion, g.formerMembers
 	record.LongestRetentionS, record.Sources = int64(g.longestRetention), g.sources
+	record.Restrictions = g.encodeRestrictions()
 	return record
 }

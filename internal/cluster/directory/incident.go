@@ -116,7 +116,7 @@ func (s *Service) changeIncident(
 			done(IncidentChange{}, err)
 			return
 		}
-		change := GroupChange{Mode: ModeCreate, Name: location.freeName, IsIncident: true}
+		change := GroupChange{Mode: ModeCreate, Name: location.freeName, IsIncident: true, IsDerived: true}
 		result := IncidentChange{
 			Name: location.freeName, WasOpen: location.open != nil, Warning: selection.getWarning(),
 		}
@@ -132,6 +132,7 @@ func (s *Service) changeIncident(
 		}
 		result.IsRetentionChanged = result.WasOpen && change.Retention != nil
 		change.Members, change.selections = selection.listMembers(), selection.sources
+		change.isInherited, change.sources = selection.isInherited, selection.requested
 		s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) { done(result, FindError(outcomes)) })
 	})
 }

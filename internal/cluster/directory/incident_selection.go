@@ -21,8 +21,10 @@ type incidentSelection struct {
 	members map[string]MemberSpec
 	// sources has the groups and tags of the members that are not selected by name.
 	sources map[string]*wire.MemberSelection
-	// inheritedNames were added by name to a selected incident.
-	inheritedNames []string
+	// isInherited has the members that were added by name to a selected incident, and that spec does not name.
+	isInherited map[string]bool
+	// requested has the tags and the standing groups of spec.
+	requested *wire.MemberSelection
 	// retentions has those of the selected groups. A tag and a group that cannot be read count as the default.
 	retentions []Retention
 	// individuals has the records of the handsets that are selected by tag or name.
@@ -35,14 +37,19 @@ type incidentSelection struct {
 func newIncidentSelection(service *Service, spec IncidentSpec) *incidentSelection {
 	return &incidentSelection{
 		service: service, spec: spec, members: map[string]MemberSpec{}, individuals: map[string]*wire.HandsetRecord{},
-		sources: map[string]*wire.MemberSelection{},
+		sources: map[string]*wire.MemberSelection{}, isInherited: map[string]bool{},
+		requested: &wire.MemberSelection{Tags: spec.Tags},
 	}
 }
 
 func (s *incidentSelection) selectMembers(done func()) {
 	rpc.RunAll([]func(func()){s.selectGroups, s.selectTags, s.selectNames}, func() {
-		for _, name := range slices.Concat(s.spec.Handsets, s.inheritedNames) {
+		for name := range s.isInherited {
 			delete(s.sources, name)
+		}
+		for _, name := range s.spec.Handsets {
+			delete(s.sources, name)
+			delete(s.isInherited, name)
 		}
 		s.addIndividuals(done)
 	})
@@ -69,7 +76,7 @@ func (s *incidentSelection) selectGroup(group GroupInfo) {
 		case inherited != nil:
 			s.addSources(member.Name, inherited)
 		default:
-			s.inheritedNames = append(s.inheritedNames, member.Name)
+			s.isInherited[member.Name] = true
 		}
 	}
 }
@@ -110,6 +117,9 @@ func (s *incidentSelection) grantAssignment(handset string, assignment *wire.Ass
 func (s *incidentSelection) selectGroups(done func()) {
 	s.service.fetchGroupsByName(s.spec.Groups, func(groups map[string]GroupInfo, errs map[string]error) {
 		for _, name := range s.spec.Groups {
+			if !groups[name].IsIncident {
+				s.requested.Groups = append(s.requested.Groups, &wire.MemberSelection_Group{Name: name})
+			}
 			group, exists := groups[name]
 			if !exists && errs[name] == nil {
 				s.refuse(CodeNotFound, "group %q does not exist", name)
@@ -244,9 +254,9 @@ func (s *incidentSelection) keepPermissions(current []MemberSpec) {
 	}
 }
 
-// listExcluded returns those of excluded that a group or a tag selects.
+// listExcluded returns those of excluded that a group, an incident or a tag selects.
 func (s *incidentSelection) listExcluded(excluded []string) []string {
-	return slices.DeleteFunc(excluded, func(name string) bool { return s.sources[name] == nil })
+	return slices.DeleteFunc(excluded, func(name string) bool { return s.sources[name] == nil && !s.isInherited[name] })
 }
 
 // chooseRetention returns the incident's retention, or nil to keep that of open, which is nil for a new one.

@@ -119,6 +119,21 @@ func (q *outboxQueue) hasUndeliveredEntries() bool {
 	return q != nil && q.latestVersion > q.deliveredVersion
 }
 
+// appendUndelivered appends entries until changes has maxCount, and returns the version of the last. A receipt covers
+// a whole version, so the entries of one stay together.
+func (q *outboxQueue) appendUndelivered(
+	changes []*wire.DirectoryChange, maxCount int,
+) (_ []*wire.DirectoryChange, lastVersion uint64) {
+	lastVersion = q.deliveredVersion
+	for _, entry := range q.entries {
+		version := entry.getVersion()
+		if version > q.deliveredVersion && (len(changes) < maxCount || version <= lastVersion) {
+			changes, lastVersion = append(changes, entry.encode()), max(lastVersion, version)
+		}
+	}
+	return changes, lastVersion
+}
+
 // appendEntries appends the entries that are newer than afterVersion.
 func (q *outboxQueue) appendEntries(changes []*wire.DirectoryChange, afterVersion uint64) []*wire.DirectoryChange {
 	for _, entry := range q.entries {

@@ -17,6 +17,8 @@ const (
 	outboxRetryInterval = time.Second
 	// maxOutboxDeliveries bounds the deliveries that one server has in progress.
 	maxOutboxDeliveries = 64
+	// maxDeliveryEntries bounds the time for which a delivery occupies the event loop of the destination's replicas.
+	maxDeliveryEntries = 250
 )
 
 // outboxSender delivers the outboxes of the ranges that this server leads. One log entry in the
@@ -82,9 +84,8 @@ func (o *outboxSender) deliver(destination wire.RangeID) {
 	command := &wire.DirectoryCommand{}
 	sentVersions := map[*outboxQueue]uint64{}
 	for _, source := range o.sources {
-		if queue := source.outbox[destination]; queue.hasUndeliveredEntries() {
-			command.Changes = queue.appendEntries(command.Changes, queue.deliveredVersion)
-			sentVersions[queue] = queue.latestVersion
+		if queue := source.outbox[destination]; queue.hasUndeliveredEntries() && len(command.Changes) < maxDeliveryEntries {
+			command.Changes, sentVersions[queue] = queue.appendUndelivered(command.Changes, maxDeliveryEntries)
 		}
 	}
 	if len(command.Changes) == 0 {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"maps"
+	"slices"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/replica"
@@ -31,7 +32,7 @@ func (s *shard) Apply(command []byte) []byte {
 	s.isRecovered, s.generation = s.replica.Generation() > 0, s.replica.Generation()
 	t := s.apply(command)
 	s.service.publishAudit(t.auditRecords)
-	s.service.notifyGroupObservers(t.changedGroups)
+	s.service.notifyGroupObservers(slices.Compact(t.changedGroups))
 	s.service.registrar.pushProfiles(wire.SortedIDs(t.changedProfiles))
 	s.HandleStatusChange()
 	return marshal(t.result)

@@ -18,6 +18,8 @@ type identifiedMember struct {
 	id wire.ID
 	Member
 	selection *wire.MemberSelection
+	// restriction is set in an incident, from accessMinorVersion on.
+	restriction restriction
 }
 
 func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
@@ -48,7 +50,7 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	}
 	t.trackIncarnations(group, change)
 	t.trackMemberships(group, edit)
-	t.trackSelections(group, edit)
+	t.trackSelections(group, change, edit)
 	settings := slices.Concat(
 		group.applySettings(change), group.applyRetention(retention),
 		t.applyRejoins(group, change.RejoinedMembers),
@@ -119,7 +121,8 @@ func (t *transaction) planMemberEdit(group *Group, change *wire.GroupChange) (ed
 	}
 	edit.stored = make([]identifiedMember, 0, len(records))
 	for _, record := range records {
-		if record.Selection == nil || !group.isExcluded[record.Name] {
+		isByName := record.Selection == nil && (!record.IsInherited || t.minorVersion < accessMinorVersion)
+		if isByName || !group.isExcluded[record.Name] {
 			edit.stored = appendOnce(edit.stored, t.planMember(group, change, record))
 		}
 	}
@@ -147,7 +150,7 @@ func (t *transaction) planMember(group *Group, change *wire.GroupChange, record 
 		}
 	}
 	if group.IsIncident {
-		t.planIncidentMember(group, &member, record.Selection, change.Group.IsIncident)
+		t.planIncidentMember(group, &member, change, record)
 	}
 	return member
 }

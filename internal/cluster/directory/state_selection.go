@@ -21,33 +21,40 @@ func mergeSelections(known, added *wire.MemberSelection, version uint64) *wire.M
 		Version: version, Groups: slices.Clip(added.Groups),
 		Tags: sortUnique(slices.Concat(known.GetTags(), added.Tags)),
 	}
+	isAdded := indexGroups(map[string]bool{}, added)
 	for _, group := range known.GetGroups() {
-		if !selectsGroup(added, group.Name) {
+		if !isAdded[group.Name] {
 			merged.Groups = append(merged.Groups, group)
 		}
 	}
 	return merged
 }
 
-// planIncidentMember completes member for a change that selects it with added or, if that is nil, by name.
-// hasDerivedPermissions means that they come from the member's groups, so that lower ones are no restriction.
+// planIncidentMember completes member for a change that selects it with record.Selection or, if that is nil, by name.
 func (t *transaction) planIncidentMember(
-	incident *Group, member *identifiedMember, added *wire.MemberSelection, hasDerivedPermissions bool,
+	incident *Group, member *identifiedMember, change *wire.GroupChange, record *wire.MemberRecord,
 ) {
+	added, storesRestrictions := record.Selection, t.minorVersion >= accessMinorVersion
 	previous, isMember := incident.members[member.id]
 	known := incident.selections[member.id]
 	isLowered := member.ReceiveOnly && !previous.ReceiveOnly ||
 		member.MaxPriority < cmp.Or(previous.MaxPriority, DefaultMaxPriority)
+	isRaised := previous.ReceiveOnly && !member.ReceiveOnly || member.MaxPriority > previous.MaxPriority
 	switch {
 	case t.actor == lapseActor:
 		member.selection = added
 	case added != nil && (!isMember || known != nil):
 		member.selection = mergeSelections(known, added, t.version)
-	case isLowered:
+	case isLowered || storesRestrictions && !change.IsDerived && requestsRestriction(record) && !isRaised:
 		// Restricting a selected member does not count as adding it by name.
 		member.selection = known
 	}
-	member.isRestricted = previous.isRestricted || isLowered && !hasDerivedPermissions
+	if storesRestrictions {
+		planRestriction(incident, member, change, record)
+		return
+	}
+	// In earlier commands, IsIncident meant that the permissions come from the member's groups.
+	member.isRestricted = previous.isRestricted || isLowered && !change.Group.IsIncident
 	if added != nil && previous.isRestricted {
 		member.ReceiveOnly = member.ReceiveOnly || previous.ReceiveOnly
 		member.MaxPriority = min(member.MaxPriority, previous.MaxPriority)
@@ -61,21 +68,49 @@ func (g *Group) exclude(handset string) {
 	}
 }
 
-func (t *transaction) trackSelections(group *Group, edit memberEdit) {
+func (t *transaction) trackSelections(group *Group, change *wire.GroupChange, edit memberEdit) {
 	if !t.isUpgraded || !group.IsIncident {
 		return
+	}
+	isDerived := false
+	if t.minorVersion >= accessMinorVersion {
+		isDerived = change.IsDerived
+		trackRestrictions(group, edit, isDerived)
+		group.addSources(change.Group.Sources, t.version)
 	}
 	for _, member := range edit.stored {
 		group.selections[member.id] = member.selection
 		delete(group.isExcluded, member.Name)
-		if added := member.selection; added != nil && countSources(group.filterSources(added)) < countSources(added) {
-			group.sources = mergeSelections(group.sources, added, cmp.Or(group.sources.GetVersion(), t.version))
-		}
+		group.addSources(member.selection, t.version)
 	}
 	for _, member := range edit.removed {
 		delete(group.selections, member.id)
-		group.exclude(member.Name)
+		if !isDerived {
+			group.exclude(member.Name)
+		}
 	}
+}
+
+// addSources accepts nil.
+func (g *Group) addSources(added *wire.MemberSelection, version uint64) {
+	if added != nil && countSources(g.filterSources(added)) < countSources(added) {
+		g.sources = mergeSelections(g.sources, added, cmp.Or(g.sources.GetVersion(), version))
+		indexGroups(g.isSourceGroup, added)
+	}
+}
+
+func (g *Group) setSources(sources *wire.MemberSelection) {
+	if g.IsIncident {
+		g.sources, g.isSourceGroup = sources, indexGroups(map[string]bool{}, sources)
+	}
+}
+
+// indexGroups adds the groups of selection to isSelected, and returns that.
+func indexGroups(isSelected map[string]bool, selection *wire.MemberSelection) map[string]bool {
+	for _, group := range selection.GetGroups() {
+		isSelected[group.Name] = true
+	}
+	return isSelected
 }
 
 func selectsGroup(selection *wire.MemberSelection, name string) bool {
@@ -88,9 +123,9 @@ func countSources(selection *wire.MemberSelection) int {
 	return len(selection.Groups) + len(selection.Tags)
 }
 
-// filterSources returns the part of selection that has selected any member of the incident g.
+// filterSources returns the part of selection that the incident g selects.
 func (g *Group) filterSources(selection *wire.MemberSelection) *wire.MemberSelection {
-	isOtherGroup := func(group *wire.MemberSelection_Group) bool { return !selectsGroup(g.sources, group.Name) }
+	isOtherGroup := func(group *wire.MemberSelection_Group) bool { return !g.isSourceGroup[group.Name] }
 	isOtherTag := func(tag string) bool { return !slices.Contains(g.sources.GetTags(), tag) }
 	return &wire.MemberSelection{
 		Version: selection.Version, Groups: slices.DeleteFunc(slices.Clone(selection.Groups), isOtherGroup),
@@ -115,14 +150,23 @@ func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
 			continue
 		}
 		hasLostTag := slices.ContainsFunc(selection.Tags, isLost)
-		if haveChanged || hasLostTag || slices.ContainsFunc(selection.Groups, isOutdated) {
-			t.outbox.add(wire.GroupID(assignment.Group).Range(t.rangeCount), outboxEntry{lapse: &wire.SelectionLapse{
-				Incident: assignment.Group, Handset: record.Name,
-				SelectionVersion: selection.Version, Version: t.version,
-				StandingGroups: listStandingGroups(record), Tags: slices.Clone(record.Tags), Role: record.Role,
-			}})
+		lapse := &wire.SelectionLapse{
+			Incident: assignment.Group, Handset: record.Name, SelectionVersion: selection.Version, Version: t.version,
+			StandingGroups: listStandingGroups(record), Tags: slices.Clone(record.Tags), Role: record.Role,
+		}
+		if haveChanged || hasLostTag || slices.ContainsFunc(selection.Groups, isOutdated) ||
+			t.minorVersion >= accessMinorVersion && exceedsSources(assignment, lapse) {
+			t.outbox.add(wire.GroupID(assignment.Group).Range(t.rangeCount), outboxEntry{lapse: lapse})
 		}
 	}
+}
+
+// exceedsSources reports whether an incident's assignment permits more than the groups in lapse do, as it does if it
+// was selected while a restriction in one of them was in transit.
+func exceedsSources(assignment *wire.Assignment, lapse *wire.SelectionLapse) bool {
+	assigned := Member{ReceiveOnly: assignment.ReceiveOnly, MaxPriority: uint8(assignment.MaxPriority)}
+	spec := MemberSpec{ReceiveOnly: assigned.ReceiveOnly, MaxPriority: int(assigned.MaxPriority)}
+	return assignment.RemovedAtMs == 0 && permitsMore(spec, derivePermissions(lapse, assignment.Selection, assigned))
 }
 
 // isSelectionSource reports whether group brought the handset into an incident, so that its tombstone must stay.
@@ -146,7 +190,7 @@ func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 		})
 	}
 	selection = incident.filterSources(selection)
-	change := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, IsIncident: true}
+	change := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, IsIncident: true, IsDerived: true}
 	switch previous, isMember := incident.members[id]; {
 	case isMember && incident.selections[id].GetVersion() != lapse.SelectionVersion:
 		return nil

@@ -1,0 +1,118 @@
+package directory_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/directory"
+)
+
+// startStormIncident opens the incident storm for the groups north (ann and bob) and south (cy).
+func startStormIncident(t *testing.T) *simulation {
+	s := startSimulation(t, 1, 0)
+	for _, name := range []string{"ann", "bob", "cy"} {
+		require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: name}))
+	}
+	s.putGroup("north", directory.NewMembers("ann", "bob")...)
+	s.putGroup("south", directory.NewMembers("cy")...)
+	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "storm", Groups: []string{"north", "south"}}))
+	s.RunFor(time.Second)
+	return s
+}
+
+func (s *simulation) addStormSources(groups ...string) {
+	_, err := s.changeIncident((*directory.Service).ExtendIncident, "dana", directory.IncidentSpec{Name: "storm", Groups: groups})
+	require.NoError(s.t, err)
+}
+
+func (s *simulation) removeGroupMember(group, name string) {
+	s.changeGroups(directory.GroupChange{Name: group, RemovedMembers: []string{name}})
+}
+
+// fetchStormRestrictions returns ReceiveOnly for each member of storm, after the 5 s that a change may take.
+func (s *simulation) fetchStormRestrictions() map[string]bool {
+	s.RunFor(5 * time.Second)
+	isReceiveOnly := map[string]bool{}
+	for _, member := range s.fetchMembers("storm") {
+		isReceiveOnly[member.Name] = member.ReceiveOnly
+	}
+	return isReceiveOnly
+}
+
+func TestIncidentRestrictionSurvivesAMoveBetweenSourceGroups(t *testing.T) {
+	s := startStormIncident(t)
+	s.putGroup("storm", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+	require.True(t, s.fetchStormRestrictions()["ann"])
+	s.removeGroupMember("north", "ann")
+	s.putGroup("south", directory.NewMembers("ann")...)
+	isReceiveOnly := s.fetchStormRestrictions()
+	require.Contains(t, isReceiveOnly, "ann")
+	assert.True(t, isReceiveOnly["ann"])
+}
+
+func TestRepeatedRestrictionDoesNotMakeAnIncidentMemberPermanent(t *testing.T) {
+	s := startStormIncident(t)
+	for _, name := range []string{"ann", "ann", "bob"} {
+		s.putGroup("storm", directory.MemberSpec{Name: name, ReceiveOnly: true})
+	}
+	s.removeGroupMember("north", "ann")
+	s.removeGroupMember("north", "bob")
+	members := s.fetchStormRestrictions()
+	require.NotContains(t, members, "bob")
+	assert.NotContains(t, members, "ann")
+}
+
+func TestMergingIncidentsKeepsRemovalsAndRestrictions(t *testing.T) {
+	s := startStormIncident(t)
+	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "flood", Handsets: []string{"ann", "bob"}}))
+	s.removeGroupMember("storm", "ann")
+	s.putGroup("storm", directory.MemberSpec{Name: "bob", ReceiveOnly: true})
+	expected := map[string]bool{"bob": true, "cy": false}
+	require.Equal(t, expected, s.fetchStormRestrictions())
+	s.addStormSources("flood")
+	actual := s.fetchStormRestrictions()
+	assert.Equal(t, expected, actual)
+}
+
+func TestEmptyGroupCountsAsAnIncidentSource(t *testing.T) {
+	s := startStormIncident(t)
+	s.putGroup("staging")
+	s.addStormSources("north", "staging")
+	s.putGroup("staging", directory.NewMembers("ann")...)
+	require.Contains(t, s.fetchStormRestrictions(), "ann")
+	s.removeGroupMember("north", "ann")
+	members := s.fetchStormRestrictions()
+	assert.Contains(t, members, "ann")
+}
+
+func TestExtendingAnIncidentKeepsARestrictionInTransit(t *testing.T) {
+	s := startStormIncident(t)
+	s.putGroup("north", directory.MemberSpec{Name: "bob", ReceiveOnly: true})
+	// putGroup would wait until the restriction has reached the incident.
+	changes := []directory.GroupChange{{Name: "north", Members: []directory.MemberSpec{{Name: "ann", ReceiveOnly: true}}}}
+	outcomes := callDirectory(s, func(d *directory.Service, done func([]directory.Outcome)) {
+		d.ChangeGroups("dana", changes, done)
+	})
+	require.NoError(t, directory.FindError(outcomes))
+	s.addStormSources("north")
+	isReceiveOnly := s.fetchStormRestrictions()
+	require.True(t, isReceiveOnly["bob"])
+	assert.True(t, isReceiveOnly["ann"])
+}
+
+func TestOnlyAChangeByNameLiftsAnIncidentRestriction(t *testing.T) {
+	s := startStormIncident(t)
+	// The restriction has no effect while north gives the same.
+	s.putGroup("north", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+	s.putGroup("storm", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+	s.putGroup("north", directory.MemberSpec{Name: "ann"})
+	require.True(t, s.fetchStormRestrictions()["ann"])
+	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "storm", Handsets: []string{"ann"}}))
+	require.True(t, s.fetchStormRestrictions()["ann"])
+	s.putGroup("storm", directory.MemberSpec{Name: "ann"})
+	s.addStormSources("north")
+	require.Equal(t, map[string]bool{"ann": false, "bob": false, "cy": false}, s.fetchStormRestrictions())
+}
