@@ -4,6 +4,8 @@ declare global {
     setDownlinkStalled(isStalled: boolean): void;
     /** Delays the WebSocket messages of each direction by half of roundTripMs. */
     setRoundTrip(roundTripMs: number): void;
+    /** Limits each direction of the link that all WebSockets share. A message arrives when all of it has passed. */
+    setBandwidth(bitsPerSecond: number): void;
     /** Makes the open WebSockets lose everything without closing, as after a change of the device's address. */
     changeNetwork(): void;
     /** Makes all WebSockets, open or new, lose everything. */
@@ -17,7 +19,21 @@ export function installNetworkFaults(): void {
   let oneWayMs = 0;
   let networkNumber = 0;
   let isCovered = true;
-  const delay = (action: () => void) => (oneWayMs > 0 ? setTimeout(action, oneWayMs) : action());
+  let bytesPerMs = Infinity;
+  const createLink = () => {
+    const queue: (() => void)[] = [];
+    let idleAt = 0;
+    return (data: unknown, action: () => void) => {
+      const size = typeof data === "string" ? data.length : (data as ArrayBuffer).byteLength;
+      const now = performance.now();
+      idleAt = Math.max(idleAt, now) + size / bytesPerMs;
+      queue.push(action);
+      if (idleAt + oneWayMs > now) setTimeout(() => queue.shift()?.(), idleAt + oneWayMs - now);
+      else queue.shift()?.();
+    };
+  };
+  const [passUplink, passDownlink] = [createLink(), createLink()];
+  window.setBandwidth = (bitsPerSecond) => (bytesPerMs = bitsPerSecond / 8000);
   window.setDownlinkStalled = (isStalled) => {
     const deliveries = heldDeliveries;
     heldDeliveries = isStalled ? [] : undefined;
@@ -36,7 +52,7 @@ export function installNetworkFaults(): void {
       const ownNetworkNumber = isCovered ? networkNumber : -1;
       const send = this.send.bind(this);
       this.send = (data) => {
-        if (ownNetworkNumber === networkNumber) delay(() => send(data));
+        if (ownNetworkNumber === networkNumber) passUplink(data, () => send(data));
       };
       this.addEventListener("message", (event: MessageEvent<unknown>) => {
         if (!event.isTrusted) return;
@@ -44,7 +60,7 @@ export function installNetworkFaults(): void {
         const deliverMessage = () =>
           void this.dispatchEvent(new MessageEvent("message", { data: event.data }));
         if (heldDeliveries) heldDeliveries.push(deliverMessage);
-        else if (ownNetworkNumber === networkNumber) delay(deliverMessage);
+        else if (ownNetworkNumber === networkNumber) passDownlink(event.data, deliverMessage);
       });
     }
   };

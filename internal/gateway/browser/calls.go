@@ -17,17 +17,22 @@ const (
 	downloadPath       = "/browser/download/"
 )
 
-// startCall returns at once, and sends the page exactly one reply with the result of execute.
-func (s *session) startCall(ctx context.Context, id int, execute func(context.Context) (any, error)) {
+// startCall returns at once, and sends the page exactly one reply with the result of call.
+func (s *session) startCall(ctx context.Context, call pageMessage) {
 	hasStarted := s.calls.TryGo(func() error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		body, err := execute(ctx)
-		s.page.sendReply(id, body, err)
+		body, err := s.executeCall(ctx, call)
+		if err == nil {
+			err = s.sendCallResult(call, body)
+		}
+		if err != nil {
+			s.page.sendReply(call.ID, nil, err)
+		}
 		return nil
 	})
 	if !hasStarted {
-		s.page.sendReply(id, nil, fmt.Errorf("the page already has %d calls in progress", maxConcurrentCalls))
+		s.page.sendReply(call.ID, nil, fmt.Errorf("the page already has %d calls in progress", maxConcurrentCalls))
 	}
 }
 

@@ -31,6 +31,7 @@ func (p *page) requestDelegation() error {
 	p.delegationRequest, p.delegationRequestedAt = request, time.Now()
 	p.sendMessage(gatewayMessage{
 		"type": "delegation_request", "request": request.Message(), "version": protocolVersion,
+		"acceptsFragments": true,
 	})
 	return nil
 }

@@ -57,6 +57,7 @@ type pageMessage struct {
 	selectionFields
 	pressFields
 	callFields
+	fragmentFields
 }
 
 type helloFields struct {

@@ -13,6 +13,7 @@ func (s *session) markAuthenticated() {
 	if !s.authenticationTimer.Stop() {
 		return
 	}
+	s.isAuthenticated.Store(true)
 	s.page.socket.SetReadLimit(maxAuthenticatedMessageSize)
 	s.page.gateway.addSession(s)
 	s.queueServers()

@@ -25,8 +25,10 @@ type session struct {
 	handset *client.Handset
 	admin   *adminProxy
 	calls   errgroup.Group
-	// reception belongs to the goroutine that reads.
-	reception client.Reception
+	replies unreadReplies
+	// reception and partialMessage belong to the goroutine that reads.
+	reception      client.Reception
+	partialMessage []byte
 	// downloadID is that of the latest prepared download.
 	downloadID string
 	floors     floorSubscription
@@ -36,8 +38,8 @@ type session struct {
 	// authenticationTimer disconnects the page. It is stopped when a server first accepts the credentials.
 	authenticationTimer *time.Timer
 	// verifiedIdentity is nil unless the page has asked for the alarms, with credentials of this overlay.
-	verifiedIdentity           atomic.Pointer[identity.Identity]
-	isConnected, isAskedToMove atomic.Bool
+	verifiedIdentity                            atomic.Pointer[identity.Identity]
+	isAuthenticated, isConnected, isAskedToMove atomic.Bool
 
 	// selectionMutex makes the handset's selection and selectionRevision change together.
 	selectionMutex    sync.Mutex
@@ -171,7 +173,11 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	case "replayed":
 		s.handset.ReportReplayed(message.Group, message.Token)
 	case "call", "renew", "list_recordings", "fetch_recording":
-		s.startCall(ctx, message.ID, func(ctx context.Context) (any, error) { return s.executeCall(ctx, message) })
+		s.startCall(ctx, message)
+	case "read_reply":
+		s.sendReplyFragment(message.ID, message.FragmentSize)
+	case "fragment":
+		return s.receiveFragment(ctx, message)
 	case "download":
 		path, err := s.prepareDownload(ctx, message.Path)
 		s.page.sendReply(message.ID, path, err)

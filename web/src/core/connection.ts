@@ -1,5 +1,6 @@
 import { getAlarmKey } from "./alarms";
 import { ClockOffset, readClock } from "./clock";
+import { computeFragmentSize, INITIAL_FRAGMENT_SIZE, sliceFragment } from "./fragments";
 import {
   decodeFrame,
   encodeFrame,
@@ -17,6 +18,7 @@ import type {
   Hello,
   Mode,
   Reply,
+  Request,
   GatewayMessage,
   HandsetEvent,
   PageMessage,
@@ -34,9 +36,15 @@ const CONNECT_TIMEOUT_MS = 5000;
 /** The gateway computes the frames' deadlines from the link's delay, and is told when that changes by more. */
 const MAX_DELAY_ERROR_MS = 2;
 const MAX_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
+const UPLOAD_PAUSE_MS = 100;
+const CLOSED_REPLY = {
+  error: "The connection closed before the server answered, so the outcome is unknown.",
+};
 const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
 
 export interface ConnectionListener {
+  /** An upload leaves the link to the user's live speech. */
+  readonly isButtonDown: boolean;
   /** Resolves to undefined if the page refuses request. */
   signDelegation(request: string): Promise<Delegation | undefined>;
   getHello(): Hello;
@@ -83,6 +91,9 @@ export class Connection {
   /** Smoothed, in milliseconds. Zero until the first pong. */
   roundTripTime = 0;
   isClosed = false;
+  /** Whether the fragments of an upload are being sent. No other upload may start meanwhile. */
+  isUploading = false;
+  private acceptsFragments = false;
   private readonly socket: WebSocket;
   private readonly pendingCalls = new Map<number, (reply: Reply) => void>();
   private unreadProfile: Profile | undefined;
@@ -120,6 +131,10 @@ export class Connection {
     return this.isDraining || this.isBusy;
   }
 
+  get hasPendingCall(): boolean {
+    return this.pendingCalls.size > 0;
+  }
+
   get hasCurrentVersion(): boolean {
     return this.version === PROTOCOL_VERSION;
   }
@@ -134,7 +149,9 @@ export class Connection {
   }
 
   send(message: PageMessage): void {
-    this.sendData(formatMessage(message));
+    const text = formatMessage(message);
+    if (message.type === "upload" && this.acceptsFragments) void this.sendFragments(text);
+    else this.sendData(text);
   }
 
   /** Returns the gateway's latest profile once. Each sendSelection is answered with a new one. */
@@ -170,14 +187,20 @@ export class Connection {
   }
 
   /** The gateway executes call with the page's credentials. A failure is a CallError. */
-  sendCall(call: Call): Promise<unknown> {
+  async sendCall(call: Call): Promise<unknown> {
     const id = ++this.lastCallId;
-    return new Promise((resolve, reject) => {
-      this.pendingCalls.set(id, (reply) =>
-        reply.error ? reject(new CallError(reply.error, reply.status)) : resolve(reply.body),
-      );
-      this.send({ ...call, id });
-    });
+    let fragmentSize = INITIAL_FRAGMENT_SIZE;
+    let reply = await this.sendRequest({ ...call, fragmentSize }, id);
+    let text = "";
+    while (reply.fragment !== undefined && !reply.isLast) {
+      text += reply.fragment;
+      const sentAt = readClock();
+      reply = await this.sendRequest({ type: "read_reply", fragmentSize }, id);
+      fragmentSize = this.adaptFragmentSize(fragmentSize, sentAt);
+    }
+    if (reply.fragment !== undefined) reply = parseMessage(text + reply.fragment) as Reply;
+    if (reply.error) throw new CallError(reply.error, reply.status);
+    return reply.body;
   }
 
   /** Counts elapsedTime against the timeouts, and sends a ping once per pingInterval. */
@@ -203,10 +226,36 @@ export class Connection {
     this.isClosed = true;
     this.socket.onmessage = this.socket.onclose = null;
     this.socket.close();
-    this.pendingCalls.forEach((settle) =>
-      settle({ error: "The connection closed before the server answered, so the outcome is unknown." }),
-    );
+    this.pendingCalls.forEach((settle) => settle(CLOSED_REPLY));
     this.pendingCalls.clear();
+  }
+
+  private sendRequest(request: Request, id = ++this.lastCallId): Promise<Reply> {
+    if (this.isClosed) return Promise.resolve(CLOSED_REPLY);
+    return new Promise((resolve) => {
+      this.pendingCalls.set(id, resolve);
+      this.send({ ...request, id });
+    });
+  }
+
+  private async sendFragments(message: string): Promise<void> {
+    this.isUploading = true;
+    let size = INITIAL_FRAGMENT_SIZE;
+    for (let remainder = message; remainder !== "" && !this.isClosed;) {
+      if (this.listener.isButtonDown) {
+        await new Promise((resolve) => setTimeout(resolve, UPLOAD_PAUSE_MS));
+        continue;
+      }
+      const [text, sentAt] = [sliceFragment(remainder, size), readClock()];
+      remainder = remainder.slice(text.length);
+      await this.sendRequest({ type: "fragment", text, isLast: remainder === "" });
+      size = this.adaptFragmentSize(size, sentAt);
+    }
+    this.isUploading = false;
+  }
+
+  private adaptFragmentSize(size: number, sentAt: number): number {
+    return computeFragmentSize(size, readClock() - sentAt, 2 * this.offset.estimateDelay());
   }
 
   private sendData(data: string | Uint8Array): void {
@@ -245,6 +294,7 @@ export class Connection {
         if (message.revision === this.selectionRevision) this.unreadProfile = message;
         break;
       case "delegation_request":
+        this.acceptsFragments = message.acceptsFragments ?? false;
         void this.answerDelegationRequest(message.request, message.version);
         break;
       case "floor":

@@ -9,7 +9,7 @@ const CONNECTION_COUNT = 2;
 /** Pings are most of an idle page's cost. A gateway of the previous release needs one every 5 s. */
 const IDLE_PING_INTERVAL_MS = 4000;
 const STANDBY_PING_INTERVAL_MS = 8000;
-/** Applies to a connection that carries a press or whose audio is late. */
+/** Applies to a connection that carries a press or a call, or whose audio is late. */
 const ACTIVE_PING_INTERVAL_MS = 500;
 /** Applies to a connection whose answer a press awaits. */
 const URGENT_PING_INTERVAL_MS = 80;
@@ -147,7 +147,8 @@ export class ConnectionPool {
     const isPrimary = connection === this.primary;
     if (isPrimary && !connection.isCongested && press?.awaitsGateway) return URGENT_PING_INTERVAL_MS;
     const isLate = isPrimary && this.standbyPolicy.isPrimaryLate;
-    if (isLate || press?.usesConnection(connection)) return ACTIVE_PING_INTERVAL_MS;
+    if (isLate || connection.hasPendingCall || press?.usesConnection(connection))
+      return ACTIVE_PING_INTERVAL_MS;
     const isStandby = connection.mode === "standby" && connection.hasCurrentVersion && this.primary?.isUsable;
     return isStandby ? STANDBY_PING_INTERVAL_MS : IDLE_PING_INTERVAL_MS;
   }

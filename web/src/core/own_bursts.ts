@@ -14,6 +14,8 @@ const RETRY_INTERVAL_MS = 10_000;
 const MAX_PENDING_BURSTS = 100;
 /** Three minutes, which keeps the message within the gateway's limit. A longer burst goes in parts, the last first. */
 const MAX_UPLOADED_FRAMES = 9000;
+/** Each interrupted upload halves the next part down to this, so that short periods of coverage make progress. */
+const MIN_UPLOADED_FRAMES = 250;
 /** A crash of the page loses at most this many frames that no gateway has. */
 const FRAMES_PER_CHUNK = 10;
 /** The outcomes that the page's own copy can improve. */
@@ -28,6 +30,7 @@ export interface OwnBurst extends BurstChunk, BurstOutcome {
   upload?: { connection: PressConnection; firstSequence: number; retryAt: number };
   /** The end of the next upload, if the servers have stored the frames from there on. */
   uploadEnd?: number;
+  maxPartFrameCount?: number;
 }
 
 /** Keeps the page's bursts until they are stored, and uploads those whose frames did not all reach a gateway. */
@@ -88,7 +91,7 @@ export class OwnBursts {
     burst.upload.retryAt = readClock() + (hasEarlierPart ? 0 : RETRY_INTERVAL_MS * this.pending.length);
   }
 
-  /** Uploads at most one burst. connection is undefined while there is none, or while the user is talking. */
+  /** Uploads at most one burst. connection is undefined while there is none, or while the uplink is in use. */
   uploadNextBurst(connection: PressConnection | undefined): void {
     const computeAge = ({ lastCapturedAt }: OwnBurst) => readClock() - lastCapturedAt;
     for (const burst of this.pending) {
@@ -101,7 +104,9 @@ export class OwnBursts {
     );
     if (!burst || !connection) return;
     const { group, token, ticket, payloads, uploadEnd = payloads.length } = burst;
-    const nextSequence = Math.max(0, uploadEnd - MAX_UPLOADED_FRAMES);
+    if (burst.upload?.retryAt === Infinity)
+      burst.maxPartFrameCount = Math.max(MIN_UPLOADED_FRAMES, (uploadEnd - burst.upload.firstSequence) >> 1);
+    const nextSequence = Math.max(0, uploadEnd - (burst.maxPartFrameCount ?? MAX_UPLOADED_FRAMES));
     burst.upload = { connection, firstSequence: nextSequence, retryAt: Infinity };
     const frames = payloads.slice(nextSequence, uploadEnd).map(encodeBase64);
     connection.send({ type: "upload", group, token, ticket, nextSequence, frames });

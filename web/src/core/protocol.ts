@@ -159,7 +159,7 @@ export type GatewayMessage =
   | { type: "servers"; servers: Server[] }
   | { type: "event"; event: HandsetEvent }
   | ({ type: "profile" } & Profile)
-  | { type: "delegation_request"; request: string; version?: number }
+  | { type: "delegation_request"; request: string; version?: number; acceptsFragments?: boolean }
   | { type: "announcement"; group: string }
   | { type: "keepalive" }
   | { type: "congestion"; isCongested: boolean }
@@ -175,6 +175,9 @@ export interface Reply {
   error?: string;
   /** The HTTP status of an error of the admin API. */
   status?: number;
+  /** A part of the JSON text of a reply that exceeds the call's fragmentSize. "read_reply" requests the next. */
+  fragment?: string;
+  isLast?: boolean;
 }
 
 /** A message that the gateway answers with one reply. */
@@ -183,6 +186,12 @@ export type Call =
   | { type: "renew"; bearerToken: string; content: string }
   | { type: "download"; path: string }
   | { type: "list_recordings" | "fetch_recording"; group: string; token: string };
+
+/** A call, or one step in the transfer of a large message. */
+export type Request =
+  | (Call & { fragmentSize?: number })
+  | { type: "read_reply"; fragmentSize: number }
+  | { type: "fragment"; text: string; isLast: boolean };
 
 /** The page's permission for a gateway to act as its handset, for the time in the gateway's request. In base64. */
 export interface Delegation {
@@ -215,7 +224,7 @@ export type PageMessage =
   | { type: "played"; group: string; token: string; frameCount: number }
   | { type: "upload"; group: string; token: string; ticket?: string; nextSequence: number; frames: string[] }
   | { type: "replayed"; group: string; token: string }
-  | (Call & { id: number });
+  | (Request & { id: number });
 
 // The admin API has tokens as JSON numbers, which JavaScript would round. Inside a JSON string every quote is
 // escaped, so these patterns match only keys.

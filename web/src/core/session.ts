@@ -93,6 +93,10 @@ export class Session implements ConnectionListener, MembershipListener {
     return readClock() - this.startedAt < STARTUP_TIMEOUT_MS;
   }
 
+  get isButtonDown(): boolean {
+    return this.transmitter.isButtonDown;
+  }
+
   isJoined(group: string): boolean {
     return (
       this.status === "online" && this.pool.connections.some(({ joinedGroups }) => joinedGroups.has(group))
@@ -241,7 +245,8 @@ export class Session implements ConnectionListener, MembershipListener {
     const hasLostAccess =
       this.status !== "online" && (this.rejection === "revoked" || this.rejection === "expired");
     this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, hasLostAccess);
-    this.transmitter.bursts.uploadNextBurst(isButtonDown ? undefined : this.pool.findConnection(true));
+    const isUplinkBusy = isButtonDown || this.pool.connections.some(({ isUploading }) => isUploading);
+    this.transmitter.bursts.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
     this.speaker.replay.advance(isButtonDown);
     if (readClock() < this.nextRefreshAt) return;
     this.reception.catchUp.saveChanges(readClock());

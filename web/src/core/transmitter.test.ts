@@ -345,3 +345,21 @@ test("a burst that exceeds one message is uploaded in parts, the last first", as
     [0, 100],
   ]);
 });
+
+test("an interrupted upload is repeated in smaller parts", async () => {
+  await first.grantFloor();
+  captureFrames(...Array<number>(1000).fill(20));
+  const uploads: number[][] = [];
+  second.send = (message) => {
+    if (message.type === "upload") uploads.push([message.nextSequence, message.frames.length]);
+  };
+  [now, first.isUsable] = [4000, false];
+  transmitter.bursts.uploadNextBurst(first);
+  transmitter.bursts.uploadNextBurst(second);
+  await second.emitEvent("burst_not_stored", { reason: "incomplete" });
+  transmitter.bursts.uploadNextBurst(second);
+  expect(uploads).toEqual([
+    [500, 500],
+    [0, 500],
+  ]);
+});

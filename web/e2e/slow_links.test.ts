@@ -1,0 +1,46 @@
+import { expect, test } from "vitest";
+import { Fixture } from "./fixture";
+import type { User } from "./user";
+
+const fixture = new Fixture(3);
+
+/** The burst's transfer takes longer than an idle ping's interval and timeout together. */
+const BITS_PER_SECOND = 32_000;
+const FRAME_COUNT = 750;
+const TRANSFER_POLLING = { timeout: 60_000 };
+
+async function talkLongBurst(talker: User): Promise<void> {
+  await talker.pressTalkKey();
+  for (let count = 0; count < FRAME_COUNT; count += 250) await talker.keepTalking(250);
+}
+
+async function limitBandwidth(user: User): Promise<void> {
+  await user.page.evaluate((rate) => window.setBandwidth(rate), BITS_PER_SECOND);
+}
+
+test("a long burst is uploaded over a slow link", async () => {
+  await fixture.cluster.runCommand("group", "create", "North", "Truck 1");
+  const talker = await fixture.signIn("Truck 1");
+  await talkLongBurst(talker);
+  await talker.setCoverage(false);
+  await talker.keepTalking(25);
+  await talker.releaseTalkKey();
+  await talker.waitForText(".connection", "Offline");
+  await limitBandwidth(talker);
+  await talker.setCoverage(true);
+  await expect
+    .poll(() => talker.page.locator(".display").textContent(), TRANSFER_POLLING)
+    .toContain("is stored");
+});
+
+test("a long burst is replayed over a slow link", async () => {
+  await fixture.cluster.runCommand("group", "create", "South", "Truck 2");
+  const user = await fixture.signIn("Truck 2");
+  await talkLongBurst(user);
+  await user.releaseTalkKey();
+  await user.waitForText(".display", "is stored");
+  await limitBandwidth(user);
+  await user.clickButton("Replay");
+  const countReplayedFrames = () => user.page.evaluate(() => window.probe.replayLevels.length / 2);
+  await expect.poll(countReplayedFrames, TRANSFER_POLLING).toBeGreaterThanOrEqual(FRAME_COUNT);
+});
