@@ -61,7 +61,7 @@ const (
 	EventLiveLost       = EventType(handset.EventLiveLost)       // Frames of Token reach no server in time to play.
 	EventLiveRestored   = EventType(handset.EventLiveRestored)   // Frames of Token reach a server in time again.
 	EventBurstStarted   = EventType(handset.EventBurstStarted)   // Talker's burst with Token is arriving.
-	EventBurstEnded     = EventType(handset.EventBurstEnded)     // The burst with Token has been played.
+	EventBurstEnded     = EventType(handset.EventBurstEnded)     // The burst with Token ended, at FrameCount if known.
 )
 
 // Reason explains a refusal, the end of a hold, or a failed join.

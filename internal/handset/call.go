@@ -210,4 +210,6 @@ func (c *call) PlayFrame(token uint64, frame *subscription.Slot) {
 }
 
 // EndBurst implements playout.Output.
-func (c *call) EndBurst(token uint64) { c.emitEvent(Event{Type: EventBurstEnded, Token: token}) }
+func (c *call) EndBurst(token uint64, frameCount int) {
+	c.emitEvent(Event{Type: EventBurstEnded, Token: token, FrameCount: frameCount})
+}

@@ -65,7 +65,7 @@ const (
 	EventLiveLost       EventType = "live_lost"       // Frames of Token reach no server in time to play.
 	EventLiveRestored   EventType = "live_restored"   // The frames of Token are reaching a server in time again.
 	EventBurstStarted   EventType = "burst_started"   // Talker's burst with Token is arriving.
-	EventBurstEnded     EventType = "burst_ended"     // The burst with Token has been played.
+	EventBurstEnded     EventType = "burst_ended"     // The burst with Token ended, at FrameCount if known.
 )
 
 // Event is a change that the user should see. Each EventType names the fields that it sets.

@@ -12,6 +12,9 @@ import (
 	"ringtalk/internal/network/httpapi"
 )
 
+// maxOpenRanges bounds the queries that one message of a page can start.
+const maxOpenRanges = 128
+
 // recordingFields is a client.RecordingInfo.
 type recordingFields struct {
 	Group       string          `json:"group"`
@@ -40,6 +43,24 @@ func (s *session) reportMissedBursts(lastTokens [][2]string) error {
 		}
 		s.handset.ReportMissedAfter(entry[0], token)
 	}
+	return nil
+}
+
+// reportOpenRanges makes the handset report the bursts of the earlier tokens that the page has not accounted for.
+func (s *session) reportOpenRanges(entries [][3]string) error {
+	if len(entries) > maxOpenRanges {
+		return fmt.Errorf("the page names %d open ranges, expected at most %d", len(entries), maxOpenRanges)
+	}
+	var ranges []client.OpenRange
+	for _, entry := range entries {
+		afterToken, afterErr := strconv.ParseUint(entry[1], 10, 64)
+		lastToken, lastErr := strconv.ParseUint(entry[2], 10, 64)
+		if err := errors.Join(afterErr, lastErr); err != nil {
+			return fmt.Errorf("open range of group %q: %w", entry[0], err)
+		}
+		ranges = append(ranges, client.OpenRange{Group: entry[0], AfterToken: afterToken, LastToken: lastToken})
+	}
+	s.handset.ReportMissedIn(ranges)
 	return nil
 }
 

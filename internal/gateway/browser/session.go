@@ -2,6 +2,7 @@ package browser
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -139,7 +140,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 			return s.page.requestDelegation()
 		}
 	case "mode":
-		return s.setMode(message.Mode, message.LastTokens)
+		return s.setMode(message.Mode, message.LastTokens, message.OpenRanges)
 	case "selection":
 		return s.setSelection(message.selectionFields)
 	case "watch":
@@ -187,7 +188,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	return nil
 }
 
-func (s *session) setMode(mode string, lastTokens [][2]string) error {
+func (s *session) setMode(mode string, lastTokens [][2]string, openRanges [][3]string) error {
 	// Load makes audio late, and a second copy would add to the load. The page can still make this its primary.
 	if mode == ModeListening && s.reception == client.ReceptionStandby && s.page.gateway.load.isCongested.Load() {
 		return nil
@@ -204,7 +205,7 @@ func (s *session) setMode(mode string, lastTokens [][2]string) error {
 	if mode != ModePrimary {
 		return nil
 	}
-	return s.reportMissedBursts(lastTokens)
+	return errors.Join(s.reportMissedBursts(lastTokens), s.reportOpenRanges(openRanges))
 }
 
 func (s *session) countStandby(change int64) {

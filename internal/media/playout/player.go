@@ -48,7 +48,8 @@ type Path interface {
 type Output interface {
 	StartBurst(burst *wire.FrameBatch)
 	PlayFrame(token uint64, frame *subscription.Slot)
-	EndBurst(token uint64)
+	// frameCount is zero unless the talker has stated the end of the burst.
+	EndBurst(token uint64, frameCount int)
 }
 
 // Player plays the frames of a subscription.Buffer in order and at most once.
@@ -219,6 +220,10 @@ func (p *Player) endBurstAt(now, endTime clock.Time) clock.Time {
 		return endTime
 	}
 	p.isPlaying = false
-	p.output.EndBurst(p.token)
+	frameCount := 0
+	if p.buffer.HasEnded() && p.buffer.Burst().Token == p.token {
+		frameCount = int(p.buffer.NextSequence())
+	}
+	p.output.EndBurst(p.token, frameCount)
 	return now
 }

@@ -36,7 +36,7 @@ func newFixture() *fixture {
 func (f *fixture) ArrivalDelay() time.Duration { return arrivalDelay }
 func (f *fixture) RepairTime() time.Duration   { return repairTime + f.extraRepairTime }
 func (f *fixture) StartBurst(*wire.FrameBatch) {}
-func (f *fixture) EndBurst(uint64)             { f.endCount++ }
+func (f *fixture) EndBurst(uint64, int)        { f.endCount++ }
 func (f *fixture) PlayFrame(_ uint64, frame *subscription.Slot) {
 	f.sequences, f.delays = append(f.sequences, frame.Sequence), append(f.delays, f.scheduler.Since(frame.Capture))
 }

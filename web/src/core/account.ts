@@ -1,7 +1,7 @@
 import type { BurstOutcome } from "./burst_outcomes";
 import type { MissedEntry } from "./catch_up";
 import type { TalkGroupChange } from "./membership";
-import type { Role, Selection, Server } from "./protocol";
+import type { OpenRange, Role, Selection, Server } from "./protocol";
 import { readStoredValue, watchStoredValue, writeStoredValue } from "./storage";
 
 /** localStorage has one account for each handset name, or null after signing out. v2 is the format's version. */
@@ -34,11 +34,18 @@ export interface Account {
   talkGroupChange?: TalkGroupChange;
   /** Says who is missing from an incident that this console opened. */
   groupNotice?: string;
-  /** For each monitored group, the token of the latest burst that has been accounted for. */
+  /** For each monitored group, the token up to which only openRanges has not been accounted for. */
   lastTokens?: [group: string, token: string][];
+  /** Oldest first. */
+  openRanges?: OpenRange[];
+  /** How many frames have been played of the bursts that have not been accounted for, by getBurstKey. */
+  playedCounts?: [burstKey: string, frameCount: number][];
   missedBursts?: MissedEntry[];
   burstOutcomes?: BurstOutcome[];
 }
+
+/** The fields that together say what the page has heard and missed. */
+export const CATCH_UP_FIELDS = ["lastTokens", "openRanges", "playedCounts", "missedBursts"] as const;
 
 /** Stores a newly enrolled account, and makes it that of this tab and of new tabs. */
 export function addAccount(account: Account): void {

@@ -1,11 +1,10 @@
-import { saveAccount, type Account } from "./account";
+import { CATCH_UP_FIELDS, saveAccount, type Account } from "./account";
+import { OpenTokens } from "./open_tokens";
 import type { MissedBurst, RecordingInfo } from "./protocol";
 
 /** Older entries remain in the group's history. */
 const MAX_MISSED_BURSTS = 500;
 const MAX_REMEMBERED_BURSTS = 5000;
-/** A burst counts as heard if this share of its frames was played. */
-const MIN_PLAYED_FRACTION = 0.99;
 const MIN_SAVE_INTERVAL_MS = 1000;
 
 type BurstName = Pick<RecordingInfo, "group" | "token">;
@@ -24,14 +23,19 @@ export function getBurstKey({ group, token }: BurstName): string {
  * the page knows what the other gateway delivered and what reached the speaker.
  */
 export class CatchUp {
+  readonly tokens: OpenTokens;
   /** The number of frames played of each recent burst. Infinity once it has been replayed or dismissed. */
-  private readonly playedCounts = new Map<string, number>();
-  private readonly lastTokens: Map<string, string>;
-  private saved: Pick<Account, "lastTokens" | "missedBursts"> = {};
+  private readonly playedCounts: Map<string, number>;
+  /** The keys of playedCounts whose tokens may be open. Their counts are stored. */
+  private readonly openKeys: Set<string>;
+  private hasNewCounts = false;
+  private saved: Partial<Account> = {};
   private nextSaveAt = 0;
 
   constructor(private readonly account: Account) {
-    this.lastTokens = new Map(account.lastTokens);
+    this.tokens = new OpenTokens(account);
+    this.playedCounts = new Map(account.playedCounts);
+    this.openKeys = new Set(this.playedCounts.keys());
   }
 
   /** Newest first. */
@@ -39,12 +43,24 @@ export class CatchUp {
     return this.account.missedBursts ?? [];
   }
 
-  /** Stores the last tokens and the missed bursts, because a phone can end the page without a "pagehide" event. */
+  /** Stores what was heard and missed, because a phone can end the page without a "pagehide" event. */
   saveChanges(now: number): void {
-    const { lastTokens, missedBursts } = this.account;
-    const hasChanged = lastTokens !== this.saved.lastTokens || missedBursts !== this.saved.missedBursts;
-    if (!hasChanged || now < this.nextSaveAt) return;
-    [this.saved, this.nextSaveAt] = [{ lastTokens, missedBursts }, now + MIN_SAVE_INTERVAL_MS];
+    const hasChanged = CATCH_UP_FIELDS.some((field) => this.account[field] !== this.saved[field]);
+    if ((!hasChanged && !this.hasNewCounts) || now < this.nextSaveAt) return;
+    this.nextSaveAt = now + MIN_SAVE_INTERVAL_MS;
+    this.saveState();
+  }
+
+  saveState(): void {
+    const isOpen = (key: string) => {
+      const index = key.indexOf(" ");
+      return this.tokens.isOpen(key.slice(index + 1), BigInt(key.slice(0, index)));
+    };
+    for (const key of this.openKeys) {
+      if (!isOpen(key) || !Number.isFinite(this.playedCounts.get(key))) this.openKeys.delete(key);
+    }
+    this.account.playedCounts = [...this.openKeys].map((key) => [key, this.playedCounts.get(key) ?? 0]);
+    [this.saved, this.hasNewCounts] = [{ ...this.account }, false];
     saveAccount(this.account);
   }
 
@@ -67,40 +83,29 @@ export class CatchUp {
 
   countPlayedFrames(burst: BurstName, change: number): void {
     this.playedCounts.set(getBurstKey(burst), this.getPlayedCount(burst) + change);
+    this.openKeys.add(getBurstKey(burst));
+    this.hasNewCounts = true;
     const [oldestKey = ""] = this.playedCounts.keys();
     if (this.playedCounts.size > MAX_REMEMBERED_BURSTS) this.playedCounts.delete(oldestKey);
   }
 
   isHeard(burst: BurstName, frameCount: number): boolean {
-    return this.getPlayedCount(burst) >= Math.max(1, MIN_PLAYED_FRACTION * frameCount);
-  }
-
-  hasLastToken(group: string): boolean {
-    return this.lastTokens.has(group);
-  }
-
-  /** Records that a gateway that is dialed later need not report the bursts of group up to token. */
-  advanceLastToken(group: string, token: bigint): void {
-    if (token <= BigInt(this.lastTokens.get(group) ?? -1)) return;
-    this.account.lastTokens = [...this.lastTokens.set(group, String(token))];
-  }
-
-  /** Forgets the groups that the user no longer listens to, whose bursts are not missed. */
-  retainGroups(isMonitored: (group: string) => boolean): void {
-    for (const group of this.lastTokens.keys()) {
-      if (!isMonitored(group)) this.lastTokens.delete(group);
-    }
-    this.account.lastTokens = [...this.lastTokens];
+    return this.getPlayedCount(burst) >= Math.max(1, frameCount);
   }
 
   applyReport(recording: RecordingInfo, reason: string): void {
-    this.advanceLastToken(recording.group, BigInt(recording.token));
-    if (recording.talker === this.account.name || this.isHeard(recording, recording.frameCount)) return;
+    const { group, token, isComplete } = recording;
+    const isOwn = recording.talker === this.account.name;
+    // The talker can still upload the rest of an incomplete recording.
+    if (isComplete || isOwn) this.tokens.closeToken(group, BigInt(token));
+    else this.tokens.observeToken(group, BigInt(token));
+    if (isOwn || this.isHeard(recording, recording.frameCount)) return;
     const known = this.missedBursts.find((burst) => getBurstKey(burst) === getBurstKey(recording));
     if (known?.isComplete) return;
     const missed = {
+      ...(isComplete ? undefined : known),
       ...recording,
-      reason,
+      reason: known?.reason ?? reason,
       playedFrameCount: known?.playedFrameCount ?? this.getPlayedCount(recording),
     };
     this.account.missedBursts = [missed, ...this.missedBursts.filter((burst) => burst !== known)]
@@ -109,7 +114,10 @@ export class CatchUp {
   }
 
   dismissBursts(bursts: BurstName[]): void {
-    for (const burst of bursts) this.countPlayedFrames(burst, Infinity);
+    for (const burst of bursts) {
+      this.countPlayedFrames(burst, Infinity);
+      this.tokens.closeToken(burst.group, BigInt(burst.token));
+    }
     this.removeHeardBursts();
   }
 

@@ -17,6 +17,7 @@ import type {
   Frame,
   Hello,
   Mode,
+  OpenRange,
   Reply,
   Request,
   GatewayMessage,
@@ -48,6 +49,7 @@ export interface ConnectionListener {
   /** Resolves to undefined if the page refuses request. */
   signDelegation(request: string): Promise<Delegation | undefined>;
   getHello(): Hello;
+  listOpenRanges(): OpenRange[];
   /** Returns the messages that follow the hello, before any press. */
   listGreetings(): PageMessage[];
   handleMessage(connection: Connection, message: GatewayMessage): void;
@@ -145,7 +147,8 @@ export class Connection {
     if (!this.hasCurrentVersion) return;
     if (mode === "standby") this.activeGroups.forEach((group) => this.endBurst(group));
     const lastTokens = mode === "primary" ? this.listener.getHello().lastTokens : undefined;
-    this.send({ type: "mode", mode, lastTokens });
+    const openRanges = mode === "primary" ? this.listener.listOpenRanges() : [];
+    this.send({ type: "mode", mode, lastTokens, openRanges: openRanges.length > 0 ? openRanges : undefined });
   }
 
   send(message: PageMessage): void {

@@ -8,7 +8,7 @@ export class Burst {
   talker = "";
   isEmergency = false;
   isActive = false;
-  /** Whether a gateway has reported its end, so that frameCount is not cut short by a lost connection. */
+  /** Whether the talker has stated its end, so that frameCount is final. */
   hasEnded = false;
   /** One more than the highest sequence that arrived, in time or not. */
   frameCount = 0;

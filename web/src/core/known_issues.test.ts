@@ -4,23 +4,9 @@ import { addAccount, loadAccount, saveAccount, type Account } from "./account";
 import { describeLatestActivity } from "../view/page_view";
 import type { Session } from "./session";
 import { OwnAlarms } from "./alarms";
-import { CatchUp } from "./catch_up";
 import { readClock } from "./clock";
 
 afterEach(() => vi.restoreAllMocks());
-
-test.fails("page-2: the next gateway is asked for the bursts that precede a reported one", () => {
-  const account: Account = {
-    id: "1",
-    name: "truck",
-    role: "crew",
-    servers: [],
-    lastTokens: [["north", "0"]],
-  };
-  const burst = { group: "north", token: "4", talker: "van", startedAt: "2027", frameCount: 9 };
-  new CatchUp(account).applyReport({ ...burst, priority: 1, isComplete: true, isAvailable: true }, "offline");
-  expect(account.lastTokens).toEqual([["north", "0"]]);
-});
 
 test.fails("K62: a stored alarm list of another shape does not stop the page", () => {
   vi.stubGlobal("localStorage", { getItem: () => "{}" });

@@ -39,34 +39,29 @@ export class PlayoutReports {
   }
 
   /** A "burst_missed" event follows the report of a burst that was not played whole. */
-  sendDueReports(primary: ReportConnection | undefined, isMonitored: (group: string) => boolean): void {
+  sendDueReports(primary: ReportConnection | undefined): void {
     const now = readClock();
     for (const [key, report] of this.reports) {
       if (!primary?.isUsable || now < report.dueAt || report.burst?.isActive) continue;
       if (report.sentThrough !== primary) {
-        this.sendReport(
-          Object.assign(report, { dueAt: now, sentThrough: primary }),
-          isMonitored(report.group),
-        );
+        this.sendReport(Object.assign(report, { dueAt: now, sentThrough: primary }));
       } else if (now - report.dueAt > REPEAT_WINDOW_MS) {
         this.reports.delete(key);
       }
     }
   }
 
-  private sendReport(
-    { group, token, burst, sentThrough: connection }: Required<Report>,
-    isMonitored: boolean,
-  ): void {
+  private sendReport({ group, token, burst, sentThrough: connection }: Required<Report>): void {
     const name = { group, token };
     if (burst && this.catchUp.isHeard(name, burst.frameCount)) {
       // One gateway may have reported a miss of frames that the other one delivered.
       this.catchUp.removeHeardBursts();
-      if (burst.hasEnded && isMonitored) this.catchUp.advanceLastToken(group, burst.token);
+      if (burst.hasEnded) this.catchUp.tokens.closeToken(group, burst.token);
     } else if (burst?.arrivedCount && this.catchUp.getPlayedCount(name) < burst.arrivedCount) {
       // Only the gateway knows why a frame did not arrive.
       connection.send({ type: "unheard", ...name, reason: burst.wasMuted ? "other_group" : "frames_lost" });
     }
+    this.catchUp.tokens.observeToken(group, BigInt(token));
     // The count of a burst that was replayed or dismissed is no longer known.
     const frameCount = this.catchUp.getPlayedCount(name);
     if (connection.hasCurrentVersion && Number.isFinite(frameCount))

@@ -133,6 +133,7 @@ export interface HandsetEvent {
   priority?: Priority;
   /** On the gateway's clock. */
   leaseExpiry?: number;
+  /** A "burst_ended" has it only if the talker has stated the end, so that no upload can extend the burst. */
   frameCount?: number;
   /** Of a grant, in base64. An upload presents it. */
   ticket?: string;
@@ -207,11 +208,14 @@ export interface Hello {
   lastTokens?: [group: string, token: string][];
 }
 
+/** The tokens of group with afterToken < token <= lastToken. The primary gateway reports their bursts as missed. */
+export type OpenRange = [group: string, afterToken: string, lastToken: string];
+
 export type PageMessage =
   | ({ type: "hello"; version: number; sentAt: number; delegation: Delegation } & Hello)
   | { type: "delegation"; delegation: Delegation }
   | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean }
-  | ({ type: "mode"; mode: Mode } & Pick<Hello, "lastTokens">)
+  | ({ type: "mode"; mode: Mode; openRanges?: OpenRange[] } & Pick<Hello, "lastTokens">)
   | { type: "selection"; selection: Selection; revision: number }
   | { type: "press"; group: string; request: number; priority: Priority; nextSequence: number }
   /** request is set if the press was made through another gateway. */

@@ -44,7 +44,7 @@ export class Reception {
       if (receiver.activeBurst && !connections.some(({ activeGroups }) => activeGroups.has(group)))
         receiver.endBurst();
     }
-    this.reports.sendDueReports(primary, (group) => this.membership.isMonitored(group));
+    this.reports.sendDueReports(primary);
   }
 
   /** expiry is a local time. isTalking says whether the microphone is open. */
@@ -67,10 +67,12 @@ export class Reception {
         receiver.refusalReason = event.reason;
         break;
       case "burst_started":
+        this.startGroup(event.group, BigInt(event.token) - 1n);
         if (receiver.startBurst(event)?.isEmergency) this.speaker.playTone("emergency");
         break;
       case "burst_ended":
-        if (receiver.burst?.token === BigInt(event.token)) receiver.burst.hasEnded = true;
+        if (receiver.burst?.token === BigInt(event.token) && event.frameCount)
+          Object.assign(receiver.burst, { hasEnded: true, frameCount: event.frameCount });
         receiver.endBurst(BigInt(event.token));
         break;
       case "burst_missed":
@@ -80,8 +82,16 @@ export class Reception {
 
   /** The first floor of a group tells from which token onward a silent group's bursts can be missed. */
   handleFloor({ group, isAvailable, token, holder }: Floor): void {
-    if (!isAvailable || !this.membership.isMonitored(group) || this.catchUp.hasLastToken(group)) return;
-    this.catchUp.advanceLastToken(group, BigInt(token) - (holder ? 1n : 0n));
+    if (isAvailable) this.startGroup(group, BigInt(token) - (holder ? 1n : 0n));
+  }
+
+  handleOwnHold(group: string, token: bigint): void {
+    this.getReceiver(group).fenceOwnToken(token);
+    this.catchUp.tokens.closeToken(group, token);
+  }
+
+  private startGroup(group: string, lastToken: bigint): void {
+    if (this.membership.isMonitored(group)) this.catchUp.tokens.startGroup(group, lastToken);
   }
 
   private selectGain(group: string, burst: Burst, isTalking: boolean): number {
@@ -94,6 +104,7 @@ export class Reception {
   }
 
   private handleMissedBurst(recording: RecordingInfo, reason: string): void {
+    this.startGroup(recording.group, BigInt(recording.token) - 1n);
     this.catchUp.applyReport(recording, reason);
     // An earlier page load may have played a burst that precedes this one.
     if (recording.talker !== this.account.name && Date.parse(recording.startedAt) > performance.timeOrigin)

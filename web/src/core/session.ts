@@ -84,7 +84,7 @@ export class Session implements ConnectionListener, MembershipListener {
     for (const type of ["online", "offline"])
       addEventListener(type, () => this.pool.handleNetworkChange(), { signal });
     addEventListener("resize", () => this.notifyChange(), { signal });
-    addEventListener("pagehide", () => saveAccount(account), { signal });
+    addEventListener("pagehide", () => this.reception.catchUp.saveState(), { signal });
     this.ticker.onmessage = () => this.handleTick();
     this.handleTick();
   }
@@ -140,7 +140,7 @@ export class Session implements ConnectionListener, MembershipListener {
   handleSelectionChange(isLocal: boolean): void {
     // Without a connection the user may return to a group whose missed bursts are still unreported.
     if (this.pool.primary?.isUsable)
-      this.reception.catchUp.retainGroups((group) => this.membership.isMonitored(group));
+      this.reception.catchUp.tokens.retainGroups((group) => this.membership.isMonitored(group));
     saveAccount(this.account);
     if (isLocal)
       this.pool.connections.forEach((connection) => connection.sendSelection(this.membership.selection));
@@ -153,6 +153,10 @@ export class Session implements ConnectionListener, MembershipListener {
       selection: this.membership.selection,
       lastTokens: this.account.lastTokens?.filter(([group]) => this.membership.isMonitored(group)),
     };
+  }
+
+  listOpenRanges() {
+    return this.reception.catchUp.tokens.ranges;
   }
 
   signDelegation(request: string) {
@@ -207,7 +211,7 @@ export class Session implements ConnectionListener, MembershipListener {
 
   private handlePressChange(press: Press): void {
     if (press.phase === "requesting") this.updatePrimary();
-    if (press.phase === "holding") this.reception.getReceiver(press.group).fenceOwnToken(press.token);
+    if (press.phase === "holding") this.reception.handleOwnHold(press.group, press.token);
     this.notifyChange();
   }
 
@@ -222,14 +226,27 @@ export class Session implements ConnectionListener, MembershipListener {
     if (profile) this.applyProfile(profile, this.pool.primary);
   }
 
-  /** A crew may have missed any burst of an incident that is new to the page, which a new gateway cannot know. */
+  /**
+   * The page may have missed the last bursts of an incident that has ended, and a crew any burst of one that is new
+   * to it. A new gateway cannot know that.
+   */
   private applyProfile(profile: Profile, primary: Connection): void {
     const { knownGroups } = this.account;
+    const { tokens } = this.reception.catchUp;
+    const lastTokens = new Map(this.account.lastTokens);
+    const previousIncidents = this.membership.selection.incidents ?? [];
     this.membership.applyProfile(profile);
+    for (const { group } of previousIncidents) {
+      const lastToken = lastTokens.get(group);
+      if (lastToken === undefined || this.membership.isMonitored(group) || profile.groups.includes(group))
+        continue;
+      const openRanges = [tokens.endGroup(group, lastToken)];
+      if (primary.hasCurrentVersion) primary.send({ type: "mode", mode: "primary", openRanges });
+    }
     if (!knownGroups || this.membership.isDispatcher) return;
     for (const { group } of this.membership.selection.incidents ?? []) {
       if (knownGroups.includes(group)) continue;
-      this.reception.catchUp.advanceLastToken(group, 0n);
+      tokens.startGroup(group, 0n);
       if (primary.hasCurrentVersion)
         primary.send({ type: "mode", mode: "primary", lastTokens: [[group, "0"]] });
     }
