@@ -47,7 +47,7 @@ func newHandsetChangeCommand(change directory.HandsetChange, template cobra.Comm
 		return changeHandset(s, change, "updated")
 	})
 	command.Flags().StringVar(&change.Role, "role", "", "crew (initially), dispatcher or operator")
-	command.Flags().StringSliceVar(&change.Tags, "tag", nil, "tags by which incidents select the handset; replaces all, and --tag= removes all")
+	addNameListFlag(command.Flags(), &change.Tags, "tag", "tags by which incidents select the handset; replaces all, and --tag= removes all")
 	command.Flags().Func("display-name", "the `name` that people see, such as a person's", func(text string) error {
 		change.DisplayName = &text
 		return nil
@@ -113,7 +113,7 @@ func newHandsetListCommand() *cobra.Command {
 		handsets, err := s.client.ListHandsets(s.ctx, tags...)
 		return s.printResponse(err, handsets, func(w io.Writer) { printHandsets(w, handsets...) })
 	})
-	command.Flags().StringSliceVar(&tags, "tag", nil, "list only the handsets with one of these tags")
+	addNameListFlag(command.Flags(), &tags, "tag", "list only the handsets with one of these tags")
 	return command
 }
 

@@ -46,9 +46,9 @@ func newIncidentChangeCommand(
 		}
 		return fmt.Errorf("incident %q is open, but %s", incident.Name, incident.Warning)
 	})
-	command.Flags().StringSliceVar(&spec.Groups, "group", nil, "select the members of these groups")
-	command.Flags().StringSliceVar(&spec.Tags, "tag", nil, "select the handsets with one of these tags")
-	command.Flags().StringSliceVar(&spec.Handsets, "handset", nil, "select these handsets")
+	addNameListFlag(command.Flags(), &spec.Groups, "group", "select the members of these groups")
+	addNameListFlag(command.Flags(), &spec.Tags, "tag", "select the handsets with one of these tags")
+	addNameListFlag(command.Flags(), &spec.Handsets, "handset", "select these handsets")
 	command.Flags().DurationVar(&wait, "wait", 3*time.Second, "longest wait for the members to join")
 	addRetentionFlag(command, &spec.Retention)
 	command.MarkFlagsOneRequired("group", "tag", "handset")

@@ -62,7 +62,7 @@ func newMutualAidStartCommand() *cobra.Command {
 		aid.ExpiresAt, err = parseFutureExpiry(text)
 		return err
 	})
-	command.Flags().StringSliceVar(&aid.Groups, "group", nil, "groups of every contractor, besides those in the file")
+	addNameListFlag(command.Flags(), &aid.Groups, "group", "groups of every contractor, besides those in the file")
 	addLinkFlag(command, &linkURL)
 	return command
 }

@@ -20,8 +20,8 @@ func newRecordingFilterCommand(
 		return run(s, filter, args)
 	})
 	flags := command.Flags()
-	flags.StringSliceVar(&filter.Groups, "group", nil, "select only these groups")
-	flags.StringSliceVar(&filter.Talkers, "talker", nil, "select only the bursts of these handsets")
+	addNameListFlag(flags, &filter.Groups, "group", "select only these groups")
+	addNameListFlag(flags, &filter.Talkers, "talker", "select only the bursts of these handsets")
 	flags.Func("from", "select the bursts that started in or after this "+periodFormats, func(text string) (err error) {
 		filter.From, _, err = parsePeriod(text, time.Local)
 		return err

@@ -103,6 +103,9 @@ func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.Code
 	needsCode := func(handset string) bool { return f.reissuesCodes && storedCodes[handset].Text == "" }
 	plan, err := roster.BuildPlan(parsed.Rows, current, needsCode)
 	if f.unlisted.Importer = s.config.Credentials.Name; err == nil {
+		err = plan.Check(parsed.Rows, current, f.unlisted.Importer)
+	}
+	if err == nil {
 		err = plan.AddUnlisted(parsed.Rows, current, f.unlisted)
 	}
 	return plan, err

@@ -91,16 +91,23 @@ func (h *Handler) changeHandset(r *request, change directory.HandsetChange) (any
 	return takeResult(h.changeHandsets(r, []directory.HandsetChange{change}))
 }
 
-// changeHandsets refuses a change with which the calling operator would lock itself out.
-func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) ([]ChangeResult, error) {
+// CheckOwnAccess refuses a change with which operator would lock itself out.
+func CheckOwnAccess(operator string, changes []directory.HandsetChange) error {
 	for _, change := range changes {
 		isDemotion := change.Role != "" && change.Role != identity.RoleOperator.String()
 		setsExpiry := change.ExpiresAt != nil && !change.ExpiresAt.IsZero()
 		endsAccess := change.Mode == directory.ModeRevoke || change.Mode == directory.ModeDelete || setsExpiry
-		if change.Name == r.caller.Name && (isDemotion || endsAccess) {
-			return nil, httpapi.NewError(http.StatusConflict,
+		if change.Name == operator && (isDemotion || endsAccess) {
+			return httpapi.NewError(http.StatusConflict,
 				"operator %q cannot revoke, delete or demote itself, or set its own expiry; another operator can", change.Name)
 		}
+	}
+	return nil
+}
+
+func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) ([]ChangeResult, error) {
+	if err := CheckOwnAccess(r.caller.Name, changes); err != nil {
+		return nil, err
 	}
 	return applyChanges(r, r.getDirectory().ChangeHandsets, changes)
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"ringtalk/internal/testing/knownissue"
 )
 
 func TestImportWithoutReceiveOnlyColumnKeepsRestrictions(t *testing.T) {
@@ -28,10 +26,8 @@ func TestImportChecksTheImportersOwnRowFirst(t *testing.T) {
 	s.enrollHandset("olga", "--role operator")
 	s.writeRoster("name,groups,expires_at\ntruck-1,north,\nolga,,2900-01-01\n")
 	output, err := s.newCommand("roster import crews.csv --dry-run --credentials olga.pem").CombinedOutput()
-	knownissue.ExpectFailure(t, "access-12", func(t knownissue.T) {
-		assert.Error(t, err)
-		assert.Contains(t, string(output), "line 3")
-	})
+	assert.Error(t, err)
+	assert.Contains(t, string(output), "line 3")
 }
 
 func TestGroupFlagAcceptsANameWithQuotes(t *testing.T) {
@@ -44,5 +40,8 @@ func TestGroupFlagAcceptsANameWithQuotes(t *testing.T) {
 	output, err := runWithGroupName("group create")
 	require.NoError(t, err, "%s", output)
 	output, err = runWithGroupName("recording list --group")
-	knownissue.ExpectFailure(t, "files-4", func(t knownissue.T) { assert.NoError(t, err, "%s", output) })
+	assert.NoError(t, err, "%s", output)
+	output, err = runWithGroupName(`handset add bob --tag "a""b",c --tag`)
+	require.NoError(t, err, "%s", output)
+	assert.Regexp(t, `(?s)"Yard \\"B\\"",\s*"a\\"b",\s*"c"`, s.runCommand(0, "handset show bob --json"))
 }
