@@ -62,6 +62,8 @@ export class Microphone {
 
   private async openTrack(): Promise<void> {
     const stream = await navigator.mediaDevices.getUserMedia({ audio: CONSTRAINTS });
+    // A touch permits audio only once it ends, but so does an open microphone.
+    void this.context.resume();
     this.track = stream.getAudioTracks()[0];
     this.track?.addEventListener("ended", () => this.handleFailure());
     this.setEnabled(false);

@@ -10,7 +10,7 @@ import type { ConsoleContext } from "./context";
 /** An alarm is on the screen if this much of its sender's name is. */
 const MIN_VISIBLE_FRACTION = 0.9;
 
-/** Returns whether the browser has rendered element within the viewport and its scroll containers. */
+/** Returns whether the browser has rendered element within the viewport and its scroll containers, and visibly. */
 function useOnScreen(element: RefObject<Element | null>): boolean {
   const [isOnScreen, setOnScreen] = useState(false);
   useLayoutEffect(() => {
@@ -23,7 +23,12 @@ function useOnScreen(element: RefObject<Element | null>): boolean {
     observer.observe(element.current);
     return () => observer.disconnect();
   }, [document.hidden]);
-  return isOnScreen && !document.hidden;
+  // An IntersectionObserver ignores the visibility with which a dialog hides the tabs.
+  const [isVisible, setVisible] = useState(false);
+  useLayoutEffect(() =>
+    setVisible(element.current !== null && getComputedStyle(element.current).visibility === "visible"),
+  );
+  return isOnScreen && isVisible && !document.hidden;
 }
 
 /** Tells the sender that alarm is shown, once the row is on the screen. */

@@ -29,10 +29,9 @@ export function isWithdrawalUnsent(alarm: Alarm): boolean {
   return isOpen(alarm) && alarm.isWithdrawn === true && !alarm.isWithdrawalStored;
 }
 
-/** Returns whether an own alarm was acknowledged before a server was known to have its withdrawal. */
+/** Returns whether an own alarm was acknowledged before the page knew that a server had its withdrawal. */
 export function isWithdrawalLate(alarm: Alarm): boolean {
-  const wasStoredFirst = Date.parse(alarm.withdrawalStoredAt ?? "") < Date.parse(alarm.acknowledgedAt ?? "");
-  return !isOpen(alarm) && alarm.isWithdrawn === true && !wasStoredFirst;
+  return !isOpen(alarm) && alarm.isWithdrawn === true && alarm.withdrawalStoredAt === undefined;
 }
 
 /** Returns the most advanced of several gateways' reports of one alarm. A partition can make them differ. */
@@ -49,6 +48,8 @@ export function selectLatestReport(reports: Alarm[]): Alarm | undefined {
 export class OwnAlarms {
   /** Oldest first. An acknowledged alarm stays until the user dismisses it or raises another. */
   alarms: Alarm[] = [];
+  /** False if the storage has refused the alarms, so that a reload would lose them. */
+  isSaved = true;
   private readonly storageKey: string;
 
   constructor(
@@ -75,7 +76,9 @@ export class OwnAlarms {
   /** Returns what a new gateway must be told. */
   listMessages(): PageMessage[] {
     const isCurrent = (alarm: Alarm) =>
-      isOpen(alarm) || Date.now() - Date.parse(alarm.acknowledgedAt ?? "") < ACKNOWLEDGED_REPEAT_MS;
+      isOpen(alarm) ||
+      Date.now() - Date.parse(alarm.acknowledgementSeenAt ?? alarm.acknowledgedAt ?? "") <
+        ACKNOWLEDGED_REPEAT_MS;
     return this.alarms.filter(isCurrent).map((alarm) => ({ type: "alarm", alarm }));
   }
 
@@ -137,6 +140,9 @@ export class OwnAlarms {
     const { sequence, state, isWithdrawalStored, acknowledgedBy, acknowledgedAt } = report;
     Object.assign(alarm, { sequence, state, isWithdrawalStored, acknowledgedBy, acknowledgedAt });
     if (isOpen(alarm) && isWithdrawalStored) alarm.withdrawalStoredAt ??= new Date().toISOString();
+    alarm.acknowledgementSeenAt = isOpen(alarm)
+      ? undefined
+      : (alarm.acknowledgementSeenAt ?? new Date().toISOString());
     this.saveAlarms();
     if (state === "acknowledged") return previousState === state ? undefined : "acknowledged";
     return previousState === "not_sent" ? "alarmSent" : undefined;
@@ -153,7 +159,7 @@ export class OwnAlarms {
   }
 
   private saveAlarms(): void {
-    writeStoredValue(localStorage, this.storageKey, this.alarms);
+    this.isSaved = writeStoredValue(localStorage, this.storageKey, this.alarms);
     this.onChange();
   }
 }

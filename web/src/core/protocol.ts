@@ -75,8 +75,9 @@ export interface Alarm {
   state: AlarmState;
   isWithdrawn?: boolean;
   isWithdrawalStored?: boolean;
-  /** Only the sender's page sets it: when it learned that the withdrawal was stored with the alarm still open. */
+  /** Only the sender's page sets these two, on its own clock. When it saw the withdrawal stored with the alarm open. */
   withdrawalStoredAt?: string;
+  acknowledgementSeenAt?: string;
   acknowledgedBy?: string;
   acknowledgedAt?: string;
 }

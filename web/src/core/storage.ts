@@ -7,12 +7,14 @@ export function readStoredValue(storage: Storage, key: string): unknown {
   }
 }
 
-/** A full storage must not stop a call or an alarm, so the value is then kept in memory only. */
-export function writeStoredValue(storage: Storage, key: string, value: unknown): void {
+/** A full storage must not stop a call or an alarm, so the value is then kept in memory only, and this returns false. */
+export function writeStoredValue(storage: Storage, key: string, value: unknown): boolean {
   try {
     storage.setItem(key, JSON.stringify(value));
+    return true;
   } catch (error) {
     console.warn(`Storing ${key} failed:`, error);
+    return false;
   }
 }
 

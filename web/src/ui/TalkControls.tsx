@@ -1,5 +1,5 @@
 import { Mic, MicOff, RotateCcw, Siren, Square } from "lucide-preact";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { replayLatestRecording } from "../core/recordings";
 import type { Session } from "../core/session";
 import { loadTalkKey } from "../core/talk_key";
@@ -27,25 +27,36 @@ export function TalkControls({ session }: { session: Session }) {
 }
 
 /** Returns the handlers of a button that a pointer or a key holds. Each of them is a control of its own. */
-function createHoldHandlers(
+function useHoldHandlers(
   name: string,
   keys: string[],
   onPress: (control: string) => void,
   onRelease: (control: string) => void,
 ) {
-  const releasePointer = (event: PointerEvent) => onRelease(`${name} pointer ${event.pointerId}`);
-  const releaseKey = () => onRelease(`${name} key`);
+  const [heldControls] = useState(() => new Set<string>());
+  const pressControl = (control: string) => {
+    heldControls.add(control);
+    onPress(control);
+  };
+  const releaseControl = (control: string) => {
+    heldControls.delete(control);
+    onRelease(control);
+  };
+  // A button that is removed, as by a change of role, gets no release event.
+  useLayoutEffect(() => () => heldControls.forEach(releaseControl), []);
+  const releasePointer = (event: PointerEvent) => releaseControl(`${name} pointer ${event.pointerId}`);
+  const releaseKey = () => releaseControl(`${name} key`);
   return {
     onPointerDown: (event: PointerEvent & { currentTarget: HTMLElement }) => {
       if (event.button !== 0) return;
       event.currentTarget.setPointerCapture(event.pointerId);
-      onPress(`${name} pointer ${event.pointerId}`);
+      pressControl(`${name} pointer ${event.pointerId}`);
     },
     onPointerUp: releasePointer,
     onPointerCancel: releasePointer,
     onContextMenu: (event: Event) => event.preventDefault(),
     onKeyDown: (event: KeyboardEvent) => {
-      if (keys.includes(event.key) && !event.repeat) onPress(`${name} key`);
+      if (keys.includes(event.key) && !event.repeat) pressControl(`${name} key`);
     },
     onKeyUp: (event: KeyboardEvent) => {
       if (keys.includes(event.key)) releaseKey();
@@ -70,7 +81,7 @@ function TalkButton({ session }: { session: Session }) {
       aria-label="Hold to talk"
       aria-pressed={view?.prompt !== undefined}
       data-state={view?.prompt ? view.state : "idle"}
-      {...createHoldHandlers(
+      {...useHoldHandlers(
         "talk",
         ["Enter"],
         (control) => session.pressTalk(control),
@@ -120,7 +131,7 @@ function EmergencyButton({ session }: { session: Session }) {
     const timer = setTimeout(() => setPhase("idle"), HINT_DURATION_MS);
     return () => clearTimeout(timer);
   }, [phase]);
-  const handlers = createHoldHandlers("emergency", ["Enter", " "], startHold, endHold);
+  const handlers = useHoldHandlers("emergency", ["Enter", " "], startHold, endHold);
   const origin = useRef({ x: 0, y: 0 });
   return (
     <button

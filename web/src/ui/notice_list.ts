@@ -66,11 +66,14 @@ function buildAlarmNotice(session: Session, alarm: Alarm, { confirmWithdrawal }:
   const openAction = alarm.isWithdrawn
     ? undefined
     : { label: "Withdraw", run: () => confirmWithdrawal(alarm) };
+  const isAtRisk = !session.alarms.own.isSaved && (alarm.state === "not_sent" || isWithdrawalUnsent(alarm));
   return {
     id: alarm.id,
     kind: isOpen(alarm) ? openKind : closedKind,
     Icon: Siren,
-    text: describeOwnAlarm(session, alarm),
+    text:
+      describeOwnAlarm(session, alarm) +
+      (isAtRisk ? " (keep this page open: the device cannot save it)" : ""),
     detail: `${describeOrigin(alarm)}, ${alarm.location ? "with your location" : "without a location"}`,
     action: isOpen(alarm) ? openAction : dismiss,
   };

@@ -82,7 +82,7 @@ export function describeOwnAlarm(session: Session, alarm: Alarm): string {
   if (alarm.state === "acknowledged") {
     const text = `acknowledged by ${session.names.lookUp(alarm.acknowledgedBy ?? "")} at ${formatTime(alarm.acknowledgedAt ?? "")}`;
     if (isWithdrawalLate(alarm))
-      return `Alarm ${text}, without your withdrawal. Help may be coming: tell your dispatcher`;
+      return `Alarm ${text}, ${alarm.isWithdrawalStored ? "perhaps " : ""}without your withdrawal. Help may be coming: tell your dispatcher`;
     return alarm.isWithdrawn ? `Alarm withdrawn, and ${text}` : `Alarm ${text}`;
   }
   if (getRejection(session) && !alarm.isWithdrawalStored) {
