@@ -70,8 +70,8 @@ type Config struct {
 
 // buildCoreConfig validates c and converts it for the protocol core.
 func (c Config) buildCoreConfig() (handset.Config, error) {
-	if c.Credentials == nil {
-		return handset.Config{}, fmt.Errorf("%w: Credentials is nil", ErrInvalidConfig)
+	if err := c.Credentials.validate(); err != nil {
+		return handset.Config{}, err
 	}
 	for server, url := range c.ServerURLs {
 		if !slices.Contains(c.Servers, server) {

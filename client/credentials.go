@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
+	"fmt"
 	"path/filepath"
 
 	"ringtalk/internal/base/identity"
@@ -40,6 +41,25 @@ func ParseCredentials(content []byte) (*Credentials, error) {
 func (c *Credentials) Marshal() []byte { return c.convert().Marshal() }
 
 // Save replaces the file at path atomically and durably. Only its owner can read it.
-func (c *Credentials) Save(path string) error { return c.convert().Save(path) }
+func (c *Credentials) Save(path string) error {
+	if err := c.validate(); err != nil {
+		return err
+	}
+	return c.convert().Save(path)
+}
+
+// validate accepts a nil receiver.
+func (c *Credentials) validate() error {
+	if c == nil {
+		return fmt.Errorf("%w: Credentials is nil", ErrInvalidConfig)
+	}
+	if err := c.convert().CheckKeys(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	if len(c.AuthorityKeys) == 0 {
+		return fmt.Errorf("%w: Credentials.AuthorityKeys is empty", ErrInvalidConfig)
+	}
+	return nil
+}
 
 func (c *Credentials) convert() *identity.Credentials { return (*identity.Credentials)(c) }

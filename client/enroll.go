@@ -38,6 +38,9 @@ func Enroll(ctx context.Context, config EnrollmentConfig, code string) (*Credent
 // Renew returns credentials with a new key, a new expiry date and the handset's current role. It
 // fails if current is expired or revoked. current stays valid until its own expiry.
 func Renew(ctx context.Context, config EnrollmentConfig, current *Credentials) (*Credentials, error) {
+	if err := current.validate(); err != nil {
+		return nil, err
+	}
 	credentials, err := config.requestCredentials(ctx, httpapi.RenewalPath, current, "")
 	if err != nil {
 		return nil, fmt.Errorf("renew certificate: %w", err)

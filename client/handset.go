@@ -42,6 +42,9 @@ func (l *Loop) Connect(config Config) (*Handset, error) {
 }
 
 func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
+	if err := config.Credentials.validate(); err != nil {
+		return nil, errors.Join(err, share.Close(nil))
+	}
 	if config.applyDefaultRenewal(); config.Renewal != nil {
 		if err := config.Renewal.validate(); err != nil {
 			return nil, errors.Join(err, share.Close(nil))
@@ -51,10 +54,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 	h := &Handset{loop: share, callbacks: newCallbackQueue(config)}
 	h.scanner = newScanner(h.queueEvent, h.queueFrame)
 	config.OnEvent, config.OnFrame = h.scanner.handleEvent, h.scanner.handleFrame
-	var savers stateSavers
-	if config.Credentials != nil {
-		savers = share.loop.loadStates(config) // A store may block, which the loop must not.
-	}
+	savers := share.loop.loadStates(config) // A store may block, which the loop must not.
 	err := share.Call(func() (err error) {
 		h.inline, err = share.loop.addHandset(config, eventloop.PortConfig{}, func(Config) stateSavers { return savers })
 		if err != nil {

@@ -72,8 +72,13 @@ func (h *InlineHandset) SendFrameCapturedAt(group string, payload []byte, age ti
 // SetRelay is like Handset.SetRelay.
 func (h *InlineHandset) SetRelay(relay RelayConfig) { h.core.SetRelay(handset.RelayConfig(relay)) }
 
-// SetCredentials makes the handset use renewed credentials. Its sessions and holds continue.
+// SetCredentials makes the handset use renewed credentials. Its sessions and holds continue. It ignores
+// credentials that Connect would refuse, and logs the error.
 func (h *InlineHandset) SetCredentials(credentials *Credentials) {
+	if err := credentials.validate(); err != nil {
+		h.port.Environment().Logger.Error("SetCredentials has no effect", "error", err)
+		return
+	}
 	h.core.SetCredentials(credentials.convert())
 }
 

@@ -34,7 +34,7 @@ type RenewalConfig struct {
 
 // applyDefaultRenewal sets c.Renewal, and continues from the latest certificate of an earlier run.
 func (c *Config) applyDefaultRenewal() {
-	if c.Renewal == nil && c.Credentials != nil && !c.Credentials.IsDelegated {
+	if c.Renewal == nil && !c.Credentials.IsDelegated {
 		path := c.Credentials.Path
 		c.Renewal = &RenewalConfig{Save: func(renewed *Credentials) error { return saveRenewed(renewed, path) }}
 		c.Credentials = loadRenewed(c.Credentials)

@@ -91,6 +91,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.Credentials == nil || c.Credentials.IsServer():
 		return errors.New("the credentials of a handset are required")
+	case c.Credentials.PrivateKey == nil:
+		return errors.New("the credentials have no private key")
 	case len(c.Servers) == 0 && c.RefreshServers == nil:
 		return errors.New("at least one server address is required")
 	case c.FramesPerDatagram < 0 || c.FramesPerDatagram > MaxFramesPerDatagram:

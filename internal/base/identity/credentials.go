@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -60,18 +61,30 @@ type Credentials struct {
 func NewCredentials(
 	certificate Certificate, privateKey *ecdh.PrivateKey, authorityKeys []ed25519.PublicKey,
 ) (*Credentials, error) {
-	for _, key := range authorityKeys {
-		if len(key) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf("authority key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
-		}
-	}
-	if GetPublicKey(privateKey) != certificate.PublicKey {
-		return nil, fmt.Errorf("private key does not match the certificate of %s %q", certificate.Kind, certificate.Name)
+	credentials := &Credentials{Certificate: certificate, PrivateKey: privateKey, AuthorityKeys: authorityKeys}
+	if err := credentials.CheckKeys(); err != nil {
+		return nil, err
 	}
 	if err := certificate.verifyIssuer(authorityKeys); err != nil {
 		return nil, err
 	}
-	return &Credentials{Certificate: certificate, PrivateKey: privateKey, AuthorityKeys: authorityKeys}, nil
+	return credentials, nil
+}
+
+// CheckKeys returns an error if c is nil, or has keys that a handshake cannot use.
+func (c *Credentials) CheckKeys() error {
+	if c == nil || c.PrivateKey == nil {
+		return errors.New("the credentials have no private key")
+	}
+	for _, key := range c.AuthorityKeys {
+		if len(key) != ed25519.PublicKeySize {
+			return fmt.Errorf("authority key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
+		}
+	}
+	if c.PrivateKey.Curve() != ecdh.X25519() || GetPublicKey(c.PrivateKey) != c.PublicKey {
+		return fmt.Errorf("private key does not match the certificate of %s %q", c.Kind, c.Name)
+	}
+	return nil
 }
 
 // VerifyPeer checks that peer belongs to the same overlay, is signed by a trusted key and has not
