@@ -83,7 +83,12 @@ func (h *InlineHandset) SetCredentials(credentials *Credentials) {
 }
 
 // NotifyNetworkChange is like Handset.NotifyNetworkChange.
-func (h *InlineHandset) NotifyNetworkChange() { h.core.NotifyNetworkChange() }
+func (h *InlineHandset) NotifyNetworkChange() {
+	if h.fallback != nil {
+		h.fallback.selector.HandleNetworkChange()
+	}
+	h.core.NotifyNetworkChange()
+}
 
 // Profile is like Handset.Profile.
 func (h *InlineHandset) Profile() Profile { return convertProfile(h.core.Profile()) }

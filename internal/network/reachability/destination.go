@@ -19,6 +19,10 @@ const (
 	tunnelDelay = 1250 * time.Millisecond
 	// tunnelTimeout is how long a tunnel may stay unanswered, its TCP and TLS handshakes included.
 	tunnelTimeout = 5 * time.Second
+	// A tunnel in use is probed after tunnelProbeDelay of silence, and a replacement is opened after replacementDelay,
+	// which leaves time to renew a lease. A TCP connection does not survive a change of address.
+	tunnelProbeDelay = 250 * time.Millisecond
+	replacementDelay = time.Second
 	// retiredTunnelLifetime lets a tunnel deliver what the server sends until it learns the new address.
 	retiredTunnelLifetime = 2 * time.Second
 	// A search repeats its steps at intervals that rise to maxRetryInterval with the silence.
@@ -37,6 +41,9 @@ type destination struct {
 	tunnelOpenedAt clock.Time
 	// isTunneled means that tunnel has answered. Until then datagrams also go to path.
 	isTunneled bool
+	// replacement gets only probes. It becomes tunnel when it answers, or when tunnel ends.
+	replacement         Tunnel
+	replacementOpenedAt clock.Time
 
 	sentAt clock.Time
 	// unansweredCount datagrams were sent since the last answer, the first at silentSince.
@@ -66,14 +73,47 @@ func (d *destination) closeTunnel() {
 	if d.tunnel != nil {
 		d.tunnel.Close()
 	}
-	d.tunnel, d.isTunneled = nil, false
+	d.promoteReplacement()
 }
 
 func (s *Selector) retireTunnel(d *destination) {
 	if d.tunnel != nil {
 		s.scheduler.AfterFunc(retiredTunnelLifetime, d.tunnel.Close)
 	}
-	d.tunnel, d.isTunneled = nil, false
+	d.promoteReplacement()
+}
+
+func (d *destination) promoteReplacement() {
+	d.tunnel, d.tunnelOpenedAt, d.replacement, d.isTunneled = d.replacement, d.replacementOpenedAt, nil, false
+}
+
+func (d *destination) closeReplacement() {
+	if d.replacement != nil {
+		d.replacement.Close()
+	}
+	d.replacement = nil
+}
+
+// openTunnel sends a probe first. The server drops the tunnel's copy of any datagram that also reached it by UDP,
+// so only the probe is sure to be answered there.
+func (s *Selector) openTunnel(d *destination, retryInterval time.Duration) (Tunnel, clock.Time) {
+	now := s.scheduler.Now()
+	d.nextTunnelAt = now.Add(max(retryInterval, minLookupInterval))
+	opened := s.config.OpenTunnel(d.address, d.url)
+	opened.Send(transport.BuildProbe(s.probeIndex))
+	return opened, now
+}
+
+// checkTunnel probes the tunnel of d, which has been silent for silence, and opens a replacement if that is due.
+func (s *Selector) checkTunnel(d *destination, silence time.Duration) {
+	now := s.scheduler.Now()
+	if d.tunnel == nil || min(silence, now.Sub(d.tunnelOpenedAt)) < tunnelProbeDelay {
+		return
+	}
+	d.tunnel.Send(transport.BuildProbe(s.probeIndex))
+	if d.isTunneled && silence >= replacementDelay && d.replacement == nil && now >= d.nextTunnelAt {
+		d.replacement, d.replacementOpenedAt = s.openTunnel(d, 0)
+	}
 }
 
 func (s *Selector) updateAll() {
@@ -104,6 +144,7 @@ func (s *Selector) handleSilence(d *destination) {
 	if familyAnsweredAt != 0 && now.Sub(familyAnsweredAt) < idleTimeout {
 		silenceLimit = provenSilenceLimit
 	}
+	s.checkTunnel(d, silence)
 	switch {
 	case d.isTunneled, silence < silenceLimit && !s.isUDPBlocked():
 		return
@@ -120,8 +161,7 @@ func (s *Selector) handleSilence(d *destination) {
 	isUDPSilent := now.Sub(max(d.silentSince, s.getUDPAnswerTime())) >= silenceLimit+tunnelDelay
 	canOpen := d.tunnel == nil && d.url != "" && now >= d.nextTunnelAt
 	if canOpen && (isUDPSilent || s.isUDPBlocked()) {
-		d.nextTunnelAt = now.Add(max(retryInterval, minLookupInterval))
-		d.tunnel, d.tunnelOpenedAt = s.config.OpenTunnel(d.address, d.url), now
+		d.tunnel, d.tunnelOpenedAt = s.openTunnel(d, retryInterval)
 		if d.handshake != nil {
 			d.tunnel.Send(d.handshake)
 		}

@@ -120,6 +120,7 @@ func (s *Selector) HandleUDPDatagram(now clock.Time, source netip.AddrPort, data
 		if isOnPath || isNewPath {
 			*s.getAnswerTime(source) = now
 			d.recordAnswer()
+			d.closeReplacement()
 			s.retireTunnel(d)
 		}
 	}
@@ -129,8 +130,13 @@ func (s *Selector) HandleUDPDatagram(now clock.Time, source netip.AddrPort, data
 // HandleTunnelDatagram must be called for each datagram from tunnel.
 func (s *Selector) HandleTunnelDatagram(address netip.AddrPort, tunnel Tunnel) {
 	d, now := s.findDestination(address), s.scheduler.Now()
-	if d == nil || d.tunnel != tunnel {
+	switch {
+	case d == nil, d.tunnel != tunnel && d.replacement != tunnel:
 		return
+	case d.replacement == tunnel:
+		s.retireTunnel(d)
+	case now.Sub(d.replacementOpenedAt) >= tunnelProbeDelay:
+		d.closeReplacement() // An earlier datagram may have been received before the change of address.
 	}
 	if !d.isTunneled {
 		s.logger.Warn("UDP gets no answer; reaching a server through its HTTP listener", "server", address, "url", d.url)
@@ -145,7 +151,23 @@ func (s *Selector) HandleTunnelDatagram(address netip.AddrPort, tunnel Tunnel) {
 func (s *Selector) HandleTunnelEnd(address netip.AddrPort, tunnel Tunnel) {
 	if d := s.findDestination(address); d != nil && d.tunnel == tunnel {
 		d.closeTunnel()
+	} else if d != nil && d.replacement == tunnel {
+		d.closeReplacement()
 	}
+}
+
+// HandleNetworkChange replaces the tunnels, whose connections may belong to the former address, and tests UDP.
+func (s *Selector) HandleNetworkChange() {
+	for _, d := range s.destinations {
+		d.closeReplacement()
+		d.nextProbeAt, d.nextLocateAt, d.nextTunnelAt = 0, 0, 0
+		if d.isTunneled {
+			d.replacement, d.replacementOpenedAt = s.openTunnel(d, 0)
+		} else {
+			d.closeTunnel()
+		}
+	}
+	s.updateTimer.ResetAfter(0)
 }
 
 // AddLocation gives further UDP addresses at which the server with address may answer, and the base URL
@@ -186,6 +208,7 @@ func (s *Selector) removeIdle() {
 		if s.scheduler.Since(d.sentAt) < idleTimeout {
 			return false
 		}
+		d.closeReplacement()
 		d.closeTunnel()
 		return true
 	})

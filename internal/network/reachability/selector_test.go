@@ -29,7 +29,9 @@ type fixture struct {
 	reachable map[netip.AddrPort]bool
 	// ignoresRequests makes them answer only probes, like a server whose handshake queue is full.
 	ignoresRequests bool
-	tunnels         []*testTunnel
+	// receivesUDP means that only the answers are blocked, so the copy in a tunnel is dropped as a replay.
+	receivesUDP bool
+	tunnels     []*testTunnel
 	// answerCount counts the answers that the protocol gets.
 	answerCount, locateCount int
 }
@@ -42,11 +44,14 @@ type testTunnel struct {
 
 func (t *testTunnel) Close() { t.isClosed = true }
 
-func (t *testTunnel) Send([]byte) {
-	if f := t.fixture; !t.isBroken {
+func (t *testTunnel) Send(datagram []byte) {
+	f, isProbe := t.fixture, len(datagram) > len(request)
+	isReplay := f.receivesUDP && !isProbe && !f.UsesTunnel()
+	if !t.isBroken && !isReplay {
 		f.scheduler.AfterFunc(time.Millisecond, func() {
-			f.HandleTunnelDatagram(t.address, t)
-			f.answerCount++
+			if f.HandleTunnelDatagram(t.address, t); !isProbe {
+				f.answerCount++
+			}
 		})
 	}
 }
@@ -149,6 +154,41 @@ func TestSilentTunnelIsReplaced(t *testing.T) {
 	f.tunnels[0].isBroken = true
 	require.Positive(t, f.sendRequests(tunnelTimeout+time.Second, firstServer))
 	require.True(t, f.tunnels[0].isClosed)
+}
+
+func TestTunnelStartsIfOnlyInboundUDPIsBlocked(t *testing.T) {
+	f := newFixture(firstServer)
+	f.sendRequests(time.Second, firstServer)
+	clear(f.reachable)
+	f.receivesUDP = true
+	require.Positive(t, f.sendRequests(3500*time.Millisecond, firstServer))
+}
+
+func TestBrokenTunnelIsReplacedWithinTheLease(t *testing.T) {
+	f := newFixture()
+	f.sendRequests(5*time.Second, firstServer)
+	f.tunnels[0].isBroken = true
+	require.Positive(t, f.sendRequests(1500*time.Millisecond, firstServer))
+	require.Len(t, f.tunnels, 2)
+}
+
+func TestNetworkChangeReplacesTunnelWithoutLoss(t *testing.T) {
+	for _, isBroken := range []bool{true, false} {
+		f := newFixture()
+		f.sendRequests(5*time.Second, firstServer)
+		f.tunnels[0].isBroken = isBroken
+		f.HandleNetworkChange()
+		require.GreaterOrEqual(t, f.sendRequests(3*time.Second, firstServer), map[bool]int{true: 29, false: 30}[isBroken])
+		require.True(t, f.tunnels[0].isClosed)
+	}
+}
+
+func TestUnansweredDatagramReplacesNoWorkingTunnel(t *testing.T) {
+	f := newFixture()
+	f.sendRequests(5*time.Second, firstServer)
+	f.findDestination(firstServer).recordSend(f.scheduler.Now(), request)
+	f.sendRequests(10 * time.Second)
+	require.Len(t, f.tunnels, 1)
 }
 
 func TestNAT64AddressForEachPrefixLength(t *testing.T) {
