@@ -125,3 +125,20 @@ func TestHandsetsUseHTTPSOnlyWhileUDPIsBlocked(t *testing.T) {
 	cluster.Servers()[0].Kill()
 	requireConversation(t, first, second)
 }
+
+func TestTunnelReachesIPv4LiteralThroughNAT64(t *testing.T) {
+	if os.Getenv(isolatedVariable) == "" {
+		runIsolated(t)
+		return
+	}
+	runScript(t, namedServersScript, "nat64")
+	cluster, loop := startServers(t, []string{"first", "second"}, namedServers...), startLoop(t)
+	runScript(t, firewallScript+`; nft 'add table inet carrier
+		add chain inet carrier input { type filter hook input priority 0; }
+		add rule inet carrier input ip6 daddr 2001:db8:64::/64 udp sport != 7001-7003 udp dport 7001-7003 drop
+		add rule inet carrier input ip daddr 198.51.100.0/24 tcp dport 7001-7003 reject with tcp reset'`)
+	first := startPublicMember(t, cluster, loop, "first", "198.51.100.1:7001")
+	second := startPublicMember(t, cluster, loop, "second", "198.51.100.2:7002")
+	requireConversation(t, first, second)
+	require.True(t, first.usesTunnel())
+}

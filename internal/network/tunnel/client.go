@@ -31,6 +31,7 @@ const (
 var httpClient = sync.OnceValue(func() *http.Client {
 	transport := httpapi.NewTransport()
 	transport.TLSClientConfig = &tls.Config{InsecureSkipVerify: true}
+	transport.DialContext = addNAT64Fallback(transport.DialContext)
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &http.Client{Transport: transport, CheckRedirect: refuseRedirect}
 })
