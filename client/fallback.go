@@ -49,6 +49,7 @@ func (f *fallback) attach(core *handset.Handset) {
 		f.selector.AddLocation(address, nil, url)
 		f.locator.locateURL(address, url)
 	})
+	core.OnWrongPeer(f.selector.HandleWrongPeer)
 	f.port.Attach(f)
 }
 

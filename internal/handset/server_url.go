@@ -1,6 +1,7 @@
 package handset
 
 import (
+	"errors"
 	"net/netip"
 	"strings"
 
@@ -28,4 +29,13 @@ func (h *Handset) RequestServerURL(address netip.AddrPort) {
 	if session := h.pool.PickEntry(0); session != nil {
 		session.Send(wire.KindServerURLRequest, []byte(address.String()))
 	}
+}
+
+// OnWrongPeer adds a receiver of the addresses at which another node than the dialed one has answered.
+func (h *Handset) OnWrongPeer(handle func(address netip.AddrPort)) {
+	h.endpoint.OnRejected(func(session *transport.Session, err error) {
+		if errors.Is(err, transport.ErrUnexpectedPeer) {
+			handle(session.RemoteAddress())
+		}
+	})
 }

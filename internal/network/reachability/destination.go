@@ -36,6 +36,8 @@ type destination struct {
 	address, path netip.AddrPort
 	alternatives  []netip.AddrPort
 	url           string
+	// wrongLocations has when another server answered at each alternative or URL.
+	wrongLocations map[string]clock.Time
 
 	tunnel         Tunnel
 	tunnelOpenedAt clock.Time

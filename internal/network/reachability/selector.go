@@ -6,6 +6,7 @@ package reachability
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -107,8 +108,9 @@ func (s *Selector) HandleUDPDatagram(now clock.Time, source netip.AddrPort, data
 	for _, d := range s.destinations {
 		isOnPath := source == d.path && !d.isTunneled
 		// Only a probe's answer proves that a new path works in both directions.
-		isNewPath := isProbeAnswer && !isOnPath && (d.isTunneled || d.unansweredCount > 0) &&
-			(source == d.address || slices.Contains(d.alternatives, source))
+		// The server's own address is preferred, because another address of its name may be another server's.
+		isNewPath := isProbeAnswer && !isOnPath &&
+			(source == d.address || (d.isTunneled || d.unansweredCount > 0) && slices.Contains(d.alternatives, source))
 		if isNewPath {
 			s.logger.Info("reaching a server by UDP", "server", d.address, "address", source)
 			d.path = source
@@ -178,12 +180,42 @@ func (s *Selector) AddLocation(address netip.AddrPort, alternatives []netip.Addr
 		return
 	}
 	for _, alternative := range alternatives[:min(len(alternatives), maxAlternatives)] {
-		if alternative != address && !slices.Contains(d.alternatives, alternative) {
+		if alternative != address && !slices.Contains(d.alternatives, alternative) && !s.isWrong(d, alternative.String()) {
 			d.alternatives, d.nextProbeAt = append(d.alternatives, alternative), 0
 		}
 	}
+	if s.isWrong(d, url) {
+		url = ""
+	}
 	d.alternatives, d.url = d.alternatives[max(len(d.alternatives)-maxAlternatives, 0):], cmp.Or(url, d.url)
 	s.updateTimer.ResetAfter(0)
+}
+
+// HandleWrongPeer reports that another server has answered for address. If that was through an alternative or a
+// tunnel, which a name with several addresses can cause, that location is not used for idleTimeout.
+func (s *Selector) HandleWrongPeer(address netip.AddrPort) {
+	d := s.findDestination(address)
+	if d == nil || !d.isTunneled && d.path == address {
+		return
+	}
+	if d.wrongLocations == nil {
+		d.wrongLocations = map[string]clock.Time{}
+	}
+	if d.isTunneled {
+		d.wrongLocations[d.url], d.url = s.scheduler.Now(), ""
+		d.closeReplacement()
+		d.closeTunnel()
+		return
+	}
+	d.wrongLocations[d.path.String()] = s.scheduler.Now()
+	d.alternatives = slices.DeleteFunc(d.alternatives, func(other netip.AddrPort) bool { return other == d.path })
+	d.path = address
+}
+
+func (s *Selector) isWrong(d *destination, location string) bool {
+	maps.DeleteFunc(d.wrongLocations, func(_ string, at clock.Time) bool { return s.scheduler.Since(at) >= idleTimeout })
+	_, isWrong := d.wrongLocations[location]
+	return isWrong
 }
 
 // UsesTunnel reports whether any server is reached through a tunnel.

@@ -11,6 +11,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/machine"
+	"ringtalk/internal/network/transport"
 )
 
 const requestInterval = 100 * time.Millisecond
@@ -189,6 +190,26 @@ func TestUnansweredDatagramReplacesNoWorkingTunnel(t *testing.T) {
 	f.findDestination(firstServer).recordSend(f.scheduler.Now(), request)
 	f.sendRequests(10 * time.Second)
 	require.Len(t, f.tunnels, 1)
+}
+
+func TestOwnAddressReplacesAlternativeThatAnsweredFirst(t *testing.T) {
+	f := newFixture(ipv6Address)
+	f.sendRequests(time.Second, firstServer)
+	f.reachable[firstServer] = true
+	testSocket{f}.SendDatagram(firstServer, transport.BuildProbe(f.probeIndex))
+	f.sendRequests(requestInterval)
+	require.Equal(t, firstServer, f.findDestination(firstServer).path)
+}
+
+func TestLocationsOfAnotherServerAreNotUsed(t *testing.T) {
+	f := newFixture(ipv6Address)
+	require.Positive(t, f.sendRequests(time.Second, firstServer))
+	f.HandleWrongPeer(firstServer)
+	f.sendRequests(5*time.Second, firstServer)
+	require.True(t, f.UsesTunnel())
+	f.HandleWrongPeer(firstServer)
+	require.Zero(t, f.sendRequests(5*time.Second, firstServer))
+	require.Positive(t, f.sendRequests(idleTimeout, firstServer))
 }
 
 func TestNAT64AddressForEachPrefixLength(t *testing.T) {
