@@ -85,19 +85,28 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 	if len(c.presses) >= maxPressCount {
 		c.presses[slices.IndexFunc(c.presses, func(candidate *press) bool { return !candidate.isOpen() })].remove()
 	}
-	// Each hop shortens the lifetime by the uncertainty of its clock offset, which is its least delay.
-	transitTime, _ := c.uplink.EstimateWorstListener()
-	frameLifetime := subscription.PlayoutDeadline + transitTime + expiryMargin
 	p := &press{call: c, id: id, phaseStart: c.getTime(), entry: &wire.FloorEntry{
 		Instance: c.handset.config.Instance, Request: uint64(id), Priority: uint32(priority),
-		FrameLifetimeMs: uint32(frameLifetime.Milliseconds()),
-		HasAlarm:        priority == PriorityEmergency,
+		HasAlarm: priority == PriorityEmergency,
 	}}
 	p.timer = c.handset.env.Scheduler.NewTimer(func() { p.checkDeadlines() })
-	p.exchange = c.handset.exchanges.NewExchange(p.sendRequest)
+	p.exchange = c.handset.exchanges.NewExchange(func() {
+		p.updateFrameLifetime()
+		p.sendRequest()
+	})
 	p.exchange.Start(0)
 	c.presses = append(c.presses, p)
 	return p
+}
+
+// updateFrameLifetime applies the latest round trips, which a press directly after Join precedes. The controller
+// stores the lifetime of one copy of the request, and the grant returns that.
+func (p *press) updateFrameLifetime() {
+	if p.phase == phaseRequesting {
+		// Each hop shortens the lifetime by the uncertainty of its clock offset, which is its least delay.
+		frameLifetime := subscription.PlayoutDeadline + p.call.uplink.EstimateMaxTransitTime() + expiryMargin
+		p.entry.FrameLifetimeMs = uint32(frameLifetime.Milliseconds())
+	}
 }
 
 func (p *press) isOpen() bool { return p.phase <= phaseHolding }

@@ -61,6 +61,24 @@ func (u Uplink) EstimateWorstListener() (transitTime, repairTime time.Duration) 
 	return (shortest + longest) / 2, longest
 }
 
+// EstimateMaxTransitTime is the transitTime of EstimateWorstListener. While the route or the round trip to a parent
+// is unknown, it assumes that a replica is in another site than the servers that have answered.
+func (u Uplink) EstimateMaxTransitTime() time.Duration {
+	transitTime, _ := u.EstimateWorstListener()
+	isComplete, nearest := u.subscription.route != nil, time.Duration(0)
+	for _, parent := range u.subscription.parents {
+		if parent.hasSession() {
+			nearest = min(cmp.Or(nearest, parent.MinRoundTrip()), parent.MinRoundTrip())
+		} else if parent.isResponsive() {
+			isComplete = false
+		}
+	}
+	if isComplete {
+		return transitTime
+	}
+	return max(transitTime, nearest+ProxyAllowance)
+}
+
 // SelectTalkPaths returns the paths that must carry a talker's frames, so that requiredCount of them
 // acknowledge on time and have all their listeners. Audio therefore moves to another replica without
 // a failure detector or an election. The result is valid until the next call of any method.

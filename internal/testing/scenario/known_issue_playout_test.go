@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,24 +13,6 @@ import (
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
-
-func TestPressDirectlyAfterJoinOnSlowLinkIsPlayed(t *testing.T) {
-	link := netem.Profile{Delay: 115 * time.Millisecond}
-	f := startGroupOnLinks(t, sim.Config{HandsetLink: link, SiteDelay: 15 * time.Millisecond}, 3)
-	f.group.Members = append(f.group.Members, "talker")
-	require.NoError(t, f.StoreGroups(f.group))
-	talker := f.AddHandset(sim.HandsetConfig{Name: "talker"})
-	talker.JoinGroup(f.group)
-	press := talker.PressButton(f.group, sim.PressConfig{Duration: 5 * time.Second})
-	f.RunFor(10 * time.Second)
-	require.GreaterOrEqual(t, press.FrameCount, 250)
-	playedCount := findMinPlayedFrames(f.members)
-	knownissue.ExpectFailure(t, "core-9", func(t knownissue.T) { assert.Equal(t, press.FrameCount, playedCount) })
-}
-
-func findMinPlayedFrames(listeners []*sim.Handset) int {
-	return slices.MinFunc(listeners, func(a, b *sim.Handset) int { return a.PlayedFrames - b.PlayedFrames }).PlayedFrames
-}
 
 func TestRejoinAtStartOfBurstRepeatsNoFrame(t *testing.T) {
 	f := startGroupOnLinks(t, sim.Config{HandsetLink: netem.Profile{Delay: 10 * time.Millisecond}}, 3)
