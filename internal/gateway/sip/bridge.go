@@ -113,10 +113,19 @@ func (b *bridge) handleEvent(event client.Event) {
 	b.updateState(func() { b.proxy.HandleEvent(event) })
 }
 
-func (b *bridge) handleFrame(frame client.Frame) {
-	b.updateState(func() {
-		b.sendAudioPacket(b.downlink.ConvertFrame(time.Now(), frame.Token, frame.Sequence, frame.Payload))
-	})
+// handleFrame returns why the caller does not get frame, or the empty reason.
+func (b *bridge) handleFrame(frame client.Frame) client.Reason {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isRunning || !b.downlink.Session.CallerReceives {
+		return client.ReasonOtherGroup
+	}
+	packet := b.downlink.ConvertFrame(time.Now(), frame.Token, frame.Sequence, frame.Payload)
+	if packet == nil {
+		return client.ReasonFramesLost
+	}
+	b.sendAudioPacket(packet)
+	return ""
 }
 
 func (b *bridge) handleAudioPacket(packet *rtp.Packet) {

@@ -21,7 +21,8 @@ var errReplaced = errors.New("replaced by a newer call of the same account to th
 type groupListener struct {
 	group   string
 	onEvent func(client.Event)
-	onFrame func(client.Frame)
+	// onFrame returns why the frame is not heard, or the empty reason.
+	onFrame func(client.Frame) client.Reason
 	// cancel asks the listener's owner to call detachListener.
 	cancel context.CancelCauseFunc
 	// isEmergency means that an earlier refusal of the certificate, which may be outdated, does not apply.
@@ -162,8 +163,12 @@ func (s *sharedHandset) connectHandset() (err error) {
 		}
 	}
 	config.OnFrame = func(frame client.Frame) {
+		unheardReason := client.ReasonOtherGroup
 		for _, listener := range s.listListeners(connection, frame.Group) {
-			listener.onFrame(frame)
+			unheardReason = listener.onFrame(frame)
+		}
+		if unheardReason != "" {
+			connection.handset.ReportUnheard(frame.Group, frame.Token, unheardReason)
 		}
 	}
 	if connection.handset, err = client.Connect(config); err != nil {
