@@ -44,6 +44,14 @@ func GetStatus(state *wire.FloorState, request *wire.FloorEntry) Status {
 	return status
 }
 
+// GetEntry returns the entry of request as state stores it, with the permitted priority, or else request.
+func GetEntry(state *wire.FloorState, request *wire.FloorEntry) *wire.FloorEntry {
+	if latest, _ := findLatestRequest(state, request); latest != nil && latest.Request == request.Request {
+		return latest
+	}
+	return request
+}
+
 // findLatestRequest returns the newest known request of the same handset instance as request.
 // An instance appears at most once among the holder, the queue and the outcomes.
 func findLatestRequest(state *wire.FloorState, request *wire.FloorEntry) (*wire.FloorEntry, Status) {

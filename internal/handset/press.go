@@ -1,6 +1,7 @@
 package handset
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -118,7 +119,7 @@ func (p *press) remove() {
 }
 
 func (p *press) emitEvent(event Event) {
-	event.Request, event.Token, event.Priority = p.id, p.token, Priority(p.entry.Priority)
+	event.Request, event.Token, event.Priority = p.id, p.token, cmp.Or(event.Priority, Priority(p.entry.Priority))
 	if !p.isEndReported {
 		p.call.handset.quality.countPressEvent(p, event)
 		p.call.emitEvent(event)
@@ -220,7 +221,7 @@ func (p *press) handleStatus(status *wire.FloorStatus) {
 	p.checkHold()
 	switch status.Phase {
 	case wire.FloorPhase_FLOOR_PHASE_QUEUED:
-		p.handleQueued(int(status.Position))
+		p.handleQueued(int(status.Position), Priority(status.Entry.Priority))
 	case wire.FloorPhase_FLOOR_PHASE_GRANTED:
 		p.handleGrant(status)
 	case wire.FloorPhase_FLOOR_PHASE_REVOKED, wire.FloorPhase_FLOOR_PHASE_ENDED:
@@ -269,7 +270,7 @@ func (p *press) declineGrant(token uint64) {
 	}
 }
 
-func (p *press) handleQueued(position int) {
+func (p *press) handleQueued(position int, priority Priority) {
 	if p.phase > phaseQueued {
 		return
 	}
@@ -279,7 +280,7 @@ func (p *press) handleQueued(position int) {
 	}
 	if position != p.position {
 		p.phase, p.position = phaseQueued, position
-		p.emitEvent(Event{Type: EventQueued, Position: position})
+		p.emitEvent(Event{Type: EventQueued, Position: position, Priority: priority})
 	}
 }
 

@@ -70,8 +70,12 @@ func (f *rangeFloors) handleRequest(group wire.ID, request transmission) {
 }
 
 func (f *rangeFloors) sendStatus(request transmission, status floor.Status) {
+	entry := request.Entry
+	if status.Phase == wire.FloorPhase_FLOOR_PHASE_QUEUED {
+		entry = floor.GetEntry(f.table.GetFloor(wire.ParseID(request.Group)), entry)
+	}
 	f.service.sendStatus(request, &wire.FloorStatus{
-		Group: request.Group, Entry: request.Entry, Epoch: f.epoch,
+		Group: request.Group, Entry: entry, Epoch: f.epoch,
 		Phase: status.Phase, Position: uint32(status.Position), Reason: status.Reason, Token: status.Token,
 	})
 }

@@ -34,7 +34,7 @@ func (p *Proxy) HandleMessage(message mcptt.Message) {
 		p.releaseFloor()
 		p.AnnounceFloor()
 	case mcptt.FloorQueuePositionRequest:
-		p.messages.notifyQueued(p.queuePosition, p.priority)
+		p.messages.notifyQueued(p.queuePosition, p.permittedPriority)
 	}
 }
 

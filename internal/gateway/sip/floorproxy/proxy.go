@@ -75,6 +75,8 @@ type Proxy struct {
 	state    pressState
 	request  client.RequestID
 	priority client.Priority
+	// permittedPriority is that of the controller's latest answer, which the membership may have lowered.
+	permittedPriority client.Priority
 	// nextPriority, if not zero, is that of a press to make when the open one has ended.
 	nextPriority client.Priority
 	// queuePosition is zero unless the press is queued.
@@ -158,13 +160,14 @@ func (p *Proxy) HandleEvent(event client.Event) {
 		p.AnnounceFloor()
 	case p.state == stateIdle || event.Request != p.request:
 	case event.Type == client.EventQueued && p.state == stateRequested:
-		p.queuePosition = event.Position
+		p.queuePosition, p.permittedPriority = event.Position, event.Priority
 		p.notifyQueuePosition()
 		p.refuseUnsupportedQueueing()
 	case event.Type == client.EventGranted && p.state == stateRequested:
 		p.state, p.queuePosition, p.burst, p.uplink = stateHolding, 0, client.Event{}, media.NewUplink(p.session)
 		p.deadline, p.maxBurstEnd = p.now+mediaTimeout, p.now+event.MaxBurst
-		p.notifier.notifyGranted(p.priority, event.MaxBurst)
+		p.permittedPriority = event.Priority
+		p.notifier.notifyGranted(p.permittedPriority, event.MaxBurst)
 	case event.Type == client.EventRefused || event.Type == client.EventFloorEnded:
 		p.finishPress(event.Reason)
 	}
@@ -179,7 +182,7 @@ func (p *Proxy) requestFloor(priority client.Priority) {
 	case p.state == stateIdle:
 		p.startPress(priority)
 	case p.state == stateHolding:
-		p.notifier.notifyGranted(p.priority, p.maxBurstEnd-p.now)
+		p.notifier.notifyGranted(p.permittedPriority, p.maxBurstEnd-p.now)
 	case p.state == stateRequested && priority <= p.priority:
 		p.notifyQueuePosition()
 	case p.state == stateRequested:
@@ -206,7 +209,7 @@ func (p *Proxy) startPress(priority client.Priority) {
 		p.notifier.notifyRefused(client.ReasonOffline)
 		return
 	}
-	p.state, p.request, p.priority = stateRequested, request, priority
+	p.state, p.request, p.priority, p.permittedPriority = stateRequested, request, priority, 0
 	p.messages.stopRetransmission()
 }
 
@@ -236,14 +239,14 @@ func (p *Proxy) supportsQueueing() bool {
 
 func (p *Proxy) notifyQueuePosition() {
 	if p.queuePosition > 0 && p.supportsQueueing() {
-		p.notifier.notifyQueued(p.queuePosition, p.priority)
+		p.notifier.notifyQueued(p.queuePosition, p.permittedPriority)
 	}
 }
 
 // refuseUnsupportedQueueing cancels the press of an MCPTT caller without mc_queueing once it waits
 // behind a talker. The short wait after a burst, or for a pre-emption, is not a reason to refuse.
 func (p *Proxy) refuseUnsupportedQueueing() {
-	isPreempting := p.priority == client.PriorityEmergency && p.burst.Priority != client.PriorityEmergency
+	isPreempting := p.permittedPriority == client.PriorityEmergency && p.burst.Priority != client.PriorityEmergency
 	if p.queuePosition > 0 && p.burst.Token != 0 && !p.supportsQueueing() && !isPreempting {
 		p.notifier.notifyRefused(reasonFloorTaken)
 		p.releasePress()

@@ -63,7 +63,10 @@ func (f *fixture) receiveMessage(messageType mcptt.MessageType, fields ...mcptt.
 
 // reportPress delivers an event of the latest press.
 func (f *fixture) reportPress(eventType client.EventType, reason client.Reason) {
-	f.HandleEvent(client.Event{Type: eventType, Request: client.RequestID(len(f.presses)), Reason: reason, Position: 2, MaxBurst: time.Minute})
+	f.HandleEvent(client.Event{
+		Type: eventType, Request: client.RequestID(len(f.presses)), Priority: f.presses[len(f.presses)-1],
+		Reason: reason, Position: 2, MaxBurst: time.Minute,
+	})
 }
 
 func (f *fixture) acquireFloor() {
