@@ -61,8 +61,7 @@ func (f *connectionFlags) completeCommand(
 ) *cobra.Command {
 	command := &template
 	session := &adminSession{command: command}
-	defaultURLs := strings.Fields(strings.ReplaceAll(os.Getenv("RINGTALK_URL"), ",", " "))
-	command.Flags().StringSliceVar(&f.urls, "url", defaultURLs, "base `URL` of a server; several are tried in order (RINGTALK_URL)")
+	command.Flags().StringSliceVar(&f.urls, "url", listDefaultURLs(), "base `URL` of a server; several are tried in order (RINGTALK_URL)")
 	command.Flags().StringVar(&f.tlsCAPath, "tls-ca", os.Getenv("RINGTALK_TLS_CA"),
 		"PEM `file` of the CAs to trust for HTTPS instead of the system's (RINGTALK_TLS_CA)")
 	command.Flags().BoolVar(&session.isJSON, "json", false, "print the result as JSON")
@@ -83,6 +82,10 @@ func (f *connectionFlags) completeCommand(
 		return run(session, args)
 	}
 	return command
+}
+
+func listDefaultURLs() []string {
+	return strings.Fields(strings.ReplaceAll(os.Getenv("RINGTALK_URL"), ",", " "))
 }
 
 func (f *connectionFlags) loadClientConfig() (config admin.ClientConfig, err error) {

@@ -13,6 +13,7 @@ import (
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/deployment"
 	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/operations"
 )
 
 func init() {
@@ -33,7 +34,7 @@ func init() {
 }
 
 func newAuthorityCommand(
-	template cobra.Command, run func(*deployment.Deployment, io.Writer, []string) error,
+	template cobra.Command, run func(*deployment.Deployment, operations.ClusterStatus, io.Writer, []string) error,
 ) *cobra.Command {
 	var directory string
 	addOverlayFlag(&template, &directory)
@@ -43,7 +44,13 @@ func newAuthorityCommand(
 			return err
 		}
 		defer watchTLSAuthority(command.OutOrStdout(), overlay)()
-		return run(overlay, command.OutOrStdout(), args)
+		status, err := fetchKeyStatus(command.Context(), overlay)
+		if err != nil {
+			fmt.Fprintf(command.ErrOrStderr(),
+				"warning: no server has said which servers are removed; do not copy new keys to such a server: %v\n", err)
+		}
+		alignShares(overlay, status)
+		return run(overlay, status, command.OutOrStdout(), args)
 	}
 	return &template
 }
@@ -61,17 +68,25 @@ func newOverlayAdminCommand(
 	})
 	addOverlayFlag(command, &directory)
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
-		if overlay, err = deployment.Open(directory); err != nil || len(flags.urls) > 0 {
+		if overlay, err = deployment.Open(directory); err != nil {
 			return err
 		}
-		servers, err := overlay.ListServers()
-		for _, server := range servers {
-			flags.urls = append(flags.urls, server.GetURL())
-		}
-		flags.tlsCAPath = cmp.Or(flags.tlsCAPath, overlay.GetTLSAuthorityPath())
-		return err
+		return flags.useEnrolledServers(overlay)
 	}
 	return command
+}
+
+// useEnrolledServers selects the servers of the overlay directory, unless URLs are given.
+func (f *connectionFlags) useEnrolledServers(overlay *deployment.Deployment) error {
+	if len(f.urls) > 0 {
+		return nil
+	}
+	servers, err := overlay.ListServers()
+	for _, server := range servers {
+		f.urls = append(f.urls, server.GetURL())
+	}
+	f.tlsCAPath = cmp.Or(f.tlsCAPath, overlay.GetTLSAuthorityPath())
+	return err
 }
 
 // useCredentials makes the session's further requests those of credentials.
@@ -94,14 +109,25 @@ func reportTLSAuthorityChange(output io.Writer, overlay *deployment.Deployment, 
 	}
 }
 
-func renewServers(overlay *deployment.Deployment, output io.Writer, names []string) error {
+func renewServers(
+	overlay *deployment.Deployment, status operations.ClusterStatus, output io.Writer, names []string,
+) error {
+	for _, name := range names {
+		if isRemoved(overlay, status, name) {
+			return fmt.Errorf("server %s was removed; 'ringtalk replace-server' gives it new keys", name)
+		}
+	}
 	if len(names) == 0 {
 		servers, err := overlay.ListServers()
 		if err != nil {
 			return err
 		}
 		for _, server := range servers {
-			names = append(names, server.Name)
+			if isRemoved(overlay, status, server.Name) {
+				fmt.Fprintln(output, "Skipped", server.Name+", which was removed.")
+			} else {
+				names = append(names, server.Name)
+			}
 		}
 	}
 	for _, name := range names {
@@ -136,7 +162,9 @@ func renewOperator(s *adminSession, overlay *deployment.Deployment, _ []string) 
 	})
 }
 
-func rotateAuthority(overlay *deployment.Deployment, output io.Writer, _ []string) error {
+func rotateAuthority(
+	overlay *deployment.Deployment, status operations.ClusterStatus, output io.Writer, _ []string,
+) error {
 	if err := overlay.AdvanceRotation(); err != nil {
 		return err
 	}
@@ -149,5 +177,5 @@ func rotateAuthority(overlay *deployment.Deployment, output io.Writer, _ []strin
 		return err
 	}
 	fmt.Fprintln(output, "Wrote", overlay.GetOperatorPath())
-	return renewServers(overlay, output, nil)
+	return renewServers(overlay, status, output, nil)
 }

@@ -88,6 +88,8 @@ func newEnrollServerCommand() *cobra.Command {
 				return err
 			}
 			defer watchTLSAuthority(command.OutOrStdout(), overlay)()
+			status, _ := fetchKeyStatus(command.Context(), overlay) // The overlay may not have started yet.
+			alignShares(overlay, status)
 			for _, server := range servers {
 				if err := overlay.EnrollServer(server, bootstrap); err != nil {
 					return err

@@ -52,12 +52,15 @@ type overlayFile struct {
 	Spec          `yaml:",inline"`
 }
 
-// Deployment is an open overlay directory. It is safe for concurrent use.
+// Deployment is an open overlay directory. Its methods are safe for concurrent use.
 type Deployment struct {
 	Spec
 	Directory string
 	Authority *identity.Authority
-	tlsMutex  sync.Mutex
+	// ShareEpoch is the epoch of the shares that servers get. Their files also match each of PeerShares.
+	ShareEpoch uint64
+	PeerShares []PeerShare
+	tlsMutex   sync.Mutex
 }
 
 // Open reads a directory that Initialize created.

@@ -12,6 +12,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/server/serverconfig"
 )
 
@@ -76,6 +77,22 @@ func (d *Deployment) LoadServer(name string) (server ServerSpec, err error) {
 	return server, nil
 }
 
+// LoadServersOrHost returns the named server, or else the servers of the named host in the order of their ports.
+func (d *Deployment) LoadServersOrHost(name string) ([]ServerSpec, error) {
+	server, err := d.LoadServer(name)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return []ServerSpec{server}, err
+	}
+	servers, listErr := d.ListServers()
+	servers = slices.DeleteFunc(servers, func(server ServerSpec) bool { return overlay.ParseHostName(server.Name) != name })
+	if len(servers) == 0 {
+		return nil, err
+	}
+	// The names differ only in their decimal ports.
+	slices.SortStableFunc(servers, func(a, b ServerSpec) int { return len(a.Name) - len(b.Name) })
+	return servers, listErr
+}
+
 // ListServers returns all enrolled servers, sorted by name.
 func (d *Deployment) ListServers() (servers []ServerSpec, err error) {
 	entries, err := os.ReadDir(filepath.Join(d.Directory, enrolledDirectoryName))
@@ -86,6 +103,11 @@ func (d *Deployment) ListServers() (servers []ServerSpec, err error) {
 		}
 	}
 	return servers, err
+}
+
+// GetCredentialsPath returns the credentials file in the directory of a server.
+func (d *Deployment) GetCredentialsPath(name string) string {
+	return filepath.Join(d.GetServerDirectory(name), credentialsFileName)
 }
 
 func (d *Deployment) getEnrollmentPath(name string) string {
@@ -106,26 +128,40 @@ func (d *Deployment) issueServerFiles(server ServerSpec, validFrom time.Time) er
 		}
 	}
 	request := identity.Request{Name: server.Name, Kind: identity.KindServer}
-	_, err := d.issueCredentials(request, validFrom, filepath.Join(directory, credentialsFileName))
+	_, err := d.issueCredentials(request, validFrom, d.GetCredentialsPath(server.Name))
 	return err
 }
 
-// writeAuthorityFile gives the servers of one site the same share, because they may share a disk or
-// a failure domain. If the founders have only one site, each server has a share of its own.
 func (d *Deployment) writeAuthorityFile(server ServerSpec, path string) error {
-	hasSeveralSites := slices.ContainsFunc(d.Founders, func(founder ServerSpec) bool {
-		return founder.Site != d.Founders[0].Site
-	})
 	switch {
 	case server.OmitsAuthority:
 		return nil
 	case d.HoldsAuthority(server):
 		return d.Authority.Save(path)
-	case hasSeveralSites:
-		return d.Authority.DeriveShare(wire.HashID("site", server.Site), 0).Save(path)
-	default:
-		return d.Authority.DeriveShare(wire.ServerID(server.Name), 0).Save(path)
 	}
+	file := identity.ShareFile{Share: *d.Authority.DeriveShare(d.getHolder(server.Name, server.Site), d.ShareEpoch)}
+	for _, peer := range d.PeerShares {
+		sealed := d.Authority.Seal(d.getHolder(peer.Name, peer.Site), peer.Epoch)
+		if sealed.Holder != file.Holder && sealed.Epoch != file.Epoch && !slices.Contains(file.SealedKeys, sealed) {
+			file.SealedKeys = append(file.SealedKeys, sealed)
+		}
+	}
+	return file.Save(path)
+}
+
+// PeerShare identifies the share of the CA key that a running server has on its disk.
+type PeerShare struct {
+	Name, Site string
+	Epoch      uint64
+}
+
+// getHolder gives the servers of one site the same share, because they may share a disk or
+// a failure domain. If the founders have only one site, each server has a share of its own.
+func (d *Deployment) getHolder(name, site string) wire.ID {
+	if slices.ContainsFunc(d.Founders, func(founder ServerSpec) bool { return founder.Site != d.Founders[0].Site }) {
+		return identity.ComputeSiteHolder(site)
+	}
+	return wire.ServerID(name)
 }
 
 // HoldsAuthority reports whether a server's disk gets the whole CA key: on request, or because it is

@@ -90,20 +90,15 @@ func (s ServerSpec) expandPorts() (servers []ServerSpec, _ error) {
 		return nil, fmt.Errorf("the ports of %s are %q, expected FIRST-LAST with at most %d ports",
 			s.Name, ports, maxServersPerHost)
 	}
-	separatorIndex := strings.LastIndexByte(s.URL, ':') + 1
-	firstURLPort, err := strconv.Atoi(s.URL[separatorIndex:])
-	if s.URL != "" && err != nil {
+	if _, err := addToPort(s.URL, 1); s.URL != "" && err != nil {
 		return nil, fmt.Errorf("the URL of %s is %q, expected one that ends with the first server's port", s.Name, s.URL)
 	}
 	for port := first; port <= last; port++ {
 		server := s
-		server.Name, server.Address = overlay.FormatServerName(s.Name, port), net.JoinHostPort(host, strconv.Itoa(port))
-		if s.URL != "" {
-			server.URL = s.URL[:separatorIndex] + strconv.Itoa(firstURLPort+port-first)
-		}
+		server.Name = overlay.FormatServerName(s.Name, port)
 		servers = append(servers, server)
 	}
-	return servers, nil
+	return MoveServers(servers, net.JoinHostPort(host, strconv.Itoa(first)), s.URL)
 }
 
 // RestrictAuthority gives the whole CA key to the named servers, and nothing to the others. "none" names no server.
@@ -119,4 +114,34 @@ func RestrictAuthority(servers []ServerSpec, names []string) error {
 		servers[index].HoldsAuthority, servers[index].OmitsAuthority = isNamed, !isNamed
 	}
 	return nil
+}
+
+// MoveServers gives the first server address and baseURL, and the others the following ports. An empty one is kept.
+func MoveServers(servers []ServerSpec, address, baseURL string) (moved []ServerSpec, err error) {
+	for index, server := range servers {
+		if address != "" {
+			server.Address, err = addToPort(address, index)
+		}
+		if baseURL != "" && err == nil {
+			server.URL, err = addToPort(baseURL, index)
+		}
+		if err != nil {
+			return nil, err
+		}
+		moved = append(moved, server)
+	}
+	return moved, nil
+}
+
+// addToPort adds offset to the port with which an address or a URL ends.
+func addToPort(text string, offset int) (string, error) {
+	if offset == 0 {
+		return text, nil
+	}
+	separatorIndex := strings.LastIndexByte(text, ':') + 1
+	port, err := strconv.Atoi(text[separatorIndex:])
+	if err != nil {
+		return "", fmt.Errorf("%q does not end with the first server's port", text)
+	}
+	return text[:separatorIndex] + strconv.Itoa(port+offset), nil
 }

@@ -30,7 +30,7 @@ type keyring struct {
 	credentials *identity.Credentials
 	// At most one of authority and share is set, by what the authority file holds.
 	authority      *identity.Authority
-	share          *identity.Share
+	share          *identity.ShareFile
 	tlsCertificate atomic.Pointer[tls.Certificate]
 }
 
@@ -87,12 +87,12 @@ func (k *keyring) reloadCredentials(now time.Time) error {
 // loadAuthorityFile returns the CA key or the share of it that the file holds. An empty path gives neither.
 func loadAuthorityFile(
 	path string, overlayID wire.ID,
-) (authority *identity.Authority, share *identity.Share, err error) {
+) (authority *identity.Authority, share *identity.ShareFile, err error) {
 	if path == "" {
 		return nil, nil, nil
 	}
 	if authority, err = identity.LoadAuthority(path); errors.Is(err, identity.ErrOnlyShare) {
-		share, err = identity.LoadShare(path)
+		share, err = identity.LoadShareFile(path)
 	}
 	if authority != nil && authority.OverlayID() != overlayID || share != nil && share.OverlayID != overlayID {
 		err = fmt.Errorf("authority_file %s belongs to another overlay than credentials_file", path)
@@ -129,22 +129,33 @@ func (k *keyring) renewIfDue(authority *identity.Authority, now time.Time) error
 	return nil
 }
 
-// refreshShare replaces the stored share after a server was revoked, so that the share on that
-// server's disk never matches the one on a disk that is lost later.
-func (k *keyring) refreshShare(authority *identity.Authority, epoch uint64) error {
-	if k.share == nil || authority == nil || k.share.Epoch >= epoch {
+// saveShare replaces the share file with planned, which was derived from the loaded one.
+func (k *keyring) saveShare(planned *identity.ShareFile) error {
+	if planned == nil || planned.Equal(k.share) {
 		return nil
 	}
 	// The operator may have replaced the file since it was loaded.
-	stored, err := identity.LoadShare(k.config.AuthorityFile)
-	if err != nil || !stored.IsShareOf(authority) {
+	stored, err := identity.LoadShareFile(k.config.AuthorityFile)
+	if err != nil || !stored.Equal(k.share) {
 		return err
 	}
-	return authority.DeriveShare(stored.Holder, epoch).Save(k.config.AuthorityFile)
+	return planned.Save(k.config.AuthorityFile)
+}
+
+// planShareFile returns nil if the loop has stopped or ctx has ended.
+func (s *server) planShareFile(ctx context.Context) (planned *identity.ShareFile) {
+	result := make(chan *identity.ShareFile, 1)
+	if s.port.Call(func() { s.node.Operations.PlanShareFile(func(file *identity.ShareFile) { result <- file }) }) == nil {
+		select {
+		case planned = <-result:
+		case <-ctx.Done():
+		}
+	}
+	return planned
 }
 
 // installKeys passes the loaded keys to the node, and returns the CA key if the node can obtain it.
-func (s *server) installKeys(ctx context.Context) (authority *identity.Authority, shareEpoch uint64) {
+func (s *server) installKeys(ctx context.Context) (authority *identity.Authority) {
 	fetched := make(chan *identity.Authority, 1)
 	isReplaced := false
 	err := s.port.Call(func() {
@@ -154,10 +165,9 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 		}
 		s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
 		s.node.Operations.FetchAuthority(func(authority *identity.Authority, _ error) { fetched <- authority })
-		shareEpoch = s.node.Directory.GetServerRevocationVersion()
 	})
 	if err != nil {
-		return nil, 0
+		return nil
 	}
 	if isReplaced {
 		s.replaceAdminHandler()
@@ -167,7 +177,7 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 	case authority = <-fetched:
 	case <-ctx.Done():
 	}
-	return authority, shareEpoch
+	return authority
 }
 
 // maintainKeys applies renewed and replaced keys without interrupting a session.
@@ -180,8 +190,8 @@ func (s *server) maintainKeys(ctx context.Context) {
 		case <-ticks:
 		}
 		err := errors.Join(s.keys.reloadCredentials(time.Now()), s.keys.reloadTLSCertificate())
-		authority, shareEpoch := s.installKeys(ctx)
-		err = errors.Join(err, s.keys.renewIfDue(authority, time.Now()), s.keys.refreshShare(authority, shareEpoch))
+		authority := s.installKeys(ctx)
+		err = errors.Join(err, s.keys.renewIfDue(authority, time.Now()), s.keys.saveShare(s.planShareFile(ctx)))
 		if err != nil && err.Error() != loggedError {
 			s.logger.Error("cannot update the keys; the previous ones stay in use", "error", err)
 		}

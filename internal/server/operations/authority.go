@@ -33,13 +33,13 @@ type shareRequest struct {
 // authorityCustody keeps the CA key in memory only, unless the server's disk has all of it.
 type authorityCustody struct {
 	authority *identity.Authority
-	share     *identity.Share
+	share     *identity.ShareFile
 	// authorityWaiters share the round of calls in progress. The HTTP API bounds their number.
 	authorityWaiters []func(*identity.Authority, error)
 }
 
 // SetAuthority installs what the server's disk holds: the CA key, a share of it, or neither.
-func (s *Service) SetAuthority(authority *identity.Authority, share *identity.Share) {
+func (s *Service) SetAuthority(authority *identity.Authority, share *identity.ShareFile) {
 	if isKeyUnchanged := share != nil && s.authority != nil && share.IsShareOf(s.authority); !isKeyUnchanged {
 		s.authority = authority
 	}
@@ -63,7 +63,7 @@ func (s *Service) FetchAuthority(done func(*identity.Authority, error)) {
 	shareMethod.callAll(s, s.sampleSharePeers(), request, func(replies map[wire.ID][]byte) {
 		for _, text := range replies {
 			if other, err := identity.ParseShare(text); err == nil && s.authority == nil && s.share != nil {
-				s.authority, _ = s.share.Combine(other) // Another reply may match.
+				s.authority, _ = s.share.RecoverAuthority(other) // Another reply may match.
 			}
 		}
 		waiters, err := s.authorityWaiters, errNoSecondShare
@@ -94,9 +94,11 @@ func (s *Service) sampleSharePeers() []wire.ID {
 
 // supplyShare answers a server that has a share of the same key and is certainly not revoked.
 func (s *Service) supplyShare(caller identity.Identity, request shareRequest, done func([]byte, error)) {
-	share := s.share
+	var share *identity.Share
 	if s.authority != nil {
 		share = s.authority.DeriveShare(wire.HashID("share", "in transit"), request.Epoch)
+	} else if s.share != nil {
+		share = &s.share.Share
 	}
 	if share == nil || !hmac.Equal(request.Proof, share.ComputeProof(caller.ID)) {
 		done(nil, errors.New("it has no share of that CA key"))

@@ -77,3 +77,13 @@ func (s ServerStatus) IsInService() bool {
 func NewRunningServerError(name string) error {
 	return newRefusal(directory.CodeConflict, "server %s is running; drain it instead", name)
 }
+
+func (s *Service) listRemovedServers() map[string]time.Time {
+	removed := map[string]time.Time{}
+	for name, revocation := range s.Directory.ListServerRevocations() {
+		if member, err := s.findServer(name); err != nil || member.State == overlay.StateLeft {
+			removed[name] = time.Unix(revocation.MinIssuedAtS, 0).UTC()
+		}
+	}
+	return removed
+}

@@ -83,6 +83,7 @@ func (s *Service) describeSelf() ServerStatus {
 	status.DatagramsSent, status.DatagramsReceived = transportStats.DatagramsSent, transportStats.DatagramsReceived
 	status.DatagramsPerSecond = s.datagramRate
 	status.FramesSent = forwarderStats.FramesSent
+	status.KeyShare = s.describeShare()
 	status.CertificateExpiresAt = s.Endpoint.Credentials().ExpiresAt
 	for _, local := range s.Host.ListLocalRanges() {
 		if local.Leader() == s.Overlay.SelfID() && local.HandoffPhase() != replica.PhaseStable {

@@ -20,6 +20,8 @@ type ClusterStatus struct {
 	Servers []ServerStatus `json:"servers"`
 	// LeftServers names the servers that have been drained or removed.
 	LeftServers []string `json:"left_servers,omitempty"`
+	// RemovedServers maps each revoked server that is no member to the earliest valid issue date of its certificates.
+	RemovedServers map[string]time.Time `json:"removed_servers,omitempty"`
 	// Handoffs lists the ranges that are moving, or are not where the ring places them.
 	Handoffs []RangeStatus `json:"handoffs"`
 	// UnderReplicated lists the ranges that have a majority but fewer than three healthy voters.
@@ -72,6 +74,15 @@ type ServerStatus struct {
 	DatagramsPerSecond   int            `json:"datagrams_per_second"`
 	FramesSent           uint64         `json:"frames_sent"`
 	CertificateExpiresAt time.Time      `json:"certificate_expires_at,omitzero"`
+	// KeyShare is absent unless the server's disk has a share of the CA key.
+	KeyShare *KeyShareStatus `json:"key_share,omitempty"`
+}
+
+// KeyShareStatus describes a server's share of the CA key.
+type KeyShareStatus struct {
+	// Epoch is that of the stored share, which moves to LatestEpoch once the server has obtained the key.
+	Epoch       uint64 `json:"epoch"`
+	LatestEpoch uint64 `json:"latest_epoch"`
 }
 
 // RangeStatus describes one range by the names of its servers.

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment"
+	"ringtalk/internal/deployment/localcluster"
+)
+
+const renewal = "renew --credentials alice.pem"
+
+func (s *operatorShell) loadShareFile(server *localcluster.Server) *identity.ShareFile {
+	file, err := identity.LoadShareFile(filepath.Join(filepath.Dir(server.ConfigPath), "authority.key"))
+	require.NoError(s.t, err)
+	return file
+}
+
+func (s *operatorShell) getOverlayFlag() string {
+	return " --overlay " + s.cluster.Deployment.Directory
+}
+
+func TestRenewalWorksAfterAServerMissedARemoval(t *testing.T) {
+	s := startOperatorShell(t)
+	servers := s.cluster.Servers()
+	survivor, absent, removed := servers[0], servers[1], servers[2]
+	s.enrollHandset("alice", "")
+	s.runCommand(0, renewal)
+	require.NoError(t, removed.Drain(t.Context()))
+	require.NoError(t, absent.Stop(t.Context()))
+	s.runCommand(0, "remove-server "+removed.Name)
+	s.waitUntil("the survivor has a share of the next epoch", func() bool { return s.loadShareFile(survivor).Epoch > 0 })
+	_, err := s.loadShareFile(survivor).RecoverAuthority(&s.loadShareFile(removed).Share)
+	require.Error(t, err, "the removed server's share matches the survivor's disk")
+	survivor.Kill()
+	require.NoError(t, survivor.Start())
+	require.NoError(t, absent.Start())
+	require.NoError(t, s.cluster.WaitUntilReady(t.Context()))
+	s.runCommand(0, renewal)
+	s.waitUntil("both files hold only a share of one epoch", func() bool {
+		first, second := s.loadShareFile(survivor), s.loadShareFile(absent)
+		return first.Epoch == second.Epoch && len(first.SealedKeys)+len(second.SealedKeys) == 0
+	})
+}
+
+func TestNewKeyFilesMatchARestartedSoleSurvivor(t *testing.T) {
+	s := startOperatorShell(t)
+	servers := s.cluster.Servers()
+	survivor, lost := servers[0], servers[1]
+	s.enrollHandset("alice", "")
+	s.runCommand(0, renewal)
+	s.runCommand(0, "remove-server --force never-joined")
+	s.waitUntil("the survivor has only a share of the next epoch", func() bool {
+		file := s.loadShareFile(survivor)
+		return file.Epoch > 0 && len(file.SealedKeys) == 0
+	})
+	for _, server := range servers {
+		server.Kill()
+	}
+	require.NoError(t, survivor.Start())
+	s.waitUntil("the survivor answers", func() bool { return s.newCommand("status").Run() == nil })
+	s.runCommand(0, "replace-server "+lost.Name+s.getOverlayFlag())
+	_, err := s.loadShareFile(lost).RecoverAuthority(&s.loadShareFile(survivor).Share)
+	assert.NoError(t, err, "replace-server")
+
+	s.runCommand(0, "enroll-server added,site-4,127.0.0.1:1"+s.getOverlayFlag())
+	added := &localcluster.Server{ConfigPath: s.cluster.Deployment.GetConfigPath("added")}
+	_, err = s.loadShareFile(added).RecoverAuthority(&s.loadShareFile(survivor).Share)
+	assert.NoError(t, err, "enroll-server")
+}
+
+func TestRemovedServerGetsNewKeysOnlyFromReplaceServer(t *testing.T) {
+	s := startOperatorShell(t)
+	removed := s.cluster.Servers()[2]
+	readCredentials := func() string {
+		text, err := os.ReadFile(filepath.Join(filepath.Dir(removed.ConfigPath), "server.credentials"))
+		require.NoError(t, err)
+		return string(text)
+	}
+	removed.Kill()
+	s.runCommand(0, "remove-server "+removed.Name)
+	revoked := readCredentials()
+	s.runCommand(0, "authority renew-server"+s.getOverlayFlag())
+	assert.Contains(t, s.runCommand(2, "authority renew-server "+removed.Name+s.getOverlayFlag()), "was removed")
+	s.runCommand(0, "authority rotate"+s.getOverlayFlag())
+	require.Equal(t, revoked, readCredentials())
+
+	s.runCommand(0, "replace-server "+removed.Name+s.getOverlayFlag())
+	assert.Contains(t, s.runCommand(0, "authority renew-server"+s.getOverlayFlag()), filepath.Dir(removed.ConfigPath))
+}
+
+func TestReplaceServerAcceptsAHostName(t *testing.T) {
+	s := startOperatorShell(t)
+	s.runCommand(0, "enroll-server large,site-1,127.0.0.1:9-11"+s.getOverlayFlag())
+	output := s.runCommand(0, "replace-server large --address 127.0.0.2:20"+s.getOverlayFlag())
+	for name, address := range map[string]string{
+		"large.port9": "127.0.0.2:20", "large.port10": "127.0.0.2:21", "large.port11": "127.0.0.2:22",
+	} {
+		assert.Contains(t, output, "Revoked the earlier keys of "+name)
+		server, err := s.cluster.Deployment.LoadServer(name)
+		require.NoError(t, err)
+		assert.Equal(t, deployment.ServerSpec{Name: name, Site: "site-1", Address: address}, server)
+	}
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment"
+	"ringtalk/internal/server/admin"
+	"ringtalk/internal/server/operations"
+)
+
+// keyStatusTimeout bounds how long a command that also works offline waits for the servers' status.
+const keyStatusTimeout = 10 * time.Second
+
+// fetchKeyStatus asks the servers of RINGTALK_URL, or the enrolled ones, for the state that new key files must match.
+func fetchKeyStatus(ctx context.Context, overlay *deployment.Deployment) (status operations.ClusterStatus, err error) {
+	flags := connectionFlags{
+		urls: listDefaultURLs(), tlsCAPath: os.Getenv("RINGTALK_TLS_CA"), credentialsPath: overlay.GetOperatorPath(),
+	}
+	if err := flags.useEnrolledServers(overlay); err != nil {
+		return status, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, keyStatusTimeout)
+	defer cancel()
+	for _, path := range slices.Compact([]string{flags.credentialsPath, cmp.Or(os.Getenv("RINGTALK_CREDENTIALS"), flags.credentialsPath)}) {
+		flags.credentialsPath = path
+		if status, err = flags.fetchStatus(ctx); err == nil {
+			break
+		}
+	}
+	if err == nil && status.OverlayID != overlay.Authority.OverlayID().String() {
+		return operations.ClusterStatus{}, fmt.Errorf("server %s belongs to another overlay", status.ReportedBy)
+	}
+	return status, err
+}
+
+func (f *connectionFlags) fetchStatus(ctx context.Context) (operations.ClusterStatus, error) {
+	config, err := f.loadClientConfig()
+	if err != nil {
+		return operations.ClusterStatus{}, err
+	}
+	config.OnPartialView = func(string) {} // A part of the state is better than none.
+	client, err := admin.NewClient(config)
+	if err != nil {
+		return operations.ClusterStatus{}, err
+	}
+	return client.GetStatus(ctx)
+}
+
+// alignShares makes the shares that overlay writes from now on match those of the servers in status.
+func alignShares(overlay *deployment.Deployment, status operations.ClusterStatus) {
+	for _, server := range status.Servers {
+		if share := server.KeyShare; share != nil {
+			overlay.ShareEpoch = max(overlay.ShareEpoch, share.Epoch, share.LatestEpoch)
+			overlay.PeerShares = append(overlay.PeerShares,
+				deployment.PeerShare{Name: server.Name, Site: server.Site, Epoch: share.Epoch})
+		}
+	}
+}
+
+// isRemoved reports whether status lists the server as removed, and replace-server has not written new keys since.
+func isRemoved(overlay *deployment.Deployment, status operations.ClusterStatus, name string) bool {
+	validFrom, isListed := status.RemovedServers[name]
+	if !isListed {
+		return false
+	}
+	credentials, err := identity.LoadCredentials(overlay.GetCredentialsPath(name))
+	return err != nil || credentials.IssuedAt.Before(validFrom)
+}
