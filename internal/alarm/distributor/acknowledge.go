@@ -36,7 +36,7 @@ func (s *Service) appendAcknowledged(
 	s.stats.Acknowledgements++
 	acknowledged, _ := alarm.Merge(record, &wire.AlarmRecord{Acknowledgements: []*wire.AlarmAcknowledgement{{
 		Dispatcher: dispatcher.Name, Sequence: sequence, TimeMs: s.getWallMillis(),
-		IssuedAtMs: dispatcher.IssuedAt.UnixMilli(),
+		IssuedAtMs: dispatcher.IssuedAt.UnixMilli(), AccessVersion: s.directory.GetAccessVersion(dispatcher),
 	}}})
 	return append(records, acknowledged)
 }

@@ -1,7 +1,6 @@
 package distributor
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -20,12 +19,8 @@ func (s *Service) listVoidAcknowledgements(record *wire.AlarmRecord) (voided []*
 			Kind: identity.KindHandset,
 			Role: identity.RoleDispatcher, IssuedAt: time.UnixMilli(acknowledgement.IssuedAtMs),
 		}
-		isRefused := errors.Is(s.directory.Authorize(dispatcher), identity.ErrRevoked) ||
-			s.directory.GetRole(dispatcher) < identity.RoleDispatcher
-		if !isRefused || acknowledgement.IsVoid {
-			continue
-		}
-		if acknowledgement.TimeMs >= s.directory.GetRevocationTime(dispatcher).UnixMilli() {
+		if !acknowledgement.IsVoid &&
+			s.directory.WasRefusedAsDispatcher(dispatcher, acknowledgement.TimeMs, acknowledgement.AccessVersion) {
 			marked := proto.CloneOf(acknowledgement)
 			marked.IsVoid = true
 			voided = append(voided, marked)

@@ -229,7 +229,9 @@ type AlarmAcknowledgement struct {
 	// Identifies the dispatcher's certificate.
 	IssuedAtMs int64 `protobuf:"varint,4,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
 	// The certificate had been revoked by time_ms.
-	IsVoid        bool `protobuf:"varint,5,opt,name=is_void,json=isVoid,proto3" json:"is_void,omitempty"`
+	IsVoid bool `protobuf:"varint,5,opt,name=is_void,json=isVoid,proto3" json:"is_void,omitempty"`
+	// The version of the dispatcher's entry in the revocation list of the accepting server.
+	AccessVersion uint64 `protobuf:"varint,6,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *AlarmAcknowledgement) GetIsVoid() bool {
 		return x.IsVoid
 	}
 	return false
+}
+
+func (x *AlarmAcknowledgement) GetAccessVersion() uint64 {
+	if x != nil {
+		return x.AccessVersion
+	}
+	return 0
 }
 
 // AlarmView says that a group status with the presses up to sequence was returned to a dispatcher.
@@ -983,7 +992,7 @@ const file_alarm_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12 \n" +
 	"\fraised_at_ms\x18\x04 \x01(\x03R\n" +
 	"raisedAtMs\x12$\n" +
-	"\x0ereceived_at_ms\x18\x05 \x01(\x03R\freceivedAtMs\"\xa6\x01\n" +
+	"\x0ereceived_at_ms\x18\x05 \x01(\x03R\freceivedAtMs\"\xcd\x01\n" +
 	"\x14AlarmAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"dispatcher\x18\x01 \x01(\tR\n" +
@@ -992,7 +1001,8 @@ const file_alarm_proto_rawDesc = "" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12 \n" +
 	"\fissued_at_ms\x18\x04 \x01(\x03R\n" +
 	"issuedAtMs\x12\x17\n" +
-	"\ais_void\x18\x05 \x01(\bR\x06isVoid\"G\n" +
+	"\ais_void\x18\x05 \x01(\bR\x06isVoid\x12%\n" +
+	"\x0eaccess_version\x18\x06 \x01(\x04R\raccessVersion\"G\n" +
 	"\tAlarmView\x12\x1e\n" +
 	"\n" +
 	"dispatcher\x18\x01 \x01(\tR\n" +

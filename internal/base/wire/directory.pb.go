@@ -649,6 +649,7 @@ type HandsetRecord struct {
 	DeletionVersion uint64        `protobuf:"varint,18,opt,name=deletion_version,json=deletionVersion,proto3" json:"deletion_version,omitempty"` // Of the last deletion, after which the name may be another person's.
 	FormerNames     []*FormerName `protobuf:"bytes,19,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`              // Oldest first.
 	EnrolledAtS     int64         `protobuf:"varint,25,opt,name=enrolled_at_s,json=enrolledAtS,proto3" json:"enrolled_at_s,omitempty"`           // The issue date of the current device's earliest known certificate.
+	FormerAccess    []*Revocation `protobuf:"bytes,26,rep,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`           // Restrictions that a later change may have ended, oldest first.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -823,6 +824,13 @@ func (x *HandsetRecord) GetEnrolledAtS() int64 {
 	return 0
 }
 
+func (x *HandsetRecord) GetFormerAccess() []*Revocation {
+	if x != nil {
+		return x.FormerAccess
+	}
+	return nil
+}
+
 type FormerName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DisplayName   string                 `protobuf:"bytes,1,opt,name=display_name,json=displayName,proto3" json:"display_name,omitempty"`
@@ -939,6 +947,8 @@ type Revocation struct {
 	ExpiresAtMs      int64                  `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`             // As in HandsetRecord.
 	RevokedAtMs      int64                  `protobuf:"varint,7,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"`             // As in HandsetRecord.
 	DefaultRetention *DefaultRetention      `protobuf:"bytes,8,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"` // Only in the entry that distributes this setting.
+	FormerAccess     []*Revocation          `protobuf:"bytes,9,rep,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`             // As in HandsetRecord.
+	ReplacedAtMs     int64                  `protobuf:"varint,10,opt,name=replaced_at_ms,json=replacedAtMs,proto3" json:"replaced_at_ms,omitempty"`         // Only in former_access.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1027,6 +1037,20 @@ func (x *Revocation) GetDefaultRetention() *DefaultRetention {
 		return x.DefaultRetention
 	}
 	return nil
+}
+
+func (x *Revocation) GetFormerAccess() []*Revocation {
+	if x != nil {
+		return x.FormerAccess
+	}
+	return nil
+}
+
+func (x *Revocation) GetReplacedAtMs() int64 {
+	if x != nil {
+		return x.ReplacedAtMs
+	}
+	return 0
 }
 
 type GroupChange struct {
@@ -2570,8 +2594,13 @@ type RecordingAccessAnswer struct {
 	IsUnknownGroup     bool                     `protobuf:"varint,6,opt,name=is_unknown_group,json=isUnknownGroup,proto3" json:"is_unknown_group,omitempty"`
 	CreatedAtMs        int64                    `protobuf:"varint,7,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	StandingRetentionS int64                    `protobuf:"varint,8,opt,name=standing_retention_s,json=standingRetentionS,proto3" json:"standing_retention_s,omitempty"` // Of the latest incarnation that is no incident.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only of the latest incarnation, and not in protocol version 2:
+	WasMember         []bool `protobuf:"varint,9,rep,packed,name=was_member,json=wasMember,proto3" json:"was_member,omitempty"`                     // Per handset: it is a member, or was one while a burst that may be stored was granted.
+	LongestRetentionS int64  `protobuf:"varint,10,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"` // Of all incarnations.
+	Version           uint64 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
+	IsIncident        bool   `protobuf:"varint,12,opt,name=is_incident,json=isIncident,proto3" json:"is_incident,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecordingAccessAnswer) Reset() {
@@ -2658,6 +2687,34 @@ func (x *RecordingAccessAnswer) GetStandingRetentionS() int64 {
 		return x.StandingRetentionS
 	}
 	return 0
+}
+
+func (x *RecordingAccessAnswer) GetWasMember() []bool {
+	if x != nil {
+		return x.WasMember
+	}
+	return nil
+}
+
+func (x *RecordingAccessAnswer) GetLongestRetentionS() int64 {
+	if x != nil {
+		return x.LongestRetentionS
+	}
+	return 0
+}
+
+func (x *RecordingAccessAnswer) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecordingAccessAnswer) GetIsIncident() bool {
+	if x != nil {
+		return x.IsIncident
+	}
+	return false
 }
 
 type DirectorySnapshot struct {
@@ -3774,7 +3831,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x15incident_opened_at_ms\x18\x04 \x01(\x03R\x12incidentOpenedAtMs\x12\"\n" +
 	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\x127\n" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
-	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\"\xeb\x05\n" +
+	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\"\xa6\x06\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3799,14 +3856,15 @@ const file_directory_proto_rawDesc = "" +
 	"\fdisplay_name\x18\x11 \x01(\tR\vdisplayName\x12)\n" +
 	"\x10deletion_version\x18\x12 \x01(\x04R\x0fdeletionVersion\x127\n" +
 	"\fformer_names\x18\x13 \x03(\v2\x14.ringtalk.FormerNameR\vformerNames\x12\"\n" +
-	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\"U\n" +
+	"\renrolled_at_s\x18\x19 \x01(\x03R\venrolledAtS\x129\n" +
+	"\rformer_access\x18\x1a \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\"U\n" +
 	"\n" +
 	"FormerName\x12!\n" +
 	"\fdisplay_name\x18\x01 \x01(\tR\vdisplayName\x12$\n" +
 	"\x0ereplaced_at_ms\x18\x02 \x01(\x03R\freplacedAtMs\"L\n" +
 	"\x10DefaultRetention\x12\x1b\n" +
 	"\tcurrent_s\x18\x01 \x01(\x03R\bcurrentS\x12\x1b\n" +
-	"\tlongest_s\x18\x02 \x01(\x03R\blongestS\"\xaf\x02\n" +
+	"\tlongest_s\x18\x02 \x01(\x03R\blongestS\"\x90\x03\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x18\n" +
@@ -3816,7 +3874,10 @@ const file_directory_proto_rawDesc = "" +
 	"\flist_version\x18\x05 \x01(\x04R\vlistVersion\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rrevoked_at_ms\x18\a \x01(\x03R\vrevokedAtMs\x12G\n" +
-	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\"\xe7\x03\n" +
+	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\x129\n" +
+	"\rformer_access\x18\t \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12$\n" +
+	"\x0ereplaced_at_ms\x18\n" +
+	" \x01(\x03R\freplacedAtMs\"\xe7\x03\n" +
 	"\vGroupChange\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.ringtalk.GroupChange.ModeR\x04mode\x12+\n" +
 	"\x05group\x18\x02 \x01(\v2\x15.ringtalk.GroupRecordR\x05group\x12'\n" +
@@ -3975,7 +4036,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
 	"\bhandsets\x18\x02 \x03(\fR\bhandsets\x12,\n" +
-	"\x12members_at_version\x18\x03 \x01(\x04R\x10membersAtVersion\"\xd9\x02\n" +
+	"\x12members_at_version\x18\x03 \x01(\x04R\x10membersAtVersion\"\xe3\x03\n" +
 	"\x15RecordingAccessAnswer\x12'\n" +
 	"\x0fmember_versions\x18\x01 \x03(\x04R\x0ememberVersions\x12\x1f\n" +
 	"\vretention_s\x18\x02 \x01(\x03R\n" +
@@ -3985,7 +4046,14 @@ const file_directory_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12(\n" +
 	"\x10is_unknown_group\x18\x06 \x01(\bR\x0eisUnknownGroup\x12\"\n" +
 	"\rcreated_at_ms\x18\a \x01(\x03R\vcreatedAtMs\x120\n" +
-	"\x14standing_retention_s\x18\b \x01(\x03R\x12standingRetentionS\"\xe6\x05\n" +
+	"\x14standing_retention_s\x18\b \x01(\x03R\x12standingRetentionS\x12\x1d\n" +
+	"\n" +
+	"was_member\x18\t \x03(\bR\twasMember\x12.\n" +
+	"\x13longest_retention_s\x18\n" +
+	" \x01(\x03R\x11longestRetentionS\x12\x18\n" +
+	"\aversion\x18\v \x01(\x04R\aversion\x12\x1f\n" +
+	"\vis_incident\x18\f \x01(\bR\n" +
+	"isIncident\"\xe6\x05\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -4136,67 +4204,69 @@ var file_directory_proto_depIdxs = []int32{
 	3,  // 6: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
 	6,  // 7: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
 	8,  // 8: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	9,  // 9: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	0,  // 10: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 11: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	44, // 12: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 13: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 14: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 15: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	11, // 16: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	12, // 17: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	13, // 18: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 19: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	15, // 20: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	16, // 21: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	14, // 22: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	17, // 23: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	18, // 24: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 25: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 26: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	31, // 27: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	21, // 28: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	22, // 29: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 30: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	25, // 31: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 32: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 33: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 34: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	45, // 35: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	46, // 36: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	28, // 37: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	47, // 38: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 39: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 40: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 41: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	29, // 42: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	48, // 43: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	29, // 44: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 45: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 46: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 47: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	17, // 48: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	24, // 49: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	23, // 50: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 51: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	20, // 52: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 53: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	31, // 54: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	33, // 55: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	34, // 56: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	34, // 57: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	31, // 58: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 59: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	36, // 60: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	37, // 61: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	31, // 62: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	31, // 63: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 64: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	10, // 9: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
+	9,  // 10: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	10, // 11: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	0,  // 12: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 13: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	44, // 14: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 15: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 16: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 17: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	11, // 18: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	12, // 19: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	13, // 20: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 21: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	15, // 22: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	16, // 23: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	14, // 24: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	17, // 25: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	18, // 26: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 27: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 28: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	31, // 29: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	21, // 30: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	22, // 31: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 32: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	25, // 33: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 34: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 35: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 36: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	45, // 37: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	46, // 38: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	28, // 39: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	47, // 40: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 41: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 42: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 43: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	29, // 44: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	48, // 45: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	29, // 46: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 47: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 48: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 49: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	17, // 50: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	24, // 51: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	23, // 52: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 53: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	20, // 54: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 55: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	31, // 56: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	33, // 57: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	34, // 58: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	34, // 59: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	31, // 60: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 61: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	36, // 62: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	37, // 63: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	31, // 64: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	31, // 65: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 66: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

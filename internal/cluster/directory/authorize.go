@@ -56,17 +56,6 @@ func (s *Service) GetRole(peer identity.Identity) identity.Role {
 	return peer.Role
 }
 
-// GetRevocationTime returns when peer's certificate was revoked, expired or lost its role. It is
-// meaningful only if Authorize refuses peer or GetRole has lowered its role.
-func (s *Service) GetRevocationTime(peer identity.Identity) time.Time {
-	revocation := s.findRevocation(peer)
-	isExpired := checkExpiry(peer.Name, revocation.GetExpiresAtMs(), s.env.WallClock().UnixMilli()) != nil
-	if isExpired && peer.IssuedAt.Unix() >= revocation.GetMinIssuedAtS() {
-		return time.UnixMilli(revocation.ExpiresAtMs)
-	}
-	return time.UnixMilli(cmp.Or(revocation.GetRevokedAtMs(), int64(revocation.GetVersion()/1000)))
-}
-
 // OnRevocationChange adds an observer that runs when this server's revocation list changes.
 func (s *Service) OnRevocationChange(observer func()) {
 	s.revocations.observers = append(s.revocations.observers, observer)

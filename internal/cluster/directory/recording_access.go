@@ -55,6 +55,11 @@ type RecordingAccess struct {
 	NewGroupRetention time.Duration
 	// Entitlements has an element for each handset of the request.
 	Entitlements []Entitlement
+	// MayReport has an element for each handset too. It also holds for a member that was removed.
+	MayReport []bool
+	// IsIncident describes the latest incarnation.
+	IsIncident  bool
+	ReportTerms ReportTerms
 	// retentions has an element for each incarnation, oldest first.
 	retentions []incarnationRetention
 }
@@ -82,14 +87,19 @@ func (a RecordingAccess) GetRetention(groupVersion uint64) (retention time.Durat
 func (s *Service) FetchAccessHistory(group wire.ID, handsets []wire.ID, done func(RecordingAccess, error)) {
 	query := &wire.RecordingAccessQuery{Group: group.Bytes(), Handsets: convertAll(handsets, wire.ID.Bytes)}
 	s.fetchAccessAnswer(query, func(answer *wire.RecordingAccessAnswer, err error) {
-		access := RecordingAccess{Entitlements: make([]Entitlement, len(handsets))}
+		access := RecordingAccess{Entitlements: make([]Entitlement, len(handsets)), MayReport: make([]bool, len(handsets))}
 		standing := Retention(answer.GetStandingRetentionS())
 		access.NewGroupRetention = max(s.ResolveRetention(standing), s.ResolveRetention(RetentionDefault))
 		if access.IsUnknownGroup = answer.GetIsUnknownGroup(); err != nil || access.IsUnknownGroup {
 			done(access, err)
 			return
 		}
-		access.IsOpen = answer.LastVersion == 0
+		access.IsOpen, access.IsIncident = answer.LastVersion == 0, answer.IsIncident
+		access.ReportTerms = s.newReportTerms(
+			Retention(answer.RetentionS), Retention(answer.LongestRetentionS), answer.Version)
+		for index := range handsets {
+			access.MayReport[index] = index >= len(answer.WasMember) || answer.WasMember[index]
+		}
 		for _, incarnation := range append(answer.Earlier, answer) {
 			last := cmp.Or(incarnation.LastVersion, math.MaxUint64)
 			retention := s.ResolveRetention(Retention(incarnation.RetentionS))
@@ -154,5 +164,8 @@ func (s *state) answerRecordingAccess(query *wire.RecordingAccessQuery) *wire.Re
 	latest := answers[len(answers)-1]
 	latest.Earlier, latest.Members = answers[:len(answers)-1], members
 	latest.StandingRetentionS = int64(s.getLatestStandingRetention(groupID))
+	incarnations := s.listIncarnations(groupID)
+	latest.Version, latest.IsIncident = incarnations[len(answers)-1].Version, incarnations[len(answers)-1].IsIncident
+	latest.LongestRetentionS, latest.WasMember = int64(findLongestRetention(incarnations)), listWasMember(incarnations, query.Handsets)
 	return latest
 }

@@ -75,6 +75,7 @@ func (t *transaction) enrollHandset(record *wire.HandsetRecord) {
 // revokeEarlierCertificates dates the next certificate after every earlier one, whatever the servers'
 // wall clocks say, and makes it the only valid one. It returns an audit detail.
 func (t *transaction) revokeEarlierCertificates(record *wire.HandsetRecord) string {
+	t.keepFormerAccess(record)
 	if !record.IsRevoked {
 		record.RevokedAtMs = t.timeMillis
 	}

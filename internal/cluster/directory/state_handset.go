@@ -53,6 +53,7 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 		return newError(CodeNotFound, "handset %q does not exist", change.Name)
 	}
 	record := t.ensureHandset(change.Name)
+	t.keepFormerAccess(record)
 	switch change.Mode {
 	case wire.HandsetChange_MODE_REVOKE:
 		t.revokeHandset(record)
@@ -168,7 +169,7 @@ func (t *transaction) sendRevocation(record *wire.HandsetRecord) {
 func newRevocation(record *wire.HandsetRecord) *wire.Revocation {
 	revocation := &wire.Revocation{
 		Handset: record.Name, Version: record.AccessVersion, MinIssuedAtS: record.MinIssuedAtS, Role: record.Role,
-		ExpiresAtMs: record.ExpiresAtMs, RevokedAtMs: record.RevokedAtMs,
+		ExpiresAtMs: record.ExpiresAtMs, RevokedAtMs: record.RevokedAtMs, FormerAccess: record.FormerAccess,
 	}
 	if record.IsRevoked {
 		revocation.MinIssuedAtS = math.MaxInt64

@@ -47,6 +47,9 @@ func copyAccess(record, later *wire.HandsetRecord) {
 	record.MinIssuedAtS = max(record.MinIssuedAtS, later.MinIssuedAtS)
 	record.EnrolledAtS = max(record.EnrolledAtS, later.EnrolledAtS)
 	record.RevokedAtMs = max(record.RevokedAtMs, later.RevokedAtMs)
+	if len(later.FormerAccess) > 0 {
+		record.FormerAccess = later.FormerAccess
+	}
 	record.DeletionVersion = max(record.DeletionVersion, later.DeletionVersion)
 	if isDeleted {
 		// A new holder of the name must not get the restored groups of the deleted one.
@@ -83,6 +86,7 @@ func (t *transaction) reconcileHandset(revocation *wire.Revocation) {
 	}
 	record.Role = cmp.Or(revocation.Role, record.Role)
 	record.ExpiresAtMs, record.RevokedAtMs = revocation.ExpiresAtMs, revocation.RevokedAtMs
+	record.FormerAccess = revocation.FormerAccess
 	record.AccessVersion, t.version = revocation.Version, max(t.version, revocation.Version)+1
 	t.touchProfile(record)
 }

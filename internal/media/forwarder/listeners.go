@@ -3,6 +3,7 @@ package forwarder
 import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/subscription"
+	"ringtalk/internal/network/transport"
 )
 
 // ListListeners returns the handsets that this server has admitted to the group, standbys included.
@@ -15,4 +16,10 @@ func (s *Service) ListListeners(group wire.ID) (handsets []wire.ID) {
 		}
 	}
 	return handsets
+}
+
+// IsListener reports whether this server has admitted the handset of session to the group.
+func (s *Service) IsListener(session *transport.Session, group wire.ID) bool {
+	child := s.findSubscriber(session, group)
+	return child != nil && child.mode != subscription.ModeNone
 }

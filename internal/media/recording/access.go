@@ -2,7 +2,6 @@ package recording
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -33,8 +32,10 @@ type groupAccess struct {
 	authorizations   map[wire.ID]authorization
 	accessWaiters    []accessWaiter
 	isFetchingAccess bool
-	retention        time.Duration
-	retentionReadAt  clock.Time
+	reportTerms      directory.ReportTerms
+	termsReadAt      clock.Time
+	// formerMembers may report, but not fetch.
+	formerMembers map[wire.ID]bool
 }
 
 type authorization struct {
@@ -81,16 +82,19 @@ func (s *Service) fetchAccess(g *group) {
 	s.layers.Directory.FetchAccessHistory(g.id, handsets, func(history directory.RecordingAccess, err error) {
 		g.isFetchingAccess, s.accessWaiterCount = false, s.accessWaiterCount-count
 		if err == nil {
-			g.retention, g.retentionReadAt = history.GetRetention(math.MaxUint64), s.getTime()
+			g.reportTerms, g.termsReadAt = history.ReportTerms, s.getTime()
 		}
 		if g.authorizations == nil {
-			g.authorizations = map[wire.ID]authorization{}
+			g.authorizations, g.formerMembers = map[wire.ID]authorization{}, map[wire.ID]bool{}
 		}
 		for index, waiter := range waiters {
 			switch {
 			case err != nil:
 				waiter.done(nil, unavailable)
 			case len(history.Entitlements[index]) == 0:
+				if history.MayReport[index] {
+					g.formerMembers[waiter.handset] = true
+				}
 				waiter.done(nil, notEntitled)
 			default:
 				g.authorizations[waiter.handset] = authorization{history.Entitlements[index], expiry}

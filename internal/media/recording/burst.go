@@ -21,6 +21,8 @@ type burst struct {
 	isTooLarge  bool
 	// archived describes the complete burst if the local disk has it, and is otherwise nil.
 	archived *wire.BurstInfo
+	// listedExpiry is the expiry that a listing gave for the burst's reports, or nil.
+	listedExpiry *int64
 
 	lifeCycle
 	gathering

@@ -8,7 +8,9 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
 	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/network/transport"
 )
@@ -16,8 +18,6 @@ import (
 const (
 	// maxReceiptsPerSweep bounds what one handset can write. It repeats the others later.
 	maxReceiptsPerSweep = 1024
-	// retentionLifetime is how long a server without a replica uses the retention that it has read.
-	retentionLifetime = time.Minute
 	// Servers send their reports at multiples of reportInterval on the wall clock, so that a store
 	// merges those of several servers with one write.
 	reportInterval = 3 * time.Second
@@ -81,29 +81,35 @@ func (s *Service) handleReceiptsRequest(session *transport.Session, request *wir
 	if localTime, _ := session.ConvertPeerTime(clock.Time(request.SentAt)); request.SentAt != 0 {
 		sentAt -= min(max(s.env.Scheduler.Since(localTime), 0), transport.IdleTimeout).Milliseconds()
 	}
-	s.findRetention(id, handset, func(retention time.Duration) {
-		reply := acknowledgement{session, request.Id}
-		if retention == 0 || len(request.Receipts) == 0 {
-			reply.send()
-			return
-		}
-		mustBeDurable := s.layers.Overlay.Self().State != overlay.StateActive
-		for _, receipt := range request.Receipts {
-			s.addReceipt(id, session.Peer().Name, receipt, sentAt, retention)
-			mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
-		}
-		if mustBeDurable {
-			batch := s.getReportBatch(id)
-			batch.acknowledgements = append(batch.acknowledgements, reply)
-		} else {
-			reply.send()
-		}
-		s.scheduleReportFlush()
+	s.findReportTerms(session, id, func(terms directory.ReportTerms) {
+		expiries := map[*wire.Receipt]int64{}
+		rpc.VisitAll(request.Receipts, func(receipt *wire.Receipt, finish func()) {
+			normalizeReceipt(receipt, session.Peer().Name, sentAt)
+			s.findReportExpiry(id, receipt, terms, sentAt, func(expiresAt int64) {
+				expiries[receipt] = expiresAt
+				finish()
+			})
+		}, func() {
+			receipts := slices.DeleteFunc(request.Receipts, func(receipt *wire.Receipt) bool { return expiries[receipt] <= sentAt })
+			mustBeDurable := len(receipts) > 0 && s.layers.Overlay.Self().State != overlay.StateActive
+			for _, receipt := range receipts {
+				s.addReceipt(id, receipt, sentAt, expiries[receipt])
+				mustBeDurable = mustBeDurable || receipt.Type != wire.ReceiptType_RECEIPT_TYPE_LIVE
+				s.scheduleReportFlush()
+			}
+			if reply := (acknowledgement{session, request.Id}); mustBeDurable {
+				batch := s.getReportBatch(id)
+				batch.acknowledgements = append(batch.acknowledgements, reply)
+			} else {
+				reply.send()
+			}
+		})
 	})
 }
 
-func (s *Service) addReceipt(id wire.ID, handset string, receipt *wire.Receipt, sentAt int64, retention time.Duration) {
-	q, changedAt := &s.reports, int64(0)
+// normalizeReceipt gives receipt its stored form.
+func normalizeReceipt(receipt *wire.Receipt, handset string, sentAt int64) {
+	changedAt := int64(0)
 	if receipt.Token == 0 {
 		changedAt = sentAt - int64(min(receipt.AgeMs, uint64(sentAt)))
 	}
@@ -111,14 +117,18 @@ func (s *Service) addReceipt(id wire.ID, handset string, receipt *wire.Receipt, 
 		Type: receipt.Type, Token: receipt.Token, PlayedFrameCount: receipt.PlayedFrameCount,
 		IsLowerBound: receipt.IsLowerBound, ChangedAtMs: changedAt, Handset: handset,
 	}
-	key := reportKey{id, receipt.Token, archive.TruncateToHour(changedAt)}
+}
+
+func (s *Service) addReceipt(id wire.ID, receipt *wire.Receipt, sentAt, expiresAt int64) {
+	q := &s.reports
+	key := reportKey{id, receipt.Token, archive.TruncateToHour(receipt.ChangedAtMs)}
 	report := q.open[key]
 	if report == nil {
 		report = &wire.DeliveryReport{Group: id.Bytes(), Token: key.token, HourAtMs: key.hour}
 		batch := s.getReportBatch(id)
 		q.open[key], batch.reports = report, append(batch.reports, report)
 	}
-	report.ReportedAtMs, report.ExpiresAtMs = sentAt, sentAt+retention.Milliseconds()
+	report.ReportedAtMs, report.ExpiresAtMs = sentAt, max(report.ExpiresAtMs, expiresAt)
 	q.buffer, _ = proto.MarshalOptions{}.MarshalAppend(q.buffer[:0], receipt) // The name is valid UTF-8.
 	q.byteCount -= len(report.Receipts)
 	report.Receipts = wire.AppendAudioFrame(report.Receipts, q.buffer)
@@ -177,26 +187,6 @@ func (s *Service) storeReports(batch *reportBatch) {
 			if storedCount > 0 && !reply.session.IsClosed() {
 				reply.send()
 			}
-		}
-	})
-}
-
-// findRetention passes a group's retention to done, or zero if it has no recordings.
-// It does nothing if the directory cannot be read.
-func (s *Service) findRetention(id, handset wire.ID, done func(time.Duration)) {
-	if definition := s.layers.Directory.GetGroup(id); definition != nil {
-		done(s.layers.Directory.ResolveRetention(definition.Retention))
-		return
-	}
-	g := s.groups[id]
-	if g != nil && g.retentionReadAt != 0 && s.env.Scheduler.Since(g.retentionReadAt) < retentionLifetime {
-		done(s.useGroup(id).retention)
-		return
-	}
-	// A handset that has just been removed still reports what it played before.
-	s.checkMembership(id, handset, func(_ entitlement, refusal wire.RecordingRefusal) {
-		if refusal != unavailable {
-			done(s.useGroup(id).retention)
 		}
 	})
 }

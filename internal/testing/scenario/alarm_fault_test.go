@@ -181,9 +181,15 @@ func TestAlarmTrafficOfServerThatIsNoHubIsBounded(t *testing.T) {
 }
 
 func TestAcknowledgementAfterRevocationIsVoid(t *testing.T) {
-	for name, change := range map[string]directory.HandsetChange{
-		"revoked": {Name: "console", Mode: directory.ModeRevoke},
-		"demoted": {Name: "console", Role: "crew"},
+	revocation := directory.HandsetChange{Name: "console", Mode: directory.ModeRevoke}
+	demotion := directory.HandsetChange{Name: "console", Role: "crew"}
+	// The acknowledgement follows the first change.
+	for name, changes := range map[string][]directory.HandsetChange{
+		"revoked":                {revocation},
+		"demoted":                {demotion},
+		"demoted, then revoked":  {demotion, revocation},
+		"demoted, then deleted":  {demotion, {Name: "console", Mode: directory.ModeDelete}},
+		"demoted, then promoted": {demotion, {Name: "console", Role: "dispatcher"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startSmallGroup(t)
@@ -210,10 +216,13 @@ func TestAcknowledgementAfterRevocationIsVoid(t *testing.T) {
 			for _, server := range f.Servers[1:] {
 				f.CutAccess(server, []*sim.Handset{console.Handset})
 			}
-			changeConsole(change)
+			changeConsole(changes[0])
 			f.RunFor(5 * time.Second)
 			f.acknowledgeAlarm(console, listAlarms(console)[1])
 			f.requireOwnState(15*time.Second, f.members[1], alarm.StateAcknowledged)
+			for _, later := range changes[1:] {
+				changeConsole(later)
+			}
 
 			partition.End()
 			f.requireOpenOnServers(10*time.Second, f.Servers, 1)

@@ -12,30 +12,9 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
-	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
-
-func TestReportOfANonMemberIsNotStored(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
-	nonMember := f.AddHandsets(1, handset.RelayConfig{})[0]
-	f.RunFor(5 * time.Second)
-	press := f.storeBurst(f.members[0])
-	nonMember.Call(func() { nonMember.Core.Recordings().ReportReplayed(f.group.Name, press.Token) })
-	f.RunFor(30 * time.Second)
-	query := &wire.ArchiveCall_Receipts{Group: wire.GroupID(f.group.Name).Bytes(), Token: press.Token}
-	var reporters []string
-	for _, server := range f.Servers {
-		receipts, err := archive.New(server.Recordings).ListReceipts(query)
-		require.NoError(t, err)
-		for _, receipt := range receipts {
-			reporters = append(reporters, receipt.Handset)
-		}
-	}
-	require.Contains(t, reporters, f.members[1].Name())
-	knownissue.ExpectFailure(t, "K39", func(t knownissue.T) { assert.NotContains(t, reporters, nonMember.Name()) })
-}
 
 func TestRevokedHandsetGetsNoGrantInAPartitionWithoutRangeZero(t *testing.T) {
 	f := startCluster(t, 9)

@@ -1,0 +1,68 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/testing/sim"
+)
+
+func TestReportOnAnEarlierBurstIsKeptAfterRecordingIsTurnedOff(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	listener := f.members[1]
+	f.storeBurst(f.members[0])
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	press := f.storeBurst(f.members[0])
+	f.changeGroup(directory.GroupChange{Retention: new(directory.RetentionOff)})
+	f.RunFor(5 * time.Second)
+	deadZone.End()
+	f.RunFor(time.Minute)
+	delivery := f.fetchDelivery(press.Token, listener.Name())
+	require.Equal(t, recording.OutcomeOffline, delivery.Outcome)
+}
+
+func TestReportOfANonMemberIsNotStored(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	nonMember := f.AddHandsets(1, handset.RelayConfig{})[0]
+	f.RunFor(5 * time.Second)
+	press := f.storeBurst(f.members[0])
+	nonMember.Call(func() { nonMember.Core.Recordings().ReportReplayed(f.group.Name, press.Token) })
+	f.RunFor(30 * time.Second)
+	query := &wire.ArchiveCall_Receipts{Group: wire.GroupID(f.group.Name).Bytes(), Token: press.Token}
+	var reporters []string
+	for _, server := range f.Servers {
+		receipts, err := archive.New(server.Recordings).ListReceipts(query)
+		require.NoError(t, err)
+		for _, receipt := range receipts {
+			reporters = append(reporters, receipt.Handset)
+		}
+	}
+	require.Contains(t, reporters, f.members[1].Name())
+	assert.NotContains(t, reporters, nonMember.Name())
+}
+
+func TestReportLastsAsLongAsItsBurstAfterTheRetentionIsShortened(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6, Acceleration: sim.Acceleration{StubsCryptography: true}})
+	press := f.storeBurst(f.members[0])
+	f.changeGroup(directory.GroupChange{Retention: new(directory.Retention(60))})
+	f.RunFor(63 * time.Minute)
+	for _, listener := range f.members[1:] {
+		assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+	}
+}
+
+func TestRemovedMemberReportsWhatItPlayedBefore(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	press, removed := f.storeBurst(f.members[0]), f.members[1]
+	f.changeGroup(directory.GroupChange{RemovedMembers: []string{removed.Name()}})
+	f.RunFor(time.Minute)
+	assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, removed.Name()).Outcome)
+}
