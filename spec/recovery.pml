@@ -193,6 +193,8 @@ inline receive_report() {
   :: is_lineage_superseded -> disks[self].is_continuous = false; replicas[self].witnesses = 0
   :: else ->
      recorded_lineage[peer] = (self == 0 && !disks[0].is_continuous -> disks[0].lineage : recorded_lineage[peer]);
+     recorded_lineage[self] = (peer == 0 && replicas[0].role != RECOVERING && disks[0].is_continuous &&
+                               recorded_lineage[self] != 0 -> disks[0].lineage : recorded_lineage[self]);
      replicas[self].witnesses = replicas[self].witnesses | (1 << peer);
      replicas[self].reported_term = get_maximum(replicas[self].reported_term, disks[peer].term);
      replicas[self].reported_phase = get_maximum(replicas[self].reported_phase, disks[peer].phase);

@@ -976,8 +976,10 @@ type RangeRecoveryAnswer struct {
 	Report *RangeLogReport        `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
 	// is_lineage_superseded means that the asking replica has since run on another copy of its disk.
 	IsLineageSuperseded bool `protobuf:"varint,3,opt,name=is_lineage_superseded,json=isLineageSuperseded,proto3" json:"is_lineage_superseded,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// lineage is that of the answering replica if it has recovered and lost nothing, or else zero.
+	Lineage       uint64 `protobuf:"fixed64,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeRecoveryAnswer) Reset() {
@@ -1029,6 +1031,13 @@ func (x *RangeRecoveryAnswer) GetIsLineageSuperseded() bool {
 		return x.IsLineageSuperseded
 	}
 	return false
+}
+
+func (x *RangeRecoveryAnswer) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 // RangeLogReport describes how far one replica has advanced.
@@ -1406,11 +1415,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x12RangeRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\x06R\alineage\x12#\n" +
-	"\ris_continuous\x18\x03 \x01(\bR\fisContinuous\"\x91\x01\n" +
+	"\ris_continuous\x18\x03 \x01(\bR\fisContinuous\"\xab\x01\n" +
 	"\x13RangeRecoveryAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.ringtalk.RangeLogReportR\x06report\x122\n" +
-	"\x15is_lineage_superseded\x18\x03 \x01(\bR\x13isLineageSuperseded\"\xc1\x01\n" +
+	"\x15is_lineage_superseded\x18\x03 \x01(\bR\x13isLineageSuperseded\x12\x18\n" +
+	"\alineage\x18\x04 \x01(\x06R\alineage\"\xc1\x01\n" +
 	"\x0eRangeLogReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +

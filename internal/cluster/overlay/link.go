@@ -53,7 +53,10 @@ type linkTable struct {
 	linkList        []*link
 	pingSequence    uint64
 	isDiskStalled   bool
+	isLinkSlow      bool
 	lateAnswerCount float64
+	// lateSites are the sites whose late answers have counted in this tick.
+	lateSites []string
 }
 
 func (o *Overlay) initializeLinks() {

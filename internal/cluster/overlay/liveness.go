@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -31,12 +32,15 @@ const (
 	// each one stretches probeInterval. Their count halves in about 6 s (journal/overlay.md).
 	maxProbeStretch = 10
 	lateAnswerDecay = 0.97
+	// A process that fails twice within stabilityPeriod is unstable for that period.
+	stabilityPeriod = 15 * time.Second
 )
 
 // liveness is the failure detector's state for one peer.
 type liveness struct {
 	isDown        bool
 	isDiskStalled bool
+	isLinkSlow    bool
 	// unhealthySince is when the hold-down period started, or zero.
 	unhealthySince    clock.Time
 	sentSequence      uint64
@@ -51,6 +55,8 @@ type liveness struct {
 	// downSequence is sentSequence at the time of the latest detection.
 	downSequence uint64
 	probeTimer   *clock.Timer
+	// failedAt and previouslyFailedAt are when the peer's process last became unhealthy, or zero.
+	failedAt, previouslyFailedAt clock.Time
 	// pollCount counts the pings of PollPeer since confirmedAt. The latest is overdue at nextPollAt.
 	pollCount  int
 	nextPollAt clock.Time
@@ -93,12 +99,24 @@ func (o *Overlay) IsDiskStalled(id wire.ID) bool {
 	return link != nil && link.isDiskStalled
 }
 
+// IsUnstable reports whether the server keeps alternating between healthy and down or stalled, as a lossy link
+// or a slow disk makes it do.
+func (o *Overlay) IsUnstable(id wire.ID) bool {
+	link := o.links[id]
+	return link != nil && link.previouslyFailedAt > link.restartSeenAt &&
+		link.failedAt.Sub(link.previouslyFailedAt) < stabilityPeriod && o.env.Scheduler.Since(link.failedAt) < stabilityPeriod
+}
+
 // SetDiskStalled sets the flag in this server's heartbeats, and tells connected servers at once.
 func (o *Overlay) SetDiskStalled(isStalled bool) {
 	if isStalled == o.isDiskStalled {
 		return
 	}
 	o.isDiskStalled = isStalled
+	o.announceHealth()
+}
+
+func (o *Overlay) announceHealth() {
 	o.queueNotification(o.self.ID)
 	for _, link := range o.linkList {
 		o.sendPing(link, o.selectSession(link), false)
@@ -207,7 +225,7 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 	link.sentSequence = o.pingSequence
 	ping := &wire.OverlayPing{
 		Sequence: o.pingSequence, EchoedSequence: link.receivedSequence, BootId: o.self.BootID,
-		IsDiskStalled: o.isDiskStalled, IsReplyRequested: isReplyRequested,
+		IsDiskStalled: o.isDiskStalled, IsLinkSlow: o.isLinkSlow, IsReplyRequested: isReplyRequested,
 	}
 	if entry := o.members[link.id]; entry != nil {
 		ping.ReceiverVersion = entry.Version
@@ -232,9 +250,14 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	link.pingReceivedAt = now
 	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence
 	if link.isDown && isRoundTrip && !ping.IsReplyRequested && ping.EchoedSequence <= link.downSequence {
-		o.lateAnswerCount = min(o.lateAnswerCount+1, maxProbeStretch)
+		member, _ := o.GetMember(link.id)
+		o.countLateAnswer(member.Site)
 	}
 	o.setHealth(link, link.isDown && !isRoundTrip, ping.IsDiskStalled)
+	if link.isLinkSlow != ping.IsLinkSlow {
+		link.isLinkSlow = ping.IsLinkSlow
+		o.queueNotification(link.id)
+	}
 	if isRoundTrip {
 		link.confirmedSequence, link.confirmedAt = ping.EchoedSequence, now
 		link.pollCount, link.nextPollAt = 0, now.Add(pollInterval)
@@ -250,6 +273,13 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 	o.reconcileRecords(session, ping)
 	if ping.IsReplyRequested {
 		o.sendPing(link, session, link.isDown)
+	}
+}
+
+// countLateAnswer counts one answer per site and tick, because the servers of a host or a site pause together.
+func (o *Overlay) countLateAnswer(site string) {
+	if !slices.Contains(o.lateSites, site) {
+		o.lateSites, o.lateAnswerCount = append(o.lateSites, site), min(o.lateAnswerCount+1, maxProbeStretch)
 	}
 }
 
@@ -278,6 +308,7 @@ func (o *Overlay) setHealth(link *link, isDown, isDiskStalled bool) {
 		link.unhealthySince = 0
 	} else if link.unhealthySince == 0 {
 		link.unhealthySince = o.env.Scheduler.Now()
+		link.failedAt, link.previouslyFailedAt = link.unhealthySince, link.failedAt
 	}
 	if entry := o.members[link.id]; entry != nil {
 		if !entry.IsFailed {

@@ -121,12 +121,13 @@ func (o *Overlay) handleTick() {
 	// the phase comes from the wall clock: the delay is always 0.5 to 1.5 times tickInterval.
 	wallTime := o.env.WallClock()
 	o.ticker.ResetAfter(wallTime.Add(tickInterval).Round(tickInterval).Sub(wallTime))
-	o.lateAnswerCount *= lateAnswerDecay
+	o.lateAnswerCount, o.lateSites = o.lateAnswerCount*lateAnswerDecay, nil
 	o.refuteIfRequired()
 	o.confirmFailures()
 	o.maintainBootstrapSessions()
 	o.continueJoin()
 	o.selectNeighbors()
 	o.maintainLinks()
+	o.assessOwnLink()
 	o.runAntiEntropy()
 }

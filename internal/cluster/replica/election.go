@@ -138,14 +138,18 @@ func (r *Range) scheduleFirstCampaign(delay time.Duration) {
 	r.election.timer.ResetIfEarlier(r.host.env.Scheduler.Now().Add(delay))
 }
 
-// listLeaderCandidates returns the voters whose servers can lead, the preferred one first.
+// listLeaderCandidates returns the voters whose servers can lead, the preferred one first and those on slow links last.
 func (r *Range) listLeaderCandidates() []member {
 	placement := r.host.overlay.PlaceRange(r.id)
 	computeRank := func(m member) int {
-		if index := slices.Index(placement, m.server); index >= 0 {
-			return index
+		rank := slices.Index(placement, m.server)
+		if rank < 0 {
+			rank = overlay.ReplicaCount
 		}
-		return overlay.ReplicaCount
+		if r.host.overlay.IsLinkSlow(m.server) {
+			rank += overlay.ReplicaCount + 1
+		}
+		return rank
 	}
 	candidates := slices.DeleteFunc(slices.Clone(r.configuration.members), func(m member) bool {
 		return !m.isVoter || !r.host.canLead(m.server)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -179,4 +180,19 @@ func TestLossAroundQuiescenceCausesFewElections(t *testing.T) {
 		c.network.RunFor(500 * time.Millisecond)
 	}
 	require.LessOrEqual(t, c.sumTerms(), terms+uint64(c.rangeCount))
+}
+
+// A lease cannot be renewed while its range has no leader.
+func TestEquallySlowDisksKeepTheLeader(t *testing.T) {
+	c, leader, _, _ := startRange(t)
+	initialTerm := leader.GetRange(0).Term()
+	for _, server := range c.servers {
+		server.diskLatency = 600 * time.Millisecond
+	}
+	for range 100 {
+		leader.computer.Call(func() { leader.Store(0, testModule, c.history.createCommand(), func([]byte, error) {}) })
+		c.network.RunFor(700 * time.Millisecond)
+	}
+	electionCount := int(leader.GetRange(0).Term() - initialTerm)
+	assert.LessOrEqual(t, electionCount, len(c.servers))
 }

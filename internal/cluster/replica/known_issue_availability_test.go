@@ -2,7 +2,6 @@ package replica
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -17,29 +16,6 @@ func (c *testCluster) expectFailedElection(bugID string) {
 	hasLeader, replicas := c.hasAllLeaders(), c.describeReplicas()
 	knownissue.ExpectFailure(c.t, bugID, func(t knownissue.T) { assert.True(t, hasLeader, replicas) })
 }
-
-func TestProcessRestartResumesWithVoterThatCaughtUpFromOldDisk(t *testing.T) {
-	c, failed, restarted, restored := startRange(t)
-	rebootServer := func() {
-		c.powerOffServers(restarted)
-		c.bootServers(restarted)
-		c.waitForConvergence(10 * time.Second)
-		c.mustStore(failed, 0)
-		c.network.RunFor(time.Second)
-	}
-	rebootServer() // oldDisk must contain a lineage of the restarted server.
-	oldDisk := restored.memoryDisk.Clone()
-	rebootServer()
-	c.restartOnDisk(restored, oldDisk)
-	c.waitForConvergence(10 * time.Second)
-	c.mustStore(failed, 0)
-	c.network.RunFor(10 * time.Second)
-
-	c.killServers(failed, restarted)
-	c.bootServers(restarted)
-	c.expectFailedElection("core-4")
-}
-
 func TestRebootOfAllServersWithOneLostReplicaResumes(t *testing.T) {
 	c, leader, _, wiped := startRange(t)
 	c.mustStore(leader, 0)
@@ -66,19 +42,4 @@ func TestReturnedServerReplacesFailedVoter(t *testing.T) {
 	c.killServers(leader)
 	c.bootServers(returned)
 	c.expectFailedElection("K49")
-}
-
-// A lease cannot be renewed while its range has no leader.
-func TestEquallySlowDisksKeepTheLeader(t *testing.T) {
-	c, leader, _, _ := startRange(t)
-	initialTerm := leader.GetRange(0).Term()
-	for _, server := range c.servers {
-		server.diskLatency = 600 * time.Millisecond
-	}
-	for range 100 {
-		leader.computer.Call(func() { leader.Store(0, testModule, c.history.createCommand(), func([]byte, error) {}) })
-		c.network.RunFor(700 * time.Millisecond)
-	}
-	electionCount := int(leader.GetRange(0).Term() - initialTerm)
-	knownissue.ExpectFailure(t, "core-11", func(t knownissue.T) { assert.LessOrEqual(t, electionCount, len(c.servers)) })
 }

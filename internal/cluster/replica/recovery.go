@@ -31,16 +31,18 @@ type recovery struct {
 	newest  configuration
 	reports map[uint64]*wire.RangeLogReport
 	// absences holds, for each peer replica, the boot ID of a process that has never run it.
-	absences   map[uint64]uint64
-	timer      *clock.Timer
-	retryDelay time.Duration
+	absences map[uint64]uint64
+	// newLineages marks the peers that have recorded a lineage since the queries began. Their answers may be older.
+	newLineages map[uint64]bool
+	timer       *clock.Timer
+	retryDelay  time.Duration
 }
 
 func (r *Range) startRecovery(delay time.Duration) {
 	r.stopRecovery()
 	r.recovery = &recovery{
 		nonce: r.host.env.Random.Uint64(), newest: r.configuration,
-		reports: map[uint64]*wire.RangeLogReport{}, absences: map[uint64]uint64{},
+		reports: map[uint64]*wire.RangeLogReport{}, absences: map[uint64]uint64{}, newLineages: map[uint64]bool{},
 		timer: r.host.env.Scheduler.AfterFunc(delay, r.continueRecovery), retryDelay: minRecoveryRetryDelay,
 	}
 }
@@ -102,9 +104,15 @@ func (r *Range) handleRecoveryQuery(sender member, query *wire.RangeRecoveryQuer
 	if !query.IsContinuous && recorded != query.Lineage {
 		r.recordPeerLineage(sender.id, query.Lineage)
 	}
+	if !query.IsContinuous && r.recovery != nil {
+		r.recovery.newLineages[sender.id] = true
+	}
 	answer := &wire.RangeRecoveryAnswer{
 		Nonce: query.Nonce, Report: r.buildLogReport(),
 		IsLineageSuperseded: query.IsContinuous && recorded != 0 && recorded != query.Lineage,
+	}
+	if r.recovery == nil && r.isContinuous() {
+		answer.Lineage = r.host.disk.Lineage()
 	}
 	// An entry that is reported and then lost in a crash would be a vote floor that no log reaches.
 	r.runWhenDurable(func() {
@@ -150,6 +158,11 @@ func (r *Range) handleRecoveryAnswer(senderID uint64, answer *wire.RangeRecovery
 		r.requireSync()
 		r.startRecovery(0)
 		return
+	}
+	// An old copy of this disk has old lineages, and would object to the current ones.
+	if recorded := r.hardState.PeerLineages[senderID]; recorded != 0 && answer.Lineage != 0 &&
+		answer.Lineage != recorded && !state.newLineages[senderID] {
+		r.recordPeerLineage(senderID, answer.Lineage)
 	}
 	state.reports[senderID] = answer.Report
 	if state.newest.isOlderThan(reported.generation, reported.entry.index) {

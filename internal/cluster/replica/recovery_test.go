@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
@@ -249,4 +250,27 @@ func TestRestartOfAllProcessesDuringHandoffSurvivesOneLostDisk(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestProcessRestartResumesWithVoterThatCaughtUpFromOldDisk(t *testing.T) {
+	c, failed, restarted, restored := startRange(t)
+	rebootServer := func() {
+		c.powerOffServers(restarted)
+		c.bootServers(restarted)
+		c.waitForConvergence(10 * time.Second)
+		c.mustStore(failed, 0)
+		c.network.RunFor(time.Second)
+	}
+	rebootServer() // oldDisk must contain a lineage of the restarted server.
+	oldDisk := restored.memoryDisk.Clone()
+	rebootServer()
+	c.restartOnDisk(restored, oldDisk)
+	c.waitForConvergence(10 * time.Second)
+	c.mustStore(failed, 0)
+	c.network.RunFor(10 * time.Second)
+
+	c.killServers(failed, restarted)
+	c.bootServers(restarted)
+	c.network.RunFor(3 * testHoldDown)
+	assert.True(t, c.hasAllLeaders(), c.describeReplicas())
 }

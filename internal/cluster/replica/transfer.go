@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"ringtalk/internal/cluster/overlay"
 )
 
 // transferTimeout, plus three round trips, is how long a leadership transfer may hold proposals.
@@ -13,7 +15,7 @@ const transferTimeout = 250 * time.Millisecond
 
 // transferIfPreferred transfers the leadership to the most preferred voter that ranks above this
 // replica and has been caught up for minWarmUp. All candidates rank above a leader that is
-// stopping, draining, stalled or outgoing.
+// stopping, draining, stalled or outgoing. An unstable one gets the leadership only from a leader that cannot keep it.
 func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 	if !r.configuration.hasQuorum(r.canAcknowledge) {
 		return
@@ -29,6 +31,10 @@ func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 		if candidate.id == r.replicaID {
 			return
 		}
+		if r.host.overlay.IsUnstable(candidate.server) && r.canKeepLeading() {
+			r.scheduleHandoffStep(diskStallTimeout)
+			continue
+		}
 		isReplicating := r.getProgress(candidate.id).State == tracker.StateReplicate &&
 			r.measureSilence(candidate) < transferTimeout
 		if isReplicating && r.hasBeenCaughtUp(candidate, minWarmUp) {
@@ -37,6 +43,14 @@ func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 		}
 		r.scheduleHandoffStep(handoffPollInterval)
 	}
+}
+
+// canKeepLeading reports whether this replica stays a voter, its link is not slow, and its disk is at worst slow.
+func (r *Range) canKeepLeading() bool {
+	self, _ := r.configuration.findMember(r.replicaID)
+	isDiskFailed := r.host.writer.isStalled && r.host.env.Scheduler.Since(r.host.writer.startedAt) >= 2*diskStallTimeout
+	return self.isVoter && !isDiskFailed && !r.host.overlay.IsLinkSlow(r.host.selfID) &&
+		r.host.overlay.Self().State == overlay.StateActive
 }
 
 func (r *Range) startTransfer(target uint64) {

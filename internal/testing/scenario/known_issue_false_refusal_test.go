@@ -87,22 +87,6 @@ func TestConstantDelayIncreaseCausesNoLastingOverloadRefusal(t *testing.T) {
 	f.runPresses(5 * time.Second)
 	knownissue.ExpectFailure(t, "audio-6", func(t knownissue.T) { assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded]) })
 }
-
-func TestCrashAfterPauseOfAnotherSiteCausesNoRefusal(t *testing.T) {
-	f := startRefusalFixture(t, sim.Config{ServerCount: 30, RangeCount: 256}, 1, 30)
-	controller := f.FindController(f.groups[0])
-	otherSites := slices.DeleteFunc(f.listServersBySite(), func(server *sim.Server) bool { return server.Site() == controller.Site() })
-	f.InjectServerFault(workload.ActionPause, otherSites[:10]...).EndAfter(1700 * time.Millisecond)
-	f.RunFor(2 * time.Second)
-	f.InjectServerFault(workload.ActionKill, controller)
-	for _, member := range f.Handsets[len(f.members):] {
-		member.OnEvent = f.countRefusal
-		member.PressButton(f.groups[0], sim.PressConfig{IsSilent: true})
-	}
-	f.RunFor(3 * time.Second)
-	knownissue.ExpectFailure(t, "core-3", func(t knownissue.T) { assert.Zero(t, f.refusalCounts[handset.ReasonNoQuorum]) })
-}
-
 func TestPressAtStartupWhileOneSiteIsDownIsNotRefused(t *testing.T) {
 	f := startRefusalFixture(t, sim.Config{ServerCount: 30}, 100, 1)
 	servers := f.listServersBySite()
@@ -127,11 +111,4 @@ func TestPressAtStartupWhileOneSiteIsDownIsNotRefused(t *testing.T) {
 	}
 	f.RunFor(6 * time.Second)
 	knownissue.ExpectFailure(t, "core-12", func(t knownissue.T) { assert.Empty(t, f.refusalCounts) })
-}
-
-func TestLossySlowLinkOfOneServerCausesNoRefusal(t *testing.T) {
-	f := startRefusalFixture(t, sim.Config{RangeCount: 16}, 20, 2)
-	f.FindController(f.groups[0]).SetLink(netem.Profile{Delay: 100 * time.Millisecond, Jitter: 100 * time.Millisecond, LossPercent: 40, LossBurst: 4})
-	f.runPresses(time.Minute)
-	knownissue.ExpectFailure(t, "K14", func(t knownissue.T) { assert.Zero(t, f.refusalCounts[handset.ReasonNoQuorum]) })
 }
