@@ -9,9 +9,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/network/transport"
 	"ringtalk/internal/network/tunnel"
 	"ringtalk/internal/network/wsconn"
 	"ringtalk/internal/server/admin"
@@ -34,7 +36,7 @@ func (s *server) buildHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", s.mountGateway(adminHandler))
 	mux.Handle("/v1/", adminHandler)
-	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(s.port.Address(), s.sockets))
+	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(s.port.Address(), s.sockets, s.hasSession))
 	mux.Handle("GET /healthz", s.buildProbe(func() error { return nil }))
 	mux.Handle("GET /readyz", s.buildProbe(s.node.Operations.CheckReadiness))
 	mux.Handle("GET /metrics", s.buildMetricsHandler())
@@ -44,6 +46,14 @@ func (s *server) buildHTTPHandler() http.Handler {
 		mux.Handle("GET /debug/pprof/trace", restrictToLoopback(pprof.Trace))
 	}
 	return mux
+}
+
+// hasSession implements tunnel.SessionChecker.
+func (s *server) hasSession(source netip.AddrPort, datagram []byte) bool {
+	index, isData := transport.ParseSessionIndex(datagram)
+	isEstablished := false
+	return isData && s.port.Call(func() { isEstablished = s.node.Endpoint.HasSessionAt(source, index) }) == nil &&
+		isEstablished
 }
 
 func (s *server) replaceAdminHandler() {

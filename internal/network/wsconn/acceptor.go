@@ -2,6 +2,7 @@ package wsconn
 
 import (
 	"bufio"
+	"container/list"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,9 +11,13 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/coder/websocket"
 )
+
+// evictionGracePeriod lets a socket complete its handshake although further ones compete for its slot.
+const evictionGracePeriod = time.Second
 
 // Kind says what a WebSocket carries.
 type Kind string
@@ -46,11 +51,14 @@ type Stats struct {
 	RefusalCounts map[Refusal]uint64
 }
 
-// Acceptor accepts, limits and counts the WebSockets of one server. It is safe for concurrent use.
+// Acceptor accepts, limits and counts the WebSockets of one server. At the limit, a new socket replaces the oldest
+// that has not authenticated. It is safe for concurrent use.
 type Acceptor struct {
 	mutex      sync.Mutex
 	stats      Stats
 	writeCount atomic.Uint64
+	// unauthenticated has *Socket values, oldest first.
+	unauthenticated list.List
 }
 
 // NewAcceptor returns an acceptor of at most limit simultaneous WebSockets.
@@ -71,33 +79,67 @@ func (a *Acceptor) Stats() Stats {
 	return Stats{a.stats.Limit, maps.Clone(a.stats.OpenCounts), maps.Clone(a.stats.RefusalCounts)}
 }
 
-// GetUsage returns the number of open WebSockets, and that of all writes so far.
+// GetUsage returns the number of authenticated WebSockets, and that of all writes so far.
 func (a *Acceptor) GetUsage() (openCount int, writeCount uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.stats.Limit - a.countFreeSlots(), a.writeCount.Load()
+	return a.stats.Limit - a.countFreeSlots() - a.unauthenticated.Len(), a.writeCount.Load()
 }
 
-// IsNearLimit reports whether at most a tenth of the limit is free.
+// IsNearLimit reports whether at most a tenth of the limit is free or unauthenticated.
 func (a *Acceptor) IsNearLimit() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.countFreeSlots() <= a.stats.Limit/10
+	return a.countFreeSlots()+a.unauthenticated.Len() <= a.stats.Limit/10
 }
 
 func (a *Acceptor) countFreeSlots() int {
 	return a.stats.Limit - a.stats.OpenCounts[KindPage] - a.stats.OpenCounts[KindTunnel]
 }
 
-// changeOpenCount returns false, and changes nothing, if the result would exceed the limit.
-func (a *Acceptor) changeOpenCount(kind Kind, change int) bool {
+// acquireSlot returns false if every slot is authenticated or within evictionGracePeriod.
+func (a *Acceptor) acquireSlot(socket *Socket) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if change > a.countFreeSlots() {
-		return false
+	if oldest := a.unauthenticated.Front(); oldest != nil && a.countFreeSlots() <= 0 {
+		if evicted := oldest.Value.(*Socket); time.Since(evicted.slot.acceptedAt) >= evictionGracePeriod {
+			a.releaseSlotLocked(evicted)
+			go evicted.Abort() // It waits for the socket's reader.
+		}
 	}
-	a.stats.OpenCounts[kind] += change
-	return true
+	if socket.slot.isHeld = a.countFreeSlots() > 0; socket.slot.isHeld {
+		a.stats.OpenCounts[socket.slot.kind]++
+	}
+	return socket.slot.isHeld
+}
+
+func (a *Acceptor) releaseSlot(socket *Socket) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.releaseSlotLocked(socket)
+}
+
+func (a *Acceptor) releaseSlotLocked(socket *Socket) {
+	if a.protectSlotLocked(socket); socket.slot.isHeld {
+		socket.slot.isHeld = false
+		a.stats.OpenCounts[socket.slot.kind]--
+	}
+}
+
+func (a *Acceptor) protectSlotLocked(socket *Socket) {
+	if socket.slot.element != nil {
+		a.unauthenticated.Remove(socket.slot.element)
+		socket.slot.element = nil
+	}
+}
+
+// slot is a socket's share of the limit. Acceptor.mutex guards it.
+type slot struct {
+	kind       Kind
+	isHeld     bool
+	acceptedAt time.Time
+	// element is nil unless the socket is in Acceptor.unauthenticated.
+	element *list.Element
 }
 
 // Refuse counts a refusal and answers the request, whose sender then tries another server.
@@ -112,11 +154,11 @@ func (a *Acceptor) Refuse(w http.ResponseWriter, kind Kind, reason Reason) {
 
 // Accept upgrades a request that arrived on a listener of NewListener. After an error it has written the response.
 func (a *Acceptor) Accept(w http.ResponseWriter, r *http.Request, kind Kind) (*Socket, error) {
-	if !a.changeOpenCount(kind, 1) {
+	socket := &Socket{acceptor: a, slot: slot{kind: kind}}
+	if !a.acquireSlot(socket) {
 		a.Refuse(w, kind, ReasonLimit)
 		return nil, errors.New("the limit of WebSockets is reached")
 	}
-	socket := &Socket{writeCount: &a.writeCount, onClose: func() { a.changeOpenCount(kind, -1) }}
 	var options websocket.AcceptOptions
 	if kind == KindPage {
 		// Pages that any server of the overlay served connect here. Allowing every origin is safe
@@ -125,9 +167,12 @@ func (a *Acceptor) Accept(w http.ResponseWriter, r *http.Request, kind Kind) (*S
 	}
 	var err error
 	if socket.reader, err = websocket.Accept(hijacker{w, socket}, r, &options); err != nil {
-		socket.onClose()
+		a.releaseSlot(socket)
 		return nil, err
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	socket.slot.acceptedAt, socket.slot.element = time.Now(), a.unauthenticated.PushBack(socket)
 	return socket, nil
 }
 

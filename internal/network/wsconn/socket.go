@@ -7,7 +7,6 @@ import (
 	"math"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -23,12 +22,18 @@ type Socket struct {
 	// connection is stream, or the TLS connection on top of it.
 	connection net.Conn
 	stream     *Stream
-	onClose    func()
-	// writeCount is that of the Acceptor.
-	writeCount *atomic.Uint64
+	acceptor   *Acceptor
+	slot       slot
 
 	mutex  sync.Mutex
 	queued []byte
+}
+
+// MarkAuthenticated keeps a newer socket from taking the slot of this one.
+func (s *Socket) MarkAuthenticated() {
+	s.acceptor.mutex.Lock()
+	defer s.acceptor.mutex.Unlock()
+	s.acceptor.protectSlotLocked(s)
 }
 
 // SetReadLimit makes a message of more than byteCount bytes end the connection.
@@ -75,7 +80,7 @@ func (s *Socket) Flush() {
 	if len(s.queued) == 0 {
 		return
 	}
-	s.writeCount.Add(1)
+	s.acceptor.writeCount.Add(1)
 	if _, err := s.connection.Write(s.queued); err != nil {
 		s.Abort()
 	}
@@ -96,5 +101,5 @@ func (s *Socket) Abort() { _ = s.stream.Close() } // It may be closed already.
 // Close releases the socket. Call it once, after the last Read.
 func (s *Socket) Close() {
 	_ = s.reader.CloseNow() // The connection may be closed already.
-	s.onClose()
+	s.acceptor.releaseSlot(s)
 }
