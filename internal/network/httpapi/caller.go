@@ -118,7 +118,7 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 		for retryCount := 0; retryCount < maxSupersededRetries && isSuperseded(err); retryCount++ {
 			err = c.callServer(ctx, method, c.config.URLs[index], path, operationID, body, output)
 		}
-		if err == nil || IsRefusal(err) && GetStatus(err) != http.StatusTooManyRequests {
+		if err == nil || isFinalRefusal(err) {
 			return err
 		}
 		c.preferredIndex.Store(int64(index + 1))
@@ -137,9 +137,7 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 		return errors.Join(failures...)
 	}
 	c.preferredIndex.Store(int64(fallbackIndex))
-	if c.config.OnPartialView != nil {
-		c.config.OnPartialView(fallback.cause)
-	}
+	c.ReportPartialView(fallback.cause)
 	return decodeResponse(bytes.NewReader(fallback.body), path, output)
 }
 

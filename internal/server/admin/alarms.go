@@ -84,11 +84,6 @@ func (h *Handler) listAlarms(r *request) (any, error) {
 	return alarms, err
 }
 
-// ListAlarms returns the unacknowledged alarms, and optionally the acknowledged ones, oldest first.
-func (c *Client) ListAlarms(ctx context.Context, includesAcknowledged bool) ([]alarm.Info, error) {
-	return fetchJSON[[]alarm.Info](ctx, c, alarmsPath+"?all="+strconv.FormatBool(includesAcknowledged))
-}
-
 // AcknowledgeAlarm acknowledges the presses that seen names. The result is still open after a later press.
 func (c *Client) AcknowledgeAlarm(ctx context.Context, seen AlarmReference) (alarm.Info, error) {
 	return callForResult[alarm.Info](ctx, c, http.MethodPost, acknowledgeAlarmPath, seen)

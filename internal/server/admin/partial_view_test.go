@@ -11,6 +11,7 @@ import (
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/deployment"
 	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/admin"
@@ -72,6 +73,48 @@ func TestCutOffServerGivesNoFalseAnswer(t *testing.T) {
 	assert.Equal(t, http.StatusServiceUnavailable, httpapi.GetStatus(err))
 	_, err = newClient(isolated).RemoveServer(ctx, healthy.Name, false)
 	assert.ErrorContains(t, err, "is running; drain it instead")
+}
+
+func TestAlarmOfACutOffServerIsListed(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	ctx, servers := t.Context(), f.cluster.Servers()
+	require.NoError(t, servers[0].Isolate(ctx))
+	importOpenAlarm(t, servers[0])
+	for _, order := range [][]*localcluster.Server{servers, {servers[1], servers[0]}} {
+		alarms, err := newClient(order...).ListAlarms(ctx, false)
+		require.NoError(t, err)
+		assert.Len(t, alarms, 1)
+	}
+
+	importOpenAlarm(t, servers[1])
+	_, err := newClient(servers[1]).AcknowledgeAlarm(ctx, admin.AlarmReference{Handset: "alice", ID: "0123456789abcdef", Sequence: 1})
+	require.NoError(t, err)
+	alarms, err := newClient(servers...).ListAlarms(ctx, false)
+	require.NoError(t, err)
+	assert.Empty(t, alarms, "an alarm that the majority knows as acknowledged")
+}
+
+func TestCutOffSiteWithMostServersHasAPartialView(t *testing.T) {
+	f, newClient := startViewFixture(t)
+	ctx, founders := t.Context(), f.cluster.Servers()
+	site, names := founders[:1:1], []string{founders[0].Name}
+	for range 2 {
+		added, err := f.cluster.AddServer(ctx, deployment.ServerSpec{Site: localcluster.FormatSiteName(0)})
+		require.NoError(t, err)
+		site, names = append(site, added), append(names, added.Name)
+	}
+	f.waitUntil("no replica moves", func() bool {
+		status, err := f.GetStatus(ctx)
+		return err == nil && len(status.Handoffs) == 0 && len(status.Servers) == 5
+	})
+	for _, server := range site {
+		require.NoError(t, server.Isolate(ctx, names...))
+	}
+	_, err := newClient(site[0]).ListAlarms(ctx, false)
+	assert.True(t, httpapi.IsPartialView(err), "an empty list of alarms: %v", err)
+	_, err = newClient(site[0]).RemoveServer(ctx, founders[1].Name, false)
+	assert.ErrorContains(t, err, "is running; drain it instead")
+	assert.NoError(t, newClient(founders[1]).CallServer(ctx, founders[1].URL, http.MethodGet, "/v1/alarms", nil), "the sites in service")
 }
 
 func TestServerBehindOneFailedLinkIsNotRemoved(t *testing.T) {

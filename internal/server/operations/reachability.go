@@ -58,27 +58,66 @@ func (s *Service) checkContact() error {
 	return nil
 }
 
-// checkMajority returns ErrPartialView unless this server and peerCount others are a majority of the members.
-func (s *Service) checkMajority(peerCount int) error {
-	memberCount := len(s.Overlay.ListCurrentMembers())
-	silentCount := len(s.Overlay.ListPeers()) - peerCount
-	if 2*silentCount < memberCount {
+// majorityTally decides whether the servers that have answered, with this one, have a majority of the voters in
+// most ranges. At most one side of a partition does. A count of servers would favor a large site that is cut off.
+type majorityTally struct {
+	service       *Service
+	rangesByVoter map[wire.ID][]wire.RangeID
+	// missingCounts has, for each range, the number of further voters that its majority needs.
+	missingCounts           []int
+	rangeCount, serverCount int
+}
+
+func (s *Service) newMajorityTally() *majorityTally {
+	tally := &majorityTally{service: s, rangesByVoter: map[wire.ID][]wire.RangeID{}}
+	for rangeID := range wire.RangeID(s.Overlay.RangeCount()) {
+		voters := s.Overlay.LocateRange(rangeID).ListVoters()
+		tally.missingCounts = append(tally.missingCounts, len(voters)/2+1)
+		for _, voter := range voters {
+			tally.rangesByVoter[voter] = append(tally.rangesByVoter[voter], rangeID)
+		}
+	}
+	tally.addServer(s.Overlay.SelfID())
+	return tally
+}
+
+func (t *majorityTally) addServer(server wire.ID) {
+	t.serverCount++
+	for _, rangeID := range t.rangesByVoter[server] {
+		if t.missingCounts[rangeID]--; t.missingCounts[rangeID] == 0 {
+			t.rangeCount++
+		}
+	}
+	delete(t.rangesByVoter, server)
+}
+
+// checkMajority returns ErrPartialView unless the servers are such a majority, or are all the members.
+func (t *majorityTally) checkMajority() error {
+	if 2*t.rangeCount > len(t.missingCounts) {
+		return nil
+	}
+	ring := t.service.Overlay
+	memberCount := len(ring.ListPeers()) + 1
+	if !ring.IsJoined() {
+		return fmt.Errorf("%w: server %s has not joined", ErrPartialView, ring.Self().Name)
+	} else if t.serverCount >= memberCount {
 		return nil
 	}
 	return fmt.Errorf("%w: %d of %d servers do not answer server %s",
-		ErrPartialView, silentCount, memberCount, s.Overlay.Self().Name)
+		ErrPartialView, memberCount-t.serverCount, memberCount, ring.Self().Name)
 }
 
 // contactMajority calls every peer. It passes those that have answered to done as soon as they form a majority
 // with this server, or with ErrPartialView once all calls have ended.
 func (s *Service) contactMajority(done func(responders []wire.ID, err error)) {
 	var responders []wire.ID
-	isDone := false
+	tally, isDone := s.newMajorityTally(), false
 	rpc.VisitAll(s.Overlay.ListPeers(), func(server wire.ID, finish func()) {
 		releaseMethod.call(s, server, struct{}{}, func(_ struct{}, err error) {
 			if err == nil && !isDone {
 				responders = append(responders, server)
-				if isDone = s.checkMajority(len(responders)) == nil; isDone {
+				tally.addServer(server)
+				if isDone = tally.checkMajority() == nil; isDone {
 					done(responders, nil)
 				}
 			}
@@ -86,12 +125,12 @@ func (s *Service) contactMajority(done func(responders []wire.ID, err error)) {
 		})
 	}, func() {
 		if !isDone {
-			done(responders, s.checkMajority(len(responders)))
+			done(responders, tally.checkMajority())
 		}
 	})
 }
 
-// ConfirmMajority passes ErrPartialView to done unless this server reaches a majority of the members now.
+// ConfirmMajority passes ErrPartialView to done unless this server reaches a majority now.
 func (s *Service) ConfirmMajority(done func(error)) {
 	s.contactMajority(func(_ []wire.ID, err error) { done(err) })
 }

@@ -64,7 +64,13 @@ func (s *Service) checkRemovable(member overlay.Member, isForced bool, done func
 			return
 		}
 		// A peer of an earlier release answers without a view, so it does not count.
-		done(s.checkMajority(len(views) - 1))
+		tally := s.newMajorityTally()
+		for witness := range views {
+			if witness != s.Overlay.SelfID() {
+				tally.addServer(witness)
+			}
+		}
+		done(tally.checkMajority())
 	})
 }
 
