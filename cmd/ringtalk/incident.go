@@ -65,6 +65,10 @@ func showIncident(s *adminSession, args []string) error {
 
 func printIncident(s *adminSession, incident directory.IncidentInfo) error {
 	return s.printResult(incident, func(w io.Writer) {
+		if incident.IsClosed {
+			fmt.Fprintf(w, "the handsets were added, but incident %q has been closed since\n", incident.Name)
+			return
+		}
 		if incident.WasOpen {
 			fmt.Fprintln(w, "the incident was already open; the handsets were added to it")
 		}

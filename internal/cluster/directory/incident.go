@@ -55,6 +55,8 @@ type IncidentInfo struct {
 	ReachedCount int `json:"reached_count"`
 	// NotReached lists the other members, sorted. They are told when they connect.
 	NotReached []string `json:"not_reached"`
+	// IsClosed means that another request closed the incident after the change. Only IncidentChange is then set.
+	IsClosed bool `json:"is_closed,omitempty"`
 }
 
 // incidentLocation is what the ranges say about the names of an incident.

@@ -107,6 +107,7 @@ func (s *state) apply(encoded []byte) *transaction {
 		}
 	}
 	t.recordWrite(command)
+	t.reportUndeliveredRevocations(command)
 	t.updateAuditTail()
 	for _, receipt := range command.Receipts {
 		s.outbox.applyReceipt(receipt)

@@ -58,7 +58,7 @@ func (s *Service) ChangeHandsets(actor string, changes []HandsetChange, done fun
 					revocations.addForHandset(index, change.Name, change.encode())
 				}
 			}
-			revocations.submit(done)
+			revocations.submit(func(outcomes []Outcome) { s.confirmEnforcement(changes, outcomes, done) })
 		})
 	})
 }

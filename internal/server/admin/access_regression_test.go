@@ -70,3 +70,15 @@ func TestConcurrentChangesOfOneMemberAllSucceed(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 }
+
+func TestIncidentThatClosesDuringTheWaitIsNoRefusal(t *testing.T) {
+	f := startDirectoryFixture(t, localcluster.Config{})
+	f.changeHandset(directory.HandsetChange{Name: "offline"})
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := f.OpenIncident(t.Context(), directory.IncidentSpec{Name: "storm", Handsets: []string{"offline"}}, 30*time.Second)
+		return err
+	})
+	f.waitUntil("the incident is closed", func() bool { return f.CloseIncident(t.Context(), "storm") == nil })
+	require.NoError(t, group.Wait())
+}

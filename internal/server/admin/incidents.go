@@ -62,6 +62,11 @@ func (h *Handler) changeIncident(
 	for deadline := time.Now().Add(wait); ; time.Sleep(incidentPollInterval) {
 		incident, err := h.fetchIncident(r, change.Name)
 		incident.IncidentChange = change
+		if directory.IsRefusal(err) {
+			// A refusal would claim that nothing was changed, and after status 503 a client would open it again.
+			incident.IsClosed, incident.NotReached = true, []string{}
+			return incident, nil
+		}
 		if err != nil || len(incident.NotReached) == 0 || !time.Now().Before(deadline) {
 			return incident, err
 		}

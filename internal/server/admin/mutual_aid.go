@@ -44,12 +44,16 @@ func (h *Handler) endMutualAid(r *request) (any, error) {
 		result.Deleted = append(result.Deleted, handset.Name)
 		deletions = append(deletions, directory.HandsetChange{Mode: directory.ModeDelete, Name: handset.Name})
 	}
+	if err := CheckOwnAccess(r.caller.Name, deletions); err != nil {
+		return nil, err
+	}
 	for batch := range slices.Chunk(deletions, MaxBatchSize) {
 		results, batchErr := h.changeHandsets(r, batch)
 		err = cmp.Or(err, batchErr, FindFailure(results))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("mutual aid %q has not ended for every handset; repeat the request: %w", tag, err)
+		// The cause is not wrapped, because a refusal would claim that nothing was changed.
+		return nil, fmt.Errorf("mutual aid %q has not ended for every handset; repeat the request: %s", tag, err.Error())
 	}
 	slices.Sort(result.Deleted)
 	slices.Sort(result.Kept)
