@@ -1,3 +1,4 @@
+import { parseAccount, parseSelection, parseServers } from "./account_format";
 import type { BurstOutcome } from "./burst_outcomes";
 import type { MissedEntry } from "./catch_up";
 import type { TalkGroupChange } from "./membership";
@@ -12,6 +13,8 @@ const NAME_KEY = "ringtalk.name.v2";
 const SERVERS_KEY = "ringtalk.servers.v1";
 /** The handset's name follows. The value is the result of getBurstOwnerId, and outlasts the account. */
 const BURST_OWNER_KEY_PREFIX = "ringtalk.burst_owner.v1.";
+/** Account.id follows. sessionStorage has the selection of this tab, which another tab does not change. */
+const SELECTION_KEY_PREFIX = "ringtalk.selection.v1.";
 /** Version 1 kept a copy of the account in each of the two storages. */
 const VERSION_1_KEY = "ringtalk.account.v1";
 
@@ -47,10 +50,14 @@ export interface Account {
 /** The fields that together say what the page has heard and missed. */
 export const CATCH_UP_FIELDS = ["lastTokens", "openRanges", "playedCounts", "missedBursts"] as const;
 
+/** A copy of each account as this tab last loaded or saved it. */
+const savedCopies = new WeakMap<Account, Account>();
+
 /** Stores a newly enrolled account, and makes it that of this tab and of new tabs. */
 export function addAccount(account: Account): void {
   saveBurstOwnerId(readAccount(account.name) ?? account);
   writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, account);
+  savedCopies.set(account, structuredClone(account));
   for (const storage of [sessionStorage, localStorage]) writeStoredValue(storage, NAME_KEY, account.name);
 }
 
@@ -60,18 +67,43 @@ export function loadAccount(): Account | undefined {
   const name = readStoredValue(sessionStorage, NAME_KEY) ?? readStoredValue(localStorage, NAME_KEY);
   if (typeof name !== "string") return undefined;
   writeStoredValue(sessionStorage, NAME_KEY, name);
-  return readAccount(name) ?? undefined;
+  const account = readAccount(name);
+  if (!account) return undefined;
+  account.selection =
+    parseSelection(readStoredValue(sessionStorage, SELECTION_KEY_PREFIX + account.id)) ?? account.selection;
+  savedCopies.set(account, structuredClone(account));
+  return account;
 }
 
-/** Has no effect once any tab has signed account out, or replaced it. */
+/** Stores what this tab has changed. Has no effect once any tab has signed account out, or replaced it. */
 export function saveAccount(account: Account): void {
-  if (!isCurrent(account)) return;
-  writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, account);
+  const stored = readAccount(account.name);
+  if (stored?.id !== account.id) return;
+  const merged = mergeChanges(stored, savedCopies.get(account) ?? stored, account);
+  if (writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, merged))
+    savedCopies.set(account, structuredClone(account));
+  writeStoredValue(sessionStorage, SELECTION_KEY_PREFIX + account.id, account.selection ?? null);
   if (account.servers.length > 0) writeStoredValue(localStorage, SERVERS_KEY, account.servers);
 }
 
+/** Returns stored with the changes from previous to current. Other tabs may have changed stored since previous. */
+function mergeChanges(stored: Account, previous: Account, current: Account): Account {
+  const isEqual = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
+  const hasChanged = (field: keyof Account) => !isEqual(previous[field], current[field]);
+  const fields = (Object.keys({ ...previous, ...current }) as (keyof Account)[]).filter(hasChanged);
+  if (CATCH_UP_FIELDS.some((field) => fields.includes(field))) fields.push(...CATCH_UP_FIELDS);
+  const merged = { ...stored, ...Object.fromEntries(fields.map((field) => [field, current[field]])) };
+  if (!fields.includes("burstOutcomes")) return merged;
+  const known = [...(previous.burstOutcomes ?? []), ...(current.burstOutcomes ?? [])];
+  const otherOutcomes = (stored.burstOutcomes ?? []).filter(
+    (other) => !known.some(({ group, token }) => group === other.group && token === other.token),
+  );
+  return { ...merged, burstOutcomes: [...otherOutcomes, ...(current.burstOutcomes ?? [])] };
+}
+
 export function loadKnownServers(): Server[] {
-  return (readStoredValue(localStorage, SERVERS_KEY) as Server[] | undefined) ?? loadAccount()?.servers ?? [];
+  const servers = parseServers(readStoredValue(localStorage, SERVERS_KEY));
+  return servers.length > 0 ? servers : (loadAccount()?.servers ?? []);
 }
 
 /** Returns the ID under which unstored bursts are kept. A later enrollment of the same name inherits it. */
@@ -101,14 +133,14 @@ function isCurrent(account: Account): boolean {
   return readAccount(account.name)?.id === account.id;
 }
 
-function readAccount(name: string): Account | null | undefined {
-  return readStoredValue(localStorage, ACCOUNT_KEY_PREFIX + name) as Account | null | undefined;
+function readAccount(name: string): Account | undefined {
+  return parseAccount(readStoredValue(localStorage, ACCOUNT_KEY_PREFIX + name));
 }
 
 function migrateVersion1(storage: Storage): void {
   const account = readStoredValue(storage, VERSION_1_KEY) as Omit<Account, "id"> | undefined;
   if (!account) return;
-  if (readAccount(account.name) === undefined) {
+  if (readStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name) === undefined) {
     writeStoredValue(localStorage, ACCOUNT_KEY_PREFIX + account.name, {
       ...account,
       id: crypto.randomUUID(),

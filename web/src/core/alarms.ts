@@ -1,5 +1,6 @@
 import type { Tone } from "../audio/tones";
 import type { Alarm, AlarmLocation, AlarmState, PageMessage } from "./protocol";
+import { allowAbsence, checkObject, filterList, isNumber, isString } from "./shapes";
 import { readStoredValue, watchStoredValue, writeStoredValue } from "./storage";
 
 /** The handset's name follows. v1 is the format's version. */
@@ -9,6 +10,16 @@ const MAX_OWN_ALARMS = 8;
 /** An acknowledgement can turn out to be void, so the alarm is repeated while servers still list it. */
 const ACKNOWLEDGED_REPEAT_MS = 30 * 60_000;
 const STATE_ORDER: AlarmState[] = ["not_sent", "stored", "shown", "acknowledged"];
+const isAlarm = checkObject({
+  handset: isString,
+  id: isString,
+  group: isString,
+  sequence: isNumber,
+  pressCount: isNumber,
+  raisedAt: isString,
+  state: (state) => STATE_ORDER.includes(state as AlarmState),
+  location: allowAbsence(checkObject({ latitude: isNumber, longitude: isNumber })),
+});
 
 /** Sends message through every gateway. */
 export type Broadcast = (message: PageMessage) => void;
@@ -155,7 +166,7 @@ export class OwnAlarms {
   }
 
   private loadAlarms(): void {
-    this.alarms = (readStoredValue(localStorage, this.storageKey) as Alarm[] | undefined) ?? [];
+    this.alarms = filterList(readStoredValue(localStorage, this.storageKey), isAlarm);
   }
 
   private saveAlarms(): void {

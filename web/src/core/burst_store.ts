@@ -39,11 +39,11 @@ export class BurstStore {
     signal.addEventListener("abort", () => this.releaseLocks.forEach((releaseLock) => releaseLock()));
   }
 
-  /** A later chunk with the same firstSequence replaces an earlier one. */
-  saveChunk(chunk: BurstChunk, firstSequence: number): void {
+  /** Chunks may overlap. onSaved is not called after a failure. */
+  saveChunk(chunk: BurstChunk, firstSequence: number, onSaved: () => void): void {
     const burstKey = this.getBurstKey(chunk);
     if (!this.releaseLocks.has(burstKey)) this.holdLock(burstKey, () => Promise.resolve());
-    set([burstKey, firstSequence] satisfies ChunkKey, chunk, this.store).catch(logFailure);
+    set([burstKey, firstSequence] satisfies ChunkKey, chunk, this.store).then(onSaved, logFailure);
   }
 
   deleteBurst(burst: BurstName): void {
@@ -60,10 +60,13 @@ export class BurstStore {
   /** Passes each burst that an earlier page load left to onBurst, as one chunk. */
   restoreBursts(onBurst: (burst: BurstChunk) => void): void {
     const restoreBurst = async (burstKey: string) => {
-      const chunks = await getMany<BurstChunk>(await this.listChunkKeys(burstKey), this.store);
-      const last = chunks.at(-1);
-      if (last && !this.signal.aborted)
-        onBurst({ ...last, payloads: chunks.flatMap((chunk) => chunk?.payloads ?? []) });
+      const chunkKeys = await this.listChunkKeys(burstKey);
+      const chunks = await getMany<BurstChunk>(chunkKeys, this.store);
+      const burst = joinChunks(
+        chunks,
+        chunkKeys.map(([, firstSequence]) => firstSequence),
+      );
+      if (burst && !this.signal.aborted) onBurst(burst);
     };
     keys<ChunkKey>(this.store)
       .then((chunkKeys) => {
@@ -89,6 +92,19 @@ export class BurstStore {
       .request(`ringtalk.burst.${burstKey}`, () => onAcquired().then(() => released))
       .catch(logFailure);
   }
+}
+
+/** Ends the burst at the first missing frame, because the later ones would be stored under wrong sequences. */
+function joinChunks(chunks: (BurstChunk | undefined)[], firstSequences: number[]): BurstChunk | undefined {
+  const payloads: Uint8Array[] = [];
+  let burst: BurstChunk | undefined;
+  for (const [index, firstSequence] of firstSequences.entries()) {
+    const chunk = chunks[index];
+    if (!chunk || firstSequence > payloads.length) return burst && { ...burst, isTruncated: true };
+    chunk.payloads.forEach((payload, offset) => (payloads[firstSequence + offset] = payload));
+    burst = { ...chunk, payloads };
+  }
+  return burst;
 }
 
 /** A full or blocked storage must not stop a call, so the burst is then kept in memory only. */

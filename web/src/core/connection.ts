@@ -18,6 +18,7 @@ import type {
   Hello,
   Mode,
   OpenRange,
+  Rejection,
   Reply,
   Request,
   GatewayMessage,
@@ -46,6 +47,8 @@ const INTERNAL_MESSAGE_TYPES = ["pong", "reply", "announcement", "keepalive"];
 export interface ConnectionListener {
   /** An upload leaves the link to the user's live speech. */
   readonly isButtonDown: boolean;
+  /** Why the servers refuse this page, if they do. */
+  readonly rejection: Rejection | undefined;
   /** Resolves to undefined if the page refuses request. */
   signDelegation(request: string): Promise<Delegation | undefined>;
   getHello(): Hello;

@@ -2,6 +2,7 @@ import { readClock } from "./clock";
 import { CallError, Connection, type ConnectionListener } from "./connection";
 import type { Press } from "./press";
 import type { Call, PageMessage, Server } from "./protocol";
+import { RejectionError } from "./rejection";
 import { StandbyPolicy } from "./standby";
 
 /** A primary gateway, and a standby that takes over before the frames of a failed one expire. */
@@ -128,11 +129,12 @@ export class ConnectionPool {
     return usable.find((candidate) => (candidate !== this.primary) === isBulk) ?? usable[0];
   }
 
-  /** Is like findConnection, but throws a CallError if there is none. */
+  /** Is like findConnection, but throws if there is none. */
   selectConnection(isBulk: boolean): Connection {
     const connection = this.findConnection(isBulk);
-    if (!connection) throw new CallError("No server is reachable.");
-    return connection;
+    if (connection) return connection;
+    const { rejection } = this.listener;
+    throw rejection ? new RejectionError(rejection) : new CallError("No server is reachable.");
   }
 
   async sendCall<Result>(call: Call, isBulk = false): Promise<Result> {

@@ -25,6 +25,7 @@ export interface OwnBurst extends BurstChunk, BurstOutcome {
   /** Undefined for a burst of an earlier page load. */
   press?: Press;
   lastCapturedAt: number;
+  /** The frames whose write has succeeded. Each chunk starts there, so a failed one leaves no gap. */
   savedFrameCount: number;
   /** The latest upload. retryAt is Infinity until it has failed. */
   upload?: { connection: PressConnection; firstSequence: number; retryAt: number };
@@ -61,7 +62,7 @@ export class OwnBursts {
     }
     const burst = this.latest;
     burst.lastCapturedAt = capturedAt;
-    if (burst.payloads.push(payload) - burst.savedFrameCount >= FRAMES_PER_CHUNK) this.saveBurst(burst);
+    if (burst.payloads.push(payload) % FRAMES_PER_CHUNK === 0) this.saveBurst(burst);
   }
 
   /** Records that some of the speech of press is not going out live. */
@@ -143,7 +144,7 @@ export class OwnBursts {
     this.store?.saveChunk(
       { group, token, ticket, startedAt, wasDelayed, isTruncated, payloads },
       savedFrameCount,
+      () => (burst.savedFrameCount = savedFrameCount + payloads.length),
     );
-    burst.savedFrameCount = burst.payloads.length;
   }
 }

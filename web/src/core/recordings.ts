@@ -2,6 +2,7 @@ import { decodeBase64 } from "./bytes";
 import type { ReplayRefusal } from "./catch_up";
 import { CallError } from "./connection";
 import type { RecordingInfo } from "./protocol";
+import { RejectionError } from "./rejection";
 import type { Session } from "./session";
 
 const UNAVAILABLE_TEXT = "The recordings cannot be reached right now. Try again shortly.";
@@ -19,7 +20,8 @@ class RecordingError extends Error {
     readonly refusal: ReplayRefusal | undefined,
     cause: unknown,
   ) {
-    super(refusal ? REFUSAL_TEXTS[refusal] : UNAVAILABLE_TEXT, { cause });
+    const outageText = cause instanceof RejectionError ? cause.message : UNAVAILABLE_TEXT;
+    super(refusal ? REFUSAL_TEXTS[refusal] : outageText, { cause });
   }
 }
 

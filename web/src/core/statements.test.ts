@@ -1,5 +1,6 @@
 import { beforeEach, expect, test, vi } from "vitest";
 import { AdminApi } from "../console/admin_api";
+import { describeLatestActivity } from "../view/page_view";
 import { AlarmCenter } from "./alarm_center";
 import { getAlarmKey } from "./alarms";
 import { CatchUp } from "./catch_up";
@@ -82,4 +83,16 @@ test("the page gives no reason for frames that its gateway omitted", () => {
   readClock.mockReturnValue(1000);
   reports.sendDueReports({ isUsable: true, hasCurrentVersion: true, send });
   expect(send.mock.calls).toMatchObject([[{ type: "played", frameCount: 2 }]]);
+});
+
+test("the refusal of a closed incident is not stated of the standing group", () => {
+  const press = { group: "storm", frames: [] };
+  const session = {
+    status: "online",
+    pool: {},
+    transmitter: { press, recentFailure: "no_such_group", bursts: {} },
+  };
+  expect(describeLatestActivity(session as unknown as Session, "north").text).toBe(
+    "storm: This group does not exist",
+  );
 });

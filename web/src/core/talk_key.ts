@@ -12,7 +12,8 @@ export function identifyKey(event: KeyboardEvent): string {
 
 /** Returns the key that acts as the talk button besides the space bar, if any. */
 export function loadTalkKey(): string | undefined {
-  return (readStoredValue(localStorage, STORAGE_KEY) as string | null | undefined) ?? undefined;
+  const key = readStoredValue(localStorage, STORAGE_KEY);
+  return typeof key === "string" ? key : undefined;
 }
 
 export function saveTalkKey(key: string | undefined): void {

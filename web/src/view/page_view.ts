@@ -3,17 +3,9 @@ import { isWithdrawalLate } from "../core/alarms";
 import { needsNotice, type BurstOutcome } from "../core/burst_outcomes";
 import { readClock } from "../core/clock";
 import { Priority, type Alarm, type Rejection } from "../core/protocol";
+import { REJECTION_TEXTS } from "../core/rejection";
 import type { Session } from "../core/session";
 import { describeReason, formatTime } from "./text";
-
-const REJECTION_TEXTS: Record<Rejection, string> = {
-  revoked: "This handset's access has ended or has been revoked. Ask your dispatcher for a new code.",
-  expired: "This handset's access has expired. Ask your dispatcher for a new code.",
-  missing_key: "The browser has erased this handset's key. Ask your dispatcher for a new code.",
-  clock: "This device's date is wrong. Correct it in the device's settings.",
-  version: "The servers have been updated. Reload this page.",
-  other: "The servers do not accept this handset. Ask your dispatcher for a new code.",
-};
 
 const REJECTION_LABELS: Partial<Record<Rejection, string>> = { revoked: "Revoked", expired: "Expired" };
 
@@ -157,9 +149,12 @@ export function describeLatestActivity(
   session: Session,
   group: string,
 ): { text: string; isWarning: boolean } {
-  const { recentFailure } = session.transmitter;
+  const { recentFailure, press } = session.transmitter;
   const ownBurst = session.transmitter.bursts.latest;
-  if (recentFailure) return { text: describePressFailure(session, recentFailure), isWarning: true };
+  if (recentFailure) {
+    const prefix = press && press.group !== group ? `${press.group}: ` : "";
+    return { text: prefix + describePressFailure(session, recentFailure), isWarning: true };
+  }
   const heard = session.reception.getReceiver(group).burst;
   if (heard?.talker) {
     return {
