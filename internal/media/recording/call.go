@@ -73,6 +73,9 @@ func (s *Service) serveCall(caller wire.ID, request *wire.ArchiveCall, send repl
 			result.Stores = location.ListStores(s.locations.GetLocation(id),
 				request.Locate.AfterToken, request.Locate.LastToken)
 		}
+		if !isWrite(request) {
+			result.AwaitedPeers = s.listAwaitedPeers()
+		}
 		send(result)
 	}
 	switch method := request.Method.(type) {

@@ -66,6 +66,21 @@ func (s *Service) listUnconfirmedPeers() []wire.ID {
 	})
 }
 
+// listAwaitedPeers returns the value of ArchiveResult.awaited_peers.
+func (s *Service) listAwaitedPeers() (peers [][]byte) {
+	const maxListedCount = 16
+	switch c := &s.catchUp; {
+	case !c.wasEmpty || c.unconfirmed != nil && !c.includesAllPeers:
+		return nil
+	case c.unconfirmed == nil || len(c.unconfirmed) > maxListedCount:
+		return [][]byte{nil}
+	}
+	for _, peer := range wire.SortedIDs(s.catchUp.unconfirmed) {
+		peers = append(peers, peer.Bytes())
+	}
+	return peers
+}
+
 func (s *Service) includeAllPeers() {
 	if c := &s.catchUp; !c.includesAllPeers {
 		c.includesAllPeers = true

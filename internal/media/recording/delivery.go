@@ -52,6 +52,8 @@ type Delivery struct {
 	Since time.Time `json:"since,omitzero"`
 	// IsMembershipUnknown means that the directory did not name the burst's members, so a list may lack some.
 	IsMembershipUnknown bool `json:"is_membership_unknown,omitempty"`
+	// MayLackReports means that both servers that store a report of the handset may not have answered.
+	MayLackReports bool `json:"may_lack_reports,omitempty"`
 	// IsReplayed is also set if the handset had heard the burst live.
 	IsReplayed bool `json:"is_replayed"`
 	// PlayedFrameCount counts the frames that were played live.
@@ -66,7 +68,8 @@ type evidence struct {
 	info     *wire.BurstInfo
 	receipts map[wire.ID][]*wire.Receipt
 	// unreachable names the servers that may have further receipts.
-	unreachable []string
+	unreachable    []string
+	mayLackReports bool
 	// members are those at the grant, sorted. It is empty if they are unknown.
 	members []string
 	// isRecent says that a handset with coverage may not have reported yet.
@@ -152,6 +155,7 @@ func (s *Service) collectReceipts(info *wire.BurstInfo, handset []byte, done fun
 		var err error
 		if silent = append(silent, outdated...); s.mayHideRecords(silent) {
 			e.unreachable, err = s.nameServers(silent)
+			e.mayLackReports = s.mayHideBothCopies(silent)
 		}
 		done(e, err)
 	})
@@ -187,6 +191,7 @@ func (e *evidence) judge(handset string) Delivery {
 	delivery := Delivery{
 		Handset: handset, FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed,
 		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(), IsMembershipUnknown: len(e.members) == 0,
+		MayLackReports: e.mayLackReports,
 	}
 	for _, receipt := range receipts {
 		playedCount := receipt.PlayedFrameCount

@@ -34,9 +34,11 @@ type storeQuery struct {
 	// isSufficient, if not nil, reports whether the results make it needless to ask everyone.
 	isSufficient func() bool
 
-	service                    *Service
-	asked                      map[wire.ID]bool
-	silent                     []wire.ID
+	service *Service
+	asked   map[wire.ID]bool
+	silent  []wire.ID
+	// awaitedPeers has the answers of the stores that are being restored.
+	awaitedPeers               map[wire.ID][][]byte
 	pendingCount, locatedCount int
 	isBroadcasting             bool
 	done                       func(silent []wire.ID)
@@ -78,6 +80,12 @@ func (q *storeQuery) handleResult(server wire.ID, result *wire.ArchiveResult) {
 	}
 	if result.Refusal != accepted {
 		q.silent = append(q.silent, server)
+	}
+	if result.Refusal == accepted && len(result.AwaitedPeers) > 0 {
+		if q.awaitedPeers == nil {
+			q.awaitedPeers = map[wire.ID][][]byte{}
+		}
+		q.awaitedPeers[server] = result.AwaitedPeers
 	}
 	if q.collect(server, result) {
 		q.silent = nil
@@ -133,7 +141,18 @@ func (q *storeQuery) finish() {
 	}
 	done := q.done
 	q.done = nil
-	done(q.silent)
+	done(append(q.silent, q.listUnrestoredStores()...))
+}
+
+// listUnrestoredStores returns the stores whose answers count for nothing, because they await the copies of a silent one.
+func (q *storeQuery) listUnrestoredStores() []wire.ID {
+	isSilent := func(encoded []byte) bool {
+		peer := wire.ParseID(encoded)
+		return peer.IsZero() && len(q.silent) > 0 || slices.Contains(q.silent, peer)
+	}
+	return slices.DeleteFunc(wire.SortedIDs(q.awaitedPeers), func(store wire.ID) bool {
+		return !slices.ContainsFunc(q.awaitedPeers[store], isSilent)
+	})
 }
 
 // mayHideRecords reports whether the silent servers of a query may have something that the others lack.

@@ -111,3 +111,24 @@ func TestDrainWaitsUntilAnotherServerHasStoredItsAlarms(t *testing.T) {
 	f.InjectServerFault(workload.ActionKill, others...).End()
 	f.requireOpenOnServers(5*time.Second, others, 1)
 }
+
+func TestWipedStoreWhosePartnerIsDownDeniesNoBurst(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	press := f.storeBurst(f.members[0])
+	wiped, partner := f.listStorageServers(press)[0], f.listStorageServers(press)[1]
+	f.flushCaches()
+	outage := f.InjectServerFault(workload.ActionKill, partner)
+	f.InjectServerFault(workload.ActionWipe, wiped).End()
+	f.RunFor(20 * time.Second)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Empty(t, page.Recordings)
+	require.ElementsMatch(t, []string{wiped.Name(), partner.Name()}, page.UnreachableServers)
+	outage.End()
+	f.requireWithin(20*time.Second, func() bool { return f.isInTwoSites(press) })
+	f.RunFor(10 * time.Second)
+	f.InjectServerFault(workload.ActionKill, partner)
+	page, err = f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,6 +42,13 @@ type audience struct {
 // isPartial reports whether members that reported nothing may be absent.
 func (a audience) isPartial() bool {
 	return len(a.Deliveries) > 0 && a.Deliveries[0].IsMembershipUnknown
+}
+
+// mayLackReports reports whether a member's answer may differ once all stores answer.
+func (a audience) mayLackReports() bool {
+	return slices.ContainsFunc(a.Deliveries, func(delivery recording.Delivery) bool {
+		return delivery.MayLackReports && !hasHeard(delivery)
+	})
 }
 
 // createFunc adds a file, whose content write supplies, to an export.
@@ -98,7 +106,13 @@ func (i *item) fetchAudience(source Source) audience {
 		i.failure = "who heard it is not exported: " + err.Error()
 		return audience{}
 	}
-	return audience{time.Now().UTC(), deliveries}
+	fetched := audience{time.Now().UTC(), deliveries}
+	if fetched.isPartial() {
+		i.failure = "who heard it is incomplete: the servers do not know the members at that time"
+	} else if fetched.mayLackReports() {
+		i.failure = "who heard it is incomplete: the servers that may store the reports did not answer"
+	}
+	return fetched
 }
 
 // visitConcurrently calls visit with each index below count, until one call fails or ctx ends.

@@ -86,6 +86,9 @@ func (s Selection) WriteDirectory(
 	if err := errors.Join(err, d.manifest.Sync(), d.readManifest()); err != nil {
 		return Summary{}, err
 	}
+	if err := d.checkCompleteness(items); err != nil {
+		return Summary{}, err
+	}
 	failureCount, err := s.writeTables(ctx, items, d.loadAudience, d.createFile)
 	return Summary{len(selected), int(d.fetchedCount.Load()), failureCount, filepath.Join(path, IndexName)}, err
 }
@@ -126,7 +129,7 @@ func (d *outputDirectory) readManifest() error {
 	for reader := bufio.NewReader(d.manifest); err == nil; {
 		var encoded []byte
 		encoded, err = reader.ReadBytes('\n')
-		if line := (manifestLine{}); json.Unmarshal(encoded, &line) == nil && filepath.IsLocal(line.File) {
+		if line, isIntact := decodeManifestLine(encoded); isIntact {
 			saved := d.getOrAddItem(line.Entry)
 			line.failure = saved.failure
 			*saved = savedItem{line.item, offset, int64(len(encoded)), line.isAudienceFinal()}
@@ -140,11 +143,9 @@ func (d *outputDirectory) readManifest() error {
 }
 
 func (l manifestLine) isAudienceFinal() bool {
-	finalOutcomes := []recording.Outcome{recording.OutcomeLive, recording.OutcomeReplayed, recording.OutcomeTalker}
-	mayChange := slices.ContainsFunc(l.Deliveries, func(delivery recording.Delivery) bool {
-		return !slices.Contains(finalOutcomes, delivery.Outcome)
-	})
-	return !l.CheckedAt.IsZero() && !l.isPartial() && (!mayChange || l.CheckedAt.Sub(l.StartedAt) > reportPeriod)
+	mayChange := slices.ContainsFunc(l.Deliveries, func(delivery recording.Delivery) bool { return !hasHeard(delivery) })
+	isComplete := !l.CheckedAt.IsZero() && !l.isPartial() && !l.mayLackReports()
+	return isComplete && (!mayChange || l.CheckedAt.Sub(l.StartedAt) > reportPeriod)
 }
 
 // updateItem makes saved agree with entry, which the servers have just listed.
@@ -161,13 +162,18 @@ func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry reco
 		return nil
 	}
 	heard := saved.fetchAudience(source)
-	if saved.failure != "" && saved.lineSize > 0 {
-		if heard, err = d.loadAudience(&saved.item); err != nil {
+	if saved.lineSize > 0 {
+		earlier, err := d.loadAudience(&saved.item)
+		if err != nil {
 			return err
 		}
+		heard = heard.keepEarlierAnswers(earlier)
 	}
-	// The encoder makes one write, which the file serializes with the others.
-	return json.NewEncoder(d.manifest).Encode(manifestLine{saved.item, heard})
+	line, err := manifestLine{saved.item, heard}.encode()
+	if err == nil {
+		_, err = d.manifest.Write(line) // The file serializes this write with the others.
+	}
+	return err
 }
 
 func (d *outputDirectory) loadAudience(item *item) (loaded audience, err error) {
