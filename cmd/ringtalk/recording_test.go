@@ -196,3 +196,20 @@ func TestDateMeansItsWholeLocalDay(t *testing.T) {
 	_, _, err = parsePeriod("2024-11-03 01:30", location)
 	assert.ErrorContains(t, err, "occurs twice")
 }
+
+func TestRetentionAndSearchIncludeAnIncidentUnderASubstituteName(t *testing.T) {
+	s := startOperatorShell(t)
+	s.runCommand(0, "group create north alice")
+	s.runCommand(0, "incident open --wait 0s storm~2 --group north")
+	s.storeBursts("storm~2")
+	s.runCommand(0, "group set storm --retention 100h")
+	s.requireStoredRetention("storm", 100*time.Hour)
+
+	s.runCommand(0, "incident close storm~2")
+	s.runCommand(0, "incident open --wait 0s storm --group north")
+	s.storeBursts("storm")
+	s.runCommand(0, "group set storm --retention 200h")
+	s.requireStoredRetention("storm~2", 200*time.Hour)
+	assert.Len(t, runForJSON[recording.Page](s, "recording list --group storm --group storm~2").Recordings, 2)
+	assert.Contains(t, s.runCommand(0, "recording export case --group storm"), "2 recordings exported")
+}

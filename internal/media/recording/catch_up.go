@@ -38,6 +38,9 @@ func (s *Service) beginCatchUp(hasRecords bool) {
 		s.repair.markUnverified(peer)
 	}
 	s.scheduleRepair(allPartners, repairDelay)
+	if hasRecords {
+		s.verifyRetention()
+	}
 	if c := &s.catchUp; c.unconfirmed == nil && !c.timer.IsArmed() {
 		c.wasEmpty = !hasRecords
 		c.timer.ResetAfter(0)

@@ -182,7 +182,7 @@ func (s *Service) serveLookup(caller wire.ID, query *wire.ArchiveCall_Lookup, re
 		finish(&wire.ArchiveResult{})
 		return
 	}
-	s.readArchive(func(result *wire.ArchiveResult, now int64) (err error) {
+	s.readUnexpired(func(result *wire.ArchiveResult, now int64) (err error) {
 		result.Bursts, err = s.archive.Lookup(query, listingLimit, now)
 		return err
 	}, finish)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	maxExtensionWait = 5 * time.Second
 	// Within raiseDelay, every current replica has applied a raise, and the copies that were in transit are committed.
 	raiseDelay = 5 * time.Second
+	// A raise is repeated this often, with backoff up to expiryInterval, while a store has not confirmed it.
+	maxExtensionRetryCount = 24 * 60
 )
 
 // expiry extends the records whose retention was raised, and deletes those whose retention has ended.
@@ -43,6 +46,12 @@ type expiry struct {
 	defaultRaisedAt clock.Time
 	// raiseSettlesAt is raiseDelay after this server last learned of a raise.
 	raiseSettlesAt clock.Time
+	// verifiedUntil is the Unix time up to which a pass has read the retention of the records that expire.
+	verifiedUntil int64
+	// mayLackRaise says that no pass has visited every record since the store opened.
+	mayLackRaise bool
+	// unconfirmedRaises has the groups for which ExtendRetention is being repeated.
+	unconfirmedRaises map[string]*clock.Timer
 }
 
 // retentionPass applies each group's present retention to stored records. It keeps the records of a group
@@ -57,13 +66,34 @@ type retentionPass struct {
 }
 
 func (s *Service) initializeExpiry() {
-	s.expiry = expiry{startedAt: s.getTime(), startedAtMillis: s.getWallMillis()}
+	s.expiry = expiry{startedAt: s.getTime(), startedAtMillis: s.getWallMillis(), unconfirmedRaises: map[string]*clock.Timer{}}
 	s.expiry.timer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.runExpiryPass)
 	s.layers.Directory.OnDefaultRetentionRaise(func() {
 		s.expiry.defaultRaisedAt, s.expiry.raiseSettlesAt = s.getTime(), s.getTime().Add(raiseDelay)
 		if s.expiry.timer.IsArmed() {
 			s.expiry.timer.ResetAfter(0)
 		}
+	})
+}
+
+// verifyRetention runs when a store with records has opened. It may have missed a raise.
+func (s *Service) verifyRetention() {
+	if s.expiry.mayLackRaise = true; s.expiry.timer.IsArmed() {
+		s.expiry.timer.ResetAfter(0)
+	}
+}
+
+// readUnexpired is readArchive for a read of bursts. It does not deny one that seems to have expired, unless a pass
+// has confirmed its retention.
+func (s *Service) readUnexpired(read func(result *wire.ArchiveResult, now int64) error, done replyFunc) {
+	verifiedUntil := s.expiry.verifiedUntil
+	s.readArchive(func(result *wire.ArchiveResult, now int64) error {
+		return read(result, min(now, verifiedUntil))
+	}, func(result *wire.ArchiveResult) {
+		if slices.ContainsFunc(result.Bursts, s.hasExpired) {
+			result.Bursts, result.Audio, result.Refusal = slices.DeleteFunc(result.Bursts, s.hasExpired), nil, unavailable
+		}
+		done(result)
 	})
 }
 
@@ -74,13 +104,17 @@ func (s *Service) runExpiryPass() {
 	// A wall clock that has jumped ahead must not delete anything.
 	now := min(s.getWallMillis(), e.startedAtMillis+s.env.Scheduler.Since(e.startedAt).Milliseconds())
 	hour, raisedAt := archive.TruncateToHour(now), e.defaultRaisedAt
-	selection := archive.Selection{ToMs: now + expiryLookahead.Milliseconds()}
-	if raisedAt != 0 {
+	var selection archive.Selection
+	verifiedUntil, isExhaustive := s.getWallMillis()+expiryLookahead.Milliseconds(), raisedAt != 0 || e.mayLackRaise && e.verifiedUntil != 0
+	if selection.ToMs = verifiedUntil; isExhaustive {
 		selection.ToMs = math.MaxInt64
 	} else if e.removedBefore == hour {
-		selection.FromMs = now - expiryLookahead.Milliseconds()
+		selection.FromMs = min(now, e.verifiedUntil) - expiryLookahead.Milliseconds()
 	}
 	s.applyRetention(selection, hour, func(isComplete bool) {
+		if isComplete {
+			e.verifiedUntil, e.mayLackRaise = verifiedUntil, e.mayLackRaise && !isExhaustive
+		}
 		if e.removedBefore = hour; !isComplete {
 			e.removedBefore = 0
 		} else if e.defaultRaisedAt == raisedAt {
@@ -107,18 +141,38 @@ func (s *Service) removeSegments(now int64) {
 			if raisedAt := s.expiry.defaultRaisedAt; raisedAt != 0 { // The delay doubles with each failure.
 				delay = min(delay, retentionPause+s.env.Scheduler.Since(raisedAt))
 			}
+			if e := &s.expiry; e.verifiedUntil < s.getWallMillis() && s.writer.isOpen {
+				delay = min(delay, reopenInterval, retentionPause+s.env.Scheduler.Since(e.startedAt)/4)
+			}
 			s.expiry.timer.ResetAfter(delay)
 		})
 	})
 }
 
 // ExtendRetention makes the stores keep the records of a group, or of all groups if group is empty, for their
-// present retention. An unreachable store does so before they expire.
+// present retention. It repeats the request while a store has not confirmed it. Each store also reads the retention
+// when it opens, and before a record expires.
 func (s *Service) ExtendRetention(group string, done func(unreachable []string, err error)) {
+	s.extendRetention(group, 0, done)
+}
+
+func (s *Service) extendRetention(group string, retryCount int, done func([]string, error)) {
 	extend := &wire.ArchiveCall_Extend{}
 	query := newDispatcherQuery(group, &wire.ArchiveCall{Method: &wire.ArchiveCall_Extend_{Extend: extend}}, nil)
 	extend.Group = query.group.Bytes()
-	s.askStores(query, func(silent []wire.ID) { done(s.nameServers(silent)) })
+	s.askStores(query, func(silent []wire.ID) {
+		if earlier := s.expiry.unconfirmedRaises[group]; earlier != nil {
+			earlier.Stop()
+			delete(s.expiry.unconfirmedRaises, group)
+		}
+		if s.mayHideRecords(silent) && retryCount < maxExtensionRetryCount {
+			delay := s.env.ComputeBackoff(time.Second, expiryInterval, retryCount)
+			s.expiry.unconfirmedRaises[group] = s.env.Scheduler.AfterFunc(delay, func() {
+				s.extendRetention(group, retryCount+1, func([]string, error) {})
+			})
+		}
+		done(s.nameServers(silent))
+	})
 }
 
 func (s *Service) serveExtend(request *wire.ArchiveCall_Extend, reply replyFunc) {

@@ -175,7 +175,7 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 
 func (s *Service) serveSearch(search *wire.ArchiveCall_Search, reply replyFunc) {
 	search.Limit = min(search.Limit, MaxSearchLimit+1)
-	s.readArchive(func(result *wire.ArchiveResult, now int64) (err error) {
+	s.readUnexpired(func(result *wire.ArchiveResult, now int64) (err error) {
 		result.Bursts, err = s.archive.Search(search, now)
 		return err
 	}, reply)

@@ -121,7 +121,7 @@ func (s *Service) readArchive(read func(result *wire.ArchiveResult, now int64) e
 // readStoredBurst reads the disk. It discards a damaged copy.
 func (s *Service) readStoredBurst(id wire.ID, token uint64, done replyFunc) {
 	var damaged *wire.ArchiveRecord
-	s.readArchive(func(result *wire.ArchiveResult, now int64) error {
+	s.readUnexpired(func(result *wire.ArchiveResult, now int64) error {
 		record, audio, err := s.archive.Read(id, token, now)
 		if errors.Is(err, archive.ErrDamaged) {
 			damaged = record

@@ -5,10 +5,12 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
 )
 
 const (
@@ -62,7 +64,16 @@ func (h *Handler) fetchGroup(r *request, name string, withMembers bool) (directo
 
 func (h *Handler) changeGroup(r *request, change directory.GroupChange) (any, error) {
 	change.Name = r.PathValue("name")
-	return takeResult(h.changeGroups(r, []directory.GroupChange{change}))
+	result, err := takeResult(h.changeGroups(r, []directory.GroupChange{change}))
+	if err != nil && httpapi.GetStatus(err) != http.StatusNotFound {
+		return result, err
+	}
+	isOnlyTarget, raiseErr := h.raiseSubstitutes(r, change)
+	isRetentionAlone := reflect.DeepEqual(change, directory.GroupChange{Mode: change.Mode, Name: change.Name, Retention: change.Retention})
+	if raiseErr != nil || isOnlyTarget && isRetentionAlone {
+		return ChangeResult{}, raiseErr
+	}
+	return result, err
 }
 
 // ListGroups returns all groups, incident groups included, sorted by name and without members.

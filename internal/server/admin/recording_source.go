@@ -8,6 +8,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/media/recording"
+	"ringtalk/internal/media/recording/export"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -31,7 +32,29 @@ func awaitAudited[T any](
 // recordingSource implements export.Source on behalf of a request's caller.
 type recordingSource struct{ request *request }
 
+// exactSource is a recordingSource that searches only the group that a query names.
+type exactSource struct{ recordingSource }
+
+// Search includes the incidents that opened under a substitute of query.Group.
 func (s recordingSource) Search(query recording.Query) (recording.Page, error) {
+	if query.Group == "" {
+		return exactSource{s}.Search(query)
+	}
+	substitutes, err := s.request.fetchSubstitutes(query.Group)
+	if err != nil {
+		return recording.Page{}, err
+	}
+	filter := export.Filter{Groups: substitutes.Unreadable, Talkers: []string{query.Talker}, From: query.From, To: query.To}
+	for _, incident := range substitutes.Incidents {
+		filter.Groups = append(filter.Groups, incident.Name)
+	}
+	if !substitutes.IsNameUnknown || len(substitutes.Incidents) == 0 {
+		filter.Groups = append(filter.Groups, query.Group)
+	}
+	return export.SearchPage(exactSource{s}, filter, query.Limit, query.Cursor)
+}
+
+func (s exactSource) Search(query recording.Query) (recording.Page, error) {
 	detail := encodeRecordingQuery(query).Encode()
 	entry := directory.AuditEntry{Action: "recording.search", Target: query.Group, Detail: detail}
 	page, err := awaitAudited(s.request, entry, func(service *recording.Service, done func(recording.Page, error)) {

@@ -40,8 +40,8 @@ func (h *Handler) setDefaultRetention(r *request, setting RetentionSetting) (any
 	return setting, err
 }
 
-// extendRetention applies a changed retention to the stored bursts of group, or of all if it is empty. A store that
-// misses this reads the retention before a burst expires, so only the end of the request is an error.
+// extendRetention applies a changed retention to the stored bursts of group, or of all if it is empty. The server
+// repeats that for a store that fails, which denies no burst meanwhile, so only the end of the request is an error.
 func (h *Handler) extendRetention(r *request, group string) error {
 	return awaitError(r, func(done func(error)) {
 		h.config.Operations.Recordings.ExtendRetention(group, func([]string, error) { done(nil) })

@@ -101,3 +101,29 @@ func TestBurstStaysListedIfNoStoreWasToldOfARaise(t *testing.T) {
 	f.RunFor(5 * time.Minute)
 	f.requireRaisedRetention(1)
 }
+
+func TestBurstIsNotDeniedByStoresThatWereDownDuringARaise(t *testing.T) {
+	for name, outageDuration := range map[string]time.Duration{"before its expiry": time.Second, "after its expiry": 11 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})
+			f.changeGroup(directory.GroupChange{Retention: new(directory.Retention(600))})
+			press := f.storeBurst(f.members[0])
+			f.talk(f.members[0])
+			f.flushCaches()
+			f.changeGroup(directory.GroupChange{Retention: new(directory.Retention(7200))})
+			outage := f.InjectServerFault(workload.ActionKill, f.Servers...)
+			f.RunFor(outageDuration)
+			outage.End()
+			for range 90 {
+				if _, err := f.fetch(f.Servers[0], press.Token); err != nil {
+					require.NotContains(t, err.Error(), "has no recording")
+				}
+				f.RunFor(time.Second)
+			}
+			f.flushCaches()
+			fetched, err := f.fetch(f.Servers[0], press.Token)
+			require.NoError(t, err)
+			require.Equal(t, 2*time.Hour, fetched.ExpiresAt.Sub(fetched.StartedAt))
+		})
+	}
+}

@@ -72,6 +72,7 @@ func SearchPage(source Source, filter Filter, limit int, cursor string) (recordi
 		}
 		entries := slices.Concat(merged.Recordings, page.Recordings)
 		slices.SortFunc(entries, func(a, b recording.Entry) int { return compareEntries(b, a) })
+		entries = slices.CompactFunc(entries, func(a, b recording.Entry) bool { return compareEntries(a, b) == 0 })
 		hasMore = hasMore || page.NextCursor != "" || len(entries) > query.Limit
 		merged.Recordings = entries[:min(len(entries), query.Limit)]
 		merged.UnreachableServers = append(merged.UnreachableServers, page.UnreachableServers...)
