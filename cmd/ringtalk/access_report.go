@@ -36,6 +36,9 @@ func printAccessReport(w io.Writer, report admin.AccessReport) {
 	printSection(w, "Incidents that stay closed", closed, strings.Clone)
 	printSection(w, "Deleted groups that are back, and that their members hear again", undeleted, strings.Clone)
 	printSection(w, "WARNING: removals that only these sources know are UNDONE", report.UnreadSources, strings.Clone)
+	if report.PendingRepair != "" {
+		fmt.Fprintf(w, "\nWARNING: the servers are still comparing groups, handset records and the audit log: %s\n", report.PendingRepair)
+	}
 	fmt.Fprint(w, "\nThe revocations and removals of members that these servers knew remain. Any that only lost servers knew\n"+
 		"are undone: those handsets have access again until you repeat the change. Other later changes are lost;\n"+
 		"'ringtalk audit' lists those that it has.\n")

@@ -78,7 +78,7 @@ func (x GroupChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupChange_Mode.Descriptor instead.
 func (GroupChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9, 0}
+	return file_directory_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type HandsetChange_Mode int32
@@ -136,7 +136,7 @@ func (x HandsetChange_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandsetChange_Mode.Descriptor instead.
 func (HandsetChange_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10, 0}
+	return file_directory_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type MemberRecord struct {
@@ -543,6 +543,8 @@ type Assignment struct {
 	RemovedAtMs        int64                  `protobuf:"varint,5,opt,name=removed_at_ms,json=removedAtMs,proto3" json:"removed_at_ms,omitempty"`                        // Not 0 in the tombstone of a former membership.
 	Selection          *MemberSelection       `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`                                                  // A tombstone keeps that of the membership.
 	MaxPriority        uint32                 `protobuf:"varint,7,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`                          // 0 is unknown.
+	IsRepair           bool                   `protobuf:"varint,30,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`                                  // Was sent after a Rollback. Such a tombstone is no evidence of a removal.
+	IsGroupLost        bool                   `protobuf:"varint,31,opt,name=is_group_lost,json=isGroupLost,proto3" json:"is_group_lost,omitempty"`                       // The tombstone of a group whose range restarted empty. Incidents still count it.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -624,6 +626,20 @@ func (x *Assignment) GetMaxPriority() uint32 {
 		return x.MaxPriority
 	}
 	return 0
+}
+
+func (x *Assignment) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
+	}
+	return false
+}
+
+func (x *Assignment) GetIsGroupLost() bool {
+	if x != nil {
+		return x.IsGroupLost
+	}
+	return false
 }
 
 type HandsetRecord struct {
@@ -1053,6 +1069,91 @@ func (x *Revocation) GetReplacedAtMs() int64 {
 	return 0
 }
 
+// The latest restore or forced recovery of a range, and the progress of its repair.
+type Rollback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`                              // 0 in a snapshot that awaits its import.
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                    // The changes after it may be lost.
+	ResumeVersion uint64                 `protobuf:"varint,3,opt,name=resume_version,json=resumeVersion,proto3" json:"resume_version,omitempty"`   // The changes from it on belong to the generation.
+	HasLostGroups bool                   `protobuf:"varint,4,opt,name=has_lost_groups,json=hasLostGroups,proto3" json:"has_lost_groups,omitempty"` // The range restarted empty.
+	IsRepaired    bool                   `protobuf:"varint,5,opt,name=is_repaired,json=isRepaired,proto3" json:"is_repaired,omitempty"`
+	Corrections   []*Rollback_Correction `protobuf:"bytes,6,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback) Reset() {
+	*x = Rollback{}
+	mi := &file_directory_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback) ProtoMessage() {}
+
+func (x *Rollback) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
+func (*Rollback) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Rollback) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Rollback) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Rollback) GetResumeVersion() uint64 {
+	if x != nil {
+		return x.ResumeVersion
+	}
+	return 0
+}
+
+func (x *Rollback) GetHasLostGroups() bool {
+	if x != nil {
+		return x.HasLostGroups
+	}
+	return false
+}
+
+func (x *Rollback) GetIsRepaired() bool {
+	if x != nil {
+		return x.IsRepaired
+	}
+	return false
+}
+
+func (x *Rollback) GetCorrections() []*Rollback_Correction {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
 type GroupChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Mode            GroupChange_Mode       `protobuf:"varint,1,opt,name=mode,proto3,enum=ringtalk.GroupChange_Mode" json:"mode,omitempty"`
@@ -1067,7 +1168,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1180,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[9]
+	mi := &file_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1193,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{9}
+	return file_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupChange) GetMode() GroupChange_Mode {
@@ -1154,7 +1255,7 @@ type HandsetChange struct {
 
 func (x *HandsetChange) Reset() {
 	*x = HandsetChange{}
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1267,7 @@ func (x *HandsetChange) String() string {
 func (*HandsetChange) ProtoMessage() {}
 
 func (x *HandsetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[10]
+	mi := &file_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1280,7 @@ func (x *HandsetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetChange.ProtoReflect.Descriptor instead.
 func (*HandsetChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{10}
+	return file_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HandsetChange) GetMode() HandsetChange_Mode {
@@ -1255,7 +1356,7 @@ type AssignmentChange struct {
 
 func (x *AssignmentChange) Reset() {
 	*x = AssignmentChange{}
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1368,7 @@ func (x *AssignmentChange) String() string {
 func (*AssignmentChange) ProtoMessage() {}
 
 func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[11]
+	mi := &file_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1381,7 @@ func (x *AssignmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentChange.ProtoReflect.Descriptor instead.
 func (*AssignmentChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{11}
+	return file_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AssignmentChange) GetHandset() string {
@@ -1308,13 +1409,14 @@ type SelectionLapse struct {
 	StandingGroups []*Assignment `protobuf:"bytes,5,rep,name=standing_groups,json=standingGroups,proto3" json:"standing_groups,omitempty"`
 	Tags           []string      `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
 	Role           string        `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`
+	IsProvisional  bool          `protobuf:"varint,30,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"` // The record may be outdated by a Rollback, so the lapse adds no access.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SelectionLapse) Reset() {
 	*x = SelectionLapse{}
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1428,7 @@ func (x *SelectionLapse) String() string {
 func (*SelectionLapse) ProtoMessage() {}
 
 func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[12]
+	mi := &file_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1441,7 @@ func (x *SelectionLapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SelectionLapse.ProtoReflect.Descriptor instead.
 func (*SelectionLapse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{12}
+	return file_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SelectionLapse) GetIncident() string {
@@ -1391,6 +1493,13 @@ func (x *SelectionLapse) GetRole() string {
 	return ""
 }
 
+func (x *SelectionLapse) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
 type CodeRedemption struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CodeHash      []byte                 `protobuf:"bytes,1,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
@@ -1401,7 +1510,7 @@ type CodeRedemption struct {
 
 func (x *CodeRedemption) Reset() {
 	*x = CodeRedemption{}
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1522,7 @@ func (x *CodeRedemption) String() string {
 func (*CodeRedemption) ProtoMessage() {}
 
 func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[13]
+	mi := &file_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1535,7 @@ func (x *CodeRedemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeRedemption.ProtoReflect.Descriptor instead.
 func (*CodeRedemption) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{13}
+	return file_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CodeRedemption) GetCodeHash() []byte {
@@ -1455,7 +1564,7 @@ type CertificateRenewal struct {
 
 func (x *CertificateRenewal) Reset() {
 	*x = CertificateRenewal{}
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1576,7 @@ func (x *CertificateRenewal) String() string {
 func (*CertificateRenewal) ProtoMessage() {}
 
 func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[14]
+	mi := &file_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1589,7 @@ func (x *CertificateRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRenewal.ProtoReflect.Descriptor instead.
 func (*CertificateRenewal) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{14}
+	return file_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CertificateRenewal) GetHandset() string {
@@ -1529,7 +1638,7 @@ type DirectoryChange struct {
 
 func (x *DirectoryChange) Reset() {
 	*x = DirectoryChange{}
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1650,7 @@ func (x *DirectoryChange) String() string {
 func (*DirectoryChange) ProtoMessage() {}
 
 func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[15]
+	mi := &file_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1663,7 @@ func (x *DirectoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChange.ProtoReflect.Descriptor instead.
 func (*DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{15}
+	return file_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DirectoryChange) GetChange() isDirectoryChange_Change {
@@ -1684,7 +1793,7 @@ type OutboxReceipt struct {
 
 func (x *OutboxReceipt) Reset() {
 	*x = OutboxReceipt{}
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1805,7 @@ func (x *OutboxReceipt) String() string {
 func (*OutboxReceipt) ProtoMessage() {}
 
 func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[16]
+	mi := &file_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1818,7 @@ func (x *OutboxReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxReceipt.ProtoReflect.Descriptor instead.
 func (*OutboxReceipt) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{16}
+	return file_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OutboxReceipt) GetDestination() uint32 {
@@ -1742,13 +1851,14 @@ type DirectoryCommand struct {
 	Base             *DirectoryRevision `protobuf:"bytes,10,opt,name=base,proto3" json:"base,omitempty"`                                                // If present, a conflicting write of another request since then refuses the command.
 	RequestId        uint64             `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                   // If not 0, the command is recorded as a DirectoryWrite.
 	DeletedHandsets  []string           `protobuf:"bytes,12,rep,name=deleted_handsets,json=deletedHandsets,proto3" json:"deleted_handsets,omitempty"`   // Conflict with their addition to a group.
+	Repair           *Rollback          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`                                            // Its corrections and is_repaired are added to the Rollback of its generation.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DirectoryCommand) Reset() {
 	*x = DirectoryCommand{}
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1870,7 @@ func (x *DirectoryCommand) String() string {
 func (*DirectoryCommand) ProtoMessage() {}
 
 func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[17]
+	mi := &file_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1883,7 @@ func (x *DirectoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCommand.ProtoReflect.Descriptor instead.
 func (*DirectoryCommand) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{17}
+	return file_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DirectoryCommand) GetFormatVersion() uint32 {
@@ -1860,6 +1970,13 @@ func (x *DirectoryCommand) GetDeletedHandsets() []string {
 	return nil
 }
 
+func (x *DirectoryCommand) GetRepair() *Rollback {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
 type DirectoryWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1871,7 +1988,7 @@ type DirectoryWrite struct {
 
 func (x *DirectoryWrite) Reset() {
 	*x = DirectoryWrite{}
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2000,7 @@ func (x *DirectoryWrite) String() string {
 func (*DirectoryWrite) ProtoMessage() {}
 
 func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[18]
+	mi := &file_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2013,7 @@ func (x *DirectoryWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryWrite.ProtoReflect.Descriptor instead.
 func (*DirectoryWrite) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{18}
+	return file_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DirectoryWrite) GetVersion() uint64 {
@@ -1932,7 +2049,7 @@ type ChangeFailure struct {
 
 func (x *ChangeFailure) Reset() {
 	*x = ChangeFailure{}
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2061,7 @@ func (x *ChangeFailure) String() string {
 func (*ChangeFailure) ProtoMessage() {}
 
 func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[19]
+	mi := &file_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2074,7 @@ func (x *ChangeFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFailure.ProtoReflect.Descriptor instead.
 func (*ChangeFailure) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{19}
+	return file_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeFailure) GetIndex() uint32 {
@@ -2000,7 +2117,7 @@ type CertificateApproval struct {
 
 func (x *CertificateApproval) Reset() {
 	*x = CertificateApproval{}
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2129,7 @@ func (x *CertificateApproval) String() string {
 func (*CertificateApproval) ProtoMessage() {}
 
 func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[20]
+	mi := &file_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2142,7 @@ func (x *CertificateApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateApproval.ProtoReflect.Descriptor instead.
 func (*CertificateApproval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{20}
+	return file_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CertificateApproval) GetHandset() string {
@@ -2063,7 +2180,7 @@ type DirectoryResult struct {
 
 func (x *DirectoryResult) Reset() {
 	*x = DirectoryResult{}
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2192,7 @@ func (x *DirectoryResult) String() string {
 func (*DirectoryResult) ProtoMessage() {}
 
 func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[21]
+	mi := &file_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2205,7 @@ func (x *DirectoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResult.ProtoReflect.Descriptor instead.
 func (*DirectoryResult) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{21}
+	return file_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DirectoryResult) GetOperationId() uint64 {
@@ -2148,7 +2265,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2277,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[22]
+	mi := &file_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2290,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{22}
+	return file_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditRecord) GetTimeMs() int64 {
@@ -2236,7 +2353,7 @@ type MemberChanges struct {
 
 func (x *MemberChanges) Reset() {
 	*x = MemberChanges{}
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2365,7 @@ func (x *MemberChanges) String() string {
 func (*MemberChanges) ProtoMessage() {}
 
 func (x *MemberChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[23]
+	mi := &file_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2378,7 @@ func (x *MemberChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChanges.ProtoReflect.Descriptor instead.
 func (*MemberChanges) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{23}
+	return file_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberChanges) GetAdded() []*MemberRecord {
@@ -2294,6 +2411,7 @@ type DirectoryQuery struct {
 	//	*DirectoryQuery_CodeHash
 	//	*DirectoryQuery_Revocation
 	//	*DirectoryQuery_RecordingAccess
+	//	*DirectoryQuery_Rollback
 	//	*DirectoryQuery_Search
 	Query         isDirectoryQuery_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
@@ -2302,7 +2420,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2432,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[24]
+	mi := &file_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2445,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24}
+	return file_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryQuery) GetQuery() isDirectoryQuery_Query {
@@ -2382,6 +2500,15 @@ func (x *DirectoryQuery) GetRecordingAccess() *RecordingAccessQuery {
 	return nil
 }
 
+func (x *DirectoryQuery) GetRollback() *RollbackQuery {
+	if x != nil {
+		if x, ok := x.Query.(*DirectoryQuery_Rollback); ok {
+			return x.Rollback
+		}
+	}
+	return nil
+}
+
 func (x *DirectoryQuery) GetSearch() *SearchQuery {
 	if x != nil {
 		if x, ok := x.Query.(*DirectoryQuery_Search); ok {
@@ -2415,6 +2542,10 @@ type DirectoryQuery_RecordingAccess struct {
 	RecordingAccess *RecordingAccessQuery `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3,oneof"`
 }
 
+type DirectoryQuery_Rollback struct {
+	Rollback *RollbackQuery `protobuf:"bytes,30,opt,name=rollback,proto3,oneof"`
+}
+
 type DirectoryQuery_Search struct {
 	Search *SearchQuery `protobuf:"bytes,50,opt,name=search,proto3,oneof"`
 }
@@ -2429,6 +2560,8 @@ func (*DirectoryQuery_Revocation) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_RecordingAccess) isDirectoryQuery_Query() {}
 
+func (*DirectoryQuery_Rollback) isDirectoryQuery_Query() {}
+
 func (*DirectoryQuery_Search) isDirectoryQuery_Query() {}
 
 type DirectoryAnswer struct {
@@ -2440,13 +2573,14 @@ type DirectoryAnswer struct {
 	Version         uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"` // Of the range.
 	RecordingAccess *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search          *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
+	Rollback        *RollbackAnswer        `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DirectoryAnswer) Reset() {
 	*x = DirectoryAnswer{}
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2592,7 @@ func (x *DirectoryAnswer) String() string {
 func (*DirectoryAnswer) ProtoMessage() {}
 
 func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[25]
+	mi := &file_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2605,7 @@ func (x *DirectoryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryAnswer.ProtoReflect.Descriptor instead.
 func (*DirectoryAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{25}
+	return file_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DirectoryAnswer) GetGroups() []*GroupRecord {
@@ -2523,6 +2657,117 @@ func (x *DirectoryAnswer) GetSearch() *SearchAnswer {
 	return nil
 }
 
+func (x *DirectoryAnswer) GetRollback() *RollbackAnswer {
+	if x != nil {
+		return x.Rollback
+	}
+	return nil
+}
+
+type RollbackQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // Selects the memberships that the answering range shares with these.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollbackQuery) Reset() {
+	*x = RollbackQuery{}
+	mi := &file_directory_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackQuery) ProtoMessage() {}
+
+func (x *RollbackQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackQuery.ProtoReflect.Descriptor instead.
+func (*RollbackQuery) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RollbackQuery) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type RollbackAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rollback      *Rollback              `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"` // Has its corrections only if the query has no ranges.
+	Expected      []*AssignmentChange    `protobuf:"bytes,2,rep,name=expected,proto3" json:"expected,omitempty"` // According to the range's groups.
+	Stored        []*AssignmentChange    `protobuf:"bytes,3,rep,name=stored,proto3" json:"stored,omitempty"`     // In the range's handset records, with tombstones.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollbackAnswer) Reset() {
+	*x = RollbackAnswer{}
+	mi := &file_directory_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackAnswer) ProtoMessage() {}
+
+func (x *RollbackAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackAnswer.ProtoReflect.Descriptor instead.
+func (*RollbackAnswer) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *RollbackAnswer) GetRollback() *Rollback {
+	if x != nil {
+		return x.Rollback
+	}
+	return nil
+}
+
+func (x *RollbackAnswer) GetExpected() []*AssignmentChange {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *RollbackAnswer) GetStored() []*AssignmentChange {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
 type RecordingAccessQuery struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Group            []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2534,7 +2779,7 @@ type RecordingAccessQuery struct {
 
 func (x *RecordingAccessQuery) Reset() {
 	*x = RecordingAccessQuery{}
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2791,7 @@ func (x *RecordingAccessQuery) String() string {
 func (*RecordingAccessQuery) ProtoMessage() {}
 
 func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[26]
+	mi := &file_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2804,7 @@ func (x *RecordingAccessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessQuery.ProtoReflect.Descriptor instead.
 func (*RecordingAccessQuery) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{26}
+	return file_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecordingAccessQuery) GetGroup() []byte {
@@ -2605,7 +2850,7 @@ type RecordingAccessAnswer struct {
 
 func (x *RecordingAccessAnswer) Reset() {
 	*x = RecordingAccessAnswer{}
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2862,7 @@ func (x *RecordingAccessAnswer) String() string {
 func (*RecordingAccessAnswer) ProtoMessage() {}
 
 func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[27]
+	mi := &file_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2875,7 @@ func (x *RecordingAccessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingAccessAnswer.ProtoReflect.Descriptor instead.
 func (*RecordingAccessAnswer) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{27}
+	return file_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecordingAccessAnswer) GetMemberVersions() []uint64 {
@@ -2734,13 +2979,15 @@ type DirectorySnapshot struct {
 	Writes                []*DirectoryWrite      `protobuf:"bytes,13,rep,name=writes,proto3" json:"writes,omitempty"`                                                               // Oldest first.
 	DiscardedWriteVersion uint64                 `protobuf:"varint,14,opt,name=discarded_write_version,json=discardedWriteVersion,proto3" json:"discarded_write_version,omitempty"` // Of the latest write that is not in writes.
 	ClosedIncidents       []*GroupRecord         `protobuf:"bytes,25,rep,name=closed_incidents,json=closedIncidents,proto3" json:"closed_incidents,omitempty"`
+	Rollback              *Rollback              `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	IsImport              bool                   `protobuf:"varint,31,opt,name=is_import,json=isImport,proto3" json:"is_import,omitempty"` // The snapshot was corrected for an import. No range exports this flag.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DirectorySnapshot) Reset() {
 	*x = DirectorySnapshot{}
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2999,7 @@ func (x *DirectorySnapshot) String() string {
 func (*DirectorySnapshot) ProtoMessage() {}
 
 func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[28]
+	mi := &file_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +3012,7 @@ func (x *DirectorySnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySnapshot.ProtoReflect.Descriptor instead.
 func (*DirectorySnapshot) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{28}
+	return file_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DirectorySnapshot) GetFormatVersion() uint32 {
@@ -2873,6 +3120,20 @@ func (x *DirectorySnapshot) GetClosedIncidents() []*GroupRecord {
 	return nil
 }
 
+func (x *DirectorySnapshot) GetRollback() *Rollback {
+	if x != nil {
+		return x.Rollback
+	}
+	return nil
+}
+
+func (x *DirectorySnapshot) GetIsImport() bool {
+	if x != nil {
+		return x.IsImport
+	}
+	return false
+}
+
 // Orders the states of a range. A restore or forced recovery raises the generation.
 type DirectoryRevision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2884,7 +3145,7 @@ type DirectoryRevision struct {
 
 func (x *DirectoryRevision) Reset() {
 	*x = DirectoryRevision{}
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3157,7 @@ func (x *DirectoryRevision) String() string {
 func (*DirectoryRevision) ProtoMessage() {}
 
 func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[29]
+	mi := &file_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3170,7 @@ func (x *DirectoryRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRevision.ProtoReflect.Descriptor instead.
 func (*DirectoryRevision) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{29}
+	return file_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DirectoryRevision) GetGeneration() uint64 {
@@ -2938,7 +3199,7 @@ type RegistrationRequest struct {
 
 func (x *RegistrationRequest) Reset() {
 	*x = RegistrationRequest{}
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3211,7 @@ func (x *RegistrationRequest) String() string {
 func (*RegistrationRequest) ProtoMessage() {}
 
 func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[30]
+	mi := &file_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3224,7 @@ func (x *RegistrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRequest.ProtoReflect.Descriptor instead.
 func (*RegistrationRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{30}
+	return file_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RegistrationRequest) GetProfileRevision() *DirectoryRevision {
@@ -2999,7 +3260,7 @@ type QualityReport struct {
 
 func (x *QualityReport) Reset() {
 	*x = QualityReport{}
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3272,7 @@ func (x *QualityReport) String() string {
 func (*QualityReport) ProtoMessage() {}
 
 func (x *QualityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[31]
+	mi := &file_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3285,7 @@ func (x *QualityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityReport.ProtoReflect.Descriptor instead.
 func (*QualityReport) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{31}
+	return file_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QualityReport) GetSite() string {
@@ -3060,7 +3321,7 @@ type QualityInterval struct {
 
 func (x *QualityInterval) Reset() {
 	*x = QualityInterval{}
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3333,7 @@ func (x *QualityInterval) String() string {
 func (*QualityInterval) ProtoMessage() {}
 
 func (x *QualityInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[32]
+	mi := &file_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3346,7 @@ func (x *QualityInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QualityInterval.ProtoReflect.Descriptor instead.
 func (*QualityInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{32}
+	return file_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QualityInterval) GetId() uint64 {
@@ -3121,7 +3382,7 @@ type ForwardedInterval struct {
 
 func (x *ForwardedInterval) Reset() {
 	*x = ForwardedInterval{}
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3394,7 @@ func (x *ForwardedInterval) String() string {
 func (*ForwardedInterval) ProtoMessage() {}
 
 func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[33]
+	mi := &file_directory_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3407,7 @@ func (x *ForwardedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedInterval.ProtoReflect.Descriptor instead.
 func (*ForwardedInterval) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{33}
+	return file_directory_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ForwardedInterval) GetHandset() []byte {
@@ -3180,7 +3441,7 @@ type RegistrarAddress struct {
 
 func (x *RegistrarAddress) Reset() {
 	*x = RegistrarAddress{}
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3453,7 @@ func (x *RegistrarAddress) String() string {
 func (*RegistrarAddress) ProtoMessage() {}
 
 func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[34]
+	mi := &file_directory_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3466,7 @@ func (x *RegistrarAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrarAddress.ProtoReflect.Descriptor instead.
 func (*RegistrarAddress) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{34}
+	return file_directory_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RegistrarAddress) GetId() []byte {
@@ -3233,7 +3494,7 @@ type HandsetProfile struct {
 
 func (x *HandsetProfile) Reset() {
 	*x = HandsetProfile{}
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3506,7 @@ func (x *HandsetProfile) String() string {
 func (*HandsetProfile) ProtoMessage() {}
 
 func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[35]
+	mi := &file_directory_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3519,7 @@ func (x *HandsetProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandsetProfile.ProtoReflect.Descriptor instead.
 func (*HandsetProfile) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{35}
+	return file_directory_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HandsetProfile) GetRevision() *DirectoryRevision {
@@ -3295,7 +3556,7 @@ type RegistrationResponse struct {
 
 func (x *RegistrationResponse) Reset() {
 	*x = RegistrationResponse{}
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3568,7 @@ func (x *RegistrationResponse) String() string {
 func (*RegistrationResponse) ProtoMessage() {}
 
 func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[36]
+	mi := &file_directory_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3581,7 @@ func (x *RegistrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationResponse.ProtoReflect.Descriptor instead.
 func (*RegistrationResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{36}
+	return file_directory_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RegistrationResponse) GetIsRegistered() bool {
@@ -3365,7 +3626,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3638,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[37]
+	mi := &file_directory_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3651,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{37}
+	return file_directory_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PresenceRequest) GetRequestId() uint64 {
@@ -3438,7 +3699,7 @@ type PresenceResponse struct {
 
 func (x *PresenceResponse) Reset() {
 	*x = PresenceResponse{}
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3711,7 @@ func (x *PresenceResponse) String() string {
 func (*PresenceResponse) ProtoMessage() {}
 
 func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[38]
+	mi := &file_directory_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3724,7 @@ func (x *PresenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceResponse.ProtoReflect.Descriptor instead.
 func (*PresenceResponse) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{38}
+	return file_directory_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PresenceResponse) GetRequestId() uint64 {
@@ -3490,7 +3751,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3763,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[39]
+	mi := &file_directory_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3776,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{39}
+	return file_directory_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevocationStatus) GetRevision() *DirectoryRevision {
@@ -3543,7 +3804,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3816,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[40]
+	mi := &file_directory_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3829,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{40}
+	return file_directory_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevocationList) GetRevision() *DirectoryRevision {
@@ -3602,7 +3863,7 @@ type MemberSelection_Group struct {
 
 func (x *MemberSelection_Group) Reset() {
 	*x = MemberSelection_Group{}
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3875,7 @@ func (x *MemberSelection_Group) String() string {
 func (*MemberSelection_Group) ProtoMessage() {}
 
 func (x *MemberSelection_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[41]
+	mi := &file_directory_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,6 +3905,90 @@ func (x *MemberSelection_Group) GetVersion() uint64 {
 	return 0
 }
 
+type Rollback_Correction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Removed       []string               `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	Restricted    []*MemberRecord        `protobuf:"bytes,3,rep,name=restricted,proto3" json:"restricted,omitempty"`
+	Rejoined      map[string]uint64      `protobuf:"bytes,4,rep,name=rejoined,proto3" json:"rejoined,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	IsClosed      bool                   `protobuf:"varint,5,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	IsUndeleted   bool                   `protobuf:"varint,6,opt,name=is_undeleted,json=isUndeleted,proto3" json:"is_undeleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback_Correction) Reset() {
+	*x = Rollback_Correction{}
+	mi := &file_directory_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback_Correction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback_Correction) ProtoMessage() {}
+
+func (x *Rollback_Correction) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback_Correction.ProtoReflect.Descriptor instead.
+func (*Rollback_Correction) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Rollback_Correction) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Rollback_Correction) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *Rollback_Correction) GetRestricted() []*MemberRecord {
+	if x != nil {
+		return x.Restricted
+	}
+	return nil
+}
+
+func (x *Rollback_Correction) GetRejoined() map[string]uint64 {
+	if x != nil {
+		return x.Rejoined
+	}
+	return nil
+}
+
+func (x *Rollback_Correction) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *Rollback_Correction) GetIsUndeleted() bool {
+	if x != nil {
+		return x.IsUndeleted
+	}
+	return false
+}
+
 type DirectoryQuery_Groups struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Names            []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // Empty selects all.
@@ -3656,7 +4001,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +4013,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[43]
+	mi := &file_directory_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +4026,7 @@ func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Groups.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Groups) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24, 0}
+	return file_directory_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *DirectoryQuery_Groups) GetNames() []string {
@@ -3723,7 +4068,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +4080,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[44]
+	mi := &file_directory_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +4093,7 @@ func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery_Handsets.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery_Handsets) Descriptor() ([]byte, []int) {
-	return file_directory_proto_rawDescGZIP(), []int{24, 1}
+	return file_directory_proto_rawDescGZIP(), []int{25, 1}
 }
 
 func (x *DirectoryQuery_Handsets) GetNames() []string {
@@ -3822,7 +4167,7 @@ const file_directory_proto_rawDesc = "" +
 	"\frestrictions\x18\x0f \x03(\v2\x16.ringtalk.MemberRecordR\frestrictions\x12$\n" +
 	"\vretention_s\x18\x19 \x01(\x03H\x00R\n" +
 	"retentionS\x88\x01\x01B\x0e\n" +
-	"\f_retention_s\"\x92\x02\n" +
+	"\f_retention_s\"\xd3\x02\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
@@ -3831,7 +4176,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x15incident_opened_at_ms\x18\x04 \x01(\x03R\x12incidentOpenedAtMs\x12\"\n" +
 	"\rremoved_at_ms\x18\x05 \x01(\x03R\vremovedAtMs\x127\n" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12!\n" +
-	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\"\xa6\x06\n" +
+	"\fmax_priority\x18\a \x01(\rR\vmaxPriority\x12\x1b\n" +
+	"\tis_repair\x18\x1e \x01(\bR\bisRepair\x12\"\n" +
+	"\ris_group_lost\x18\x1f \x01(\bR\visGroupLost\"\xa6\x06\n" +
 	"\rHandsetRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3877,7 +4224,30 @@ const file_directory_proto_rawDesc = "" +
 	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\x129\n" +
 	"\rformer_access\x18\t \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12$\n" +
 	"\x0ereplaced_at_ms\x18\n" +
-	" \x01(\x03R\freplacedAtMs\"\xe7\x03\n" +
+	" \x01(\x03R\freplacedAtMs\"\xb2\x04\n" +
+	"\bRollback\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
+	"\x0eresume_version\x18\x03 \x01(\x04R\rresumeVersion\x12&\n" +
+	"\x0fhas_lost_groups\x18\x04 \x01(\bR\rhasLostGroups\x12\x1f\n" +
+	"\vis_repaired\x18\x05 \x01(\bR\n" +
+	"isRepaired\x12?\n" +
+	"\vcorrections\x18\x06 \x03(\v2\x1d.ringtalk.Rollback.CorrectionR\vcorrections\x1a\xba\x02\n" +
+	"\n" +
+	"Correction\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
+	"\aremoved\x18\x02 \x03(\tR\aremoved\x126\n" +
+	"\n" +
+	"restricted\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\n" +
+	"restricted\x12G\n" +
+	"\brejoined\x18\x04 \x03(\v2+.ringtalk.Rollback.Correction.RejoinedEntryR\brejoined\x12\x1b\n" +
+	"\tis_closed\x18\x05 \x01(\bR\bisClosed\x12!\n" +
+	"\fis_undeleted\x18\x06 \x01(\bR\visUndeleted\x1a;\n" +
+	"\rRejoinedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe7\x03\n" +
 	"\vGroupChange\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.ringtalk.GroupChange.ModeR\x04mode\x12+\n" +
 	"\x05group\x18\x02 \x01(\v2\x15.ringtalk.GroupRecordR\x05group\x12'\n" +
@@ -3921,7 +4291,7 @@ const file_directory_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x124\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x14.ringtalk.AssignmentR\n" +
-	"assignment\"\xf4\x01\n" +
+	"assignment\"\x9b\x02\n" +
 	"\x0eSelectionLapse\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\tR\bincident\x12\x18\n" +
 	"\ahandset\x18\x02 \x01(\tR\ahandset\x12+\n" +
@@ -3929,7 +4299,8 @@ const file_directory_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12=\n" +
 	"\x0fstanding_groups\x18\x05 \x03(\v2\x14.ringtalk.AssignmentR\x0estandingGroups\x12\x12\n" +
 	"\x04tags\x18\x06 \x03(\tR\x04tags\x12\x12\n" +
-	"\x04role\x18\a \x01(\tR\x04role\"H\n" +
+	"\x04role\x18\a \x01(\tR\x04role\x12%\n" +
+	"\x0eis_provisional\x18\x1e \x01(\bR\risProvisional\"H\n" +
 	"\x0eCodeRedemption\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\fR\akeyHash\"\x8b\x01\n" +
@@ -3955,7 +4326,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x06change\"K\n" +
 	"\rOutboxReceipt\x12 \n" +
 	"\vdestination\x18\x01 \x01(\rR\vdestination\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa1\x04\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xcd\x04\n" +
 	"\x10DirectoryCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\x06R\voperationId\x12\x17\n" +
@@ -3970,7 +4341,8 @@ const file_directory_proto_rawDesc = "" +
 	" \x01(\v2\x1b.ringtalk.DirectoryRevisionR\x04base\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\v \x01(\x06R\trequestId\x12)\n" +
-	"\x10deleted_handsets\x18\f \x03(\tR\x0fdeletedHandsets\"]\n" +
+	"\x10deleted_handsets\x18\f \x03(\tR\x0fdeletedHandsets\x12*\n" +
+	"\x06repair\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\x06repair\"]\n" +
 	"\x0eDirectoryWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -4003,7 +4375,7 @@ const file_directory_proto_rawDesc = "" +
 	"\rMemberChanges\x12,\n" +
 	"\x05added\x18\x01 \x03(\v2\x16.ringtalk.MemberRecordR\x05added\x122\n" +
 	"\bmodified\x18\x02 \x03(\v2\x16.ringtalk.MemberRecordR\bmodified\x120\n" +
-	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xbe\x04\n" +
+	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xf5\x04\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x12\x1d\n" +
@@ -4011,7 +4383,8 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x05 \x01(\tH\x00R\n" +
 	"revocation\x12K\n" +
-	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x12/\n" +
+	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x125\n" +
+	"\brollback\x18\x1e \x01(\v2\x17.ringtalk.RollbackQueryH\x00R\brollback\x12/\n" +
 	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a\x88\x01\n" +
 	"\x06Groups\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
@@ -4022,7 +4395,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\x12!\n" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeletedB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\xe9\x02\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\x9f\x03\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
@@ -4032,7 +4405,14 @@ const file_directory_proto_rawDesc = "" +
 	"\vrevocations\x18\x05 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
-	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06searchJ\x04\b\x03\x10\x04\"v\n" +
+	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\x124\n" +
+	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollbackJ\x04\b\x03\x10\x04\"'\n" +
+	"\rRollbackQuery\x12\x16\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"\xac\x01\n" +
+	"\x0eRollbackAnswer\x12.\n" +
+	"\brollback\x18\x01 \x01(\v2\x12.ringtalk.RollbackR\brollback\x126\n" +
+	"\bexpected\x18\x02 \x03(\v2\x1a.ringtalk.AssignmentChangeR\bexpected\x122\n" +
+	"\x06stored\x18\x03 \x03(\v2\x1a.ringtalk.AssignmentChangeR\x06stored\"v\n" +
 	"\x14RecordingAccessQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
 	"\bhandsets\x18\x02 \x03(\fR\bhandsets\x12,\n" +
@@ -4053,7 +4433,7 @@ const file_directory_proto_rawDesc = "" +
 	" \x01(\x03R\x11longestRetentionS\x12\x18\n" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_incident\x18\f \x01(\bR\n" +
-	"isIncident\"\xe6\x05\n" +
+	"isIncident\"\xb3\x06\n" +
 	"\x11DirectorySnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -4071,7 +4451,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x0edeleted_groups\x18\f \x03(\v2\x15.ringtalk.GroupRecordR\rdeletedGroups\x120\n" +
 	"\x06writes\x18\r \x03(\v2\x18.ringtalk.DirectoryWriteR\x06writes\x126\n" +
 	"\x17discarded_write_version\x18\x0e \x01(\x04R\x15discardedWriteVersion\x12@\n" +
-	"\x10closed_incidents\x18\x19 \x03(\v2\x15.ringtalk.GroupRecordR\x0fclosedIncidents\"M\n" +
+	"\x10closed_incidents\x18\x19 \x03(\v2\x15.ringtalk.GroupRecordR\x0fclosedIncidents\x12.\n" +
+	"\brollback\x18\x1e \x01(\v2\x12.ringtalk.RollbackR\brollback\x12\x1b\n" +
+	"\tis_import\x18\x1f \x01(\bR\bisImport\"M\n" +
 	"\x11DirectoryRevision\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4142,7 +4524,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -4155,48 +4537,53 @@ var file_directory_proto_goTypes = []any{
 	(*FormerName)(nil),              // 8: ringtalk.FormerName
 	(*DefaultRetention)(nil),        // 9: ringtalk.DefaultRetention
 	(*Revocation)(nil),              // 10: ringtalk.Revocation
-	(*GroupChange)(nil),             // 11: ringtalk.GroupChange
-	(*HandsetChange)(nil),           // 12: ringtalk.HandsetChange
-	(*AssignmentChange)(nil),        // 13: ringtalk.AssignmentChange
-	(*SelectionLapse)(nil),          // 14: ringtalk.SelectionLapse
-	(*CodeRedemption)(nil),          // 15: ringtalk.CodeRedemption
-	(*CertificateRenewal)(nil),      // 16: ringtalk.CertificateRenewal
-	(*DirectoryChange)(nil),         // 17: ringtalk.DirectoryChange
-	(*OutboxReceipt)(nil),           // 18: ringtalk.OutboxReceipt
-	(*DirectoryCommand)(nil),        // 19: ringtalk.DirectoryCommand
-	(*DirectoryWrite)(nil),          // 20: ringtalk.DirectoryWrite
-	(*ChangeFailure)(nil),           // 21: ringtalk.ChangeFailure
-	(*CertificateApproval)(nil),     // 22: ringtalk.CertificateApproval
-	(*DirectoryResult)(nil),         // 23: ringtalk.DirectoryResult
-	(*AuditRecord)(nil),             // 24: ringtalk.AuditRecord
-	(*MemberChanges)(nil),           // 25: ringtalk.MemberChanges
-	(*DirectoryQuery)(nil),          // 26: ringtalk.DirectoryQuery
-	(*DirectoryAnswer)(nil),         // 27: ringtalk.DirectoryAnswer
-	(*RecordingAccessQuery)(nil),    // 28: ringtalk.RecordingAccessQuery
-	(*RecordingAccessAnswer)(nil),   // 29: ringtalk.RecordingAccessAnswer
-	(*DirectorySnapshot)(nil),       // 30: ringtalk.DirectorySnapshot
-	(*DirectoryRevision)(nil),       // 31: ringtalk.DirectoryRevision
-	(*RegistrationRequest)(nil),     // 32: ringtalk.RegistrationRequest
-	(*QualityReport)(nil),           // 33: ringtalk.QualityReport
-	(*QualityInterval)(nil),         // 34: ringtalk.QualityInterval
-	(*ForwardedInterval)(nil),       // 35: ringtalk.ForwardedInterval
-	(*RegistrarAddress)(nil),        // 36: ringtalk.RegistrarAddress
-	(*HandsetProfile)(nil),          // 37: ringtalk.HandsetProfile
-	(*RegistrationResponse)(nil),    // 38: ringtalk.RegistrationResponse
-	(*PresenceRequest)(nil),         // 39: ringtalk.PresenceRequest
-	(*PresenceResponse)(nil),        // 40: ringtalk.PresenceResponse
-	(*RevocationStatus)(nil),        // 41: ringtalk.RevocationStatus
-	(*RevocationList)(nil),          // 42: ringtalk.RevocationList
-	(*MemberSelection_Group)(nil),   // 43: ringtalk.MemberSelection.Group
-	nil,                             // 44: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 45: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 46: ringtalk.DirectoryQuery.Handsets
-	(*SearchQuery)(nil),             // 47: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 48: ringtalk.SearchAnswer
+	(*Rollback)(nil),                // 11: ringtalk.Rollback
+	(*GroupChange)(nil),             // 12: ringtalk.GroupChange
+	(*HandsetChange)(nil),           // 13: ringtalk.HandsetChange
+	(*AssignmentChange)(nil),        // 14: ringtalk.AssignmentChange
+	(*SelectionLapse)(nil),          // 15: ringtalk.SelectionLapse
+	(*CodeRedemption)(nil),          // 16: ringtalk.CodeRedemption
+	(*CertificateRenewal)(nil),      // 17: ringtalk.CertificateRenewal
+	(*DirectoryChange)(nil),         // 18: ringtalk.DirectoryChange
+	(*OutboxReceipt)(nil),           // 19: ringtalk.OutboxReceipt
+	(*DirectoryCommand)(nil),        // 20: ringtalk.DirectoryCommand
+	(*DirectoryWrite)(nil),          // 21: ringtalk.DirectoryWrite
+	(*ChangeFailure)(nil),           // 22: ringtalk.ChangeFailure
+	(*CertificateApproval)(nil),     // 23: ringtalk.CertificateApproval
+	(*DirectoryResult)(nil),         // 24: ringtalk.DirectoryResult
+	(*AuditRecord)(nil),             // 25: ringtalk.AuditRecord
+	(*MemberChanges)(nil),           // 26: ringtalk.MemberChanges
+	(*DirectoryQuery)(nil),          // 27: ringtalk.DirectoryQuery
+	(*DirectoryAnswer)(nil),         // 28: ringtalk.DirectoryAnswer
+	(*RollbackQuery)(nil),           // 29: ringtalk.RollbackQuery
+	(*RollbackAnswer)(nil),          // 30: ringtalk.RollbackAnswer
+	(*RecordingAccessQuery)(nil),    // 31: ringtalk.RecordingAccessQuery
+	(*RecordingAccessAnswer)(nil),   // 32: ringtalk.RecordingAccessAnswer
+	(*DirectorySnapshot)(nil),       // 33: ringtalk.DirectorySnapshot
+	(*DirectoryRevision)(nil),       // 34: ringtalk.DirectoryRevision
+	(*RegistrationRequest)(nil),     // 35: ringtalk.RegistrationRequest
+	(*QualityReport)(nil),           // 36: ringtalk.QualityReport
+	(*QualityInterval)(nil),         // 37: ringtalk.QualityInterval
+	(*ForwardedInterval)(nil),       // 38: ringtalk.ForwardedInterval
+	(*RegistrarAddress)(nil),        // 39: ringtalk.RegistrarAddress
+	(*HandsetProfile)(nil),          // 40: ringtalk.HandsetProfile
+	(*RegistrationResponse)(nil),    // 41: ringtalk.RegistrationResponse
+	(*PresenceRequest)(nil),         // 42: ringtalk.PresenceRequest
+	(*PresenceResponse)(nil),        // 43: ringtalk.PresenceResponse
+	(*RevocationStatus)(nil),        // 44: ringtalk.RevocationStatus
+	(*RevocationList)(nil),          // 45: ringtalk.RevocationList
+	(*MemberSelection_Group)(nil),   // 46: ringtalk.MemberSelection.Group
+	(*Rollback_Correction)(nil),     // 47: ringtalk.Rollback.Correction
+	nil,                             // 48: ringtalk.Rollback.Correction.RejoinedEntry
+	nil,                             // 49: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 50: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 51: ringtalk.DirectoryQuery.Handsets
+	(*SearchQuery)(nil),             // 52: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 53: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
-	43, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	46, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
 	2,  // 2: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
 	4,  // 3: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
 	3,  // 4: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
@@ -4207,66 +4594,76 @@ var file_directory_proto_depIdxs = []int32{
 	10, // 9: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
 	9,  // 10: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
 	10, // 11: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	0,  // 12: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 13: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	44, // 14: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 15: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 16: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 17: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	11, // 18: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	12, // 19: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	13, // 20: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 21: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	15, // 22: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	16, // 23: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	14, // 24: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	17, // 25: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	18, // 26: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 27: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 28: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	31, // 29: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	21, // 30: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	22, // 31: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 32: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	25, // 33: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 34: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 35: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 36: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	45, // 37: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	46, // 38: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	28, // 39: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	47, // 40: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 41: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 42: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 43: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	29, // 44: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	48, // 45: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	29, // 46: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 47: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 48: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 49: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	17, // 50: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	24, // 51: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	23, // 52: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 53: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	20, // 54: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 55: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	31, // 56: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	33, // 57: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	34, // 58: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	34, // 59: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	31, // 60: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 61: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	36, // 62: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	37, // 63: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	31, // 64: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	31, // 65: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 66: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	47, // 12: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	0,  // 13: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 14: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	49, // 15: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 16: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 17: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 18: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	12, // 19: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	13, // 20: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	14, // 21: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 22: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	16, // 23: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	17, // 24: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	15, // 25: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	18, // 26: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	19, // 27: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 28: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 29: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	34, // 30: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	11, // 31: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	22, // 32: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	23, // 33: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 34: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	26, // 35: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 36: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 37: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 38: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	50, // 39: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	51, // 40: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	31, // 41: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	29, // 42: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	52, // 43: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 44: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 45: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 46: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	32, // 47: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	53, // 48: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	30, // 49: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	11, // 50: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	14, // 51: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	14, // 52: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	32, // 53: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 54: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 55: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 56: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	18, // 57: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	25, // 58: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	24, // 59: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 60: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	21, // 61: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 62: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	11, // 63: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	34, // 64: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	36, // 65: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	37, // 66: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	37, // 67: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	34, // 68: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 69: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	39, // 70: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	40, // 71: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	34, // 72: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	34, // 73: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 74: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 75: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	48, // 76: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -4276,8 +4673,8 @@ func file_directory_proto_init() {
 	}
 	file_search_proto_init()
 	file_directory_proto_msgTypes[3].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[10].OneofWrappers = []any{}
-	file_directory_proto_msgTypes[15].OneofWrappers = []any{
+	file_directory_proto_msgTypes[11].OneofWrappers = []any{}
+	file_directory_proto_msgTypes[16].OneofWrappers = []any{
 		(*DirectoryChange_Group)(nil),
 		(*DirectoryChange_Handset)(nil),
 		(*DirectoryChange_Assignment)(nil),
@@ -4286,12 +4683,13 @@ func file_directory_proto_init() {
 		(*DirectoryChange_Renewal)(nil),
 		(*DirectoryChange_Lapse)(nil),
 	}
-	file_directory_proto_msgTypes[24].OneofWrappers = []any{
+	file_directory_proto_msgTypes[25].OneofWrappers = []any{
 		(*DirectoryQuery_Groups_)(nil),
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
 		(*DirectoryQuery_Revocation)(nil),
 		(*DirectoryQuery_RecordingAccess)(nil),
+		(*DirectoryQuery_Rollback)(nil),
 		(*DirectoryQuery_Search)(nil),
 	}
 	type x struct{}
@@ -4300,7 +4698,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,8 @@ type groupHistory struct {
 	members   map[string]membershipChange
 	// addedVersions has the latest addition of each member.
 	addedVersions map[string]uint64
+	// namedVersions has the latest change of each member that was no lapse.
+	namedVersions map[string]uint64
 }
 
 // membershipChange is the latest known change of one member. Its spec is unset for a removal.
@@ -42,6 +44,9 @@ type AccessCorrection struct {
 	IsClosed bool `json:"is_closed,omitempty"`
 	// IsUndeleted means that a deleted standing group is back. That is what a restore is for, so it stays.
 	IsUndeleted bool `json:"is_undeleted,omitempty"`
+
+	// lapsed has the selections of the removed and restricted members that only followed their groups and tags.
+	lapsed map[string]*wire.MemberSelection
 }
 
 func (h *AccessHistory) getOrAddGroup(name string) *groupHistory {
@@ -51,6 +56,7 @@ func (h *AccessHistory) getOrAddGroup(name string) *groupHistory {
 	if h.groups[name] == nil {
 		h.groups[name] = &groupHistory{
 			deletions: map[uint64]bool{}, members: map[string]membershipChange{}, addedVersions: map[string]uint64{},
+			namedVersions: map[string]uint64{},
 		}
 	}
 	return h.groups[name]
@@ -84,6 +90,11 @@ func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
 	for _, member := range slices.Concat(changes.Added, changes.Modified) {
 		group.addChange(member.Name, membershipChange{version: version, spec: describeMember(member)})
 	}
+	for _, member := range slices.Concat(changes.Added, changes.Modified, changes.Removed) {
+		if entry.Actor != lapseActor {
+			group.namedVersions[member.Name] = max(group.namedVersions[member.Name], version)
+		}
+	}
 	for _, member := range changes.Added {
 		group.addedVersions[member.Name] = max(group.addedVersions[member.Name], version)
 	}
@@ -93,9 +104,24 @@ func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
 // which tells the deletion of a group from the removal of a member.
 func (h *AccessHistory) AddHandset(handset HandsetInfo) {
 	for name, version := range handset.FormerGroups {
-		if group := h.getOrAddGroup(name); !group.deletions[version/versionsPerSecond] {
-			group.addChange(handset.Name, membershipChange{version: version, isRemoval: true})
+		h.addTombstone(name, handset.Name, version)
+	}
+}
+
+// addTombstones is AddHandset for a list of assignments.
+func (h *AccessHistory) addTombstones(stored []*wire.AssignmentChange) {
+	for _, copied := range stored {
+		if isRemoval(copied.Assignment) {
+			h.addTombstone(copied.Assignment.Group, copied.Handset, copied.Assignment.Version)
 		}
+	}
+}
+
+// addTombstone takes a removal that the audit log lacks as one by name.
+func (h *AccessHistory) addTombstone(groupName, handset string, version uint64) {
+	group := h.getOrAddGroup(groupName)
+	if !group.deletions[version/versionsPerSecond] && version > group.members[handset].version {
+		group.members[handset], group.namedVersions[handset] = membershipChange{version: version, isRemoval: true}, version
 	}
 }
 
@@ -128,9 +154,17 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 	}
 	for _, member := range group.Members {
 		change := history.members[member.Name]
-		switch {
-		case max(change.version, history.createdVersion) <= group.Version:
+		if max(change.version, history.createdVersion) <= group.Version {
 			continue
+		}
+		if selection := group.selections[member.Name]; selection != nil &&
+			max(history.namedVersions[member.Name], history.createdVersion) <= group.Version {
+			if correction.lapsed == nil {
+				correction.lapsed = map[string]*wire.MemberSelection{}
+			}
+			correction.lapsed[member.Name] = selection
+		}
+		switch {
 		// A group that was deleted and created again has only the members that were added since.
 		case change.isRemoval || change.version < history.createdVersion:
 			correction.Removed = append(correction.Removed, member.Name)
@@ -154,12 +188,23 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 // buildChanges returns the changes that apply the correction, if the group grants access that had ended. An
 // incident loses members before it closes, because those that it has then keep its recordings.
 func (c AccessCorrection) buildChanges() (changes []GroupChange) {
-	if len(c.Removed)+len(c.Restricted)+len(c.Rejoined) > 0 {
-		changes = append(changes, GroupChange{
-			Mode: ModeUpdate, Name: c.Group,
-			Members: c.Restricted, RemovedMembers: c.Removed, RejoinedMembers: c.Rejoined,
-		})
+	named := GroupChange{Mode: ModeUpdate, Name: c.Group, RejoinedMembers: c.Rejoined}
+	derived := GroupChange{Mode: ModeUpdate, Name: c.Group, IsIncident: true, IsDerived: true, selections: c.lapsed}
+	selectChange := func(handset string) *GroupChange {
+		if c.lapsed[handset] != nil {
+			return &derived
+		}
+		return &named
 	}
+	for _, name := range c.Removed {
+		selectChange(name).RemovedMembers = append(selectChange(name).RemovedMembers, name)
+	}
+	for _, member := range c.Restricted {
+		selectChange(member.Name).Members = append(selectChange(member.Name).Members, member)
+	}
+	changes = slices.DeleteFunc([]GroupChange{named, derived}, func(change GroupChange) bool {
+		return len(change.RemovedMembers)+len(change.Members)+len(change.RejoinedMembers) == 0
+	})
 	if c.IsClosed {
 		changes = append(changes, GroupChange{Mode: ModeDelete, Name: c.Group, IsIncident: true})
 	}
@@ -179,5 +224,6 @@ func (h *AccessHistory) CorrectGroup(group GroupInfo, apply func(GroupChange) er
 	if len(changes) == 0 && !correction.IsUndeleted {
 		return nil, nil
 	}
+	correction.lapsed = nil
 	return []AccessCorrection{correction}, nil
 }

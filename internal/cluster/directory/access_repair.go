@@ -27,18 +27,3 @@ func (s *state) listUnpublishedAccess(list map[wire.ID]*wire.Revocation) (missin
 	}
 	return missing
 }
-
-// resendAssignments queues the assignments of those handsets that are members of group, which may be nil.
-func (t *transaction) resendAssignments(group *Group, handsets []string) *Error {
-	if err := t.outbox.checkCapacity(len(handsets)); err != nil || group == nil {
-		return err
-	}
-	var edit memberEdit
-	for _, id := range convertAll(handsets, wire.HandsetID) {
-		if member, isMember := group.members[id]; isMember {
-			edit.stored = append(edit.stored, identifiedMember{id: id, Member: member, selection: group.selections[id]})
-		}
-	}
-	t.sendAssignments(group, edit)
-	return nil
-}

@@ -9,44 +9,82 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// CorrectSnapshot applies CorrectGroup to an exported range before its import, on behalf of actor. A
-// correction after the import would let a removed member hear a burst that is still in progress.
-func (h *AccessHistory) CorrectSnapshot(
-	exported []byte, actor string, now time.Time,
-) ([]byte, []AccessCorrection, error) {
+// historyOverlap is how long before Import.Time a server with a slow clock may date a change that the history lacks.
+const historyOverlap = time.Minute
+
+// Import describes the import of a snapshot.
+type Import struct {
+	// Time is a server's, from before the history was read.
+	Time           time.Time
+	ClusterVersion wire.ProtocolVersion
+	// IsHistoryComplete means that every source was read, so the range's repair needs only the changes after Time.
+	IsHistoryComplete bool
+}
+
+// decodeExported returns the directory's state in an exported range, and a function that encodes the range again.
+// The state is nil if the range has none.
+func decodeExported(exported []byte) (restored *state, encode func() []byte, err error) {
 	snapshot := &wire.RangeSnapshot{}
 	if err := proto.Unmarshal(exported, snapshot); err != nil {
 		return nil, nil, fmt.Errorf("decode range snapshot: %w", err)
 	}
 	for _, module := range snapshot.Modules {
-		if module.Module != uint32(wire.ModuleDirectory) {
-			continue
+		if module.Module == uint32(wire.ModuleDirectory) {
+			restored, err = decodeSnapshot(module.State, int(max(snapshot.RangeCount, 1)))
+			return restored, func() []byte {
+				module.State = restored.encodeSnapshot()
+				return marshal(snapshot)
+			}, err
 		}
-		restored, err := decodeSnapshot(module.State, int(max(snapshot.RangeCount, 1)))
-		if err != nil {
-			return nil, nil, err
-		}
-		t := &transaction{state: restored, timeMillis: now.UnixMilli(), actor: actor, minorVersion: minorVersion}
-		// The overlay's retention is unknown here, so no history may be discarded.
-		t.defaultRetention = &wire.DefaultRetention{LongestS: int64(maxRetention / time.Second)}
-		corrections, err := t.correctGroups(h)
-		if isAssignmentChanged := t.correctAssignments(h); len(corrections) > 0 || isAssignmentChanged {
-			module.State = restored.encodeSnapshot()
-			exported = marshal(snapshot)
-		}
-		return exported, corrections, err
 	}
-	return exported, nil, nil
+	return nil, nil, nil
 }
 
-func (t *transaction) correctGroups(history *AccessHistory) (corrections []AccessCorrection, err error) {
+// InspectSnapshot returns the version after which an exported range lacks changes, and whether it still needs
+// CorrectSnapshot.
+func InspectSnapshot(exported []byte) (version uint64, needsCorrection bool, err error) {
+	restored, _, err := decodeExported(exported)
+	if restored == nil {
+		return 0, false, err
+	}
+	return restored.getCompleteVersion(), !restored.isImport, nil
+}
+
+// CorrectSnapshot applies CorrectGroup to an exported range before its import. A correction after the import would
+// let a removed member hear a burst that is still in progress.
+func (h *AccessHistory) CorrectSnapshot(exported []byte, options Import) ([]byte, []AccessCorrection, error) {
+	restored, encode, err := decodeExported(exported)
+	if restored == nil {
+		return exported, nil, err
+	}
+	t := &transaction{state: restored, timeMillis: options.Time.UnixMilli(), actor: restoreActor, minorVersion: minorVersion}
+	// The overlay's retention is unknown here, so no history may be discarded.
+	t.defaultRetention = &wire.DefaultRetention{LongestS: int64(maxRetention / time.Second)}
+	completeVersion := restored.getCompleteVersion()
+	if restored.isImport = options.ClusterVersion >= wire.ProtocolVersion3; restored.isImport {
+		t.minorVersion = accessMinorVersion
+		restored.rollback = &wire.Rollback{Version: completeVersion, HasLostGroups: restored.rollback.GetHasLostGroups()}
+		if options.IsHistoryComplete {
+			restored.rollback.Version = max(completeVersion, uint64(max(options.Time.Add(-historyOverlap).UnixMicro(), 0)))
+		}
+	}
+	corrections, err := t.correctGroups(h, completeVersion)
+	if isAssignmentChanged := t.correctAssignments(h); len(corrections) > 0 || isAssignmentChanged || restored.isImport {
+		exported = encode()
+	}
+	return exported, corrections, err
+}
+
+func (t *transaction) correctGroups(
+	history *AccessHistory, completeVersion uint64,
+) (corrections []AccessCorrection, err error) {
 	for _, group := range listByID(t.groups) {
 		if history.groups[group.Name] == nil {
 			continue
 		}
-		corrected, err := history.CorrectGroup(describeGroup(group.encode(true)), func(change GroupChange) error {
+		corrected, err := history.CorrectGroup(group.describeAt(completeVersion), func(change GroupChange) error {
 			t.advanceVersion()
-			if refusal := t.changeGroup(change.encode().GetGroup()); refusal != nil {
+			if refusal := t.applyCorrection(change.encodeCorrection().GetGroup()); refusal != nil {
 				return refusal
 			}
 			return nil
@@ -68,12 +106,15 @@ func (t *transaction) correctAssignments(history *AccessHistory) (isChanged bool
 		for _, assignment := range listMemberships(record) {
 			correction := history.planCorrection(GroupInfo{
 				Name: assignment.Group, Version: assignment.Version, IsIncident: assignment.IncidentOpenedAtMs != 0,
-				Members: []MemberSpec{{Name: record.Name, ReceiveOnly: assignment.ReceiveOnly}},
+				Members: []MemberSpec{{
+					Name: record.Name, ReceiveOnly: assignment.ReceiveOnly, MaxPriority: int(assignment.MaxPriority),
+				}},
 			})
 			if correction.IsClosed || len(correction.Removed) > 0 {
 				assignment.RemovedAtMs, isChanged = t.timeMillis, true
 			} else if len(correction.Restricted) > 0 {
-				assignment.ReceiveOnly, isChanged = true, true
+				limit := correction.Restricted[0]
+				assignment.ReceiveOnly, assignment.MaxPriority, isChanged = limit.ReceiveOnly, uint32(limit.MaxPriority), true
 			}
 		}
 	}

@@ -62,8 +62,6 @@ type GroupChange struct {
 	// RejoinedMembers has the members that were removed and added again in a history that a restore or a recovery
 	// lost, with the version of the addition. They lose access to the earlier bursts.
 	RejoinedMembers map[string]uint64 `json:"rejoined_members,omitempty"`
-	// ResentMembers have their membership copied to their handsets' records again. It excludes any other effect.
-	ResentMembers []string `json:"resent_members,omitempty"`
 	// IsDerived means that the permissions and removals follow from an incident's groups and tags, so that they count
 	// as neither restrictions nor removals by name.
 	IsDerived bool `json:"is_derived,omitempty"`
@@ -157,7 +155,6 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 		IsDerived:       c.IsDerived,
 		RemovedMembers:  c.RemovedMembers,
 		RejoinedMembers: c.RejoinedMembers,
-		ResentMembers:   c.ResentMembers,
 	}}}
 }
 

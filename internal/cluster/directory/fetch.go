@@ -121,7 +121,8 @@ func (s *Service) fetchEncodedAnswer(rangeID wire.RangeID, query *wire.Directory
 // isScan reports whether the cost of query grows with the range or with a group.
 func isScan(query *wire.DirectoryQuery) bool {
 	groups, handsets := query.GetGroups(), query.GetHandsets()
-	return query.GetSearch() != nil || query.GetRecordingAccess().GetMembersAtVersion() != 0 ||
+	return len(query.GetRollback().GetRanges()) > 0 ||
+		query.GetSearch() != nil || query.GetRecordingAccess().GetMembersAtVersion() != 0 ||
 		handsets != nil && len(handsets.Names) == 0 ||
 		groups != nil && (len(groups.Names) == 0 || groups.WithMembers)
 }

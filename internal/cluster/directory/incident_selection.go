@@ -102,9 +102,10 @@ func permitsMore(granted, known MemberSpec) bool {
 	return isHigher || known.ReceiveOnly && !granted.ReceiveOnly
 }
 
+// listStandingGroups includes the groups that await a restore, so that their loss changes no incident.
 func listStandingGroups(record *wire.HandsetRecord) []*wire.Assignment {
-	return slices.DeleteFunc(listMemberships(record), func(a *wire.Assignment) bool {
-		return a.IncidentOpenedAtMs != 0
+	return slices.DeleteFunc(slices.Clone(record.GetAssignments()), func(a *wire.Assignment) bool {
+		return a.IncidentOpenedAtMs != 0 || a.RemovedAtMs != 0 && !a.IsGroupLost
 	})
 }
 

@@ -47,7 +47,9 @@ type HandsetInfo struct {
 	DisplayName string       `json:"display_name,omitempty"`
 	Role        string       `json:"role,omitempty"`
 	State       HandsetState `json:"state"`
-	Tags        []string     `json:"tags"`
+	// IsUndefined means that the record has only copies of memberships and of the revocation list.
+	IsUndefined bool     `json:"is_undefined,omitempty"`
+	Tags        []string `json:"tags"`
 	// Groups is updated asynchronously after a group changes. It includes incident groups.
 	Groups []string `json:"groups"`
 	// FormerGroups has the version at which a membership ended, for at least a day.
@@ -100,11 +102,12 @@ func describeHandset(record *wire.HandsetRecord, nowMillis int64) HandsetInfo {
 		Name:        record.Name,
 		DisplayName: record.DisplayName,
 		State:       StateUndefined,
+		IsUndefined: !record.IsDefined,
 		Tags:        append([]string{}, record.Tags...),
 		Groups:      convertAll(listMemberships(record), (*wire.Assignment).GetGroup),
 	}
 	for _, assignment := range record.Assignments {
-		if assignment.RemovedAtMs != 0 {
+		if isRemoval(assignment) {
 			if info.FormerGroups == nil {
 				info.FormerGroups = map[string]uint64{}
 			}

@@ -24,15 +24,3 @@ func TestSecondRestoreGivesNoAccessToBurstsOfAnAbsence(t *testing.T) {
 	entitled := s.listEntitled("north", absenceVersion)
 	knownissue.ExpectFailure(t, "operator-10", func(t knownissue.T) { assert.NotContains(t, entitled, "bob") })
 }
-
-func TestMemberReturnsToAnIncidentAfterARestore(t *testing.T) {
-	s := startStormIncident(t)
-	restore := s.backUpGroup("storm")
-	s.removeGroupMember("north", "ann")
-	require.NotContains(t, s.fetchStormRestrictions(), "ann")
-	restore(true)
-	require.NotContains(t, s.fetchStormRestrictions(), "ann")
-	s.putGroup("north", directory.NewMembers("ann")...)
-	members := s.fetchStormRestrictions()
-	knownissue.ExpectFailure(t, "operator-11", func(t knownissue.T) { assert.Contains(t, members, "ann") })
-}

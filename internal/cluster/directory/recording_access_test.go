@@ -64,7 +64,9 @@ func (s *simulation) backUpGroup(group string) (restore func(hasTypedEntries boo
 			}
 			history.AddAuditEntry(entry)
 		}
-		corrected, _, err := history.CorrectSnapshot(snapshot, "(restore)", page.Entries[0].Time.Add(time.Second))
+		corrected, _, err := history.CorrectSnapshot(snapshot, directory.Import{
+			Time: page.Entries[0].Time.Add(time.Second), ClusterVersion: wire.ProtocolVersion3, IsHistoryComplete: true,
+		})
 		require.NoError(s.t, err)
 		_, err = callNode(s, func(n *node.Node, done func(bool, error)) {
 			n.Host.ImportRange(rangeID, corrected, func(err error) { done(true, err) })

@@ -45,6 +45,7 @@ type serverState struct {
 	handleRetentionRaise func()
 
 	outboxSender     *outboxSender
+	repairer         *rollbackRepairer
 	registrar        *registrar
 	presenceCalls    *rpc.Table[*wire.PresenceRequest, *wire.PresenceResponse]
 	listListeners    func(group wire.ID) []wire.ID
@@ -65,7 +66,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, ring *overlay.Ov
 	s := &Service{serverState: &serverState{
 		env: env, endpoint: endpoint, overlay: ring, host: host, shards: map[wire.RangeID]*shard{},
 	}}
-	s.outboxSender = newOutboxSender(s)
+	s.outboxSender, s.repairer = newOutboxSender(s), newRollbackRepairer(s)
 	s.registrar = newRegistrar(s)
 	startRegistrarMonitor(s)
 	s.initializePresenceCalls()

@@ -20,6 +20,8 @@ type shard struct {
 	publishedGeneration uint64
 	// isProposingReceipts is set while a proposal of outbox receipts is pending.
 	isProposingReceipts bool
+	// repair is nil until this server leads the range after a rollback.
+	repair *repairProgress
 }
 
 func (s *Service) createShard(r *replica.Range) replica.StateMachine {
@@ -39,7 +41,7 @@ func (s *shard) Apply(command []byte) []byte {
 }
 
 func (s *shard) Query(request []byte) []byte {
-	answer := s.answerQuery(request, s.service.revocations.entries)
+	answer := s.answerQuery(request, s.service.revocations.entries, s.replica.Generation())
 	answer.Generation, answer.Version = s.replica.Generation(), s.version
 	return marshal(answer)
 }
@@ -56,7 +58,7 @@ func (s *shard) Restore(snapshot []byte) error {
 	if descriptor.Generation > s.restoredGeneration && descriptor.ConfigIndex == s.replica.AppliedIndex() {
 		restored.keepLaterHistory(s.state, int64(descriptor.Generation+1)*1000)
 	}
-	s.restoredGeneration = descriptor.Generation
+	s.restoredGeneration, restored.isImport = descriptor.Generation, false
 	restored.keepLaterAccess(s.state)
 	affectedGroups := s.groups
 	maps.Copy(affectedGroups, restored.groups)
@@ -74,6 +76,9 @@ func (s *shard) HandleStatusChange() {
 	}
 	if s.replica.IsLeader() && s.replica.Generation() > 0 {
 		s.service.revocations.scheduleRepair()
+	}
+	if s.needsRepair() {
+		s.service.repairer.schedule()
 	}
 	if s.replica.ID() == revocationRange {
 		s.service.revocations.schedulePush()

@@ -50,6 +50,10 @@ type state struct {
 	// writes has the clients' commands after discardedWriteVersion, oldest first.
 	writes                []*wire.DirectoryWrite
 	discardedWriteVersion uint64
+	// rollback is nil until a command of accessMinorVersion follows a restore or a forced recovery.
+	rollback *wire.Rollback
+	// isImport is set only between CorrectSnapshot and the import.
+	isImport bool
 }
 
 func newState(rangeCount int) *state {
@@ -97,6 +101,7 @@ func (s *state) apply(encoded []byte) *transaction {
 	}
 	t.timeMillis, t.actor, t.minorVersion = max(command.TimeMs, 1), command.Actor, command.MinorVersion
 	t.defaultRetention, s.isUpgraded = command.DefaultRetention, s.isUpgraded || command.MinorVersion >= minorVersion
+	t.beginRollback()
 	for _, revocation := range command.KnownRevocations {
 		t.reconcileHandset(revocation)
 	}
@@ -106,6 +111,7 @@ func (s *state) apply(encoded []byte) *transaction {
 			t.recordFailure(index, err)
 		}
 	}
+	t.recordRepair(command.Repair)
 	t.recordWrite(command)
 	t.reportUndeliveredRevocations(command)
 	t.updateAuditTail()
@@ -137,6 +143,9 @@ func (s *state) findResult(operationID uint64) *wire.DirectoryResult {
 func (t *transaction) applyChange(change *wire.DirectoryChange) *Error {
 	switch change := change.Change.(type) {
 	case *wire.DirectoryChange_Group:
+		if t.actor == restoreActor {
+			return t.applyCorrection(change.Group)
+		}
 		return t.changeGroup(change.Group)
 	case *wire.DirectoryChange_Handset:
 		return t.changeHandset(change.Handset)

@@ -26,7 +26,7 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 	groupID := wire.GroupID(change.Group.GetName())
 	group, isPresent := t.groups[groupID]
 	if len(change.ResentMembers) > 0 {
-		return t.resendAssignments(group, change.ResentMembers)
+		return t.resendAssignments(change.Group.GetName(), change.ResentMembers)
 	}
 	if !isPresent && t.isUpgraded && isRetentionChange(change) && len(t.closedGroups[groupID]) > 0 {
 		return t.changeClosedRetention(change.Group)

@@ -193,7 +193,7 @@ func (t *transaction) storeAssignment(change *wire.AssignmentChange) {
 	record := t.ensureHandset(change.Handset)
 	assignment := change.Assignment
 	previous := findAssignment(record, assignment.GetGroup())
-	if assignment.GetVersion() <= previous.GetVersion() {
+	if assignment.GetVersion() <= previous.GetVersion() || assignment.IsRepair && !mergeRepair(assignment, previous) {
 		return
 	}
 	if assignment.RemovedAtMs != 0 {
@@ -205,7 +205,12 @@ func (t *transaction) storeAssignment(change *wire.AssignmentChange) {
 	})
 	index, _ := slices.BinarySearchFunc(record.Assignments, assignment.Group, compareAssignment)
 	record.Assignments = slices.Insert(record.Assignments, index, assignment)
-	t.sendLapses(record, assignment.IncidentOpenedAtMs == 0 && previous.GetIncidentOpenedAtMs() == 0)
+	switch {
+	case !assignment.IsRepair:
+		t.sendLapses(record, assignment.IncidentOpenedAtMs == 0 && previous.GetIncidentOpenedAtMs() == 0)
+	case !isRepairPending(t.rollback): // Otherwise recordRepair sends them, once the record is complete.
+		t.sendLapses(record, true)
+	}
 	t.touchProfile(record)
 }
 

@@ -10,7 +10,9 @@ import (
 
 // answerQuery evaluates an encoded DirectoryQuery. A malformed query selects nothing. cached is
 // this server's copy of the revocation list.
-func (s *state) answerQuery(encoded []byte, cached map[wire.ID]*wire.Revocation) *wire.DirectoryAnswer {
+func (s *state) answerQuery(
+	encoded []byte, cached map[wire.ID]*wire.Revocation, generation uint64,
+) *wire.DirectoryAnswer {
 	query, answer := &wire.DirectoryQuery{}, &wire.DirectoryAnswer{}
 	if proto.Unmarshal(encoded, query) != nil {
 		return answer
@@ -22,6 +24,8 @@ func (s *state) answerQuery(encoded []byte, cached map[wire.ID]*wire.Revocation)
 		answer.Handsets = s.selectHandsets(query.Handsets)
 	case *wire.DirectoryQuery_RecordingAccess:
 		answer.RecordingAccess = s.answerRecordingAccess(query.RecordingAccess)
+	case *wire.DirectoryQuery_Rollback:
+		answer.Rollback = s.answerRollback(query.Rollback, generation)
 	case *wire.DirectoryQuery_Search:
 		answer.Search = s.search(query.Search)
 	case *wire.DirectoryQuery_Revocation:

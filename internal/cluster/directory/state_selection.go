@@ -135,7 +135,9 @@ func (g *Group) filterSources(selection *wire.MemberSelection) *wire.MemberSelec
 
 // sendLapses reports the selections of record that are outdated, as all are if its groups or tags haveChanged.
 func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
-	isLost := func(tag string) bool { return !slices.Contains(record.Tags, tag) }
+	// A tag selects only a defined handset, so an undefined record has lost its tags in a rollback.
+	areTagsUnknown := t.rollback != nil && !record.IsDefined
+	isLost := func(tag string) bool { return !areTagsUnknown && !slices.Contains(record.Tags, tag) }
 	isOutdated := func(source *wire.MemberSelection_Group) bool {
 		return findAssignment(record, source.Name).GetVersion() > source.Version
 	}
@@ -153,6 +155,10 @@ func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
 		lapse := &wire.SelectionLapse{
 			Incident: assignment.Group, Handset: record.Name, SelectionVersion: selection.Version, Version: t.version,
 			StandingGroups: listStandingGroups(record), Tags: slices.Clone(record.Tags), Role: record.Role,
+			IsProvisional: isRepairPending(t.rollback),
+		}
+		if areTagsUnknown {
+			lapse.Tags = selection.Tags
 		}
 		if haveChanged || hasLostTag || slices.ContainsFunc(selection.Groups, isOutdated) ||
 			t.minorVersion >= accessMinorVersion && exceedsSources(assignment, lapse) {
@@ -193,6 +199,9 @@ func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 	change := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, IsIncident: true, IsDerived: true}
 	switch previous, isMember := incident.members[id]; {
 	case isMember && incident.selections[id].GetVersion() != lapse.SelectionVersion:
+		return nil
+	case lapse.IsProvisional && (!isMember || permitsMore(derivePermissions(lapse, selection, previous),
+		describeMember(previous.encodeForAudit())) && countSources(selection) > 0):
 		return nil
 	case countSources(selection) > 0:
 		change.Members = []MemberSpec{derivePermissions(lapse, selection, previous)}

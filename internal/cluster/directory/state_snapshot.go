@@ -22,6 +22,8 @@ func (s *state) encodeSnapshot() []byte {
 		Audit:              s.audit,
 		Results:            s.results,
 		IsUpgraded:         s.isUpgraded,
+		Rollback:           s.rollback,
+		IsImport:           s.isImport,
 
 		Writes:                s.writes,
 		DiscardedWriteVersion: s.discardedWriteVersion,
@@ -52,6 +54,7 @@ func decodeSnapshot(encoded []byte, rangeCount int) (*state, error) {
 	s.version, s.revocationsVersion = snapshot.Version, snapshot.RevocationsVersion
 	s.audit, s.results, s.isUpgraded = snapshot.Audit, snapshot.Results, snapshot.IsUpgraded
 	s.writes, s.discardedWriteVersion = snapshot.Writes, snapshot.DiscardedWriteVersion
+	s.rollback, s.isImport = snapshot.Rollback, snapshot.IsImport
 	for _, record := range snapshot.Groups {
 		s.groups[wire.GroupID(record.Name)] = decodeGroup(record)
 	}

@@ -278,7 +278,7 @@ func FuzzState(f *testing.F) {
 			return
 		}
 		marshal(restored.apply(command).result)
-		marshal(restored.answerQuery(query, nil))
+		marshal(restored.answerQuery(query, nil, 0))
 		_, err = decodeSnapshot(restored.encodeSnapshot(), 4)
 		require.NoError(t, err)
 	})

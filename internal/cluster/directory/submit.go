@@ -20,9 +20,7 @@ const maxRangeRequests = 64
 func (s *Service) ChangeGroups(actor string, changes []GroupChange, done func([]Outcome)) {
 	b := s.newBatch(actor, len(changes))
 	for index, change := range changes {
-		if len(change.ResentMembers) > 0 && s.overlay.ClusterVersion() < wire.ProtocolVersion3 {
-			b.outcomes[index].Err = newError(CodeConflict, "resent_members needs protocol version 3 on every server")
-		} else if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
+		if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
 			b.add(index, s.findRange(wire.GroupID(change.Name)), change.encodeForActor(actor))
 			for _, observer := range s.submitObservers {
 				observer(change)

@@ -49,10 +49,6 @@ func (c GroupChange) Validate() error {
 	if _, isKnown := groupModes[c.Mode]; !isKnown {
 		return newError(CodeInvalid, "mode %q does not apply to a group", c.Mode)
 	}
-	setsFields := len(c.Members)+len(c.RemovedMembers)+len(c.RejoinedMembers)+c.MaxBurstMillis+c.QueueLimit != 0
-	if len(c.ResentMembers) > 0 && (c.Mode != ModeUpdate || setsFields || c.Retention != nil) {
-		return newError(CodeInvalid, "resent_members needs mode %q, and excludes members and settings", ModeUpdate)
-	}
 	for _, member := range c.Members {
 		err := cmp.Or(ValidateName("handset", member.Name),
 			checkBounds("max_priority", member.MaxPriority, 1, DefaultMaxPriority))

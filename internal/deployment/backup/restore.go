@@ -10,15 +10,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/server/admin"
 	"ringtalk/internal/server/operations"
 )
 
 // maxRestoreBytesInFlight bounds the snapshots that a server may have to apply at once. A larger one is sent alone.
 const maxRestoreBytesInFlight = 1 << 20
-
-// maxClockDifference is how much earlier than the backup's time another server may date a later change.
-const maxClockDifference = time.Hour
 
 // RestoreOptions restricts and permits a restore.
 type RestoreOptions struct {
@@ -37,6 +35,7 @@ func (b *Backup) Restore(
 	if len(options.Ranges) == 0 {
 		options.Ranges = b.listRanges()
 	}
+	options.Ranges = slices.Compact(slices.Sorted(slices.Values(options.Ranges)))
 	status, err := client.GetStatus(ctx)
 	if err == nil {
 		err = b.checkTarget(ctx, client, status, options)
@@ -44,10 +43,9 @@ func (b *Backup) Restore(
 	if err != nil {
 		return admin.AccessReport{}, err
 	}
-	corrector := client.NewAccessCorrector(b.RangeCount, b.CreatedAt.Add(-maxClockDifference))
+	corrector := client.NewAccessCorrector(status, b.CreatedAt.Add(-directory.MaxClockDifference))
 	corrector.LoadHistory(ctx, true)
-	correct := func(snapshot []byte) ([]byte, error) { return corrector.CorrectSnapshot(snapshot, status.Time) }
-	err = errors.Join(b.restoreAlarms(ctx, client), b.restoreRanges(ctx, client, options.Ranges, correct))
+	err = errors.Join(b.restoreAlarms(ctx, client), b.restoreRanges(ctx, client, options.Ranges, corrector.CorrectSnapshot))
 	for index := 0; err == nil && index < b.AuditPageCount; index++ {
 		var page []byte
 		if page, err = b.readEntry(formatAuditPageName(index)); err == nil {
@@ -58,7 +56,7 @@ func (b *Backup) Restore(
 	if err != nil {
 		err = fmt.Errorf("the restore is incomplete; repeat it with --overwrite: %w", err)
 	} else {
-		corrector.RepairMemberships(ctx)
+		corrector.WaitForRepair(ctx, options.Ranges)
 	}
 	return corrector.GetReport(), err
 }
@@ -112,7 +110,9 @@ func (b *Backup) checkRangesAreEmpty(ctx context.Context, client *admin.Client, 
 	}
 	occupants := map[wire.RangeID]string{}
 	for _, handset := range handsets {
-		occupants[wire.HandsetID(handset.Name).Range(b.RangeCount)] = fmt.Sprintf("handset %q", handset.Name)
+		if !handset.IsUndefined {
+			occupants[wire.HandsetID(handset.Name).Range(b.RangeCount)] = fmt.Sprintf("handset %q", handset.Name)
+		}
 	}
 	for _, group := range groups {
 		occupants[wire.GroupID(group.Name).Range(b.RangeCount)] = fmt.Sprintf("group %q", group.Name)

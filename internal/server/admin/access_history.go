@@ -15,6 +15,7 @@ import (
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/network/httpapi"
+	"ringtalk/internal/server/operations"
 )
 
 // AccessReport says what access a restore or a forced recovery kept from returning.
@@ -23,6 +24,8 @@ type AccessReport struct {
 	Corrections []directory.AccessCorrection `json:"corrections,omitempty"`
 	// UnreadSources has an error for each source of removals that could not be read.
 	UnreadSources []string `json:"unread_sources,omitempty"`
+	// PendingRepair says why the servers have not finished the repair of the ranges. They continue it.
+	PendingRepair string `json:"pending_repair,omitempty"`
 }
 
 // AccessCorrector repeats the removals of members that a range loses when it is rolled back.
@@ -30,7 +33,9 @@ type AccessReport struct {
 type AccessCorrector struct {
 	client     *Client
 	rangeCount int
-	since      time.Time
+	// clusterVersion says whether the servers repair the ranges themselves, and startedAt is a server's time.
+	clusterVersion   wire.ProtocolVersion
+	startedAt, since time.Time
 	// auditErr and handsetErr are nil once that source is in history.
 	auditErr, handsetErr error
 	repairErr            error
@@ -43,15 +48,13 @@ type AccessCorrector struct {
 	rolledBackVersions map[string]uint64
 }
 
-// restoreActor is the actor of the audit entries of a corrected snapshot. No handset can have this name.
-const restoreActor = "(restore)"
-
 var errNotRead = errors.New("not read")
 
 // NewAccessCorrector returns a corrector for the changes since a time, or for all if since is zero.
-func (c *Client) NewAccessCorrector(rangeCount int, since time.Time) *AccessCorrector {
+func (c *Client) NewAccessCorrector(status operations.ClusterStatus, since time.Time) *AccessCorrector {
 	return &AccessCorrector{
-		client: c, rangeCount: rangeCount, since: since, auditErr: errNotRead, handsetErr: errNotRead,
+		client: c, rangeCount: status.RangeCount, clusterVersion: status.ClusterVersion,
+		startedAt: status.Time, since: since, auditErr: errNotRead, handsetErr: errNotRead,
 		corrections: map[string]directory.AccessCorrection{}, rolledBackVersions: map[string]uint64{},
 	}
 }
@@ -78,9 +81,11 @@ func (a *AccessCorrector) LoadHistory(ctx context.Context, includesHandsets bool
 	a.groupsByRange = a.history.ListGroupsByRange(a.rangeCount)
 }
 
-// CorrectSnapshot returns a range of a backup without the access that has ended since. now is a server's time.
-func (a *AccessCorrector) CorrectSnapshot(snapshot []byte, now time.Time) ([]byte, error) {
-	corrected, corrections, err := a.history.CorrectSnapshot(snapshot, restoreActor, now)
+// CorrectSnapshot returns a range of a backup without the access that has ended since.
+func (a *AccessCorrector) CorrectSnapshot(snapshot []byte) ([]byte, error) {
+	corrected, corrections, err := a.history.CorrectSnapshot(snapshot, directory.Import{
+		Time: a.startedAt, ClusterVersion: a.clusterVersion, IsHistoryComplete: a.auditErr == nil && a.handsetErr == nil,
+	})
 	a.addCorrections(corrections...)
 	return corrected, err
 }
@@ -89,11 +94,7 @@ func (a *AccessCorrector) addCorrections(corrections ...directory.AccessCorrecti
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, correction := range corrections {
-		// A repeated correction of a group finds only the members that the first has left.
-		earlier := a.corrections[correction.Group]
-		correction.Removed = slices.Concat(earlier.Removed, correction.Removed)
-		correction.Restricted = slices.Concat(earlier.Restricted, correction.Restricted)
-		a.corrections[correction.Group] = correction
+		a.corrections[correction.Group] = correction.Merge(a.corrections[correction.Group])
 	}
 }
 
@@ -119,6 +120,10 @@ func (a *AccessCorrector) correctGroup(ctx context.Context, name string) error {
 	a.rolledBackVersions[name] = group.Version
 	a.mutex.Unlock()
 
+	if a.clusterVersion >= wire.ProtocolVersion3 && group.IsIncident {
+		// Only the range's own repair can tell a lapse from a change by name.
+		return nil
+	}
 	corrections, err := a.history.CorrectGroup(group, func(change directory.GroupChange) error {
 		return a.client.ChangeGroup(ctx, change)
 	})
@@ -139,8 +144,7 @@ func (a *AccessCorrector) GetReport() AccessReport {
 		report.UnreadSources = append(report.UnreadSources, "the handsets' records: "+a.handsetErr.Error())
 	}
 	if a.repairErr != nil {
-		report.UnreadSources = append(report.UnreadSources,
-			"the memberships that handsets' records lack: "+a.repairErr.Error())
+		report.PendingRepair = a.repairErr.Error()
 	}
 	return report
 }

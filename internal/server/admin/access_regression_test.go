@@ -41,7 +41,6 @@ func TestRestoredGroupReturnsToHandsetRecords(t *testing.T) {
 	require.NoError(t, f.DeleteGroup(ctx, "north"))
 	waitForRecords(0)
 	require.NoError(t, f.ImportRange(ctx, rangeID, snapshot))
-	f.NewAccessCorrector(status.RangeCount, time.Time{}).RepairMemberships(ctx)
 	waitForRecords(3)
 }
 

@@ -17,7 +17,7 @@ func countMembers(change directory.GroupChange) int {
 	if change.Mode == directory.ModeDelete {
 		return 0
 	}
-	return len(change.Members) + len(change.RemovedMembers) + len(change.ResentMembers)
+	return len(change.Members) + len(change.RemovedMembers)
 }
 
 // BatchGroupChanges cuts changes into batches of at most MaxBatchSize changes and maxBatchMembers

@@ -1,43 +1,62 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"slices"
+	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 )
 
-// RepairMemberships copies to the handsets' records the memberships that they lack after a restore or a recovery. It
-// needs every range, so a failure goes into the report.
-func (a *AccessCorrector) RepairMemberships(ctx context.Context) {
-	a.repairErr = a.client.resendMissingMemberships(ctx)
+const (
+	repairPollInterval = 200 * time.Millisecond
+	// repairProgressTimeout is how long WaitForRepair waits for the next range.
+	repairProgressTimeout = 15 * time.Second
+)
+
+// ListRepairs returns the status of each range that was ever restored or recovered.
+func (c *Client) ListRepairs(ctx context.Context) ([]directory.RepairStatus, error) {
+	return fetchJSON[[]directory.RepairStatus](ctx, c, repairsPath)
 }
 
-func (c *Client) resendMissingMemberships(ctx context.Context) error {
-	groups, err := c.ListGroupsWithMembers(ctx)
-	if err != nil {
-		return err
+// WaitForRepair waits until the servers have repaired the ranges, and adds their corrections to the report. They need
+// every range for that, so a timeout goes into the report. Servers begin the repair once all have protocol version 3.
+func (a *AccessCorrector) WaitForRepair(ctx context.Context, rangeIDs []wire.RangeID) {
+	if a.clusterVersion < wire.ProtocolVersion3 {
+		return
 	}
-	handsets, err := c.ListHandsets(ctx)
-	if err != nil {
-		return err
-	}
-	groupsByHandset := map[string][]string{}
-	for _, handset := range handsets {
-		groupsByHandset[handset.Name] = handset.Groups
-	}
-	var changes []directory.GroupChange
-	for _, group := range groups {
-		var missing []string
-		for _, member := range group.Members {
-			if _, isCopied := slices.BinarySearch(groupsByHandset[member.Name], group.Name); !isCopied {
-				missing = append(missing, member.Name)
+	var deadline time.Time
+	for lowestCount := math.MaxInt; ; {
+		repairs, err := a.client.ListRepairs(ctx)
+		repairedCount := 0
+		for _, repair := range repairs {
+			if slices.Contains(rangeIDs, repair.Range) {
+				if a.addCorrections(repair.Corrections...); repair.IsRepaired {
+					repairedCount++
+				}
 			}
 		}
-		change := directory.GroupChange{Mode: directory.ModeUpdate, Name: group.Name}
-		for change.ResentMembers = range slices.Chunk(missing, maxBatchMembers) {
-			changes = append(changes, change)
+		pendingCount := len(rangeIDs) - repairedCount
+		if pendingCount == 0 {
+			// The servers have read every source.
+			a.repairErr, a.auditErr, a.handsetErr = nil, nil, nil
+			return
+		} else if pendingCount < lowestCount {
+			lowestCount, deadline = pendingCount, time.Now().Add(repairProgressTimeout)
+		}
+		a.repairErr = cmp.Or(err, fmt.Errorf("%d of %d ranges are not repaired yet", pendingCount, len(rangeIDs)))
+		a.client.ReportProgress("repaired", repairedCount, len(rangeIDs), "ranges")
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(repairPollInterval):
+		}
+		if time.Now().After(deadline) {
+			return
 		}
 	}
-	return c.PutGroups(ctx, changes)
 }

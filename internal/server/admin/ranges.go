@@ -8,15 +8,20 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
 )
 
-const rangesPath = "/v1/ranges"
+const (
+	rangesPath  = "/v1/ranges"
+	repairsPath = rangesPath + "/repairs"
+)
 
 func (h *Handler) addRangeRoutes() {
 	const rangePath, role = rangesPath + "/{id}", identity.RoleOperator
@@ -26,6 +31,7 @@ func (h *Handler) addRangeRoutes() {
 		h.adminLimit.slots, int64(base64.StdEncoding.EncodedLen(replica.MaxCommandSize) + len(`""`)),
 	}
 	h.routeWithLimit("PUT "+rangePath+"/snapshot", role, snapshotLimit, h.confirmRole(role, h.withRange(h.importRange)))
+	h.route("GET "+repairsPath, role, func(r *request) (any, error) { return await(r, h.config.Directory.ListRepairs) })
 	h.route("GET "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
 	h.route("POST "+rangePath+"/recovery", role, h.withRange(h.recoverRange))
 }
@@ -52,7 +58,11 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	if err := r.decodeBody(&snapshot); err != nil {
 		return nil, err
 	}
-	err := awaitError(r, func(done func(error)) { h.config.Operations.Host.ImportRange(rangeID, snapshot, done) })
+	snapshot, err := h.correctSnapshot(r, rangeID, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	err = awaitError(r, func(done func(error)) { h.config.Operations.Host.ImportRange(rangeID, snapshot, done) })
 	if errors.Is(err, replica.ErrInvalidRequest) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	}
@@ -60,6 +70,32 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 		return nil, err
 	}
 	return noContent{}, h.recordAudit(r, "range.restore", fmt.Sprint("range ", rangeID), "")
+}
+
+// correctSnapshot repeats the later removals in a snapshot, unless the client has. The range's repair adds those of
+// the sources that are unavailable now.
+func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
+	version, needsCorrection, err := directory.InspectSnapshot(snapshot)
+	if err != nil {
+		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
+	} else if !needsCorrection {
+		return snapshot, nil
+	}
+	options := directory.Import{Time: time.Now()}
+	history, err := awaitValue(r, func(done func(*directory.AccessHistory)) {
+		if options.ClusterVersion = h.config.Operations.Overlay.ClusterVersion(); options.ClusterVersion < wire.ProtocolVersion3 {
+			done(&directory.AccessHistory{})
+			return
+		}
+		h.config.Directory.FetchChangeHistory(rangeID, version, func(history *directory.AccessHistory, err error) {
+			options.IsHistoryComplete = err == nil
+			done(history)
+		})
+	})
+	if err == nil {
+		snapshot, _, err = history.CorrectSnapshot(snapshot, options)
+	}
+	return snapshot, err
 }
 
 func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {

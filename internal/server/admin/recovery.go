@@ -29,7 +29,7 @@ type Recovery struct {
 	Ranges []operations.RangeRecovery `json:"ranges"`
 	AccessReport
 
-	rangeCount int
+	status operations.ClusterStatus
 }
 
 // PlanRecovery finds the ranges without a majority. It changes nothing.
@@ -38,7 +38,7 @@ func (c *Client) PlanRecovery(ctx context.Context) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
-	plan := Recovery{Groups: status.GroupsWithoutMajority, rangeCount: status.RangeCount}
+	plan := Recovery{Groups: status.GroupsWithoutMajority, status: status}
 	for _, unavailable := range status.WithoutMajority {
 		plan.Ranges = append(plan.Ranges, operations.RangeRecovery{ID: unavailable.ID})
 	}
@@ -60,7 +60,7 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost
 	if len(plan.Ranges) == 0 {
 		return plan, nil
 	}
-	corrector := c.NewAccessCorrector(plan.rangeCount, time.Time{})
+	corrector := c.NewAccessCorrector(plan.status, time.Time{})
 	corrector.LoadHistory(ctx, false)
 	recovery, err := c.requestRecovery(ctx, http.MethodPost, plan, func(rangeID wire.RangeID) {
 		_ = corrector.CorrectRange(ctx, rangeID) // The second pass repeats it, and reports its errors.
@@ -73,7 +73,11 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan Recovery, confirmedLost
 		group.Go(func() error { return corrector.CorrectRange(ctx, recovered.ID) })
 	}
 	err = errors.Join(err, group.Wait())
-	corrector.RepairMemberships(ctx)
+	var rangeIDs []wire.RangeID
+	for _, recovered := range recovery.Ranges {
+		rangeIDs = append(rangeIDs, recovered.ID)
+	}
+	corrector.WaitForRepair(ctx, rangeIDs)
 	recovery.AccessReport = corrector.GetReport()
 	return recovery, err
 }

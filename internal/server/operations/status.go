@@ -35,7 +35,7 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 		OverlayID: s.Endpoint.Credentials().OverlayID.String(), Time: s.env.WallClock().UTC(),
 		ReportedBy: s.Overlay.Self().Name, RangeCount: s.Overlay.RangeCount(), Handoffs: []RangeStatus{},
 		UnderReplicated: []RangeStatus{}, WithoutMajority: []RangeStatus{}, GroupsWithoutMajority: []string{},
-		Quality: combineQuality(reports), RemovedServers: s.listRemovedServers(),
+		Quality: combineQuality(reports), ClusterVersion: s.Overlay.ClusterVersion(), RemovedServers: s.listRemovedServers(),
 	}
 	evidence := make([]rangeEvidence, status.RangeCount)
 	for _, member := range members {

@@ -16,6 +16,8 @@ type ClusterStatus struct {
 	ReportedBy string    `json:"reported_by"`
 	RangeCount int       `json:"range_count"`
 	Sites      []string  `json:"sites"`
+	// ClusterVersion is the protocol version that all servers have. A server before version 3 omits it.
+	ClusterVersion wire.ProtocolVersion `json:"cluster_version,omitempty"`
 	// Servers is ordered by Node-ID, and omits the servers that have left.
 	Servers []ServerStatus `json:"servers"`
 	// LeftServers names the servers that have been drained or removed.

@@ -164,14 +164,21 @@ func TestLargeGroupAdmitsMembersAfterRecoveryLosesItsLatestChange(t *testing.T) 
 	require.Zero(t, added.PlayedFrames, "the recovered range does not list this handset")
 }
 
+// Without a removal to repeat, the restored group keeps the backup's lower version.
 func TestLargeGroupFollowsRestoreOfEarlierDefinition(t *testing.T) {
+	for _, removedCount := range []int{0, 1} {
+		t.Run(fmt.Sprint(removedCount, " removed"), func(t *testing.T) { checkLargeGroupRestore(t, removedCount) })
+	}
+}
+
+func checkLargeGroupRestore(t *testing.T, removedCount int) {
 	f := startHotGroup(t)
 	server, rangeID := f.Servers[0], f.GetRangeID(f.group)
 	var backup []byte
 	server.Call(func() { server.Node.Host.ExportRange(rangeID, func(snapshot []byte, _ error) { backup = snapshot }) })
 	f.requireWithin(time.Second, func() bool { return backup != nil })
 	added := f.AddHandsets(1, handset.RelayConfig{})[0]
-	f.changeGroup(directory.GroupChange{Members: directory.NewMembers(added.Name()), RemovedMembers: []string{f.members[1].Name()}})
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers(added.Name()), RemovedMembers: []string{f.members[1].Name()}[:removedCount]})
 	added.JoinGroup(f.group)
 	f.requireWithin(5*time.Second, added.IsReceiving)
 
@@ -180,7 +187,11 @@ func TestLargeGroupFollowsRestoreOfEarlierDefinition(t *testing.T) {
 	f.startTalking(f.members[0])
 	f.RunFor(time.Second)
 	require.Zero(t, added.PlayedFrames)
-	require.Positive(t, f.members[1].PlayedFrames)
+	require.Equal(t, removedCount == 0, f.members[1].PlayedFrames > 0)
+	require.Positive(t, f.members[2].PlayedFrames)
+
+	f.changeGroup(directory.GroupChange{Members: directory.NewMembers(f.members[1].Name())})
+	f.requireWithin(15*time.Second, f.members[1].IsReceiving)
 }
 
 // The removed members cannot reach another server, which would refuse them.

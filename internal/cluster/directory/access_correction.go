@@ -1,0 +1,79 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+
+	"ringtalk/internal/base/wire"
+)
+
+// restoreActor is the actor of the audit entries of corrections. No handset can have this name.
+const restoreActor = "(restore)"
+
+// describeAt describes g with the version after which it may lack changes, given that of its range.
+func (g *Group) describeAt(completeVersion uint64) GroupInfo {
+	info := describeGroup(g.encode(true))
+	info.Version = max(min(g.Version, completeVersion), uint64(g.createdAtMillis)*1000)
+	return info
+}
+
+// planRepair is planCorrection for a group that may have changed since rollback, also by an earlier correction.
+func (h *AccessHistory) planRepair(group *Group, rollback *wire.Rollback) AccessCorrection {
+	info := group.describeAt(rollback.Version)
+	info.Version = max(info.Version, rollback.Version)
+	info.Members = slices.DeleteFunc(info.Members, func(member MemberSpec) bool {
+		return group.memberVersions[wire.HandsetID(member.Name)] >= rollback.ResumeVersion
+	})
+	correction := h.planCorrection(info)
+	maps.DeleteFunc(correction.Rejoined, func(name string, addedVersion uint64) bool {
+		return addedVersion <= group.memberVersions[wire.HandsetID(name)]
+	})
+	return correction
+}
+
+func (c GroupChange) encodeCorrection() *wire.DirectoryChange { return c.encodeForActor(restoreActor) }
+
+// applyCorrection applies a change of restoreActor. It repeats a lapse as a lapse, so the member can return.
+func (t *transaction) applyCorrection(change *wire.GroupChange) *Error {
+	if !change.IsDerived {
+		return t.changeGroup(change)
+	}
+	t.actor = lapseActor
+	err := t.changeGroup(change)
+	t.actor = restoreActor
+	if err == nil && t.minorVersion < accessMinorVersion {
+		for _, name := range change.RemovedMembers {
+			delete(t.groups[wire.GroupID(change.Group.Name)].isExcluded, name)
+		}
+	}
+	return err
+}
+
+// Merge returns the union of c and an earlier correction of its group, which may be zero.
+func (c AccessCorrection) Merge(earlier AccessCorrection) AccessCorrection {
+	c.Removed = sortUnique(slices.Concat(earlier.Removed, c.Removed))
+	c.Restricted = slices.Concat(c.Restricted, earlier.Restricted)
+	slices.SortStableFunc(c.Restricted, func(a, b MemberSpec) int { return compareMemberName(a, b.Name) })
+	c.Restricted = slices.CompactFunc(c.Restricted, func(a, b MemberSpec) bool { return a.Name == b.Name })
+	if len(earlier.Rejoined) > 0 {
+		rejoined := maps.Clone(earlier.Rejoined)
+		maps.Copy(rejoined, c.Rejoined)
+		c.Rejoined = rejoined
+	}
+	c.IsClosed, c.IsUndeleted = c.IsClosed || earlier.IsClosed, c.IsUndeleted || earlier.IsUndeleted
+	return c
+}
+
+func (c AccessCorrection) encode() *wire.Rollback_Correction {
+	return &wire.Rollback_Correction{
+		Group: c.Group, Removed: c.Removed, Restricted: convertAll(c.Restricted, MemberSpec.encode),
+		Rejoined: c.Rejoined, IsClosed: c.IsClosed, IsUndeleted: c.IsUndeleted,
+	}
+}
+
+func decodeCorrection(record *wire.Rollback_Correction) AccessCorrection {
+	return AccessCorrection{
+		Group: record.Group, Removed: record.Removed, Restricted: convertAll(record.Restricted, describeMember),
+		Rejoined: record.Rejoined, IsClosed: record.IsClosed, IsUndeleted: record.IsUndeleted,
+	}
+}

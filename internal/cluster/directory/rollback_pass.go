@@ -1,0 +1,238 @@
+package directory
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
+)
+
+// maxResentMembers bounds the time for which one command occupies the event loop of a range's replicas.
+const maxResentMembers = 2500
+
+type membership struct{ group, handset string }
+
+// repairPass is one attempt to repair some of the ranges that this server leads.
+type repairPass struct {
+	service *Service
+	ranges  map[wire.RangeID]*rangeRepair
+	history AccessHistory
+	// expected and stored have the memberships of ranges, by the range of their other copy.
+	expected, stored map[wire.RangeID][]*wire.AssignmentChange
+	// resends has the handsets to which each group must send its assignment again.
+	resends map[string][]string
+	// generations has that of each range that answered.
+	generations map[wire.RangeID]uint64
+	// err is the first failure that makes the pass incomplete for all its ranges.
+	err error
+}
+
+type rangeRepair struct {
+	*shard
+	progress *repairProgress
+	// baseVersion precedes the reading of the history, so that no correction undoes a later change.
+	baseVersion uint64
+	mismatches  map[membership]bool
+	// correctionErr keeps the groups from overwriting the tombstones that the next pass needs.
+	correctionErr error
+}
+
+func newRepairPass(service *Service, shards []*shard) *repairPass {
+	p := &repairPass{
+		service: service, ranges: map[wire.RangeID]*rangeRepair{}, resends: map[string][]string{},
+		expected: map[wire.RangeID][]*wire.AssignmentChange{}, stored: map[wire.RangeID][]*wire.AssignmentChange{},
+		generations: map[wire.RangeID]uint64{},
+	}
+	for _, local := range shards {
+		p.ranges[local.replica.ID()] = &rangeRepair{
+			shard: local, progress: local.repair, baseVersion: local.version, mismatches: map[membership]bool{},
+		}
+	}
+	return p
+}
+
+// run applies the audit log's corrections before it reads the other ranges, which may take until the first grant.
+func (p *repairPass) run(done func()) {
+	p.loadAudit(func() {
+		p.visitRanges(maxRangeRequests, p.correctGroups, func() {
+			p.visitRanges(1, p.indexMemberships, func() {
+				p.service.fetchRollbacks(slices.Sorted(maps.Keys(p.ranges)), p.compareRange, func(err error) {
+					p.err = cmp.Or(p.err, err)
+					p.visitRanges(maxRangeRequests, p.correctGroups, func() {
+						p.resendAssignments(func() { p.visitRanges(maxRangeRequests, p.finishRange, done) })
+					})
+				})
+			})
+		})
+	})
+}
+
+// visitRanges omits the ranges that were rolled back again, or are led by another server now.
+func (p *repairPass) visitRanges(limit int, visit func(*rangeRepair, func()), done func()) {
+	rpc.VisitWithLimit(limit, slices.Sorted(maps.Keys(p.ranges)), func(rangeID wire.RangeID, finish func()) {
+		r := p.ranges[rangeID]
+		if r.correctionErr == nil && (!r.needsRepair() || r.replica.Generation() != r.progress.generation) {
+			r.correctionErr = ErrSuperseded
+		}
+		if r.correctionErr != nil {
+			r.progress.resent = nil
+			finish()
+		} else {
+			visit(r, finish)
+		}
+	}, done)
+}
+
+func (p *repairPass) loadAudit(done func()) {
+	version := uint64(math.MaxUint64)
+	for _, r := range p.ranges {
+		if !r.progress.isCorrected && len(r.groups) > 0 {
+			version = min(version, r.getRollback().Version)
+		}
+	}
+	if version == math.MaxUint64 {
+		done()
+		return
+	}
+	p.service.loadAuditHistory(&p.history, version, func(err error) {
+		p.err = err
+		done()
+	})
+}
+
+func (p *repairPass) indexMemberships(r *rangeRepair, done func()) {
+	appendTo := func(index map[wire.RangeID][]*wire.AssignmentChange) func(wire.RangeID, *wire.AssignmentChange) {
+		return func(rangeID wire.RangeID, copied *wire.AssignmentChange) {
+			index[rangeID] = append(index[rangeID], copied)
+		}
+	}
+	r.visitMemberships(func(wire.RangeID) bool { return true }, appendTo(p.expected), appendTo(p.stored))
+	p.service.env.Scheduler.AfterFunc(0, done)
+}
+
+func (p *repairPass) compareRange(rangeID wire.RangeID, answer *wire.DirectoryAnswer) {
+	s, remote := p.service, answer.Rollback
+	p.generations[rangeID] = answer.Generation
+	p.history.addTombstones(remote.GetStored())
+	isAbsent := func(stored *wire.Assignment) bool {
+		return stored.RemovedAtMs != 0 &&
+			(!stored.IsGroupLost || p.ranges[s.findRange(wire.GroupID(stored.Group))].isGroupLost(stored.Group))
+	}
+	for _, mismatch := range listMismatches(p.expected[rangeID], remote.GetStored(), isAbsent) {
+		p.ranges[s.findRange(wire.GroupID(mismatch.group))].mismatches[mismatch] = true
+		p.resends[mismatch.group] = append(p.resends[mismatch.group], mismatch.handset)
+	}
+	isTombstone := func(stored *wire.Assignment) bool { return stored.RemovedAtMs != 0 }
+	for _, mismatch := range listMismatches(remote.GetExpected(), p.stored[rangeID], isTombstone) {
+		p.ranges[s.findRange(wire.HandsetID(mismatch.handset))].mismatches[mismatch] = true
+		// A group that awaits its own repair may have members that were removed.
+		if !isRepairPending(remote.GetRollback()) {
+			p.resends[mismatch.group] = append(p.resends[mismatch.group], mismatch.handset)
+		}
+	}
+}
+
+// listMismatches returns the memberships whose copies differ, or of which only one exists.
+func listMismatches(expected, stored []*wire.AssignmentChange, isAbsent func(*wire.Assignment) bool) []membership {
+	unmatched := map[membership]*wire.Assignment{}
+	for _, copied := range stored {
+		if !isAbsent(copied.Assignment) {
+			unmatched[membership{copied.Assignment.Group, copied.Handset}] = copied.Assignment
+		}
+	}
+	for _, original := range expected {
+		key := membership{original.Assignment.Group, original.Handset}
+		if a, b := unmatched[key], original.Assignment; a != nil && a.RemovedAtMs == 0 && a.ReceiveOnly == b.ReceiveOnly &&
+			a.MaxPriority == b.MaxPriority && a.IncidentOpenedAtMs == b.IncidentOpenedAtMs && proto.Equal(a.Selection, b.Selection) {
+			delete(unmatched, key)
+		} else {
+			unmatched[key] = b
+		}
+	}
+	return slices.Collect(maps.Keys(unmatched))
+}
+
+func (p *repairPass) correctGroups(r *rangeRepair, done func()) {
+	var groups []*Group
+	if !r.progress.isCorrected {
+		groups = slices.DeleteFunc(listByID(r.groups), func(group *Group) bool { return p.history.groups[group.Name] == nil })
+	}
+	rpc.VisitWithLimit(maxRangeRequests, groups, func(group *Group, finish func()) {
+		rollback := r.getRollback()
+		correction := p.history.planRepair(group, rollback)
+		changes := correction.buildChanges()
+		isReported := slices.ContainsFunc(rollback.Corrections, func(reported *wire.Rollback_Correction) bool {
+			return reported.IsUndeleted && reported.Group == group.Name
+		})
+		if len(changes) == 0 && (!correction.IsUndeleted || isReported) {
+			finish()
+			return
+		}
+		command := &wire.DirectoryCommand{
+			Actor: restoreActor, Changes: convertAll(changes, GroupChange.encodeCorrection),
+			Base:   &wire.DirectoryRevision{Generation: r.progress.generation, Version: r.baseVersion},
+			Repair: &wire.Rollback{Generation: r.progress.generation, Corrections: []*wire.Rollback_Correction{correction.encode()}},
+		}
+		p.storeCommand(r.replica.ID(), command, func(err error) {
+			r.correctionErr = cmp.Or(r.correctionErr, err)
+			finish()
+		})
+	}, done)
+}
+
+// resendAssignments leaves it to each group's range to decide what to send, so an outdated mismatch is harmless.
+func (p *repairPass) resendAssignments(done func()) {
+	rpc.VisitWithLimit(maxRangeRequests, slices.Sorted(maps.Keys(p.resends)), func(group string, finishGroup func()) {
+		rangeID := p.service.findRange(wire.GroupID(group))
+		base := &wire.DirectoryRevision{Generation: p.generations[rangeID], Version: math.MaxUint64}
+		chunks := slices.Collect(slices.Chunk(sortUnique(p.resends[group]), maxResentMembers))
+		if r := p.ranges[rangeID]; r != nil && r.correctionErr != nil {
+			chunks = nil
+		} else if r != nil {
+			base.Generation = r.progress.generation
+		}
+		rpc.VisitWithLimit(1, chunks, func(handsets []string, finish func()) {
+			change := &wire.GroupChange{Group: &wire.GroupRecord{Name: group}, ResentMembers: handsets}
+			changes := []*wire.DirectoryChange{{Change: &wire.DirectoryChange_Group{Group: change}}}
+			p.storeCommand(rangeID, &wire.DirectoryCommand{Changes: changes, Base: base}, func(err error) {
+				p.err = cmp.Or(p.err, err)
+				finish()
+			})
+		}, finishGroup)
+	}, done)
+}
+
+// finishRange ends the repair once no mismatch of the previous pass remains. A new one is a change in transit.
+func (p *repairPass) finishRange(r *rangeRepair, done func()) {
+	progress := r.progress
+	isRepaired := p.err == nil
+	for mismatch := range r.mismatches {
+		isRepaired = isRepaired && progress.resent != nil && !progress.resent[mismatch]
+	}
+	if progress.resent = nil; p.err == nil {
+		progress.isCorrected, progress.resent = true, r.mismatches
+	}
+	if !isRepaired {
+		done()
+		return
+	}
+	command := &wire.DirectoryCommand{Repair: &wire.Rollback{Generation: progress.generation, IsRepaired: true}}
+	// After an error the range still needs its repair, so another pass follows.
+	p.storeCommand(r.replica.ID(), command, func(error) { done() })
+}
+
+func (p *repairPass) storeCommand(rangeID wire.RangeID, command *wire.DirectoryCommand, done func(error)) {
+	p.service.storeCommand(rangeID, command, func(result *wire.DirectoryResult, err error) {
+		if result.IsSuperseded {
+			err = ErrSuperseded
+		} else if len(result.Failures) > 0 {
+			err = newError(ErrorCode(result.Failures[0].Code), "%s", result.Failures[0].Message)
+		}
+		done(err)
+	})
+}

@@ -1,0 +1,167 @@
+package directory
+
+import (
+	"slices"
+
+	"ringtalk/internal/base/wire"
+)
+
+// A restore or a forced recovery rolls a range back. Its state records that in a wire.Rollback, until a leader has
+// repeated the lost removals and made groups and handset records agree: see rollbackRepairer.
+
+// computeRollback returns the Rollback of generation as a command at timeMillis would store it, or nil for
+// generation zero.
+func (s *state) computeRollback(generation uint64, timeMillis int64) *wire.Rollback {
+	previous := s.rollback
+	if generation == 0 {
+		return nil
+	} else if generation == previous.GetGeneration() {
+		return previous
+	}
+	return &wire.Rollback{
+		Generation: generation, Version: s.getCompleteVersion(), ResumeVersion: max(s.version+1, uint64(timeMillis)*1000),
+		HasLostGroups: s.version == 0 || previous.GetHasLostGroups(),
+	}
+}
+
+// getCompleteVersion returns the version up to which s has every change.
+func (s *state) getCompleteVersion() uint64 {
+	if isRepairPending(s.rollback) {
+		return s.rollback.Version
+	}
+	return s.version
+}
+
+func isRepairPending(rollback *wire.Rollback) bool { return rollback != nil && !rollback.IsRepaired }
+
+// beginRollback runs before the changes of a command.
+func (t *transaction) beginRollback() {
+	if t.minorVersion >= accessMinorVersion {
+		t.rollback = t.computeRollback(t.generation, t.timeMillis)
+	}
+}
+
+// recordRepair runs after the changes of a command. progress may be nil.
+func (t *transaction) recordRepair(progress *wire.Rollback) {
+	if !isRepairPending(t.rollback) || progress.GetGeneration() != t.generation || len(t.result.Failures) > 0 {
+		return
+	}
+	t.rollback.Corrections = append(t.rollback.Corrections, progress.Corrections...)
+	if t.rollback.IsRepaired = progress.IsRepaired; progress.IsRepaired {
+		t.advanceVersion()
+		for _, record := range listByID(t.handsets) {
+			t.sendLapses(record, record.IsDefined)
+		}
+	}
+}
+
+// isGroupLost reports whether a group may exist in a backup only, because its range restarted empty.
+func (s *state) isGroupLost(name string) bool {
+	return s.rollback.GetHasLostGroups() && len(s.listIncarnations(wire.GroupID(name))) == 0
+}
+
+// resendAssignments queues for each of handsets its present assignment to a group, or a tombstone.
+func (t *transaction) resendAssignments(groupName string, handsets []string) *Error {
+	if err := t.outbox.checkCapacity(len(handsets)); err != nil {
+		return err
+	}
+	group := t.groups[wire.GroupID(groupName)]
+	for _, name := range handsets {
+		id := wire.HandsetID(name)
+		assignment := group.buildAssignment(id)
+		if assignment == nil {
+			assignment = &wire.Assignment{
+				Group: groupName, RemovedAtMs: t.timeMillis, IsGroupLost: t.isGroupLost(groupName),
+			}
+		}
+		assignment.Version, assignment.IsRepair = t.version, true
+		t.outbox.add(id.Range(t.rangeCount), outboxEntry{handset: name, assignment: assignment})
+	}
+	return nil
+}
+
+// buildAssignment returns what the record of a handset should have, without a version. It is nil if g is nil or
+// the handset is no member.
+func (g *Group) buildAssignment(handsetID wire.ID) *wire.Assignment {
+	if g == nil {
+		return nil
+	}
+	member, isMember := g.members[handsetID]
+	if !isMember {
+		return nil
+	}
+	assignment := &wire.Assignment{
+		Group: g.Name, ReceiveOnly: member.ReceiveOnly, MaxPriority: uint32(member.MaxPriority),
+		Selection: g.selections[handsetID],
+	}
+	if g.IsIncident {
+		assignment.IncidentOpenedAtMs = g.createdAtMillis
+	}
+	return assignment
+}
+
+// mergeRepair completes an assignment of resendAssignments with the record's previous one, which may be nil. It
+// reports whether to store it: the tombstone of a removal must stay.
+func mergeRepair(assignment, previous *wire.Assignment) bool {
+	if assignment.RemovedAtMs == 0 {
+		return true
+	}
+	if previous == nil || previous.RemovedAtMs != 0 && !previous.IsGroupLost {
+		return false
+	}
+	if assignment.IsGroupLost = assignment.IsGroupLost && previous.IncidentOpenedAtMs == 0; assignment.IsGroupLost {
+		assignment.ReceiveOnly, assignment.MaxPriority = previous.ReceiveOnly, previous.MaxPriority
+	}
+	return true
+}
+
+// isRemoval reports whether assignment is the tombstone of a removal, or of its group's deletion.
+func isRemoval(assignment *wire.Assignment) bool {
+	return assignment.RemovedAtMs != 0 && !assignment.IsRepair
+}
+
+// visitMemberships passes both copies of the memberships to visitors, with the range of the other copy.
+func (s *state) visitMemberships(
+	isSelected func(wire.RangeID) bool, visitExpected, visitStored func(wire.RangeID, *wire.AssignmentChange),
+) {
+	for _, group := range s.groups {
+		for id, member := range group.members {
+			if rangeID := id.Range(s.rangeCount); isSelected(rangeID) {
+				visitExpected(rangeID, &wire.AssignmentChange{Handset: member.Name, Assignment: group.buildAssignment(id)})
+			}
+		}
+	}
+	rangesByGroup := map[string]wire.RangeID{}
+	for _, record := range s.handsets {
+		for _, assignment := range record.Assignments {
+			rangeID, isKnown := rangesByGroup[assignment.Group]
+			if !isKnown {
+				rangeID = wire.GroupID(assignment.Group).Range(s.rangeCount)
+				rangesByGroup[assignment.Group] = rangeID
+			}
+			if isSelected(rangeID) {
+				visitStored(rangeID, &wire.AssignmentChange{Handset: record.Name, Assignment: assignment})
+			}
+		}
+	}
+}
+
+// answerRollback needs query.Ranges sorted. The order of the answer's memberships is unspecified.
+func (s *state) answerRollback(query *wire.RollbackQuery, generation uint64) *wire.RollbackAnswer {
+	answer := &wire.RollbackAnswer{Rollback: s.computeRollback(generation, 0)}
+	if len(query.Ranges) == 0 {
+		return answer
+	}
+	if answer.Rollback != nil {
+		answer.Rollback = &wire.Rollback{IsRepaired: answer.Rollback.IsRepaired}
+	}
+	s.visitMemberships(func(rangeID wire.RangeID) bool {
+		_, isFound := slices.BinarySearch(query.Ranges, uint32(rangeID))
+		return isFound
+	}, func(_ wire.RangeID, expected *wire.AssignmentChange) {
+		answer.Expected = append(answer.Expected, expected)
+	}, func(_ wire.RangeID, stored *wire.AssignmentChange) {
+		answer.Stored = append(answer.Stored, stored)
+	})
+	return answer
+}
