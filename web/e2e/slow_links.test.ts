@@ -7,7 +7,7 @@ const fixture = new Fixture(3);
 /** The burst's transfer takes longer than an idle ping's interval and timeout together. */
 const BITS_PER_SECOND = 32_000;
 const FRAME_COUNT = 750;
-const TRANSFER_POLLING = { timeout: 60_000 };
+const TRANSFER_POLLING = { timeout: 80_000 };
 
 async function talkLongBurst(talker: User): Promise<void> {
   await talker.pressTalkKey();
@@ -43,4 +43,21 @@ test("a long burst is replayed over a slow link", async () => {
   await user.clickButton("Replay");
   const countReplayedFrames = () => user.page.evaluate(() => window.probe.replayLevels.length / 2);
   await expect.poll(countReplayedFrames, TRANSFER_POLLING).toBeGreaterThanOrEqual(FRAME_COUNT);
+});
+
+test("a console receives many alarms over a slow link", async () => {
+  const [dispatcher, ...senders] = await Promise.all([
+    fixture.signIn("Dispatch 1", { role: "dispatcher" }),
+    ...[0, 1, 2].map((index) => fixture.signIn(`Crew ${index}`)),
+  ]);
+  await dispatcher.setCoverage(false);
+  const groups = Array.from({ length: 50 }, (_, index) => `Group ${index}`);
+  for (const [index, sender] of senders.entries()) await sender.raiseStoredAlarms(`Crew ${index}`, groups);
+  await expect.poll(() => fixture.cluster.runCommand("alarm", "list")).toHaveLength(150);
+  await dispatcher.waitForText(".connection", "Offline");
+  await limitBandwidth(dispatcher);
+  await dispatcher.setCoverage(true);
+  await expect
+    .poll(() => dispatcher.page.locator(".alarms h2").allTextContents(), TRANSFER_POLLING)
+    .toContainEqual(expect.stringContaining("150 open alarms"));
 });

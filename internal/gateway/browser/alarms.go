@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
-
 	"ringtalk/client"
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
@@ -159,6 +157,9 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]ident
 		}
 	})
 	for _, watcher := range consoles {
+		if watcher.session.hasUnreadAlarmUpdate() {
+			continue
+		}
 		if update := updates[watcher.sentIndex]; watcher.dispatcher.Load() != nil && update != nil {
 			watcher.sendUpdate(update)
 			if !update.isLast() {
@@ -219,7 +220,7 @@ func (c *console) sendUpdate(update *alarmUpdate) {
 			return
 		}
 	}
-	c.session.page.socket.Send(websocket.MessageText, update.encoded)
+	c.session.sendAlarmUpdate(update.encoded)
 }
 
 func describeAlarm(info alarm.Info) client.Alarm {

@@ -17,6 +17,12 @@ import (
 // maxUnreadReplyBytes bounds the fragments that one page has not read yet. It holds the largest reply.
 const maxUnreadReplyBytes = 48 << 20
 
+// An update of the alarms above maxWholeUpdateBytes is read like a reply with alarmUpdateID, which no call has.
+const (
+	maxWholeUpdateBytes = 8 << 10
+	alarmUpdateID       = -1
+)
+
 type fragmentFields struct {
 	// FragmentSize belongs to a call and to "read_reply". With zero, the reply is one message.
 	FragmentSize uint32 `json:"fragmentSize"`
@@ -46,6 +52,12 @@ func (r *unreadReplies) addReply(id int, content []byte) error {
 	}
 	r.remainders[id] = content
 	return nil
+}
+
+func (r *unreadReplies) hasReply(id int) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.remainders[id] != nil
 }
 
 // takeFragment removes size bytes from a reply, or up to three more to end at a character's boundary.
@@ -83,8 +95,30 @@ func (s *session) sendCallResult(call pageMessage, body any) error {
 }
 
 func (s *session) sendReplyFragment(id int, size uint32) {
+	if id == alarmUpdateID { // The next update must not overtake the last fragment.
+		s.alarmUpdateMutex.Lock()
+		defer s.alarmUpdateMutex.Unlock()
+	}
 	fragment, isLast := s.replies.takeFragment(id, size)
 	s.page.sendMessage(gatewayMessage{"type": "reply", "id": id, "fragment": string(fragment), "isLast": isLast})
+	if isLast && id == alarmUpdateID {
+		s.page.gateway.alarms.requestRound()
+	}
+}
+
+func (s *session) hasUnreadAlarmUpdate() bool {
+	s.alarmUpdateMutex.Lock()
+	defer s.alarmUpdateMutex.Unlock()
+	return s.replies.hasReply(alarmUpdateID)
+}
+
+// sendAlarmUpdate does not modify content. The caller sends no further update while this one is unread.
+func (s *session) sendAlarmUpdate(content []byte) {
+	if s.page.readsFragments && len(content) > maxWholeUpdateBytes && s.replies.addReply(alarmUpdateID, content) == nil {
+		s.page.sendMessage(gatewayMessage{"type": "large_message", "id": alarmUpdateID})
+	} else {
+		s.page.socket.Send(websocket.MessageText, content)
+	}
 }
 
 // receiveFragment confirms a fragment, and executes the page's message after its last one.

@@ -65,6 +65,8 @@ type pageMessage struct {
 type helloFields struct {
 	Version  int    `json:"version"`
 	Instance uint64 `json:"instance,string"`
+	// ReadsFragments says that the page understands "large_message".
+	ReadsFragments bool `json:"readsFragments"`
 	// LastTokens has (group, token) pairs. A "mode" has it too.
 	LastTokens [][2]string `json:"lastTokens"`
 }

@@ -27,6 +27,8 @@ type session struct {
 	admin   *adminProxy
 	calls   errgroup.Group
 	replies unreadReplies
+	// alarmUpdateMutex makes the removal and the write of an update's fragment one step.
+	alarmUpdateMutex sync.Mutex
 	// reception and partialMessage belong to the goroutine that reads.
 	reception      client.Reception
 	partialMessage []byte

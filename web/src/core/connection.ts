@@ -195,16 +195,10 @@ export class Connection {
   /** The gateway executes call with the page's credentials. A failure is a CallError. */
   async sendCall(call: Call): Promise<unknown> {
     const id = ++this.lastCallId;
-    let fragmentSize = INITIAL_FRAGMENT_SIZE;
-    let reply = await this.sendRequest({ ...call, fragmentSize }, id);
-    let text = "";
-    while (reply.fragment !== undefined && !reply.isLast) {
-      text += reply.fragment;
-      const sentAt = readClock();
-      reply = await this.sendRequest({ type: "read_reply", fragmentSize }, id);
-      fragmentSize = this.adaptFragmentSize(fragmentSize, sentAt);
-    }
-    if (reply.fragment !== undefined) reply = parseMessage(text + reply.fragment) as Reply;
+    const reply = await this.readFragments(
+      id,
+      await this.sendRequest({ ...call, fragmentSize: INITIAL_FRAGMENT_SIZE }, id),
+    );
     if (reply.error) throw new CallError(reply.error, reply.status);
     return reply.body;
   }
@@ -244,6 +238,24 @@ export class Connection {
     });
   }
 
+  /** Returns the whole message of which reply may be the first fragment. */
+  private async readFragments(id: number, reply: Reply): Promise<Reply> {
+    let fragmentSize = INITIAL_FRAGMENT_SIZE;
+    let text = "";
+    while (reply.fragment !== undefined && !reply.isLast) {
+      text += reply.fragment;
+      const sentAt = readClock();
+      reply = await this.sendRequest({ type: "read_reply", fragmentSize }, id);
+      fragmentSize = this.adaptFragmentSize(fragmentSize, sentAt);
+    }
+    return reply.fragment === undefined ? reply : (parseMessage(text + reply.fragment) as Reply);
+  }
+
+  private async readLargeMessage(id: number): Promise<void> {
+    const message = await this.readFragments(id, { fragment: "" });
+    if (!this.isClosed) this.dispatchMessage(message as GatewayMessage);
+  }
+
   private async sendFragments(message: string): Promise<void> {
     this.isUploading = true;
     let size = INITIAL_FRAGMENT_SIZE;
@@ -278,7 +290,10 @@ export class Connection {
       this.listener.handleFrame(frame, this.offset.convertToLocal(frame.time));
       return;
     }
-    const message = parseMessage(data);
+    this.dispatchMessage(parseMessage(data));
+  }
+
+  private dispatchMessage(message: GatewayMessage): void {
     this.applyMessage(message);
     if (!INTERNAL_MESSAGE_TYPES.includes(message.type)) this.listener.handleMessage(this, message);
   }
@@ -291,6 +306,9 @@ export class Connection {
       case "reply":
         this.pendingCalls.get(message.id)?.(message);
         this.pendingCalls.delete(message.id);
+        break;
+      case "large_message":
+        void this.readLargeMessage(message.id);
         break;
       case "servers":
         // The gateway lists its own server first. The URL in use is known to be reachable, so it is kept.
@@ -343,6 +361,7 @@ export class Connection {
         version: this.version,
         sentAt: readClock(),
         delegation,
+        readsFragments: true,
         ...this.listener.getHello(),
       });
       for (const message of this.listener.listGreetings()) this.send(message);

@@ -169,6 +169,8 @@ export type GatewayMessage =
   | { type: "floor"; floor: Floor }
   | { type: "alarms"; alarms: Alarm[]; isCurrent: boolean }
   | ({ type: "reply"; id: number } & Reply)
+  /** "read_reply" with id returns the fragments of a message. */
+  | { type: "large_message"; id: number }
   | { type: "draining" }
   | { type: "rejected"; rejection?: Rejection };
 
@@ -213,7 +215,13 @@ export interface Hello {
 export type OpenRange = [group: string, afterToken: string, lastToken: string];
 
 export type PageMessage =
-  | ({ type: "hello"; version: number; sentAt: number; delegation: Delegation } & Hello)
+  | ({
+      type: "hello";
+      version: number;
+      sentAt: number;
+      delegation: Delegation;
+      readsFragments: boolean;
+    } & Hello)
   | { type: "delegation"; delegation: Delegation }
   | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean }
   | ({ type: "mode"; mode: Mode; openRanges?: OpenRange[] } & Pick<Hello, "lastTokens">)
