@@ -110,7 +110,7 @@ func (h *Handset) Join(group string) error {
 }
 
 // Leave stops receiving group and ends any open press in it.
-func (h *Handset) Leave(group string) { h.runOnLoop(func() { h.scanner.leaveGroup(group) }) }
+func (h *Handset) Leave(group string) { h.runOnLoop(func() { h.scanner.handleLeave(group) }) }
 
 // Press requests the floor of a joined group. A handset has at most one open press per group.
 // Unless Press is called from a callback, events of the request can precede its return.

@@ -41,6 +41,8 @@ type scanner struct {
 	selection Selection
 	// priorityOrder caches selection.listGroups().
 	priorityOrder []string
+	// unjoinedGroups has the groups of priorityOrder whose Join failed.
+	unjoinedGroups []string
 	// hasProfile is false until the first profile, before which no incident counts as closed.
 	hasProfile bool
 	// certificateRole applies if the profile has no role.
@@ -65,16 +67,20 @@ func (s *scanner) setSelection(selection Selection) error {
 		selection.followIncidents(profile.Incidents,
 			cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
 	}
-	if reflect.DeepEqual(selection, s.selection) {
-		return nil
+	if !reflect.DeepEqual(selection, s.selection) {
+		s.selection, s.priorityOrder, s.unjoinedGroups = selection, selection.listGroups(), selection.listGroups()
+		s.onEvent(Event{Type: EventSelectionChanged, Group: selection.Selected})
+		s.leaveUnusedGroups()
 	}
-	s.selection, s.priorityOrder = selection, selection.listGroups()
-	s.onEvent(Event{Type: EventSelectionChanged, Group: selection.Selected})
-	s.leaveUnusedGroups()
-	var failure error
-	for _, name := range s.priorityOrder {
-		failure = errors.Join(failure, s.joinGroup(name, false))
-	}
+	return s.joinSelectedGroups()
+}
+
+func (s *scanner) joinSelectedGroups() (failure error) {
+	s.unjoinedGroups = slices.DeleteFunc(s.unjoinedGroups, func(name string) bool {
+		err := s.joinGroup(name, false)
+		failure = errors.Join(failure, err)
+		return err == nil
+	})
 	return failure
 }
 
@@ -95,6 +101,13 @@ func (s *scanner) leaveGroup(name string) {
 	s.subscriber.Leave(name)
 }
 
+// handleLeave applies Handset.Leave, which may make room for a group of the selection.
+func (s *scanner) handleLeave(name string) {
+	s.leaveGroup(name)
+	s.unjoinedGroups = slices.DeleteFunc(s.unjoinedGroups, func(unjoined string) bool { return unjoined == name })
+	_ = s.joinSelectedGroups() // setSelection has reported the error.
+}
+
 func (s *scanner) leaveUnusedGroups() {
 	for name, group := range s.groups {
 		if !group.isExplicit && !group.hasOpenPress && !slices.Contains(s.priorityOrder, name) {
@@ -109,6 +122,7 @@ func (s *scanner) setPressOpen(name string, isOpen bool) {
 	if group := s.groups[name]; group != nil {
 		group.hasOpenPress = isOpen
 		s.leaveUnusedGroups()
+		_ = s.joinSelectedGroups() // setSelection has reported the error.
 	}
 }
 
@@ -117,7 +131,9 @@ func (s *scanner) handleEvent(event Event) {
 	if event.Type == EventProfileChanged {
 		s.hasProfile = true
 		if err := s.setSelection(s.selection); err != nil {
-			s.onEvent(Event{Type: EventJoinRefused, Group: s.selection.Selected, Reason: ReasonOverloaded, Err: err})
+			for _, name := range s.unjoinedGroups {
+				s.onEvent(Event{Type: EventJoinRefused, Group: name, Reason: ReasonOverloaded, Err: err})
+			}
 		}
 	}
 	group := s.groups[event.Group]

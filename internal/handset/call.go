@@ -52,12 +52,12 @@ func (h *Handset) Join(group string) error {
 	switch {
 	case h.isClosed:
 		return ErrClosed
-	case c == nil && len(h.calls) >= subscription.MaxGroupsPerHandset:
+	case c != nil && !c.hasLeft():
+		return nil
+	case h.countJoinedCalls() >= subscription.MaxGroupsPerHandset:
 		return ErrTooManyGroups
 	case c == nil:
 		c = h.addCall(group)
-	case !c.hasLeft():
-		return nil
 	}
 	var timing playout.Path
 	if !h.config.ImmediatePlayout {
@@ -69,6 +69,15 @@ func (h *Handset) Join(group string) error {
 	h.recordings.Join(group)
 	c.handleSubscriptionChange()
 	return nil
+}
+
+func (h *Handset) countJoinedCalls() (callCount int) {
+	for _, c := range h.calls {
+		if !c.hasLeft() {
+			callCount++
+		}
+	}
+	return callCount
 }
 
 // Leave ends any press in the group and stops playing it.

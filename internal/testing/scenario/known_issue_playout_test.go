@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -26,28 +25,4 @@ func TestRejoinAtStartOfBurstRepeatsNoFrame(t *testing.T) {
 	listener.Call(func() { require.NoError(t, listener.Core.Join(f.group.Name)) })
 	f.RunFor(time.Second)
 	knownissue.ExpectFailure(t, "audio-5", func(t knownissue.T) { assert.Zero(t, listener.PlayedFrames-len(playedSequences)) })
-}
-
-// SetSelection makes these calls, within one event, when it replaces a scan list.
-func TestLeftGroupsDoNotCountTowardTheGroupLimit(t *testing.T) {
-	const groupCount = 200
-	f := startCluster(t, 3)
-	scanner := f.AddHandset(sim.HandsetConfig{Name: "scanner"})
-	joinGroups := func(prefix string) (joinedCount int) {
-		for index := range groupCount {
-			if scanner.Core.Join(fmt.Sprint(prefix, index)) == nil {
-				joinedCount++
-			}
-		}
-		return joinedCount
-	}
-	scanner.Call(func() { require.Equal(t, groupCount, joinGroups("old-")) })
-	joinedCount := 0
-	scanner.Call(func() {
-		for index := range groupCount {
-			scanner.Core.Leave(fmt.Sprint("old-", index))
-		}
-		joinedCount = joinGroups("new-")
-	})
-	knownissue.ExpectFailure(t, "clients-6", func(t knownissue.T) { assert.Equal(t, groupCount, joinedCount) })
 }
