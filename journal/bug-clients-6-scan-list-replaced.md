@@ -9,4 +9,5 @@
   profile, `Leave` and release. `EventJoinRefused` names those groups, not the selected one.
 - **Test:** `TestLeftGroupsDoNotCountTowardTheGroupLimit`, which now also waits for the servers to admit each group;
   `TestSelectedGroupIsJoinedOnceTheLimitPermitsIt`.
-- **Cost:** None known.
+- **Cost:** If subscriptions overtake the unsubscriptions, a server briefly refuses some: in the test, 4 of 200 groups reported
+  `EventInterrupted` and joined again.

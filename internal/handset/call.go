@@ -64,6 +64,7 @@ func (h *Handset) Join(group string) error {
 		timing = c.receiver
 	}
 	c.player = playout.NewPlayer(h.env.Scheduler, &c.buffer, timing, c)
+	c.player.SetHistory(h.playoutHistory.get(c.getTime(), c.group))
 	c.leftAt, c.reportedState = 0, subscription.Joining
 	c.leaveTimer.Stop()
 	h.recordings.Join(group)
@@ -116,6 +117,7 @@ func (c *call) leave(reason Reason) {
 	}
 	c.leftAt = c.getTime()
 	c.player.Close()
+	c.handset.playoutHistory.add(c.leftAt, c.group, c.player.History())
 	c.handset.recordings.Leave(c.group)
 	if open := c.getOpenPress(); open != nil {
 		open.end(reason)

@@ -45,8 +45,9 @@ type Handset struct {
 	recordings *recordingclient.Client
 
 	// calls includes those that were left and are finishing.
-	calls       []*call
-	lastRequest RequestID
+	calls          []*call
+	playoutHistory playoutHistory
+	lastRequest    RequestID
 	// lastResumedRequest is the highest request that was passed to Resume, or zero.
 	lastResumedRequest RequestID
 	relay              relayRole
@@ -73,9 +74,13 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	isNewInstance := config.Instance == 0
 	config.Instance = cmp.Or(config.Instance, env.Random.Uint64())
 	endpoint := transport.NewEndpoint(env, transport.Config{Credentials: config.Credentials})
 	h := &Handset{Machine: endpoint, env: env, config: config, name: config.Credentials.Name, endpoint: endpoint}
+	if isNewInstance {
+		h.playoutHistory.minCapture = env.Scheduler.Now()
+	}
 	h.eventTimer = env.Scheduler.NewTimer(h.deliverEvents)
 	h.pool = sessionpool.New(env, endpoint, sessionpool.Config{
 		Bootstrap: config.Servers, RefreshBootstrap: config.RefreshServers, OnRediscovered: h.handleRediscovered,

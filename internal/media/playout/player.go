@@ -52,6 +52,14 @@ type Output interface {
 	EndBurst(token uint64, frameCount int)
 }
 
+// History identifies the frames that an earlier player of the group may have played: those of Token before
+// NextSequence, those of lower tokens, and those captured before MinCapture.
+type History struct {
+	Token        uint64
+	NextSequence uint32
+	MinCapture   clock.Time
+}
+
 // Player plays the frames of a subscription.Buffer in order and at most once.
 //
 // A burst starts as soon as jitter permits. Its delay then grows until one retransmission fits
@@ -66,8 +74,12 @@ type Player struct {
 	createdAt clock.Time
 	isClosed  bool
 
-	token        uint64
-	isPlaying    bool
+	history History
+
+	token     uint64
+	isPlaying bool
+	// hasStarted says that this player has started the burst of token at least once.
+	hasStarted   bool
 	nextSequence uint32
 	delay        time.Duration
 	pauseEnd     clock.Time
@@ -81,6 +93,21 @@ func NewPlayer(scheduler *clock.Scheduler, buffer *subscription.Buffer, path Pat
 	p.token, p.nextSequence = buffer.Burst().Token, buffer.NextSequence()
 	p.timer = scheduler.NewTimer(p.Advance)
 	return p
+}
+
+// SetHistory makes the player skip the frames of history. Call it before the first Advance.
+func (p *Player) SetHistory(history History) {
+	if p.history = history; p.token == history.Token {
+		p.nextSequence = max(p.nextSequence, history.NextSequence)
+	}
+}
+
+// History returns what a later player must skip.
+func (p *Player) History() History {
+	if p.token < p.history.Token {
+		return p.history
+	}
+	return History{Token: p.token, NextSequence: p.nextSequence, MinCapture: p.history.MinCapture}
 }
 
 // Close stops the player without a further call to its output.
@@ -108,7 +135,8 @@ func (p *Player) step(now clock.Time) clock.Time {
 		if p.isPlaying {
 			return p.endBurstAt(now, now)
 		}
-		p.token, p.nextSequence = token, 0
+		p.token, p.nextSequence, p.hasStarted = token, 0, false
+		p.SetHistory(p.history)
 	}
 	frame := p.buffer.FindPlayable(now, p.nextSequence)
 	switch {
@@ -116,6 +144,9 @@ func (p *Player) step(now clock.Time) clock.Time {
 		return clock.Never
 	case frame == nil:
 		return p.endBurstAt(now, p.computeEndTime(now))
+	case !p.isPlaying && (p.token < p.history.Token || frame.Capture < p.history.MinCapture):
+		p.nextSequence = frame.Sequence + 1
+		return now
 	case !p.isPlaying:
 		p.startBurst(now, frame)
 		return now
@@ -181,12 +212,13 @@ func (p *Player) startBurst(now clock.Time, first *subscription.Slot) {
 	}
 	// A late entrant neither waits for earlier frames nor starts with ones that are about to expire.
 	burstStart := first.Capture.Add(-time.Duration(first.Sequence) * wire.FrameDuration)
-	if first.Sequence > p.nextSequence && burstStart < p.createdAt && p.nextSequence == 0 {
+	if first.Sequence > p.nextSequence && burstStart < p.createdAt && !p.hasStarted {
 		for frame := first; frame != nil && (frame == first ||
 			now.Sub(frame.Capture) >= p.delay); frame = p.buffer.FindPlayable(now, frame.Sequence+1) {
 			p.nextSequence = frame.Sequence
 		}
 	}
+	p.hasStarted = true
 	p.output.StartBurst(p.buffer.Burst())
 }
 

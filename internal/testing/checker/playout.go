@@ -62,10 +62,8 @@ func (a *analysis) checkRunFrames(group *groupHistory, listener *member, run *pl
 }
 
 // checkRunOrder checks that run repeats no frame of the previous run and follows it in order (P3).
-// A handset that has lost its state in between is a new listener.
 func (a *analysis) checkRunOrder(group *groupHistory, listener *member, previous, run *playRun) {
-	if previous.token == run.token && (run.firstSequence <= previous.lastSequence || run.start < previous.end) &&
-		!slices.ContainsFunc(listener.handset.resets, interval{previous.end, run.start}.overlaps) {
+	if previous.token == run.token && (run.firstSequence <= previous.lastSequence || run.start < previous.end) {
 		a.addViolation(ruleFrameOrder, run.start, "handset %s played frames %d to %d of token %d in group %s, and frames %d to %d from %v to %v",
 			listener.handset.name, run.firstSequence, run.lastSequence, run.token, group.name,
 			previous.firstSequence, previous.lastSequence, previous.start, previous.end)

@@ -84,8 +84,14 @@ var floorCases = []ruleCase{
 	{"frame repeats across an interruption", ruleFrameOrder, func(b *historyBuilder, violates bool) {
 		b.addBurst()
 		b.addRun("c", 0, 49)
-		b.addRecord(history.TypeOffline, 1130, "c").Suspended = violates
-		b.addRun("c", 49, 199)
+		b.addRecord(history.TypeOffline, 1130, "c").Suspended = true
+		b.addRun("c", selectValue[uint32](violates, 49, 50), 199)
+	}},
+	{"frame repeats across a restart", ruleFrameOrder, func(b *historyBuilder, violates bool) {
+		b.addBurst()
+		b.addRun("c", 0, 49)
+		b.addRecord(history.TypeOffline, 1130, "c")
+		b.addRun("c", selectValue[uint32](violates, 49, 50), 199)
 	}},
 	{"frame is late", ruleLateFrame, func(b *historyBuilder, violates bool) {
 		b.addLossyBurst(1)

@@ -21,11 +21,13 @@ func TestLeftGroupsDoNotCountTowardTheGroupLimit(t *testing.T) {
 		groups = append(groups, &sim.Group{Name: fmt.Sprint("crew-", index), Members: []string{scanner.Name()}})
 	}
 	require.NoError(t, f.StoreGroups(groups...))
-	joinedCount := 0
+	isJoined := map[string]bool{}
 	scanner.OnEvent = func(event handset.Event) {
 		require.NotEqual(t, handset.EventJoinRefused, event.Type)
 		if event.Type == handset.EventJoined {
-			joinedCount++
+			isJoined[event.Group] = true
+		} else if event.Type == handset.EventInterrupted {
+			delete(isJoined, event.Group)
 		}
 	}
 	replaceGroups := func(left, joined []*sim.Group) {
@@ -41,5 +43,5 @@ func TestLeftGroupsDoNotCountTowardTheGroupLimit(t *testing.T) {
 	}
 	replaceGroups(nil, groups[:groupCount])
 	replaceGroups(groups[:groupCount], groups[groupCount:])
-	require.Equal(t, 2*groupCount, joinedCount)
+	require.Len(t, isJoined, 2*groupCount)
 }
