@@ -24,9 +24,10 @@ func TestLeftGroupsDoNotCountTowardTheGroupLimit(t *testing.T) {
 	isJoined := map[string]bool{}
 	scanner.OnEvent = func(event handset.Event) {
 		require.NotEqual(t, handset.EventJoinRefused, event.Type)
-		if event.Type == handset.EventJoined {
+		switch event.Type {
+		case handset.EventJoined:
 			isJoined[event.Group] = true
-		} else if event.Type == handset.EventInterrupted {
+		case handset.EventInterrupted:
 			delete(isJoined, event.Group)
 		}
 	}
