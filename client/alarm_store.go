@@ -13,7 +13,8 @@ import (
 
 // AlarmStore keeps a handset's unacknowledged alarms across restarts. Calls do not overlap.
 type AlarmStore interface {
-	// Load returns the latest argument of Save, or nil if there was none.
+	// Load returns the latest argument of Save, or nil if there was none. After an error it is repeated
+	// every second, and Save is not called while the store may have a state.
 	Load() ([]byte, error)
 	// Save replaces the state atomically and durably. It may block.
 	Save(state []byte) error

@@ -116,10 +116,10 @@ func (l *Loop) addHandset(
 		return nil, err
 	}
 	savers := load(config)
-	coreConfig.SavedAlarms = savers.alarmSaver.start(l, EventAlarmStoreFailed, config, port.Post)
-	coreConfig.SavedBursts = savers.burstSaver.start(l, EventBurstStoreFailed, config, port.Post)
+	savers.alarmSaver.start(l, EventAlarmStoreFailed, config, port.Post)
+	savers.burstSaver.start(l, EventBurstStoreFailed, config, port.Post)
 	coreConfig.SaveAlarms = savers.alarmSaver.scheduleSave
-	if savers.burstSaver.store != nil {
+	if len(savers.burstSaver.slots) > 0 {
 		coreConfig.SaveBursts = savers.burstSaver.scheduleSave
 	}
 	inline := &InlineHandset{loop: l, port: port, scheduler: port.Environment().Scheduler, stateSavers: savers}
@@ -132,6 +132,8 @@ func (l *Loop) addHandset(
 		inline.leaveLoop()
 		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
+	savers.alarmSaver.restoreStates(inline.core.RestoreAlarms, port.Post)
+	savers.burstSaver.restoreStates(inline.core.RestoreBursts, port.Post)
 	servers.onResolved = func() { _ = port.Post(inline.core.NotifyNetworkChange) } // It fails only after Close.
 	attach(inline.core)
 	return inline, nil

@@ -14,26 +14,27 @@ const saveRetryInterval = time.Second
 
 // stateSaver writes the latest state to a store without blocking the loop, and repeats a write that failed.
 type stateSaver struct {
-	store AlarmStore
+	// slots is empty without a store.
+	slots stateSlots
 	// content names the state in errors.
 	content string
-	// loaded is the state of the previous run, until start returns it.
-	loaded  []byte
-	loadErr error
+	// restoredSlots belongs to the loop's goroutine.
+	restoredSlots slotSet
 
 	reportError func(error)
 	// When lifetime ends, a failed write is repeated for the last time.
 	lifetime context.Context
 	stop     context.CancelFunc
-	// writers counts the saver's goroutines, and loopWriters those of all savers of its loop.
+	// writers and writerCount count the saver's goroutines, and loopWriters those of all savers of its loop.
 	writers     sync.WaitGroup
+	writerCount atomic.Int32
 	loopWriters *sync.WaitGroup
 
 	// pending is the state that no call of flush has taken yet, or nil.
-	pending    atomic.Pointer[[]byte]
+	pending    atomic.Pointer[handsetState]
 	writeMutex sync.Mutex
 	// unsaved is the latest state that flush has taken, unless it is written. It requires writeMutex.
-	unsaved *[]byte
+	unsaved *handsetState
 }
 
 // stateSavers has the savers of one handset.
@@ -62,16 +63,11 @@ func (l *Loop) loadStates(config Config) stateSavers {
 
 // loadState returns the saver of store. If that is nil, the saver must not be given a state.
 func loadState(store AlarmStore, content string) *stateSaver {
-	s := &stateSaver{store: store, content: content}
-	if store != nil {
-		s.loaded, s.loadErr = store.Load()
-	}
-	return s
+	return &stateSaver{slots: loadSlots(store), content: content}
 }
 
-// start returns the state of the previous run. The saver reports errors as events of type failure. post runs
-// a function on the handset's goroutine.
-func (s *stateSaver) start(loop *Loop, failure EventType, config Config, post func(func()) error) (loaded []byte) {
+// start makes the saver report errors as events of type failure. post runs a function on the handset's goroutine.
+func (s *stateSaver) start(loop *Loop, failure EventType, config Config, post func(func()) error) {
 	s.lifetime, s.stop = context.WithCancel(loop.lifetime)
 	s.loopWriters = &loop.stateWriters
 	s.reportError = func(err error) {
@@ -79,20 +75,53 @@ func (s *stateSaver) start(loop *Loop, failure EventType, config Config, post fu
 		// The post fails only after Close. The loop itself may be the caller, and must not wait for it.
 		go func() { _ = post(func() { config.OnEvent(Event{Type: failure, Err: err}) }) }()
 	}
-	if s.loadErr != nil {
-		s.reportError(fmt.Errorf("load the %s: %w", s.content, s.loadErr))
-	}
-	loaded, s.loaded = s.loaded, nil
-	return loaded
 }
 
-func (s *stateSaver) scheduleSave(state []byte) {
-	if s.pending.Swap(&state) != nil {
-		return
+// restoreStates passes the states of earlier runs to restore, which saves the combined state if isChange is set.
+// It repeats a failed read until the handset stops. Call it on the loop's goroutine.
+func (s *stateSaver) restoreStates(restore func(state []byte, isChange bool), post func(func()) error) {
+	for index, slot := range s.slots {
+		if slot.loadErr == nil {
+			s.restoredSlots[index] = true
+			restore(slot.loaded, index == spareSlot && slot.loaded != nil)
+			slot.loaded = nil
+			continue
+		}
+		s.reportError(fmt.Errorf("load the %s: %w", s.content, slot.loadErr))
+		s.startWriter(func() {
+			for clock.Sleep(s.lifetime, saveRetryInterval) {
+				s.writeMutex.Lock()
+				loaded, err := slot.load()
+				s.writeMutex.Unlock()
+				if err == nil {
+					_ = post(func() { // It fails only after Close.
+						if s.lifetime.Err() == nil {
+							s.restoredSlots[index] = true
+							restore(loaded, true)
+						}
+					})
+					return
+				}
+			}
+		})
 	}
+}
+
+func (s *stateSaver) startWriter(run func()) {
 	s.writers.Add(1)
+	s.writerCount.Add(1)
 	s.loopWriters.Go(func() {
 		defer s.writers.Done()
+		defer s.writerCount.Add(-1)
+		run()
+	})
+}
+
+func (s *stateSaver) scheduleSave(encoded []byte) {
+	if s.pending.Swap(&handsetState{encoded, s.restoredSlots}) != nil {
+		return
+	}
+	s.startWriter(func() {
 		// A later state has a goroutine of its own.
 		for failed := s.flush(); failed != nil; {
 			isRunning := clock.Sleep(s.lifetime, saveRetryInterval)
@@ -105,7 +134,7 @@ func (s *stateSaver) scheduleSave(state []byte) {
 
 // flush writes the latest state that was scheduled before the call, and returns it if that fails. It reports
 // only the first failure of each state.
-func (s *stateSaver) flush() (failed *[]byte) {
+func (s *stateSaver) flush() (failed *handsetState) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	scheduled := s.pending.Swap(nil)
@@ -115,7 +144,7 @@ func (s *stateSaver) flush() (failed *[]byte) {
 	if s.unsaved == nil {
 		return nil
 	}
-	if err := s.store.Save(*s.unsaved); err == nil {
+	if err := s.slots.saveState(s.unsaved); err == nil {
 		s.unsaved = nil
 	} else if scheduled != nil {
 		s.reportError(fmt.Errorf("save the %s: %w", s.content, err))
@@ -126,4 +155,10 @@ func (s *stateSaver) flush() (failed *[]byte) {
 func (s *stateSaver) close() {
 	s.stop()
 	s.writers.Wait()
+}
+
+// IsUsingStores reports whether a read or a write of Config.AlarmStore or Config.BurstStore is in progress, or is
+// being repeated.
+func (h *Handset) IsUsingStores() bool {
+	return h.inline.alarmSaver.writerCount.Load() > 0 || h.inline.burstSaver.writerCount.Load() > 0
 }

@@ -20,6 +20,18 @@ func (h *Handset) startAlarms() {
 		Handset: h.name, Saved: h.config.SavedAlarms, Save: h.config.SaveAlarms,
 		OnChange: func(changed alarm.Info) { h.emitEvent(Event{Type: EventAlarmChanged, Alarm: &changed}) },
 	})
+	h.reportDamagedAlarms(err)
+}
+
+// RestoreAlarms adds the alarms of a further state like Config.SavedAlarms. With isChange it saves the result.
+func (h *Handset) RestoreAlarms(state []byte, isChange bool) {
+	h.reportDamagedAlarms(h.alarms.RestoreAlarms(state))
+	if isChange {
+		h.alarms.SaveAlarms()
+	}
+}
+
+func (h *Handset) reportDamagedAlarms(err error) {
 	if err != nil {
 		h.env.Logger.Error("saved alarms are lost", "error", err)
 		h.emitEvent(Event{Type: EventAlarmStoreFailed, Err: err})

@@ -44,8 +44,16 @@ func (h *Handset) startRecordingClient() {
 			})
 		},
 	})
-	if err := h.recordings.RestoreUploads(h.config.SavedBursts); err != nil {
+	h.RestoreBursts(h.config.SavedBursts, false)
+}
+
+// RestoreBursts adds the bursts of a further state like Config.SavedBursts. With isChange it saves the result.
+func (h *Handset) RestoreBursts(state []byte, isChange bool) {
+	if err := h.recordings.RestoreUploads(state); err != nil {
 		h.emitEvent(Event{Type: EventBurstStoreFailed, Err: err})
+	}
+	if isChange {
+		h.recordings.RepeatSave()
 	}
 }
 

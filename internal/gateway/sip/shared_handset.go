@@ -235,7 +235,10 @@ func (s *sharedHandset) closeIfUnused() {
 		return
 	}
 	handset := s.connection.handset
-	if s.isStopped || !handset.HasUnconfirmedBursts() && !slices.ContainsFunc(handset.OwnAlarms(), needsRepetition) {
+	// Close waits for the stores, which must not delay the next alarm.
+	isNeeded := handset.IsUsingStores() || handset.HasUnconfirmedBursts() ||
+		slices.ContainsFunc(handset.OwnAlarms(), needsRepetition)
+	if s.isStopped || !isNeeded {
 		s.closeHandset()
 	}
 }

@@ -65,24 +65,26 @@ func NewSender(
 			}
 		}
 	})
-	return s, s.restoreAlarms()
+	return s, s.RestoreAlarms(config.Saved)
 }
 
-// restoreAlarms keeps the readable alarms of a damaged state.
-func (s *Sender) restoreAlarms() error {
-	if s.config.Saved == nil {
+// RestoreAlarms adds the alarms of state, which may be nil. It keeps the readable alarms of a damaged state.
+func (s *Sender) RestoreAlarms(state []byte) error {
+	if state == nil {
 		return nil
 	}
 	var saved wire.SavedAlarms
-	failure := proto.Unmarshal(s.config.Saved, &saved)
+	failure := proto.Unmarshal(state, &saved)
 	if saved.FormatVersion != savedFormatVersion {
 		return fmt.Errorf("the saved alarms are damaged, or of a later release: format version %d, expected %d",
 			saved.FormatVersion, savedFormatVersion)
 	}
-	s.lastSequence = saved.LastSequence
+	s.lastSequence = max(s.lastSequence, saved.LastSequence)
 	for _, record := range saved.Records {
 		if err := alarm.Validate(record); err != nil {
 			failure = err
+		} else if known := s.findAlarm(record.Id); known != nil {
+			known.applyReport(record)
 		} else {
 			s.addAlarm(originSaved).applyReport(record)
 		}
@@ -93,7 +95,8 @@ func (s *Sender) restoreAlarms() error {
 	return nil
 }
 
-func (s *Sender) saveAlarms() {
+// SaveAlarms passes the current state to SenderConfig.Save.
+func (s *Sender) SaveAlarms() {
 	if s.config.Save == nil {
 		return
 	}
@@ -120,7 +123,7 @@ func (s *Sender) RaiseAlarm(group string) alarm.Info {
 		report.Id, report.Press.Count = target.record.Id, target.record.Press.Count+1
 	}
 	target.applyReport(report)
-	s.saveAlarms()
+	s.SaveAlarms()
 	return target.info
 }
 
@@ -186,7 +189,7 @@ func (s *Sender) WithdrawAlarms() {
 		}
 	}
 	if len(s.alarms) > 0 {
-		s.saveAlarms()
+		s.SaveAlarms()
 	}
 }
 
@@ -208,7 +211,7 @@ func (s *Sender) SetLocation(location *alarm.Location) error {
 			encoded.GetMeasuredAtMs()-previous.MeasuredAtMs >= minLocationInterval.Milliseconds()
 		if encoded != nil && isDue && alarm.IsOpen(own.record) && !own.info.IsWithdrawn {
 			own.applyReport(&wire.AlarmRecord{Id: own.record.Id, Press: own.record.Press, Location: encoded})
-			s.saveAlarms()
+			s.SaveAlarms()
 		}
 	}
 	return nil
@@ -262,7 +265,7 @@ func (s *Sender) handleStatus(_ *transport.Session, status *wire.AlarmStatus) {
 	own.handleStatus(status)
 	isClosureChanged := (previous.State == alarm.StateAcknowledged) != (own.info.State == alarm.StateAcknowledged)
 	if own.origin != originResumed && (isClosureChanged || previous.IsWithdrawalStored != own.info.IsWithdrawalStored) {
-		s.saveAlarms()
+		s.SaveAlarms()
 	}
 }
 

@@ -75,6 +75,12 @@ func (c *Client) saveUploads() {
 	c.config.Save(encoded)
 }
 
+// RepeatSave passes the bursts that are at risk to Config.Save, even if they have not changed.
+func (c *Client) RepeatSave() {
+	c.savedVersions = []savedVersion{{}}
+	c.saveUploads()
+}
+
 func (u *upload) encode() *wire.SavedUpload {
 	saved := &wire.SavedUpload{
 		Group: []byte(u.group.name), Token: u.token, Ticket: u.ticket, FirstSequence: u.firstSequence,
@@ -93,6 +99,15 @@ func (c *Client) RestoreUploads(state []byte) error {
 		return fmt.Errorf("the saved bursts of %d bytes are not in format version %d", len(state), savedFormatVersion)
 	}
 	for _, record := range saved.Uploads {
+		isKnown := func(u *upload) bool {
+			hasAllFrames := u.firstSequence <= record.FirstSequence &&
+				u.getEndSequence() >= record.FirstSequence+uint32(len(record.Frames))
+			return u.group.name == string(record.Group) && u.token == record.Token && hasAllFrames &&
+				(u.isFinal || !record.IsFinal)
+		}
+		if slices.ContainsFunc(slices.Concat(c.uploads, c.holds), isKnown) {
+			continue
+		}
 		restored := c.newUpload(string(record.Group), record.Token, record.Ticket, record.FirstSequence, record.Frames)
 		restored.isFinal, restored.isTruncated = record.IsFinal, record.IsTruncated
 		restored.isRestored, restored.isSaved = true, true

@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+)
+
+// raiseAlarmInNewRun starts a handset, raises an alarm in group and closes the handset.
+func raiseAlarmInNewRun(t *testing.T, config client.Config, group string) {
+	handset, err := client.Connect(config)
+	require.NoError(t, err)
+	defer handset.Close()
+	_, err = handset.RaiseAlarm(group)
+	require.NoError(t, err)
+}
+
+func listSavedGroups(t *testing.T, config client.Config) (groups []string) {
+	handset, err := client.Connect(config)
+	require.NoError(t, err)
+	defer handset.Close()
+	for _, saved := range handset.OwnAlarms() {
+		groups = append(groups, saved.Group)
+	}
+	return groups
+}
+
+func TestUnreadableAlarmFileLosesNoAlarmOfEitherRun(t *testing.T) {
+	t.Parallel()
+	config, path := createOfflineConfig(t), filepath.Join(t.TempDir(), "alarms")
+	config.AlarmStore = client.AlarmFile(path)
+	raiseAlarmInNewRun(t, config, "north")
+
+	// Permissions do not restrict root, but nobody can read a link to itself.
+	require.NoError(t, os.Rename(path, path+".moved"))
+	require.NoError(t, os.Symlink(path, path))
+	raiseAlarmInNewRun(t, config, "south")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Rename(path+".moved", path))
+
+	for range 2 {
+		require.ElementsMatch(t, []string{"north", "south"}, listSavedGroups(t, config))
+	}
+	require.NoFileExists(t, path+".new")
+}
+
+type unreadableStore struct {
+	client.MemoryAlarmStore
+	isUnreadable atomic.Bool
+}
+
+func (s *unreadableStore) Load() ([]byte, error) {
+	if s.isUnreadable.Load() {
+		return nil, errors.New("input/output error")
+	}
+	return s.MemoryAlarmStore.Load()
+}
+
+func TestFailedLoadIsRepeated(t *testing.T) {
+	t.Parallel()
+	config, store := createOfflineConfig(t), &unreadableStore{}
+	config.AlarmStore = store
+	raiseAlarmInNewRun(t, config, "north")
+
+	store.isUnreadable.Store(true)
+	handset, err := client.Connect(config)
+	require.NoError(t, err)
+	defer handset.Close()
+	_, err = handset.RaiseAlarm("south")
+	require.NoError(t, err)
+	store.isUnreadable.Store(false)
+	require.Eventually(t, func() bool { return len(handset.OwnAlarms()) == 2 }, eventTimeout, 10*time.Millisecond)
+	handset.Close()
+	require.ElementsMatch(t, []string{"north", "south"}, listSavedGroups(t, config))
+}
