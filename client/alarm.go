@@ -90,7 +90,7 @@ type AlarmChanges struct {
 // RaiseAlarm raises an alarm without requesting the floor. group may be empty. Like an emergency
 // Press, it returns once the alarm is in Config.AlarmStore, and EventAlarmChanged follows.
 func (h *Handset) RaiseAlarm(group string) (raised Alarm, err error) {
-	defer h.inline.alarmSaver.flush()
+	defer h.finishAlarmChange()
 	err = h.callInline(func() (err error) {
 		raised, err = h.inline.RaiseAlarm(group)
 		return err
@@ -100,8 +100,17 @@ func (h *Handset) RaiseAlarm(group string) (raised Alarm, err error) {
 
 // WithdrawAlarms tells the dispatchers that the handset's latest alarm and its open ones are over.
 func (h *Handset) WithdrawAlarms() error {
-	defer h.inline.alarmSaver.flush()
+	defer h.finishAlarmChange()
 	return h.callInline(h.inline.WithdrawAlarms)
+}
+
+// FlushAlarms returns after an attempt to write the earlier changes of alarms to Config.AlarmStore.
+func (h *Handset) FlushAlarms() { h.inline.alarmSaver.flush() }
+
+func (h *Handset) finishAlarmChange() {
+	if !h.defersAlarmWrites {
+		h.FlushAlarms()
+	}
 }
 
 // SetLocation sets the location that alarms carry, or none for nil. It is sent only with an alarm,
@@ -118,6 +127,7 @@ func (h *Handset) OwnAlarms() (alarms []Alarm) {
 
 // ResumeAlarm sends an alarm that a gateway's user numbers and keeps, and which Config.AlarmStore
 // therefore does not get. It is idempotent, and only follows an alarm whose State is AlarmAcknowledged.
+// With IsWithdrawn it also withdraws one of OwnAlarms.
 // Unless it precedes an emergency Resume, a server raises a separate alarm.
 func (h *Handset) ResumeAlarm(resumed Alarm) error {
 	return h.callInline(func() error { return h.inline.ResumeAlarm(resumed) })

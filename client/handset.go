@@ -11,9 +11,10 @@ import (
 // Handset is one connected handset with its own socket. It is safe for concurrent use, also from
 // its callbacks. After Close, methods return ErrClosed or a zero value.
 type Handset struct {
-	loop      *loopShare
-	inline    *InlineHandset
-	callbacks *callbackQueue
+	loop              *loopShare
+	inline            *InlineHandset
+	callbacks         *callbackQueue
+	defersAlarmWrites bool
 	// scanner, replayer, frameOutput, hasOverflowed and cancelRenewal belong to the loop's goroutine.
 	scanner       *scanner
 	replayer      replayer
@@ -51,7 +52,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		}
 	}
 	config.applyDefaults()
-	h := &Handset{loop: share, callbacks: newCallbackQueue(config)}
+	h := &Handset{loop: share, callbacks: newCallbackQueue(config), defersAlarmWrites: config.DefersAlarmWrites}
 	h.scanner = newScanner(h.queueEvent, h.queueFrame)
 	config.OnEvent, config.OnFrame = h.scanner.handleEvent, h.scanner.handleFrame
 	savers := share.loop.loadStates(config) // A store may block, which the loop must not.
@@ -118,7 +119,7 @@ func (h *Handset) Leave(group string) { h.runOnLoop(func() { h.scanner.handleLea
 // PriorityEmergency also raises an alarm like RaiseAlarm, even if the floor cannot be requested.
 func (h *Handset) Press(group string, priority Priority) (request RequestID, err error) {
 	if priority == PriorityEmergency {
-		defer h.inline.alarmSaver.flush()
+		defer h.finishAlarmChange()
 	}
 	err = h.callInline(func() (err error) {
 		request, err = h.inline.Press(group, priority)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -80,6 +81,7 @@ func (s *stateSaver) start(loop *Loop, failure EventType, config Config, post fu
 // restoreStates passes the states of earlier runs to restore, which saves the combined state if isChange is set.
 // It repeats a failed read until the handset stops. Call it on the loop's goroutine.
 func (s *stateSaver) restoreStates(restore func(state []byte, isChange bool), post func(func()) error) {
+	var loadErr error
 	for index, slot := range s.slots {
 		if slot.loadErr == nil {
 			s.restoredSlots[index] = true
@@ -87,24 +89,33 @@ func (s *stateSaver) restoreStates(restore func(state []byte, isChange bool), po
 			slot.loaded = nil
 			continue
 		}
-		s.reportError(fmt.Errorf("load the %s: %w", s.content, slot.loadErr))
+		loadErr = cmp.Or(loadErr, slot.loadErr)
 		s.startWriter(func() {
-			for clock.Sleep(s.lifetime, saveRetryInterval) {
-				s.writeMutex.Lock()
-				loaded, err := slot.load()
-				s.writeMutex.Unlock()
-				if err == nil {
-					_ = post(func() { // It fails only after Close.
-						if s.lifetime.Err() == nil {
-							s.restoredSlots[index] = true
-							restore(loaded, true)
-						}
-					})
-					return
-				}
+			if loaded, isLoaded := s.repeatLoad(slot); isLoaded {
+				_ = post(func() { // It fails only after Close.
+					if s.lifetime.Err() == nil {
+						s.restoredSlots[index] = true
+						restore(loaded, true)
+					}
+				})
 			}
 		})
 	}
+	if loadErr != nil {
+		s.reportError(fmt.Errorf("load the %s: %w", s.content, loadErr))
+	}
+}
+
+func (s *stateSaver) repeatLoad(slot *stateSlot) (loaded []byte, isLoaded bool) {
+	for clock.Sleep(s.lifetime, saveRetryInterval) {
+		s.writeMutex.Lock()
+		loaded, err := slot.load()
+		s.writeMutex.Unlock()
+		if err == nil {
+			return loaded, true
+		}
+	}
+	return nil, false
 }
 
 func (s *stateSaver) startWriter(run func()) {

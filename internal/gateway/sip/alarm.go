@@ -3,17 +3,36 @@ package sip
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 
 	"ringtalk/client"
+	"ringtalk/internal/base/identity"
 )
 
-// emergencyPrefix is dialed alone or before a group's name, which cannot start with an asterisk.
-const emergencyPrefix = "*9"
+const (
+	// emergencyPrefix is dialed alone or before a group's name, which cannot start with an asterisk.
+	emergencyPrefix = "*9"
+	// alarmWriteTimeout is how long the response to an emergency waits for the disk.
+	alarmWriteTimeout = 500 * time.Millisecond
+	// withdrawalPeriod is how long an acknowledged alarm can be withdrawn, as with a connected handset.
+	withdrawalPeriod = time.Hour
+)
+
+var errNoAlarm = errors.New("the account has no alarm in the call's group")
+
+// getAlarmGroup returns the group that the alarms of a call to group have.
+func getAlarmGroup(group string) string {
+	if identity.ValidateName(group) != nil {
+		return ""
+	}
+	return group
+}
 
 // parseDestination returns the group of an INVITE, and whether it is an emergency call: one with
 // emergencyPrefix or with hasEmergencyPriority. The latter result is also valid with an error.
@@ -35,7 +54,7 @@ func (c *call) outlastsRefusal(event client.Event) bool {
 	return c.isEmergency && event.Type == client.EventJoinRefused
 }
 
-// raiseAlarm raises and saves an alarm. It depends on no call, and also works during the shutdown.
+// raiseAlarm raises an alarm and starts to save it. It depends on no call, and also works during the shutdown.
 func (s *sharedHandset) raiseAlarm(group string) (raised client.Alarm, err error) {
 	err = s.useHandset(func(handset *client.Handset) (err error) {
 		raised, err = handset.RaiseAlarm(group)
@@ -47,11 +66,71 @@ func (s *sharedHandset) raiseAlarm(group string) (raised client.Alarm, err error
 	return raised, err
 }
 
+// waitForAlarmWrite precedes the response to an emergency. The caller must not hold the mutex of a bridge.
+func (s *sharedHandset) waitForAlarmWrite() {
+	s.mutex.Lock()
+	connection := s.connection
+	s.mutex.Unlock()
+	if connection == nil {
+		return
+	}
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		connection.handset.FlushAlarms()
+	}()
+	select {
+	case <-written:
+	case <-time.After(alarmWriteTimeout):
+		s.logger.Warn("the alarm is not on disk yet", "timeout", alarmWriteTimeout)
+	}
+}
+
+// rememberAlarms adds the alarms of handset to s.acknowledgedAlarms, and removes the old ones. It requires s.mutex.
+func (s *sharedHandset) rememberAlarms(handset *client.Handset) {
+	if s.acknowledgedAlarms == nil {
+		s.acknowledgedAlarms = map[string]client.Alarm{}
+	}
+	for _, own := range handset.OwnAlarms() {
+		if own.State == client.AlarmAcknowledged && own.Sequence >= s.acknowledgedAlarms[own.Group].Sequence {
+			s.acknowledgedAlarms[own.Group] = own
+		}
+	}
+	maps.DeleteFunc(s.acknowledgedAlarms, func(_ string, own client.Alarm) bool {
+		return time.Since(own.AcknowledgedAt) > withdrawalPeriod
+	})
+}
+
+// withdrawAlarms withdraws the open alarms of group, or else its latest acknowledged one.
+func (s *sharedHandset) withdrawAlarms(group string) error {
+	return s.useHandset(func(handset *client.Handset) (err error) {
+		alarms := slices.DeleteFunc(handset.OwnAlarms(), func(own client.Alarm) bool {
+			return own.Group != group || own.State == client.AlarmAcknowledged
+		})
+		if s.rememberAlarms(handset); len(alarms) == 0 {
+			latest, isFound := s.acknowledgedAlarms[group]
+			if !isFound {
+				return errNoAlarm
+			}
+			alarms = append(alarms, latest)
+		}
+		for _, own := range alarms {
+			own.IsWithdrawn = true
+			err = errors.Join(err, handset.ResumeAlarm(own))
+		}
+		return err
+	})
+}
+
 // callHandset is the handset of one call. Its alarms are also raised after the handset has failed.
 type callHandset struct {
 	*client.Handset
-	account *sharedHandset
+	account    *sharedHandset
+	alarmGroup string
 }
+
+// WithdrawAlarms affects no alarm of another group, which may belong to another caller of the account.
+func (h callHandset) WithdrawAlarms() error { return h.account.withdrawAlarms(h.alarmGroup) }
 
 func (h callHandset) RaiseAlarm(group string) (client.Alarm, error) {
 	return h.account.raiseAlarm(group)

@@ -39,6 +39,7 @@ func newBridge(config *Config, group string, account *sharedHandset) (*bridge, e
 		message.SSRC = downlink.SSRC()
 		control.sendPacket(message)
 	}}
+	proxy.AlarmGroup = getAlarmGroup(group)
 	return &bridge{audio: audio, control: control, account: account, downlink: downlink, proxy: proxy}, nil
 }
 

@@ -120,7 +120,7 @@ func (c *call) joinGroup() (*groupListener, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.bridge.setHandset(callHandset{handset, c.account})
+	c.bridge.setHandset(callHandset{handset, c.account, getAlarmGroup(c.group)})
 	c.announceAlarm(handset)
 	if c.isEmergency {
 		// The call is answered without waiting for a server, and hears the group once it is admitted.

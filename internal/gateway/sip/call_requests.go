@@ -78,6 +78,7 @@ func (c *call) raiseAlarmOfReinvite(request *sip.Request) {
 
 func (c *call) raiseAlarm() error {
 	_, err := c.account.raiseAlarm(c.group)
+	c.account.waitForAlarmWrite()
 	return err
 }
 
@@ -93,6 +94,9 @@ func (c *call) applyInfo(request *sip.Request) error {
 	}
 	if isKey {
 		c.bridge.handleKey(key)
+	}
+	if key == floorproxy.EmergencyKey {
+		c.account.waitForAlarmWrite()
 	}
 	return nil
 }

@@ -183,6 +183,7 @@ func (g *Gateway) handleInvite(request *sip.Request, transaction sip.ServerTrans
 	}
 	if group, isEmergency, _ := parseDestination(request); isEmergency {
 		_, _ = g.handsets[credentials.Username].raiseAlarm(group) // It logs its error.
+		g.handsets[credentials.Username].waitForAlarmWrite()
 	}
 	if required := request.GetHeader("Require"); required != nil {
 		sendResponse(transaction,

@@ -47,12 +47,16 @@ type sharedHandset struct {
 	config          *Config
 	logger          *slog.Logger
 	renewal         *client.RenewalConfig
+	// alarmStore is set only by tests.
+	alarmStore client.AlarmStore
 
 	// mutex also protects the listeners of every connection.
 	mutex      sync.Mutex
 	connection *handsetConnection
 	// credentials is the latest readable content of credentialsFile.
 	credentials *client.Credentials
+	// acknowledgedAlarms has each group's latest alarm of the closed handsets, which a later call may withdraw.
+	acknowledgedAlarms map[string]client.Alarm
 	// isStopped means that the gateway no longer runs, so that no handset stays connected.
 	isStopped bool
 }
@@ -136,6 +140,7 @@ func (s *sharedHandset) reloadCredentials() error {
 			s.connection.handset.NotifyNetworkChange()
 		}
 	default:
+		s.acknowledgedAlarms = nil
 		s.closeHandset()
 	}
 	s.credentials = loaded
@@ -155,6 +160,9 @@ func (s *sharedHandset) connectHandset() (err error) {
 		Selection:   client.Selection{MixesAudio: true, IgnoresIncidents: true},
 		Renewal:     s.renewal,
 		Logger:      s.logger,
+
+		AlarmStore:        s.alarmStore,
+		DefersAlarmWrites: true,
 	}
 	config.OnEvent = func(event client.Event) {
 		s.handleEvent(connection, event)
@@ -239,6 +247,7 @@ func (s *sharedHandset) closeIfUnused() {
 	isNeeded := handset.IsUsingStores() || handset.HasUnconfirmedBursts() ||
 		slices.ContainsFunc(handset.OwnAlarms(), needsRepetition)
 	if s.isStopped || !isNeeded {
+		s.rememberAlarms(handset)
 		s.closeHandset()
 	}
 }

@@ -175,6 +175,9 @@ func (s *Sender) ResumeAlarm(resumed alarm.Info) error {
 		}
 	}
 	target.applyReport(report)
+	if target.origin != originResumed {
+		s.SaveAlarms()
+	}
 	return nil
 }
 

@@ -24,7 +24,7 @@ var (
 	withdrawalTone = media.Tone{1400, 1400, 0, 700, 700}
 )
 
-// alarmAnnouncer plays the state of the account's latest alarm to the caller.
+// alarmAnnouncer plays the state of the latest alarm of the call's group to the caller.
 type alarmAnnouncer struct {
 	latest client.Alarm
 	// tone is due at dueAt, or nil.
@@ -52,13 +52,15 @@ func (p *Proxy) raiseAlarmUnlessPressed() {
 
 func (p *Proxy) withdrawAlarms() {
 	if p.Handset.WithdrawAlarms() != nil {
-		p.PlayTone(alarmTones[client.AlarmNotSent])
+		p.PlayTone(media.ToneRefused)
 	}
 }
 
 func (p *Proxy) handleAlarm(changed client.Alarm) {
 	a, previous := &p.alarm, p.alarm.latest
-	if changed.Sequence < previous.Sequence {
+	// At the limit of open alarms, a press in another group joins this call's alarm.
+	isOwn := changed.Group == p.AlarmGroup || changed.ID == previous.ID
+	if !isOwn || changed.Sequence < previous.Sequence {
 		return
 	}
 	a.latest = changed

@@ -58,3 +58,12 @@ func TestCallerHearsStateOfAlarm(t *testing.T) {
 		require.Equal(t, alarmTones[step.state], f.tones[0])
 	}
 }
+
+func TestCallerHearsNoStateOfAnotherGroupsAlarm(t *testing.T) {
+	f := newFixture(media.Session{Codec: media.Opus})
+	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &client.Alarm{ID: "a", Sequence: 1, State: client.AlarmStored}})
+	other := client.Alarm{ID: "b", Group: "south", Sequence: 2, State: client.AlarmAcknowledged}
+	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &other})
+	f.advanceTime(10 * time.Second)
+	require.Equal(t, []media.Tone{alarmTones[client.AlarmStored], alarmTones[client.AlarmStored]}, f.tones)
+}

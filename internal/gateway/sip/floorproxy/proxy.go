@@ -57,8 +57,10 @@ type notifier interface {
 // Proxy is the floor state of one call. Set the exported fields and call SetSession before any
 // other method. It is not safe for concurrent use.
 type Proxy struct {
-	Handset     Handset
-	Group       string
+	Handset Handset
+	Group   string
+	// AlarmGroup is the group of the call's alarms. The caller hears the state of no others.
+	AlarmGroup  string
 	SendMessage func(mcptt.Message)
 	PlayTone    func(media.Tone)
 
