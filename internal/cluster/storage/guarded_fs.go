@@ -21,8 +21,8 @@ var exhaustionErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, sy
 
 // guardedFS turns I/O errors into a stalled disk, so that the server keeps forwarding frames. Pebble
 // panics after many of them, with its locks in a state that rules out recover. An operation that lacks
-// a resource blocks until it succeeds. Any other failed operation blocks forever: after a failed fsync,
-// the kernel may have discarded the dirty pages.
+// a resource blocks until it succeeds. A failed read fails the store and returns. Any other failed
+// operation blocks forever: after a failed fsync, the kernel may have discarded the dirty pages.
 type guardedFS struct {
 	vfs.FS
 	logger *slog.Logger
@@ -39,13 +39,33 @@ func (f *guardedFS) getFault() error {
 	return nil
 }
 
+func (f *guardedFS) getFailure() error {
+	if failure := f.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// recordFailure fails a store that is serving.
+func (f *guardedFS) recordFailure(err error) {
+	if f.isServing.Load() && f.failure.CompareAndSwap(nil, &err) {
+		f.logger.Error("the store has failed; repair the disk and restart the server", "error", err)
+	}
+}
+
+// delayBackgroundRetry keeps Pebble from repeating a failed flush or compaction at once, or after a failure at all.
+func (f *guardedFS) delayBackgroundRetry(err error) {
+	_ = f.haltOnError(f.getFailure())
+	f.logger.Error("pebble", "detail", err.Error())
+	time.Sleep(exhaustionRetryInterval)
+}
+
 // haltOnError does not return if err is an error and the store is serving.
 func (f *guardedFS) haltOnError(err error) error {
 	if err == nil || !f.isServing.Load() {
 		return err
 	}
-	f.failure.Store(new(err))
-	f.logger.Error("the store has failed; repair the disk and restart the server", "error", err)
+	f.recordFailure(err)
 	select {}
 }
 
@@ -118,13 +138,12 @@ func (f *guardedFile) Write(data []byte) (int, error) {
 	return total, err
 }
 
-// ReadAt halts on an error too, since Pebble would repeat the failed compaction without a delay.
 func (f *guardedFile) ReadAt(data []byte, offset int64) (int, error) {
 	byteCount, err := f.File.ReadAt(data, offset)
-	if errors.Is(err, io.EOF) {
-		return byteCount, err
+	if err != nil && !errors.Is(err, io.EOF) {
+		f.fileSystem.recordFailure(err)
 	}
-	return byteCount, f.fileSystem.haltOnError(err)
+	return byteCount, err
 }
 
 func (f *guardedFile) Sync() error { return f.fileSystem.haltOnError(f.File.Sync()) }

@@ -105,3 +105,34 @@ func TestCorruptTableFailsTheLoad(t *testing.T) {
 	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
 	require.ErrorContains(t, openTestDisk(t, vfs.Default, directory).Load(func(_, _ []byte) error { return nil }), "checksum")
 }
+
+func TestStoreOpensOnAFullVolumeAndWritesOnceThereIsSpace(t *testing.T) {
+	for name, kind := range map[string]errorfs.OpKind{"no blocks": errorfs.OpFileWrite, "no inodes": errorfs.OpCreate} {
+		t.Run(name, func(t *testing.T) {
+			memory := vfs.NewCrashableMem()
+			require.NoError(t, openTestDisk(t, memory, "store").Commit(newPutBatch("before", true)))
+			var isFull atomic.Bool
+			isFull.Store(true)
+			volume := errorfs.Wrap(memory.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == kind && isFull.Load() {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			// A start that waits for space gets it after a while, and fails the test instead of hanging.
+			defer time.AfterFunc(20*time.Second, func() { isFull.Store(false) }).Stop()
+			disk := openTestDisk(t, volume, "store")
+			require.True(t, isFull.Load(), "the start has waited for space")
+			require.Equal(t, []string{"before"}, listKeys(t, disk))
+
+			done := make(chan error, 1)
+			disk.Write(newPutBatch("during", true), func(err error) { done <- err })
+			require.Eventually(t, func() bool { return errors.Is(disk.Fault(), syscall.ENOSPC) }, 10*time.Second, time.Millisecond)
+			require.Empty(t, done)
+			isFull.Store(false)
+			require.NoError(t, <-done)
+			require.NoError(t, disk.Fault())
+			require.Equal(t, []string{"before", "during"}, listKeys(t, disk))
+		})
+	}
+}

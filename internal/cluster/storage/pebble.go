@@ -32,7 +32,10 @@ var ErrCloseTimeout = errors.New("storage: timeout while closing the store")
 
 // PebbleDisk is a Disk in one Pebble store. One goroutine performs the writes.
 type PebbleDisk struct {
+	// database is read-only until the first Commit if options say so.
 	database   *pebble.DB
+	options    *pebble.Options
+	directory  string
 	fileSystem *guardedFS
 	lineage    *lineageTracker
 	post       func(func())
@@ -64,12 +67,16 @@ func openPebbleOn(fileSystem vfs.FS, directory string, post func(func()), logger
 }
 
 func (f *guardedFS) openDisk(directory string, options *pebble.Options, post func(func())) (*PebbleDisk, error) {
+	var err error
+	if options.ReadOnly, err = prepareToOpen(f.FS, directory); err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", directory, err)
+	}
 	database, err := f.openDatabase(directory, options)
 	if err != nil {
 		return nil, err
 	}
 	disk := &PebbleDisk{
-		database: database, fileSystem: f, lineage: newLineageTracker(), post: post,
+		database: database, options: options, directory: directory, fileSystem: f, lineage: newLineageTracker(), post: post,
 		requests: make(chan writeRequest, 1), closed: make(chan error, 1),
 	}
 	go disk.serveWrites()
@@ -77,18 +84,33 @@ func (f *guardedFS) openDisk(directory string, options *pebble.Options, post fun
 }
 
 // OpenDatabase opens a Pebble store with the sizes of options, whose other fields it sets. As in a
-// PebbleDisk, an I/O error blocks the store instead of ending the process.
+// PebbleDisk, a failed write blocks the store instead of ending the process.
 func OpenDatabase(
 	fileSystem vfs.FS, directory string, options *pebble.Options, logger *slog.Logger,
-) (*pebble.DB, error) {
-	return (&guardedFS{FS: fileSystem, logger: logger}).openDatabase(directory, options)
+) (*Database, error) {
+	guarded := &guardedFS{FS: fileSystem, logger: logger}
+	database, err := guarded.openDatabase(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Database{DB: database, fileSystem: guarded}, nil
 }
+
+// Database is an open Pebble store.
+type Database struct {
+	*pebble.DB
+	fileSystem *guardedFS
+}
+
+// GetFailure returns the I/O error or corruption after which any further operation may block, or nil.
+func (d *Database) GetFailure() error { return d.fileSystem.getFailure() }
 
 func (f *guardedFS) openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
 	options.FS, options.FormatMajorVersion, options.Logger = f, pebble.FormatWALSyncChunks, pebbleLogger{f}
 	// The operation that finds corruption also returns it as an error.
 	options.EventListener = &pebble.EventListener{
-		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = f.haltOnError(info.Details) },
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { f.recordFailure(info.Details) },
+		BackgroundError: f.delayBackgroundRetry,
 	}
 	// With small memtables, the default of 2 blocks writes whenever one flush is slow.
 	options.MemTableStopWritesThreshold = 16
@@ -131,6 +153,7 @@ func (d *PebbleDisk) visitAll(visit func(key, value []byte) error) error {
 func (d *PebbleDisk) Commit(batch *Batch) error {
 	d.commitStartedAt.Store(new(time.Now()))
 	defer d.commitStartedAt.Store(nil)
+	d.openForWriting()
 	pebbleBatch := d.database.NewBatch()
 	defer pebbleBatch.Close()
 	for _, change := range batch.operations {

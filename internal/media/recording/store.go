@@ -109,6 +109,7 @@ func (s *Service) readArchive(read func(result *wire.ArchiveResult, now int64) e
 	isStarted := s.writer.isOpen && s.volume.RunRead(func() { err = read(result, now) }, func() {
 		if err != nil {
 			s.reportDiskError(err)
+			s.writer.timer.ResetIfEarlier(s.getTime().Add(commitInterval)) // A commit determines whether the store has failed.
 			result.Refusal = unavailable
 		}
 		done(result)

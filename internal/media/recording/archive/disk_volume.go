@@ -60,7 +60,7 @@ type DiskConfig struct {
 type DiskVolume struct {
 	config DiskConfig
 	// index is nil until Open has succeeded.
-	index         atomic.Pointer[pebble.DB]
+	index         atomic.Pointer[storage.Database]
 	writes, reads chan func()
 	workers       sync.WaitGroup
 	// linkedSegments has the segments whose directory entries this process has synced.
@@ -90,7 +90,8 @@ func NewDiskVolume(config DiskConfig) *DiskVolume {
 // Open implements Volume. It creates the directory if necessary.
 func (v *DiskVolume) Open() error {
 	if v.index.Load() != nil {
-		return v.checkIndexExists()
+		_, err := v.getIndex()
+		return cmp.Or(err, v.checkIndexExists())
 	}
 	if err := v.probeDirectory(); err != nil {
 		return markFullDisk(err)
@@ -102,11 +103,24 @@ func (v *DiskVolume) Open() error {
 		return fmt.Errorf("%w; if %s is damaged, move it away, and other servers restore its recordings",
 			markFullDisk(err), v.config.Directory)
 	}
-	if err := upgradeFormat(index); err != nil {
+	if err := upgradeFormat(index.DB); err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", v.config.Directory, err), index.Close())
 	}
 	v.index.Store(index)
 	return nil
+}
+
+// getIndex returns an error for an index that is not open or has failed.
+func (v *DiskVolume) getIndex() (*storage.Database, error) {
+	index := v.index.Load()
+	if index == nil {
+		return nil, errNotOpen
+	}
+	if err := index.GetFailure(); err != nil {
+		return nil, fmt.Errorf("the index has failed: %w; move %s away and restart the server, "+
+			"and other servers restore its recordings", err, v.config.Directory)
+	}
+	return index, nil
 }
 
 // probeDirectory checks that the index can write its recovered log. Pebble would retry that forever.
@@ -194,9 +208,9 @@ func (v *DiskVolume) RunRead(work, done func()) bool {
 
 // Get implements Volume.
 func (v *DiskVolume) Get(key []byte) ([]byte, error) {
-	index := v.index.Load()
-	if index == nil {
-		return nil, errNotOpen
+	index, err := v.getIndex()
+	if err != nil {
+		return nil, err
 	}
 	value, closer, err := index.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -210,9 +224,9 @@ func (v *DiskVolume) Get(key []byte) ([]byte, error) {
 
 // Scan implements Volume.
 func (v *DiskVolume) Scan(lower, upper []byte, order Order, visit func(key, value []byte) bool) error {
-	index := v.index.Load()
-	if index == nil {
-		return errNotOpen
+	index, err := v.getIndex()
+	if err != nil {
+		return err
 	}
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil
@@ -233,14 +247,13 @@ func (v *DiskVolume) Scan(lower, upper []byte, order Order, visit func(key, valu
 
 // Commit implements Volume.
 func (v *DiskVolume) Commit(changes []Change) error {
-	index := v.index.Load()
-	if index == nil {
-		return errNotOpen
+	index, err := v.getIndex()
+	if err != nil {
+		return err
 	}
 	batch := &v.batch
 	defer batch.Reset()
 	for _, change := range changes {
-		var err error
 		if change.Value == nil {
 			err = batch.Delete(change.Key, nil)
 		} else {

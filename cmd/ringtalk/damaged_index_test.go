@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+)
+
+func TestDamagedRecordingIndexIsReportedAndTheDrainEnds(t *testing.T) {
+	const groupCount = 100
+	s := startOperatorShell(t)
+	events := make(chan client.Event, 100*groupCount)
+	for index := range groupCount {
+		name := fmt.Sprint("crew-", index)
+		require.NoError(t, s.cluster.PutGroup(t.Context(), name, name))
+	}
+	storedCount := 0
+	for index := range groupCount {
+		name, granted := fmt.Sprint("crew-", index), make(chan struct{}, 1)
+		handset := s.connectHandset(name, func(event client.Event) {
+			if events <- event; event.Type == client.EventGranted {
+				granted <- struct{}{}
+			}
+		})
+		require.NoError(t, handset.Join(name))
+		_, err := handset.Press(name, client.PriorityNormal)
+		require.NoError(t, err)
+		s.waitUntil("the floor is granted", func() bool { return len(granted) > 0 })
+		require.NoError(t, handset.SendFrame(name, []byte(name)))
+		handset.Release(name)
+	}
+	s.waitUntil("the bursts are stored", func() bool {
+		for len(events) > 0 {
+			if (<-events).Type == client.EventBurstStored {
+				storedCount++
+			}
+		}
+		return storedCount >= groupCount
+	})
+	damaged := s.cluster.Servers()[0]
+	// A start turns the index's log into a table.
+	require.NoError(t, damaged.Stop(t.Context()))
+	require.NoError(t, damaged.Start())
+	require.NoError(t, damaged.WaitUntilReady(t.Context()))
+	require.NoError(t, damaged.Stop(t.Context()))
+	tables, _ := filepath.Glob(filepath.Join(damaged.DataDirectory, "recordings", "index", "*.sst"))
+	require.NotEmpty(t, tables)
+	content, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	for offset := len(content) / 3; offset < 2*len(content)/3; offset += 256 {
+		content[offset] ^= 1
+	}
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	require.NoError(t, damaged.Start())
+	s.waitUntil("the server answers", func() bool {
+		_, err := damaged.Admin.GetServerStatus(t.Context(), damaged.Name)
+		return err == nil
+	})
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, damaged.Admin.DrainServer(ctx, damaged.Name, nil))
+	status, err := damaged.Admin.GetServerStatus(ctx, damaged.Name)
+	require.NoError(t, err)
+	require.Contains(t, status.StoreFaults["recordings"], "checksum")
+}
