@@ -65,3 +65,21 @@ A model that did not write them read four changes.
 | 9d363f5 | A wipe allows one more lease at an idle floor; a joint configuration of three needs all three | Accepted: both follow from the handoff |
 | 59330b6 | A browser test ignores the dispatcher's row | Accepted: it still compares all other rows exactly |
 | bcc5391 | In an upgrade, a false `heard` answer about a restarted handset is only counted | Weaker than before. The cause is inferred, so this stays an open fault; docs/guarantees.md states it |
+
+## Changes from f440436 to 86b0370
+
+A model that wrote none of them read every changed line of the tests, the checker, the simulator's rules, the workloads and CI.
+No workload, seed or CI step changed.
+
+| Test or rule | Change | Verdict |
+|---|---|---|
+| Checker, `chargeGap` (4f58495) | The frames before a failure are split from its gap | **Looser.** They got another allowance, so one failure could cost 1.2 s, or 2 s after an earlier one that was overcome. f440436 reports both doctored histories, and 4f58495 neither. Repaired: they also count against the failure, unless an earlier one is pending |
+| Checker: shared allowances, late frames, `cut_access`, alarms | Fewer excuses | Stricter. Each new obstacle of an alarm lies within an old one, and a `stall` is no outage |
+| Four cases of `rules_test.go` and `service_test.go`; `VerifyBurst` | The permitted half is within the limit; 10 lost frames instead of half | Stricter |
+| `TestPreemptionWaitsForOnlyOneCommit` | 620 instead of 590 ms | **Looser.** The 590 ms needed the false notice of core-5, so it is kept as expected to fail (K101) |
+| `TestAFailingCheckPasses` | No longer checks that `Fatalf` does not return | **Looser.** Repaired: `TestFatalFunctionsDoNotReturn` |
+| `TestExtendedBurstOutlivesItsSegment` | One more key; the old segment stays | As strict: both are exact, and follow from extending in place |
+| `TestReenrollmentRevokesCertificateRenewedOnFastClock` | `pending` instead of `revoked` | As strict: the old certificate is still refused |
+| `TestPlanSummaries` | A missing column changes no membership | As strict: it asserted access-11, and a new row covers the modification |
+| `TestAcknowledgementAfterRevocationIsVoid`; the selector's and the tunnel's fixtures | More cases; answers to probes do not count | Stricter |
+| `proxy_test.go`, `player_test.go`, `buffer_test.go`, `web/e2e/network.ts` | New fields and parameters | As strict |

@@ -61,18 +61,24 @@ func (l *lossAccount) chargeGap(whole gap, failures []*fault) (unexplained []gap
 		}
 		charged = []*fault{findLatestChanged(failures, period.end)}
 	}
-	// A failure does not explain the frames that were overdue before it began.
+	// A failure does not explain the frames that were overdue before it began. They still count against
+	// its allowance, unless an earlier failure is pending too.
+	lostAudio := whole.getLostAudio()
 	if whole.lostCount > 0 {
 		earlier, laterCount := whole.appendPartsOutside(nil, interval{charged[0].Time - history.MaxFrameDelay, never})
 		for _, part := range earlier {
-			unexplained = l.chargeGap(part, slices.DeleteFunc(slices.Clone(failures), func(failure *fault) bool {
+			earlierFailures := slices.DeleteFunc(slices.Clone(failures), func(failure *fault) bool {
 				return failure.Time >= charged[0].Time
-			}))
+			})
+			unexplained = l.chargeGap(part, earlierFailures)
+			if len(selectPendingFailures(earlierFailures, lastPlayed, period.end)) > 0 {
+				lostAudio -= part.getLostAudio()
+			}
 			whole.firstSequence, whole.lostCount = part.firstSequence+part.lostCount, laterCount
 			whole.duration = whole.getLostAudio()
 		}
 	}
-	l.chargeFailures(whole, charged)
+	l.chargeFailures(whole, lostAudio, charged)
 	return unexplained
 }
 
@@ -109,18 +115,18 @@ func findLatestChanged(failures []*fault, limit history.Time) *fault {
 	return latest
 }
 
-// chargeFailures uses up the allowance of each failure in turn. The last one takes any excess.
-func (l *lossAccount) chargeFailures(gap gap, failures []*fault) {
+// chargeFailures deducts lostAudio from the allowance of each failure in turn. The last one takes any excess.
+func (l *lossAccount) chargeFailures(gap gap, lostAudio history.Time, failures []*fault) {
 	if l.lossByFailure == nil {
 		l.lossByFailure = map[*fault]history.Time{}
 	}
-	excess := gap.getLostAudio()
+	excess := lostAudio
 	for _, failure := range failures {
 		charge := min(excess, max(maxFailureLoss-l.lossByFailure[failure], 0))
 		l.lossByFailure[failure] += charge
 		excess -= charge
 	}
-	l.countExcusedFrames(excuseFailure, gap.lostCount-int(excess/frameDuration))
+	l.countExcusedFrames(excuseFailure, max(gap.lostCount-int(excess/frameDuration), 0))
 	last := failures[len(failures)-1]
 	isReported := l.lossByFailure[last] > maxFailureLoss
 	l.lossByFailure[last] += excess

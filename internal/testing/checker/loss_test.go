@@ -91,6 +91,15 @@ var lossCases = []ruleCase{
 		b.addLossyBurst(45)
 		b.addFault(selectValue[history.Time](violates, 1900, 1400), 0, "kill")
 	}},
+	{"a gap that begins before a failure has only its allowance", ruleAudioLoss, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(selectValue[uint32](violates, 51, 50))
+		b.addFault(1500, 0, "kill")
+	}},
+	{"a failure that was overcome lends no allowance to the next", ruleAudioLoss, func(b *historyBuilder, violates bool) {
+		b.addLossyBurst(selectValue[uint32](violates, 51, 50))
+		b.addFault(-2000, 0, "kill")
+		b.addFault(2000, 0, "kill")
+	}},
 	{"another handset is cut off from a server", rulePlannedGap, func(b *historyBuilder, violates bool) {
 		b.addLossyBurst(15)
 		b.addFault(900, 2000, "drain")

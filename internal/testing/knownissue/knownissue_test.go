@@ -19,6 +19,18 @@ func TestAFailingCheckPasses(t *testing.T) {
 	}
 }
 
+func TestFatalFunctionsDoNotReturn(t *testing.T) {
+	for name, fail := range map[string]func(T){
+		"Fatal":   func(t T) { t.Fatal("got 1") },
+		"Fatalf":  func(t T) { t.Fatalf("got %d", 1) },
+		"FailNow": func(t T) { t.FailNow() },
+	} {
+		hasReturned := false
+		ExpectFailure(t, "example", func(t T) { fail(t); hasReturned = true })
+		assert.False(t, hasReturned, name)
+	}
+}
+
 func TestAPassingCheckFails(t *testing.T) {
 	outer := &failureRecorder{TB: t}
 	ExpectFailure(outer, "example", func(t T) { require.Len(t, "ab", 2) })
