@@ -86,12 +86,7 @@ func TestRecordings(t *testing.T) {
 
 	page, err := listener.ListRecordings(t.Context(), scannedGroup, 0)
 	require.NoError(t, err)
-	require.Len(t, page.Recordings, 1)
-	expectedInfo, listed := *missed.Recording, page.Recordings[0]
-	// Each copy has the start time that its own server estimated.
-	assert.WithinDuration(t, expectedInfo.StartedAt, listed.StartedAt, 100*time.Millisecond)
-	expectedInfo.StartedAt, expectedInfo.ExpiresAt = listed.StartedAt, expectedInfo.ExpiresAt.Add(listed.StartedAt.Sub(expectedInfo.StartedAt))
-	assert.Equal(t, client.RecordingPage{Recordings: []client.RecordingInfo{expectedInfo}}, page)
+	assert.Equal(t, client.RecordingPage{Recordings: []client.RecordingInfo{*missed.Recording}}, page)
 	fetched, err := listener.FetchRecording(t.Context(), scannedGroup, token)
 	require.NoError(t, err)
 	require.Equal(t, frames, fetched.Frames)

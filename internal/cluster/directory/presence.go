@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -96,10 +95,7 @@ func (s *Service) initializePresenceCalls() {
 		RequestID:  func(request *wire.PresenceRequest) *uint64 { return &request.RequestId },
 		ResponseID: func(response *wire.PresenceResponse) *uint64 { return &response.RequestId },
 	}
-	// A source of its own leaves the random sequence of the other layers, and so recorded simulations, unchanged.
-	env := s.env
-	env.Random = rand.New(rand.NewPCG(s.overlay.Self().BootID, 0))
-	s.presenceCalls = rpc.NewTable(env, s.endpoint, s.overlay, protocol)
+	s.presenceCalls = rpc.NewTable(s.env, s.endpoint, s.overlay, protocol)
 }
 
 func (s *Service) servePresence(

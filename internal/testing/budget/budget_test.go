@@ -126,6 +126,7 @@ func TestTrafficIsWithinBudget(t *testing.T) {
 	idle, load := counters[sim.PhaseIdle], counters[sim.PhaseLoad]
 	handsetMinutes := float64(definition.Handsets) * definition.IdleDuration.Duration().Minutes()
 	datagramsPerPair.checkTable(t, "server datagrams per listener and burst", load.datagrams, float64(report.ExpectedPairs))
+	expectTooManyNacks(t, load.datagrams["in Nack"]/float64(report.ExpectedPairs))
 	raftMessagesPerGrant.checkTable(t, "Raft messages per grant", load.raftMessages, float64(report.Grants))
 	idleDatagramsPerHandsetMinute.checkTable(t, "idle datagrams per handset and minute", idle.datagrams, handsetMinutes)
 	t.Logf("%d of %d pairs missed", report.MissedPairs, report.ExpectedPairs)

@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -30,10 +32,30 @@ func startCluster(t *testing.T, serverCount int) *fixture {
 	return startConfiguredCluster(t, sim.Config{ServerCount: serverCount})
 }
 
-// startConfiguredCluster sets the seed and the wide-area network in config.
+// measureSeeds runs measure as a subtest for each seed from 1 to seedCount, and returns the results.
+func measureSeeds[Result any](t *testing.T, seedCount int, measure func(t *testing.T, seed uint64) Result) []Result {
+	t.Parallel()
+	results := make([]Result, seedCount)
+	isPassed := t.Run("seed", func(t *testing.T) {
+		for index := range results {
+			t.Run(strconv.Itoa(index+1), func(t *testing.T) { results[index] = measure(t, uint64(index+1)) })
+		}
+	})
+	require.True(t, isPassed)
+	return results
+}
+
+func computeMean(values []float64) (mean float64) {
+	for _, value := range values {
+		mean += value / float64(len(values))
+	}
+	return mean
+}
+
+// startConfiguredCluster sets the wide-area network in config. The default seed is 1.
 func startConfiguredCluster(t *testing.T, config sim.Config) *fixture {
 	t.Parallel()
-	config.Seed, config.HandsetLink, config.SiteDelay = 1, wideAreaLink, 15*time.Millisecond
+	config.Seed, config.HandsetLink, config.SiteDelay = cmp.Or(config.Seed, 1), wideAreaLink, 15*time.Millisecond
 	cluster, err := sim.NewCluster(config)
 	require.NoError(t, err)
 	return &fixture{Cluster: cluster, t: t}

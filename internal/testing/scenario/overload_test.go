@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,8 +10,12 @@ import (
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/checker"
+	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
+
+// queueSeedCount makes the standard error of a mean traffic ratio about 0.015.
+const queueSeedCount = 30
 
 // measureTrafficDuringQueues delays the links of all servers by 0 to 105 ms for 4 s.
 func (f *fixture) measureTrafficDuringQueues() float64 {
@@ -24,8 +29,8 @@ func (f *fixture) measureTrafficDuringQueues() float64 {
 	}).ServerPacketRate
 }
 
-func startBurstForSixty(t *testing.T) (f *fixture, packetRate float64) {
-	f = startCluster(t, 3)
+func startBurstForSixty(t *testing.T, seed uint64) (f *fixture, packetRate float64) {
+	f = startConfiguredCluster(t, sim.Config{Seed: seed, ServerCount: 3})
 	f.createGroup(false, f.AddHandsets(60, handset.RelayConfig{}))
 	f.startTalking(f.members[0])
 	f.RunFor(time.Second)
@@ -41,19 +46,32 @@ func (fullLoad) IsLinkFull() bool  { return false }
 
 // Retransmissions that multiply the load of servers which have fallen behind keep them behind.
 func TestQueuesAtBusyServersDoNotDoubleTheTraffic(t *testing.T) {
-	f, idleRate := startBurstForSixty(t)
-	for _, server := range f.Servers {
-		server.Node.Forwarder.SetLoad(fullLoad{})
-	}
-	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 2.0)
+	ratios := measureSeeds(t, queueSeedCount, func(t *testing.T, seed uint64) float64 {
+		f, idleRate := startBurstForSixty(t, seed)
+		for _, server := range f.Servers {
+			server.Node.Forwarder.SetLoad(fullLoad{})
+		}
+		return f.measureTrafficDuringQueues() / idleRate
+	})
+	require.Less(t, computeMean(ratios), 2.0)
+	require.Less(t, slices.Max(ratios), 2.5)
+	expectBusyServersToDoubleTraffic(t, ratios)
 }
 
 // The first silence gets a full repair, since it may be a loss. Minimal repair then adds a NACK and a copy
 // per two batches, and the talker and the other parents add a little.
 func TestSustainedQueuesReduceRepairWithoutAStatementOfTheServers(t *testing.T) {
-	f, idleRate := startBurstForSixty(t)
-	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 4.5)
-	require.Less(t, f.measureTrafficDuringQueues()/idleRate, 2.0)
+	var firstRatios, laterRatios []float64
+	for _, ratios := range measureSeeds(t, queueSeedCount, func(t *testing.T, seed uint64) [2]float64 {
+		f, idleRate := startBurstForSixty(t, seed)
+		return [2]float64{f.measureTrafficDuringQueues() / idleRate, f.measureTrafficDuringQueues() / idleRate}
+	}) {
+		firstRatios, laterRatios = append(firstRatios, ratios[0]), append(laterRatios, ratios[1])
+	}
+	require.Less(t, slices.Max(firstRatios), 4.5)
+	require.Less(t, computeMean(laterRatios), 2.0)
+	require.Less(t, slices.Max(laterRatios), 2.5)
+	expectUnannouncedQueuesToDoubleTraffic(t, firstRatios, laterRatios)
 }
 
 func TestQueueDuringReconnectionCausesNoLateFrame(t *testing.T) {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,24 +30,42 @@ func (f *fixture) fetchConnections(member *sim.Handset) []operations.Connection 
 	})
 }
 
-func (f *fixture) sendShortBursts(burstCount int) {
-	for range burstCount {
-		f.members[0].PressButton(f.group, sim.PressConfig{Duration: time.Second})
-		f.RunFor(4 * time.Second)
+func (f *fixture) sendShortBursts(pressCount int) (grantCount int64) {
+	for range pressCount {
+		press := f.members[0].PressButton(f.group, sim.PressConfig{Duration: time.Second})
+		if f.RunFor(4 * time.Second); press.FrameCount > 0 {
+			grantCount++
+		}
 	}
+	return grantCount
 }
 
 func TestReportedQualityMatchesChecker(t *testing.T) {
+	const lossPercent = 10
+	var missedPairCount atomic.Int64
+	lossRates := measureSeeds(t, 20, func(t *testing.T, seed uint64) float64 {
+		lossRate, count := compareQuality(t, seed, lossPercent)
+		missedPairCount.Add(count)
+		return lossRate
+	})
+	require.GreaterOrEqual(t, missedPairCount.Load(), int64(len(lossRates)))
+	// The links of one seed have so few runs of losses that their true rate has a standard deviation of 0.02.
+	assert.InDelta(t, lossPercent/100.0, computeMean(lossRates), 0.02)
+}
+
+// compareQuality asserts that the servers' counts equal the checker's, and returns the reported loss rate
+// and the number of pairs that the links' losses spoiled.
+func compareQuality(t *testing.T, seed uint64, lossPercent float64) (lossRate float64, missedPairCount int64) {
 	t.Parallel()
 	lossyLink := wideAreaLink
-	lossyLink.LossPercent, lossyLink.LossBurst = 10, 12
-	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 6, HandsetLink: lossyLink})
+	lossyLink.LossPercent, lossyLink.LossBurst = lossPercent, 12
+	cluster, err := sim.NewCluster(sim.Config{Seed: seed, ServerCount: 6, HandsetLink: lossyLink})
 	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t}
 	f.createGroup(false, f.AddHandsets(12, handset.RelayConfig{}))
 	f.sendShortBursts(10)
 	outage := f.InjectPartition(nil, f.members[8:])
-	f.sendShortBursts(6)
+	outageBurstCount := f.sendShortBursts(6)
 	outage.End()
 	f.RunFor(10 * time.Second)
 	f.sendShortBursts(10)
@@ -54,33 +73,35 @@ func TestReportedQualityMatchesChecker(t *testing.T) {
 
 	expected, err := f.CheckHistory(checker.Options{})
 	require.NoError(t, err)
-	require.Positive(t, expected.MissedPairs)
-	const outagePairCount = 4 * 6 // The checker expects no burst of a partitioned handset.
+	outagePairCount := 4 * outageBurstCount // The checker expects no burst of a partitioned handset.
+	// A run of losses can outlast a press. The checker counts a miss for each listener, the servers one failed press.
+	refusedPairCount := int64(expected.MissesByCause["press_no_quorum"])
 	sites := fetchFromServer(f, (*operations.Service).FetchStatus).Quality
 	require.Len(t, sites, 3)
-	var burstCount, missedCount, grantCount, frameCount uint64
+	var burstCount, missedCount, grantCount, frameCount, failedPressCount uint64
 	for _, site := range sites {
 		burstCount, missedCount = burstCount+site.BurstCount, missedCount+site.MissedBurstCount
 		grantCount, frameCount = grantCount+site.PressToGrant.Count, frameCount+site.FrameDelay.Count
+		failedPressCount += site.FailedPressCount
 		assert.InDelta(t, expected.FrameDelay.P50, site.FrameDelay.P50, 50)
 		if site.PressToGrant.Count > 0 {
 			assert.InDelta(t, expected.PressToGrant.P50+25, site.PressToGrant.P50, 25)
 		}
 	}
 	t.Logf("reported: %+v; checker: %d of %d pairs missed", sites, expected.MissedPairs, expected.ExpectedPairs)
-	assert.Equal(t, expected.ExpectedPairs+outagePairCount, int64(burstCount))
-	assert.Equal(t, expected.MissedPairs+outagePairCount, int64(missedCount))
+	assert.Equal(t, expected.ExpectedPairs+outagePairCount-refusedPairCount, int64(burstCount))
+	assert.Equal(t, expected.MissedPairs+outagePairCount-refusedPairCount, int64(missedCount))
+	assert.EqualValues(t, expected.Refusals["no_quorum"], failedPressCount)
 	assert.Equal(t, expected.PressToGrant.Count, int64(grantCount))
 	assert.Equal(t, expected.ListenerFrames, int64(frameCount))
 
-	// One connection has too few runs of losses for a stable rate.
 	var missingCount, receivedCount uint64
 	for _, member := range f.members[:8] {
 		connection := f.fetchConnections(member)[0]
 		assert.Equal(t, "udp", connection.Transport)
 		missingCount, receivedCount = missingCount+connection.DatagramsMissing, receivedCount+connection.DatagramsReceived
 	}
-	assert.InDelta(t, lossyLink.LossPercent/100, float64(missingCount)/float64(missingCount+receivedCount), 0.04)
+	return float64(missingCount) / float64(missingCount+receivedCount), expected.MissedPairs - refusedPairCount
 }
 
 func TestQualityCountsSurviveRegistrarCrashAndClose(t *testing.T) {

@@ -98,8 +98,13 @@ func TestStallsCauseFewCopiesAndNoFailover(t *testing.T) {
 
 	// One batch of two frames takes about 215 bytes. The talker also renews its lease and uploads lost frames.
 	// A second path, or a copy of every fourth batch, would exceed these limits.
-	require.Less(t, int(talker.Core.Stats().BytesSent-talkerStats.BytesSent)/frameCount, 155)
-	require.Less(t, int(listener.Core.Stats().BytesReceived-listenerStats.BytesReceived)/frameCount, 135)
+	sentBytes := int(talker.Core.Stats().BytesSent-talkerStats.BytesSent) / frameCount
+	receivedBytes := int(listener.Core.Stats().BytesReceived-listenerStats.BytesReceived) / frameCount
+	require.Less(t, sentBytes, 155)
+	require.GreaterOrEqual(t, sentBytes, 115)
+	require.Less(t, receivedBytes, 135)
+	require.GreaterOrEqual(t, receivedBytes, 105)
+	expectCopiesDuringStalls(t, receivedBytes, listener.Core.Stats().DatagramsSent-listenerStats.DatagramsSent)
 	require.Less(t, int(listener.Core.Stats().BytesSent-listenerStats.BytesSent)/frameCount, 5)
 	report := f.checkHistory()
 	require.Less(t, report.LostFrameRate, 1.25*report.LostFrameBound, report.FormatSummary())

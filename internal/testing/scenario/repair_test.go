@@ -19,17 +19,20 @@ func TestLastRepairRoundsReachEveryReplica(t *testing.T) {
 	}
 	listener.Downlink.Blocked = true
 	f.RunFor(420 * time.Millisecond)
-	totalCount := 0
+	totalCount, otherCounts := 0, []int{}
 	for _, replica := range f.ListReplicas(f.group) {
 		nackCount := int(replica.Node.Forwarder.Stats().NacksReceived - initialCounts[replica.Site()])
 		minCount := 2
 		if replica.Site() == talker.Site() {
 			minCount = 13 // An uplink that loses 1% in runs of three loses that many in one gap of 10^4.
+		} else {
+			otherCounts = append(otherCounts, nackCount)
 		}
 		require.GreaterOrEqual(t, nackCount, minCount)
 		totalCount += nackCount
 	}
 	require.LessOrEqual(t, totalCount, 28, "2.5 kB of NACKs take 25 ms on a slow cellular uplink")
+	expectTooFewNacksAtOtherReplicas(t, otherCounts)
 }
 
 // Real links both lose and delay, so neither may switch off the repair of the other.

@@ -35,7 +35,9 @@ func TestPreemptionWaitsForOnlyOneCommit(t *testing.T) {
 		f.requireWithin(2*time.Second, f.members[(index+1)%len(f.members)].PressButton(f.group, config).IsEnded)
 		f.RunFor(time.Second)
 	}
-	require.Less(t, f.requireEveryFrame().EmergencyToGrant.P50, 590.0+commitRoundTripMs)
+	medianMs := f.requireEveryFrame().EmergencyToGrant.P50
+	require.Less(t, medianMs, 590.0+commitRoundTripMs)
+	expectSlowPreemption(t, medianMs)
 }
 
 func TestReplicaCrashAtTheReleaseLosesNoFrame(t *testing.T) {

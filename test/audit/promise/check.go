@@ -97,13 +97,6 @@ func CheckRecord(entries []record.Entry, faults []Fault) *Report {
 }
 
 func (c *checker) addViolation(rule Rule, member participant, instant time.Duration, format string, arguments ...any) {
-	// A handset of the previous release forgets what it played when it restarts or an incident reopens.
-	// A server of that release does not store that a restarted handset's count is only a lower bound.
-	isPeer, isUpgrade := slices.Contains(c.peerHandsets, member.handset), len(c.peerHandsets) > 0
-	if rule == RuleMissedNotice && isPeer || rule == RuleHeardAnswer && (isPeer || isUpgrade && c.hasRestarted[member]) {
-		c.report.Counts["previous_release:"+string(rule)]++
-		return
-	}
 	c.report.Violations = append(c.report.Violations, Violation{
 		Rule: rule, Time: instant, Fault: c.findFault(member.group, interval{instant, instant}).Name,
 		Description: fmt.Sprintf("%s in %s: %s", member.handset, member.group, fmt.Sprintf(format, arguments...)),

@@ -345,12 +345,12 @@ func TestExecutionAtTheLimitsHasNoViolation(t *testing.T) {
 	require.Empty(t, e.listViolatedRules(t))
 }
 
-func TestFalseNoticeIsOnlyCountedForAHandsetOfThePreviousRelease(t *testing.T) {
-	for peer, expected := range map[string][]Rule{"b": nil, "c": {RuleMissedNotice}} {
+func TestFalseNoticeIsAViolationForHandsetsOfBothReleases(t *testing.T) {
+	for _, peer := range []string{"b", "c"} {
 		e := buildExecution()
 		e.addEntry(peer, record.Entry{Kind: record.Peer})
 		e.addEntry("b", record.Entry{Kind: record.Missed, Token: 1})
-		require.ElementsMatch(t, expected, e.listViolatedRules(t))
+		require.Equal(t, []Rule{RuleMissedNotice}, e.listViolatedRules(t))
 	}
 }
 
@@ -372,11 +372,13 @@ func TestParseFaultsConvertsUnixTimes(t *testing.T) {
 	require.ErrorContains(t, err, `severity "crash"`)
 }
 
-func TestFalseAnswerAboutARestartedHandsetIsOnlyCountedInAnUpgrade(t *testing.T) {
+func TestFalseAnswerAboutARestartedHandsetIsAViolationAlsoInAnUpgrade(t *testing.T) {
 	e := buildExecution()
 	e.findEntry("b", record.Heard).Reason = "offline"
 	e.addEntry("b", record.Entry{Kind: record.Depart, Time: 30 * time.Second})
 	require.Equal(t, []Rule{RuleHeardAnswer}, e.listViolatedRules(t))
-	e.addEntry("c", record.Entry{Kind: record.Peer})
-	require.Empty(t, e.listViolatedRules(t))
+	for _, peer := range []string{"c", "b"} {
+		e.addEntry(peer, record.Entry{Kind: record.Peer})
+		require.Equal(t, []Rule{RuleHeardAnswer}, e.listViolatedRules(t))
+	}
 }

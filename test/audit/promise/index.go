@@ -68,7 +68,7 @@ func (c *checker) addEntry(entry record.Entry) {
 		c.recordings[burst][entry.Kind] = append(c.recordings[burst][entry.Kind], entry)
 		c.report.Counts[string(entry.Kind)]++
 	case record.Peer:
-		c.peerHandsets = append(c.peerHandsets, entry.Handset)
+		c.report.Counts["previous_release_handsets"]++
 	case record.Watch:
 		c.dispatchers = append(c.dispatchers, entry.Dispatcher)
 	case record.Listed:

@@ -77,9 +77,8 @@ type model struct {
 	hasRestarted map[participant]bool
 	isListed     map[participant]bool
 	// alarms has the emergency presses of each sender, and what it and the dispatchers saw of them.
-	alarms       map[participant][]record.Entry
-	dispatchers  []string
-	peerHandsets []string
+	alarms      map[participant][]record.Entry
+	dispatchers []string
 	// recordings has what handsets and the operator were told about each burst, by kind.
 	recordings map[burstKey]map[record.Kind][]record.Entry
 	finishedAt time.Duration
