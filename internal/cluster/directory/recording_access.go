@@ -70,7 +70,7 @@ type incarnationRetention struct {
 }
 
 // GetRetention returns the present retention of the incarnation that had groupVersion, or else of the one before.
-// It is zero if recording is off or the group is unknown.
+// It is zero if recording is off. An unknown group has the overlay's if its range may have lost it, and otherwise zero.
 func (a RecordingAccess) GetRetention(groupVersion uint64) (retention time.Duration) {
 	for index, incarnation := range a.retentions {
 		if index == 0 || incarnation.first <= groupVersion {
@@ -91,6 +91,9 @@ func (s *Service) FetchAccessHistory(group wire.ID, handsets []wire.ID, done fun
 		standing := Retention(answer.GetStandingRetentionS())
 		access.NewGroupRetention = max(s.ResolveRetention(standing), s.ResolveRetention(RetentionDefault))
 		if access.IsUnknownGroup = answer.GetIsUnknownGroup(); err != nil || access.IsUnknownGroup {
+			if err == nil && s.overlay.LocateRange(s.findRange(group)).Generation > 0 {
+				access.retentions = []incarnationRetention{{retention: s.ResolveRetention(RetentionDefault)}}
+			}
 			done(access, err)
 			return
 		}

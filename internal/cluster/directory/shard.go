@@ -55,8 +55,11 @@ func (s *shard) Restore(snapshot []byte) error {
 	}
 	// Only an import starts a generation in the entry that is being applied. A generation is a Unix time.
 	descriptor := s.replica.Descriptor()
-	if descriptor.Generation > s.restoredGeneration && descriptor.ConfigIndex == s.replica.AppliedIndex() {
+	if restored.isImport || descriptor.Generation > s.restoredGeneration && descriptor.ConfigIndex == s.replica.AppliedIndex() {
 		restored.keepLaterHistory(s.state, int64(descriptor.Generation+1)*1000)
+	}
+	if restored.isImport {
+		restored.keepLaterGroups(s.state)
 	}
 	s.restoredGeneration, restored.isImport = descriptor.Generation, false
 	restored.keepLaterAccess(s.state)

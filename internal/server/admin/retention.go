@@ -75,6 +75,8 @@ func (h *Handler) checkRetention(r *request, change directory.GroupChange) error
 			minimum := access.GetRetention(math.MaxUint64)
 			if !access.IsOpen && change.Mode != directory.ModeUpdate {
 				minimum = access.NewGroupRetention
+			} else if access.IsUnknownGroup {
+				minimum = 0 // The change fails with status 404.
 			}
 			if err == nil && service.ResolveRetention(*change.Retention) < minimum {
 				err = directory.NewShorteningError(change.Name, minimum)

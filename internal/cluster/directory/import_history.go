@@ -1,0 +1,60 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"ringtalk/internal/base/wire"
+)
+
+// keepLaterGroups adds to an imported state what the groups of previous say about the bursts that were stored since
+// the backup. It runs after keepLaterHistory.
+func (s *state) keepLaterGroups(previous *state) {
+	s.isUpgraded = true
+	for id, later := range previous.groups {
+		if !isSameIncarnation(s.groups[id], later) {
+			// The group ends here. As a closed one it keeps its retention, and an incident's members their access.
+			s.closedGroups[id] = slices.DeleteFunc(s.closedGroups[id], func(known *Group) bool { return known.Version == later.Version })
+			s.addClosedGroup(decodeGroup(later.encodeWithHistory()))
+		}
+	}
+	for id, group := range s.groups {
+		for _, later := range previous.listIncarnations(id) {
+			group.excludeAbsences(later)
+		}
+		s.version = max(s.version, group.Version)
+		s.reopenIncident(id, group)
+	}
+}
+
+func isSameIncarnation(a, b *Group) bool { return a != nil && a.createdAtMillis == b.createdAtMillis }
+
+// excludeAbsences moves the start of each membership behind the versions at which later did not have it.
+func (g *Group) excludeAbsences(later *Group) {
+	backupVersion := g.Version
+	for _, id := range wire.SortedIDs(g.members) {
+		knownStart, start := g.memberVersions[id], cmp.Or(later.memberVersions[id], later.Version+1)
+		if start > knownStart {
+			g.formerMembers = append(g.formerMembers, &wire.FormerMember{
+				Name: g.members[id].Name, AddedVersion: knownStart, RemovedVersion: min(start, backupVersion+1),
+			})
+			g.memberVersions[id], g.Version = start, max(g.Version, start)
+		}
+	}
+}
+
+// reopenIncident discards the closed copy of a group that an earlier restore has ended, if it is an incident. That
+// copy would keep the access of members that are removed from now on.
+func (s *state) reopenIncident(id wire.ID, group *Group) {
+	fallback := group.Retention.Resolve(initialRetention)
+	s.closedGroups[id] = slices.DeleteFunc(s.closedGroups[id], func(closed *Group) bool {
+		isReopened := group.IsIncident && isSameIncarnation(group, closed)
+		if isReopened && closed.Retention.Resolve(fallback) > fallback {
+			group.applyRetention(new(int64(closed.Retention)))
+		}
+		return isReopened
+	})
+	if len(s.closedGroups[id]) == 0 {
+		delete(s.closedGroups, id)
+	}
+}
