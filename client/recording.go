@@ -166,9 +166,15 @@ func (h *Handset) FetchRecording(ctx context.Context, group string, token uint64
 	})
 }
 
-// ReportReplayed tells dispatchers that the user has heard a recording to its end. Replay calls it.
+// ReportReplayed tells dispatchers that the user has heard a recording to its end, as this handset last
+// fetched it. Replay makes its own report.
 func (h *Handset) ReportReplayed(group string, token uint64) {
 	h.runOnLoop(func() { h.inline.core.Recordings().ReportReplayed(group, token) })
+}
+
+// ReportReplayedFrames is ReportReplayed for audio from another source, which had frameCount frames that are not nil.
+func (h *Handset) ReportReplayedFrames(group string, token uint64, frameCount int) {
+	h.runOnLoop(func() { h.inline.core.Recordings().ReportReplayedFrames(group, token, frameCount) })
 }
 
 // ReportUnheard says that the user did not hear one of the frames that OnFrame delivered, for

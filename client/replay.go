@@ -58,8 +58,14 @@ func (h *Handset) replayNextFrame() {
 	r, now := &h.replayer, h.inline.Now()
 	group, token := r.recording.Group, r.recording.Token
 	if r.nextIndex == len(r.recording.Frames) {
+		presentCount := 0
+		for _, payload := range r.recording.Frames {
+			if payload != nil {
+				presentCount++
+			}
+		}
 		r.recording = Recording{}
-		h.inline.core.Recordings().ReportReplayed(group, token)
+		h.inline.core.Recordings().ReportReplayedFrames(group, token, presentCount)
 		h.queueEvent(Event{Type: EventReplayEnded, Group: group, Token: token})
 		return
 	}

@@ -993,9 +993,11 @@ type Receipt struct {
 	Handset   string `protobuf:"bytes,6,opt,name=handset,proto3" json:"handset,omitempty"`
 	HandsetId []byte `protobuf:"bytes,7,opt,name=handset_id,json=handsetId,proto3" json:"handset_id,omitempty"`
 	// The burst may overlap another run of the handset, which may have played more.
-	IsLowerBound  bool `protobuf:"varint,8,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLowerBound bool `protobuf:"varint,8,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
+	// Of a replay: the frames that the recording had then. Zero if that is unknown.
+	ReplayedFrameCount uint32 `protobuf:"varint,9,opt,name=replayed_frame_count,json=replayedFrameCount,proto3" json:"replayed_frame_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -1082,6 +1084,13 @@ func (x *Receipt) GetIsLowerBound() bool {
 		return x.IsLowerBound
 	}
 	return false
+}
+
+func (x *Receipt) GetReplayedFrameCount() uint32 {
+	if x != nil {
+		return x.ReplayedFrameCount
+	}
+	return 0
 }
 
 type ReceiptsRequest struct {
@@ -2867,7 +2876,7 @@ const file_recording_proto_rawDesc = "" +
 	"\vchunk_index\x18\x05 \x01(\rR\n" +
 	"chunkIndex\x12\x14\n" +
 	"\x05chunk\x18\x06 \x01(\fR\x05chunk\x12'\n" +
-	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\x92\x02\n" +
+	"\x04info\x18\a \x01(\v2\x13.ringtalk.BurstInfoR\x04info\"\xc4\x02\n" +
 	"\aReceipt\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.ringtalk.ReceiptTypeR\x04type\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12,\n" +
@@ -2877,7 +2886,8 @@ const file_recording_proto_rawDesc = "" +
 	"\ahandset\x18\x06 \x01(\tR\ahandset\x12\x1d\n" +
 	"\n" +
 	"handset_id\x18\a \x01(\fR\thandsetId\x12$\n" +
-	"\x0eis_lower_bound\x18\b \x01(\bR\fisLowerBound\"\x7f\n" +
+	"\x0eis_lower_bound\x18\b \x01(\bR\fisLowerBound\x120\n" +
+	"\x14replayed_frame_count\x18\t \x01(\rR\x12replayedFrameCount\"\x7f\n" +
 	"\x0fReceiptsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12-\n" +

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -158,12 +157,7 @@ func (s *Service) locateIncident(name string, done func(incidentLocation)) {
 }
 
 func (s *Service) locateSubstitute(name string, location incidentLocation, done func(incidentLocation)) {
-	var names []string
-	for number := 2; number <= incidentNameCount; number++ {
-		if substitute := fmt.Sprintf("%s~%d", name, number); ValidateName("incident", substitute) == nil {
-			names = append(names, substitute)
-		}
-	}
+	names := listSubstituteNames(name)
 	s.fetchGroupsByName(names, func(groups map[string]GroupInfo, errs map[string]error) {
 		for _, substitute := range names {
 			if group, exists := groups[substitute]; group.IsIncident && location.open == nil {

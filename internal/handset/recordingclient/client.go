@@ -91,10 +91,12 @@ type Client struct {
 	requests map[uint64]*request
 	lastID   uint64
 	// holds has the uploads whose holds are in progress, at most one per group.
-	holds                        []*upload
-	uploads                      []*upload
-	downloads                    []*download
-	prefetches                   []*download
+	holds      []*upload
+	uploads    []*upload
+	downloads  []*download
+	prefetches []*download
+	// partialDownloads has the frame counts of the bursts whose latest download was incomplete.
+	partialDownloads             map[burstID]int
 	savedVersions                []savedVersion
 	saveTimer                    *clock.Timer
 	isStandby                    bool
@@ -104,6 +106,11 @@ type Client struct {
 	profileGroups                []string
 	hasProfile                   bool
 	stateTimer                   *clock.Timer
+}
+
+type burstID struct {
+	group wire.ID
+	token uint64
 }
 
 // groupState is kept for each group that the handset has joined, has left or has in its profile.
@@ -124,7 +131,7 @@ type groupState struct {
 func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *Client {
 	c := &Client{
 		env: env, config: config, name: endpoint.Credentials().Name, startedAt: env.Scheduler.Now(),
-		groups: map[wire.ID]*groupState{}, requests: map[uint64]*request{},
+		groups: map[wire.ID]*groupState{}, requests: map[uint64]*request{}, partialDownloads: map[burstID]int{},
 	}
 	c.stateTimer, c.saveTimer = env.Scheduler.NewTimer(c.repeatStates), env.Scheduler.NewTimer(c.saveUploads)
 	handleReplies[wire.UploadReply](c, endpoint, wire.KindUploadReply)

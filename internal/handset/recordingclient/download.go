@@ -21,8 +21,9 @@ const (
 	// maxPrefetchCount bounds the prefetched bursts that wait for a call of Download.
 	maxPrefetchCount = 8
 	// A download asks for up to a minute for a burst that is known to be complete.
-	maxShortfallCount     = 20
-	maxCompleteTokenCount = 64
+	maxShortfallCount       = 20
+	maxCompleteTokenCount   = 64
+	maxPartialDownloadCount = 65536
 )
 
 // download receives the audio of one burst in rounds. Each round asks for a window of chunks.
@@ -273,6 +274,10 @@ func (d *download) finish() {
 	}
 	d.remove()
 	d.info.Group = d.group.name
+	partial, id := d.group.client.partialDownloads, burstID{d.group.id, d.token}
+	if delete(partial, id); !d.info.IsComplete() && len(partial) < maxPartialDownloadCount {
+		partial[id] = int(d.info.PresentFrameCount)
+	}
 	d.done(d.info, wire.PadFrames(frames, d.info), nil)
 }
 

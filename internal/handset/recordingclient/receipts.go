@@ -55,10 +55,18 @@ func (c *Client) SetProfileGroups(names []string) {
 	c.profileGroups, c.hasProfile = names, true
 }
 
-// ReportReplayed says that the user has heard the recording of a burst to its end.
+// ReportReplayed says that the user has heard the latest download of a burst to its end.
 func (c *Client) ReportReplayed(group string, token uint64) {
+	c.ReportReplayedFrames(group, token, c.partialDownloads[burstID{wire.GroupID(group), token}])
+}
+
+// ReportReplayedFrames is ReportReplayed for a recording that had frameCount frames. Zero means all.
+func (c *Client) ReportReplayedFrames(group string, token uint64, frameCount int) {
 	if len(c.requests) < maxRequestCount && token != 0 {
-		c.findGroup(group).addReceipt(&wire.Receipt{Type: wire.ReceiptType_RECEIPT_TYPE_REPLAYED, Token: token})
+		c.findGroup(group).addReceipt(&wire.Receipt{
+			Type: wire.ReceiptType_RECEIPT_TYPE_REPLAYED, Token: token,
+			ReplayedFrameCount: uint32(min(max(frameCount, 0), wire.SequenceLimit)),
+		})
 	}
 }
 

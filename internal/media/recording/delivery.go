@@ -185,9 +185,20 @@ func hasReceipt(receipts []*wire.Receipt, receiptType wire.ReceiptType) bool {
 	return slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool { return receipt.Type == receiptType })
 }
 
+// countReplayedFrames returns the frames of the longest replay, and whether those are all that the recording has now.
+func (e *evidence) countReplayedFrames(receipts []*wire.Receipt) (frameCount uint32, isWhole bool) {
+	for _, receipt := range receipts {
+		if receipt.Type == wire.ReceiptType_RECEIPT_TYPE_REPLAYED { // Handsets of protocol version 2 give no count.
+			frameCount = max(frameCount, cmp.Or(receipt.ReplayedFrameCount, e.info.PresentFrameCount))
+			isWhole = frameCount >= e.info.PresentFrameCount
+		}
+	}
+	return frameCount, isWhole
+}
+
 func (e *evidence) judge(handset string) Delivery {
 	receipts := e.receipts[wire.HandsetID(handset)]
-	isReplayed := hasReceipt(receipts, wire.ReceiptType_RECEIPT_TYPE_REPLAYED)
+	replayedCount, isReplayed := e.countReplayedFrames(receipts)
 	delivery := Delivery{
 		Handset: handset, FrameCount: int(e.info.FrameCount), IsReplayed: isReplayed,
 		StartedAt: time.UnixMilli(e.info.StartedAtMs).UTC(), IsMembershipUnknown: len(e.members) == 0,
@@ -205,13 +216,18 @@ func (e *evidence) judge(handset string) Delivery {
 		delivery.Outcome, phrase, delivery.Since = e.explainSilence(handset, receipts)
 	}
 	switch {
-	case delivery.Outcome == OutcomeLive || delivery.Outcome == OutcomeTalker || !delivery.IsReplayed:
+	case delivery.Outcome == OutcomeLive || delivery.Outcome == OutcomeTalker:
+	case !isReplayed && replayedCount > 0:
+		delivery.Outcome, delivery.Since = OutcomeFramesLost, time.Time{}
+		phrase = fmt.Sprintf("played %d of %d frames live, and replayed the recording when it had only %d",
+			delivery.PlayedFrameCount, delivery.FrameCount, replayedCount)
+	case !isReplayed:
 	case delivery.Outcome == OutcomeUnknown || delivery.Outcome == OutcomeNotMember:
 		delivery.Outcome, phrase = OutcomeReplayed, "replayed the recording"
 	default:
 		delivery.Outcome, phrase = OutcomeReplayed, phrase+", and replayed the recording"
 	}
-	if slices.Contains([]Outcome{OutcomeOffline, OutcomeOtherGroup, OutcomeFramesLost}, delivery.Outcome) {
+	if slices.Contains([]Outcome{OutcomeOffline, OutcomeOtherGroup, OutcomeFramesLost}, delivery.Outcome) && replayedCount == 0 {
 		phrase += "; it has reported no replay"
 	}
 	delivery.Explanation = fmt.Sprintf("%s %s.", handset, phrase)

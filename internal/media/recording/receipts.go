@@ -115,7 +115,8 @@ func normalizeReceipt(receipt *wire.Receipt, handset string, sentAt int64) {
 	}
 	*receipt = wire.Receipt{
 		Type: receipt.Type, Token: receipt.Token, PlayedFrameCount: receipt.PlayedFrameCount,
-		IsLowerBound: receipt.IsLowerBound, ChangedAtMs: changedAt, Handset: handset,
+		IsLowerBound: receipt.IsLowerBound, ReplayedFrameCount: receipt.ReplayedFrameCount,
+		ChangedAtMs: changedAt, Handset: handset,
 	}
 }
 

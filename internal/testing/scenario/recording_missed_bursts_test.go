@@ -9,7 +9,6 @@ import (
 
 	"ringtalk/internal/handset"
 	"ringtalk/internal/media/recording"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
 
@@ -76,7 +75,12 @@ func TestReplayOfAnIncompleteRecordingDoesNotCountAsReplayed(t *testing.T) {
 	f.requireEvent(talker, handset.EventBurstStored, press.Token, 20*time.Second)
 	f.RunFor(20 * time.Second)
 	outcome := f.fetchDelivery(press.Token, listener.Name()).Outcome
-	knownissue.ExpectFailure(t, "stores-6", func(t knownissue.T) { assert.Equal(t, recording.OutcomeFramesLost, outcome) })
+	assert.Equal(t, recording.OutcomeFramesLost, outcome)
+
+	f.requireDownload(listener, press)
+	listener.Call(func() { listener.Core.Recordings().ReportReplayed(f.group.Name, press.Token) })
+	f.RunFor(20 * time.Second)
+	assert.Equal(t, recording.OutcomeReplayed, f.fetchDelivery(press.Token, listener.Name()).Outcome)
 }
 
 func TestOnlyTheBurstsOfEachJoinWithoutCoverageAreReported(t *testing.T) {

@@ -236,7 +236,7 @@ export type PageMessage =
   | { type: "unheard"; group: string; token: string; reason: string }
   | { type: "played"; group: string; token: string; frameCount: number }
   | { type: "upload"; group: string; token: string; ticket?: string; nextSequence: number; frames: string[] }
-  | { type: "replayed"; group: string; token: string }
+  | { type: "replayed"; group: string; token: string; frameCount: number }
   | (Request & { id: number });
 
 // The admin API has tokens as JSON numbers, which JavaScript would round. Inside a JSON string every quote is

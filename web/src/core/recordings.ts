@@ -54,12 +54,13 @@ export async function replayRecording(
   const { group, token } = recording;
   const { catchUp } = session.reception;
   download ??= session.pool.sendCall({ type: "fetch_recording", group, token }, true);
-  const frames = download.then(
-    (reply) => (reply.frames ?? []).map((frame) => (frame ? decodeBase64(frame) : null)),
-    throwRecordingError,
-  );
+  let frameCount = 0;
+  const frames = download.then((reply) => {
+    frameCount = (reply.frames ?? []).filter((frame) => frame !== null).length;
+    return (reply.frames ?? []).map((frame) => (frame ? decodeBase64(frame) : null));
+  }, throwRecordingError);
   const finishReplay = () => {
-    session.pool.broadcast({ type: "replayed", group, token });
+    session.pool.broadcast({ type: "replayed", group, token, frameCount });
     // The rest of an incomplete recording may still be uploaded, so it stays missed.
     if (recording.isComplete) catchUp.dismissBursts([recording]);
     else catchUp.markReplay(recording, { refusal: undefined, wasReplayed: true });
