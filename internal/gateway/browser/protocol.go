@@ -46,7 +46,7 @@ type pageMessage struct {
 	// Ticket and Frames belong to "upload". The first frame has NextSequence.
 	Ticket []byte   `json:"ticket"`
 	Frames [][]byte `json:"frames"`
-	// FrameCount belongs to "played".
+	// FrameCount belongs to "played" and "replayed".
 	FrameCount int    `json:"frameCount"`
 	Mode       string `json:"mode"`
 	// OpenRanges belongs to "mode". Each is a group, the token before the range, and its last token.

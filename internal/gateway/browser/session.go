@@ -174,7 +174,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 			FirstSequence: message.NextSequence, Frames: message.Frames,
 		})
 	case "replayed":
-		s.handset.ReportReplayed(message.Group, message.Token)
+		s.handset.ReportReplayedFrames(message.Group, message.Token, message.FrameCount)
 	case "call", "renew", "list_recordings", "fetch_recording":
 		s.startCall(ctx, message)
 	case "read_reply":

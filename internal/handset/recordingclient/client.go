@@ -179,6 +179,7 @@ func (c *Client) ObserveSubscribeReply(server wire.ID, reply *wire.SubscribeRepl
 		group.servers = append(group.servers[:min(len(group.servers), maxServerCount-1)], server)
 	}
 	group.observeRefresh(reply)
+	group.reviewProvisionalReceipts(false)
 }
 
 func (g *groupState) preferServer(server wire.ID) {

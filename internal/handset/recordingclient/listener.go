@@ -109,6 +109,7 @@ func (c *Client) Leave(group wire.ID) {
 		latest.reason = ReasonOtherGroup
 	}
 	state.addDeparture()
+	state.reviewProvisionalReceipts(true)
 	state.joinedAt, state.hasLatestToken, state.isResumed = 0, false, false
 	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)

@@ -30,6 +30,7 @@ type receiptQueue struct {
 	// sentReceiptCount is the length of the prefix of receipts that the current round carries.
 	sentReceiptCount int
 	receiptRequest   *request
+	provisional      []provisionalReceipts
 	reportedState    wire.ReceiptType
 	// isJoinUnreported says that the latest join has been neither acknowledged nor sent by reportJoinNow.
 	isJoinUnreported bool
@@ -160,7 +161,10 @@ func (g *groupState) transmitReceipts(session *transport.Session) {
 	session.SendProtoWithOptions(wire.KindReceiptsRequest, request, transport.SendOptions{IsDeferrable: true})
 }
 
-func (g *groupState) handleReceiptsReply(*wire.ReceiptsReply) {
+func (g *groupState) handleReceiptsReply(reply *wire.ReceiptsReply) {
+	if reply != nil {
+		g.addProvisionalReceipts(g.receipts[:g.sentReceiptCount])
+	}
 	g.receipts = slices.Delete(g.receipts, 0, g.sentReceiptCount)
 	g.scheduleReceipts()
 }
@@ -177,6 +181,7 @@ func (g *groupState) sendLastReceipts() {
 			open.addMissedReceipt(open.frameCount, open.precedesRun || !open.hasEnd || open.isPlaying())
 		}
 	}
+	g.reviewProvisionalReceipts(true)
 	g.reportState(wire.ReceiptType_RECEIPT_TYPE_CLOSED)
 	if len(g.receipts) == 0 {
 		return

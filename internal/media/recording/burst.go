@@ -23,6 +23,8 @@ type burst struct {
 	archived *wire.BurstInfo
 	// listedExpiry is the expiry that a listing gave for the burst's reports, or nil.
 	listedExpiry *int64
+	// isDownloadAudited has the handsets that have fetched the burst here.
+	isDownloadAudited map[string]bool
 
 	lifeCycle
 	gathering

@@ -207,6 +207,7 @@ func (s *Service) sendChunks(
 		s.stats.DownloadsDelayed++
 		return unavailable
 	}
+	s.recordDownload(b, session.Peer().Name)
 	reply := &wire.DownloadReply{Id: request.Id, AudioSize: uint32(len(audio)), AudioChecksum: b.frames.getChecksum()}
 	if len(indexes) == 0 || indexes[0] == 0 {
 		reply.Info = describeForHandset(b.info)

@@ -69,7 +69,7 @@ func (s *Service) initializeReports() {
 }
 
 // handleReceiptsRequest acknowledges receipts once they are durable. Those that say only "played live" are
-// acknowledged at once, in the datagram that answers the refresh: losing one makes no answer false.
+// acknowledged at once, in the datagram that answers the refresh: their handset repeats them after a crash.
 func (s *Service) handleReceiptsRequest(session *transport.Session, request *wire.ReceiptsRequest) {
 	q, id, handset := &s.reports, wire.ParseID(request.Group), session.Peer().ID
 	q.receiptCounts[handset] += len(request.Receipts)

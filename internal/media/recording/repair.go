@@ -107,6 +107,7 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	s.repair.members[server] = current
 	if isSelf && member.State != overlay.StateActive {
 		s.scheduleReportFlush()
+		s.auditDownloads()
 	}
 	// A server that has returned may be what a pass waits for.
 	if s.repair.retryCount > 0 && s.layers.Overlay.IsAlive(server) {

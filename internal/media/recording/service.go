@@ -107,6 +107,7 @@ type Service struct {
 	listings       map[listingKey]*listing
 	broadcastCount int
 	accessTable
+	downloadAudit
 	storageServerTable
 	writer      writer
 	repair      repair
@@ -136,7 +137,7 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 		currentSince: map[wire.RangeID]clock.Time{}, holds: map[wire.ID]*burst{},
 		chunkBudget: rate.NewLimiter(maxChunksPerSecond, maxChunkBurst), listings: map[listingKey]*listing{},
 	}
-	s.sweepTimer = env.Scheduler.NewTimer(s.sweep)
+	s.sweepTimer, s.auditTimer = env.Scheduler.NewTimer(s.sweep), env.Scheduler.NewTimer(s.auditDownloads)
 	s.enrollments, s.storeStatuses, s.calls = map[uint64]int64{}, map[wire.ID]storeStatus{}, s.newCallTable()
 	s.initializeExpiry()
 	s.initializeReports()

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/media/recording"
 	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
 )
 
 func TestReportOnAnEarlierBurstIsKeptAfterRecordingIsTurnedOff(t *testing.T) {
@@ -65,4 +68,35 @@ func TestRemovedMemberReportsWhatItPlayedBefore(t *testing.T) {
 	f.changeGroup(directory.GroupChange{RemovedMembers: []string{removed.Name()}})
 	f.RunFor(time.Minute)
 	assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, removed.Name()).Outcome)
+}
+
+func TestReportOfLiveAudioSurvivesTheCrashOfItsServer(t *testing.T) {
+	for delay := time.Duration(0); delay < 12*time.Second; delay += 2 * time.Second {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			f.RunFor(20 * time.Second)
+			press := f.storeBurst(f.members[0])
+			f.RunFor(delay)
+			f.InjectServerFault(workload.ActionKill, f.Servers...).EndAfter(time.Second)
+			f.RunFor(time.Minute)
+			for _, listener := range f.members[1:] {
+				assert.Equal(t, recording.OutcomeLive, f.fetchDelivery(press.Token, listener.Name()).Outcome)
+			}
+		})
+	}
+}
+
+func TestDownloadOfAHandsetIsAudited(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	press, listener := f.storeBurst(f.members[0]), f.members[1]
+	var entries []string
+	for _, server := range f.Servers {
+		server.Node.Directory.OnAudit(func(record *wire.AuditRecord) {
+			entry := audit.Describe(record)
+			entries = append(entries, fmt.Sprintln(entry.Actor, entry.Action, entry.Target, entry.Detail))
+		})
+	}
+	f.requireDownload(listener, press)
+	f.RunFor(2 * time.Second)
+	assert.Contains(t, entries, fmt.Sprintln(listener.Name(), "recording.download", f.group.Name, "token", press.Token))
 }
