@@ -9,10 +9,15 @@ import (
 )
 
 const (
-	// maxQueuedPackets bounds the reordering queue. Beyond it the oldest packet is dropped.
+	// maxQueuedPackets bounds the reordering queue, and grows for packets shorter than a frame. Beyond it the oldest
+	// packet is dropped.
 	maxQueuedPackets = 25
-	// catchUpBacklog is the queue length above which two frames leave per tick instead of one.
+	// catchUpBacklog is the number of queued frames above which two leave per tick instead of one. A longer packet
+	// adds its further frames.
 	catchUpBacklog = 4
+	// A handset refuses more than 32 frames in 385 ms, so any rateWindowTicks have at most maxExtraFrames extra ones.
+	rateWindowTicks = 20
+	maxExtraFrames  = 10
 	// maxGapTicks is how many ticks a missing packet is awaited while later ones are queued.
 	maxGapTicks = 2
 	// maxMisorder is how far behind a late packet can be. Further behind, the sender has restarted.
@@ -41,6 +46,10 @@ type Uplink struct {
 	packets      []queuedPacket
 	// samples holds decoded audio that has not been encoded yet.
 	samples []int16
+	// packetSamples is the length of the latest audio packet, or zero.
+	packetSamples int
+	// extraFrameCounts has the frames beyond the first of each recent tick, the oldest first.
+	extraFrameCounts [rateWindowTicks]int
 
 	// pauseTicks counts the ticks since the latest frame for which no silence has been sent.
 	pauseTicks int
@@ -72,13 +81,37 @@ func (u *Uplink) PushPacket(packet *rtp.Packet) {
 		queued.payload = bytes.Clone(packet.Payload)
 	}
 	u.packets = slices.Insert(u.packets, index, queued)
-	u.packets = u.packets[max(0, len(u.packets)-maxQueuedPackets):]
+	maxPacketCount := max(maxQueuedPackets, maxQueuedPackets*u.transcoder.countFrameSamples()/u.getPacketSamples())
+	u.packets = u.packets[max(0, len(u.packets)-maxPacketCount):]
+}
+
+// getPacketSamples returns the expected length of a packet, which is at least that of the shortest Opus frame.
+func (u *Uplink) getPacketSamples() int {
+	frameSamples := u.transcoder.countFrameSamples()
+	return max(cmp.Or(u.packetSamples, frameSamples), frameSamples/8)
+}
+
+func (u *Uplink) mayCatchUp() bool {
+	extraFrameCount := 0
+	for _, count := range u.extraFrameCounts {
+		extraFrameCount += count
+	}
+	frameSamples, packetSamples := u.transcoder.countFrameSamples(), u.getPacketSamples()
+	backlog := len(u.packets)*packetSamples + len(u.samples) - max(packetSamples-frameSamples, 0)
+	return backlog > catchUpBacklog*frameSamples && extraFrameCount < maxExtraFrames
 }
 
 // PopFrames returns the frames that are due. The caller calls it once per FrameDuration.
-func (u *Uplink) PopFrames() (frames [][]byte) {
+func (u *Uplink) PopFrames() [][]byte {
+	frames := u.popDueFrames()
+	copy(u.extraFrameCounts[:], u.extraFrameCounts[1:])
+	u.extraFrameCounts[rateWindowTicks-1] = max(len(frames)-1, 0)
+	return frames
+}
+
+func (u *Uplink) popDueFrames() (frames [][]byte) {
 	limit := 1
-	if len(u.packets) > catchUpBacklog {
+	if u.mayCatchUp() {
 		limit = 2
 	}
 	silenceCount := u.countSkippedFrames()
@@ -138,7 +171,7 @@ func (u *Uplink) popFrame() []byte {
 
 func (u *Uplink) recordAudio(packet queuedPacket, sampleCount int) {
 	duration := sampleCount * u.codec.clockRate / u.transcoder.bandwidth.SampleRate()
-	u.hasAudio, u.nextTimestamp = true, packet.timestamp+uint32(duration)
+	u.hasAudio, u.nextTimestamp, u.packetSamples = true, packet.timestamp+uint32(duration), sampleCount
 }
 
 func (u *Uplink) popPacket() (_ queuedPacket, isAvailable bool) {
