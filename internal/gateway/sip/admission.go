@@ -28,6 +28,8 @@ func (g *Gateway) filterDatagram(properties sip.TransportReadProps, datagram []b
 	if !g.admitMessage(message) {
 		return nil, nil
 	}
+	_, isRequest := message.(*sip.Request)
+	g.recordReaderUsage(source, isRequest)
 	return datagram, nil
 }
 

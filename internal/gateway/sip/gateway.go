@@ -50,7 +50,8 @@ type Gateway struct {
 
 	mutex sync.Mutex
 	// calls is keyed by dialog ID.
-	calls map[string]*call
+	calls       map[string]*call
+	readerUsage readerUsage
 }
 
 // Listen validates config, loads the accounts' credentials and binds the SIP socket. The caller
@@ -93,7 +94,7 @@ func (g *Gateway) Run(ctx context.Context) (err error) {
 		g.activeCalls.Go(func() { account.renewWhileIdle(g.callContext) })
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- g.server.ServeUDP(g.socket) }()
+	g.startReader(stopped)
 	select {
 	case <-ctx.Done():
 	case err = <-stopped:
