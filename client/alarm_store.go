@@ -25,6 +25,9 @@ type AlarmFile string
 
 // Load implements AlarmStore.
 func (f AlarmFile) Load() ([]byte, error) {
+	if err := checkStateDirectory(filepath.Dir(string(f))); err != nil {
+		return nil, err
+	}
 	state, err := os.ReadFile(string(f))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -34,7 +37,7 @@ func (f AlarmFile) Load() ([]byte, error) {
 
 // Save implements AlarmStore.
 func (f AlarmFile) Save(state []byte) error {
-	if err := os.MkdirAll(filepath.Dir(string(f)), 0o700); err != nil {
+	if err := createStateDirectory(filepath.Dir(string(f))); err != nil {
 		return err
 	}
 	return identity.WriteSecretFile(string(f), state)
@@ -69,5 +72,5 @@ func getDefaultAlarmFile(credentials *Credentials) AlarmFile {
 	if directory, err := os.UserConfigDir(); err == nil {
 		return AlarmFile(filepath.Join(directory, "ringtalk", name))
 	}
-	return AlarmFile(filepath.Join(os.TempDir(), fmt.Sprint("ringtalk-", os.Getuid()), name))
+	return AlarmFile(filepath.Join(getTemporaryStateDirectory(), name))
 }

@@ -28,7 +28,7 @@ func saveRenewed(renewed *Credentials, credentialsPath string) error {
 		return nil
 	}
 	path := getCertificatePath(renewed)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := createStateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	response := httpapi.CertificateResponse{
