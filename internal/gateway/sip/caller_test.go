@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 	"github.com/icholy/digest"
@@ -64,10 +65,36 @@ type caller struct {
 }
 
 func newCaller(t *testing.T, gateway *Gateway, group string) *caller {
-	return &caller{
+	c := &caller{
 		t: t, gateway: gateway.Address(), group: group, password: testPassword, callID: rand.Text(),
 		signalling: openTestSocket(t), audio: openTestSocket(t), control: openTestSocket(t),
 	}
+	// The call must end before its ports are released, or its RTP and BYE could reach another test.
+	t.Cleanup(func() {
+		require.Eventually(t, func() bool { return !endCalls(gateway, c.callID) }, testTimeout, time.Millisecond)
+	})
+	return c
+}
+
+// endCalls starts to end the calls with callID, and reports whether there is one.
+func endCalls(gateway *Gateway, callID string) (hasCall bool) {
+	gateway.mutex.Lock()
+	defer gateway.mutex.Unlock()
+	for _, open := range gateway.calls {
+		if open.dialog.InviteRequest.CallID().Value() == callID {
+			open.end(errShutdown)
+			hasCall = true
+		}
+	}
+	return hasCall
+}
+
+func TestReleasedPortsOfACallerGetNoDatagrams(t *testing.T) {
+	gateway := startIsolatedGateway(t)
+	t.Run("caller", func(t *testing.T) { connectCaller(t, gateway, "*9north").waitForAudioPackets(1) })
+	gateway.mutex.Lock()
+	defer gateway.mutex.Unlock()
+	require.Empty(t, gateway.calls)
 }
 
 func connectCaller(t *testing.T, gateway *Gateway, group string) *caller {
