@@ -14,7 +14,8 @@ import (
 const (
 	// EventBurstStored says that the handset's burst of FrameCount frames is durable in two sites.
 	EventBurstStored = EventType(handset.EventBurstStored)
-	// EventBurstNotStored says that the handset has given up storing its burst, for Reason.
+	// EventBurstNotStored says that the burst is not stored, for Reason. After ReasonDiskFull and ReasonStorageFailed
+	// the handset keeps offering it, unless Config.ReportsPlayout is set, and EventBurstStored may follow.
 	EventBurstNotStored = EventType(handset.EventBurstNotStored)
 	// EventBurstMissed says that only PlayedFrameCount frames of Recording were played, for Reason. If
 	// Recording is not complete, the event is repeated when it is.

@@ -211,7 +211,7 @@ func (c *Client) IsCatchingUp() bool {
 			return true
 		}
 	}
-	return len(c.uploads) > 0 || len(c.downloads) > 0
+	return slices.ContainsFunc(c.uploads, func(u *upload) bool { return !u.isPostponed }) || len(c.downloads) > 0
 }
 
 // Close sends the remaining receipts once, saves every unconfirmed burst and reports it as not stored, and

@@ -20,6 +20,10 @@ const (
 	// which doubles up to maxConfirmationInterval.
 	confirmationInterval    = 2 * time.Second
 	maxConfirmationInterval = 15 * time.Second
+	// A burst for which the servers have no storage is offered again after minReofferInterval, or after
+	// reofferIntervalStep for each burst that waits.
+	minReofferInterval  = 10 * time.Second
+	reofferIntervalStep = time.Second
 )
 
 // upload is the handset's copy of one of its bursts, until a server confirms that it is stored.
@@ -41,6 +45,8 @@ type upload struct {
 	hasReachedServer    bool
 	storedFrameCount    uint32
 	isRestored, isSaved bool
+	// isPostponed says that the burst was reported as not stored, and waits for the servers' storage.
+	isPostponed bool
 
 	request *request
 	// missing has the frames that the first transmission of the round carries.
@@ -226,6 +232,8 @@ func (u *upload) handleReply(reply *wire.UploadReply) {
 	switch reason, isKnownRefusal := uploadRefusalReasons[reply.Refusal]; {
 	case reply.Refusal == wire.RecordingRefusal_RECORDING_REFUSAL_UNAVAILABLE:
 		u.request.retryElsewhere()
+	case (reason == ReasonDiskFull || reason == ReasonStorageFailed) && !c.config.ReportsPlayout:
+		u.postpone(reason) // The user of a gateway keeps its own copy.
 	case isKnownRefusal:
 		u.finish(reason)
 	case reply.Refusal != wire.RecordingRefusal_RECORDING_REFUSAL_UNSPECIFIED:
@@ -248,6 +256,15 @@ func (u *upload) handleReply(reply *wire.UploadReply) {
 	}
 }
 
+// postpone reports that the burst is not stored, and keeps what may be its only copy.
+func (u *upload) postpone(reason Reason) {
+	c := u.group.client
+	u.reportOutcome(reason)
+	u.isPostponed, u.isSaved, u.waitCount, u.request.server = true, true, 0, wire.ID{}
+	c.scheduleSave()
+	u.request.startRound(c.env.AddJitter(max(minReofferInterval, time.Duration(len(c.uploads))*reofferIntervalStep)))
+}
+
 func (u *upload) finish(reason Reason) {
 	c := u.group.client
 	u.request.close()
@@ -255,8 +272,15 @@ func (u *upload) finish(reason Reason) {
 	if u.isSaved {
 		c.saveUploads()
 	}
+	u.reportOutcome(reason)
+}
+
+func (u *upload) reportOutcome(reason Reason) {
+	if u.isPostponed && reason != "" {
+		return
+	}
 	// Only the handset on which a burst ends can tell what became of all of it.
 	if frameCount := max(u.getEndSequence(), u.storedFrameCount); (u.isFinal || u.isRestored) && frameCount > 0 {
-		c.config.OnUploadEnded(UploadOutcome{u.group.name, u.token, int(frameCount), reason, u.isTruncated})
+		u.group.client.config.OnUploadEnded(UploadOutcome{u.group.name, u.token, int(frameCount), reason, u.isTruncated})
 	}
 }
