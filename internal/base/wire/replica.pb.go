@@ -1183,9 +1183,14 @@ type RangeRequest struct {
 	// is_background marks a fetch whose cost grows with the range.
 	IsBackground bool `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// deadline is when the caller gives up on a write, on its monotonic clock. 0 if the caller states none.
-	Deadline      int64 `protobuf:"varint,8,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deadline int64 `protobuf:"varint,8,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// should_forward asks a follower to pass the request on, because the caller does not reach the leader.
+	ShouldForward bool `protobuf:"varint,9,opt,name=should_forward,json=shouldForward,proto3" json:"should_forward,omitempty"`
+	// origin and origin_request_id name the call that a follower forwards, so that the leader executes it once.
+	Origin          []byte `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	OriginRequestId uint64 `protobuf:"fixed64,11,opt,name=origin_request_id,json=originRequestId,proto3" json:"origin_request_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeRequest) Reset() {
@@ -1270,6 +1275,27 @@ func (x *RangeRequest) GetIsBackground() bool {
 func (x *RangeRequest) GetDeadline() int64 {
 	if x != nil {
 		return x.Deadline
+	}
+	return 0
+}
+
+func (x *RangeRequest) GetShouldForward() bool {
+	if x != nil {
+		return x.ShouldForward
+	}
+	return false
+}
+
+func (x *RangeRequest) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *RangeRequest) GetOriginRequestId() uint64 {
+	if x != nil {
+		return x.OriginRequestId
 	}
 	return 0
 }
@@ -1432,7 +1458,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8e\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\x02\n" +
 	"\fRangeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x19\n" +
@@ -1442,7 +1468,11 @@ const file_replica_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12\x19\n" +
 	"\bis_retry\x18\x06 \x01(\bR\aisRetry\x12#\n" +
 	"\ris_background\x18\a \x01(\bR\fisBackground\x12\x1a\n" +
-	"\bdeadline\x18\b \x01(\x03R\bdeadline\"\x90\x01\n" +
+	"\bdeadline\x18\b \x01(\x03R\bdeadline\x12%\n" +
+	"\x0eshould_forward\x18\t \x01(\bR\rshouldForward\x12\x16\n" +
+	"\x06origin\x18\n" +
+	" \x01(\fR\x06origin\x12*\n" +
+	"\x11origin_request_id\x18\v \x01(\x06R\x0foriginRequestId\"\x90\x01\n" +
 	"\rRangeResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x120\n" +

@@ -8,12 +8,14 @@ import (
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/network/transport"
 )
 
 const (
 	// bindingLifetime is how long a registration counts as connected after its last refresh.
-	bindingLifetime = 45 * time.Second
+	bindingLifetime     = 45 * time.Second
+	leaderCheckInterval = 5 * time.Second
 	// maxBindingsPerHandset bounds the sessions of one handset that receive its profile.
 	maxBindingsPerHandset = 8
 	// An unacknowledged profile is sent maxPushAttempts times, at intervals that double from
@@ -77,6 +79,7 @@ func (r *registrar) handleRequest(session *transport.Session, request *wire.Regi
 		r.redirect(session, rangeID, acknowledgedIDs)
 		return
 	}
+	r.verifyLeader(r.service.shards[rangeID].replica)
 	b := r.ensureBinding(session)
 	b.refreshedAt, b.acknowledged = r.service.env.Scheduler.Now(), request.ProfileRevision
 	if r.findUnacknowledgedProfile(b) != nil {
@@ -93,10 +96,19 @@ func (r *registrar) handleRequest(session *transport.Session, request *wire.Regi
 func (r *registrar) canServe(rangeID wire.RangeID) bool {
 	ring, local := r.service.overlay, r.service.shards[rangeID]
 	isOutOfService := ring.Self().State != overlay.StateActive || ring.IsDiskStalled(ring.SelfID())
-	if local == nil || !local.replica.IsCurrent() || isOutOfService {
+	if local == nil || !local.replica.IsCurrent() || !ring.IsAlive(local.replica.Leader()) || isOutOfService {
 		return false
 	}
 	return r.service.isMajorityAlive(local.replica.Descriptor().ListVoters())
+}
+
+// verifyLeader asks for the leader of an idle range of which this server does not reach every voter. One of
+// those may have taken over unnoticed.
+func (r *registrar) verifyLeader(local *replica.Range) {
+	isDown := func(server wire.ID) bool { return !r.service.overlay.IsAlive(server) }
+	if !local.HasLeaderContact(leaderCheckInterval) && slices.ContainsFunc(local.Descriptor().ListVoters(), isDown) {
+		local.SuspectLeader()
+	}
 }
 
 func (r *registrar) ensureBinding(session *transport.Session) *binding {

@@ -69,7 +69,10 @@ func NewHost(env machine.Environment, endpoint *transport.Endpoint, ring *overla
 	}
 	h.calls = rpc.NewTable(env, endpoint, ring, rpc.Protocol[*wire.RangeRequest, *wire.RangeResponse]{
 		RequestKind: wire.KindRangeRequest, ResponseKind: wire.KindRangeResponse, Serve: h.serveRequest,
-		RequestID:  func(request *wire.RangeRequest) *uint64 { return &request.RequestId },
+		RequestID: func(request *wire.RangeRequest) *uint64 { return &request.RequestId },
+		GetOrigin: func(request *wire.RangeRequest) (wire.ID, uint64) {
+			return wire.ParseID(request.Origin), request.OriginRequestId
+		},
 		ResponseID: func(response *wire.RangeResponse) *uint64 { return &response.RequestId },
 	})
 	h.sweepTimer = env.Scheduler.NewTimer(h.sweepReplicas)

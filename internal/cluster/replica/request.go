@@ -28,6 +28,7 @@ func (h *Host) serveRequest(
 	session *transport.Session, request *wire.RangeRequest, reply func(*wire.RangeResponse, rpc.ReplyOptions),
 ) {
 	deadline := min(rpc.ConvertDeadline(session, request.Deadline), h.env.Scheduler.Now().Add(RequestTimeout))
+	request.Origin = session.Peer().ID.Bytes()
 	h.executeRequest(request, deadline, func(result []byte, err error) {
 		response := &wire.RangeResponse{}
 		switch {
@@ -61,6 +62,10 @@ func (h *Host) executeRequest(request *wire.RangeRequest, deadline clock.Time, r
 	default:
 		if request.IsRetry {
 			r.SuspectLeader()
+		}
+		if request.ShouldForward && r.leadership == nil && r.hasLiveLeader() {
+			h.forwardRequest(r.Leader(), request, deadline, respond)
+			return
 		}
 		r.executeLeaderRequest(request, deadline, respond)
 	}

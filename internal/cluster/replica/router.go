@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/rpc"
 )
@@ -81,17 +82,34 @@ func (h *Host) startCall(server wire.ID, call rangeCall, done func([]byte, error
 		call.Deadline = &call.Request.Deadline
 	}
 	h.calls.Start(call, func(response *wire.RangeResponse, err error) {
-		switch {
-		case errors.Is(err, rpc.ErrTooManyCalls):
-			done(nil, ErrOverloaded)
-		case err != nil:
-			done(nil, ErrNoQuorum)
-		case response.Outcome == wire.RangeOutcome_RANGE_OUTCOME_INVALID:
-			done(nil, ErrInvalidRequest)
-		default:
-			done(response.Result, nil)
-		}
+		done(decodeResponse(response, err))
 	})
+}
+
+// forwardRequest makes one call to leader, which ends as soon as that refuses or is down. The original caller retries.
+func (h *Host) forwardRequest(leader wire.ID, request *wire.RangeRequest, deadline clock.Time, done func([]byte, error)) {
+	forwarded := newRequest(wire.RangeID(request.RangeId), request.Operation, wire.Module(request.Module), request.Payload)
+	forwarded.Origin, forwarded.OriginRequestId = request.Origin, request.RequestId
+	if forwarded.IsBackground = request.IsBackground; isWrite(request) {
+		forwarded.Deadline = int64(deadline)
+	}
+	call := rangeCall{Server: leader, Request: forwarded, Timeout: deadline.Sub(h.env.Scheduler.Now())}
+	h.calls.Start(call, func(response *wire.RangeResponse, err error) { done(decodeResponse(response, err)) })
+}
+
+func decodeResponse(response *wire.RangeResponse, err error) ([]byte, error) {
+	switch {
+	case errors.Is(err, rpc.ErrTooManyCalls):
+		return nil, ErrOverloaded
+	case err != nil:
+		return nil, ErrNoQuorum
+	case response.Outcome == wire.RangeOutcome_RANGE_OUTCOME_INVALID:
+		return nil, ErrInvalidRequest
+	case response.Outcome != wire.RangeOutcome_RANGE_OUTCOME_DONE:
+		return nil, ErrNotLeader
+	default:
+		return response.Result, nil
+	}
 }
 
 // router implements rpc.Router for one request.
@@ -109,7 +127,7 @@ type router struct {
 }
 
 // SelectServer tries a redirect or the last known leader first, and then each server that has or
-// should have a replica.
+// should have a replica. If only the link to the leader has failed, one of those forwards the request.
 func (r *router) SelectServer() wire.ID {
 	h, rangeID, preferred := r.host, wire.RangeID(r.request.RangeId), r.redirect
 	if r.attemptCount == 0 {
@@ -123,6 +141,7 @@ func (r *router) SelectServer() wire.ID {
 	if h.overlay.IsAlive(preferred) {
 		return preferred
 	}
+	r.request.ShouldForward = r.request.ShouldForward || !preferred.IsZero()
 	isDown := func(server wire.ID) bool { return !h.overlay.IsAlive(server) }
 	candidates := slices.DeleteFunc(h.listPossibleReplicas(rangeID), isDown)
 	if len(candidates) == 0 {

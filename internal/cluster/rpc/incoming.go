@@ -55,8 +55,15 @@ func (c *responseCache) addResponse(key incomingKey, response proto.Message) {
 }
 
 func (t *Table[Request, Response]) handleRequest(session *transport.Session, request Request) {
-	key := incomingKey{session.Peer().ID, *t.protocol.RequestID(request)}
-	if cached := t.responses.entries[key]; cached != nil {
+	callID := *t.protocol.RequestID(request)
+	key := incomingKey{session.Peer().ID, callID}
+	if t.protocol.GetOrigin != nil {
+		if caller, originCallID := t.protocol.GetOrigin(request); !caller.IsZero() {
+			key = incomingKey{caller, originCallID}
+		}
+	}
+	if cached, isCached := t.responses.entries[key].(Response); isCached {
+		*t.protocol.ResponseID(cached) = callID
 		session.SendProto(t.protocol.ResponseKind, cached)
 		return
 	}
@@ -69,7 +76,7 @@ func (t *Table[Request, Response]) handleRequest(session *transport.Session, req
 	}
 	t.incoming[key] = struct{}{}
 	t.protocol.Serve(session, request, func(response Response, options ReplyOptions) {
-		*t.protocol.ResponseID(response) = key.callID
+		*t.protocol.ResponseID(response) = callID
 		t.completeIncoming(key, response, options.IsCached)
 		sendOptions := transport.SendOptions{IsDeferrable: options.IsDeferrable}
 		session.SendProtoWithOptions(t.protocol.ResponseKind, response, sendOptions)

@@ -38,6 +38,8 @@ type Protocol[Request, Response proto.Message] struct {
 	// RequestID and ResponseID return the field that holds the call ID. The table fills it.
 	RequestID  func(Request) *uint64
 	ResponseID func(Response) *uint64
+	// GetOrigin, if not nil, returns the caller and the call ID of a request that another server has forwarded, or zeros.
+	GetOrigin func(Request) (caller wire.ID, callID uint64)
 	// Serve executes a request, and calls reply exactly once, now or later.
 	Serve func(session *transport.Session, request Request, reply func(Response, ReplyOptions))
 }
