@@ -4,14 +4,20 @@ K14 and K77 are from the project's own runs. An independent tester (a model) fou
 
 - **Symptom.** `no_quorum` with a live majority while the leader's link was slow or lossy. With an fsync of 600 ms on all replicas, the leadership moved with every write.
 - **Cause.** Only a server that was down or stalled at that instant lost its rank, and it regained the leadership 2 s later.
-- **Fix.** A server whose round trip to all its peers in other sites is 200 ms or more says so in its pings, and ranks last. If all are slow, the order stays.
+- **Fix.** A server that finds all its peers in other sites slow says so in its pings, and ranks last for 15 s. A peer is slow at a round trip of 200 ms,
+  or if 3 of its last 8 answers took that long or needed a second ping. Only a peer that has a fast peer of its own counts, and none while either is near its capacity.
   A server that has failed twice within 15 s gets no leadership for 15 s, unless the leader cannot keep it.
-- **Tests:** `TestSlowLinkOfOneServerCausesNoRefusal`, `TestLossySlowLinkOfOneServerCausesNoRefusal`, `TestEquallySlowDisksKeepTheLeader`.
+- **Tests:** `TestSlowLinkOfOneServerCausesNoRefusal`, `TestEquallySlowDisksKeepTheLeader`.
+- **Still open.** On a link that only loses 40%, presses get `no_quorum` until its server has noticed: 0 to 10 of 800 in each of 8 runs. The 24 runs with delay or jitter had none. Seeds 51093708 and 77007290
+  of `f440436` are this case; both refusals come within 2.4 s of a `degrade` of the leader. `TestPressesAreAcceptedInTheFirstSecondsOfALossyLeader` is expected to fail.
 
-| `no_quorum` among 1,200 presses | Only the rule for repeated failures | Both rules |
-|---|---|---|
-| 300 ms of delay; 1 s of jitter; 500 ms of jitter with 10% loss | 14 to 56 each | 0 |
-| 100 ms of delay and of jitter with 40% loss | 5 | 0 |
+| Attempt | `no_quorum` |
+|---|---|
+| Only the rule for repeated failures | 14 to 56 of 1,200 presses with 300 ms of delay or with jitter |
+| Also the smoothed round trip | None in the tests at first. Another execution had 76: with 40% loss the estimate needed 27 s to rise |
+| Also the time to an answer | Up to 52 of 720: probes 40 ms apart hide the loss, and a late echo of an earlier ping counted as a fast answer |
+| Counting every slow peer | Few, but saturation or queues on all links moved 3 to 9 leaderships, because the servers notice them at different times |
+| More heartbeats on a suspect link | None, but more false failure verdicts raised the traffic during queues from 1.97 to 2.04 times. The verdict waits 2 s instead |
 
 - **Rejected.** Keeping a disk marked as stalled until a fast write: equally slow disks would leave no candidate, and all would fail after the hold-down.
   A leader that hands over whenever its followers are far: with three slow links the leadership would circle. A period of 30 s failed `TestRandomFaults`, which allows 20 s to converge.

@@ -383,8 +383,10 @@ type OverlayPing struct {
 	IsReplyRequested bool   `protobuf:"varint,5,opt,name=is_reply_requested,json=isReplyRequested,proto3" json:"is_reply_requested,omitempty"`
 	BootId           uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	IsLinkSlow       bool   `protobuf:"varint,9,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// has_fast_peer shows that the sender's own link works well.
+	HasFastPeer   bool `protobuf:"varint,10,opt,name=has_fast_peer,json=hasFastPeer,proto3" json:"has_fast_peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OverlayPing) Reset() {
@@ -462,6 +464,13 @@ func (x *OverlayPing) GetBootId() uint64 {
 func (x *OverlayPing) GetIsLinkSlow() bool {
 	if x != nil {
 		return x.IsLinkSlow
+	}
+	return false
+}
+
+func (x *OverlayPing) GetHasFastPeer() bool {
+	if x != nil {
+		return x.HasFastPeer
 	}
 	return false
 }
@@ -565,7 +574,7 @@ const file_overlay_proto_rawDesc = "" +
 	"\troot_hash\x18\x02 \x01(\x06R\brootHash\x12#\n" +
 	"\rbucket_hashes\x18\x03 \x03(\aR\fbucketHashes\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12\x17\n" +
-	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\x8e\x02\n" +
+	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xb2\x02\n" +
 	"\vOverlayPing\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12'\n" +
 	"\x0fechoed_sequence\x18\x02 \x01(\x06R\x0eechoedSequence\x12)\n" +
@@ -574,7 +583,9 @@ const file_overlay_proto_rawDesc = "" +
 	"\x12is_reply_requested\x18\x05 \x01(\bR\x10isReplyRequested\x12\x17\n" +
 	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\x12 \n" +
 	"\fis_link_slow\x18\t \x01(\bR\n" +
-	"isLinkSlow\"e\n" +
+	"isLinkSlow\x12\"\n" +
+	"\rhas_fast_peer\x18\n" +
+	" \x01(\bR\vhasFastPeer\"e\n" +
 	"\x0fOverlayConflict\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +

@@ -53,6 +53,10 @@ type linkTable struct {
 	linkList        []*link
 	pingSequence    uint64
 	isDiskStalled   bool
+	isNearCapacity  func(servers ...wire.ID) bool
+	hasFastPeer     bool
+	linkFastAt      clock.Time
+	linkSlowAt      clock.Time
 	isLinkSlow      bool
 	lateAnswerCount float64
 	// lateSites are the sites whose late answers have counted in this tick.

@@ -40,6 +40,7 @@ const (
 type liveness struct {
 	isDown        bool
 	isDiskStalled bool
+	hasFastPeer   bool
 	isLinkSlow    bool
 	// unhealthySince is when the hold-down period started, or zero.
 	unhealthySince    clock.Time
@@ -57,6 +58,11 @@ type liveness struct {
 	probeTimer   *clock.Timer
 	// failedAt and previouslyFailedAt are when the peer's process last became unhealthy, or zero.
 	failedAt, previouslyFailedAt clock.Time
+	// awaitedSince is when the first unanswered ping left, or zero. slowAnswers has a bit for each of the last 8 answers.
+	awaitedSince    clock.Time
+	measuredAt      clock.Time
+	awaitedSequence uint64
+	slowAnswers     uint8
 	// pollCount counts the pings of PollPeer since confirmedAt. The latest is overdue at nextPollAt.
 	pollCount  int
 	nextPollAt clock.Time
@@ -223,9 +229,13 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 	o.pingSequence++
 	o.stats.PingsSent++
 	link.sentSequence = o.pingSequence
+	if isReplyRequested && link.awaitedSince == 0 {
+		link.awaitedSince, link.awaitedSequence = o.env.Scheduler.Now(), o.pingSequence
+	}
 	ping := &wire.OverlayPing{
 		Sequence: o.pingSequence, EchoedSequence: link.receivedSequence, BootId: o.self.BootID,
-		IsDiskStalled: o.isDiskStalled, IsLinkSlow: o.isLinkSlow, IsReplyRequested: isReplyRequested,
+		IsDiskStalled: o.isDiskStalled, IsLinkSlow: o.isLinkSlow, HasFastPeer: o.hasFastPeer,
+		IsReplyRequested: isReplyRequested,
 	}
 	if entry := o.members[link.id]; entry != nil {
 		ping.ReceiverVersion = entry.Version
@@ -254,7 +264,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 		o.countLateAnswer(member.Site)
 	}
 	o.setHealth(link, link.isDown && !isRoundTrip, ping.IsDiskStalled)
-	if link.isLinkSlow != ping.IsLinkSlow {
+	if link.hasFastPeer = ping.HasFastPeer; link.isLinkSlow != ping.IsLinkSlow {
 		link.isLinkSlow = ping.IsLinkSlow
 		o.queueNotification(link.id)
 	}
@@ -262,6 +272,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 		link.confirmedSequence, link.confirmedAt = ping.EchoedSequence, now
 		link.pollCount, link.nextPollAt = 0, now.Add(pollInterval)
 		link.probeTimer.Stop()
+		link.measureAnswer(now)
 	}
 	// One exchange per interval serves both sides, so the side that answers defers its own heartbeat
 	// for as long as the peer's arrive on time and echo its latest ping. If two heartbeats cross,

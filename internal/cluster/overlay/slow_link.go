@@ -1,17 +1,25 @@
 package overlay
 
 import (
+	"math/bits"
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 )
 
-// A server's link is slow from a round trip of slowRoundTrip to each peer in another site, until one is below
-// fastRoundTrip. As a controller it would need more than the 2 s of a press.
-const (
-	slowRoundTrip = 200 * time.Millisecond
-	fastRoundTrip = 150 * time.Millisecond
-)
+// A server's link is slow for stabilityPeriod after each peer in another site has needed slowRoundTrip to answer.
+// As a controller it would need more than the 2 s of a press.
+const slowRoundTrip = 200 * time.Millisecond
+
+// minSlowAnswerCount of the last 8 answers is more than a pause or random loss explains.
+const minSlowAnswerCount = 3
+
+// slowLinkDelay lets the peers notice a queue that is on their links too.
+const slowLinkDelay = 2 * time.Second
+
+// maxAnswerAge ends the record of a link on which only the peer sends heartbeats.
+const maxAnswerAge = 5 * time.Second
 
 // IsLinkSlow reports whether the server has said that its own link is slow. Only it can tell that from the
 // slow link of a peer.
@@ -23,30 +31,63 @@ func (o *Overlay) IsLinkSlow(id wire.ID) bool {
 	return link != nil && link.isLinkSlow
 }
 
-func (o *Overlay) assessOwnLink() {
-	limit := slowRoundTrip
-	if o.isLinkSlow {
-		limit = fastRoundTrip
+// measureAnswer counts an answer as slow if it took long or needed a second ping. The smoothed round trip
+// omits loss, and follows a change only slowly.
+func (l *link) measureAnswer(now clock.Time) {
+	if l.awaitedSince == 0 || l.confirmedSequence < l.awaitedSequence {
+		return
 	}
+	if l.slowAnswers <<= 1; now.Sub(l.awaitedSince) >= slowRoundTrip || l.confirmedSequence > l.awaitedSequence {
+		l.slowAnswers |= 1
+	}
+	l.awaitedSince, l.measuredAt = 0, now
+}
+
+// SetLoadCheck installs a check whether any of the servers is near its capacity. Their answers are then
+// slow because of the load, which must cost no leadership.
+func (o *Overlay) SetLoadCheck(isNearCapacity func(servers ...wire.ID) bool) {
+	o.isNearCapacity = isNearCapacity
+}
+
+// isSlowThroughOwnLink reports whether a peer answers slowly although it has a fast peer of its own.
+func (o *Overlay) isSlowThroughOwnLink(link *link) bool {
+	if o.isNearCapacity != nil && o.isNearCapacity(o.self.ID, link.id) {
+		return false
+	}
+	return link.hasFastPeer && (bits.OnesCount8(link.slowAnswers) >= minSlowAnswerCount ||
+		estimateRoundTrip(o.selectSession(link)) >= slowRoundTrip)
+}
+
+func (o *Overlay) assessOwnLink() {
 	// An overlay with one site has only local peers.
-	var peerCounts, slowCounts struct{ local, remote int }
+	var local, remote struct{ peerCount, slowCount, fastCount int }
 	for _, link := range o.linkList {
 		entry := o.members[link.id]
 		if link.watchCount == 0 || entry == nil || link.isDown && o.env.Scheduler.Since(link.unhealthySince) > stabilityPeriod {
 			continue
 		}
-		peerCount, slowCount := &peerCounts.remote, &slowCounts.remote
+		if o.env.Scheduler.Since(link.measuredAt) > maxAnswerAge {
+			link.slowAnswers = 0
+		}
+		counts := &remote
 		if entry.Site == o.self.Site {
-			peerCount, slowCount = &peerCounts.local, &slowCounts.local
+			counts = &local
 		}
-		if *peerCount++; estimateRoundTrip(o.selectSession(link)) >= limit {
-			*slowCount++
+		if counts.peerCount++; o.isSlowThroughOwnLink(link) {
+			counts.slowCount++
+		} else if !link.isDown && link.slowAnswers == 0 && estimateRoundTrip(o.selectSession(link)) < slowRoundTrip/2 {
+			counts.fastCount++
 		}
 	}
-	if peerCounts.remote == 0 {
-		peerCounts.remote, slowCounts.remote = peerCounts.local, slowCounts.local
+	if remote.peerCount == 0 {
+		remote = local
 	}
-	if isSlow := peerCounts.remote > 1 && slowCounts.remote == peerCounts.remote; isSlow != o.isLinkSlow {
+	if o.hasFastPeer = remote.fastCount > 0; remote.peerCount < 2 || remote.slowCount < remote.peerCount {
+		o.linkFastAt = o.env.Scheduler.Now()
+	} else if o.env.Scheduler.Since(o.linkFastAt) >= slowLinkDelay {
+		o.linkSlowAt = o.env.Scheduler.Now()
+	}
+	if isSlow := o.linkSlowAt != 0 && o.env.Scheduler.Since(o.linkSlowAt) < stabilityPeriod; isSlow != o.isLinkSlow {
 		o.isLinkSlow = isSlow
 		o.env.Logger.Info("the round trip to the other servers has changed", "is_slow", isSlow)
 		o.announceHealth()

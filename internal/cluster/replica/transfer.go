@@ -37,7 +37,9 @@ func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 		}
 		isReplicating := r.getProgress(candidate.id).State == tracker.StateReplicate &&
 			r.measureSilence(candidate) < transferTimeout
-		if isReplicating && r.hasBeenCaughtUp(candidate, minWarmUp) {
+		// Behind a slow link, no follower ever seems to keep up.
+		isOwnLinkSlow := r.host.overlay.IsLinkSlow(r.host.selfID) && !r.host.overlay.IsLinkSlow(candidate.server)
+		if isOwnLinkSlow || isReplicating && r.hasBeenCaughtUp(candidate, minWarmUp) {
 			r.startTransfer(candidate.id)
 			return
 		}

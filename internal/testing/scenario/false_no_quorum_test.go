@@ -28,15 +28,9 @@ func TestCrashAfterPauseOfAnotherSiteCausesNoRefusal(t *testing.T) {
 	assert.Zero(t, f.refusalCounts[handset.ReasonNoQuorum])
 }
 
-func TestLossySlowLinkOfOneServerCausesNoRefusal(t *testing.T) {
-	f := startRefusalFixture(t, sim.Config{RangeCount: 16}, 20, 2)
-	f.FindController(f.groups[0]).SetLink(netem.Profile{Delay: 100 * time.Millisecond, Jitter: 100 * time.Millisecond, LossPercent: 40, LossBurst: 4})
-	f.runPresses(time.Minute)
-	assert.Zero(t, f.refusalCounts[handset.ReasonNoQuorum])
-}
-
 func TestSlowLinkOfOneServerCausesNoRefusal(t *testing.T) {
 	for name, link := range map[string]netem.Profile{
+		"delay and loss":  {Delay: 100 * time.Millisecond, Jitter: 100 * time.Millisecond, LossPercent: 40, LossBurst: 4},
 		"constant delay":  {Delay: 300 * time.Millisecond},
 		"jitter":          {Jitter: time.Second},
 		"jitter and loss": {Jitter: 500 * time.Millisecond, LossPercent: 10, LossBurst: 3},
