@@ -97,14 +97,15 @@ func listNamedAddresses(members []datadirectory.Member) (addresses []string) {
 }
 
 // watchMembers stores the membership table, so that a restart does not depend on the bootstrap
-// servers. A change of this server's own state is stored at once, so that a restart resumes a drain.
+// servers. A change of this server's own state is stored at once, so that a restart resumes a drain,
+// and so is a removal.
 func (s *server) watchMembers() *stateFile {
 	ring := s.node.Overlay
 	file := s.newStateFile(datadirectory.MembersFileName, func() []byte {
 		return encodeMembers(ring.ListMembersToStore())
 	})
 	ring.OnMemberChange(func(id wire.ID) {
-		if id == ring.SelfID() {
+		if member, _ := ring.GetMember(id); id == ring.SelfID() || member.State == overlay.StateLeft {
 			file.scheduleSave(0)
 		} else {
 			file.scheduleSave(memberSaveDelay)

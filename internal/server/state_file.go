@@ -29,7 +29,14 @@ type stateFile struct {
 	path   string
 	// saveTimer exports the state into contents, which holds only the latest.
 	saveTimer *clock.Timer
-	contents  chan []byte
+	contents  chan exportedState
+	// waiters await the next export. They belong to the event loop.
+	waiters []func(error)
+}
+
+type exportedState struct {
+	content []byte
+	waiters []func(error)
 }
 
 // openStateFile passes the stored content, if there is any, to restore. The loop must not run yet.
@@ -47,14 +54,29 @@ func (s *server) openStateFile(name string, restore func([]byte) error, export f
 
 // newStateFile returns a file whose content comes from export, which runs on the event loop.
 func (s *server) newStateFile(name string, export func() []byte) *stateFile {
-	f := &stateFile{server: s, path: filepath.Join(s.config.DataDirectory, name), contents: make(chan []byte, 1)}
-	f.saveTimer = s.port.Environment().Scheduler.NewTimer(func() { replaceValue(f.contents, export()) })
+	f := &stateFile{server: s, path: filepath.Join(s.config.DataDirectory, name), contents: make(chan exportedState, 1)}
+	f.saveTimer = s.port.Environment().Scheduler.NewTimer(func() {
+		state := exportedState{content: export()}
+		select {
+		case replaced := <-f.contents:
+			state.waiters = replaced.waiters
+		default:
+		}
+		state.waiters, f.waiters = append(state.waiters, f.waiters...), nil
+		f.contents <- state
+	})
 	return f
 }
 
 // scheduleSave belongs to the event loop.
 func (f *stateFile) scheduleSave(delay time.Duration) {
 	f.saveTimer.ResetIfEarlier(f.server.port.Environment().Scheduler.Now().Add(delay))
+}
+
+// saveNow writes the current state, and passes the result to done. It belongs to the event loop.
+func (f *stateFile) saveNow(done func(error)) {
+	f.waiters = append(f.waiters, done)
+	f.scheduleSave(0)
 }
 
 // writeChanges runs until ctx ends.
@@ -64,12 +86,12 @@ func (f *stateFile) writeChanges(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case content := <-f.contents:
-			if saved != nil && bytes.Equal(content, saved) {
-				continue
+		case state := <-f.contents:
+			var err error
+			if saved == nil || !bytes.Equal(state.content, saved) {
+				err = identity.WriteSecretFile(f.path, state.content)
 			}
-			err := identity.WriteSecretFile(f.path, content)
-			saved = content
+			saved = state.content
 			if err != nil {
 				saved = nil
 				if !isFailing {
@@ -78,6 +100,9 @@ func (f *stateFile) writeChanges(ctx context.Context) {
 				_ = f.server.port.Post(func() { f.scheduleSave(saveRetryDelay) }) // It fails only at shutdown.
 			}
 			isFailing = err != nil
+			for _, done := range state.waiters {
+				_ = f.server.port.Post(func() { done(err) })
+			}
 		}
 	}
 }
@@ -99,14 +124,6 @@ func (s *server) watchRevocations() *stateFile {
 	service := s.node.Directory
 	file := s.openStateFile("revocations", service.RestoreRevocations, service.ExportRevocations)
 	service.OnRevocationChange(func() { file.scheduleSave(revocationSaveDelay) })
+	s.node.Operations.SaveRevocations = file.saveNow
 	return file
-}
-
-// replaceValue stores value in a channel of capacity 1 that has a single sender.
-func replaceValue[T any](latest chan T, value T) {
-	select {
-	case <-latest:
-	default:
-	}
-	latest <- value
 }

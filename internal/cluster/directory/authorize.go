@@ -62,9 +62,9 @@ func (s *Service) OnRevocationChange(observer func()) {
 }
 
 // RevokeServer invalidates the certificates of a server that were issued until now, and passes the
-// earliest valid issue date to done. It needs no majority: the reachable servers enforce and keep the
-// revocation until the list can store it.
-func (s *Service) RevokeServer(name string, done func(validFrom time.Time)) {
+// earliest valid issue date to done. After an error, the revocation is only in the copies of the reachable
+// servers, which enforce it and keep it until the list can store it.
+func (s *Service) RevokeServer(name string, done func(validFrom time.Time, err error)) {
 	now, previous := s.env.WallClock(), s.findRevocation(identity.Identity{Kind: identity.KindServer, Name: name})
 	revocation := &wire.Revocation{
 		Handset: serverEntryPrefix + name, Version: max(previous.GetVersion()+1, uint64(now.UnixMicro())),
@@ -72,7 +72,7 @@ func (s *Service) RevokeServer(name string, done func(validFrom time.Time)) {
 	}
 	entries := []*wire.Revocation{revocation}
 	s.announceRevocations(entries)
-	s.storeRevocations(entries, func(error) { done(time.Unix(revocation.MinIssuedAtS, 0)) })
+	s.storeRevocations(entries, func(err error) { done(time.Unix(revocation.MinIssuedAtS, 0), err) })
 }
 
 // announceRevocations gives entries to this server and to every reachable one.

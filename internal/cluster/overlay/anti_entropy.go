@@ -88,8 +88,7 @@ func (o *Overlay) buildRepair(peer *wire.OverlayDigest) *wire.OverlayUpdate {
 	selectBuckets(memberBucketCount, rangeBucketCount, len(o.descriptors))
 
 	update := o.newUpdate()
-	// A server that has not joined and knows no founders cannot admit another.
-	update.IsJoinReply = peer.IsJoin && (o.isJoined || o.hasInitialMembers)
+	update.IsJoinReply = peer.IsJoin && o.canAdmit()
 	for _, entry := range o.ring {
 		if isSelected[getMemberBucket(entry.ID)] {
 			update.Members = append(update.Members, encodeMember(entry))

@@ -22,10 +22,11 @@ type joinState struct {
 	bootstrapSessions []*transport.Session
 	nextBootstrapAt   clock.Time
 	// joinSession carried the latest join request.
-	joinSession       *transport.Session
-	nextJoinAt        clock.Time
-	nextJoinWarningAt clock.Time
-	nextMismatchLogAt clock.Time
+	joinSession         *transport.Session
+	nextJoinAt          clock.Time
+	nextJoinWarningAt   clock.Time
+	nextMismatchLogAt   clock.Time
+	admitWithoutTableAt clock.Time
 }
 
 // IsJoined reports whether this server has received the tables of another since it started, or is
@@ -41,6 +42,26 @@ func (o *Overlay) ListMembersToStore() []Member {
 	return o.Members()
 }
 
+// canAdmit reports whether this server is known to belong to the ring, and so may answer a join request.
+// If no server has its membership table, a replica shows that: after a wait for a better answer, it suffices to
+// know a majority of the voters of each range that has one here.
+func (o *Overlay) canAdmit() bool {
+	if o.isJoined || o.hasInitialMembers {
+		return true
+	}
+	hasReplica := false
+	for _, descriptor := range o.descriptors {
+		if descriptor.HasReplica(o.self.ID) {
+			voters := descriptor.ListVoters()
+			unknown := slices.DeleteFunc(slices.Clone(voters), func(voter wire.ID) bool { return o.members[voter] != nil })
+			if hasReplica = true; 2*len(unknown) >= len(voters) {
+				return false
+			}
+		}
+	}
+	return hasReplica && o.env.Scheduler.Now() >= o.admitWithoutTableAt
+}
+
 func (o *Overlay) initializeJoin() {
 	o.hasInitialMembers = slices.ContainsFunc(o.ring, func(entry *memberEntry) bool {
 		return entry != o.self && entry.State != StateLeft
@@ -50,6 +71,7 @@ func (o *Overlay) initializeJoin() {
 	o.bootstrapSessions = make([]*transport.Session, len(o.config.Bootstrap))
 	o.isJoined = !o.hasInitialMembers && len(o.bootstrapSessions) == 0
 	o.nextJoinWarningAt = o.env.Scheduler.Now().Add(joinWarningInterval)
+	o.admitWithoutTableAt = o.nextJoinWarningAt
 }
 
 // maintainBootstrapSessions dials the bootstrap addresses until this server has joined. Afterwards it dials

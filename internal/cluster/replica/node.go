@@ -34,10 +34,11 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return hardState, s.replica.configuration.buildConfState(), nil
 }
 
-// Snapshot implements raft.Storage. It encodes the state on demand, so none is kept in memory.
+// Snapshot implements raft.Storage. It encodes the state on demand.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	r := s.replica
-	return &raftpb.Snapshot{Data: r.encodeSnapshot(), Metadata: buildSnapshotMetadata(r.applied, r.configuration)}, nil
+	prepared := s.replica.prepareSnapshot()
+	metadata := buildSnapshotMetadata(prepared.last, prepared.configuration)
+	return &raftpb.Snapshot{Data: prepared.encoded, Metadata: metadata}, nil
 }
 
 func buildSnapshotMetadata(last position, members configuration) *raftpb.SnapshotMetadata {

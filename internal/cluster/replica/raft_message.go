@@ -30,6 +30,10 @@ func (r *Range) sendRaftMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		r.recordTransmission(message)
+		if snapshot := message.GetSnapshot(); snapshot != nil && snapshot.GetMetadata().GetIndex() < r.applied.index {
+			// Raft does not use this field of a snapshot. A reused one alone must not make the follower current.
+			message.Commit = new(r.applied.index)
+		}
 		if message.GetCommit() < r.hardState.Commit {
 			body.LeaderCommit = r.hardState.Commit
 		}

@@ -28,6 +28,9 @@ type Range struct {
 	stored             storedExtent
 	lastSync           *writeGroup
 	isCompactionQueued bool
+	// cachedSnapshot is nil from snapshotExpiresAt on.
+	cachedSnapshot    *outgoingSnapshot
+	snapshotExpiresAt clock.Time
 
 	// node is nil while the replica recovers and after it is closed.
 	node         *raft.RawNode

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
@@ -16,8 +17,11 @@ const (
 	minCompactionBytes = 32 << 10
 	// A replica keeps up to twice retainedLogBytes of applied entries in memory for retransmission.
 	retainedLogBytes = 2 << 10
-	// A leader keeps up to maxCatchUpLogBytes for a reachable follower that lags.
+	// A leader keeps up to maxCatchUpLogBytes, or the size of a snapshot, for a reachable follower that lags.
 	maxCatchUpLogBytes = 1 << 20
+	// A snapshot of at least minCachedSnapshotBytes serves further followers and terms for snapshotCachePeriod.
+	minCachedSnapshotBytes = 4 << 20
+	snapshotCachePeriod    = time.Minute
 )
 
 // snapshot is the state of a range after the entry at last.
@@ -67,6 +71,34 @@ func (r *Range) captureSnapshot() snapshot {
 }
 
 func (r *Range) encodeSnapshot() []byte { return r.captureSnapshot().encode(r.id, len(r.host.ranges)) }
+
+// outgoingSnapshot is an encoded snapshot for followers.
+type outgoingSnapshot struct {
+	encoded       []byte
+	last          position
+	configuration configuration
+}
+
+// prepareSnapshot returns a snapshot from which a follower can continue with this replica's log. Encoding a large
+// one can pause the server until another is elected, so two leaders that always encoded would depose each other.
+func (r *Range) prepareSnapshot() *outgoingSnapshot {
+	if cached := r.cachedSnapshot; cached != nil && r.log.getPosition(cached.last.index) == cached.last &&
+		cached.configuration.entry == r.configuration.entry && cached.configuration.generation == r.Generation() {
+		return cached
+	}
+	prepared := &outgoingSnapshot{r.encodeSnapshot(), r.applied, r.configuration}
+	if r.cachedSnapshot = nil; len(prepared.encoded) >= minCachedSnapshotBytes {
+		r.cachedSnapshot = prepared
+		expiresAt := r.host.env.Scheduler.Now().Add(snapshotCachePeriod)
+		r.snapshotExpiresAt = expiresAt
+		r.host.env.Scheduler.AfterFunc(snapshotCachePeriod, func() {
+			if r.snapshotExpiresAt == expiresAt {
+				r.cachedSnapshot = nil
+			}
+		})
+	}
+	return prepared
+}
 
 func (r *Range) restoreModules(modules []*wire.RangeModuleState) error {
 	if len(modules) == 0 {
@@ -134,7 +166,10 @@ func (r *Range) trimLog() {
 		return
 	}
 	limit := r.applied.index
-	if r.leadership != nil && r.log.byteCount <= maxCatchUpLogBytes {
+	if r.log.byteCount <= max(maxCatchUpLogBytes, r.stored.snapshotBytes) {
+		if r.cachedSnapshot != nil {
+			limit = min(limit, r.cachedSnapshot.last.index)
+		}
 		r.visitFollowers(func(m member, progress tracker.Progress) {
 			if r.isReachable(m) {
 				limit = min(limit, max(progress.Match, progress.PendingSnapshot))

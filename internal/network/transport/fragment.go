@@ -11,6 +11,8 @@ import (
 const (
 	MaxServerMessageSize  = 64 << 20
 	MaxHandsetMessageSize = 64 << 10
+	// maxSnapshotMessageSize applies to the kinds in which a server sends the whole state of a range.
+	maxSnapshotMessageSize = 1 << 30
 )
 
 const (
@@ -56,11 +58,16 @@ func parseFragment(payload []byte) (fragment, bool) {
 	return f, f.kind != wire.KindFragment && f.sequence >= uint64(f.windowOffset)
 }
 
-func getMaxMessageSize(sender identity.Kind) int {
-	if sender == identity.KindServer {
-		return MaxServerMessageSize
+// getMessageLimits returns the maximum size of the sender's ordinary messages, and of those of kind.
+func getMessageLimits(sender identity.Kind, kind wire.Kind) (ordinaryLimit, limit int) {
+	switch {
+	case sender != identity.KindServer:
+		return MaxHandsetMessageSize, MaxHandsetMessageSize
+	case kind == wire.KindRangeEnvelope || kind == wire.KindRangeResponse:
+		return MaxServerMessageSize, maxSnapshotMessageSize
+	default:
+		return MaxServerMessageSize, MaxServerMessageSize
 	}
-	return MaxHandsetMessageSize
 }
 
 func (s *Session) discardFragments() {

@@ -74,7 +74,7 @@ func (r *fragmentReceiver) assemble(next fragment) {
 	if r.message == nil {
 		return
 	}
-	if len(r.message)+len(next.data) > getMaxMessageSize(r.session.peer.Kind) {
+	if _, limit := getMessageLimits(r.session.peer.Kind, next.kind); len(r.message)+len(next.data) > limit {
 		r.session.endpoint.CountDrop(DropOversized)
 		r.message = nil
 		return

@@ -52,12 +52,12 @@ func (s *Session) sendFragmented(kind wire.Kind, payload []byte) {
 		s.fragmentSender = &fragmentSender{session: s, nextSequence: uint64(e.now())}
 		s.fragmentSender.timer = e.env.Scheduler.NewTimer(s.fragmentSender.handleTimeout)
 	}
-	switch limit := getMaxMessageSize(e.config.Credentials.Kind); {
+	switch ordinaryLimit, limit := getMessageLimits(e.config.Credentials.Kind, kind); {
 	case len(payload) > limit:
 		e.env.Logger.Error("message exceeds the size limit", "kind", kind, "size", len(payload), "limit", limit)
 		e.CountDrop(DropOversized)
 	case s.fragmentSender.isQueued(kind, payload):
-	case s.fragmentSender.queuedBytes+len(payload) > maxQueuedMessages*limit:
+	case s.fragmentSender.queuedBytes+len(payload) > maxQueuedMessages*max(ordinaryLimit, len(payload)):
 		e.CountDrop(DropOverloaded)
 	default:
 		s.fragmentSender.enqueue(kind, append(e.takeMessageBuffer(), payload...))

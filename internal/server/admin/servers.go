@@ -122,7 +122,7 @@ func (c *Client) DrainServer(ctx context.Context, name string, onProgress func(o
 			return fmt.Errorf("server %s has not answered for %s during its drain", name, drainContactTimeout)
 		case !status.IsReachable:
 		case status.State == overlay.StateActive.String():
-			return fmt.Errorf("the drain of %s was cancelled", name)
+			return fmt.Errorf("the drain of %s was cancelled, by a request or because no active server would remain", name)
 		default:
 			if reachedAt = time.Now(); onProgress != nil {
 				onProgress(status)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -140,6 +141,11 @@ func (s *Service) pollHandover() {
 		}
 		return
 	}
+	if state == overlay.StateDraining && !s.hasBegunStop && s.Overlay.IsJoined() && !s.hasRemainingServer() {
+		s.env.Logger.Warn("every other server drains or has left; cancelling the drain")
+		s.changeState(overlay.StateActive)
+		return
+	}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
 	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained() && s.Alarms.CountUncopied() == 0
 	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && isDrained
@@ -157,6 +163,14 @@ func (s *Service) pollHandover() {
 	case state == overlay.StateDraining && s.reachesActiveServer() && s.IsHandedOver():
 		s.changeState(overlay.StateLeft)
 	}
+}
+
+// hasRemainingServer reports whether any member neither drains nor has left. Drains that start at the same time
+// each count on the other servers.
+func (s *Service) hasRemainingServer() bool {
+	return slices.ContainsFunc(s.Overlay.Members(), func(member overlay.Member) bool {
+		return member.State != overlay.StateDraining && member.State != overlay.StateLeft
+	})
 }
 
 // reachesActiveServer probes an active server and reports whether it has answered recently. Without one,

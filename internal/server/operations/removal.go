@@ -17,7 +17,7 @@ const serverStatusMethod method[string, ServerStatus] = "server_status"
 func (s *Service) RemoveServer(name string, isForced bool, done func(validFrom time.Time, err error)) {
 	member, err := s.findServer(name)
 	if err != nil && isForced {
-		s.Directory.RevokeServer(name, func(validFrom time.Time) { done(validFrom, nil) })
+		s.revokeServer(name, func() error { return nil }, done)
 		return
 	} else if err != nil {
 		done(time.Time{}, err)
@@ -35,10 +35,26 @@ func (s *Service) RemoveServer(name string, isForced bool, done func(validFrom t
 			done(time.Time{}, fmt.Errorf("server %s is drained; send the request to another server", s.Overlay.Self().Name))
 		default:
 			// Once it is revoked, the server cannot refute its removal.
-			s.Directory.RevokeServer(name, func(validFrom time.Time) {
-				done(validFrom, s.Overlay.RemoveMember(member.ID))
-			})
+			s.revokeServer(name, func() error { return s.Overlay.RemoveMember(member.ID) }, done)
 		}
+	})
+}
+
+// revokeServer runs removeMember after the revocation. It succeeds once range 0 or, without a majority, this
+// server's disk has the revocation.
+func (s *Service) revokeServer(name string, removeMember func() error, done func(time.Time, error)) {
+	s.Directory.RevokeServer(name, func(validFrom time.Time, storeErr error) {
+		if err := removeMember(); err != nil || storeErr == nil || s.SaveRevocations == nil {
+			done(validFrom, err)
+			return
+		}
+		s.SaveRevocations(func(err error) {
+			if err != nil {
+				err = fmt.Errorf("the revocation of %s is not stored, and may not outlast a restart: %s; %w",
+					name, storeErr.Error(), err)
+			}
+			done(validFrom, err)
+		})
 	})
 }
 

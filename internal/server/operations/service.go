@@ -35,10 +35,12 @@ type Layers struct {
 // Service executes operator requests. A refusal is a *directory.Error.
 type Service struct {
 	Layers
-	env           machine.Environment
-	datagramRate  int
-	qualityBySite map[string]*siteCounters
-	histories     historyTable
+	// SaveRevocations, unless nil, writes this server's copy of the revocation list to its disk.
+	SaveRevocations func(done func(error))
+	env             machine.Environment
+	datagramRate    int
+	qualityBySite   map[string]*siteCounters
+	histories       historyTable
 	methodTable
 	handover
 	auditReplication

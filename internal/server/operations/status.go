@@ -53,7 +53,8 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 	}
 	isUnhealthy := func(id wire.ID) bool { return !reports[id].Server.IsReachable || reports[id].Server.IsDiskStalled }
 	for index, known := range evidence {
-		description := s.describeRange(wire.RangeID(index), isUnhealthy)
+		rangeID := wire.RangeID(index)
+		description := s.describeRange(rangeID, isUnhealthy)
 		// A report may predate a failure that this round of calls has detected.
 		healthyCount := len(description.Voters) - len(description.Unhealthy)
 		if !known.isAvailable || 2*healthyCount <= len(description.Voters) {
@@ -64,7 +65,12 @@ func (s *Service) combineReports(members []overlay.Member, reports map[wire.ID]r
 			}
 			continue
 		}
-		if healthyCount < overlay.ReplicaCount {
+		// The replica of a healthy server may still be behind, or cut off from the leader.
+		description = s.describeRange(rangeID, func(id wire.ID) bool {
+			_, isUnavailable := reports[id].UnavailableGroups[rangeID]
+			return isUnavailable || isUnhealthy(id)
+		})
+		if len(description.Voters)-len(description.Unhealthy) < overlay.ReplicaCount {
 			status.UnderReplicated = append(status.UnderReplicated, description)
 		}
 		if known.isInHandoff || len(description.From)+len(description.To) > 0 {

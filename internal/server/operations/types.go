@@ -94,7 +94,7 @@ type RangeStatus struct {
 	Term     uint64       `json:"term"`
 	Voters   []string     `json:"voters"`
 	Learners []string     `json:"learners,omitempty"`
-	// Unhealthy lists the voters that are unreachable or have a stalled disk.
+	// Unhealthy lists the voters that are unreachable, have a stalled disk, or are behind a working leader.
 	Unhealthy []string `json:"unhealthy,omitempty"`
 	// From lists the voters that the ring no longer selects, and To their replacements.
 	From []string `json:"from,omitempty"`
