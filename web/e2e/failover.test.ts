@@ -68,10 +68,10 @@ test("a burst and a queued press survive a crash of their controller and gateway
   const call = await startCall("Crash");
   await call.listener.pressTalkKey("Queued, position 1");
   await cluster.stopServer(call.server, "SIGKILL");
+  onTestFinished(() => cluster.startServers(call.server));
   await checkBurst(call, MAX_FAILURE_LOSS_MS);
   await call.talker.waitForText(".display", "Crash listeneris talking");
   expect(await call.talker.findPrimaryServer()).not.toBe(call.server);
-  await cluster.startServers(call.server);
 });
 
 test("a burst survives a pause of its controller and gateway, and their return", async () => {

@@ -5,6 +5,8 @@ const BAR_COUNT = 36;
 const BAR_PITCH = 18;
 const BAR_WIDTH = 8;
 const HEIGHT = 72;
+/** The codec shares the main thread. Drawing at the display's rate doubles the CPU time of a call without a GPU. */
+const DRAW_INTERVAL_MS = 80;
 
 /** Shows the spectrum of analyser, or a flat line without one. */
 export function LevelMeter({ analyser, state }: { analyser: AnalyserNode | undefined; state: string }) {
@@ -14,7 +16,7 @@ export function LevelMeter({ analyser, state }: { analyser: AnalyserNode | undef
     if (!context) return;
     context.fillStyle = getComputedStyle(context.canvas).color;
     const levels = new Uint8Array(BAR_COUNT);
-    let animation = 0;
+    let timer: number | undefined;
     const drawBars = () => {
       analyser?.getByteFrequencyData(levels);
       context.clearRect(0, 0, BAR_COUNT * BAR_PITCH, HEIGHT);
@@ -24,10 +26,10 @@ export function LevelMeter({ analyser, state }: { analyser: AnalyserNode | undef
         context.roundRect(index * BAR_PITCH, (HEIGHT - height) / 2, BAR_WIDTH, height, BAR_WIDTH / 2);
       });
       context.fill();
-      if (analyser) animation = requestAnimationFrame(drawBars);
+      if (analyser) timer = window.setTimeout(drawBars, DRAW_INTERVAL_MS);
     };
     drawBars();
-    return () => cancelAnimationFrame(animation);
+    return () => clearTimeout(timer);
   }, [analyser, state]);
   return (
     <canvas ref={canvas} class="level-meter" width={BAR_COUNT * BAR_PITCH} height={HEIGHT} aria-hidden />
