@@ -45,6 +45,8 @@ type scanner struct {
 	unjoinedGroups []string
 	// hasProfile is false until the first profile, before which no incident counts as closed.
 	hasProfile bool
+	// defersIncidents makes only setSelection follow a new incident.
+	defersIncidents bool
 	// certificateRole applies if the profile has no role.
 	certificateRole string
 	groups          map[string]*scannedGroup
@@ -57,13 +59,19 @@ func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
 	}
 }
 
-func (s *scanner) setSelection(selection Selection) error {
+func (s *scanner) setSelection(selection Selection) error { return s.applySelection(selection, true) }
+
+func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) error {
 	if err := selection.validate(); err != nil {
 		return err
 	}
 	selection = selection.clone()
 	if s.hasProfile {
 		profile := s.subscriber.Profile()
+		if !followsNewIncidents {
+			isNew := func(open Membership) bool { return !selection.hasIncident(open.Name) }
+			profile.Incidents = slices.DeleteFunc(slices.Clone(profile.Incidents), isNew)
+		}
 		selection.followIncidents(profile.Incidents,
 			cmp.Or(profile.Role, s.certificateRole) != identity.RoleCrew.String())
 	}
@@ -83,6 +91,10 @@ func (s *scanner) joinSelectedGroups() (failure error) {
 	})
 	return failure
 }
+
+// DeferIncidents makes the handset join a new incident only at the next SetSelection. A gateway calls that once its
+// user has answered, so that a user without coverage does not count as reached.
+func (h *Handset) DeferIncidents() { h.runOnLoop(func() { h.scanner.defersIncidents = true }) }
 
 func (s *scanner) joinGroup(name string, isExplicit bool) error {
 	if err := s.subscriber.Join(name); err != nil {
@@ -130,7 +142,7 @@ func (s *scanner) handleEvent(event Event) {
 	s.onEvent(event)
 	if event.Type == EventProfileChanged {
 		s.hasProfile = true
-		if err := s.setSelection(s.selection); err != nil {
+		if err := s.applySelection(s.selection, !s.defersIncidents); err != nil {
 			for _, name := range s.unjoinedGroups {
 				s.onEvent(Event{Type: EventJoinRefused, Group: name, Reason: ReasonOverloaded, Err: err})
 			}

@@ -88,6 +88,10 @@ func (s Selection) listGroups() []string {
 	return append(groups, s.Scanned...)
 }
 
+func (s Selection) hasIncident(group string) bool {
+	return slices.ContainsFunc(s.Incidents, func(known Incident) bool { return known.Group == group })
+}
+
 // followIncidents makes s.Incidents match openIncidents, which is ordered oldest first.
 func (s *Selection) followIncidents(openIncidents []Membership, isDispatcher bool) {
 	for index := len(s.Incidents) - 1; index >= 0; index-- {
@@ -97,7 +101,7 @@ func (s *Selection) followIncidents(openIncidents []Membership, isDispatcher boo
 		}
 	}
 	for _, open := range openIncidents {
-		if slices.ContainsFunc(s.Incidents, func(known Incident) bool { return known.Group == open.Name }) {
+		if s.hasIncident(open.Name) {
 			continue
 		}
 		incident := Incident{Group: open.Name}

@@ -77,3 +77,17 @@ test("unstored speech outlasts a sign-out, and the user is told of it", async ()
   await talker.clickButton("Sign in");
   await expect.poll(() => fetchFrameCount("Shift")).toBeGreaterThanOrEqual(frameCount);
 });
+
+test("a page without coverage is not reached by a new incident until it returns", async () => {
+  const [, silent] = await fixture.signInPair("Ridge", "Truck 5", "Truck 6");
+  await silent.page.evaluate(() => void (WebSocket.prototype.close = () => undefined));
+  await silent.setCoverage(false);
+  expect(await cluster.runCommand("incident", "open", "Storm", "--group=Ridge", "--wait=3s")).toMatchObject({
+    not_reached: expect.arrayContaining(["Truck 6"]) as unknown,
+  });
+  const showIncident = () => cluster.runCommand("incident", "show", "Storm");
+  await expect.poll(showIncident).toMatchObject({ not_reached: ["Truck 6"] });
+  await silent.setCoverage(true);
+  await silent.waitForText(".display", "StormIncidentFloor is free");
+  await expect.poll(showIncident).toMatchObject({ reached_count: 2 });
+});

@@ -28,9 +28,9 @@ type page struct {
 	gateway       *Gateway
 	socket        *wsconn.Socket
 	remoteAddress string
-	// version, isConsole and readsFragments are set by the hello.
-	isConsole, readsFragments bool
-	version                   int
+	// version and the flags are set by the hello.
+	isConsole, readsFragments, confirmsIncidents bool
+	version                                      int
 	// receivedAt is the client.Time of the page's latest message.
 	receivedAt atomic.Int64
 	// linkDelay is the time.Duration that getLinkDelay returns.
@@ -78,7 +78,7 @@ func (p *page) receiveHello() (*session, error) {
 	// The page needs a clock sample before the first frame or lease.
 	p.sendPong(hello.SentAt)
 	p.version, p.isConsole = hello.Version, credentials.Role != identity.RoleCrew
-	p.readsFragments = hello.ReadsFragments
+	p.readsFragments, p.confirmsIncidents = hello.ReadsFragments, hello.ConfirmsIncidents
 	return startSession(p, credentials, hello)
 }
 

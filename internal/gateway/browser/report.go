@@ -57,12 +57,19 @@ func (s *session) reportProfile() {
 }
 
 // reportProfileLocked reads the profile after the selection, so that the profile lists every
-// incident that the selection has just followed.
+// incident that the selection has just followed. A new incident is followed when the page repeats its selection.
 func (s *session) reportProfileLocked() {
 	if !s.hasProfile {
 		return
 	}
 	selection, profile := s.handset.Selection(), s.handset.Profile()
+	isNew := func(open client.Membership) bool {
+		return !slices.ContainsFunc(selection.Incidents, func(known client.Incident) bool { return known.Group == open.Name })
+	}
+	if s.page.confirmsIncidents && slices.ContainsFunc(profile.Incidents, isNew) {
+		s.page.sendMessage(gatewayMessage{"type": "selection_request"})
+		return
+	}
 	groups, receiveOnly := []string{}, []string{}
 	for _, membership := range slices.Concat(profile.Incidents, profile.Groups) {
 		groups = append(groups, membership.Name)

@@ -99,6 +99,9 @@ func startSession(page *page, credentials *client.Credentials, hello pageMessage
 		gateway.loops.releaseLoop(loop)
 		return nil, err
 	}
+	if page.confirmsIncidents {
+		s.handset.DeferIncidents()
+	}
 	if err := s.reportMissedBursts(hello.LastTokens); err != nil {
 		page.disconnect(err)
 	}

@@ -307,6 +307,9 @@ export class Connection {
         this.pendingCalls.get(message.id)?.(message);
         this.pendingCalls.delete(message.id);
         break;
+      case "selection_request":
+        this.sendSelection(this.listener.getHello().selection);
+        break;
       case "large_message":
         void this.readLargeMessage(message.id);
         break;
@@ -362,6 +365,7 @@ export class Connection {
         sentAt: readClock(),
         delegation,
         readsFragments: true,
+        confirmsIncidents: true,
         ...this.listener.getHello(),
       });
       for (const message of this.listener.listGreetings()) this.send(message);

@@ -171,6 +171,8 @@ export type GatewayMessage =
   | ({ type: "reply"; id: number } & Reply)
   /** "read_reply" with id returns the fragments of a message. */
   | { type: "large_message"; id: number }
+  /** The gateway joins a new incident when the page has answered with "selection". */
+  | { type: "selection_request" }
   | { type: "draining" }
   | { type: "rejected"; rejection?: Rejection };
 
@@ -221,6 +223,7 @@ export type PageMessage =
       sentAt: number;
       delegation: Delegation;
       readsFragments: boolean;
+      confirmsIncidents: boolean;
     } & Hello)
   | { type: "delegation"; delegation: Delegation }
   | { type: "ping"; sentAt: number; linkDelay: number; isLate: boolean }
