@@ -3,7 +3,10 @@
 package dispatcher
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"ringtalk/internal/alarm"
@@ -32,10 +35,10 @@ type Dispatcher struct {
 	senders map[string]*seenPresses
 }
 
-// seenPresses has the sequence numbers of one handset: all up to contiguous, and those in later.
+// seenPresses has the alarms of one handset by ID. They include every press up to the sequence number contiguous.
 type seenPresses struct {
 	contiguous uint64
-	later      map[uint64]bool
+	alarms     map[string]alarm.Info
 }
 
 // HandleChanges is the response to handset.EventAlarmsChanged.
@@ -60,18 +63,20 @@ func (d *Dispatcher) HandleChanges(now history.Time) {
 	}
 }
 
-// recordPresses records a sequence number only once the dispatcher also has every earlier one.
+// recordPresses records a sequence number only once the dispatcher also has every earlier one. The presses of
+// two alarms can alternate, so that holds if the alarms that end at or before the number have as many presses.
 func (d *Dispatcher) recordPresses(now history.Time, info alarm.Info) {
 	if d.senders[info.Handset] == nil {
-		d.senders[info.Handset] = &seenPresses{later: map[uint64]bool{}}
+		d.senders[info.Handset] = &seenPresses{alarms: map[string]alarm.Info{}}
 	}
 	seen := d.senders[info.Handset]
-	for offset := range uint64(info.PressCount) {
-		seen.later[info.Sequence-offset] = true
-	}
-	previous := seen.contiguous
-	for seen.later[seen.contiguous+1] {
-		seen.contiguous++
+	seen.alarms[info.ID] = info
+	previous, pressCount := seen.contiguous, uint64(0)
+	compareSequences := func(a, b alarm.Info) int { return cmp.Compare(a.Sequence, b.Sequence) }
+	for _, known := range slices.SortedFunc(maps.Values(seen.alarms), compareSequences) {
+		if pressCount += uint64(known.PressCount); pressCount >= known.Sequence {
+			seen.contiguous = max(seen.contiguous, known.Sequence)
+		}
 	}
 	if seen.contiguous > previous {
 		d.Recorder.RecordAlarmSeen(now, info.Handset, seen.contiguous)
