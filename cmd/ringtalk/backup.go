@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,9 @@ import (
 
 const recordingBackupAdvice = "It holds no recordings: save them with 'ringtalk recording export DIRECTORY', " +
 	"which fetches only what the directory lacks."
+
+// partialBackupSuffix keeps an incomplete backup from replacing a complete one.
+const partialBackupSuffix = ".partial"
 
 func init() {
 	var options backup.RestoreOptions
@@ -38,10 +42,16 @@ func init() {
 
 func writeBackup(s *adminSession, args []string) error {
 	var created backup.Manifest
-	err := identity.StreamSecretFile(args[0], func(output io.Writer) (err error) {
-		created, err = backup.Write(s.ctx, s.client, output)
-		return err
+	err := identity.StreamSecretFileAs(args[0], func(output io.Writer) (path string, err error) {
+		if created, err = backup.Write(s.ctx, s.client, output); len(created.PartialViews) > 0 {
+			return args[0] + partialBackupSuffix, err
+		}
+		return args[0], err
 	})
+	if err == nil && len(created.PartialViews) > 0 {
+		err = fmt.Errorf("%s was not written, because alarms or audit entries may be missing: %s; all ranges are in %s",
+			args[0], strings.Join(created.PartialViews, "; "), args[0]+partialBackupSuffix)
+	}
 	return s.printResponse(err, created, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %d ranges to %s. It does not hold the CA key; keep a copy of authority.key too.\n", created.RangeCount, args[0])
 		fmt.Fprintln(w, recordingBackupAdvice)

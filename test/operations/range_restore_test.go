@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/deployment/backup"
 	"ringtalk/internal/deployment/localcluster"
@@ -75,4 +77,25 @@ func TestRangesThatRestartedEmptyAreRestoredWithoutOverwrite(t *testing.T) {
 	record, err := operator.GetHandset(newContext(t), "truck-a")
 	require.NoError(t, err)
 	assert.Len(t, record.Groups, len(groups))
+}
+
+func TestRestoreOfOneRangeAddsNoAlarmAndOnlyRangeZeroTheAuditLog(t *testing.T) {
+	t.Parallel()
+	source := clustertest.Start(t, localcluster.Config{ServerCount: 1}).Servers()[0].Admin
+	require.NoError(t, source.ImportAlarms(newContext(t), []byte(`[{"handset": "truck-9", "id": "1", "sequence": 1}]`)))
+	entry := fmt.Appendf(nil, `[{"time": %q, "actor": "dana", "action": "recording.get"}]`, time.Now().Format(time.RFC3339))
+	require.NoError(t, source.ImportAudit(newContext(t), entry))
+	saved := saveBackup(t, source)
+	require.Equal(t, 1, saved.AlarmCount)
+	target := clustertest.Start(t, localcluster.Config{ServerCount: 1}).Servers()[0].Admin
+	for expectedEntryCount, rangeID := range []wire.RangeID{1, 0} {
+		_, err := saved.Restore(newContext(t), target, backup.RestoreOptions{Overwrites: true, Ranges: []wire.RangeID{rangeID}})
+		require.NoError(t, err)
+		alarms, err := target.ListAlarms(newContext(t), true)
+		require.NoError(t, err)
+		assert.Empty(t, alarms)
+		entries, err := target.ListAudit(newContext(t), audit.Filter{Actor: "dana"})
+		require.NoError(t, err)
+		assert.Len(t, entries, expectedEntryCount)
+	}
 }

@@ -63,6 +63,11 @@ func WriteSecretFile(path string, content []byte) error {
 
 // StreamSecretFile is WriteSecretFile for the content that write produces. If write fails, the file is unchanged.
 func StreamSecretFile(path string, write func(io.Writer) error) error {
+	return StreamSecretFileAs(path, func(output io.Writer) (string, error) { return path, write(output) })
+}
+
+// StreamSecretFileAs is StreamSecretFile for a write that chooses the final path, in the directory of path.
+func StreamSecretFileAs(path string, write func(io.Writer) (finalPath string, err error)) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -73,10 +78,11 @@ func StreamSecretFile(path string, write func(io.Writer) error) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(temporary.Name())
-	if err := errors.Join(write(temporary), temporary.Sync(), temporary.Close()); err != nil {
+	finalPath, err := write(temporary)
+	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err := os.Rename(temporary.Name(), path); err != nil {
+	if err := os.Rename(temporary.Name(), finalPath); err != nil {
 		return err
 	}
 	return directory.Sync()

@@ -1078,6 +1078,7 @@ type Rollback struct {
 	HasLostGroups bool                   `protobuf:"varint,4,opt,name=has_lost_groups,json=hasLostGroups,proto3" json:"has_lost_groups,omitempty"` // The range restarted empty.
 	IsRepaired    bool                   `protobuf:"varint,5,opt,name=is_repaired,json=isRepaired,proto3" json:"is_repaired,omitempty"`
 	Corrections   []*Rollback_Correction `protobuf:"bytes,6,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	Enrollments   []*Rollback_Enrollment `protobuf:"bytes,7,rep,name=enrollments,proto3" json:"enrollments,omitempty"` // Only in a command: those that the range has lost.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1151,13 @@ func (x *Rollback) GetIsRepaired() bool {
 func (x *Rollback) GetCorrections() []*Rollback_Correction {
 	if x != nil {
 		return x.Corrections
+	}
+	return nil
+}
+
+func (x *Rollback) GetEnrollments() []*Rollback_Enrollment {
+	if x != nil {
+		return x.Enrollments
 	}
 	return nil
 }
@@ -3989,6 +3997,74 @@ func (x *Rollback_Correction) GetIsUndeleted() bool {
 	return false
 }
 
+type Rollback_Enrollment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handset       string                 `protobuf:"bytes,1,opt,name=handset,proto3" json:"handset,omitempty"`
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"` // Empty if unknown.
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	IssuedAtS     int64                  `protobuf:"varint,4,opt,name=issued_at_s,json=issuedAtS,proto3" json:"issued_at_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback_Enrollment) Reset() {
+	*x = Rollback_Enrollment{}
+	mi := &file_directory_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback_Enrollment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback_Enrollment) ProtoMessage() {}
+
+func (x *Rollback_Enrollment) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback_Enrollment.ProtoReflect.Descriptor instead.
+func (*Rollback_Enrollment) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *Rollback_Enrollment) GetHandset() string {
+	if x != nil {
+		return x.Handset
+	}
+	return ""
+}
+
+func (x *Rollback_Enrollment) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Rollback_Enrollment) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Rollback_Enrollment) GetIssuedAtS() int64 {
+	if x != nil {
+		return x.IssuedAtS
+	}
+	return 0
+}
+
 type DirectoryQuery_Groups struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Names            []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // Empty selects all.
@@ -4001,7 +4077,7 @@ type DirectoryQuery_Groups struct {
 
 func (x *DirectoryQuery_Groups) Reset() {
 	*x = DirectoryQuery_Groups{}
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4089,7 @@ func (x *DirectoryQuery_Groups) String() string {
 func (*DirectoryQuery_Groups) ProtoMessage() {}
 
 func (x *DirectoryQuery_Groups) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[48]
+	mi := &file_directory_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4144,7 @@ type DirectoryQuery_Handsets struct {
 
 func (x *DirectoryQuery_Handsets) Reset() {
 	*x = DirectoryQuery_Handsets{}
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4156,7 @@ func (x *DirectoryQuery_Handsets) String() string {
 func (*DirectoryQuery_Handsets) ProtoMessage() {}
 
 func (x *DirectoryQuery_Handsets) ProtoReflect() protoreflect.Message {
-	mi := &file_directory_proto_msgTypes[49]
+	mi := &file_directory_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4300,7 @@ const file_directory_proto_rawDesc = "" +
 	"\x11default_retention\x18\b \x01(\v2\x1a.ringtalk.DefaultRetentionR\x10defaultRetention\x129\n" +
 	"\rformer_access\x18\t \x03(\v2\x14.ringtalk.RevocationR\fformerAccess\x12$\n" +
 	"\x0ereplaced_at_ms\x18\n" +
-	" \x01(\x03R\freplacedAtMs\"\xb2\x04\n" +
+	" \x01(\x03R\freplacedAtMs\"\xe9\x05\n" +
 	"\bRollback\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4234,7 +4310,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x0fhas_lost_groups\x18\x04 \x01(\bR\rhasLostGroups\x12\x1f\n" +
 	"\vis_repaired\x18\x05 \x01(\bR\n" +
 	"isRepaired\x12?\n" +
-	"\vcorrections\x18\x06 \x03(\v2\x1d.ringtalk.Rollback.CorrectionR\vcorrections\x1a\xba\x02\n" +
+	"\vcorrections\x18\x06 \x03(\v2\x1d.ringtalk.Rollback.CorrectionR\vcorrections\x12?\n" +
+	"\venrollments\x18\a \x03(\v2\x1d.ringtalk.Rollback.EnrollmentR\venrollments\x1a\xba\x02\n" +
 	"\n" +
 	"Correction\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
@@ -4247,7 +4324,13 @@ const file_directory_proto_rawDesc = "" +
 	"\fis_undeleted\x18\x06 \x01(\bR\visUndeleted\x1a;\n" +
 	"\rRejoinedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe7\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1at\n" +
+	"\n" +
+	"Enrollment\x12\x18\n" +
+	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1e\n" +
+	"\vissued_at_s\x18\x04 \x01(\x03R\tissuedAtS\"\xe7\x03\n" +
 	"\vGroupChange\x12.\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1a.ringtalk.GroupChange.ModeR\x04mode\x12+\n" +
 	"\x05group\x18\x02 \x01(\v2\x15.ringtalk.GroupRecordR\x05group\x12'\n" +
@@ -4524,7 +4607,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -4574,12 +4657,13 @@ var file_directory_proto_goTypes = []any{
 	(*RevocationList)(nil),          // 45: ringtalk.RevocationList
 	(*MemberSelection_Group)(nil),   // 46: ringtalk.MemberSelection.Group
 	(*Rollback_Correction)(nil),     // 47: ringtalk.Rollback.Correction
-	nil,                             // 48: ringtalk.Rollback.Correction.RejoinedEntry
-	nil,                             // 49: ringtalk.GroupChange.RejoinedMembersEntry
-	(*DirectoryQuery_Groups)(nil),   // 50: ringtalk.DirectoryQuery.Groups
-	(*DirectoryQuery_Handsets)(nil), // 51: ringtalk.DirectoryQuery.Handsets
-	(*SearchQuery)(nil),             // 52: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 53: ringtalk.SearchAnswer
+	(*Rollback_Enrollment)(nil),     // 48: ringtalk.Rollback.Enrollment
+	nil,                             // 49: ringtalk.Rollback.Correction.RejoinedEntry
+	nil,                             // 50: ringtalk.GroupChange.RejoinedMembersEntry
+	(*DirectoryQuery_Groups)(nil),   // 51: ringtalk.DirectoryQuery.Groups
+	(*DirectoryQuery_Handsets)(nil), // 52: ringtalk.DirectoryQuery.Handsets
+	(*SearchQuery)(nil),             // 53: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 54: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
@@ -4595,75 +4679,76 @@ var file_directory_proto_depIdxs = []int32{
 	9,  // 10: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
 	10, // 11: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
 	47, // 12: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	0,  // 13: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 14: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	49, // 15: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 16: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 17: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 18: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	12, // 19: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	13, // 20: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	14, // 21: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 22: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	16, // 23: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	17, // 24: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	15, // 25: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	18, // 26: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	19, // 27: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 28: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 29: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	34, // 30: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	11, // 31: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	22, // 32: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	23, // 33: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 34: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	26, // 35: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 36: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 37: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 38: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	50, // 39: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	51, // 40: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	31, // 41: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	29, // 42: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	52, // 43: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 44: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 45: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 46: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	32, // 47: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	53, // 48: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	30, // 49: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	11, // 50: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	14, // 51: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	14, // 52: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	32, // 53: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 54: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 55: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 56: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	18, // 57: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	25, // 58: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	24, // 59: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 60: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	21, // 61: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 62: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	11, // 63: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	34, // 64: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	36, // 65: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	37, // 66: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	37, // 67: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	34, // 68: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 69: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	39, // 70: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	40, // 71: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	34, // 72: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	34, // 73: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 74: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 75: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	48, // 76: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	48, // 13: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	0,  // 14: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 15: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	50, // 16: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 17: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 18: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 19: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	12, // 20: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	13, // 21: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	14, // 22: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 23: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	16, // 24: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	17, // 25: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	15, // 26: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	18, // 27: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	19, // 28: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 29: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 30: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	34, // 31: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	11, // 32: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	22, // 33: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	23, // 34: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 35: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	26, // 36: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 37: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 38: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 39: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	51, // 40: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	52, // 41: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	31, // 42: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	29, // 43: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	53, // 44: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 45: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 46: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 47: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	32, // 48: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	54, // 49: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	30, // 50: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	11, // 51: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	14, // 52: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	14, // 53: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	32, // 54: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 55: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 56: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 57: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	18, // 58: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	25, // 59: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	24, // 60: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 61: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	21, // 62: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 63: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	11, // 64: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	34, // 65: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	36, // 66: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	37, // 67: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	37, // 68: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	34, // 69: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 70: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	39, // 71: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	40, // 72: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	34, // 73: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	34, // 74: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 75: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 76: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	49, // 77: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -4698,7 +4783,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,10 @@ func (h *AccessHistory) planRepair(group *Group, rollback *wire.Rollback) Access
 		return group.memberVersions[wire.HandsetID(member.Name)] >= rollback.ResumeVersion
 	})
 	correction := h.planCorrection(info)
+	correction.Removed = slices.DeleteFunc(correction.Removed, func(name string) bool {
+		_, isMember := group.GetMember(wire.HandsetID(name))
+		return !isMember && h.groups[group.Name].members[name].version >= rollback.ResumeVersion
+	})
 	maps.DeleteFunc(correction.Rejoined, func(name string, addedVersion uint64) bool {
 		return addedVersion <= group.memberVersions[wire.HandsetID(name)]
 	})

@@ -12,7 +12,10 @@ const versionsPerSecond = 1_000_000
 
 // AccessHistory is what the audit log and the handsets' records know about changes of memberships. A group
 // that a restore or a forced recovery has rolled back is compared with it. The zero value is empty.
-type AccessHistory struct{ groups map[string]*groupHistory }
+type AccessHistory struct {
+	groups   map[string]*groupHistory
+	handsets enrollmentHistory
+}
 
 type groupHistory struct {
 	// createdVersion and deletedVersion are those of the latest creation and deletion, or zero.
@@ -62,16 +65,17 @@ func (h *AccessHistory) getOrAddGroup(name string) *groupHistory {
 	return h.groups[name]
 }
 
-// AddAuditEntry accepts entries in any order, and ignores those that change no group.
+// AddAuditEntry accepts entries in any order.
 func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
 	isAction := func(action string) bool {
 		return entry.Action == "group."+action || entry.Action == incidentActions[action]
 	}
-	if !isAction("create") && !isAction("update") && !isAction("delete") {
-		return
-	}
 	// An entry of the first release has no sequence number. A version is at least its time in microseconds.
 	version := cmp.Or(entry.Encode().Sequence, uint64(entry.Time.UnixMicro()))
+	if !isAction("create") && !isAction("update") && !isAction("delete") {
+		h.handsets.addAuditEntry(entry, version)
+		return
+	}
 	group := h.getOrAddGroup(entry.Target)
 	if isAction("delete") {
 		group.deletedVersion, group.deletions[version/versionsPerSecond] = max(group.deletedVersion, version), true
@@ -182,7 +186,24 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 			correction.Rejoined[member.Name] = addedVersion
 		}
 	}
+	if group.IsIncident && history.createdVersion <= group.Version {
+		correction.Removed = append(correction.Removed, history.listLostExclusions(group)...)
+	}
 	return correction
+}
+
+// listLostExclusions returns the handsets that were removed from an incident by name, and that it lacks as members.
+// Its groups and tags would select them again.
+func (g *groupHistory) listLostExclusions(incident GroupInfo) (names []string) {
+	for name, change := range g.members {
+		_, isMember := incident.selections[name]
+		_, isExcluded := slices.BinarySearch(incident.ExcludedMembers, name)
+		if change.isRemoval && change.version > incident.Version && change.version == g.namedVersions[name] &&
+			incident.selections != nil && !isMember && !isExcluded {
+			names = append(names, name)
+		}
+	}
+	return sortUnique(names)
 }
 
 // buildChanges returns the changes that apply the correction, if the group grants access that had ended. An

@@ -13,10 +13,12 @@ import (
 func (s *state) listUnpublishedAccess(list map[wire.ID]*wire.Revocation) (missing []*wire.Revocation) {
 	for id, record := range s.handsets {
 		expected, listed := newRevocation(record), list[id]
-		minimum := listed.GetMinIssuedAtS()
+		// A handset without a code has no version yet, and may have enrolled after the backup.
+		expected.Version = max(expected.Version, 1)
+		minimum, mayConnect := listed.GetMinIssuedAtS(), hasValidCertificate(record) || record.IsDefined && !record.IsRevoked
 		differs := expected.MinIssuedAtS != minimum || expected.ExpiresAtMs != listed.GetExpiresAtMs() ||
 			expected.RevokedAtMs != listed.GetRevokedAtMs() ||
-			hasValidCertificate(record) && expected.Role != cmp.Or(listed.GetRole(), identity.RoleCrew.String())
+			mayConnect && expected.Role != cmp.Or(listed.GetRole(), identity.RoleCrew.String())
 		if minimum == math.MaxInt64 {
 			minimum = int64(listed.GetVersion() / versionsPerSecond)
 		}

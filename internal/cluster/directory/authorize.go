@@ -53,7 +53,7 @@ func (s *Service) GetRole(peer identity.Identity) identity.Role {
 	if role, err := identity.ParseRole(s.findRevocation(peer).GetRole()); err == nil {
 		return role
 	}
-	return peer.Role
+	return s.getUnlistedRole(peer)
 }
 
 // OnRevocationChange adds an observer that runs when this server's revocation list changes.

@@ -253,7 +253,7 @@ func (c *revocationCache) repairRanges() {
 		rangeID := s.findRange(id)
 		local := s.shards[rangeID]
 		isRecoveredLeader := local != nil && local.replica.IsLeader() && local.replica.Generation() > 0
-		isHandset := !strings.HasPrefix(revocation.Handset, serverEntryPrefix)
+		isHandset := !strings.HasPrefix(revocation.Handset, settingEntryPrefix)
 		if isRecoveredLeader && isHandset && local.isMissingFromRecord(revocation) {
 			missingByRange[rangeID] = append(missingByRange[rangeID], revocation)
 		}
@@ -265,6 +265,9 @@ func (c *revocationCache) repairRanges() {
 	for _, local := range s.shards {
 		if generation := local.replica.Generation(); local.replica.IsLeader() && generation > local.publishedGeneration {
 			missing := local.listUnpublishedAccess(c.entries)
+			if len(missing) == 0 {
+				missing = s.listMissingRolesEntry(local.replica.ID())
+			}
 			if unlisted = append(unlisted, missing...); len(missing) == 0 {
 				local.publishedGeneration = generation
 			}

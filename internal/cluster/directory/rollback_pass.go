@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +15,9 @@ import (
 
 // maxResentMembers bounds the time for which one command occupies the event loop of a range's replicas.
 const maxResentMembers = 2500
+
+// recentAuditAge bounds the part of the audit log that precedes a pass's first corrections.
+const recentAuditAge = 24 * time.Hour
 
 type membership struct{ group, handset string }
 
@@ -56,19 +60,40 @@ func newRepairPass(service *Service, shards []*shard) *repairPass {
 	return p
 }
 
-// run applies the audit log's corrections before it reads the other ranges, which may take until the first grant.
+// run applies the corrections of the recent audit entries first: the other sources may take until the first grant.
 func (p *repairPass) run(done func()) {
-	p.loadAudit(func() {
-		p.visitRanges(maxRangeRequests, p.correctGroups, func() {
-			p.visitRanges(1, p.indexMemberships, func() {
-				p.service.fetchRollbacks(slices.Sorted(maps.Keys(p.ranges)), p.compareRange, func(err error) {
-					p.err = cmp.Or(p.err, err)
-					p.visitRanges(maxRangeRequests, p.correctGroups, func() {
-						p.resendAssignments(func() { p.visitRanges(maxRangeRequests, p.finishRange, done) })
-					})
-				})
-			})
-		})
+	version := uint64(math.MaxUint64)
+	for _, r := range p.ranges {
+		if !r.progress.isCorrected {
+			version = min(version, r.getRollback().Version)
+		}
+	}
+	recentVersion := uint64(max(p.service.env.WallClock().Add(-recentAuditAge).UnixMicro(), 0))
+	correctGroups := func(next func()) { p.visitRanges(maxRangeRequests, p.correctGroups, next) }
+	steps := []func(func()){
+		func(next func()) { p.loadAudit(max(version, recentVersion), version != math.MaxUint64, next) },
+		correctGroups,
+		func(next func()) { p.visitRanges(maxRangeRequests, p.permitRecordingAccess, next) },
+		func(next func()) { p.loadAudit(version, version < recentVersion, next) },
+		func(next func()) { p.visitRanges(1, p.indexMemberships, next) },
+		p.compareRanges,
+		correctGroups,
+		p.restoreEnrollments,
+		p.resendAssignments,
+		func(next func()) { p.visitRanges(maxRangeRequests, p.finishRange, next) },
+	}
+	rpc.VisitWithLimit(1, steps, func(step func(func()), next func()) { step(next) }, done)
+}
+
+func (p *repairPass) permitRecordingAccess(r *rangeRepair, done func()) {
+	r.correctedGeneration = r.progress.generation
+	done()
+}
+
+func (p *repairPass) compareRanges(done func()) {
+	p.service.fetchRollbacks(slices.Sorted(maps.Keys(p.ranges)), p.compareRange, func(err error) {
+		p.err = cmp.Or(p.err, err)
+		done()
 	})
 }
 
@@ -88,19 +113,13 @@ func (p *repairPass) visitRanges(limit int, visit func(*rangeRepair, func()), do
 	}, done)
 }
 
-func (p *repairPass) loadAudit(done func()) {
-	version := uint64(math.MaxUint64)
-	for _, r := range p.ranges {
-		if !r.progress.isCorrected && len(r.groups) > 0 {
-			version = min(version, r.getRollback().Version)
-		}
-	}
-	if version == math.MaxUint64 {
+func (p *repairPass) loadAudit(version uint64, isNeeded bool, done func()) {
+	if !isNeeded {
 		done()
 		return
 	}
 	p.service.loadAuditHistory(&p.history, version, func(err error) {
-		p.err = err
+		p.err = cmp.Or(p.err, err)
 		done()
 	})
 }

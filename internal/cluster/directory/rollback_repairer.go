@@ -52,6 +52,12 @@ func (s *shard) getRollback() *wire.Rollback {
 
 func (s *shard) needsRepair() bool { return s.replica.IsLeader() && isRepairPending(s.getRollback()) }
 
+// awaitsCorrection reports whether the groups have not yet been compared with the recent audit entries.
+func (s *shard) awaitsCorrection() bool {
+	return s.replica.Generation() > s.correctedGeneration && s.needsRepair() &&
+		s.service.overlay.ClusterVersion() >= wire.ProtocolVersion3
+}
+
 func (r *rollbackRepairer) schedule() {
 	r.timer.ResetIfEarlier(r.service.env.Scheduler.Now().Add(repairBatchDelay))
 }

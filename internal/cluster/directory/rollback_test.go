@@ -182,3 +182,51 @@ func TestMemberReturnsToAnIncidentAfterARestore(t *testing.T) {
 		assert.Equal(t, map[string]bool{"ann": false, "bob": false}, s.fetchStormRestrictions())
 	}
 }
+
+func TestHandsetWhoseRecordWasLostStaysListed(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	lostRange := s.findIndependentRange(0)
+	restoreRange := s.backUpRanges()
+	operator, deleted := s.enrollHandset(nameInRange("bob", lostRange), "operator"), s.enrollHandset(nameInRange("cy", lostRange), "operator")
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: deleted.Name}))
+	s.RunFor(time.Second)
+	s.loseRange(lostRange)
+	for range 2 {
+		s.requireRepaired()
+		info, err := s.fetchHandset(operator.Name)
+		require.NoError(t, err)
+		assert.Equal(t, []any{"operator", directory.StateEnrolled}, []any{info.Role, info.State})
+		_, err = s.fetchHandset(deleted.Name)
+		assert.ErrorContains(t, err, "does not exist")
+		restoreRange(lostRange)
+	}
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: operator.Name}))
+	s.requireRevoked(operator.Name, time.Second)
+}
+
+func TestRemovedMemberIsNeverEntitledAfterARollback(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	s.putGroup("north", directory.NewMembers("ann", "bob")...)
+	restoreRange := s.backUpRanges()
+	s.removeGroupMember("north", "bob")
+	version := s.fetchVersion("north")
+	restoreRange(getGroupRange("north"))
+	access, err := callNode(s, func(n *node.Node, done func(directory.RecordingAccess, error)) {
+		n.Directory.FetchAccessHistory(wire.GroupID("north"), []wire.ID{wire.HandsetID("bob")}, done)
+	})
+	assert.False(t, err == nil && access.Entitlements[0].Contains(version))
+	s.RunFor(time.Second)
+	assert.Equal(t, []string{"ann"}, s.listEntitled("north", version))
+}
+
+func TestRestoreKeepsTheRemovalOfAMemberThatTheBackupLacks(t *testing.T) {
+	s := startStormIncident(t)
+	s.removeGroupMember("north", "ann")
+	restore := s.backUpGroup("storm")
+	s.putGroup("north", directory.NewMembers("ann")...)
+	require.Contains(t, s.fetchStormRestrictions(), "ann")
+	s.removeGroupMember("storm", "ann")
+	restore(true)
+	s.putGroup("south", directory.NewMembers("ann")...)
+	assert.NotContains(t, s.fetchStormRestrictions(), "ann")
+}

@@ -22,6 +22,8 @@ type shard struct {
 	isProposingReceipts bool
 	// repair is nil until this server leads the range after a rollback.
 	repair *repairProgress
+	// correctedGeneration is the latest one in which this server saw the first corrections of the groups.
+	correctedGeneration uint64
 }
 
 func (s *Service) createShard(r *replica.Range) replica.StateMachine {
@@ -42,6 +44,9 @@ func (s *shard) Apply(command []byte) []byte {
 
 func (s *shard) Query(request []byte) []byte {
 	answer := s.answerQuery(request, s.service.revocations.entries, s.replica.Generation())
+	if len(answer.RecordingAccess.GetMemberVersions()) > 0 && s.awaitsCorrection() {
+		answer.RecordingAccess = nil // A removed member may be back.
+	}
 	answer.Generation, answer.Version = s.replica.Generation(), s.version
 	return marshal(answer)
 }
@@ -60,6 +65,7 @@ func (s *shard) Restore(snapshot []byte) error {
 	}
 	if restored.isImport {
 		restored.keepLaterGroups(s.state)
+		s.correctedGeneration = descriptor.Generation
 	}
 	s.restoredGeneration, restored.isImport = descriptor.Generation, false
 	restored.keepLaterAccess(s.state)

@@ -114,7 +114,8 @@ func (t *transaction) changePrivileges(record *wire.HandsetRecord, change *wire.
 	}
 	isPublished := false
 	if role := cmp.Or(change.Role, record.Role, defaultRole); role != record.Role {
-		record.Role, isPublished = role, record.IsDefined || isCertified
+		// A recovered range may have lost the record of a certificate with another role.
+		record.Role, isPublished = role, record.IsDefined || isCertified || t.isRecovered && t.minorVersion >= accessMinorVersion
 		if isPublished && !record.IsRevoked && role == identity.RoleCrew.String() {
 			record.RevokedAtMs = t.timeMillis
 		}

@@ -46,6 +46,9 @@ func (t *transaction) recordRepair(progress *wire.Rollback) {
 	if !isRepairPending(t.rollback) || progress.GetGeneration() != t.generation || len(t.result.Failures) > 0 {
 		return
 	}
+	for _, enrollment := range progress.Enrollments {
+		t.restoreEnrollment(enrollment)
+	}
 	t.rollback.Corrections = append(t.rollback.Corrections, progress.Corrections...)
 	if t.rollback.IsRepaired = progress.IsRepaired; progress.IsRepaired {
 		t.advanceVersion()

@@ -14,7 +14,8 @@ const alarmsName = "alarms.json"
 func (m *Manifest) addAlarms(ctx context.Context, client *admin.Client, file *fileWriter) error {
 	alarms, err := client.ListAlarms(ctx, false)
 	if httpapi.IsPartialView(err) {
-		return nil // No server that answers has an alarm, and the backup's status request has reported the partial view.
+		m.addPartialView("no server can confirm that there is no open alarm")
+		return nil
 	}
 	if m.AlarmCount = len(alarms); err != nil || m.AlarmCount == 0 {
 		return err

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,9 +41,12 @@ type Manifest struct {
 	AuditPageCount int `json:"audit_page_count"`
 	// AlarmCount counts the unacknowledged alarms. Unless it is zero, alarms.json has them.
 	AlarmCount int `json:"alarm_count"`
+	// PartialViews says why audit entries or alarms may be missing. It is empty in a complete backup.
+	PartialViews []string `json:"partial_views,omitempty"`
 }
 
 // Write reads every range and the audit log, and writes the file to output. It fails if a range has no majority.
+// The caller must check Manifest.PartialViews.
 func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifest, error) {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
@@ -67,6 +71,7 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 	if err != nil {
 		return manifest, err
 	}
+	client = &admin.Client{Caller: client.WithPartialViewObserver(manifest.addPartialView), OnProgress: client.OnProgress}
 	err = client.VisitAudit(ctx, audit.Filter{}, func(entries []audit.Entry) error {
 		return manifest.addAuditPages(file, entries)
 	})
@@ -77,6 +82,12 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 		return manifest, err
 	}
 	return manifest, file.finish(manifest)
+}
+
+func (m *Manifest) addPartialView(cause string) {
+	if !slices.Contains(m.PartialViews, cause) {
+		m.PartialViews = append(m.PartialViews, cause)
+	}
 }
 
 func (m *Manifest) addAuditPages(file *fileWriter, entries []audit.Entry) error {

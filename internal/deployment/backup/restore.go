@@ -18,6 +18,9 @@ import (
 // maxRestoreBytesInFlight bounds the snapshots that a server may have to apply at once. A larger one is sent alone.
 const maxRestoreBytesInFlight = 1 << 20
 
+// auditRange is the range whose replicas hold the audit log. Every server holds the alarms.
+const auditRange wire.RangeID = 0
+
 // RestoreOptions restricts and permits a restore.
 type RestoreOptions struct {
 	// Ranges lists the ranges to restore. Empty means all.
@@ -26,7 +29,8 @@ type RestoreOptions struct {
 	Overwrites bool
 }
 
-// Restore replaces the state of the ranges. It adds the backup's audit entries and alarms to those present.
+// Restore replaces the state of the ranges. It adds the backup's audit entries to those present if it restores
+// their range, and its alarms if it restores all ranges.
 // Each range starts a new generation, whose tokens exceed those granted after the backup was made.
 // Later removals of members are repeated, as far as the servers know them.
 func (b *Backup) Restore(
@@ -45,8 +49,11 @@ func (b *Backup) Restore(
 	}
 	corrector := client.NewAccessCorrector(status, b.CreatedAt.Add(-directory.MaxClockDifference))
 	corrector.LoadHistory(ctx, true)
-	err = errors.Join(b.restoreAlarms(ctx, client), b.restoreRanges(ctx, client, options.Ranges, corrector.CorrectSnapshot))
-	for index := 0; err == nil && index < b.AuditPageCount; index++ {
+	if len(options.Ranges) == b.RangeCount {
+		err = b.restoreAlarms(ctx, client)
+	}
+	err = errors.Join(err, b.restoreRanges(ctx, client, options.Ranges, corrector.CorrectSnapshot))
+	for index := 0; err == nil && slices.Contains(options.Ranges, auditRange) && index < b.AuditPageCount; index++ {
 		var page []byte
 		if page, err = b.readEntry(formatAuditPageName(index)); err == nil {
 			err = client.ImportAudit(ctx, page)

@@ -66,6 +66,17 @@ func (c *Caller) ReportPartialView(cause string) {
 	}
 }
 
+// WithPartialViewObserver returns a Caller that also passes the causes of ReportPartialView to observe.
+func (c *Caller) WithPartialViewObserver(observe func(cause string)) *Caller {
+	observed := &Caller{config: c.config}
+	observed.preferredIndex.Store(c.preferredIndex.Load())
+	observed.config.OnPartialView = func(cause string) {
+		observe(cause)
+		c.ReportPartialView(cause)
+	}
+	return observed
+}
+
 // isFinalRefusal reports whether another server would refuse the request too.
 func isFinalRefusal(err error) bool {
 	return IsRefusal(err) && GetStatus(err) != http.StatusTooManyRequests

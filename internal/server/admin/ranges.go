@@ -59,6 +59,9 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 		return nil, err
 	}
 	snapshot, err := h.correctSnapshot(r, rangeID, snapshot)
+	if err == nil {
+		snapshot, err = directory.KeepFirstOperator(snapshot, r.caller, time.Now())
+	}
 	if err != nil {
 		return nil, err
 	}

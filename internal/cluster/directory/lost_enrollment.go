@@ -1,0 +1,88 @@
+package directory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
+)
+
+// A certificate stays valid when a rollback loses its enrollment. The audit log brings the record back as an undefined
+// one, so that the handset is listed with its role, and can be changed and deleted.
+
+// enrollmentHistory has the latest enrollment of each handset, and the role of its latest creation.
+type enrollmentHistory struct {
+	enrollments, creations map[string]*wire.Rollback_Enrollment
+}
+
+func (h *enrollmentHistory) addAuditEntry(entry AuditEntry, version uint64) {
+	if h.enrollments == nil {
+		h.enrollments, h.creations = map[string]*wire.Rollback_Enrollment{}, map[string]*wire.Rollback_Enrollment{}
+	}
+	event := &wire.Rollback_Enrollment{Handset: entry.Target, Version: version, IssuedAtS: entry.Time.Unix()}
+	switch {
+	case entry.Action == enrollAction && version > h.enrollments[entry.Target].GetVersion():
+		h.enrollments[entry.Target] = event
+	case entry.Action == "handset.create" && version > h.creations[entry.Target].GetVersion():
+		firstDetail, _, _ := strings.Cut(entry.Detail, "; ")
+		if role, hasRole := strings.CutPrefix(firstDetail, "role "); hasRole {
+			event.Role = role
+		}
+		h.creations[entry.Target] = event
+	}
+}
+
+// listLostEnrollments returns the enrollments that the records of ranges lack, by range.
+func (p *repairPass) listLostEnrollments() map[wire.RangeID][]*wire.Rollback_Enrollment {
+	lost, history := map[wire.RangeID][]*wire.Rollback_Enrollment{}, p.history.handsets
+	for name, enrollment := range history.enrollments {
+		id := wire.HandsetID(name)
+		rangeID := p.service.findRange(id)
+		if r := p.ranges[rangeID]; r != nil && !r.handsets[id].GetIsEnrolled() && !r.handsets[id].GetIsRevoked() {
+			enrollment.Role, lost[rangeID] = history.creations[name].GetRole(), append(lost[rangeID], enrollment)
+		}
+	}
+	return lost
+}
+
+func (p *repairPass) restoreEnrollments(done func()) {
+	lost := p.listLostEnrollments()
+	rpc.VisitWithLimit(maxRangeRequests, slices.Sorted(maps.Keys(lost)), func(rangeID wire.RangeID, finishRange func()) {
+		slices.SortFunc(lost[rangeID], func(a, b *wire.Rollback_Enrollment) int { return strings.Compare(a.Handset, b.Handset) })
+		chunks := slices.Collect(slices.Chunk(lost[rangeID], maxRepairBatchSize))
+		rpc.VisitWithLimit(1, chunks, func(enrollments []*wire.Rollback_Enrollment, finish func()) {
+			command := &wire.DirectoryCommand{
+				Repair: &wire.Rollback{Generation: p.ranges[rangeID].progress.generation, Enrollments: enrollments},
+			}
+			for _, enrollment := range enrollments {
+				if revocation := p.service.revocations.entries[wire.HandsetID(enrollment.Handset)]; revocation != nil {
+					command.KnownRevocations = append(command.KnownRevocations, revocation)
+				}
+			}
+			p.storeCommand(rangeID, command, func(err error) {
+				p.err = cmp.Or(p.err, err)
+				finish()
+			})
+		}, finishRange)
+	}, done)
+}
+
+// restoreEnrollment runs after the record has been reconciled with the revocation list, which has any later change.
+func (t *transaction) restoreEnrollment(enrollment *wire.Rollback_Enrollment) {
+	record := t.ensureHandset(enrollment.Handset)
+	if record.IsEnrolled || record.IsRevoked {
+		return
+	}
+	record.IsEnrolled, record.Role = true, cmp.Or(record.Role, enrollment.Role)
+	record.LastIssuedAtS = max(record.LastIssuedAtS, enrollment.IssuedAtS)
+	record.EnrolledAtS = max(record.EnrolledAtS, enrollment.IssuedAtS)
+	if enrollment.Version > record.AccessVersion {
+		t.replaceCode(record, nil, 0)
+		record.AccessVersion, t.version = enrollment.Version, max(t.version, enrollment.Version)
+	}
+	t.advanceVersion()
+	t.touchProfile(record)
+}
