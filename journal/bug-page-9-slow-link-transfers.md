@@ -7,5 +7,6 @@
   for 100 ms or one round trip, and pauses an upload while its user talks. After an interruption the next part is half as long, and a stored part is not sent again.
   The list of alarms had the same mistake: with 150 alarms a console at 32 kbit/s showed none. An update above 8 kB is now read in fragments too.
 - **Test:** `web/e2e/slow_links.test.ts` (15 s of speech at 32 kbit/s; the old page was still offline after 60 s), `transmitter.test.ts`, `TestReplyFragmentsAreValidTextAndBounded`.
+  Behind a kernel queue of 128 kbit/s for both directions, a burst of 50 s was stored 22 s after the reconnection and loaded in 20 s; the old page had not stored it after 70 s.
 - **Cost:** A reply above 4 kB takes further round trips, at least four for 250 kB. A connection with a pending call pings every 500 ms. The messages are new and optional: with a gateway or page of `f440436` the old behavior remains.
 - **Failed attempts:** A longer timeout was rejected: the link would stay full, so live audio and alarms would wait behind the transfer.
