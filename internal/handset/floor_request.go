@@ -50,6 +50,7 @@ func (p *press) sendRequest() {
 		p.overdueAt = p.overdueAt.Add(machine.MaxDeferral)
 	}
 	p.exchange.CountAttempt()
+	p.call.handset.endpoint.ExpediteHandshakes()
 	isExpired := func(nonce clock.Time) bool { return now.Sub(nonce) > floor.LeaseDuration }
 	p.nonces = append(slices.DeleteFunc(p.nonces, isExpired), now)
 	request := &wire.FloorRequest{

@@ -25,6 +25,8 @@ const (
 	// closeTimeout bounds the wait of Close for releases and last frames to be acknowledged.
 	closeTimeout      = 900 * time.Millisecond
 	closePollInterval = 10 * time.Millisecond
+	// minCloseDuration keeps jitter from delivering the end of a session before the last quality report.
+	minCloseDuration = 40 * time.Millisecond
 )
 
 // Handset implements machine.Machine. It is not safe for concurrent use.
@@ -153,7 +155,7 @@ func (h *Handset) Close(done func()) {
 		}
 	}
 	h.env.Scheduler.AfterFunc(closePollInterval, func() {
-		isSending := h.recordings.IsBusy() || h.isSendingAlarms()
+		isSending := h.recordings.IsBusy() || h.isSendingAlarms() || h.env.Scheduler.Since(h.closedAt) < minCloseDuration
 		if len(h.calls) > 0 || isSending && h.env.Scheduler.Since(h.closedAt) < closeTimeout {
 			h.Close(done)
 			return

@@ -169,7 +169,7 @@ func (l *relayLink) receiveMessage(message []byte) {
 func (l *relayLink) rateDelivery(batch *wire.FrameBatch, insertion subscription.Insertion, origin subscription.Origin) {
 	now, delivered := l.call.getTime(), insertion.NewFromOrigin
 	// The server sends the first batch of a burst and delayed batches directly, whatever the relay does.
-	if !l.isReachable || insertion.StartsBurst || batch.Flags&wire.BatchIsDelayed != 0 {
+	if !l.isReachable || insertion.StartsBurst || insertion.Resumes || batch.Flags&wire.BatchIsDelayed != 0 {
 		l.silentSince, l.nextSequence = 0, 0
 		return
 	}

@@ -31,9 +31,13 @@ type LoadReport struct {
 	// The share of the capacity that ordinary presses must leave to a preferred burst that did not fit.
 	Headroom float64 `protobuf:"fixed64,3,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// The part of load that was promised since the latest sample.
-	Startup       float64 `protobuf:"fixed64,4,opt,name=startup,proto3" json:"startup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Startup float64 `protobuf:"fixed64,4,opt,name=startup,proto3" json:"startup,omitempty"`
+	// Some listeners may not have subscribed to this server yet, so talkers should use another replica.
+	IsWarmingUp bool `protobuf:"varint,5,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
+	// This server has not yet told all of its handsets of a changed route.
+	HasPendingNotices bool `protobuf:"varint,6,opt,name=has_pending_notices,json=hasPendingNotices,proto3" json:"has_pending_notices,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -94,6 +98,20 @@ func (x *LoadReport) GetStartup() float64 {
 	return 0
 }
 
+func (x *LoadReport) GetIsWarmingUp() bool {
+	if x != nil {
+		return x.IsWarmingUp
+	}
+	return false
+}
+
+func (x *LoadReport) GetHasPendingNotices() bool {
+	if x != nil {
+		return x.HasPendingNotices
+	}
+	return false
+}
+
 // LoadReservation tells a server of a burst that it will carry.
 type LoadReservation struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -152,13 +170,15 @@ var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x0fadmission.proto\x12\bringtalk\"r\n" +
+	"\x0fadmission.proto\x12\bringtalk\"\xc6\x01\n" +
 	"\n" +
 	"LoadReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x01R\x04load\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x01R\bcapacity\x12\x1a\n" +
 	"\bheadroom\x18\x03 \x01(\x01R\bheadroom\x12\x18\n" +
-	"\astartup\x18\x04 \x01(\x01R\astartup\"U\n" +
+	"\astartup\x18\x04 \x01(\x01R\astartup\x12\"\n" +
+	"\ris_warming_up\x18\x05 \x01(\bR\visWarmingUp\x12.\n" +
+	"\x13has_pending_notices\x18\x06 \x01(\bR\x11hasPendingNotices\"U\n" +
 	"\x0fLoadReservation\x12#\n" +
 	"\rdatagram_rate\x18\x01 \x01(\x01R\fdatagramRate\x12\x1d\n" +
 	"\n" +

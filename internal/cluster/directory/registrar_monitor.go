@@ -104,6 +104,9 @@ func (m *registrarMonitor) queueHints() {
 
 func (m *registrarMonitor) sendHints() {
 	count := min(m.hintsPerRound, len(m.pendingHints))
+	if m.service.host.IsBusy() {
+		count = min(count, minHintsPerRound)
+	}
 	for _, hint := range m.pendingHints[:count] {
 		hint.session.Send(wire.KindRegistrarHint, hint.server[:])
 	}

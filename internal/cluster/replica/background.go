@@ -47,6 +47,9 @@ func newBackgroundQueue(scheduler *clock.Scheduler) *backgroundQueue {
 	return q
 }
 
+// IsBusy returns the result of the check of SetBusyCheck.
+func (h *Host) IsBusy() bool { return h.background.isBusy() }
+
 // SetBusyCheck slows the background work and combines more writes for as long as isBusy returns true.
 func (h *Host) SetBusyCheck(isBusy func() bool) {
 	h.background.isBusy, h.writer.isBusy = isBusy, isBusy

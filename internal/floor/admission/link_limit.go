@@ -57,7 +57,11 @@ func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested b
 	if l.congestedCount < sustainedSampleCount {
 		return
 	}
-	l.rate = min(max(l.uncongestedRates.latest, l.congestedRate/2), l.congestedRate)
+	// The samples of a full link include datagrams that it dropped, so they never raise a limit.
+	rate := min(max(l.uncongestedRates.latest, l.congestedRate/2), l.congestedRate)
+	if l.evidence < conclusiveEvidence || rate < l.rate {
+		l.rate = rate
+	}
 	l.evidence, l.expiresAt = l.evidence+1, now.Add(limitDuration)
 	if l.evidence >= conclusiveEvidence {
 		l.testableAt, l.expiresAt = l.expiresAt, l.expiresAt.Add(limitDuration)

@@ -125,6 +125,9 @@ func (a *ownAlarm) sendReport() {
 	} else if a.info.State == alarm.StateStored {
 		attempt++ // The first choice has not reached a console.
 	}
+	if a.isUnconfirmed() || a.info.State == alarm.StateStored {
+		s.endpoint.ExpediteHandshakes()
+	}
 	switch session := s.pool.PickEntry(attempt); {
 	case !a.exchange.BeginAttempt(session, policy):
 	case isFinished: // A report would raise the alarm again on a server that no longer keeps it.

@@ -38,6 +38,7 @@ type SenderConfig struct {
 type Sender struct {
 	env       machine.Environment
 	pool      *sessionpool.Pool
+	endpoint  *transport.Endpoint
 	exchanges *exchange.Table
 	config    SenderConfig
 	// alarms is in order of creation.
@@ -52,7 +53,7 @@ func NewSender(
 	env machine.Environment, endpoint *transport.Endpoint, pool *sessionpool.Pool, exchanges *exchange.Table,
 	config SenderConfig,
 ) (*Sender, error) {
-	s := &Sender{env: env, pool: pool, exchanges: exchanges, config: config}
+	s := &Sender{env: env, endpoint: endpoint, pool: pool, exchanges: exchanges, config: config}
 	transport.HandleProto(endpoint, wire.KindAlarmStatus, transport.FromServers, s.handleStatus)
 	endpoint.OnEstablished(func(session *transport.Session) {
 		if !session.Peer().IsServer() {

@@ -21,7 +21,7 @@ type Policy struct {
 	PromptCount int
 	// MaxInterval, with jitter, bounds the whole wait. No estimate of a path can extend it.
 	MaxInterval time.Duration
-	// IsBackground makes the wait at least path.FullLinkRetryInterval if the server's link is full.
+	// IsBackground makes the wait at least path.FullLinkRetryInterval if the server's link is full, or no server answers.
 	IsBackground bool
 }
 
@@ -142,7 +142,7 @@ func (e *Exchange) BeginAttempt(session *transport.Session, policy Policy) bool 
 	if canTransmit {
 		estimator := t.link.Acquire(session.Peer().ID)
 		interval = max(interval, min(interval+estimator.Timeout(), policy.MaxInterval))
-		if policy.IsBackground && estimator.HasFullLink() {
+		if policy.IsBackground && (estimator.HasFullLink() || t.link.IsSilent()) {
 			interval = max(interval, t.env.AddJitter(path.FullLinkRetryInterval))
 		}
 		t.link.Release(estimator)

@@ -15,6 +15,8 @@ const (
 	// only after joinedReceiptDelay, and those of any other group after unjoinedReceiptDelay.
 	joinedReceiptDelay   = 20 * time.Second
 	unjoinedReceiptDelay = time.Second
+	// minReceiptInterval is how long a server usually takes to make receipts durable.
+	minReceiptInterval = 3500 * time.Millisecond
 	// stateRepeatInterval keeps the state of a group that stays unjoined from expiring at the servers.
 	stateRepeatInterval = time.Hour
 	// maxReceiptCount bounds the unacknowledged receipts of a group. The oldest is then dropped.
@@ -29,6 +31,7 @@ type receiptQueue struct {
 	receipts []queuedReceipt
 	// sentReceiptCount is the length of the prefix of receipts that the current round carries.
 	sentReceiptCount int
+	receiptsSentAt   clock.Time
 	receiptRequest   *request
 	provisional      []provisionalReceipts
 	reportedState    wire.ReceiptType
@@ -73,12 +76,18 @@ func (c *Client) ReportReplayedFrames(group string, token uint64, frameCount int
 
 // SendReceipts sends the receipts of group to server, for which a datagram is about to leave.
 func (c *Client) SendReceipts(server, group wire.ID) {
-	state := c.groups[group]
-	if state == nil || len(state.receipts) == 0 || !slices.Contains(state.servers, server) {
+	// Otherwise each parent of a join would store and acknowledge the same receipts.
+	if state := c.groups[group]; state != nil && (state.sentReceiptCount == 0 || c.env.Scheduler.Since(state.receiptsSentAt) > minReceiptInterval) {
+		state.sendReceiptsTo(server)
+	}
+}
+
+func (g *groupState) sendReceiptsTo(server wire.ID) {
+	if len(g.receipts) == 0 || !slices.Contains(g.servers, server) {
 		return
 	}
-	if session := c.config.Sessions.GetSession(server); session != nil {
-		state.transmitReceipts(session)
+	if session := g.client.config.Sessions.GetSession(server); session != nil {
+		g.transmitReceipts(session)
 	}
 }
 
@@ -95,7 +104,7 @@ func (g *groupState) reportJoinNow() {
 	if g.isJoinUnreported && len(g.servers) > 0 {
 		g.isJoinUnreported = false
 		for _, server := range g.servers {
-			g.client.SendReceipts(server, g.id)
+			g.sendReceiptsTo(server)
 		}
 	}
 }
@@ -151,6 +160,7 @@ func (g *groupState) transmitReceipts(session *transport.Session) {
 	if g.sentReceiptCount == 0 {
 		g.sentReceiptCount = min(len(g.receipts), wire.MaxReceiptsPerRequest)
 	}
+	g.receiptsSentAt = g.client.getTime()
 	request := &wire.ReceiptsRequest{Id: g.receiptRequest.id, Group: g.id.Bytes(), SentAt: int64(g.client.getTime())}
 	for _, queued := range g.receipts[:g.sentReceiptCount] {
 		if queued.Token == 0 {

@@ -42,7 +42,8 @@ func (p *Pool) startBootstrapSeries() {
 
 func (p *Pool) dialBootstrap() {
 	now := p.env.Scheduler.Now()
-	if now < p.nextBootstrap {
+	// During a mass connection, further dials would only multiply the handshakes.
+	if now < p.nextBootstrap || slices.ContainsFunc(p.bootstrapDials, (*transport.Session).IsHandshakeQueued) {
 		return
 	}
 	if p.refreshBootstrapAddresses(); len(p.config.Bootstrap) == 0 {

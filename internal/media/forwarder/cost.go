@@ -76,3 +76,18 @@ func (s *Service) ListControllers() []wire.ID {
 func (s *Service) GetSentAudio() time.Duration {
 	return time.Duration(s.stats.FramesSent) * wire.FrameDuration
 }
+
+// HasPendingNotices implements admission.Topology. The warm-up of a new replica covers a short delay.
+func (s *Service) HasPendingNotices() bool {
+	return s.nextNoticeAt.Sub(s.env.Scheduler.Now()) > warmUpDuration/4
+}
+
+// HasNewReplica implements admission.Topology.
+func (s *Service) HasNewReplica() bool {
+	for _, since := range s.sourceSince {
+		if s.env.Scheduler.Since(since) < subscription.RefreshInterval {
+			return true
+		}
+	}
+	return len(s.sourceSince) == 0
+}

@@ -41,6 +41,14 @@ func (l layout) isEqual(other layout) bool {
 		slices.Equal(l.replicas, other.replicas) && slices.Equal(l.fanoutServers, other.fanoutServers)
 }
 
+// isExtensionOf reports whether replicas have only joined or returned since previous, so that no burst is at risk.
+func (l layout) isExtensionOf(previous layout) bool {
+	return len(l.fanoutServers)+len(previous.fanoutServers) == 0 &&
+		!slices.ContainsFunc(previous.replicas[:previous.liveCount], func(replica overlay.Member) bool {
+			return !slices.Contains(l.replicas[:l.liveCount], replica)
+		})
+}
+
 // reachesMinority reports whether fewer voters are live than down. A handoff adds a second replica
 // to one site, first as a learner and then as a fourth voter, so a tie is decided by the sites.
 func (l layout) reachesMinority() bool {
@@ -192,9 +200,13 @@ func (t *stream) assignParents(child *subscriber) []overlay.Member {
 }
 
 // listReplicas orders the replicas for a talker in site. Those that probably have a majority come
-// first, and among them that of the site, then the leader. The result is valid until the next call.
+// first, and among them those that have all listeners, then that of the site, then the leader. The result is valid
+// until the next call.
 func (t *stream) listReplicas(site string) []overlay.Member {
 	getRank := func(member overlay.Member) (rank int) {
+		if t.service.load.IsWarmingUp(member.ID) {
+			rank += 4
+		}
 		if member.Site != site {
 			rank += 2
 		}

@@ -77,6 +77,11 @@ func (t *stream) getTime() clock.Time { return t.service.env.Scheduler.Now() }
 
 func (t *stream) isSource() bool { return t.sourceSince != 0 }
 
+// isActive reports whether the floor is held, as far as this server knows.
+func (t *stream) isActive() bool {
+	return t.service.controller.IsFloorHeld(t.group) || t.getTime().Sub(t.buffer.LastArrival()) < subscription.BurstTimeout
+}
+
 func (t *stream) scheduleUpdate() { t.timer.ResetAfter(0) }
 
 // refreshRole reads the local replica and the ring.
@@ -85,13 +90,17 @@ func (t *stream) refreshRole() {
 	if current := t.computeLayout(); !current.isEqual(t.layout) {
 		current.replicas = slices.Clone(current.replicas)
 		isUrgent, hasLostReplica := t.isUrgentChange(current), current.liveCount < t.layout.liveCount
+		requestRefresh := (*subscriber).requestPacedRefresh
+		if t.isActive() && !current.isExtensionOf(t.layout) {
+			requestRefresh = (*subscriber).requestRefresh
+		}
 		t.layout, t.layoutChangedAt = current, t.getTime()
 		for _, child := range t.subscribers {
 			needsNotice := isUrgent || child.useHomeServer || hasLostReplica && child.isServer ||
 				current.mayBeCutOff && child.id == t.burst.talker && !t.buffer.HasEnded()
 			if needsNotice && child.routeFingerprint != 0 &&
 				child.routeFingerprint != t.computeFingerprint(t.assignParents(child)) {
-				child.requestRefresh()
+				requestRefresh(child)
 			}
 		}
 	}

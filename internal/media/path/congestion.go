@@ -86,10 +86,15 @@ func (e *Estimator) GetIntensity() repair.Intensity {
 	return repair.Full
 }
 
+// IsPersistentlyLate reports whether more audio has been late on this path than one stall explains.
+func (e *Estimator) IsPersistentlyLate() bool {
+	return e.congestion.lateAudio.getDuration(e.link.scheduler.Now()) > minimalLateDuration
+}
+
 // mayBeCongested reports whether a further stream on this path would probably be late, or delay others.
 func (e *Estimator) mayBeCongested() bool {
 	congestedUntil := max(e.congestion.delayedUntil, e.congestion.nearCapacityUntil)
-	return e.isBusy || e.link.scheduler.Now() < congestedUntil || e.link.IsProneToStalls()
+	return e.isBusy || e.link.scheduler.Now() < congestedUntil
 }
 
 // IsRationed reports whether the peer limits its repairs by itself, and has no lasting queue that they would lengthen.

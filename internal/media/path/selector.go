@@ -68,7 +68,8 @@ func Select(candidates []Candidate, requiredCount int) []Candidate {
 // seem to be slow it waits longer, since a second stream would double the load and gain nothing.
 func (c Candidate) needsSubstitute(substitute Candidate) bool {
 	now := c.link.scheduler.Now()
-	if c.link.IsDelayed() && substitute.mayBeCongested() {
+	mayBeStalled := c.link.IsProneToStalls() && !c.IsOvertaken()
+	if c.link.IsDelayed() && (mayBeStalled || substitute.mayBeCongested()) {
 		now = now.Add(-congestedTimeoutExtension)
 	}
 	return c.IsCutOff || c.IsPartial || now >= c.GetOverdueTime()

@@ -28,7 +28,9 @@ const (
 	finalInterval = 13 * time.Millisecond
 	// minimalInterval is the audio of one copy.
 	minimalInterval = copyFrameCount * wire.FrameDuration
-	escalationDelay = 130 * time.Millisecond
+	// minimalSilenceInterval separates the first attempts for gaps that no later frame proves.
+	minimalSilenceInterval = 3 * minimalInterval / 2
+	escalationDelay        = 130 * time.Millisecond
 	// trainInterval gives the consecutive gaps of one run of losses a single train.
 	trainInterval = 250 * time.Millisecond
 )
@@ -174,7 +176,7 @@ func (e *Episode) PlanAttempt(now clock.Time, situation Situation, budget *Budge
 // a train, because a server's queue rarely explains so long a silence, and single copies would not end a
 // run of losses before the gap exceeds 200 ms.
 func (e *Episode) limitToMinimal(now clock.Time, attempt *Attempt, isPrecaution bool) time.Duration {
-	attempt.ProbeCount, e.NotBefore = 0, now.Add(minimalInterval)
+	attempt.ProbeCount, e.NotBefore = 0, now.Add(minimalSilenceInterval)
 	switch e.minimalAttemptCount++; {
 	case e.minimalAttemptCount == 1:
 		return escalationDelay

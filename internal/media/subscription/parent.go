@@ -112,6 +112,7 @@ func (s *Subscription) GetPrimarySession() *transport.Session {
 // ProbeParents refreshes the parents together, at most once per maxRetryInterval. Their replies show
 // which of them is slow, cut off or restarted, long before the next regular refresh would.
 func (s *Subscription) ProbeParents() {
+	s.expedite(s.env.Scheduler.Now())
 	if now := s.env.Scheduler.Now(); now >= s.nextProbe {
 		if s.nextProbe = now.Add(maxRetryInterval); s.config.Link.IsReliable {
 			s.nextProbe = now.Add(RefreshInterval / 3)

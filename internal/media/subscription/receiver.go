@@ -187,6 +187,7 @@ func (r *Receiver) HandleBurstHint(hint *wire.BurstHint) {
 	// Repairs from other parents show nothing about this one.
 	isSilent := now.Sub(replica.deliveredAt) > maxDeliveryInterval
 	if hint.Token > r.buffer.burst.Token || hint.Token == r.buffer.burst.Token && !r.buffer.HasEnded() && isSilent {
+		r.expedite(now)
 		replica.unansweredCount = maxUnansweredCount + 1
 		r.RefreshParent(replica.Peer())
 	}

@@ -177,10 +177,12 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	case isSource && (situation.Intensity == repair.Full || missing.hasSuccessor):
 		// The first answer must still be able to prevent the final phase.
 		dueAt = min(dueAt.Add(-computeRoundTime(roundTrip)), missing.overdueAt.Add(maxPostponement))
+	case isStandby && r.isSpare(target):
+		dueAt = missing.deadline // The answers of the other two are overdue by then.
 	case isStandby:
 		dueAt = dueAt.Add(-standbyLead)
 	}
-	if episode.NextAttempt == 0 && (missing.hasSuccessor || isStandby && r.isPrimarySilent()) {
+	if episode.NextAttempt == 0 && (missing.hasSuccessor && !r.isSpare(target) || isStandby && r.isPrimarySilent()) {
 		// The source delivers later frames but not these, so it may lack them too; or it may have failed.
 		// On a fast link, the player skips the gap before the last useful instant.
 		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*computeRoundTime(r.repairTime)))

@@ -5,6 +5,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/path"
 )
 
 const (
@@ -49,6 +50,17 @@ func (s *Subscription) reportSilentParents(now clock.Time) {
 	if primary := s.getPrimary(); s.route.GetDelegated() && primary != nil && primary.unansweredCount == 0 {
 		primary.nextSend = now
 	}
+}
+
+// isSpare reports whether standby is needed only if two other fan-out servers fail.
+func (s *Subscription) isSpare(standby *parent) bool {
+	usableCount := 0
+	for _, earlier := range s.parents[:slices.Index(s.parents, standby)] {
+		if earlier.mayReachReplicas() && earlier.State() <= path.Probing {
+			usableCount++
+		}
+	}
+	return usableCount >= 2 && s.route.GetDelegated()
 }
 
 func (p *parent) mayReachReplicas() bool { return p.isResponsive() && !p.report.mayBeCutOff }

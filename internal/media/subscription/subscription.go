@@ -22,6 +22,10 @@ const (
 	retirementDelay = 500 * time.Millisecond
 	// replyAllowance is added to a round trip for a parent that must first consult a replica.
 	replyAllowance = 60 * time.Millisecond
+	// queueAllowance is added too while no user waits. It covers a full queue in each direction, so that the
+	// repetitions do not double the load of a server whose link has filled.
+	queueAllowance  = 250 * time.Millisecond
+	urgencyDuration = 2 * time.Second
 	// stalledRetryInterval applies while all parents are silent in a burst or after signs of a queue, so
 	// that 2 s of that cause no failover.
 	stalledRetryInterval = 700 * time.Millisecond
@@ -82,7 +86,9 @@ type Subscription struct {
 	nextProbe      clock.Time
 	// silentBurstUntil is when a burst that has stopped arriving counts as ended.
 	silentBurstUntil clock.Time
-	isPassive        bool
+	// urgentUntil is urgencyDuration after the latest sign that a user waits.
+	urgentUntil clock.Time
+	isPassive   bool
 	// candidates is the buffer of listCandidates.
 	candidates []path.Candidate
 
@@ -192,7 +198,8 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 		return false
 	}
 	hasMoved := parent.report.observedAddress != "" && parent.report.observedAddress != reply.ObservedAddress
-	hasRestarted := parent.report.bootID != 0 && parent.report.bootID != reply.BootId
+	hasRestarted := parent.report.bootID != 0 && parent.report.bootID != reply.BootId &&
+		parent.reportedBootID != reply.BootId // Otherwise another parent has answered since.
 	if hasMoved || hasRestarted {
 		// The other parents probably have the old address, or restarted too.
 		for _, other := range s.parents {
@@ -302,7 +309,10 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 		request := &wire.Subscribe{Group: s.config.Group.Bytes(), Nonce: int64(nonce), Mode: parent.requestedMode}
 		request.IsLinkQueueing, request.SilentParents = s.config.Link.IsQueueing(), s.listSilentParents()
 		s.config.CompleteRequest(parent.Peer(), request)
-		session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isPeriodic})
+		if !isRetry || !session.IsReconnecting() { // The end of the handshake causes a refresh.
+			isDeferrable := isPeriodic || !s.isUrgent(now, parent) && (parent.IsSilent() || s.config.Link.IsSilent())
+			session.SendProtoWithOptions(wire.KindSubscribe, request, transport.SendOptions{IsDeferrable: isDeferrable})
+		}
 		parent.Expect(s.buildKey(wire.KindSubscribe, uint64(nonce)), replyAllowance)
 		if s.route == nil && s.discoveryAttempt == 1 && parent.unansweredCount == 0 {
 			for range extraJoinCopyCount {
@@ -311,8 +321,12 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 			}
 		}
 	}
-	parent.unansweredCount++
-	if parent.unansweredCount == maxUnansweredCount+1 {
+	wasResponsive, isSilent := parent.isResponsive(), parent.IsSilent()
+	if parent.unansweredCount++; isSilent && isRetry {
+		// The requests of another group may have shown that already.
+		parent.unansweredCount = max(parent.unansweredCount, maxUnansweredCount+1)
+	}
+	if wasResponsive && !parent.isResponsive() {
 		s.timer.ResetAt(now) // The other parents' modes change.
 		s.reportSilentParents(now)
 	}
@@ -322,10 +336,32 @@ func (s *Subscription) sendSubscribe(now clock.Time, parent *parent) {
 	}
 	roundTrip := parent.RoundTrip()
 	backoff := s.env.ComputeBackoff(roundTrip/4+replyAllowance, limit, parent.unansweredCount-maxUnansweredCount)
+	if !s.isUrgent(now, parent) {
+		backoff = max(backoff, replyAllowance+queueAllowance)
+	}
 	if parent.HasFullLink() {
 		backoff = s.env.AddJitter(path.FullLinkRetryInterval)
 	}
 	parent.nextSend = now.Add(roundTrip + backoff)
+	if s.state != Joining && !s.isUrgent(now, parent) && (isSilent && isRetry || s.config.Link.IsSilent() && !parent.IsOvertaken()) {
+		parent.nextSend = parent.ScheduleRetry(s.env.AddJitter)
+	}
+}
+
+// isUrgent reports whether a user may be waiting for the reply of parent.
+func (s *Subscription) isUrgent(now clock.Time, parent *parent) bool {
+	return now < max(s.silentBurstUntil, s.urgentUntil) || s.state == Joining && parent.isResponsive()
+}
+
+// expedite repeats the unanswered requests without the queueAllowance, for the next urgencyDuration.
+func (s *Subscription) expedite(now clock.Time) {
+	for _, parent := range s.parents {
+		if parent.unansweredCount > 0 && parent.isResponsive() && !parent.HasFullLink() && !s.isUrgent(now, parent) {
+			parent.nextSend = max(min(parent.nextSend, now), parent.nextSend.Add(-queueAllowance))
+			s.timer.ResetIfEarlier(parent.nextSend)
+		}
+	}
+	s.urgentUntil = now.Add(urgencyDuration)
 }
 
 // needsEntry reports whether no parent answers, none has named a route within entryTimeout, or all may be cut off.

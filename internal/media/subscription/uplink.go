@@ -122,8 +122,10 @@ func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck, batchSize int) {
 		excess := parent.Confirm(s.buildKey(wire.KindTalk, uint64(ack.End)))
 		if excess > path.MinQueueingDelay && ack.Cause != wire.AckOfRetransmission {
 			parent.ObserveQueue(batchSize, excess, ack.Cause == wire.AckOfOriginal)
-			if ack.Cause != wire.AckOfOriginal {
-				s.ProbeParents() // The replies show whether another server would be better.
+			// The replies show whether another server would be better. The queue in front of one server otherwise
+			// looks like a stall of this node's link for as long as it grows.
+			if ack.Cause != wire.AckOfOriginal || parent.IsPersistentlyLate() {
+				s.ProbeParents()
 			}
 		}
 	}

@@ -30,16 +30,19 @@ type acceptor struct {
 	// sessions finds the inbound session that a repeated handshake continues.
 	sessions map[dialID]*Session
 
-	// handshakesByRemote holds the elements of queued and answered.
+	// handshakesByRemote holds the elements of urgent, queued and answered.
 	handshakesByRemote map[remoteIndex]*inboundHandshake
 	// unconfirmed holds, by local index, the elements of answered that await their confirmation.
 	unconfirmed map[uint32]*inboundHandshake
-	queued      []*inboundHandshake
-	answered    []*inboundHandshake
+	// urgent precedes queued.
+	urgent, queued []*inboundHandshake
+	answered       []*inboundHandshake
 
 	admissionTimer     *clock.Timer
 	expiryTimer        *clock.Timer
 	nextAdmissionAt    clock.Time
+	nextInvitationAt   clock.Time
+	nextOrdinaryAt     clock.Time
 	nextRejectionLogAt clock.Time
 	cookieKey          [32]byte
 }
@@ -51,14 +54,17 @@ type dialID struct {
 }
 
 type inboundHandshake struct {
-	remote      remoteIndex
-	initiation  []byte
-	peerVersion wire.ProtocolVersion
-	localIndex  uint32
-	state       *noise.HandshakeState
-	response    []byte
-	firstSentAt clock.Time
-	lastSentAt  clock.Time
+	remote             remoteIndex
+	initiation         []byte
+	peerVersion        wire.ProtocolVersion
+	isQueued, isUrgent bool
+	// queuedAt and heardAt are when the first accepted copy of the initiation, and the latest one, arrived.
+	queuedAt, heardAt clock.Time
+	localIndex        uint32
+	state             *noise.HandshakeState
+	response          []byte
+	firstSentAt       clock.Time
+	lastSentAt        clock.Time
 	// earlyDatagrams are data packets that arrived before the confirmation.
 	earlyDatagrams [][]byte
 	earlyBytes     int
@@ -114,7 +120,8 @@ func (a *acceptor) buildResponse(h *inboundHandshake) (err error) {
 		return err
 	}
 	fields := appendTime(append(binary.BigEndian.AppendUint32(nil, h.localIndex), e.instanceID[:]...), e.now())
-	fields = appendVersionField(fields, min(h.peerVersion, e.ProtocolVersion()))
+	version := min(h.peerVersion, e.ProtocolVersion())
+	fields = appendQueueTime(appendVersionField(fields, version), version, e.now().Sub(h.queuedAt))
 	h.response, _, _, err = h.state.WriteMessage(
 		appendPrefix(nil, packetResponse, h.remote.index),
 		append(fields, e.config.Credentials.Certificate.Marshal()...))

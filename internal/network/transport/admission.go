@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
+
+	"ringtalk/internal/base/clock"
 )
 
 const (
@@ -15,11 +17,16 @@ const (
 	// admissionBurst is how many initiations are answered without a pause. It bounds the delay that
 	// handshakes add to a frame.
 	admissionBurst = 16
-	// maxQueuedInitiations bounds the initiations that wait for admission.
-	maxQueuedInitiations = 512
+	// MaxHandshakeRate is that limit, per second.
+	MaxHandshakeRate = float64(time.Second / admissionInterval)
+	// maxQueuedInitiations bounds each queue of initiations that wait for admission.
+	maxQueuedInitiations = 8192
+	// maxQueuedSilence is how long an initiation keeps its position without being repeated.
+	maxQueuedSilence = 2 * maxQueuedRetryInterval
 	// cookieThreshold is the queue length from which a dialer must first prove its address, so that
-	// initiations with forged sources cannot fill the queue.
-	cookieThreshold = maxQueuedInitiations / 2
+	// initiations with forged sources cannot fill the queue. It shrinks with the handshake rate, since a
+	// cookie also tells the dialer to retransmit slowly.
+	cookieThreshold = 256
 	cookieLifetime  = 2 * time.Minute
 )
 
@@ -35,24 +42,51 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 			buildVersionedHeader(packetRefusal, remote.index, e.config.Credentials.OverlayID))
 		return
 	}
+	peerVersion, padding := cutVersionField(datagram[initiationSize:])
+	if _, _, isPadded := cutQueueTime(padding, peerVersion); !isPadded {
+		e.CountDrop(DropMalformed)
+		return
+	}
 	if e.acceptor == nil {
 		e.acceptor = newAcceptor(e)
 	}
 	a := e.acceptor
-	if handshake := a.handshakesByRemote[remote]; handshake != nil {
+	handshake, isUrgent := a.handshakesByRemote[remote], datagram[urgencyOffset] != 0
+	if handshake != nil && (!handshake.isQueued || handshake.isUrgent || !isUrgent) {
+		handshake.heardAt = e.now()
 		a.sendResponse(handshake)
 		return
 	}
-	isFull := len(a.queued) >= maxQueuedInitiations
-	if isFull || (len(a.queued) >= cookieThreshold && !a.requireCookie(remote, datagram)) {
+	queue, isLong := &a.queued, e.hasHandshakeBacklog(1)
+	if isUrgent {
+		queue, isLong = &a.urgent, len(a.urgent) >= cookieThreshold
+	}
+	if isLong && !a.requireCookie(remote, datagram) || len(*queue) >= maxQueuedInitiations {
 		e.CountDrop(DropOverloaded)
 		return
 	}
-	handshake := &inboundHandshake{remote: remote, initiation: bytes.Clone(datagram[:ephemeralOffset+publicKeySize])}
-	handshake.peerVersion, _ = cutVersionField(datagram[initiationSize:])
-	a.handshakesByRemote[remote] = handshake
-	a.queued = append(a.queued, handshake)
-	a.admissionTimer.ResetIfEarlier(max(a.nextAdmissionAt, e.now()))
+	if handshake == nil {
+		handshake = &inboundHandshake{remote: remote, initiation: bytes.Clone(datagram[:urgencyOffset]), isQueued: true}
+		handshake.peerVersion, handshake.queuedAt = peerVersion, e.now()
+		a.handshakesByRemote[remote] = handshake
+	}
+	handshake.isUrgent, handshake.heardAt = isUrgent, e.now()
+	*queue = append(*queue, handshake)
+	a.admissionTimer.ResetIfEarlier(a.getAdmissionTime())
+}
+
+// SetHandshakeRate limits the handshakes that are not urgent to rate per second, which must be positive.
+func (e *Endpoint) SetHandshakeRate(rate float64) {
+	e.ordinaryInterval = max(time.Duration(float64(time.Second)/rate), admissionInterval)
+}
+
+// HasHandshakeBacklog reports whether a further handshake that is not urgent would wait for more than about 60 ms.
+func (e *Endpoint) HasHandshakeBacklog() bool { return e.hasHandshakeBacklog(0.25) }
+
+// hasHandshakeBacklog reports whether the ordinary queue has reached that share of its cookie threshold.
+func (e *Endpoint) hasHandshakeBacklog(share float64) bool {
+	return e.acceptor != nil &&
+		float64(len(e.acceptor.queued))*float64(e.ordinaryInterval) >= share*float64(cookieThreshold*admissionInterval)
 }
 
 // requireCookie reports whether initiation carries the cookie of its source, and sends it if not.
@@ -69,16 +103,54 @@ func (a *acceptor) requireCookie(remote remoteIndex, initiation []byte) bool {
 	return false
 }
 
-// admitInitiations answers as many queued initiations as the rate limit permits.
-func (a *acceptor) admitInitiations() {
-	now := a.endpoint.now()
-	a.nextAdmissionAt = max(a.nextAdmissionAt, now.Add(-(admissionBurst-1)*admissionInterval))
-	for len(a.queued) > 0 && a.nextAdmissionAt <= now {
-		a.answerInitiation(popFirst(&a.queued))
-		a.nextAdmissionAt = a.nextAdmissionAt.Add(admissionInterval)
+// tryInviteHandshake reports whether the sender of a deferrable datagram may be told now that its session is unknown. During a backlog, peers are
+// told no faster than their handshakes are admitted.
+func (e *Endpoint) tryInviteHandshake() bool {
+	if !e.HasHandshakeBacklog() {
+		return true
 	}
-	if len(a.queued) > 0 {
-		a.admissionTimer.ResetAt(a.nextAdmissionAt)
+	a, now := e.acceptor, e.now()
+	if now < a.nextInvitationAt {
+		return false
+	}
+	a.nextInvitationAt = now.Add(e.ordinaryInterval)
+	return true
+}
+
+// getAdmissionTime returns when the next queued initiation may be answered.
+func (a *acceptor) getAdmissionTime() clock.Time {
+	switch {
+	case len(a.urgent) > 0:
+		return a.nextAdmissionAt
+	case len(a.queued) > 0:
+		return max(a.nextAdmissionAt, a.nextOrdinaryAt)
+	}
+	return clock.Never
+}
+
+// admitInitiations answers as many queued initiations as the rate limits permit, the urgent ones first.
+func (a *acceptor) admitInitiations() {
+	now, ordinaryInterval := a.endpoint.now(), a.endpoint.ordinaryInterval
+	a.nextAdmissionAt = max(a.nextAdmissionAt, now.Add(-(admissionBurst-1)*admissionInterval))
+	a.nextOrdinaryAt = max(a.nextOrdinaryAt, now.Add(-(admissionBurst-1)*ordinaryInterval))
+	for a.getAdmissionTime() <= now {
+		queue := &a.queued
+		if len(a.urgent) > 0 {
+			queue = &a.urgent
+		}
+		switch h := popFirst(queue); {
+		case !h.isQueued: // It became urgent, and was in both queues.
+		case now.Sub(h.heardAt) > maxQueuedSilence:
+			h.isQueued = false
+			delete(a.handshakesByRemote, h.remote)
+		default:
+			h.isQueued = false
+			a.answerInitiation(h)
+			a.nextAdmissionAt, a.nextOrdinaryAt = a.nextAdmissionAt.Add(admissionInterval), min(a.nextOrdinaryAt, now).Add(ordinaryInterval)
+		}
+	}
+	if admissionAt := a.getAdmissionTime(); admissionAt != clock.Never {
+		a.admissionTimer.ResetAt(admissionAt)
 	}
 }
 

@@ -13,9 +13,14 @@ const (
 // Only a datagram to the peer tightens the lower bound, and a listener may send none for seconds.
 func (s *Session) refineClock() {
 	c, now := &s.peerClock, s.endpoint.now()
-	isWide := c.upper.local.Sub(c.lower.projectLower(c.upper.peer)) > wideClockInterval
-	if isWide && c.nextRecordAt.Sub(now) <= clockRecordInterval-refinementInterval {
+	if c.isAnswerExpected {
+		c.isAnswerExpected = false // A datagram for each answer would lengthen the queue that widens the bounds.
+	} else if c.isWide() && c.nextRecordAt.Sub(now) <= clockRecordInterval-refinementInterval {
 		c.nextRecordAt = now
 		s.beginDatagram()
 	}
+}
+
+func (c *peerClock) isWide() bool {
+	return c.upper.local.Sub(c.lower.projectLower(c.upper.peer)) > wideClockInterval
 }

@@ -19,6 +19,12 @@ const (
 	// Handshake packets are retransmitted at jittered intervals that grow by half each time.
 	initialRetryInterval = 120 * time.Millisecond
 	maxRetryInterval     = time.Second
+	// Unless the handshake is urgent, the first interval follows a known round trip, up to maxInitialRetryInterval.
+	maxInitialRetryInterval = 400 * time.Millisecond
+	// After a cookie, the initiation is in the acceptor's queue, and the interval grows from maxRetryInterval to this.
+	maxQueuedRetryInterval = 5 * time.Second
+	// urgencyDuration outlasts the interval between the attempts of an urgent request.
+	urgencyDuration = 2 * time.Second
 	// rejectedRetryInterval is the delay before a rejected session dials again.
 	rejectedRetryInterval = 2 * time.Second
 )
@@ -50,6 +56,8 @@ type dialer struct {
 	phase         dialPhase
 	timer         *clock.Timer
 	retryInterval time.Duration
+	// queuedAt is when the acceptor answered the initiation with a cookie, or zero.
+	queuedAt clock.Time
 	// packet is the initiation or confirmation to retransmit.
 	packet      []byte
 	state       *noise.HandshakeState
@@ -79,11 +87,11 @@ func (d *dialer) restart() {
 	header := buildVersionedHeader(packetInitiation, d.localIndex, e.config.Credentials.OverlayID)
 	d.state = e.newHandshakeState(true, header)
 	ephemeralKey, _, _, err := d.state.WriteMessage(nil, nil)
-	initiation := make([]byte, initiationSize, initiationSize+versionFieldSize)
+	initiation := make([]byte, initiationSize, initiationSize+versionFieldSize+queueTimeSize)
 	copy(initiation, header)
 	copy(initiation[ephemeralOffset:], mustSucceed(ephemeralKey, err))
 	d.firstSentAt = e.now()
-	d.enterPhase(phaseInitiating, appendVersionField(initiation, e.ProtocolVersion()))
+	d.enterPhase(phaseInitiating, appendQueueTime(appendVersionField(initiation, e.ProtocolVersion()), e.ProtocolVersion(), 0))
 }
 
 // requestHandshake schedules a handshake unless one is in progress or scheduled. Handshakes start
@@ -104,7 +112,7 @@ func (d *dialer) reset() {
 	if d.phase == phaseInitiating {
 		delete(d.session.endpoint.dialersByIndex, d.localIndex)
 	}
-	d.phase, d.packet, d.state = phaseIdle, nil, nil
+	d.phase, d.packet, d.state, d.queuedAt = phaseIdle, nil, nil, 0
 	d.timer.Stop()
 }
 
@@ -125,15 +133,56 @@ func (d *dialer) unregisterIndex() {
 
 func (d *dialer) enterPhase(phase dialPhase, packet []byte) {
 	d.phase, d.packet, d.retryInterval = phase, packet, initialRetryInterval
+	if !d.session.endpoint.isUrgent() {
+		// Copies that cannot have been answered yet would lengthen the queue that delays the answer.
+		d.retryInterval = min(max(d.retryInterval, 4*d.session.RoundTripTime()), maxInitialRetryInterval)
+	}
 	d.transmit()
 }
 
 func (d *dialer) transmit() {
 	e := d.session.endpoint
+	if d.phase == phaseInitiating && e.isUrgent() {
+		d.packet[urgencyOffset] = 1
+	}
+	limit := maxRetryInterval
+	if d.isWaiting() {
+		d.retryInterval, limit = max(d.retryInterval, 2*maxRetryInterval), maxQueuedRetryInterval
+	}
 	e.sendDatagram(d.session.address, d.packet)
 	d.lastSentAt = e.now()
 	d.timer.ResetAfter(e.env.AddJitter(d.retryInterval))
-	d.retryInterval = min(d.retryInterval*3/2, maxRetryInterval)
+	d.retryInterval = min(d.retryInterval*3/2, limit)
+}
+
+// isWaiting reports whether the initiation is in the ordinary queue of a busy acceptor.
+func (d *dialer) isWaiting() bool { return d.queuedAt != 0 && d.packet[urgencyOffset] == 0 }
+
+// IsReconnecting reports whether the peer seems to have lost the keys, and a handshake is replacing them.
+func (s *Session) IsReconnecting() bool { return s.IsDialed() && s.dialer.areKeysSuspect }
+
+// IsHandshakeQueued reports whether the peer has recently said that it is alive, but has a backlog of handshakes.
+func (s *Session) IsHandshakeQueued() bool {
+	return s.IsDialed() && s.dialer.isWaiting() && s.endpoint.now().Sub(s.dialer.queuedAt) < maxQueuedRetryInterval
+}
+
+// isUrgent reports whether this endpoint's handshakes precede those of the handsets that only listen.
+func (e *Endpoint) isUrgent() bool {
+	return e.isServer || e.config.Credentials.Role != identity.RoleCrew || e.now() < e.urgentUntil
+}
+
+// ExpediteHandshakes makes the current handshakes urgent, and those of the next urgencyDuration. Call it for each
+// attempt of a request for which a user waits.
+func (e *Endpoint) ExpediteHandshakes() {
+	e.urgentUntil = e.now().Add(urgencyDuration)
+	if len(e.dialersByIndex) == 0 {
+		return
+	}
+	for _, session := range e.listSessions((*Session).IsDialed) {
+		if d := session.dialer; d.phase == phaseInitiating && d.packet[urgencyOffset] == 0 {
+			d.enterPhase(phaseInitiating, d.packet)
+		}
+	}
 }
 
 func (d *dialer) handleTimeout() {
@@ -170,6 +219,7 @@ func (e *Endpoint) handleInitiationReply(packetType packetType, index uint32, bo
 func (d *dialer) handleCookie(cookie []byte) {
 	if field := d.packet[cookieOffset:ephemeralOffset]; !bytes.Equal(field, cookie) {
 		copy(field, cookie)
+		d.queuedAt = d.session.endpoint.now()
 		d.transmit()
 	}
 }
@@ -183,7 +233,8 @@ func (d *dialer) handleResponse(message []byte) {
 		d.retryAfter(d.retryInterval)
 		return
 	}
-	peerVersion, certificate := cutVersionField(payload[responseFieldsSize:])
+	peerVersion, rest := cutVersionField(payload[responseFieldsSize:])
+	queueTime, certificate, _ := cutQueueTime(rest, peerVersion) // Without one, the certificate is invalid too.
 	peer, err := d.verifyAcceptor(certificate)
 	if err != nil {
 		// Anyone on the path can send such a response, so it discards no keys.
@@ -201,7 +252,7 @@ func (d *dialer) handleResponse(message []byte) {
 		d.reportRejection(err)
 		return
 	}
-	d.observeInstance([instanceIDSize]byte(payload[indexSize:]), parseTime(payload[indexSize+instanceIDSize:]))
+	d.observeInstance([instanceIDSize]byte(payload[indexSize:]), parseTime(payload[indexSize+instanceIDSize:]), queueTime)
 	d.installKeys(e.newSessionKeys(d.localIndex, acceptorIndex, send, receive))
 	d.reset()
 	d.enterPhase(phaseConfirming, confirmation)
@@ -219,7 +270,7 @@ func (d *dialer) verifyAcceptor(certificate []byte) (identity.Identity, error) {
 
 // observeInstance discards all state that refers to an earlier instance of the peer. That includes
 // the keys: a delayed datagram of that instance would carry readings of another clock.
-func (d *dialer) observeInstance(instanceID [instanceIDSize]byte, peerTime clock.Time) {
+func (d *dialer) observeInstance(instanceID [instanceIDSize]byte, peerTime clock.Time, queueTime time.Duration) {
 	s := d.session
 	if instanceID != s.acceptorInstanceID {
 		s.acceptorInstanceID, s.tagMAC = instanceID, nil
@@ -227,7 +278,12 @@ func (d *dialer) observeInstance(instanceID [instanceIDSize]byte, peerTime clock
 		s.discardFragments()
 	}
 	if !s.IsEstablished() || d.areKeysSuspect {
-		s.replacePeerClock(newPeerClock(peerTime, d.firstSentAt, d.lastSentAt, s.endpoint.now()))
+		// The time in the peer's queue is no part of the round trip, and would make the link seem congested.
+		earliest := min(d.firstSentAt.Add(queueTime-clock.MaxDrift(queueTime)), s.endpoint.now())
+		s.replacePeerClock(newPeerClock(peerTime, earliest, max(d.lastSentAt, earliest), s.endpoint.now()))
+		if d.queuedAt != 0 { // Nor is the exchange of the cookie.
+			s.peerClock.maxRoundTripTime = s.endpoint.now().Sub(d.queuedAt) - queueTime
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
@@ -51,6 +52,7 @@ type Endpoint struct {
 	stamp       Stamp
 	hasRevision func(*Session, Stamp) bool
 
+	lastReceived   clock.Time
 	leastRoundTrip roundTripRecord
 	// sessions maps every open session to its creation order.
 	sessions       map[*Session]uint64
@@ -62,7 +64,11 @@ type Endpoint struct {
 	dialersByRemote map[uint32][]*dialer
 	// acceptor is nil until the first inbound handshake.
 	acceptor *acceptor
-	loopback loopback
+	// ordinaryInterval is the mean time between two inbound handshakes that are not urgent.
+	ordinaryInterval time.Duration
+	// urgentUntil is until when this endpoint's own handshakes are urgent.
+	urgentUntil clock.Time
+	loopback    loopback
 
 	// unflushed lists the sessions that received a datagram buffer since the last flush.
 	unflushed   []*Session
@@ -85,13 +91,14 @@ type remoteIndex struct {
 func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 	config.ProtocolVersion = cmp.Or(config.ProtocolVersion, wire.CurrentProtocolVersion)
 	e := &Endpoint{
-		env:             env,
-		config:          config,
-		isServer:        config.Credentials.IsServer(),
-		sessions:        map[*Session]uint64{},
-		keysByIndex:     map[uint32]*sessionKeys{},
-		dialersByIndex:  map[uint32]*dialer{},
-		dialersByRemote: map[uint32][]*dialer{},
+		env:              env,
+		config:           config,
+		isServer:         config.Credentials.IsServer(),
+		ordinaryInterval: admissionInterval,
+		sessions:         map[*Session]uint64{},
+		keysByIndex:      map[uint32]*sessionKeys{},
+		dialersByIndex:   map[uint32]*dialer{},
+		dialersByRemote:  map[uint32][]*dialer{},
 	}
 	e.encryptingSender, _ = env.Sender.(machine.EncryptingSender)
 	e.readEntropy(e.instanceID[:])
@@ -163,6 +170,9 @@ func (e *Endpoint) OnClosed(observer func(*Session)) {
 func (e *Endpoint) OnRejected(observer func(*Session, error)) {
 	e.rejectedObservers = append(e.rejectedObservers, observer)
 }
+
+// LastReceived returns when the latest authentic data packet of any session arrived, or zero.
+func (e *Endpoint) LastReceived() clock.Time { return e.lastReceived }
 
 // Credentials returns the credentials that new handshakes use.
 func (e *Endpoint) Credentials() *identity.Credentials { return e.config.Credentials }

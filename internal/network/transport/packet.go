@@ -46,6 +46,8 @@ const (
 	overlayOffset   = versionOffset + 1
 	cookieOffset    = overlayOffset + wire.IDSize
 	ephemeralOffset = cookieOffset + cookieSize
+	// urgencyOffset is the first byte of the padding. It is nonzero if a user or a range waits for the handshake.
+	urgencyOffset = ephemeralOffset + publicKeySize
 
 	responseFieldsSize     = indexSize + instanceIDSize + timeSize
 	confirmationFieldsSize = dialSecretSize + counterSize + timeSize

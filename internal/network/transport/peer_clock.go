@@ -47,6 +47,8 @@ type peerClock struct {
 	initialRecordsLeft   int32
 	roundTripSampleCount int32
 	lower, upper         clockBound
+	// isAnswerExpected says that nothing has arrived since the latest record was sent.
+	isAnswerExpected bool
 	// peerBoundExcess is by how much the peer's upper bound, in its latest record, was looser than the mirrored lower.
 	peerBoundExcess time.Duration
 	// latest holds the send and arrival times of the peer's latest record; zero before the first.
@@ -97,6 +99,7 @@ func (c *peerClock) isRecordDue(now clock.Time) bool { return now >= c.nextRecor
 // the send time of the peer's latest record plus the time since its arrival.
 func (c *peerClock) appendRecord(buffer []byte, now clock.Time) []byte {
 	var echo clock.Time
+	c.isAnswerExpected = true
 	if c.latest.local != 0 {
 		if delay := now.Sub(c.latest.local); delay <= maxEchoDelay {
 			echo = c.latest.peer.Add(delay)

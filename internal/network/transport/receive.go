@@ -1,6 +1,10 @@
 package transport
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"ringtalk/internal/base/machine"
+)
 
 // handleData authenticates a data packet and delivers its messages. No session state changes
 // before the authentication tag and the replay window have accepted the packet.
@@ -23,7 +27,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 	}
 	s := keys.session
 	e.stats.countAccepted(s.peer.IsServer(), skippedCount)
-	s.lastReceived = e.now()
+	s.lastReceived, e.lastReceived = e.now(), e.now()
 	if parsePacketType(datagram) == packetDataWithClock {
 		clockOffset := len(records) - clockRecordSize
 		s.peerClock.handleRecord(records[clockOffset:], e.now())
@@ -45,10 +49,14 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 }
 
 func (e *Endpoint) handleDataWithoutKeys(source netip.AddrPort, index uint32, datagram []byte) {
-	if handshake := e.findInboundHandshake(index); handshake == nil {
+	if handshake := e.findInboundHandshake(index); handshake != nil {
+		if !handshake.bufferEarlyDatagram(datagram) {
+			e.CountDrop(DropOverloaded)
+		}
+	} else if datagram[0]&machine.QueueFlags != machine.DeferrableFlag || e.tryInviteHandshake() {
 		e.reportUnknownSession(source, index)
-	} else if !handshake.bufferEarlyDatagram(datagram) {
-		e.CountDrop(DropOverloaded)
+	} else {
+		e.CountDrop(DropUnknownSession)
 	}
 }
 

@@ -44,6 +44,9 @@ func (e *Endpoint) ReportLostSessions(list []byte) error {
 func (e *Endpoint) sendHints(entries []byte) {
 	size := min(len(entries), hintsPerRound*sessionListEntrySize)
 	e.env.Scheduler.AfterFunc(hintInterval, func() {
+		if e.HasHandshakeBacklog() {
+			size = 0
+		}
 		for entry := range slices.Chunk(entries[:size], sessionListEntrySize) {
 			address := netip.AddrPortFrom(netip.AddrFrom16([16]byte(entry)).Unmap(),
 				binary.BigEndian.Uint16(entry[16:]))

@@ -37,7 +37,7 @@ func (s *Session) SendWithOptions(kind wire.Kind, payload []byte, options SendOp
 	switch {
 	case s.isLoopback():
 		s.endpoint.queueLoopbackMessage(kind, payload)
-	case !s.IsEstablished():
+	case !s.IsEstablished(), s.IsDialed() && s.dialer.areKeysSuspect && s.dialer.isWaiting():
 		s.endpoint.CountDrop(DropUndeliverable)
 	case len(payload) > MaxUnfragmentedSize:
 		s.sendFragmented(kind, payload)
@@ -92,7 +92,7 @@ func (s *Session) transmit(keys *sessionKeys, buffer []byte, options SendOptions
 		return
 	}
 	packetType := packetData
-	if s.peerClock.isRecordDue(e.now()) {
+	if s.peerClock.isRecordDue(e.now()) || s.IsDialed() && s.peerClock.isWide() {
 		packetType, buffer = packetDataWithClock, s.peerClock.appendRecord(s.appendProtectionOffer(buffer), e.now())
 	}
 	e.sendEncrypted(s.selectDestination(len(buffer)+authTagSize), keys, packetType|s.selectFlags(options), buffer)
@@ -129,7 +129,11 @@ func newDatagramBuffer() []byte { return make([]byte, dataHeaderSize, machine.Ma
 
 func (e *Endpoint) flushSessions() {
 	for _, session := range e.unflushed {
-		session.Flush()
+		if e.isServer && session.isPeerServer {
+			session.flushWhenDue()
+		} else {
+			session.Flush()
+		}
 	}
 	clear(e.unflushed)
 	e.unflushed = e.unflushed[:0]

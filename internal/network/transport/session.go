@@ -50,11 +50,14 @@ type Session struct {
 	// acceptorInstanceID is the instanceID of the accepting endpoint.
 	acceptorInstanceID [instanceIDSize]byte
 	asymmetry          asymmetry
+	// nextFlushAt is when a session between servers may next send a datagram that is not full.
+	nextFlushAt clock.Time
 	// handshakeNumber orders the handshakes of this session.
 	handshakeNumber uint32
 
 	// These are created on first use.
 	tagMAC           hash.Hash
+	flushTimer       *clock.Timer
 	fragmentSender   *fragmentSender
 	fragmentReceiver *fragmentReceiver
 }

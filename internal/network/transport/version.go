@@ -1,6 +1,12 @@
 package transport
 
-import "ringtalk/internal/base/wire"
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"ringtalk/internal/base/wire"
+)
 
 // The handshake negotiates the protocol version in fields that a peer of version 1 ignores:
 //
@@ -8,7 +14,11 @@ import "ringtalk/internal/base/wire"
 //   - The response to such an initiation has a version field before the certificate.
 //   - The high byte of the confirmation's handshake number repeats the dialer's version, less one. That
 //     authenticates the initiation's field, so that its removal cannot lower the session's version.
+//
+// From version 3 on, the response's version field is followed by the milliseconds for which the initiation was queued,
+// and the initiation's by as many bytes of padding.
 const (
+	queueTimeSize = 2
 	// versionMarker starts a version field. No certificate starts with it.
 	versionMarker         = 0
 	versionFieldSize      = 2
@@ -35,6 +45,21 @@ func cutVersionField(fields []byte) (_ wire.ProtocolVersion, rest []byte) {
 		return wire.ProtocolVersion1, fields
 	}
 	return max(wire.ProtocolVersion(fields[1]), wire.ProtocolVersion1), fields[versionFieldSize:]
+}
+
+func appendQueueTime(buffer []byte, version wire.ProtocolVersion, queueTime time.Duration) []byte {
+	if version < wire.ProtocolVersion3 {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint16(buffer, uint16(min(queueTime.Milliseconds(), math.MaxUint16)))
+}
+
+// cutQueueTime removes the queue time from the start of fields. It reports false if version requires one that is missing.
+func cutQueueTime(fields []byte, version wire.ProtocolVersion) (_ time.Duration, rest []byte, isValid bool) {
+	if version < wire.ProtocolVersion3 || len(fields) < queueTimeSize {
+		return 0, fields, version < wire.ProtocolVersion3
+	}
+	return time.Duration(binary.BigEndian.Uint16(fields)) * time.Millisecond, fields[queueTimeSize:], true
 }
 
 func computeInitialHandshakeNumber(version wire.ProtocolVersion) uint32 {

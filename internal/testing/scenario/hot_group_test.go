@@ -19,7 +19,8 @@ func startHotGroup(t *testing.T) *fixture {
 }
 
 func TestJoinSurgeDuringBurstIsSpreadAndDisturbsNobody(t *testing.T) {
-	f := startCluster(t, 30)
+	// Handsets enter through their registrars. With 4 ranges, the busiest of those would get a fifth by itself.
+	f := startConfiguredCluster(t, sim.Config{ServerCount: 30, RangeCount: 32})
 	f.createGroup(true, f.AddHandsets(12, handset.RelayConfig{}))
 	joiners := f.AddHandsets(2000, handset.RelayConfig{})
 	f.RunFor(3 * time.Second)

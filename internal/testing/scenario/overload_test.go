@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/checker"
@@ -39,10 +40,12 @@ func startBurstForSixty(t *testing.T, seed uint64) (f *fixture, packetRate float
 
 type fullLoad struct{}
 
-func (fullLoad) IsBusy() bool      { return true }
-func (fullLoad) IsSaturated() bool { return true }
-func (fullLoad) IsCongested() bool { return true }
-func (fullLoad) IsLinkFull() bool  { return false }
+func (fullLoad) IsBusy() bool                     { return true }
+func (fullLoad) IsSaturated() bool                { return true }
+func (fullLoad) IsCongested() bool                { return true }
+func (fullLoad) IsLinkFull() bool                 { return false }
+func (fullLoad) IsWarmingUp(wire.ID) bool         { return false }
+func (fullLoad) GetNoticeInterval() time.Duration { return 0 }
 
 // Retransmissions that multiply the load of servers which have fallen behind keep them behind.
 func TestQueuesAtBusyServersDoNotDoubleTheTraffic(t *testing.T) {

@@ -79,7 +79,9 @@ func TestRelayThatIsAboutToMoveIsNotOffered(t *testing.T) {
 	f.AddHandsets(9*relayCount, handset.RelayConfig{})
 	openingCount := 0
 	f.Filter = func(packet simnet.Packet) bool {
-		if packet.Datagram[0] == openingType {
+		// The trains that measure a server's link consist of openings too.
+		isFromServer := slices.ContainsFunc(f.Servers, func(server *sim.Server) bool { return server.Host == packet.Source })
+		if packet.Datagram[0] == openingType && !isFromServer {
 			openingCount++
 		}
 		return true

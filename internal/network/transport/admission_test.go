@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/identity"
+	"ringtalk/internal/testing/simnet"
+)
+
+// queueHandshakes returns dials that fill the server's queue for 10 s.
+func (f *fixture) queueHandshakes() (sessions []*Session) {
+	f.server.SetHandshakeRate(10)
+	for range 100 + admissionBurst {
+		sessions = append(sessions, f.dialServer())
+	}
+	f.RunFor(time.Second)
+	return sessions
+}
+
+func TestQueuedDialersRetransmitRarelyAndAreAllAdmitted(t *testing.T) {
+	f := newFixture(t, 1)
+	sessions := f.queueHandshakes()
+	require.False(t, f.RunUntil(func() bool { return f.server.Stats().HandshakesCompleted == uint64(len(sessions)) }, 8*time.Second))
+	f.RunFor(2 * time.Second)
+	require.False(t, slices.ContainsFunc(sessions, func(session *Session) bool { return !session.IsAccepted() }))
+	require.Less(t, f.handset.Stats().DatagramsSent, uint64(6*len(sessions)))
+	require.Less(t, sessions[len(sessions)-1].RoundTripTime(), 10*time.Millisecond, "the time in the queue is no part of it")
+}
+
+func TestUrgentHandshakeOvertakesTheQueue(t *testing.T) {
+	f := newFixture(t, 1)
+	f.queueHandshakes()
+	queued := f.handset
+	f.handset = f.addNode(simnet.HostConfig{Name: "alarming"}, identity.KindHandset)
+	session := f.dialServer()
+	require.False(t, f.RunUntil(session.IsEstablished, time.Second))
+	f.handset.host.Call(f.handset.ExpediteHandshakes)
+	require.True(t, f.RunUntil(session.IsEstablished, 10*time.Millisecond))
+	require.Less(t, queued.Stats().HandshakesCompleted, uint64(50))
+}
