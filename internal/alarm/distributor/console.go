@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
@@ -22,12 +24,14 @@ type consoleTable struct {
 	list          []*console
 	expiryTimer   *clock.Timer
 	localWatchers []*func()
+	announced     []*wire.AlarmServer
 }
 
 type console struct {
 	session     *transport.Session
 	feed        *feed
 	refreshedAt clock.Time
+	isStandby   bool
 }
 
 func newConsoleTable(service *Service) *consoleTable {
@@ -85,15 +89,37 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 		t.expiryTimer.ResetAfter(0)
 		s.mesh.keepaliveTimer.ResetAfter(0)
 	}
-	watcher.refreshedAt = s.env.Scheduler.Now()
-	self := s.ring.Self()
-	status := &wire.AlarmWatchStatus{
-		IsCurrent: watcher.feed.isCurrent(), IsLeaving: self.State == overlay.StateDraining, Site: self.Site,
+	if watcher.isStandby && !watch.IsStandby {
+		s.mesh.keepaliveTimer.ResetAfter(0)
 	}
+	watcher.refreshedAt, watcher.isStandby = s.env.Scheduler.Now(), watch.IsStandby
+	var alternates []*wire.AlarmServer
 	if watch.NeedsAlternates {
-		status.Alternates = s.listAlternates(s.ring.IsAlive)
+		alternates = s.listAlternates(s.ring.IsAlive)
 	}
-	session.SendProto(wire.KindAlarmWatchStatus, status)
+	t.sendWatchStatus(watcher, alternates)
+}
+
+func (t *consoleTable) sendWatchStatus(watcher *console, alternates []*wire.AlarmServer) {
+	self := t.service.ring.Self()
+	watcher.session.SendProto(wire.KindAlarmWatchStatus, &wire.AlarmWatchStatus{
+		IsCurrent: watcher.feed.isCurrent(), IsLeaving: self.State == overlay.StateDraining, Site: self.Site,
+		Alternates: alternates,
+	})
+}
+
+// announceAlternates tells the consoles at once if the hubs have changed.
+func (t *consoleTable) announceAlternates() {
+	if len(t.list) == 0 {
+		return
+	}
+	alternates := t.service.listAlternates(t.service.ring.IsAlive)
+	if !slices.EqualFunc(alternates, t.announced, func(a, b *wire.AlarmServer) bool { return proto.Equal(a, b) }) {
+		t.announced = alternates
+		for _, watcher := range t.list {
+			t.sendWatchStatus(watcher, alternates)
+		}
+	}
 }
 
 // handleAction ignores a press that has not reached this server. The console repeats the action
@@ -119,13 +145,15 @@ func (t *consoleTable) handleAction(session *transport.Session, action *wire.Ala
 }
 
 // listAlternates returns the first hub of each site and then the second, this server's site last.
+// With few sites, the servers that would replace the hubs follow.
 func (s *Service) listAlternates(isEligible func(wire.ID) bool) (alternates []*wire.AlarmServer) {
-	const maxAlternateCount = 8
+	const minAlternateCount, maxAlternateCount = 6, 8
 	ring := s.ring
+	countPerSite := max(hubsPerSite, minAlternateCount/max(len(ring.Sites()), 1))
 	sites := slices.DeleteFunc(slices.Clone(ring.Sites()), func(site string) bool { return site == ring.Self().Site })
 	var secondHubs []*wire.AlarmServer
 	for _, site := range append(sites, ring.Self().Site) {
-		for rank, hub := range ring.ListSuccessorsWhere(hubPosition, site, hubsPerSite, isEligible) {
+		for rank, hub := range ring.ListSuccessorsWhere(hubPosition, site, countPerSite, isEligible) {
 			alternate := &wire.AlarmServer{Id: hub.ID.Bytes(), Address: hub.Address.String(), Site: site}
 			if rank == 0 {
 				alternates = append(alternates, alternate)

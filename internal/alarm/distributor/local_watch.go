@@ -22,6 +22,11 @@ func (s *Service) WatchChanges(onChange func()) (stop func()) {
 
 func (t *consoleTable) countWatchers() int { return len(t.list) + len(t.localWatchers) }
 
+// hasPrimaryWatcher reports whether a console depends on this server while none has failed.
+func (t *consoleTable) hasPrimaryWatcher() bool {
+	return len(t.localWatchers) > 0 || slices.ContainsFunc(t.list, func(known *console) bool { return !known.isStandby })
+}
+
 // ListChanges returns up to maxCount alarms that have changed after afterIndex, and the index from which to
 // continue. Zero selects the open alarms and those acknowledged within backlogAge.
 func (s *Service) ListChanges(afterIndex uint64, maxCount int) (alarms []alarm.Info, lastIndex uint64) {

@@ -136,6 +136,7 @@ func (m *mesh) selectHubs() {
 	}
 	m.removeUnusedPeers()
 	m.announceSubscription()
+	m.service.consoles.announceAlternates()
 }
 
 func (m *mesh) getOrAddPeer(id wire.ID) *peer {
@@ -191,7 +192,7 @@ func (m *mesh) sendKeepalives() {
 		}
 	}
 	interval := keepaliveInterval
-	if m.service.consoles.countWatchers() > 0 {
+	if m.service.consoles.hasPrimaryWatcher() {
 		interval = consoleKeepaliveInterval
 	}
 	m.keepaliveTimer.ResetAfter(m.service.env.AddJitter(interval))

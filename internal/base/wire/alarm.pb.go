@@ -733,8 +733,10 @@ type AlarmWatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Requests AlarmWatchStatus.alternates.
 	NeedsAlternates bool `protobuf:"varint,1,opt,name=needs_alternates,json=needsAlternates,proto3" json:"needs_alternates,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The console watches enough other servers, and refreshes this subscription less often.
+	IsStandby     bool `protobuf:"varint,2,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlarmWatch) Reset() {
@@ -770,6 +772,13 @@ func (*AlarmWatch) Descriptor() ([]byte, []int) {
 func (x *AlarmWatch) GetNeedsAlternates() bool {
 	if x != nil {
 		return x.NeedsAlternates
+	}
+	return false
+}
+
+func (x *AlarmWatch) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
 	}
 	return false
 }
@@ -1039,10 +1048,12 @@ const file_alarm_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12-\n" +
-	"\x12is_acknowledgement\x18\x04 \x01(\bR\x11isAcknowledgement\"7\n" +
+	"\x12is_acknowledgement\x18\x04 \x01(\bR\x11isAcknowledgement\"V\n" +
 	"\n" +
 	"AlarmWatch\x12)\n" +
-	"\x10needs_alternates\x18\x01 \x01(\bR\x0fneedsAlternates\"K\n" +
+	"\x10needs_alternates\x18\x01 \x01(\bR\x0fneedsAlternates\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x02 \x01(\bR\tisStandby\"K\n" +
 	"\vAlarmServer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

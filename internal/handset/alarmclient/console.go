@@ -34,9 +34,9 @@ type Console struct {
 	timer     *clock.Timer
 
 	servers []*watchedServer
-	// alternates are the untried servers of a recent answer.
-	alternates []*wire.AlarmServer
-	// alternatesDueAt is when to ask for alternates even if enough servers are watched.
+	// hubs has the most recently named one last.
+	hubs []knownHub
+	// alternatesDueAt is when to ask for the hubs again.
 	alternatesDueAt clock.Time
 	// searchCount counts the attempts to find a server, while none answers.
 	searchCount int

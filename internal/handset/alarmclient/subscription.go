@@ -1,6 +1,7 @@
 package alarmclient
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// A console watches a server in each site, so that it sees the alarms of a site that is cut off from
-	// the others, and at least minServerCount, so that a failure of two delays no alarm.
+	// A console watches every hub, so that no failure of fewer delays an alarm. It refreshes a server in each site, and at
+	// least minServerCount, every refreshInterval, and the others, its standbys, every standbyInterval.
 	minServerCount = 3
 	// alternatesInterval is how soon a console notices a site that it does not watch.
 	alternatesInterval = 5 * time.Second
@@ -20,7 +21,11 @@ const (
 	refreshInterval = time.Second
 	connectInterval = 200 * time.Millisecond
 	// A server that is silent for staleTimeout no longer counts as current, and is replaced.
-	staleTimeout = 3 * time.Second
+	staleTimeout    = 3 * time.Second
+	standbyInterval = 5 * time.Second
+	// A hub is watched for hubLifetime after a server last named it, since it may only be cut off or restarting.
+	hubLifetime        = time.Minute
+	maxWatchedHubCount = 16
 )
 
 // watchedServer is one of a console's subscriptions.
@@ -31,6 +36,15 @@ type watchedServer struct {
 	// answeredAt is the time of the latest status, or of the start of the subscription.
 	answeredAt clock.Time
 	status     *wire.AlarmWatchStatus
+	isStandby  bool
+	// unansweredSince is when the first watch after the latest status was sent, or zero.
+	unansweredSince clock.Time
+}
+
+// knownHub is an element of AlarmWatchStatus.alternates.
+type knownHub struct {
+	*wire.AlarmServer
+	listedAt clock.Time
 }
 
 func (c *Console) findServer(id wire.ID) *watchedServer {
@@ -51,7 +65,10 @@ func (c *Console) addServer(id wire.ID, address netip.AddrPort, site string) {
 func (c *Console) refreshSubscriptions() {
 	c.replaceServers()
 	for _, server := range c.servers {
-		c.sendWatch(c.pool.GetSession(server.id))
+		if !server.isStandby || c.env.Scheduler.Since(server.answeredAt) > standbyInterval-refreshInterval/2 {
+			server.unansweredSince = cmp.Or(server.unansweredSince, c.env.Scheduler.Now())
+			c.sendWatch(c.pool.GetSession(server.id))
+		}
 	}
 	c.searchUnlessAnswered()
 	c.updateStatus()
@@ -62,40 +79,47 @@ func (c *Console) refreshSubscriptions() {
 	}
 }
 
-// countStayingServers omits the servers that are being drained. They are watched until they stop.
-func (c *Console) countStayingServers() (total int, bySite map[string]int) {
-	bySite = map[string]int{}
-	for _, server := range c.servers {
-		if !server.status.GetIsLeaving() {
-			total++
-			bySite[server.site]++
-		}
-	}
-	return total, bySite
-}
-
-// replaceServers drops the silent servers and the surplus ones, and adds those that are missing.
+// replaceServers drops the silent servers and the surplus ones, adds the hubs, and selects the standbys.
 func (c *Console) replaceServers() {
-	isEveryCurrent := !slices.ContainsFunc(c.servers, func(server *watchedServer) bool {
-		return !server.status.GetIsCurrent()
-	})
+	now := c.env.Scheduler.Now()
+	c.hubs = slices.DeleteFunc(c.hubs, func(hub knownHub) bool { return now.Sub(hub.listedAt) > hubLifetime })
+	primaryCount, hasPrimary := 0, map[string]bool{}
 	for _, server := range slices.Clone(c.servers) {
-		total, bySite := c.countStayingServers()
-		isSurplus := isEveryCurrent && total > minServerCount && bySite[server.site] > 1
-		if isSurplus || c.env.Scheduler.Since(server.answeredAt) > staleTimeout {
+		// A server that is being drained is watched until it stops.
+		isUsable := server.status.GetIsCurrent() && !server.status.IsLeaving && server.unansweredSince == 0
+		server.isStandby = isUsable && primaryCount >= minServerCount && hasPrimary[server.site]
+		if isUsable && !server.isStandby {
+			primaryCount, hasPrimary[server.site] = primaryCount+1, true
+		}
+		isStale := server.unansweredSince != 0 && now.Sub(server.unansweredSince) > staleTimeout-refreshInterval
+		if isStale || server.isStandby && c.findHub(server.id) < 0 {
 			c.pool.Release(server.session)
 			c.servers = slices.DeleteFunc(c.servers, func(other *watchedServer) bool { return other == server })
 		}
 	}
-	c.alternates = slices.DeleteFunc(c.alternates, func(alternate *wire.AlarmServer) bool {
-		total, bySite := c.countStayingServers()
-		address, err := netip.ParseAddrPort(alternate.Address)
-		isMissing := total < minServerCount || bySite[alternate.Site] == 0
-		if isMissing && err == nil {
-			c.addServer(wire.ParseID(alternate.Id), address, alternate.Site)
+	for _, hub := range c.hubs {
+		if address, err := netip.ParseAddrPort(hub.Address); err == nil {
+			c.addServer(wire.ParseID(hub.Id), address, hub.Site)
 		}
-		return isMissing
-	})
+	}
+}
+
+func (c *Console) findHub(id wire.ID) (index int) {
+	return slices.IndexFunc(c.hubs, func(hub knownHub) bool { return wire.ParseID(hub.Id) == id })
+}
+
+// addHubs keeps those that other servers have named, because one that is cut off knows of fewer.
+func (c *Console) addHubs(alternates []*wire.AlarmServer) {
+	now := c.env.Scheduler.Now()
+	for _, alternate := range alternates {
+		if index := c.findHub(wire.ParseID(alternate.Id)); index >= 0 {
+			c.hubs = slices.Delete(c.hubs, index, index+1)
+		} else {
+			c.timer.ResetIfEarlier(now)
+		}
+		c.hubs, c.alternatesDueAt = append(c.hubs, knownHub{alternate, now}), now.Add(alternatesInterval)
+	}
+	c.hubs = c.hubs[max(len(c.hubs)-maxWatchedHubCount, 0):]
 }
 
 // searchUnlessAnswered tries any other server while none has answered the previous refresh.
@@ -112,15 +136,20 @@ func (c *Console) searchUnlessAnswered() {
 }
 
 func (c *Console) sendWatch(session *transport.Session) {
-	total, _ := c.countStayingServers()
-	needsAlternates := total < minServerCount || c.env.Scheduler.Now() >= c.alternatesDueAt
-	session.SendProto(wire.KindAlarmWatch, &wire.AlarmWatch{NeedsAlternates: needsAlternates})
+	watch := &wire.AlarmWatch{NeedsAlternates: c.env.Scheduler.Now() >= c.alternatesDueAt}
+	for _, server := range c.servers {
+		watch.IsStandby = watch.IsStandby || server.session == session && server.isStandby
+		// Its replacement is needed at once.
+		isOverdue := server.unansweredSince != 0 && c.env.Scheduler.Since(server.unansweredSince) > connectInterval
+		watch.NeedsAlternates = watch.NeedsAlternates || isOverdue || server.status.GetIsLeaving()
+	}
+	session.SendProto(wire.KindAlarmWatch, watch)
 }
 
 func (c *Console) updateStatus() {
 	status := WatchConnecting
 	for _, server := range c.servers {
-		if server.status.GetIsCurrent() {
+		if server.status.GetIsCurrent() && c.env.Scheduler.Since(server.answeredAt) <= staleTimeout {
 			status = WatchCurrent
 		} else if server.status.GetIsRefused() && status == WatchConnecting {
 			status = WatchRefused
@@ -141,10 +170,8 @@ func (c *Console) handleStatus(session *transport.Session, status *wire.AlarmWat
 		return
 	}
 	server.status, server.answeredAt, c.searchCount = status, c.env.Scheduler.Now(), 0
-	// A server that is cut off knows of fewer sites than the others.
-	isBetter := c.env.Scheduler.Now() >= c.alternatesDueAt || len(status.Alternates) >= len(c.alternates)
-	if len(status.Alternates) > 0 && isBetter {
-		c.alternates, c.alternatesDueAt = status.Alternates, c.env.Scheduler.Now().Add(alternatesInterval)
+	if server.unansweredSince = 0; c.timer.IsArmed() {
+		c.addHubs(status.Alternates)
 	}
 	c.updateStatus()
 }

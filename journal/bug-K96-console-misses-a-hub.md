@@ -1,0 +1,10 @@
+# K96: alarms were up to 19 s late while one server was cut off from its peers
+
+- **Found by** an independent tester (a model) of the core, and by the stricter checker in about 1 of 300 seeds.
+- **Cause.** A console watched three servers. In the real run, senders closed 15 ms after `stored`, so they did not report to the hubs, and no console watched
+  the cut-off server. In the seeds, the three failed together, or a ring with one site named only two, or a new hub was announced 5 s late.
+- **Fix.** A console watches every hub, at least six servers, and keeps one for a minute after it was last named. Those beyond the first three are refreshed every 5 s.
+  Servers announce a change of hubs at once.
+- **Tests.** `TestConsoleSeesTheAlarmOfTheOnlySurvivingHub`, `TestConsoleSeesTheAlarmOfAHubThatIsCutOffFromItsPeers`.
+- **Cost.** Three more sessions per console in three sites, and 0.6 more refreshes per second.
+- **Limit.** An alarm waits if its server is no hub and is cut off, and its sender is gone before it has reached a hub.
