@@ -219,7 +219,7 @@ func (s *Service) mergeLocalBursts(query *wire.ArchiveCall_Lookup, bursts []*wir
 	}
 	if g := s.groups[id]; g != nil {
 		for token, b := range g.bursts {
-			if b.info != nil && !isOutside(token) {
+			if b.getBestInfo() != nil && !isOutside(token) {
 				bursts = slices.Insert(bursts, 0, b.getBestInfo())
 			}
 		}

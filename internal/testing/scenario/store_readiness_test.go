@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/media/recording"
 	"ringtalk/internal/testing/sim"
@@ -131,4 +132,25 @@ func TestWipedStoreWhosePartnerIsDownDeniesNoBurst(t *testing.T) {
 	page, err = f.search(recording.Query{})
 	require.NoError(t, err)
 	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
+}
+
+func TestStoreThatGotANoticeAndANewPartnerStillListsItsBurst(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
+	press := f.storeBurst(f.members[0])
+	f.storeBurst(f.members[0])
+	f.flushCaches()
+	store, draining := f.listStorageServers(press)[0], f.listStorageServers(press)[1]
+	notice := &wire.BurstNotice{Group: wire.GroupID(f.group.Name).Bytes(), Token: press.Token, IsForWatchers: true}
+	draining.Call(func() { draining.Node.Overlay.SendProto(wire.ServerID(store.Name()), wire.KindBurstNotice, notice) })
+	f.RunFor(time.Second)
+	f.requireWithin(20*time.Second, f.DrainServer(draining).IsEnded)
+	f.RunFor(2 * time.Second)
+	others := slices.DeleteFunc(f.listStorageServers(press), func(server *sim.Server) bool {
+		return server == store || !server.IsRunning()
+	})
+	f.InjectServerFault(workload.ActionKill, others...)
+	f.RunFor(3 * time.Second)
+	reader := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server != store && server.IsHealthy() })]
+	_, err := f.fetch(reader, press.Token)
+	require.NoError(t, err)
 }
