@@ -29,6 +29,9 @@ func (s *Service) handleListRequest(session *transport.Session, request *wire.Li
 		reply.Refusal = refusal
 		session.SendProto(wire.KindListReply, reply)
 	}
+	if known := s.groups[id]; known != nil && !request.IncludesEarlierMemberships {
+		delete(known.authorizations, peer.ID) // It may precede the present membership.
+	}
 	s.checkMembership(id, peer.ID, func(access entitlement, refusal wire.RecordingRefusal) {
 		if refusal != accepted {
 			send(refusal)

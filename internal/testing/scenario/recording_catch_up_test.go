@@ -284,8 +284,13 @@ func TestBurstThatEndedLiveIsCompleteWithoutAnUpload(t *testing.T) {
 	f.requireDownload(f.members[1], press)
 }
 
+// With some seeds, a server still has the restarted handset's authorization for the closed incident.
 func TestReopenedIncidentReportsNoEarlierBurstAsMissed(t *testing.T) {
-	f := &recordingFixture{startCluster(t, 6), map[*sim.Handset][]handset.Event{}}
+	measureSeeds(t, 60, func(t *testing.T, seed uint64) any { checkReopenedIncident(t, seed); return nil })
+}
+
+func checkReopenedIncident(t *testing.T, seed uint64) {
+	f := &recordingFixture{startConfiguredCluster(t, sim.Config{Seed: seed, ServerCount: 6}), map[*sim.Handset][]handset.Event{}}
 	f.createGroup(true, f.AddHandsets(4, handset.RelayConfig{}))
 	f.observe(f.members...)
 	restarted, presses := f.members[3], []*sim.Press{f.storeBurst(f.members[0]), f.storeBurst(f.members[0])}
