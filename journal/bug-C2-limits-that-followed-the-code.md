@@ -20,3 +20,9 @@ Found by reading the journal and the history.
 | `minimalInterval` of 240 instead of 160 ms, which is more than one copy covers | 2.02 | 3.96 |
 
 The rest of the traffic is the repair of silences that may be losses. Less of it is a trade against P3, and so was left to work on speed.
+
+## K107
+
+The audit in `go test` ignored six rules on every host. It now measures the host beside the servers, and ignores them only after a timer was 50 ms late
+or a synchronous write took 100 ms. 24 of 24 runs on a host with a load average near 100 had no violation, with timers up to 81 ms late.
+With a player that drops every 50th frame, which the bound of 25% accepts, the test fails with `audio_loss`.

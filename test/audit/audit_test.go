@@ -21,8 +21,8 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 	require.NoError(t, err, "%s", output)
 }
 
-// subsecondRules have limits that a slow test host can exceed by itself. The test requires all other
-// rules, and replaces these by a bound on the share of lost frames.
+// subsecondRules have limits that a slow test host can exceed by itself. Only if the test measures such a
+// host does it replace them by a bound on the share of lost frames.
 var subsecondRules = []promise.Rule{
 	promise.RuleFrameDelay, promise.RuleAudioLoss, promise.RuleAudioGap, promise.RuleAnswerTime, promise.RuleMaxBurst,
 	promise.RuleAlarmDelay,
@@ -60,6 +60,7 @@ func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 	case err := <-finished:
 		t.Fatal(err)
 	}
+	stopHostProbe := startHostProbe(t)
 	var faultLines bytes.Buffer
 	injectFault := func(severity, name string, inject func()) {
 		start := time.Now()
@@ -81,6 +82,7 @@ func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 	})
 	injectFault("quorum_loss", "restart", func() { controlServers(config.Sites, "start") })
 	require.NoError(t, <-finished)
+	isHostSlow := stopHostProbe()
 
 	entries, err := record.ReadEntries(&output)
 	require.NoError(t, err)
@@ -90,6 +92,7 @@ func TestLocalOverlayKeepsPromisesThroughCrashes(t *testing.T) {
 	t.Log(report.FormatSummary())
 	for _, violation := range report.Violations {
 		require.Contains(t, subsecondRules, violation.Rule, violation.Description)
+		require.True(t, isHostSlow, "%s: %s", violation.Rule, violation.Description)
 	}
 	for _, name := range []string{"alarms", "burst_stored", "fetched", "downloaded", "heard:live"} {
 		require.Positive(t, report.Counts[name], name)
