@@ -83,3 +83,13 @@ No workload, seed or CI step changed.
 | `TestPlanSummaries` | A missing column changes no membership | As strict: it asserted access-11, and a new row covers the modification |
 | `TestAcknowledgementAfterRevocationIsVoid`; the selector's and the tunnel's fixtures | More cases; answers to probes do not count | Stricter |
 | `proxy_test.go`, `player_test.go`, `buffer_test.go`, `web/e2e/network.ts` | New fields and parameters | As strict |
+
+## Changes from 86b0370 to fc8ac8c
+
+| Test or rule | Change | Verdict |
+|---|---|---|
+| `slow_links.test.ts` (1eefc50) | A new test raised the shared timeout from 60 to 80 s | **Looser** for the two other tests. Repaired: they have 60 s again |
+| Checker, `checkRunOrder` | A restart no longer excuses a repeated frame | Stricter |
+| `TestLargeGroupFollowsRestoreOfEarlierDefinition` | A removed member stays removed | As strict: it asserted K33, and a new case without a removal keeps the old assertions |
+| `TestRestoredGroupReturnsToHandsetRecords` | No longer calls the repair itself | Stricter |
+| `TestLossySlowLinkOfOneServerCausesNoRefusal`; the tests of five fixed bugs | Moved, or no longer expected to fail | As strict |

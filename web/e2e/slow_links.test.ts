@@ -7,7 +7,8 @@ const fixture = new Fixture(3);
 /** The burst's transfer takes longer than an idle ping's interval and timeout together. */
 const BITS_PER_SECOND = 32_000;
 const FRAME_COUNT = 750;
-const TRANSFER_POLLING = { timeout: 80_000 };
+const TRANSFER_POLLING = { timeout: 60_000 };
+const ALARM_POLLING = { timeout: 80_000 };
 
 async function talkLongBurst(talker: User): Promise<void> {
   await talker.pressTalkKey();
@@ -58,6 +59,6 @@ test("a console receives many alarms over a slow link", async () => {
   await limitBandwidth(dispatcher);
   await dispatcher.setCoverage(true);
   await expect
-    .poll(() => dispatcher.page.locator(".alarms h2").allTextContents(), TRANSFER_POLLING)
+    .poll(() => dispatcher.page.locator(".alarms h2").allTextContents(), ALARM_POLLING)
     .toContainEqual(expect.stringContaining("150 open alarms"));
 });

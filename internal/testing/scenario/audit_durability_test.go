@@ -79,7 +79,7 @@ func TestIsolatedServerCommitsAnAuditEntryToItsOwnDisk(t *testing.T) {
 }
 
 func TestAuditEntryOfAConfirmedAlarmSurvivesACrash(t *testing.T) {
-	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 3, SiteDelay: 2 * time.Millisecond})
+	cluster, err := sim.NewCluster(sim.Config{Seed: *defaultSeed, ServerCount: 3, SiteDelay: 2 * time.Millisecond})
 	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t}
 	f.createGroup(false, f.AddHandsets(1, handset.RelayConfig{}))

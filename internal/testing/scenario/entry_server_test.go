@@ -22,7 +22,7 @@ import (
 func startLargeRing(t *testing.T) *fixture {
 	t.Parallel()
 	cluster, err := sim.NewCluster(sim.Config{
-		Seed: 1, ServerCount: 105, RangeCount: 128, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond,
+		Seed: *defaultSeed, ServerCount: 105, RangeCount: 128, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond,
 		Acceleration: sim.Acceleration{StubsCryptography: true},
 	})
 	require.NoError(t, err)

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"flag"
 	"slices"
 	"strconv"
 	"testing"
@@ -17,6 +18,8 @@ import (
 	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/sim"
 )
+
+var defaultSeed = flag.Uint64("seed", 1, "seed of the scenarios that do not select their own")
 
 // wideAreaLink is the storm workloads' link without its loss, so that tests can require every frame.
 var wideAreaLink = netem.Profile{Delay: 30 * time.Millisecond, Jitter: 15 * time.Millisecond}
@@ -52,10 +55,10 @@ func computeMean(values []float64) (mean float64) {
 	return mean
 }
 
-// startConfiguredCluster sets the wide-area network in config. The default seed is 1.
+// startConfiguredCluster sets the wide-area network in config.
 func startConfiguredCluster(t *testing.T, config sim.Config) *fixture {
 	t.Parallel()
-	config.Seed, config.HandsetLink, config.SiteDelay = cmp.Or(config.Seed, 1), wideAreaLink, 15*time.Millisecond
+	config.Seed, config.HandsetLink, config.SiteDelay = cmp.Or(config.Seed, *defaultSeed), wideAreaLink, 15*time.Millisecond
 	cluster, err := sim.NewCluster(config)
 	require.NoError(t, err)
 	return &fixture{Cluster: cluster, t: t}

@@ -54,7 +54,7 @@ func TestAcknowledgementsInOneGroupDoNotHideASilentReplicaOfAnother(t *testing.T
 
 func TestStandbyReplacesAPrimaryThatFailedDuringSilenceWithinThePlannedGap(t *testing.T) {
 	t.Parallel()
-	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 6})
+	cluster, err := sim.NewCluster(sim.Config{Seed: *defaultSeed, ServerCount: 6})
 	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t}
 	f.createGroup(false, f.AddHandsets(100, handset.RelayConfig{}))

@@ -18,7 +18,7 @@ import (
 // startGroupOnLinks is like startSmallGroup, but keeps the links of config.
 func startGroupOnLinks(t *testing.T, config sim.Config, memberCount int) *fixture {
 	t.Parallel()
-	config.Seed, config.StubsCryptography = 1, true
+	config.Seed, config.StubsCryptography = *defaultSeed, true
 	cluster, err := sim.NewCluster(config)
 	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t}

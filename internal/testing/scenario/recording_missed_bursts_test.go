@@ -14,7 +14,7 @@ import (
 
 func TestEachOfHundredsOfMissedBurstsIsReportedOnce(t *testing.T) {
 	const burstCount = 300
-	config := sim.Config{ServerCount: 3, RangeCount: 8, Seed: 1}
+	config := sim.Config{ServerCount: 3, RangeCount: 8, Seed: *defaultSeed}
 	config.HandsetLink.Delay = 2 * time.Millisecond
 	cluster, err := sim.NewCluster(config)
 	require.NoError(t, err)
