@@ -45,7 +45,7 @@ func (f *rosterImport) addTo(command *cobra.Command) {
 	flags.StringVar(&f.codesPath, "codes", "", "`file` to which enrollment codes are appended (default FILE with the ending -codes.csv)")
 	flags.BoolVar(&f.reissuesCodes, "reissue-codes", false, "issue a new code for each pending handset that has none in the codes file")
 	flags.BoolVar(&f.unlisted.Revokes, "revoke-unlisted", false,
-		"revoke the handsets that have no row, except operators and the contractors of other files")
+		"revoke the handsets that have no row: for an import, all but operators and those with an expiry date; for mutual aid, only those with the tag")
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
 	flags.Func("column", "`COLUMN=HEADING` reads a column from another heading; repeat it to join headings, and omit HEADING to ignore the column", f.mapping.Add)
 }
