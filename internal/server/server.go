@@ -27,8 +27,10 @@ import (
 
 const (
 	// handoverTimeout bounds the handover at shutdown, which cannot finish without a majority.
-	handoverTimeout      = 10 * time.Second
+	handoverTimeout      = 9 * time.Second
 	handoverPollInterval = 50 * time.Millisecond
+	// exitTimeout also bounds the wait for goroutines and stores that a stalled disk blocks.
+	exitTimeout = 9500 * time.Millisecond
 )
 
 // server holds what the goroutines share. Only the event loop may use node.
@@ -49,7 +51,21 @@ type server struct {
 }
 
 // Run serves until ctx ends, and then hands over its controllers and subscribers before it returns.
+// After exitTimeout it returns regardless, and the process must then exit.
 func Run(ctx context.Context, config serverconfig.Config, logger *slog.Logger) error {
+	result, isOverdue := make(chan error, 1), make(chan struct{})
+	go func() { result <- openAndServe(ctx, config, logger) }()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(exitTimeout, func() { close(isOverdue) }) })()
+	select {
+	case err := <-result:
+		return err
+	case <-isOverdue:
+		logger.Warn("a disk operation does not complete; exiting", "timeout", exitTimeout.String())
+		return nil
+	}
+}
+
+func openAndServe(ctx context.Context, config serverconfig.Config, logger *slog.Logger) error {
 	keys, err := loadKeyring(config)
 	if err != nil {
 		return err

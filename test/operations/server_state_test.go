@@ -1,11 +1,14 @@
 package operations_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -77,4 +80,22 @@ func TestSimultaneousDrainsOfAllServersLeaveOneInService(t *testing.T) {
 	}
 	require.Positive(t, remainingCount)
 	connectHandset(t, cluster, "talker").acquireToken()
+}
+
+func TestServerExitsAlthoughAReadOfItsDiskHangs(t *testing.T) {
+	cluster := startClusterWithGroup(t, localcluster.Config{})
+	server := cluster.Servers()[0]
+	// A read of a FIFO blocks like one of a stalled disk. Opening it for writing succeeds once the server has a reader.
+	path := filepath.Join(filepath.Dir(server.ConfigPath), "authority.key")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	var writer *os.File
+	waitUntil(t, "the server reads its key file", func() bool {
+		writer, _ = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return writer != nil
+	})
+	defer writer.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.NoError(t, server.Stop(ctx))
 }

@@ -16,6 +16,9 @@ func (d *PebbleDisk) Fault() error {
 	if err := d.fileSystem.getFault(); err != nil {
 		return err
 	}
+	if err := d.markerErr.Load(); err != nil {
+		return *err
+	}
 	if startedAt := d.commitStartedAt.Load(); startedAt != nil && time.Since(*startedAt) > stallTimeout {
 		return errStalled
 	}

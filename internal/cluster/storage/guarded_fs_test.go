@@ -136,3 +136,14 @@ func TestStoreOpensOnAFullVolumeAndWritesOnceThereIsSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedWriteOfTheMarkerIsAFault(t *testing.T) {
+	disk, path := openTestDisk(t, vfs.NewMem(), "store"), filepath.Join(t.TempDir(), "marker")
+	require.NoError(t, disk.AttachMarker(path))
+	require.NoError(t, disk.lineage.closeMarker())
+	require.Error(t, disk.Commit(newPutBatch("a", true)))
+	require.Error(t, disk.Fault())
+	require.NoError(t, disk.AttachMarker(path))
+	require.NoError(t, disk.Commit(newPutBatch("a", true)))
+	require.NoError(t, disk.Fault())
+}

@@ -44,6 +44,8 @@ type PebbleDisk struct {
 	closed   chan error
 	// commitStartedAt is nil unless a Commit is in progress.
 	commitStartedAt atomic.Pointer[time.Time]
+	// markerErr is nil unless the latest synchronous Commit has failed, as it does if the marker's volume is full.
+	markerErr atomic.Pointer[error]
 }
 
 // OpenPebble opens the store in directory, and creates it if necessary. post must run its argument
@@ -170,7 +172,12 @@ func (d *PebbleDisk) Commit(batch *Batch) error {
 	if !batch.Sync {
 		return pebbleBatch.Commit(pebble.NoSync)
 	}
-	return d.lineage.commitBatch(pebbleBatch)
+	if err := d.lineage.commitBatch(pebbleBatch); err != nil {
+		d.markerErr.Store(&err)
+		return err
+	}
+	d.markerErr.Store(nil)
+	return nil
 }
 
 // Write implements Disk.
