@@ -48,6 +48,11 @@ func measureSeeds[Result any](t *testing.T, seedCount int, measure func(t *testi
 	return results
 }
 
+// runSeeds is measureSeeds for a test without a result.
+func runSeeds(t *testing.T, seedCount int, test func(t *testing.T, seed uint64)) {
+	measureSeeds(t, seedCount, func(t *testing.T, seed uint64) any { test(t, seed); return nil })
+}
+
 func computeMean(values []float64) (mean float64) {
 	for _, value := range values {
 		mean += value / float64(len(values))
@@ -65,8 +70,10 @@ func startConfiguredCluster(t *testing.T, config sim.Config) *fixture {
 }
 
 // startSmallGroup returns six servers and a group with two members in each of three sites.
-func startSmallGroup(t *testing.T) *fixture {
-	f := startCluster(t, 6)
+func startSmallGroup(t *testing.T) *fixture { return startSmallGroupWithSeed(t, *defaultSeed) }
+
+func startSmallGroupWithSeed(t *testing.T, seed uint64) *fixture {
+	f := startConfiguredCluster(t, sim.Config{Seed: seed, ServerCount: 6})
 	f.createGroup(false, f.AddHandsets(6, handset.RelayConfig{}))
 	return f
 }

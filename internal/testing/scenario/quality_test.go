@@ -105,7 +105,11 @@ func compareQuality(t *testing.T, seed uint64, lossPercent float64) (lossRate fl
 }
 
 func TestQualityCountsSurviveRegistrarCrashAndClose(t *testing.T) {
-	f := startSmallGroup(t)
+	runSeeds(t, 20, checkQualityAfterCrash)
+}
+
+func checkQualityAfterCrash(t *testing.T, seed uint64) {
+	f := startSmallGroupWithSeed(t, seed)
 	f.sendShortBursts(5)
 	name := f.fetchConnections(f.members[1])[0].Server
 	registrar := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool {

@@ -286,7 +286,7 @@ func TestBurstThatEndedLiveIsCompleteWithoutAnUpload(t *testing.T) {
 
 // With some seeds, a server still has the restarted handset's authorization for the closed incident.
 func TestReopenedIncidentReportsNoEarlierBurstAsMissed(t *testing.T) {
-	measureSeeds(t, 60, func(t *testing.T, seed uint64) any { checkReopenedIncident(t, seed); return nil })
+	runSeeds(t, 60, checkReopenedIncident)
 }
 
 func checkReopenedIncident(t *testing.T, seed uint64) {

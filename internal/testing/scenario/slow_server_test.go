@@ -22,7 +22,11 @@ func (f *fixture) overloadServer(server *sim.Server) {
 }
 
 func TestTalkerLeavesAReplicaThatFallsBehind(t *testing.T) {
-	f := startSmallGroup(t)
+	runSeeds(t, 20, checkTalkerLeavesSlowReplica)
+}
+
+func checkTalkerLeavesSlowReplica(t *testing.T, seed uint64) {
+	f := startSmallGroupWithSeed(t, seed)
 	follower := f.ListReplicas(f.group)[1]
 	for _, member := range f.members[:3] {
 		if member.Site() == follower.Site() {

@@ -1,0 +1,49 @@
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/knownissue"
+)
+
+// seedDependentTests pass with the default seed and fail with others. Each change of the product selects other
+// failing seeds, so seedCount is at least ten times the measured number of seeds per failure.
+var seedDependentTests = []struct {
+	name      string
+	seedCount int
+}{
+	{"TestJoinsSucceedWhenFanoutServersHaveFailed", 30},
+	{"TestFanoutServerFailureDuringSilentHoldCostsAtMostOneSecond/300ms", 100},
+	{"TestOutageThatEndsBeforeTheDeadlineCostsNoFrame/uplink", 60},
+	{"TestAsymmetricDelayPlaysNoLateFrame/listener_downlink_300ms_wall_clock_0s", 150},
+	{"TestFullDisksRefuseOnlyNewRecordings", 150},
+	{"TestPreemptionWaitsForOnlyOneCommit", 200},
+	{"TestLastRepairRoundsReachEveryReplica", 150},
+	{"TestOutageAtTheReleaseCostsNoFrame", 400},
+}
+
+// A failure of a *testing.T cannot be expected within its process, so each seed runs in another.
+func TestScenariosPassWithEverySeed(t *testing.T) {
+	t.Parallel()
+	for _, test := range seedDependentTests {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			failure := ""
+			for seed := 2; seed <= test.seedCount+1 && failure == ""; seed++ {
+				output, err := exec.Command(os.Args[0], "-test.v", "-test.run=^"+test.name+"$", fmt.Sprint("-seed=", seed)).CombinedOutput()
+				require.Regexp(t, "--- (PASS|FAIL): "+test.name, string(output))
+				require.NotContains(t, string(output), "panic: ")
+				if err != nil {
+					failure = fmt.Sprintf("seed %d: %s", seed, output)
+				}
+			}
+			knownissue.ExpectFailure(t, "seeds-1", func(t knownissue.T) { assert.Empty(t, failure) })
+		})
+	}
+}
