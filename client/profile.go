@@ -25,6 +25,8 @@ type Membership struct {
 	ReceiveOnly bool
 	// OpenedAt is zero for a standing group.
 	OpenedAt time.Time
+	// PriorityLimit is the highest priority that is granted if that is below an emergency, and otherwise zero.
+	PriorityLimit int
 }
 
 func convertProfile(profile registration.Profile) Profile {

@@ -116,3 +116,16 @@ test("the first touch of a newly opened page, on Emergency, transmits speech", a
   await screen.startTouch(".emergency-button");
   expect(await listener.listAudibleGroups()).toEqual(["South"]);
 });
+
+test("a holder that may not pre-empt keeps the floor when it raises an alarm", async () => {
+  await cluster.runCommand("group", "create", "Limited", "Truck 9");
+  await cluster.runCommand("member", "add", "Limited", "Truck 8", "--max-priority=1");
+  const [holder, other] = await Promise.all([fixture.signIn("Truck 8"), fixture.signIn("Truck 9")]);
+  await holder.pressTalkKey();
+  await other.pressTalkKey("Queued, position 1");
+  await holder.pressButton("Emergency");
+  await holder.waitForText(".notice", "Alarm sent");
+  await holder.releaseTalkKey();
+  await holder.keepTalking(25);
+  expect(await cluster.showGroup("Limited")).toMatchObject({ token: 1, holder: { handset: "Truck 8" } });
+});

@@ -71,8 +71,12 @@ func (s *session) reportProfileLocked() {
 		return
 	}
 	groups, receiveOnly := []string{}, []string{}
+	var priorityLimits [][2]any
 	for _, membership := range slices.Concat(profile.Incidents, profile.Groups) {
 		groups = append(groups, membership.Name)
+		if membership.PriorityLimit != 0 {
+			priorityLimits = append(priorityLimits, [2]any{membership.Name, membership.PriorityLimit})
+		}
 		if membership.ReceiveOnly {
 			receiveOnly = append(receiveOnly, membership.Name)
 		}
@@ -80,7 +84,7 @@ func (s *session) reportProfileLocked() {
 	s.floors.setProfileGroups(groups)
 	s.page.sendMessage(gatewayMessage{
 		"type": "profile", "role": profile.Role, "groups": groups, "receiveOnly": receiveOnly,
-		"selection": selection, "revision": s.selectionRevision,
+		"selection": selection, "revision": s.selectionRevision, "priorityLimits": priorityLimits,
 		"version": fmt.Sprintf("%016x%016x", profile.Generation, profile.Version),
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/floor"
 )
 
 // Profile is what the directory says about a handset. Its slices are never modified.
@@ -26,6 +27,8 @@ type Membership struct {
 	ReceiveOnly bool
 	// OpenedAt is zero for a standing group.
 	OpenedAt time.Time
+	// PriorityLimit is the highest priority that is granted if that is below an emergency, and otherwise zero.
+	PriorityLimit int
 }
 
 func decodeProfile(message *wire.HandsetProfile) Profile {
@@ -34,6 +37,9 @@ func decodeProfile(message *wire.HandsetProfile) Profile {
 	}
 	for _, assignment := range message.Assignments {
 		membership := Membership{Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly}
+		if assignment.MaxPriority < floor.EmergencyPriority {
+			membership.PriorityLimit = int(assignment.MaxPriority)
+		}
 		if assignment.IncidentOpenedAtMs == 0 {
 			profile.Groups = append(profile.Groups, membership)
 			continue

@@ -1,7 +1,7 @@
 import type { Tone } from "../audio/tones";
 import type { Account } from "./account";
 import { readClock } from "./clock";
-import type { Profile, Selection } from "./protocol";
+import type { Priority, Profile, Selection } from "./protocol";
 
 /** Equals client.MaxScannedGroups. */
 export const MAX_SCANNED_GROUPS = 200;
@@ -28,6 +28,8 @@ export interface MembershipListener {
 export class Membership {
   /** False while the groups are those of an earlier page load, as when the handset's record has no majority. */
   isConfirmed = false;
+  /** Has the groups in which an emergency is known not to pre-empt. */
+  priorityLimits = new Map<string, Priority>();
   private profileVersion = "";
   private profileGroups: string[];
   /**
@@ -100,7 +102,7 @@ export class Membership {
     this.listener.handleSelectionChange(false);
   }
 
-  applyProfile({ role, groups, receiveOnly, selection, version }: Profile): void {
+  applyProfile({ role, groups, receiveOnly, priorityLimits, selection, version }: Profile): void {
     if (version < this.profileVersion) return; // A new primary gateway can be behind the previous one.
     const hasRecordChanged = this.isConfirmed && version > this.profileVersion;
     for (const [group, pending] of this.pendingChanges) {
@@ -111,6 +113,7 @@ export class Membership {
     this.profileVersion = version;
     this.profileGroups = groups;
     this.isConfirmed = true;
+    this.priorityLimits = new Map(priorityLimits);
     if (role) this.account.role = role;
     this.account.receiveOnlyGroups = receiveOnly;
     this.updateGroups(selection);

@@ -149,6 +149,8 @@ export interface Profile {
   /** Incidents first. */
   groups: string[];
   receiveOnly: string[];
+  /** The groups in which the handset cannot pre-empt, with the highest priority that it gets. */
+  priorityLimits?: [group: string, limit: Priority][] | null;
   /** Of two profiles, the newer one has the greater text. */
   version: string;
   selection: Selection;

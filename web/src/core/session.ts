@@ -117,7 +117,11 @@ export class Session implements ConnectionListener, MembershipListener {
   /** Raises an alarm, which needs no group, connection or floor, and then pre-empts like pressTalk. */
   pressEmergency(control: string): void {
     this.alarms.raiseAlarm(this.membership.selection.selected ?? "");
-    this.pressControl(control, Priority.emergency);
+    // A request that cannot pre-empt would only give up the hold, or the queue position, of the open one.
+    const { press } = this.transmitter;
+    const limit = press?.isOpen ? this.membership.priorityLimits.get(press.group) : undefined;
+    const keepsPress = press && limit && (press.phase === "holding" || limit <= press.priority);
+    this.pressControl(control, keepsPress ? press.priority : Priority.emergency);
   }
 
   close(): void {
