@@ -30,6 +30,8 @@ type repairPass struct {
 	expected, stored map[wire.RangeID][]*wire.AssignmentChange
 	// resends has the handsets to which each group must send its assignment again.
 	resends map[string][]string
+	// selected has the handsets that groups or tags have brought into the ranges' open incidents, also formerly.
+	selected []membership
 	// generations has that of each range that answered.
 	generations map[wire.RangeID]uint64
 	// err is the first failure that makes the pass incomplete for all its ranges.
@@ -146,6 +148,12 @@ func (p *repairPass) compareRange(rangeID wire.RangeID, answer *wire.DirectoryAn
 		p.ranges[s.findRange(wire.GroupID(mismatch.group))].mismatches[mismatch] = true
 		p.resends[mismatch.group] = append(p.resends[mismatch.group], mismatch.handset)
 	}
+	for _, copied := range remote.GetStored() {
+		id := wire.GroupID(copied.Assignment.Group)
+		if r := p.ranges[s.findRange(id)]; copied.Assignment.Selection != nil && !r.progress.isCorrected && r.groups[id] != nil {
+			p.selected = append(p.selected, membership{copied.Assignment.Group, copied.Handset})
+		}
+	}
 	isTombstone := func(stored *wire.Assignment) bool { return stored.RemovedAtMs != 0 }
 	for _, mismatch := range listMismatches(remote.GetExpected(), p.stored[rangeID], isTombstone) {
 		p.ranges[s.findRange(wire.HandsetID(mismatch.handset))].mismatches[mismatch] = true
@@ -206,6 +214,12 @@ func (p *repairPass) correctGroups(r *rangeRepair, done func()) {
 
 // resendAssignments leaves it to each group's range to decide what to send, so an outdated mismatch is harmless.
 func (p *repairPass) resendAssignments(done func()) {
+	if p.err == nil {
+		// The last corrections are done. Each record now reports its groups and tags, since a lapse may have been lost.
+		for _, selected := range p.selected {
+			p.resends[selected.group] = append(p.resends[selected.group], selected.handset)
+		}
+	}
 	rpc.VisitWithLimit(maxRangeRequests, slices.Sorted(maps.Keys(p.resends)), func(group string, finishGroup func()) {
 		rangeID := p.service.findRange(wire.GroupID(group))
 		base := &wire.DirectoryRevision{Generation: p.generations[rangeID], Version: math.MaxUint64}

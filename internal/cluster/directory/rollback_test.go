@@ -230,3 +230,18 @@ func TestRestoreKeepsTheRemovalOfAMemberThatTheBackupLacks(t *testing.T) {
 	s.putGroup("south", directory.NewMembers("ann")...)
 	assert.NotContains(t, s.fetchStormRestrictions(), "ann")
 }
+
+func TestIncidentFollowsARecordThatWasRestoredBehindItsSource(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	name := nameInRange("ann", getGroupRange("north"))
+	s.putGroup("north")
+	s.putGroup("south", directory.NewMembers(name)...)
+	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "storm", Groups: []string{"north", "south"}}))
+	s.RunFor(time.Second)
+	restoreRange := s.backUpRanges()
+	s.putGroup("north", directory.NewMembers(name)...)
+	s.removeGroupMember("south", name)
+	require.Contains(t, s.fetchStormRestrictions(), name)
+	restoreRange(getGroupRange("north"))
+	assert.Empty(t, s.fetchStormRestrictions())
+}

@@ -194,7 +194,14 @@ func (t *transaction) storeAssignment(change *wire.AssignmentChange) {
 	record := t.ensureHandset(change.Handset)
 	assignment := change.Assignment
 	previous := findAssignment(record, assignment.GetGroup())
-	if assignment.GetVersion() <= previous.GetVersion() || assignment.IsRepair && !mergeRepair(assignment, previous) {
+	if assignment.GetVersion() <= previous.GetVersion() {
+		return
+	}
+	// While the range awaits its own repair, the record may be incomplete. recordRepair then sends the lapses.
+	if assignment.IsRepair && !isRepairPending(t.rollback) {
+		defer t.sendLapses(record, true)
+	}
+	if assignment.IsRepair && !mergeRepair(assignment, previous) {
 		return
 	}
 	if assignment.RemovedAtMs != 0 {
@@ -206,11 +213,8 @@ func (t *transaction) storeAssignment(change *wire.AssignmentChange) {
 	})
 	index, _ := slices.BinarySearchFunc(record.Assignments, assignment.Group, compareAssignment)
 	record.Assignments = slices.Insert(record.Assignments, index, assignment)
-	switch {
-	case !assignment.IsRepair:
+	if !assignment.IsRepair {
 		t.sendLapses(record, assignment.IncidentOpenedAtMs == 0 && previous.GetIncidentOpenedAtMs() == 0)
-	case !isRepairPending(t.rollback): // Otherwise recordRepair sends them, once the record is complete.
-		t.sendLapses(record, true)
 	}
 	t.touchProfile(record)
 }

@@ -53,9 +53,14 @@ func (t *transaction) recordRepair(progress *wire.Rollback) {
 	if t.rollback.IsRepaired = progress.IsRepaired; progress.IsRepaired {
 		t.advanceVersion()
 		for _, record := range listByID(t.handsets) {
-			t.sendLapses(record, record.IsDefined)
+			// The permissions that a tag gives depend on the role, which an undefined record has lost.
+			t.sendLapses(record, record.IsDefined || !slices.ContainsFunc(record.Assignments, isSelectedByTag))
 		}
 	}
+}
+
+func isSelectedByTag(assignment *wire.Assignment) bool {
+	return len(assignment.Selection.GetTags()) > 0
 }
 
 // isGroupLost reports whether a group may exist in a backup only, because its range restarted empty.

@@ -143,6 +143,9 @@ func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
 	}
 	// The assignment of a source may arrive after the incident's, so only a later tombstone proves a removal.
 	isInTransit := func(source *wire.MemberSelection_Group) bool {
+		if t.rollback.GetIsRepaired() && source.Version < t.rollback.ResumeVersion {
+			return false // The repair has delivered every earlier membership that still exists.
+		}
 		assignment := findAssignment(record, source.Name)
 		return assignment == nil || assignment.RemovedAtMs != 0 && !isOutdated(source)
 	}
