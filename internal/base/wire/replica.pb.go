@@ -531,6 +531,51 @@ func (x *RangeSnapshot) GetModules() []*RangeModuleState {
 	return nil
 }
 
+// RangeImportCondition may be appended to the RangeSnapshot of an import, from protocol version 3 on.
+type RangeImportCondition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Condition     *RangeModuleState      `protobuf:"bytes,100,opt,name=condition,proto3" json:"condition,omitempty"` // The module evaluates its state.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeImportCondition) Reset() {
+	*x = RangeImportCondition{}
+	mi := &file_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeImportCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeImportCondition) ProtoMessage() {}
+
+func (x *RangeImportCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeImportCondition.ProtoReflect.Descriptor instead.
+func (*RangeImportCondition) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RangeImportCondition) GetCondition() *RangeModuleState {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 // RangeHardState is the stored state of one replica that is not replicated.
 type RangeHardState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +593,7 @@ type RangeHardState struct {
 
 func (x *RangeHardState) Reset() {
 	*x = RangeHardState{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +605,7 @@ func (x *RangeHardState) String() string {
 func (*RangeHardState) ProtoMessage() {}
 
 func (x *RangeHardState) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +618,7 @@ func (x *RangeHardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHardState.ProtoReflect.Descriptor instead.
 func (*RangeHardState) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RangeHardState) GetReplicaId() uint64 {
@@ -638,7 +683,7 @@ type RangeEnvelope struct {
 
 func (x *RangeEnvelope) Reset() {
 	*x = RangeEnvelope{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +695,7 @@ func (x *RangeEnvelope) String() string {
 func (*RangeEnvelope) ProtoMessage() {}
 
 func (x *RangeEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +708,7 @@ func (x *RangeEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeEnvelope.ProtoReflect.Descriptor instead.
 func (*RangeEnvelope) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeEnvelope) GetRangeId() uint32 {
@@ -788,7 +833,7 @@ type RangeRaftMessage struct {
 
 func (x *RangeRaftMessage) Reset() {
 	*x = RangeRaftMessage{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +845,7 @@ func (x *RangeRaftMessage) String() string {
 func (*RangeRaftMessage) ProtoMessage() {}
 
 func (x *RangeRaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +858,7 @@ func (x *RangeRaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRaftMessage.ProtoReflect.Descriptor instead.
 func (*RangeRaftMessage) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeRaftMessage) GetMessage() []byte {
@@ -858,7 +903,7 @@ type RangeAbsence struct {
 
 func (x *RangeAbsence) Reset() {
 	*x = RangeAbsence{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +915,7 @@ func (x *RangeAbsence) String() string {
 func (*RangeAbsence) ProtoMessage() {}
 
 func (x *RangeAbsence) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +928,7 @@ func (x *RangeAbsence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeAbsence.ProtoReflect.Descriptor instead.
 func (*RangeAbsence) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeAbsence) GetBootId() uint64 {
@@ -920,7 +965,7 @@ type RangeRecoveryQuery struct {
 
 func (x *RangeRecoveryQuery) Reset() {
 	*x = RangeRecoveryQuery{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +977,7 @@ func (x *RangeRecoveryQuery) String() string {
 func (*RangeRecoveryQuery) ProtoMessage() {}
 
 func (x *RangeRecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +990,7 @@ func (x *RangeRecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RangeRecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeRecoveryQuery) GetNonce() uint64 {
@@ -984,7 +1029,7 @@ type RangeRecoveryAnswer struct {
 
 func (x *RangeRecoveryAnswer) Reset() {
 	*x = RangeRecoveryAnswer{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1041,7 @@ func (x *RangeRecoveryAnswer) String() string {
 func (*RangeRecoveryAnswer) ProtoMessage() {}
 
 func (x *RangeRecoveryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1054,7 @@ func (x *RangeRecoveryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecoveryAnswer.ProtoReflect.Descriptor instead.
 func (*RangeRecoveryAnswer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeRecoveryAnswer) GetNonce() uint64 {
@@ -1054,7 +1099,7 @@ type RangeLogReport struct {
 
 func (x *RangeLogReport) Reset() {
 	*x = RangeLogReport{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1111,7 @@ func (x *RangeLogReport) String() string {
 func (*RangeLogReport) ProtoMessage() {}
 
 func (x *RangeLogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1124,7 @@ func (x *RangeLogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLogReport.ProtoReflect.Descriptor instead.
 func (*RangeLogReport) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeLogReport) GetTerm() uint64 {
@@ -1128,7 +1173,7 @@ type RangeRebuild struct {
 
 func (x *RangeRebuild) Reset() {
 	*x = RangeRebuild{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1185,7 @@ func (x *RangeRebuild) String() string {
 func (*RangeRebuild) ProtoMessage() {}
 
 func (x *RangeRebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1198,7 @@ func (x *RangeRebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRebuild.ProtoReflect.Descriptor instead.
 func (*RangeRebuild) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeRebuild) GetGeneration() uint64 {
@@ -1195,7 +1240,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1252,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1265,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeRequest) GetRequestId() uint64 {
@@ -1314,7 +1359,7 @@ type RangeResponse struct {
 
 func (x *RangeResponse) Reset() {
 	*x = RangeResponse{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1371,7 @@ func (x *RangeResponse) String() string {
 func (*RangeResponse) ProtoMessage() {}
 
 func (x *RangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1384,7 @@ func (x *RangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResponse.ProtoReflect.Descriptor instead.
 func (*RangeResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeResponse) GetRequestId() uint64 {
@@ -1396,7 +1441,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x12voter_change_count\x18\a \x01(\x04R\x10voterChangeCount\"@\n" +
 	"\x10RangeModuleState\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\rR\x06module\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x96\x02\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x9c\x02\n" +
 	"\rRangeSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\rR\arangeId\x12\x1f\n" +
@@ -1405,7 +1450,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12B\n" +
 	"\rconfiguration\x18\x06 \x01(\v2\x1c.ringtalk.RangeConfigurationR\rconfiguration\x124\n" +
-	"\amodules\x18\a \x03(\v2\x1a.ringtalk.RangeModuleStateR\amodules\"\x9b\x02\n" +
+	"\amodules\x18\a \x03(\v2\x1a.ringtalk.RangeModuleStateR\amodulesJ\x04\bd\x10e\"P\n" +
+	"\x14RangeImportCondition\x128\n" +
+	"\tcondition\x18d \x01(\v2\x1a.ringtalk.RangeModuleStateR\tcondition\"\x9b\x02\n" +
 	"\x0eRangeHardState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -1511,46 +1558,48 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replica_proto_goTypes = []any{
-	(RangeNotice)(0),            // 0: ringtalk.RangeNotice
-	(RangeOperation)(0),         // 1: ringtalk.RangeOperation
-	(RangeOutcome)(0),           // 2: ringtalk.RangeOutcome
-	(*RangeMember)(nil),         // 3: ringtalk.RangeMember
-	(*RangeConfiguration)(nil),  // 4: ringtalk.RangeConfiguration
-	(*RangeModuleState)(nil),    // 5: ringtalk.RangeModuleState
-	(*RangeSnapshot)(nil),       // 6: ringtalk.RangeSnapshot
-	(*RangeHardState)(nil),      // 7: ringtalk.RangeHardState
-	(*RangeEnvelope)(nil),       // 8: ringtalk.RangeEnvelope
-	(*RangeRaftMessage)(nil),    // 9: ringtalk.RangeRaftMessage
-	(*RangeAbsence)(nil),        // 10: ringtalk.RangeAbsence
-	(*RangeRecoveryQuery)(nil),  // 11: ringtalk.RangeRecoveryQuery
-	(*RangeRecoveryAnswer)(nil), // 12: ringtalk.RangeRecoveryAnswer
-	(*RangeLogReport)(nil),      // 13: ringtalk.RangeLogReport
-	(*RangeRebuild)(nil),        // 14: ringtalk.RangeRebuild
-	(*RangeRequest)(nil),        // 15: ringtalk.RangeRequest
-	(*RangeResponse)(nil),       // 16: ringtalk.RangeResponse
-	nil,                         // 17: ringtalk.RangeHardState.PeerLineagesEntry
+	(RangeNotice)(0),             // 0: ringtalk.RangeNotice
+	(RangeOperation)(0),          // 1: ringtalk.RangeOperation
+	(RangeOutcome)(0),            // 2: ringtalk.RangeOutcome
+	(*RangeMember)(nil),          // 3: ringtalk.RangeMember
+	(*RangeConfiguration)(nil),   // 4: ringtalk.RangeConfiguration
+	(*RangeModuleState)(nil),     // 5: ringtalk.RangeModuleState
+	(*RangeSnapshot)(nil),        // 6: ringtalk.RangeSnapshot
+	(*RangeImportCondition)(nil), // 7: ringtalk.RangeImportCondition
+	(*RangeHardState)(nil),       // 8: ringtalk.RangeHardState
+	(*RangeEnvelope)(nil),        // 9: ringtalk.RangeEnvelope
+	(*RangeRaftMessage)(nil),     // 10: ringtalk.RangeRaftMessage
+	(*RangeAbsence)(nil),         // 11: ringtalk.RangeAbsence
+	(*RangeRecoveryQuery)(nil),   // 12: ringtalk.RangeRecoveryQuery
+	(*RangeRecoveryAnswer)(nil),  // 13: ringtalk.RangeRecoveryAnswer
+	(*RangeLogReport)(nil),       // 14: ringtalk.RangeLogReport
+	(*RangeRebuild)(nil),         // 15: ringtalk.RangeRebuild
+	(*RangeRequest)(nil),         // 16: ringtalk.RangeRequest
+	(*RangeResponse)(nil),        // 17: ringtalk.RangeResponse
+	nil,                          // 18: ringtalk.RangeHardState.PeerLineagesEntry
 }
 var file_replica_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.RangeConfiguration.members:type_name -> ringtalk.RangeMember
 	4,  // 1: ringtalk.RangeSnapshot.configuration:type_name -> ringtalk.RangeConfiguration
 	5,  // 2: ringtalk.RangeSnapshot.modules:type_name -> ringtalk.RangeModuleState
-	17, // 3: ringtalk.RangeHardState.peer_lineages:type_name -> ringtalk.RangeHardState.PeerLineagesEntry
-	9,  // 4: ringtalk.RangeEnvelope.raft:type_name -> ringtalk.RangeRaftMessage
-	10, // 5: ringtalk.RangeEnvelope.absence:type_name -> ringtalk.RangeAbsence
-	11, // 6: ringtalk.RangeEnvelope.recovery_query:type_name -> ringtalk.RangeRecoveryQuery
-	12, // 7: ringtalk.RangeEnvelope.recovery_answer:type_name -> ringtalk.RangeRecoveryAnswer
-	0,  // 8: ringtalk.RangeEnvelope.notice:type_name -> ringtalk.RangeNotice
-	13, // 9: ringtalk.RangeRecoveryAnswer.report:type_name -> ringtalk.RangeLogReport
-	4,  // 10: ringtalk.RangeLogReport.configuration:type_name -> ringtalk.RangeConfiguration
-	1,  // 11: ringtalk.RangeRequest.operation:type_name -> ringtalk.RangeOperation
-	2,  // 12: ringtalk.RangeResponse.outcome:type_name -> ringtalk.RangeOutcome
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 3: ringtalk.RangeImportCondition.condition:type_name -> ringtalk.RangeModuleState
+	18, // 4: ringtalk.RangeHardState.peer_lineages:type_name -> ringtalk.RangeHardState.PeerLineagesEntry
+	10, // 5: ringtalk.RangeEnvelope.raft:type_name -> ringtalk.RangeRaftMessage
+	11, // 6: ringtalk.RangeEnvelope.absence:type_name -> ringtalk.RangeAbsence
+	12, // 7: ringtalk.RangeEnvelope.recovery_query:type_name -> ringtalk.RangeRecoveryQuery
+	13, // 8: ringtalk.RangeEnvelope.recovery_answer:type_name -> ringtalk.RangeRecoveryAnswer
+	0,  // 9: ringtalk.RangeEnvelope.notice:type_name -> ringtalk.RangeNotice
+	14, // 10: ringtalk.RangeRecoveryAnswer.report:type_name -> ringtalk.RangeLogReport
+	4,  // 11: ringtalk.RangeLogReport.configuration:type_name -> ringtalk.RangeConfiguration
+	1,  // 12: ringtalk.RangeRequest.operation:type_name -> ringtalk.RangeOperation
+	2,  // 13: ringtalk.RangeResponse.outcome:type_name -> ringtalk.RangeOutcome
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1558,7 +1607,7 @@ func file_replica_proto_init() {
 	if File_replica_proto != nil {
 		return
 	}
-	file_replica_proto_msgTypes[5].OneofWrappers = []any{
+	file_replica_proto_msgTypes[6].OneofWrappers = []any{
 		(*RangeEnvelope_Raft)(nil),
 		(*RangeEnvelope_Absence)(nil),
 		(*RangeEnvelope_RecoveryQuery)(nil),
@@ -1571,7 +1620,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

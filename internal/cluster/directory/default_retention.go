@@ -57,11 +57,15 @@ func (s *Service) OfferDefaultRetention(retention Retention) {
 // SetDefaultRetention sets the retention of the groups without their own. It needs a majority of range 0.
 func (s *Service) SetDefaultRetention(actor string, retention Retention, done func(error)) {
 	s.FetchDefaultRetention(func(_ Retention, err error) {
+		current := s.revocations.entries[retentionEntryID].GetVersion()
+		if err == nil && s.limitBaseVersion(current) < current {
+			err = ErrSuperseded
+		}
 		if err != nil {
 			done(err)
 			return
 		}
-		version := max(s.revocations.entries[retentionEntryID].GetVersion()+1, uint64(s.env.WallClock().UnixMicro()))
+		version := max(current+1, uint64(s.env.WallClock().UnixMicro()))
 		entries := s.newRetentionEntries(retention, version)
 		s.storeRevocations(entries, func(err error) {
 			if err != nil {

@@ -31,7 +31,7 @@ const (
 )
 
 // ErrSuperseded means that a range did not apply a command, because it might have undone a later one.
-var ErrSuperseded = errors.New("another request has changed the same group or handset meanwhile; repeat the change if it is still needed")
+var ErrSuperseded = errors.New("another request has changed the same data meanwhile; repeat the change if it is still needed")
 
 // Error is a definite refusal: nothing was changed. After any other error from a change, such as
 // replica.ErrNoQuorum, the outcome is unknown.

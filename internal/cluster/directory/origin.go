@@ -102,16 +102,20 @@ func (s *Service) fetchBase(rangeID wire.RangeID, done func(*wire.DirectoryRevis
 		return
 	}
 	s.fetchAnswer(rangeID, &wire.DirectoryQuery{}, func(answer *wire.DirectoryAnswer, err error) {
-		base := &wire.DirectoryRevision{Generation: answer.Generation, Version: answer.Version}
-		if age := s.origin.GetAge(); age >= maxCurrentBaseAge {
-			// A version is at least its command's time in microseconds.
-			base.Version = min(base.Version, uint64(max(s.env.WallClock().Add(-age).UnixMicro(), 0)))
-		}
+		base := &wire.DirectoryRevision{Generation: answer.Generation, Version: s.limitBaseVersion(answer.Version)}
 		if err == nil {
 			s.origin.bases[rangeID] = base
 		}
 		done(base, err)
 	})
+}
+
+// limitBaseVersion applies maxCurrentBaseAge to a current version. That is at least its command's time in microseconds.
+func (s *Service) limitBaseVersion(version uint64) uint64 {
+	if s.origin.GetAge == nil || s.origin.GetAge() < maxCurrentBaseAge {
+		return version
+	}
+	return min(version, uint64(max(s.env.WallClock().Add(-s.origin.GetAge()).UnixMicro(), 0)))
 }
 
 // fenceAdditions makes every range refuse the earlier commands that would still add one of handsets to a group.

@@ -10,14 +10,18 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/server/node"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
-// startIsolatedChange submits change through a server that is cut off as it does so. The server has read the base of
-// the request if hasBase. The client disconnects at once, which the server notices only if isAbandoned.
-func (s *simulation) startIsolatedChange(change directory.GroupChange, hasBase, isAbandoned bool) (heal func()) {
-	replicas, _ := s.listReplicas(wire.GroupID(change.Name).Range(simulatedRangeCount))
+// startIsolatedRequest calls start on a server that is cut off as it does so. If baseGroup is not empty, the request
+// has read the base of that group's range before. The client disconnects at once, which the server notices only if
+// isAbandoned.
+func (s *simulation) startIsolatedRequest(
+	rangeID wire.RangeID, baseGroup string, isAbandoned bool, start func(*directory.Service),
+) (heal func()) {
+	replicas, _ := s.listReplicas(rangeID)
 	server := s.Servers[1+slices.IndexFunc(s.Servers[1:], func(other *sim.Server) bool {
 		return !slices.Contains(replicas, other)
 	})]
@@ -26,15 +30,15 @@ func (s *simulation) startIsolatedChange(change directory.GroupChange, hasBase, 
 		IsAbandoned: func() bool { return hasEnded },
 		GetAge:      func() time.Duration { return s.Now() - arrivedAt },
 	})
-	if hasBase {
+	if baseGroup != "" {
 		isDone := false
 		server.Call(func() {
-			service.ChangeGroups("dana", []directory.GroupChange{{Name: change.Name}}, func([]directory.Outcome) { isDone = true })
+			service.ChangeGroups("dana", []directory.GroupChange{{Name: baseGroup}}, func([]directory.Outcome) { isDone = true })
 		})
 		require.True(s.t, s.RunUntil(func() bool { return isDone }, time.Minute))
 	}
 	outage := s.InjectServerFault(workload.ActionIsolate, server)
-	server.Call(func() { service.ChangeGroups("dana", []directory.GroupChange{change}, func([]directory.Outcome) {}) })
+	server.Call(func() { start(service) })
 	s.RunFor(100 * time.Millisecond)
 	hasEnded = isAbandoned
 	s.RunFor(time.Second)
@@ -42,6 +46,46 @@ func (s *simulation) startIsolatedChange(change directory.GroupChange, hasBase, 
 		outage.End()
 		s.RunFor(10 * time.Second)
 	}
+}
+
+func (s *simulation) startIsolatedChange(change directory.GroupChange, hasBase, isAbandoned bool) (heal func()) {
+	var baseGroup string
+	if hasBase {
+		baseGroup = change.Name
+	}
+	rangeID := wire.GroupID(change.Name).Range(simulatedRangeCount)
+	return s.startIsolatedRequest(rangeID, baseGroup, isAbandoned, func(service *directory.Service) {
+		service.ChangeGroups("dana", []directory.GroupChange{change}, func([]directory.Outcome) {})
+	})
+}
+
+func TestAbandonedImportDoesNotUndoLaterChange(t *testing.T) {
+	for _, baseGroup := range []string{"north", ""} {
+		s, rangeID := startSimulation(t, 1, 0), wire.GroupID("north").Range(simulatedRangeCount)
+		s.putGroup("north")
+		exported, err := callNode(s, func(n *node.Node, done func([]byte, error)) { n.Host.ExportRange(rangeID, done) })
+		require.NoError(t, err)
+		var importErr error
+		heal := s.startIsolatedRequest(rangeID, baseGroup, false, func(service *directory.Service) {
+			service.ImportRange(rangeID, exported, func(err error) { importErr = err })
+		})
+		s.putGroup("north", directory.NewMembers("ann")...)
+		heal()
+		require.Len(t, s.fetchMembers("north"), 1)
+		require.ErrorIs(t, importErr, directory.ErrSuperseded)
+	}
+}
+
+func TestAbandonedRetentionDoesNotUndoLaterOne(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	heal := s.startIsolatedRequest(0, "", false, func(service *directory.Service) {
+		service.SetDefaultRetention("olivia", directory.NewRetention(time.Hour), func(error) {})
+	})
+	require.NoError(t, callDirectory(s, func(d *directory.Service, done func(error)) {
+		d.SetDefaultRetention("olivia", directory.NewRetention(90*time.Hour), done)
+	}))
+	heal()
+	require.Equal(t, 90*time.Hour, s.Servers[0].Node.Directory.ResolveRetention(directory.RetentionDefault))
 }
 
 func TestAbandonedChangeDoesNotUndoLaterChange(t *testing.T) {

@@ -33,7 +33,7 @@ func (r *Range) applyCommand(module wire.Module, command []byte) ([]byte, error)
 		r.host.background.chargeIteration()
 	}
 	if module == importModule {
-		return nil, r.applyImport(command)
+		return r.applyImport(command)
 	}
 	if stateMachine := r.findStateMachine(uint32(module)); stateMachine != nil {
 		return stateMachine.Apply(command), nil

@@ -65,7 +65,7 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = awaitError(r, func(done func(error)) { h.config.Operations.Host.ImportRange(rangeID, snapshot, done) })
+	err = awaitError(r, func(done func(error)) { r.getDirectory().ImportRange(rangeID, snapshot, done) })
 	if errors.Is(err, replica.ErrInvalidRequest) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	}

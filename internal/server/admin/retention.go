@@ -32,7 +32,7 @@ func (h *Handler) setDefaultRetention(r *request, setting RetentionSetting) (any
 		return nil, httpapi.NewError(http.StatusBadRequest, "retention is absent or default, expected off or a duration")
 	}
 	err := awaitError(r, func(done func(error)) {
-		h.config.Directory.SetDefaultRetention(r.caller.Name, setting.Retention, done)
+		r.getDirectory().SetDefaultRetention(r.caller.Name, setting.Retention, done)
 	})
 	if err == nil {
 		err = h.extendRetention(r, "")
