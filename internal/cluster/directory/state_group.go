@@ -49,8 +49,10 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 		return err
 	}
 	t.trackIncarnations(group, change)
-	t.trackMemberships(group, edit)
-	t.trackSelections(group, change, edit)
+	if change.Mode != wire.GroupChange_MODE_DELETE {
+		t.trackMemberships(group, edit)
+		t.trackSelections(group, change, edit)
+	}
 	settings := slices.Concat(
 		group.applySettings(change), group.applyRetention(retention),
 		t.applyRejoins(group, change.RejoinedMembers),

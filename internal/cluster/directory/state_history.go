@@ -66,15 +66,22 @@ func (t *transaction) trackIncarnations(group *Group, change *wire.GroupChange) 
 	if change.Mode != wire.GroupChange_MODE_DELETE || !t.isUpgraded && !group.IsIncident {
 		return
 	}
-	closed := decodeGroup(group.encodeWithHistory())
-	closed.Version, closed.formerMembers = t.version, slices.Clone(closed.formerMembers)
-	t.addClosedGroup(closed)
+	t.addClosedGroup(group.copyAsClosed(t.version))
 	isObsolete := func(closed *Group) bool { return t.isUpgraded && t.hasOutlivedBursts(closed, closed.Version) }
 	for id, incarnations := range t.closedGroups {
 		if t.closedGroups[id] = slices.DeleteFunc(incarnations, isObsolete); len(t.closedGroups[id]) == 0 {
 			delete(t.closedGroups, id)
 		}
 	}
+}
+
+// copyAsClosed omits what only selects an incident's members, which is most of its size.
+func (g *Group) copyAsClosed(version uint64) *Group {
+	closed := *g
+	closed.Version, closed.formerMembers = version, slices.Clone(g.formerMembers)
+	closed.members, closed.memberVersions = maps.Clone(g.members), maps.Clone(g.memberVersions)
+	closed.selections, closed.restrictions, closed.sources, closed.isSourceGroup = nil, nil, nil, nil
+	return &closed
 }
 
 // setsRetention reports whether change sets the retention of a group that may exist already.

@@ -1,0 +1,12 @@
+# K66: closing a very large incident stalled servers and filled its range (partly fixed)
+
+- **Found by** the project's own [measurements](background-administration.md).
+- **Symptom:** 15 closed incidents of 40,000 members under one name made a snapshot of 42 MB, so `backup` would fail until they expired.
+- **Cause:** closing encoded and decoded the group with each member's selection, which nothing reads afterwards, and then updated the
+  history of the discarded original.
+- **Fix:** the closed copy has only the members and their history. On a host with a load average of 80, the median time of one close was
+  158 and 227 ms before, and 66 and 81 ms after.
+- **Test:** `TestRangeWithManyClosedIncidentsFitsInABackup` failed on the old code.
+- **Open, not tried:** a range above 32 MiB cannot be backed up, which needs an import in several log entries
+  (`TestRangeWithGroupsOfTheLargestSizeFitsInABackup` is expected to fail). Reading or deleting a group is still one step; reading 100,000
+  members took 134 to 176 ms on that host. The elections during an import of 400,000 handsets were not investigated.
