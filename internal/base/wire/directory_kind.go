@@ -8,8 +8,9 @@ const (
 	KindPresenceResponse
 	KindRevocationStatus
 	KindRevocationList
-	KindDeregistration // Handset to server, with an empty payload.
-	KindRegistrarHint  // Server to handset. The payload is the ID of a server that may have lost its registrations.
+	KindDeregistration   // Handset to server, with an empty payload.
+	KindRegistrarHint    // Server to handset. The payload is the ID of a server that may have lost its registrations.
+	KindRegistrarFailure // Server to server. The payload is a RegistrarAddress with only the ID.
 )
 
 // IsAfter reports whether r is a later revision than other. A nil revision is the earliest.

@@ -63,6 +63,7 @@ func startRegistrarMonitor(service *Service) {
 	})
 	service.endpoint.OnClosed(func(session *transport.Session) { delete(m.sessions, session) })
 	service.overlay.OnMemberChange(m.handleMemberChange)
+	startFailureReporter(m)
 }
 
 func (m *registrarMonitor) handleMemberChange(server wire.ID) {

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// refreshInterval also bounds how long the crash of a registrar goes unnoticed.
 	refreshInterval = 15 * time.Second
+	// soleServerRefreshInterval applies while no other server can report a crash of the registrar. With the change of
+	// registrar it stays below the 10 s in which an incident reaches its members.
+	soleServerRefreshInterval = 4 * time.Second
 	// hintDelay spreads the refreshes of the handsets whose registrar is suspected.
 	hintDelay = 300 * time.Millisecond
 	// attemptsPerServer is how many unanswered requests precede a change of server.
@@ -165,8 +167,11 @@ func (r *Registration) handleSuccess(session *transport.Session) {
 		r.replaceRegistrar(r.pool.Acquire(session.Peer().ID, session.RemoteAddress()))
 	}
 	r.isRegistered, r.candidates, r.redirectCount = true, nil, 0
-	now := r.env.Scheduler.Now()
-	r.exchange.Start(session.AlignSendTime(now.Add(r.env.AddJitter(refreshInterval))).Sub(now))
+	now, interval := r.env.Scheduler.Now(), refreshInterval
+	if !r.pool.UsesOtherServer(session.Peer().ID) {
+		interval = soleServerRefreshInterval
+	}
+	r.exchange.Start(session.AlignSendTime(now.Add(r.env.AddJitter(interval))).Sub(now))
 }
 
 func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {

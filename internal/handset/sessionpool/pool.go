@@ -155,6 +155,13 @@ func (p *Pool) LastReceived() (latest clock.Time) {
 	return latest
 }
 
+// UsesOtherServer reports whether the session to any server but the given one is acquired.
+func (p *Pool) UsesOtherServer(server wire.ID) bool {
+	return slices.ContainsFunc(p.entries, func(entry *pooledSession) bool {
+		return entry.server != server && entry.userCount > 0
+	})
+}
+
 // IsAcceptedAfter reports whether a server that accepts the certificate was heard after instant.
 func (p *Pool) IsAcceptedAfter(instant clock.Time) bool {
 	return slices.ContainsFunc(p.entries, func(entry *pooledSession) bool {
