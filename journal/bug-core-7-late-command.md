@@ -8,3 +8,5 @@
 - **Test:** `TestCommandIsNotAppliedAfterItsCallHasFailed` failed on the old code. It covers only the deadline of a store.
 - **Cost:** one field per write. A drain of an unreachable server fails after 2 s instead of at the failure verdict.
 - **Rejected:** withdrawing the fragments, which misses a paused leader and a delayed datagram.
+- **The tester's script** cuts one link and requires the first change to fail. Writes now go around such a link, so it stops with a harness
+  error. A copy that also cuts that server's other link passes in both variants.
