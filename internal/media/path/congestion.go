@@ -86,6 +86,14 @@ func (e *Estimator) GetIntensity() repair.Intensity {
 	return repair.Full
 }
 
+// IsLoaded reports whether the peer has said that its own load may delay its answers.
+func (e *Estimator) IsLoaded() bool { return e.isNearCapacity() || e.HasFullLink() }
+
+// IsClearlyOvertaken reports whether another peer has answered a later request for longer than distance explains.
+func (e *Estimator) IsClearlyOvertaken() bool {
+	return e.IsOvertaken() && e.link.scheduler.Since(e.requests[0].overtakenAt) > overtakeMargin
+}
+
 // IsPersistentlyLate reports whether more audio has been late on this path than one stall explains.
 func (e *Estimator) IsPersistentlyLate() bool {
 	return e.congestion.lateAudio.getDuration(e.link.scheduler.Now()) > minimalLateDuration

@@ -50,6 +50,8 @@ type parent struct {
 
 	// isolatedUntil is until when a talker's frames need another path besides this one.
 	isolatedUntil clock.Time
+	// bypassedUntil is until when another replica must forward the frames that this one accepts.
+	bypassedUntil clock.Time
 	// deliveredAt is when the parent last sent frames.
 	deliveredAt       clock.Time
 	acknowledgedToken uint64
@@ -87,9 +89,8 @@ func (s *Subscription) listCandidates(isEligible func(*parent) bool) []path.Cand
 	s.candidates = s.candidates[:0]
 	for _, parent := range s.parents {
 		if isEligible(parent) {
-			s.candidates = append(s.candidates, path.Candidate{
-				Estimator: parent.Estimator, IsCutOff: parent.report.mayBeCutOff || !parent.isResponsive(), IsPartial: !parent.isConfirmed(),
-			})
+			isCutOff := parent.report.mayBeCutOff || !parent.isResponsive() || parent.isBypassed(s.env.Scheduler.Now())
+			s.candidates = append(s.candidates, path.Candidate{Estimator: parent.Estimator, IsCutOff: isCutOff, IsPartial: !parent.isConfirmed()})
 		}
 	}
 	return s.candidates

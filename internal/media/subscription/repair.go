@@ -117,6 +117,7 @@ func (r *Receiver) requestRepair() {
 		wakeAt = min(wakeAt, probeAt)
 	} else {
 		r.ProbeParents()
+		wakeAt = min(wakeAt, r.checkSilentSource(now))
 	}
 	state.timer.ResetAt(wakeAt)
 }

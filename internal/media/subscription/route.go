@@ -179,7 +179,7 @@ func (s *Subscription) selectMode(assigned *parent) wire.SubscribeMode {
 		bridging = s.config.GetBridging()
 	}
 	needsBridge := func(other *parent) bool {
-		return other.isAssigned && (isPrimary && !other.isResponsive() ||
+		return other.isAssigned && (isPrimary && (!other.isResponsive() || other != assigned && other.isBypassed(s.env.Scheduler.Now())) ||
 			bridging == BridgeUnconfirmed && other != assigned && !other.isConfirmed())
 	}
 	if bridging != BridgeNever && slices.ContainsFunc(s.parents, needsBridge) {

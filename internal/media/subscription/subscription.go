@@ -181,6 +181,7 @@ func (s *Subscription) HandleReply(server wire.ID, reply *wire.SubscribeReply) b
 	if parent == nil {
 		return false
 	}
+	s.checkLateReply(now, parent, now.Sub(clock.Time(reply.Nonce)))
 	parent.Confirm(s.buildKey(wire.KindSubscribe, uint64(reply.Nonce)))
 	if clock.Time(reply.Nonce) < parent.minNonce || parent.wasSuspended(now) {
 		return false

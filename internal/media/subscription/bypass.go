@@ -1,0 +1,46 @@
+package subscription
+
+import (
+	"time"
+
+	"ringtalk/internal/base/clock"
+)
+
+const (
+	// bypassDuration outlasts the interval to the next refresh, whose reply shows whether the path is still slow.
+	bypassDuration = RefreshInterval + 2*time.Second
+	// maxExtraRoundTrip is by how much a replica's answer may be later than another's before its frames are too late.
+	maxExtraRoundTrip = 250 * time.Millisecond
+	// bypassPollInterval is how often the answers to the probes of a silence are compared.
+	bypassPollInterval = 20 * time.Millisecond
+)
+
+// checkSilentSource runs while a burst makes no progress, and returns when it must run again. If another replica answers
+// and the source does not, the source is bypassed. That outlasts its answers, since its path may be slow or flapping.
+func (r *Receiver) checkSilentSource(now clock.Time) clock.Time {
+	source := r.findParent(r.source)
+	switch {
+	case source == nil || r.route.GetDelegated() || source.unansweredCount == 0 || source.isBypassed(now) || source.IsLoaded():
+		return clock.Never
+	case source.IsClearlyOvertaken():
+		r.bypassParent(now, source)
+		return clock.Never
+	}
+	return now.Add(bypassPollInterval)
+}
+
+func (s *Subscription) bypassParent(now clock.Time, bypassed *parent) {
+	bypassed.bypassedUntil = now.Add(bypassDuration)
+	s.timer.ResetAt(now)
+}
+
+// checkLateReply runs before a reply that took roundTrip is confirmed. A late one must not end a bridge.
+func (s *Subscription) checkLateReply(now clock.Time, sender *parent, roundTrip time.Duration) {
+	isSuspect := sender.isBypassed(now) ||
+		now < s.silentBurstUntil && sender.IsClearlyOvertaken() && !sender.IsLoaded() && !s.route.GetDelegated()
+	if primary := s.getPrimary(); isSuspect && primary != nil && roundTrip > primary.RoundTrip()+maxExtraRoundTrip {
+		s.bypassParent(now, sender)
+	}
+}
+
+func (p *parent) isBypassed(now clock.Time) bool { return now < p.bypassedUntil }
