@@ -19,6 +19,7 @@ const (
 	// maxChildSessionCount leaves capacity for children that are arriving or leaving.
 	maxChildSessionCount = 4 * wire.MaxRelayChildren
 	budgetWindow         = time.Second
+	rateMargin           = 150 * time.Millisecond
 )
 
 // relayRole forwards one group's frames to the children that the server names in each bundle. It
@@ -31,6 +32,9 @@ type relayRole struct {
 	// previousCall is still served until departureEnd.
 	previousCall *call
 	departureEnd clock.Time
+	// previousBitRate is the budget that SetRelay last replaced. It too applies until departureEnd.
+	previousBitRate int
+	sentBits        clock.WindowLimit
 
 	children     map[wire.ID]*transport.Session
 	childBitRate int
@@ -49,7 +53,7 @@ func (h *Handset) SetRelay(config RelayConfig) {
 	if h.relay.isSuspended {
 		config = RelayConfig{}
 	}
-	h.relay.config = config
+	h.relay.config, h.relay.previousBitRate = config, h.relay.config.UplinkBitsPerSecond
 	h.endpoint.SetAcceptInbound(config.UplinkBitsPerSecond > 0)
 	if h.relay.call != nil {
 		h.relay.announceCapacity()
@@ -143,6 +147,14 @@ func (h *Handset) handleRelayBundle(session *transport.Session, message []byte) 
 }
 
 func (h *Handset) forwardToChild(child *transport.Session, message []byte) {
+	// A child requests from its server what exceeds the budget, until measureChildRate has released enough children.
+	r, now, limit := &h.relay, h.env.Scheduler.Now(), h.relay.config.UplinkBitsPerSecond
+	if now < r.departureEnd {
+		limit = max(limit, r.previousBitRate)
+	}
+	if !r.sentBits.TryAdd(now, 8*(len(message)+datagramOverhead), limit) {
+		return
+	}
 	h.stats.RelayDatagramsSent++
 	h.stats.RelayBytesSent += uint64(len(message) + datagramOverhead)
 	if h.relay.filter == nil {
@@ -158,9 +170,11 @@ func (r *relayRole) measureChildRate(now clock.Time, messageSize int) {
 		r.windowEnd, r.windowBits = now.Add(budgetWindow), 0
 	}
 	r.windowBits += 8 * (messageSize + datagramOverhead)
-	if r.call != nil && r.windowBits > r.childBitRate {
+	// The margin keeps batches that jitter has brought together from counting as a higher rate.
+	elapsed := min(budgetWindow-r.windowEnd.Sub(now)+rateMargin, budgetWindow)
+	if bitRate := int(float64(r.windowBits) / elapsed.Seconds()); r.call != nil && bitRate > r.childBitRate {
 		previousCapacity := r.getCapacity(r.call)
-		if r.childBitRate = r.windowBits; r.getCapacity(r.call) < previousCapacity {
+		if r.childBitRate = bitRate; r.getCapacity(r.call) < previousCapacity {
 			r.announceCapacity()
 		}
 	}

@@ -105,6 +105,8 @@ type Subscribe struct {
 	IsLinkQueueing bool `protobuf:"varint,10,opt,name=is_link_queueing,json=isLinkQueueing,proto3" json:"is_link_queueing,omitempty"`
 	// The servers of the sender's delegated route that do not answer it.
 	SilentParents [][]byte `protobuf:"bytes,11,rep,name=silent_parents,json=silentParents,proto3" json:"silent_parents,omitempty"`
+	// How many handsets a server sends each batch of the group. It is absent before protocol version 3.
+	ListenerCount *uint32 `protobuf:"varint,12,opt,name=listener_count,json=listenerCount,proto3,oneof" json:"listener_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,13 @@ func (x *Subscribe) GetSilentParents() [][]byte {
 		return x.SilentParents
 	}
 	return nil
+}
+
+func (x *Subscribe) GetListenerCount() uint32 {
+	if x != nil && x.ListenerCount != nil {
+		return *x.ListenerCount
+	}
+	return 0
 }
 
 // Parent is a server that a subscriber should subscribe to.
@@ -1095,7 +1104,7 @@ var File_subscription_proto protoreflect.FileDescriptor
 
 const file_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xe1\x03\n" +
+	"\x12subscription.proto\x12\bringtalk\x1a\x0fdirectory.proto\x1a\vfloor.proto\"\xa0\x04\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x03R\x05nonce\x12+\n" +
@@ -1112,7 +1121,9 @@ const file_subscription_proto_rawDesc = "" +
 	"\rrelay_version\x18# \x01(\rR\frelayVersion\x12(\n" +
 	"\x10is_link_queueing\x18\n" +
 	" \x01(\bR\x0eisLinkQueueing\x12%\n" +
-	"\x0esilent_parents\x18\v \x03(\fR\rsilentParentsJ\x04\b\t\x10\n" +
+	"\x0esilent_parents\x18\v \x03(\fR\rsilentParents\x12*\n" +
+	"\x0elistener_count\x18\f \x01(\rH\x00R\rlistenerCount\x88\x01\x01B\x11\n" +
+	"\x0f_listener_countJ\x04\b\t\x10\n" +
 	"\"h\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
@@ -1250,6 +1261,7 @@ func file_subscription_proto_init() {
 	}
 	file_directory_proto_init()
 	file_floor_proto_init()
+	file_subscription_proto_msgTypes[0].OneofWrappers = []any{}
 	file_subscription_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

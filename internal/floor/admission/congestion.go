@@ -28,6 +28,14 @@ func computeLossShare(missingCount int64, receivedCount uint64) float64 {
 	return missing / max(missing+float64(receivedCount), 1)
 }
 
+// hasLoss reports whether datagrams of both handsets and servers were lost between start and end.
+func hasLoss(start, end *transport.Stats) bool {
+	received, missing := end.DatagramsReceived-start.DatagramsReceived, end.DatagramsMissing-start.DatagramsMissing
+	serverReceived := end.ServerDatagrams - start.ServerDatagrams
+	serverMissing := end.ServerDatagramsMissing - start.ServerDatagramsMissing
+	return isLossy(missing-serverMissing, received-serverReceived) && isLossy(serverMissing, serverReceived)
+}
+
 // measureLink reports whether most peers had delay or loss at once, and whether they had both, from the counters
 // at the start and at the end of a period of length elapsed. carriedRate is in packets per second, sent plus received.
 // linkRate is machine.Load.LinkPacketRate.
@@ -37,12 +45,10 @@ func measureLink(
 	received, missing := end.DatagramsReceived-start.DatagramsReceived, end.DatagramsMissing-start.DatagramsMissing
 	timed, delayed := end.DatagramsTimed-start.DatagramsTimed, end.DatagramsDelayed-start.DatagramsDelayed
 	hasQueue := timed >= minTimedCount && float64(delayed) >= minDelayedShare*float64(timed)
-	serverReceived := end.ServerDatagrams - start.ServerDatagrams
-	serverMissing := end.ServerDatagramsMissing - start.ServerDatagramsMissing
-	hasLoss := isLossy(missing-serverMissing, received-serverReceived) && isLossy(serverMissing, serverReceived)
+	isLosing := hasLoss(start, end)
 	// A full link loses at least that share of the sent datagrams, which come in bursts.
 	sent, lossShare := float64(end.DatagramsSent-start.DatagramsSent), computeLossShare(missing, received)
 	carriedRate = max((sent*(1-lossShare)+float64(received))/elapsed.Seconds(), linkRate*(1-lossShare/2))
-	isCongested = (hasQueue || hasLoss) && carriedRate >= minCongestedRate
-	return carriedRate, isCongested, isCongested && hasQueue && hasLoss
+	isCongested = (hasQueue || isLosing) && carriedRate >= minCongestedRate
+	return carriedRate, isCongested, isCongested && hasQueue && isLosing
 }

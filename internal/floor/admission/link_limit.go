@@ -20,17 +20,29 @@ const (
 // linkLimit estimates the packet rate of the server's link from its traffic and from trains.
 // Rates are in datagrams per second, sent plus received.
 type linkLimit struct {
+	linkEstimate
+	// congestedCount counts the consecutive congested samples, and congestedRate is their highest rate.
+	congestedCount int
+	// earlier is the estimate from before the congestion that last lowered it, until that expires.
+	earlier          *linkEstimate
+	congestedRate    float64
+	uncongestedRates window
+}
+
+type linkEstimate struct {
 	// rate is the highest that the link has carried since it was last congested.
 	rate      float64
 	evidence  int
 	expiresAt clock.Time
 	// No train follows a lasting congestion before testableAt, since a link may allow short bursts.
 	testableAt clock.Time
+}
 
-	// congestedCount counts the consecutive congested samples, and congestedRate is their highest rate.
-	congestedCount   int
-	congestedRate    float64
-	uncongestedRates window
+// withdrawCongestion restores the estimate after the latest congestion has proved to have another cause.
+func (l *linkLimit) withdrawCongestion() {
+	if l.earlier != nil {
+		l.linkEstimate, l.earlier = *l.earlier, nil
+	}
 }
 
 func (l *linkLimit) isCongested() bool { return l.congestedCount > 0 }
@@ -45,7 +57,7 @@ func (l *linkLimit) getLimit(neededRate float64) float64 {
 
 func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested bool) {
 	if now >= l.expiresAt {
-		l.evidence = 0
+		l.evidence, l.earlier = 0, nil
 	}
 	if !isCongested {
 		l.congestedCount, l.congestedRate = 0, 0
@@ -56,6 +68,9 @@ func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested b
 	l.congestedCount, l.congestedRate = l.congestedCount+1, max(l.congestedRate, carriedRate)
 	if l.congestedCount < sustainedSampleCount {
 		return
+	}
+	if l.earlier == nil {
+		l.earlier = new(l.linkEstimate)
 	}
 	// The samples of a full link include datagrams that it dropped, so they never raise a limit.
 	rate := min(max(l.uncongestedRates.latest, l.congestedRate/2), l.congestedRate)
@@ -70,6 +85,7 @@ func (l *linkLimit) addSample(now clock.Time, carriedRate float64, isCongested b
 
 // addLongTrain records that length datagrams, planned for longTrainDuration, took lateness.
 func (l *linkLimit) addLongTrain(length int, lateness time.Duration) (isGain bool) {
+	l.earlier = nil
 	rate := float64(length) / max(lateness, timingError).Seconds()
 	if isGain = rate >= minGain*l.rate; isGain {
 		l.evidence = 0

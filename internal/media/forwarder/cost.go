@@ -25,9 +25,9 @@ const (
 func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.Cost) {
 	t := s.getOrCreateStream(group)
 	if fanoutServers := t.layout.fanoutServers; len(fanoutServers) > 0 {
-		rate := datagramsPerSource +
-			datagramsPerDelegatedListener*float64(t.definition.memberCount)/float64(len(fanoutServers))
+		listenerCounts := t.countListenersByServer()
 		for _, server := range fanoutServers {
+			rate := datagramsPerSource + datagramsPerDelegatedListener*float64(listenerCounts[server.ID])
 			costs = append(costs, admission.Cost{Server: server.ID, DatagramRate: rate})
 		}
 		return costs
@@ -45,6 +45,40 @@ func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.C
 		rate += child.estimateDatagramRate()
 	}
 	return []admission.Cost{{Server: source, DatagramRate: rate}}
+}
+
+// countListenersByServer returns how many handsets each server sends a delegated group's batches.
+func (t *stream) countListenersByServer() map[wire.ID]int {
+	counts := map[wire.ID]int{t.service.ring.SelfID(): t.countDirectListeners()}
+	for _, child := range t.subscribers {
+		switch {
+		case !child.isServer:
+		case child.listenerCount != nil:
+			counts[child.id] = int(*child.listenerCount)
+		default:
+			counts[child.id] = t.definition.memberCount / len(t.layout.fanoutServers)
+		}
+	}
+	return counts
+}
+
+func (t *stream) countDirectListeners() (count int) {
+	for _, child := range t.subscribers {
+		if !child.isServer && child.requestedMode == subscription.ModeAll && child.relay == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// refreshListenerCount tells the replicas at once if the count that they have is wrong by a factor of two.
+func (t *stream) refreshListenerCount() {
+	if len(t.layout.fanoutServers) > 0 {
+		count := t.countDirectListeners()
+		if max(count, t.reportedListenerCount) > 2*min(count, t.reportedListenerCount)+membersPerServer {
+			t.upstream.Refresh()
+		}
+	}
 }
 
 // estimateDatagramRate returns what the subscriber adds to the cost of a burst at the replica that forwards it.

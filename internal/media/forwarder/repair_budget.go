@@ -1,8 +1,6 @@
 package forwarder
 
 import (
-	"time"
-
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/network/transport"
 )
@@ -17,9 +15,8 @@ const (
 	// maxRepairDebt is how many repairs a server may send ahead of that rate.
 	maxRepairDebt = 640
 
-	// One subscriber gets at most maxRepairsPerWindow datagrams of repairs per repairWindow.
-	maxRepairsPerWindow = 96
-	repairWindow        = 500 * time.Millisecond
+	// maxRepairsPerSecond bounds the repair datagrams to one handset, or to a server in one group.
+	maxRepairsPerSecond = 192
 )
 
 // repairBudget limits the repair datagrams of a server. The zero value is a full budget.
@@ -42,23 +39,13 @@ func (b *repairBudget) tryUse(now clock.Time) bool {
 	return true
 }
 
-// repairQuota bounds what one subscriber can make a server send.
-type repairQuota struct {
-	windowEnd clock.Time
-	usedCount int
-}
-
 // tryUseRepair reports whether one more repair datagram may be sent to c, and counts it.
 func (c *subscriber) tryUseRepair(now clock.Time) bool {
-	quota, service := &c.repairQuota, c.stream.service
-	if now >= quota.windowEnd {
-		*quota = repairQuota{windowEnd: now.Add(repairWindow)}
-	}
-	if quota.usedCount == maxRepairsPerWindow || service.isNearCapacity() && !service.repairBudget.tryUse(now) {
+	service := c.stream.service
+	if !c.repairQuota.TryAdd(now, 1, maxRepairsPerSecond) || service.isNearCapacity() && !service.repairBudget.tryUse(now) {
 		service.endpoint.CountDrop(transport.DropOverloaded)
 		return false
 	}
-	quota.usedCount++
 	service.stats.RepairsSent++
 	return true
 }

@@ -29,7 +29,7 @@ func TestOnlyAServerNearItsCapacityAppliesTheRepairBudget(t *testing.T) {
 	for _, isNearCapacity := range []bool{false, true} {
 		service := &Service{endpoint: &transport.Endpoint{}, repairBudget: repairBudget{debt: maxRepairDebt, updatedAt: now}}
 		service.SetLoad(fixedLoad{isSaturated: isNearCapacity})
-		child := &subscriber{stream: &stream{service: service}}
+		child := &subscriber{stream: &stream{service: service}, repairQuota: &clock.WindowLimit{}}
 		require.Equal(t, !isNearCapacity, child.tryUseRepair(now))
 	}
 }

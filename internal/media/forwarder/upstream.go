@@ -111,6 +111,8 @@ func (t *stream) updateUpstream() {
 			Discover: func(int) { t.subscribeToReplicas() },
 			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) {
 				request.Site, request.IsEntry = t.service.ring.Self().Site, t.usesFanoutServers()
+				t.reportedListenerCount = t.countDirectListeners()
+				request.ListenerCount = new(uint32(t.reportedListenerCount))
 			},
 			OnChange: t.admitSubscribers, GetBridging: t.getBridging,
 		})
@@ -123,6 +125,7 @@ func (t *stream) updateUpstream() {
 	default:
 		t.offerLocalRoute()
 		t.refreshUnstampedParents()
+		t.refreshListenerCount()
 	}
 }
 

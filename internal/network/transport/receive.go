@@ -31,7 +31,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 	if parsePacketType(datagram) == packetDataWithClock {
 		clockOffset := len(records) - clockRecordSize
 		s.peerClock.handleRecord(records[clockOffset:], e.now())
-		e.stats.countTimed(s.peerClock.getExcessDelay())
+		e.stats.countTimed(s.isPeerServer, s.peerClock.getExcessDelay())
 		e.leastRoundTrip.observe(e.now(), s.MinRoundTripTime())
 		records = records[:clockOffset]
 	}
@@ -51,7 +51,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 func (e *Endpoint) handleDataWithoutKeys(source netip.AddrPort, index uint32, datagram []byte) {
 	if handshake := e.findInboundHandshake(index); handshake != nil {
 		if !handshake.bufferEarlyDatagram(datagram) {
-			e.CountDrop(DropOverloaded)
+			e.CountDrop(DropUnknownSession)
 		}
 	} else if datagram[0]&machine.QueueFlags != machine.DeferrableFlag || e.tryInviteHandshake() {
 		e.reportUnknownSession(source, index)

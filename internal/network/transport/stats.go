@@ -57,6 +57,9 @@ type Stats struct {
 	// DatagramsTimed counts the received ones with a send time, and DatagramsDelayed those of them that
 	// took queueingDelay longer than the fastest one of their session.
 	DatagramsTimed, DatagramsDelayed uint64
+	// ServerDatagramsTimed counts those of DatagramsTimed that came from servers.
+	ServerDatagramsTimed          uint64
+	IsLatestServerDatagramDelayed bool
 	// BulkFragments counts the fragments of wire.Kind.IsBulk messages, sent plus received.
 	// Nearly each fills a datagram.
 	BulkFragments uint64
@@ -79,7 +82,11 @@ func (s *Stats) countAccepted(isFromServer bool, skippedCount int64) {
 	}
 }
 
-func (s *Stats) countTimed(excessDelay time.Duration) {
+func (s *Stats) countTimed(isFromServer bool, excessDelay time.Duration) {
+	if isFromServer {
+		s.ServerDatagramsTimed++
+		s.IsLatestServerDatagramDelayed = excessDelay >= queueingDelay/2
+	}
 	s.DatagramsTimed++
 	if excessDelay >= queueingDelay {
 		s.DatagramsDelayed++

@@ -61,32 +61,6 @@ func (f *refusalFixture) listServersBySite() []*sim.Server {
 	return slices.SortedStableFunc(slices.Values(f.Servers), func(a, b *sim.Server) int { return strings.Compare(a.Site(), b.Site()) })
 }
 
-func TestOfflineMembersCauseNoOverloadRefusal(t *testing.T) {
-	f := startRefusalFixture(t, sim.Config{ServerPacketsPerSecond: 50000}, 20, 2)
-	for index := range 5000 {
-		f.group.Members = append(f.group.Members, fmt.Sprint("offline-", index))
-	}
-	require.NoError(t, f.StoreGroups(f.group))
-	for range 3 {
-		f.RunFor(5 * time.Second)
-		f.members[0].PressButton(f.group, sim.PressConfig{Duration: time.Second})
-		f.runPresses(time.Second)
-	}
-	knownissue.ExpectFailure(t, "audio-4", func(t knownissue.T) { assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded]) })
-}
-
-func TestConstantDelayIncreaseCausesNoLastingOverloadRefusal(t *testing.T) {
-	f := startRefusalFixture(t, sim.Config{ServerPacketsPerSecond: 100000}, 40, 24)
-	f.runPresses(3 * time.Second)
-	require.Empty(t, f.refusalCounts)
-	for _, member := range f.Handsets {
-		member.SetLink(netem.Profile{Delay: 80 * time.Millisecond})
-	}
-	f.runPresses(10 * time.Second)
-	clear(f.refusalCounts)
-	f.runPresses(5 * time.Second)
-	knownissue.ExpectFailure(t, "audio-6", func(t knownissue.T) { assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded]) })
-}
 func TestPressAtStartupWhileOneSiteIsDownIsNotRefused(t *testing.T) {
 	f := startRefusalFixture(t, sim.Config{ServerCount: 30}, 100, 1)
 	servers := f.listServersBySite()

@@ -1,0 +1,52 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/sim"
+)
+
+func TestOfflineMembersCauseNoOverloadRefusal(t *testing.T) {
+	f := startRefusalFixture(t, sim.Config{ServerPacketsPerSecond: 50000}, 20, 2)
+	for index := range 5000 {
+		f.group.Members = append(f.group.Members, fmt.Sprint("offline-", index))
+	}
+	require.NoError(t, f.StoreGroups(f.group))
+	for range 3 {
+		f.RunFor(5 * time.Second)
+		f.members[0].PressButton(f.group, sim.PressConfig{Duration: time.Second})
+		f.runPresses(time.Second)
+	}
+	assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded])
+}
+
+func TestConstantDelayIncreaseCausesNoLastingOverloadRefusal(t *testing.T) {
+	f := startRefusalFixture(t, sim.Config{ServerPacketsPerSecond: 100000}, 40, 24)
+	f.runPresses(3 * time.Second)
+	require.Empty(t, f.refusalCounts)
+	for _, member := range f.Handsets {
+		member.SetLink(netem.Profile{Delay: 80 * time.Millisecond})
+	}
+	f.runPresses(10 * time.Second)
+	clear(f.refusalCounts)
+	f.runPresses(5 * time.Second)
+	assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded])
+}
+
+func TestSteadyLossCausesNoLastingOverloadRefusal(t *testing.T) {
+	f := startRefusalFixture(t, sim.Config{ServerPacketsPerSecond: 100000}, 40, 24)
+	for _, server := range f.Servers {
+		server.SetLink(netem.Profile{LossPercent: 6})
+	}
+	f.runPresses(10 * time.Second)
+	clear(f.refusalCounts)
+	f.runPresses(5 * time.Second)
+	assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded])
+}
