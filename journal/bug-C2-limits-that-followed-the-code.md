@@ -9,7 +9,7 @@ Found by reading the journal and the history.
 | K104 | 4.8 NACKs per pair | **Open.** The lower bounds of the stall test are back. 125 bytes, 60 datagrams, 2.1 NACKs and 7 NACKs per replica are expected to fail. The congestion of 1 s stays replaced: that case asserted the bug that c4ea6f5 fixed |
 | K105 | 5 of 40 seeds failed | The test was wrong. In four, a run of losses outlasted a press, which the checker counts as 11 misses and the servers, rightly, as one failed press. In one, the sampled loss rate was 14%. It now runs 20 seeds, compares the failed presses too, and requires the mean rate within 0.02 instead of one seed's within 0.04 |
 | K106 | `test/upgrade/run.sh` from f440436: 825,497 frames, none lost, no violation | The audit excuses nothing in an upgrade. The excuses were for e83e423, which is no longer the previous release |
-| K122 | | Both copies have the start time of the grant's ticket, so the test requires equality again. **Open**, with no fix tried: datagrams that overtake a handshake still count as `overloaded`, and should count as `unknown_session` |
+| K122 | | Both copies have the start time of the grant's ticket, so the test requires equality again. Datagrams that overtake a handshake now count as `unknown_session` (`TestDatagramsThatOvertakeAHandshakeAreNoOverload`), so a starting cluster must again have no `overloaded` drop |
 
 **Failed attempts** for K102 and K103, as the largest ratio of 30 seeds at busy servers and in the first 4 s:
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/simnet"
 )
 
@@ -24,5 +23,5 @@ func TestDatagramsThatOvertakeAHandshakeAreNoOverload(t *testing.T) {
 	f.dialServer()
 	f.RunFor(100 * time.Millisecond)
 	require.Positive(t, f.server.countDrops(DropOverloaded)+f.server.countDrops(DropUnknownSession))
-	knownissue.ExpectFailure(t, "K122", func(t knownissue.T) { assert.Zero(t, f.server.countDrops(DropOverloaded)) })
+	assert.Zero(t, f.server.countDrops(DropOverloaded))
 }
