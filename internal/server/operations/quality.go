@@ -58,7 +58,8 @@ func (s *Service) advanceQualityWindow() {
 }
 
 // handleQualityReport is a directory.QualityHandler. Only the server that an interval names knows whether it has
-// been counted, so another registrar forwards it there unless that server is down.
+// been counted, so another registrar forwards it there unless that server is down, and acknowledges it only after
+// that server's confirmation.
 func (s *Service) handleQualityReport(
 	session *transport.Session, report *wire.QualityReport, isRegistered bool,
 ) (acknowledgedIDs []uint64) {
@@ -79,19 +80,32 @@ func (s *Service) handleQualityReport(
 			s.countInterval(handset, site, interval.Id, counters)
 		case !isRegistered: // This server may be cut off.
 			continue
-		case !s.Overlay.SendWithPing(server, wire.KindForwardedInterval, &wire.ForwardedInterval{
-			Handset: handset.Bytes(), Site: site, Interval: &wire.QualityInterval{Id: interval.Id, Counts: counters[:]},
-		}):
-			continue
+		case !slices.Contains(s.histories.getOrCreate(handset).intervalIDs[:], interval.Id):
+			isQueued := s.Overlay.SendWithPing(server, wire.KindForwardedInterval, &wire.ForwardedInterval{
+				Handset: handset.Bytes(), Site: site,
+				Interval: &wire.QualityInterval{Id: interval.Id, Counts: counters[:]},
+			})
+			// An earlier release sends no confirmation.
+			if !isQueued || s.Overlay.ClusterVersion() >= wire.ProtocolVersion3 {
+				continue
+			}
 		}
 		acknowledgedIDs = append(acknowledgedIDs, interval.Id)
 	}
 	return acknowledgedIDs
 }
 
-func (s *Service) handleForwardedInterval(_ *transport.Session, message *wire.ForwardedInterval) {
-	if counters, isValid := quality.ParseCounters(message.Interval.GetCounts()); isValid {
-		s.countInterval(wire.ParseID(message.Handset), s.selectSite(message.Site), message.Interval.GetId(), counters)
+// handleForwardedInterval confirms an interval by returning it without counts, which marks it as counted.
+func (s *Service) handleForwardedInterval(session *transport.Session, message *wire.ForwardedInterval) {
+	counters, isValid := quality.ParseCounters(message.Interval.GetCounts())
+	if !isValid {
+		return
+	}
+	s.countInterval(wire.ParseID(message.Handset), s.selectSite(message.Site), message.Interval.GetId(), counters)
+	if len(message.Interval.GetCounts()) > 0 {
+		session.SendProto(wire.KindForwardedInterval, &wire.ForwardedInterval{
+			Handset: message.Handset, Interval: &wire.QualityInterval{Id: message.Interval.Id},
+		})
 	}
 }
 

@@ -1,0 +1,10 @@
+# Call-quality metrics lost an interval with a heartbeat
+
+- **Found by:** The project's own journal (call-quality.md).
+- **Symptom:** With 5% loss between servers, 216 of 232 bursts were counted.
+- **Cause:** A new registrar acknowledged an interval as soon as it had queued it for the first registrar's heartbeat.
+- **Fix:** The first registrar confirms it by returning it without counts, and only then is it acknowledged. This starts with
+  protocol version 3. An interval still counts twice if its acknowledgement is lost and the server that counted it fails: no
+  survivor can know whether it was counted, unless the metrics were replicated before each acknowledgement.
+- **Test:** `TestForwardedQualitySurvivesLossBetweenServers`.
+- **Cost:** One more datagram per forwarded interval, which stays in the reports of the handset for one more refresh.
