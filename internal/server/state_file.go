@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// sessionSaveDelay combines the writes for many handshakes.
-	sessionSaveDelay = 2 * time.Second
+	// A delay between minSessionSaveDelay and sessionSaveDelay combines the writes for many handshakes. It grows with
+	// the file, which the event loop must export, by sessionSaveDelayPerByte.
+	minSessionSaveDelay     = 200 * time.Millisecond
+	sessionSaveDelay        = 2 * time.Second
+	sessionSaveDelayPerByte = 5 * time.Microsecond
 	// revocationSaveDelay combines the writes for the changes of a batch.
 	revocationSaveDelay = 100 * time.Millisecond
 	// saveRetryDelay separates the attempts to write a file on a full disk.
@@ -109,13 +112,19 @@ func (f *stateFile) writeChanges(ctx context.Context) {
 
 // watchSessions tells the handsets of the previous run to connect again.
 func (s *server) watchSessions() *stateFile {
-	endpoint := s.node.Endpoint
-	file := s.openStateFile("sessions", endpoint.ReportLostSessions, endpoint.ExportHandsetSessions)
-	endpoint.OnEstablished(func(session *transport.Session) {
-		if !session.Peer().IsServer() {
-			file.scheduleSave(sessionSaveDelay)
-		}
+	endpoint, delay := s.node.Endpoint, sessionSaveDelay
+	file := s.openStateFile("sessions", endpoint.ReportLostSessions, func() []byte {
+		list := endpoint.ExportHandsetSessions()
+		delay = min(max(time.Duration(len(list))*sessionSaveDelayPerByte, minSessionSaveDelay), sessionSaveDelay)
+		return list
 	})
+	scheduleSave := func(session *transport.Session) {
+		if !session.Peer().IsServer() {
+			file.scheduleSave(delay)
+		}
+	}
+	endpoint.OnEstablished(scheduleSave)
+	endpoint.OnAddressChange(scheduleSave)
 	return file
 }
 

@@ -47,6 +47,7 @@ type Endpoint struct {
 	handlers             handlerTable
 	establishedObservers []func(*Session)
 	closedObservers      []func(*Session)
+	addressObservers     []func(*Session)
 	rejectedObservers    []func(*Session, error)
 
 	stamp       Stamp
@@ -162,6 +163,11 @@ func (e *Endpoint) OnEstablished(observer func(*Session)) {
 // or when an inbound session expires or its peer closes it. A dialed session never ends by itself.
 func (e *Endpoint) OnClosed(observer func(*Session)) {
 	e.closedObservers = append(e.closedObservers, observer)
+}
+
+// OnAddressChange adds an observer that runs when the peer of a session has proved a new address.
+func (e *Endpoint) OnAddressChange(observer func(*Session)) {
+	e.addressObservers = append(e.addressObservers, observer)
 }
 
 // OnRejected adds an observer that runs each time either side rejects the handshake of a dialed

@@ -75,6 +75,9 @@ func (s *Session) handlePathChallenge(challenge []byte) {
 func (s *Session) handlePathResponse(response []byte) {
 	if path := s.candidate; path != nil && bytes.Equal(response, path.challenge[:]) {
 		s.address, s.candidate = path.address, nil
+		for _, observer := range s.endpoint.addressObservers {
+			observer(s)
+		}
 	}
 }
 
