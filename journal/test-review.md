@@ -84,7 +84,7 @@ No workload, seed or CI step changed.
 | `TestAcknowledgementAfterRevocationIsVoid`; the selector's and the tunnel's fixtures | More cases; answers to probes do not count | Stricter |
 | `proxy_test.go`, `player_test.go`, `buffer_test.go`, `web/e2e/network.ts` | New fields and parameters | As strict |
 
-## Changes from 86b0370 to fc8ac8c
+## Changes from 86b0370 to 92ff182
 
 | Test or rule | Change | Verdict |
 |---|---|---|
@@ -95,3 +95,4 @@ No workload, seed or CI step changed.
 | `TestLossySlowLinkOfOneServerCausesNoRefusal`; the tests of five fixed bugs | Moved, or no longer expected to fail | As strict |
 | `failover.test.ts`; `TestRelayThatIsAboutToMoveIsNotOffered` (bd9d882) | The restart is a cleanup; openings from servers do not count | As strict: the test is about handsets' openings |
 | `TestJoinSurgeDuringBurstIsSpreadAndDisturbsNobody` (bd9d882) | 32 ranges instead of 4 | **An easier workload**, accepted because the old one passed by its seed. With 4 ranges the busiest server admitted 420 to 427 joins, against the limit of 400, in 4 of 20 seeds before that commit and 2 of 5 after it |
+| `write_order_test.go`, `repair_budget_test.go`; the tests of audio-4 and audio-6 | Fixtures; no longer expected to fail | As strict |

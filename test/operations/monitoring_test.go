@@ -46,9 +46,9 @@ func TestMonitoringEndpointsAndDefaults(t *testing.T) {
 			assert.Regexp(t, "(?m)^"+name+"[{ ]", metrics)
 		}
 	}
-	// A series exists before its first drop. Datagrams that overtake a handshake can count as overloaded.
+	// A series exists before its first drop.
 	assert.Contains(t, metrics, `ringtalk_drops_total{reason="oversized"} 0`)
-	assert.Contains(t, metrics, `ringtalk_drops_total{reason="overloaded"} `)
+	assert.Contains(t, metrics, `ringtalk_drops_total{reason="overloaded"} 0`)
 	t.Run("promtool accepts the metrics and rules", func(t *testing.T) {
 		if _, err := exec.LookPath("promtool"); err != nil {
 			t.Skip("promtool is not installed")
