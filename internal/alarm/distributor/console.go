@@ -127,6 +127,9 @@ func (t *consoleTable) announceAlternates() {
 func (t *consoleTable) handleAction(session *transport.Session, action *wire.AlarmAction) {
 	s, key := t.service, alarm.Key{Handset: action.Handset, ID: action.Id}
 	target := s.table.entries[key]
+	if tombstone := s.table.tombstones[key]; tombstone != nil && t.isDispatcher(session) {
+		session.SendProto(wire.KindAlarmUpdate, &wire.AlarmUpdate{Records: []*wire.AlarmRecord{tombstone}})
+	}
 	if !t.isDispatcher(session) || !s.HasPress(key, action.Sequence) {
 		return
 	}

@@ -18,7 +18,9 @@ const (
 	// maxFlightCount bounds the unconfirmed updates. The backlog may use half, so that it delays no change.
 	maxFlightCount = 32
 	// backlogAge is how long after its acknowledgement an alarm is still sent to a new peer.
-	backlogAge = time.Hour
+	// For that long after a server has learned of the acknowledgement, or has started, its date may be maxClockError older.
+	backlogAge    = time.Hour
+	maxClockError = clock.Day
 	// immediateInterval is the least time between two transmissions of changes.
 	immediateInterval = 10 * time.Millisecond
 	// retryMargin is added to 1.5 round trips. The timeout doubles from the third attempt.
@@ -188,7 +190,7 @@ func (f *feed) sendChanges(span flight) uint64 {
 func (f *feed) collectRecords(span flight, fits func(byteCount int) bool) (records []*wire.AlarmRecord, last uint64) {
 	byteCount := 0
 	for _, next := range f.service.table.listChanges(span.after, span.last) {
-		if next.isSuperseded() || !f.isNeeded(next.entry, span.isBacklog) {
+		if next.isSuperseded() || !f.isNeeded(next, span.isBacklog) {
 			continue
 		}
 		if byteCount += proto.Size(next.entry.record) + recordOverheadBytes; len(records) > 0 && !fits(byteCount) {
@@ -199,11 +201,19 @@ func (f *feed) collectRecords(span flight, fits func(byteCount int) bool) (recor
 	return records, span.last
 }
 
-func (f *feed) isNeeded(candidate *entry, isBacklog bool) bool {
+func (f *feed) isNeeded(candidate change, isBacklog bool) bool {
 	if isBacklog {
-		return !f.service.isAcknowledgedBefore(candidate.record, backlogAge)
+		return f.service.isInBacklog(candidate)
 	}
-	return f.recipient.needsChange(candidate)
+	return f.recipient.needsChange(candidate.entry)
+}
+
+func (s *Service) isInBacklog(candidate change) bool {
+	maxAge := backlogAge
+	if s.env.Scheduler.Since(max(candidate.mergedAt, s.startedAt)) < backlogAge {
+		maxAge += maxClockError
+	}
+	return !s.isAcknowledgedBefore(candidate.entry.record, maxAge)
 }
 
 func (f *feed) startFlight(span flight, records []*wire.AlarmRecord) {

@@ -31,7 +31,7 @@ func (t *consoleTable) hasPrimaryWatcher() bool {
 // continue. Zero selects the open alarms and those acknowledged within backlogAge.
 func (s *Service) ListChanges(afterIndex uint64, maxCount int) (alarms []alarm.Info, lastIndex uint64) {
 	for _, next := range s.table.listChanges(afterIndex, s.table.lastIndex) {
-		isRecent := next.mergedAt != 0 && afterIndex != 0 || !s.isAcknowledgedBefore(next.entry.record, backlogAge)
+		isRecent := next.mergedAt != 0 && afterIndex != 0 || s.isInBacklog(next)
 		if next.isSuperseded() || !isRecent {
 			continue
 		}

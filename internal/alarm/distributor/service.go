@@ -45,6 +45,7 @@ type Service struct {
 	directory *directory.Service
 	// runID tells peers that this server has restarted, and may have lost records.
 	runID        uint64
+	startedAt    clock.Time
 	lastUpdateID uint64
 	stats        Stats
 	// bucketsFullAt says when each handset that has recently changed an alarm has its whole changeBurst again.
@@ -63,8 +64,10 @@ func New(
 	env machine.Environment, endpoint *transport.Endpoint,
 	ring *overlay.Overlay, groups *directory.Service, disk storage.Disk,
 ) (*Service, error) {
+	env.WallClock = ring.GetRingTime
 	s := &Service{
 		env: env, endpoint: endpoint, ring: ring, directory: groups, runID: env.Random.Uint64() | 1, table: newTable(),
+		startedAt:     env.Scheduler.Now(),
 		bucketsFullAt: map[string]clock.Time{},
 	}
 	s.store, s.mesh, s.consoles = newStore(s, disk), newMesh(s), newConsoleTable(s)
@@ -127,15 +130,19 @@ func (s *Service) ListAlarms(includesAcknowledged bool) []alarm.Info {
 // nil if update is too old to be retained.
 func (s *Service) mergeRecord(update *wire.AlarmRecord, source wire.ID) *entry {
 	known := s.table.entries[alarm.GetKey(update)]
+	isRestored := false
 	if known == nil && s.isExpired(update) {
 		return nil
+	} else if known == nil {
+		known = s.restoreTombstone(update)
+		isRestored = known != nil
 	}
 	merged, isChanged := alarm.Merge(known.getRecord(), update)
 	if voided := s.listVoidAcknowledgements(merged); len(voided) > 0 {
 		merged, isChanged = alarm.Merge(merged, &wire.AlarmRecord{Acknowledgements: voided})
 		source = wire.ID{}
 	}
-	if !isChanged {
+	if !isChanged && !isRestored {
 		return known
 	}
 	if source.IsZero() {

@@ -62,7 +62,11 @@ func (s *store) loadRecords() error {
 		if err := cmp.Or(proto.Unmarshal(value, record), alarm.Validate(record)); err != nil {
 			return fmt.Errorf("alarm store, key %q: %w", key, err)
 		}
-		s.service.putRecord(record, 0).stored = record
+		if record.IsTombstone {
+			s.service.table.addTombstone(record)
+		} else {
+			s.service.putRecord(record, 0).stored = record
+		}
 		return nil
 	})
 }
@@ -102,7 +106,7 @@ func (s *store) startWrite() {
 	// A nil record is a deletion.
 	records, commits := map[alarm.Key]*wire.AlarmRecord{}, s.commits
 	for key := range s.dirty {
-		records[key] = s.service.table.entries[key].getRecord()
+		records[key] = cmp.Or(s.service.table.entries[key].getRecord(), s.service.table.tombstones[key])
 	}
 	for _, pending := range commits {
 		for _, record := range pending.records {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// An acknowledged alarm is kept, so that an older copy cannot open it again, for retention or until
-	// there are maxAcknowledgedCount newer ones. An open alarm is never removed.
+	// An acknowledged alarm is kept for retention, or until there are maxAcknowledgedCount newer ones, and
+	// then leaves a tombstone. An open alarm is never removed.
 	retention            = 7 * 24 * time.Hour
 	maxAcknowledgedCount = 16384
 	expiryInterval       = time.Minute
@@ -56,6 +56,7 @@ func (c change) isSuperseded() bool { return c.entry.changeIndex != c.index }
 // table holds the records, and numbers their changes so that each peer needs only a position.
 type table struct {
 	entries, open map[alarm.Key]*entry
+	tombstones    map[alarm.Key]*wire.AlarmRecord
 	// openCounts has the number of open alarms of each handset that has any.
 	openCounts map[string]int
 	// changes is ordered by index.
@@ -67,7 +68,10 @@ type table struct {
 }
 
 func newTable() table {
-	return table{entries: map[alarm.Key]*entry{}, open: map[alarm.Key]*entry{}, openCounts: map[string]int{}}
+	return table{
+		entries: map[alarm.Key]*entry{}, open: map[alarm.Key]*entry{}, openCounts: map[string]int{},
+		tombstones: map[alarm.Key]*wire.AlarmRecord{},
+	}
 }
 
 // listChanges returns the changes with an index in (after, last], superseded ones included.
@@ -88,6 +92,7 @@ func (s *Service) putRecord(record *wire.AlarmRecord, mergedAt clock.Time) *entr
 	if target == nil {
 		target = &entry{}
 		t.entries[key] = target
+		delete(t.tombstones, key)
 	}
 	if isOpen := alarm.IsOpen(record); isOpen != alarm.IsOpen(target.record) {
 		t.setOpen(key, target, isOpen)
@@ -140,9 +145,11 @@ func (s *Service) removeExpired() {
 		if s.isExpired(candidate.record) {
 			candidate.changeIndex = 0
 			delete(t.entries, key)
+			t.addTombstone(candidate.record)
 			s.store.scheduleWrite(key, false)
 		}
 	}
+	s.removeOldestTombstones()
 	t.changes = slices.DeleteFunc(t.changes, change.isSuperseded)
 	if len(t.entries) > len(t.open) {
 		t.expiryTimer.ResetAfter(expiryInterval)

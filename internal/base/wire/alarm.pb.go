@@ -374,8 +374,10 @@ type AlarmRecord struct {
 	// The latest of each dispatcher, sorted by dispatcher.
 	Acknowledgements []*AlarmAcknowledgement `protobuf:"bytes,7,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	Views            []*AlarmView            `protobuf:"bytes,8,rep,name=views,proto3" json:"views,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only on a server's disk: the alarm has expired, and this is what remains of it.
+	IsTombstone   bool `protobuf:"varint,9,opt,name=is_tombstone,json=isTombstone,proto3" json:"is_tombstone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlarmRecord) Reset() {
@@ -462,6 +464,13 @@ func (x *AlarmRecord) GetViews() []*AlarmView {
 		return x.Views
 	}
 	return nil
+}
+
+func (x *AlarmRecord) GetIsTombstone() bool {
+	if x != nil {
+		return x.IsTombstone
+	}
+	return false
 }
 
 // AlarmStatus answers a handset's report, and follows each change of the record.
@@ -1016,7 +1025,7 @@ const file_alarm_proto_rawDesc = "" +
 	"\n" +
 	"dispatcher\x18\x01 \x01(\tR\n" +
 	"dispatcher\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe5\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x88\x03\n" +
 	"\vAlarmRecord\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
@@ -1025,7 +1034,8 @@ const file_alarm_proto_rawDesc = "" +
 	"\x12withdrawn_sequence\x18\x05 \x01(\x04R\x11withdrawnSequence\x12%\n" +
 	"\x0eshown_sequence\x18\x06 \x01(\x04R\rshownSequence\x12J\n" +
 	"\x10acknowledgements\x18\a \x03(\v2\x1e.ringtalk.AlarmAcknowledgementR\x10acknowledgements\x12)\n" +
-	"\x05views\x18\b \x03(\v2\x13.ringtalk.AlarmViewR\x05views\"\xa2\x01\n" +
+	"\x05views\x18\b \x03(\v2\x13.ringtalk.AlarmViewR\x05views\x12!\n" +
+	"\fis_tombstone\x18\t \x01(\bR\visTombstone\"\xa2\x01\n" +
 	"\vAlarmStatus\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.ringtalk.AlarmRecordR\x06record\x12\x1b\n" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStored\x12)\n" +

@@ -382,7 +382,10 @@ type OverlayPing struct {
 	IsDiskStalled    bool   `protobuf:"varint,4,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	IsReplyRequested bool   `protobuf:"varint,5,opt,name=is_reply_requested,json=isReplyRequested,proto3" json:"is_reply_requested,omitempty"`
 	BootId           uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	IsLinkSlow       bool   `protobuf:"varint,9,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
+	// The sender's two clocks at one instant. Protocol version 2 omits them.
+	WallClockMs int64 `protobuf:"varint,7,opt,name=wall_clock_ms,json=wallClockMs,proto3" json:"wall_clock_ms,omitempty"`
+	MonotonicMs int64 `protobuf:"varint,8,opt,name=monotonic_ms,json=monotonicMs,proto3" json:"monotonic_ms,omitempty"`
+	IsLinkSlow  bool  `protobuf:"varint,9,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
 	// has_fast_peer shows that the sender's own link works well.
 	HasFastPeer   bool `protobuf:"varint,10,opt,name=has_fast_peer,json=hasFastPeer,proto3" json:"has_fast_peer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -457,6 +460,20 @@ func (x *OverlayPing) GetIsReplyRequested() bool {
 func (x *OverlayPing) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
+	}
+	return 0
+}
+
+func (x *OverlayPing) GetWallClockMs() int64 {
+	if x != nil {
+		return x.WallClockMs
+	}
+	return 0
+}
+
+func (x *OverlayPing) GetMonotonicMs() int64 {
+	if x != nil {
+		return x.MonotonicMs
 	}
 	return 0
 }
@@ -574,14 +591,16 @@ const file_overlay_proto_rawDesc = "" +
 	"\troot_hash\x18\x02 \x01(\x06R\brootHash\x12#\n" +
 	"\rbucket_hashes\x18\x03 \x03(\aR\fbucketHashes\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12\x17\n" +
-	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xb2\x02\n" +
+	"\ais_join\x18\x05 \x01(\bR\x06isJoin\"\xf9\x02\n" +
 	"\vOverlayPing\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12'\n" +
 	"\x0fechoed_sequence\x18\x02 \x01(\x06R\x0eechoedSequence\x12)\n" +
 	"\x10receiver_version\x18\x03 \x01(\x04R\x0freceiverVersion\x12&\n" +
 	"\x0fis_disk_stalled\x18\x04 \x01(\bR\risDiskStalled\x12,\n" +
 	"\x12is_reply_requested\x18\x05 \x01(\bR\x10isReplyRequested\x12\x17\n" +
-	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\x12 \n" +
+	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\x12\"\n" +
+	"\rwall_clock_ms\x18\a \x01(\x03R\vwallClockMs\x12!\n" +
+	"\fmonotonic_ms\x18\b \x01(\x03R\vmonotonicMs\x12 \n" +
 	"\fis_link_slow\x18\t \x01(\bR\n" +
 	"isLinkSlow\x12\"\n" +
 	"\rhas_fast_peer\x18\n" +

@@ -33,7 +33,7 @@ func (s *Service) Authorize(peer identity.Identity) error {
 	if revocation == nil && !isReplacedServer {
 		return nil
 	}
-	refusal := checkExpiry(peer.Name, revocation.GetExpiresAtMs(), s.env.WallClock().UnixMilli())
+	refusal := checkExpiry(peer.Name, revocation.GetExpiresAtMs(), s.overlay.GetRingTime().UnixMilli())
 	if isReplacedServer || peer.IssuedAt.Unix() < revocation.GetMinIssuedAtS() {
 		refusal = newAccessError(ReasonRevoked, "%s %q, issued at %s",
 			peer.Kind, peer.Name, peer.IssuedAt.Format(time.RFC3339))

@@ -222,7 +222,7 @@ func copyAsUnlisted(revocation *wire.Revocation) *wire.Revocation {
 // closeRefusedSessions enforces the list, and runs again at its next expiry.
 func (c *revocationCache) closeRefusedSessions() {
 	c.service.endpoint.CloseSessions(func(peer identity.Identity) bool { return c.service.Authorize(peer) != nil })
-	now := c.service.env.WallClock()
+	now := c.service.overlay.GetRingTime()
 	nextMillis := int64(math.MaxInt64)
 	for _, revocation := range c.entries {
 		if revocation.ExpiresAtMs > now.UnixMilli() {

@@ -221,7 +221,7 @@ func (s *Service) encodeCommand(command *wire.DirectoryCommand) []byte {
 	if s.overlay.ClusterVersion() >= wire.ProtocolVersion3 {
 		command.MinorVersion = accessMinorVersion
 	}
-	command.TimeMs, command.DefaultRetention = s.env.WallClock().UnixMilli(), s.getDefaultRetention()
+	command.TimeMs, command.DefaultRetention = s.overlay.GetRingTime().UnixMilli(), s.getDefaultRetention()
 	return marshal(command)
 }
 

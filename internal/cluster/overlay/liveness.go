@@ -236,6 +236,7 @@ func (o *Overlay) sendPing(link *link, session *transport.Session, isReplyReques
 		Sequence: o.pingSequence, EchoedSequence: link.receivedSequence, BootId: o.self.BootID,
 		IsDiskStalled: o.isDiskStalled, IsLinkSlow: o.isLinkSlow, HasFastPeer: o.hasFastPeer,
 		IsReplyRequested: isReplyRequested,
+		WallClockMs:      o.env.WallClock().UnixMilli(), MonotonicMs: time.Duration(o.env.Scheduler.Now()).Milliseconds(),
 	}
 	if entry := o.members[link.id]; entry != nil {
 		ping.ReceiverVersion = entry.Version
@@ -258,6 +259,7 @@ func (o *Overlay) handlePing(session *transport.Session, ping *wire.OverlayPing)
 		link.receivedSequence = ping.Sequence
 	}
 	link.pingReceivedAt = now
+	o.observePeerClock(session, ping)
 	isRoundTrip := ping.EchoedSequence > link.confirmedSequence && ping.EchoedSequence <= o.pingSequence
 	if link.isDown && isRoundTrip && !ping.IsReplyRequested && ping.EchoedSequence <= link.downSequence {
 		member, _ := o.GetMember(link.id)

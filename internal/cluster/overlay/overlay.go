@@ -74,6 +74,7 @@ type Overlay struct {
 	gossipState
 	joinState
 	conflictState
+	peerClocks
 	descriptors []RangeDescriptor
 	placements  map[wire.RangeID][]wire.ID
 	// separatesHosts is the rule by which placements was computed.

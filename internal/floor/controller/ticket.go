@@ -35,7 +35,7 @@ func (f *rangeFloors) addBurstTerms(command *wire.FloorCommand) {
 		return
 	}
 	s, groupID := f.service, wire.ParseID(command.Group)
-	command.GrantedAtMs = s.env.WallClock().UnixMilli()
+	command.GrantedAtMs = s.ring.GetRingTime().UnixMilli()
 	if group := s.directory.GetGroup(groupID); group != nil {
 		command.RetentionS = int64(s.directory.ResolveRetention(group.Retention) / time.Second)
 	}

@@ -168,7 +168,7 @@ func (s *Service) Stats() Stats {
 
 func (s *Service) getTime() clock.Time { return s.env.Scheduler.Now() }
 
-func (s *Service) getWallMillis() int64 { return s.env.WallClock().UnixMilli() }
+func (s *Service) getWallMillis() int64 { return s.layers.Overlay.GetRingTime().UnixMilli() }
 
 func (s *Service) getRangeID(id wire.ID) wire.RangeID { return id.Range(s.layers.Overlay.RangeCount()) }
 

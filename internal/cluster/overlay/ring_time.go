@@ -1,0 +1,79 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
+)
+
+const (
+	// The local wall clock is used while it is within maxClockDeviation of the median.
+	maxClockDeviation = time.Second
+	// A peer's clock counts for clockSampleLifetime after its latest ping, so that it also corrects a server that is cut off.
+	clockSampleLifetime = 10 * time.Minute
+	// Two clocks cannot show which is wrong.
+	minPeerClockCount = 2
+)
+
+// peerClocks has the wall clocks of the peers, each as its offset from the local monotonic clock.
+type peerClocks struct {
+	clockSamples map[wire.ID]clockSample
+	// sortedOffsets is valid until sortedUntil.
+	sortedOffsets []time.Duration
+	sortedUntil   clock.Time
+}
+
+type clockSample struct {
+	offset     time.Duration
+	receivedAt clock.Time
+}
+
+// GetRingTime returns the local wall clock, or the median of the servers' clocks if the local one deviates from it.
+// Dates that several servers compare come from it, so that a minority of wrong clocks changes no answer.
+func (o *Overlay) GetRingTime() time.Time {
+	local, now, offsets := o.env.WallClock(), o.env.Scheduler.Now(), o.listClockOffsets()
+	if len(offsets) < minPeerClockCount {
+		return local
+	}
+	// The median of the peers and this server is the local offset, limited to the middle of theirs.
+	ownOffset := time.Duration(local.UnixNano() - int64(now))
+	median := min(max(ownOffset, offsets[len(offsets)/2-1]), offsets[(len(offsets)+1)/2])
+	if (median - ownOffset).Abs() <= maxClockDeviation {
+		return local
+	}
+	return local.Add(median - ownOffset)
+}
+
+func (o *Overlay) listClockOffsets() []time.Duration {
+	if now := o.env.Scheduler.Now(); now >= o.sortedUntil {
+		o.sortedOffsets, o.sortedUntil = o.sortedOffsets[:0], now.Add(heartbeatInterval)
+		for peer, sample := range o.clockSamples {
+			if now.Sub(sample.receivedAt) > clockSampleLifetime {
+				delete(o.clockSamples, peer)
+			} else {
+				o.sortedOffsets = append(o.sortedOffsets, sample.offset)
+			}
+		}
+		slices.Sort(o.sortedOffsets)
+	}
+	return o.sortedOffsets
+}
+
+// observePeerClock does not depend on how long ping took, which may have waited during a pause.
+func (o *Overlay) observePeerClock(session *transport.Session, ping *wire.OverlayPing) {
+	sentAt, uncertainty := session.ConvertPeerTime(clock.Time(time.Duration(ping.MonotonicMs) * time.Millisecond))
+	if ping.WallClockMs == 0 || uncertainty > maxClockDeviation/2 {
+		return
+	}
+	offset := time.Duration(ping.WallClockMs)*time.Millisecond - time.Duration(sentAt)
+	if previous := o.clockSamples[session.Peer().ID]; (offset - previous.offset).Abs() > maxClockDeviation/2 {
+		o.sortedUntil = 0
+	}
+	if o.clockSamples == nil {
+		o.clockSamples = map[wire.ID]clockSample{}
+	}
+	o.clockSamples[session.Peer().ID] = clockSample{offset, o.env.Scheduler.Now()}
+}

@@ -1,0 +1,11 @@
+# K16, K17, K18, K44: one server's wrong wall clock changed answers
+
+- **Found by** the project's simulator and documents. A burst that was dated an hour off was not reported after a slow join, was refused to a member or given to
+  a later device, and made `heard` false.
+- **Cause.** Bursts, enrollments, reports and acknowledgements were dated by whichever server handled them, and compared.
+- **Fix.** Pings carry both clocks. A server whose wall clock is over 1 s from the median of its own and its peers' uses that median for those dates.
+  Samples last 10 minutes, so they also correct a server that is cut off.
+- **Tests.** The first three of `wall_clock_test.go`.
+- **Cost.** About 14 bytes per ping.
+- **Still open.** With fewer than three servers, or if most clocks are wrong, nothing shows which is right. The seeds step most clocks; without the
+  simulator's exception for such answers, 2 of 800 seeds had a false `offline`.
