@@ -156,6 +156,9 @@ func (s *Service) askPeer(peer wire.ID, finish func()) {
 }
 
 func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp) *wire.ArchiveResult {
+	if s.repair.members[caller].bootID != s.getBootID(caller) {
+		s.handleMemberChange(caller)
+	}
 	_, hasRestarted := s.repair.restartedAt[caller]
 	result := &wire.ArchiveResult{KnowsEarlierRun: hasRestarted}
 	switch {

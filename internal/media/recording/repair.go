@@ -98,6 +98,11 @@ func (s *Service) initializeRepair() {
 		restartedAt: map[wire.ID]clock.Time{}, timer: s.env.Scheduler.NewTimer(s.startRound),
 		unverified: map[wire.ID]uint64{}, sharedBytes: map[wire.ID]int64{},
 	}
+	// No change is reported for the members that the server has stored.
+	for _, peer := range s.layers.Overlay.ListPeers() {
+		member, _ := s.layers.Overlay.GetMember(peer)
+		s.repair.members[peer] = getMemberStatus(member)
+	}
 	s.layers.Overlay.OnMemberChange(s.handleMemberChange)
 }
 

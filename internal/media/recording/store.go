@@ -92,7 +92,7 @@ func (s *Service) adoptRecord(caller wire.ID, partnerBootID uint64, write *archi
 		s.verifyPartner(partner, repairDelay)
 	// A draining caller may fail before the partner that it has named has the record. The new partner of a
 	// report lacks its earlier receipts.
-	case isLeaving(member), record.Report != nil && write.HasChangedPartner:
+	case isLeaving(member), write.HasChangedPartner && write.HasFurtherReceipts:
 		s.scheduleRepair(partner, transferTimeout)
 	}
 }

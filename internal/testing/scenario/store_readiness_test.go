@@ -154,3 +154,27 @@ func TestStoreThatGotANoticeAndANewPartnerStillListsItsBurst(t *testing.T) {
 	_, err := f.fetch(reader, press.Token)
 	require.NoError(t, err)
 }
+
+func TestDamagedAudioIsReplacedWithoutARead(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})
+	press := f.storeBurst(f.members[0])
+	damaged, partner := f.listStorageServers(press)[0], f.listStorageServers(press)[1]
+	damaged.Recordings.DamageSegments()
+	f.RunFor(15 * time.Minute)
+	f.InjectServerFault(workload.ActionWipe, partner).End()
+	f.RunFor(10 * time.Second)
+	f.requireFetchThroughEveryServer(press)
+}
+
+func TestServersThatRestartTogetherBecomeReady(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	f.storeBurst(f.members[0])
+	first, second := f.Servers[0], f.Servers[1]
+	for delay := time.Duration(0); delay < time.Second; delay += 50 * time.Millisecond {
+		f.InjectServerFault(workload.ActionKill, first).End()
+		f.RunFor(delay)
+		f.InjectServerFault(workload.ActionKill, second).End()
+		f.waitUntilReady(first)
+		f.waitUntilReady(second)
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -61,7 +62,19 @@ func (s *scenario) verifyRecordings() error {
 	if !s.WaitUntil(func() bool { return pendingCount == 0 }, progressTimeout) {
 		return fmt.Errorf("P7: %d requests for stored bursts got no answer", pendingCount)
 	}
-	return firstErr
+	return cmp.Or(firstErr, s.verifyRepairsEnd(servers))
+}
+
+// verifyRepairsEnd requires that the stores finish comparing and copying once the faults have ended.
+func (s *scenario) verifyRepairsEnd(servers []*Server) error {
+	isBusy := func(server *Server) bool {
+		stats := server.Node.Recordings.Stats()
+		return stats.PendingRepairCount > 0 || stats.PendingRepairBytes > 0 || server.Node.Recordings.CheckCatchUp() != nil
+	}
+	if !s.WaitUntil(func() bool { return !slices.ContainsFunc(servers, isBusy) }, 2*progressTimeout) {
+		return fmt.Errorf("P7: the repair of recordings does not end on %v", listNames(selectElements(servers, isBusy)))
+	}
+	return nil
 }
 
 // verifyCopies requires that a burst is, or soon is again, on two servers, in two sites if there are several.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 
@@ -54,6 +55,8 @@ type Write struct {
 	Err error
 	// HasChangedPartner says that the stored version named another partner.
 	HasChangedPartner bool
+	// HasFurtherReceipts says that the stored report differs from Record's receipts.
+	HasFurtherReceipts bool
 	// AddedBytes is the change of the audio that is shared with the record's partner.
 	AddedBytes int64
 }
@@ -97,6 +100,7 @@ func (t *transaction) applyWrite(write *Write) error {
 	if err == nil && next != current {
 		t.changed[key] = next
 		write.HasChangedPartner = current != nil && getPartner(current) != getPartner(next)
+		write.HasFurtherReceipts = !bytes.Equal(next.GetReport().GetReceipts(), write.Record.Report.GetReceipts())
 		if write.AddedBytes = int64(next.GetAudioSize()); !write.HasChangedPartner {
 			write.AddedBytes -= int64(current.GetAudioSize())
 		}
