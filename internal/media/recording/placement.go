@@ -174,12 +174,20 @@ func (s *Service) explainShortage(p placement) wire.RecordingRefusal {
 // placeCopies sends the record to its storage servers, and selects again while one refuses. If too few
 // remain, it still sends to the last one.
 func (s *Service) placeCopies(p placement, done func(storedCount int, refusal wire.RecordingRefusal)) {
-	servers := s.selectStorageServers(p, func(server wire.ID) bool {
+	isEligible := func(server wire.ID) bool {
 		// A full store can keep a copy that it has.
 		mayHaveCopy := p.policy == placeReplacement && slices.Contains(p.preferred, server)
 		return s.isAvailable(server) && p.refusals[server] == accepted &&
 			(mayHaveCopy || s.getRecentRefusal(server) == accepted)
-	})
+	}
+	servers := s.selectStorageServers(p, isEligible)
+	// A talker discards its burst after a final refusal, so that must not rest only on earlier answers.
+	if len(servers) < s.countRequiredCopies() && p.policy == placeNewBurst {
+		replicas := s.listReplicas(p.group)
+		servers = s.selectStorageServers(p, func(server wire.ID) bool {
+			return isEligible(server) || slices.Contains(replicas, server) && s.isAvailable(server) && p.refusals[server] == accepted
+		})
+	}
 	refusalCount := len(p.refusals)
 	rpc.VisitAll(servers, func(server wire.ID, finish func()) {
 		var partner wire.ID

@@ -22,7 +22,6 @@ var seedDependentTests = []struct {
 	{"TestFanoutServerFailureDuringSilentHoldCostsAtMostOneSecond/300ms", 100},
 	{"TestOutageThatEndsBeforeTheDeadlineCostsNoFrame/uplink", 60},
 	{"TestAsymmetricDelayPlaysNoLateFrame/listener_downlink_300ms_wall_clock_0s", 150},
-	{"TestFullDisksRefuseOnlyNewRecordings", 150},
 	{"TestPreemptionWaitsForOnlyOneCommit", 200},
 	{"TestLastRepairRoundsReachEveryReplica", 150},
 	{"TestOutageAtTheReleaseCostsNoFrame", 400},

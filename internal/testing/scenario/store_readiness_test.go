@@ -178,3 +178,16 @@ func TestServersThatRestartTogetherBecomeReady(t *testing.T) {
 		f.waitUntilReady(second)
 	}
 }
+
+func TestBurstIsStoredAsSoonAsTheDisksHaveSpaceAgain(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	talker := f.members[0]
+	for _, server := range f.Servers {
+		server.Recordings.SetFull(true)
+	}
+	f.requireEvent(talker, handset.EventBurstNotStored, f.talk(talker).Token, 3*time.Second)
+	for _, server := range f.Servers {
+		server.Recordings.SetFull(false)
+	}
+	f.storeBurst(talker)
+}
