@@ -143,7 +143,7 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 	s.initializeReports()
 	s.initializeWriter()
 	s.initializeRepair()
-	env.Scheduler.AfterFunc(env.AddJitter(firstScrubDelay), s.runScrub)
+	env.Scheduler.AfterFunc(firstScrubDelay, s.runScrub)
 	s.catchUp.timer = env.Scheduler.NewTimer(s.pollCatchUp)
 	layers.Host.OnRangeChange(s.handleRangeChange)
 	layers.Controller.OnHoldEvent(s.handleHoldEvent)
