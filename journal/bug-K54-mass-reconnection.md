@@ -54,4 +54,21 @@ Reconnection is slower: 2,400 handsets need about 12 s to return to one server o
 
 ## What remains
 
-After a restart of all servers, a listener hears nothing until its first handshake is admitted. A failure during a surge can still overfill the other links for about 2 s.
+The tester's scripts, once each on a machine with a load average near 80: `k54-without-surge.sh` passes. `k55-restart-all.sh` has no violation of P5, P6 or P8, but 150 of P3.
+`k54-failure-in-surge.sh` still fails (P2 31, P3 357, P8 4). `k53-connection-surge.sh` fails too, but its handsets' timers were 1.2 s late, so that run shows little.
+
+- **K55.** After a restart of all servers, a listener hears nothing until its first handshake is admitted.
+- **K54 in a surge.** The calls of the failed server fill the other two links within 300 ms, and the elections then need 2 s for their four lossy hops. The table has six seeds of that workload.
+- **K51, K52.** A limit that falls is still found only by the congestion that it causes.
+
+| Attempt | Seeds with ended holds |
+|---|---|
+| None | 5 |
+| Predicting the queue from the server's own counts, to tell handsets sooner | 4 |
+| Also omitting audio while that queue is long | 3, with more audio violations |
+| The prediction, and 77% instead of 80% of the link as capacity | 2 or 3 |
+| 72% alone | 1 |
+| The prediction and 72% | 0 |
+
+The last needs a reserve that `TestSurgeAboveThePacketLimitOfTheLinksCostsOnlyNewPresses` forbids: with 72%, the links carry 52.5% of their limit, and it requires 55%. It was therefore not kept.
+`known_issue_full_link_test.go` shows K52, K54 and K55.

@@ -37,4 +37,5 @@ func TestRestartOfOneServerOnLimitedLinksBreaksNoPromise(t *testing.T) {
 func TestRestartOfAllServersOnLimitedLinksDelaysNoAlarm(t *testing.T) {
 	report := runOnLimitedLinks(t, fmt.Sprintf(steadyCalls, 0.2), `{"at_s": 8, "action": "kill", "target": "all", "duration_s": 5}`)
 	require.Zero(t, report.Violations["P8"]+report.Violations["P6"], report.FormatSummary())
+	expectListenersToWaitForHandshakes(t, report)
 }
