@@ -117,6 +117,7 @@ func (s *server) createNode(disk storage.Disk, overlayConfig overlay.Config) (er
 	}); err != nil {
 		return err
 	}
+	s.port.SetAuthenticationCounter(s.node.Endpoint.CountAuthenticated)
 	if s.config.FaultInjection != nil {
 		s.logger.Warn("fault injection is enabled", "site_delay", s.config.FaultInjection.SiteDelay.String())
 		s.setIsolation = installFaultInjector(s.port, s.node.Overlay, *s.config.FaultInjection).setIsolation

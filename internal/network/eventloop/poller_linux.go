@@ -173,14 +173,15 @@ func (p *poller) drainSocket(s *socket, readLimit int) (datagramCount int) {
 		now := Now()
 		for index := range p.input.count {
 			slot, port := &p.input.slots[index], s.port
-			source := slot.decodeAddress()
+			source, datagram := slot.decodeAddress(), slot.content[:p.input.headers[index].size]
 			if s.isShared() {
 				port = s.portsByAddress[slot.control.decodeDestination()]
 			} else if s.replySources != nil {
-				s.replySources.recordArrival(source, slot.control.decodeDestination())
+				s.receivePinned(now, source, slot.control.decodeDestination(), datagram)
+				continue
 			}
 			if port != nil {
-				port.receive(now, source, slot.content[:p.input.headers[index].size])
+				port.receive(now, source, datagram)
 			}
 		}
 		datagramCount += p.input.count

@@ -45,6 +45,8 @@ type Port struct {
 	config  PortConfig
 	env     machine.Environment
 	machine machine.Machine
+	// countAuthenticated is nil until SetAuthenticationCounter.
+	countAuthenticated func() uint64
 	// receiver gets the port's datagrams. It is the port itself, unless that is an alias.
 	receiver *Port
 	// socket is nil once the port is closed.
@@ -134,6 +136,10 @@ func (p *Port) Post(call func()) error { return p.loop.Post(func() { p.Invoke(ca
 // Call is Loop.Call of Invoke(call). It is safe for concurrent use.
 func (p *Port) Call(call func()) error { return p.loop.Call(func() { p.Invoke(call) }) }
 
+// SetAuthenticationCounter names a count that rises with each datagram that the machine authenticates. Only those then
+// change the source address that PortConfig.PinsReplySource selects for the datagrams of SendPlaintext.
+func (p *Port) SetAuthenticationCounter(count func() uint64) { p.countAuthenticated = count }
+
 // Pause stops the machine's timers and input, like SIGSTOP. Its clock continues.
 func (p *Port) Pause() { p.isPaused = true }
 
@@ -179,7 +185,12 @@ func (p *Port) transmit(destination netip.AddrPort, datagram []byte, encryption 
 	case p.socket.isShared():
 		source = p.address.Addr()
 	case p.socket.replySources != nil:
-		source = p.socket.replySources.findSource(destination)
+		if encryption != &noEncryption {
+			source = p.socket.sessionSources.findSource(destination)
+		}
+		if !source.IsValid() {
+			source = p.socket.replySources.findSource(destination)
+		}
 	}
 	p.loop.poller.send(p.socket, source, destination, datagram, encryption)
 }

@@ -38,7 +38,10 @@ func (q *queueSockets) split() error {
 		return errors.Join(err, controlErr)
 	}}
 	for queue := machine.QueueOrdinary + 1; queue < machine.QueueCount && err == nil; queue++ {
-		opened := &socket{address: ordinary.address, port: ordinary.port, replySources: ordinary.replySources}
+		opened := &socket{
+			address: ordinary.address, port: ordinary.port,
+			replySources: ordinary.replySources, sessionSources: ordinary.sessionSources,
+		}
 		if err = opened.openDescriptor(config); err == nil {
 			q[queue] = opened
 		}

@@ -2,7 +2,11 @@
 
 package eventloop
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"ringtalk/internal/base/clock"
+)
 
 // maxRepliesPerGeneration bounds a replySources at twice this many peers, or about 25 MB.
 const maxRepliesPerGeneration = 1 << 17
@@ -18,4 +22,19 @@ func (r *replySources) recordArrival(peer netip.AddrPort, local netip.Addr) {
 		r.current, r.previous = map[netip.AddrPort]netip.Addr{}, r.current
 	}
 	r.current[peer] = local
+}
+
+// receivePinned passes a datagram that was sent to local to the socket's port, and records that address.
+func (s *socket) receivePinned(now clock.Time, peer netip.AddrPort, local netip.Addr, datagram []byte) {
+	s.replySources.recordArrival(peer, local)
+	port := s.port
+	// An impairment can delay the authentication, which then proves nothing about this datagram.
+	if port.countAuthenticated == nil || port.config.Impairment.Inbound != nil {
+		port.receive(now, peer, datagram)
+		return
+	}
+	previousCount := port.countAuthenticated()
+	if port.receive(now, peer, datagram); port.countAuthenticated() != previousCount {
+		s.sessionSources.recordArrival(peer, local)
+	}
 }

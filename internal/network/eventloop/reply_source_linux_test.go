@@ -76,3 +76,46 @@ func BenchmarkFindReplySource(b *testing.B) {
 		})
 	}
 }
+
+// sessionReflector authenticates the datagrams that start with 1, and answers each datagram twice: in a session and without one.
+type sessionReflector struct {
+	reflector
+	port               *Port
+	authenticatedCount uint64
+}
+
+func (r *sessionReflector) HandleDatagram(_ clock.Time, source netip.AddrPort, datagram []byte) {
+	r.authenticatedCount += uint64(datagram[0])
+	r.port.SendPlaintext(source, []byte("session"), &machine.Encryption{})
+	r.port.SendDatagram(source, []byte("handshake"))
+}
+
+func TestOnlyAnAuthenticatedDatagramChangesTheSourceOfASession(t *testing.T) {
+	loop, err := New(Config{})
+	require.NoError(t, err)
+	port, err := loop.Listen(PortConfig{PinsReplySource: true})
+	require.NoError(t, err)
+	server := &sessionReflector{port: port}
+	port.SetAuthenticationCounter(func() uint64 { return server.authenticatedCount })
+	port.Attach(server)
+	go func() { _ = loop.Run(t.Context()) }()
+	peer, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	t.Cleanup(func() { peer.Close() })
+	require.NoError(t, peer.SetDeadline(time.Now().Add(20*time.Second)))
+	exchange := func(host string, content byte) map[string]string {
+		_, err := peer.WriteToUDPAddrPort([]byte{content}, netip.AddrPortFrom(netip.MustParseAddr(host), port.Address().Port()))
+		require.NoError(t, err)
+		sources, buffer := map[string]string{}, make([]byte, 16)
+		for range 2 {
+			size, source, err := peer.ReadFromUDPAddrPort(buffer)
+			require.NoError(t, err)
+			sources[string(buffer[:size])] = source.Addr().String()
+		}
+		return sources
+	}
+	exchange("127.0.0.2", 1)
+	require.Equal(t, map[string]string{"session": "127.0.0.2", "handshake": "127.0.0.3"}, exchange("127.0.0.3", 0))
+	exchange("127.0.0.3", 1)
+	require.Equal(t, map[string]string{"session": "127.0.0.3", "handshake": "127.0.0.2"}, exchange("127.0.0.2", 0))
+}

@@ -20,6 +20,8 @@ type socket struct {
 	portsByAddress map[netip.Addr]*Port
 	// replySources is nil unless PortConfig.PinsReplySource applies.
 	replySources *replySources
+	// sessionSources is the same for the authenticated datagrams alone.
+	sessionSources *replySources
 }
 
 func (s *socket) isShared() bool { return s.portsByAddress != nil }
@@ -64,7 +66,7 @@ func (p *Port) bind(address netip.AddrPort) error {
 	}
 	opened := &socket{address: address, port: p}
 	if p.config.PinsReplySource && (!address.Addr().IsValid() || address.Addr().IsUnspecified()) {
-		opened.replySources = newReplySources()
+		opened.replySources, opened.sessionSources = newReplySources(), newReplySources()
 	}
 	if err := p.loop.poller.openSocket(opened); err != nil {
 		return err

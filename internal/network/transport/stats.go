@@ -57,6 +57,8 @@ type Stats struct {
 	// DatagramsTimed counts the received ones with a send time, and DatagramsDelayed those of them that
 	// took queueingDelay longer than the fastest one of their session.
 	DatagramsTimed, DatagramsDelayed uint64
+	// DatagramsAccepted counts the authentic data packets that were no duplicates.
+	DatagramsAccepted uint64
 	// ServerDatagramsTimed counts those of DatagramsTimed that came from servers.
 	ServerDatagramsTimed          uint64
 	IsLatestServerDatagramDelayed bool
@@ -75,6 +77,7 @@ func (s *Stats) countSent(datagramSize int) {
 }
 
 func (s *Stats) countAccepted(isFromServer bool, skippedCount int64) {
+	s.DatagramsAccepted++
 	s.DatagramsMissing += skippedCount
 	if isFromServer {
 		s.ServerDatagrams++
@@ -98,6 +101,11 @@ func (e *Endpoint) Stats() Stats {
 	stats := e.stats
 	stats.SessionCount = len(e.sessions)
 	return stats
+}
+
+// CountAuthenticated returns a count that rises with each datagram that proves to be from a peer, and new.
+func (e *Endpoint) CountAuthenticated() uint64 {
+	return e.stats.DatagramsAccepted + e.stats.HandshakesCompleted
 }
 
 // CountDrop records one drop. Higher layers call it for the messages that they discard.
