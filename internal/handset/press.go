@@ -92,7 +92,10 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 	}}
 	p.timer = c.handset.env.Scheduler.NewTimer(func() { p.checkDeadlines() })
 	p.exchange = c.handset.exchanges.NewExchange(func() {
-		p.updateFrameLifetime()
+		if p.phase == phaseRequesting {
+			p.updateFrameLifetime()
+			c.handset.pool.ExpediteBootstrap()
+		}
 		p.sendRequest()
 	})
 	p.exchange.Start(0)
@@ -103,11 +106,9 @@ func (c *call) addPress(id RequestID, priority Priority) *press {
 // updateFrameLifetime applies the latest round trips, which a press directly after Join precedes. The controller
 // stores the lifetime of one copy of the request, and the grant returns that.
 func (p *press) updateFrameLifetime() {
-	if p.phase == phaseRequesting {
-		// Each hop shortens the lifetime by the uncertainty of its clock offset, which is its least delay.
-		frameLifetime := subscription.PlayoutDeadline + p.call.uplink.EstimateMaxTransitTime() + expiryMargin
-		p.entry.FrameLifetimeMs = uint32(frameLifetime.Milliseconds())
-	}
+	// Each hop shortens the lifetime by the uncertainty of its clock offset, which is its least delay.
+	frameLifetime := subscription.PlayoutDeadline + p.call.uplink.EstimateMaxTransitTime() + expiryMargin
+	p.entry.FrameLifetimeMs = uint32(frameLifetime.Milliseconds())
 }
 
 func (p *press) isOpen() bool { return p.phase <= phaseHolding }

@@ -14,6 +14,10 @@ const (
 	// A further bootstrap address is dialed at most once per bootstrapInterval.
 	bootstrapInterval     = 250 * time.Millisecond
 	maxBootstrapDialCount = 3
+	// While a press waits, each of its attempts adds expeditedDialCount dials, until more than a third of the addresses
+	// or maxExpeditedDialCount are dialed.
+	expeditedDialCount    = 2
+	maxExpeditedDialCount = 16
 	// bootstrapSeriesLength is how many addresses one PickEntry dials in turn, unless one answers.
 	bootstrapSeriesLength = 6
 	// minDialDuration gives a busy server time to admit a handshake before it is abandoned.
@@ -58,19 +62,52 @@ func (p *Pool) dialBootstrap() {
 	if len(p.bootstrapDials) == 0 || now >= p.oldestDialEndsAt {
 		abandonedIndex, p.oldestDialEndsAt = 0, now.Add(maxDialDuration)
 	}
-	if len(p.bootstrapDials) == maxBootstrapDialCount {
+	if len(p.bootstrapDials) >= maxBootstrapDialCount {
 		p.bootstrapDials[abandonedIndex].Close()
 		p.bootstrapDials = slices.Delete(p.bootstrapDials, abandonedIndex, abandonedIndex+1)
 		p.nextBootstrap = now.Add(minDialDuration / maxBootstrapDialCount)
 	}
-	p.bootstrapIndex = (p.bootstrapIndex + 1) % len(addresses)
-	if len(p.entries) == 1 && p.entries[0].session.RemoteAddress() == addresses[p.bootstrapIndex] {
-		p.bootstrapIndex = (p.bootstrapIndex + 1) % len(addresses) // The caller needs another server.
-	}
-	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(addresses[p.bootstrapIndex], wire.ID{}))
+	p.dialNextAddress(addresses)
 	p.addressPollTimer.ResetIfEarlier(now.Add(addressPollInterval))
 	if p.remainingDialCount--; p.remainingDialCount > 0 {
 		p.bootstrapTimer.ResetAt(p.nextBootstrap)
+	}
+}
+
+func (p *Pool) dialNextAddress(addresses []netip.AddrPort) {
+	stride := computeStride(len(addresses))
+	p.bootstrapIndex = (p.bootstrapIndex + stride) % len(addresses)
+	if len(p.entries) == 1 && p.entries[0].session.RemoteAddress() == addresses[p.bootstrapIndex] {
+		p.bootstrapIndex = (p.bootstrapIndex + stride) % len(addresses) // The caller needs another server.
+	}
+	p.bootstrapDials = append(p.bootstrapDials, p.endpoint.Dial(addresses[p.bootstrapIndex], wire.ID{}))
+}
+
+// computeStride returns a step that visits every index. It leaves the current site, whether the addresses are
+// sorted by site or alternate between three sites.
+func computeStride(addressCount int) int {
+	const siteCount = 3
+	for stride := max(addressCount/siteCount, 1); ; stride++ {
+		divisor, rest := addressCount, stride
+		for rest != 0 {
+			divisor, rest = rest, divisor%rest
+		}
+		if divisor == 1 && stride%siteCount != 0 {
+			return stride
+		}
+	}
+}
+
+// ExpediteBootstrap dials further addresses if the first ones are silent, so that the failure of a site does not
+// outlast the timeout of a press. Call it for each attempt of one.
+func (p *Pool) ExpediteBootstrap() {
+	if len(p.bootstrapDials) < maxBootstrapDialCount || slices.ContainsFunc(p.entries, p.isLive) ||
+		slices.ContainsFunc(p.bootstrapDials, (*transport.Session).IsHandshakeQueued) {
+		return
+	}
+	addresses := p.config.Bootstrap
+	for range min(expeditedDialCount, min(len(addresses)/3+1, maxExpeditedDialCount)-len(p.bootstrapDials)) {
+		p.dialNextAddress(addresses)
 	}
 }
 

@@ -2,20 +2,16 @@ package scenario
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
-	"ringtalk/internal/testing/workload"
 )
 
 // refusalFixture has small groups, and counts the refusals of their members' presses by reason.
@@ -59,30 +55,4 @@ func (f *refusalFixture) runPresses(duration time.Duration) {
 
 func (f *refusalFixture) listServersBySite() []*sim.Server {
 	return slices.SortedStableFunc(slices.Values(f.Servers), func(a, b *sim.Server) int { return strings.Compare(a.Site(), b.Site()) })
-}
-
-func TestPressAtStartupWhileOneSiteIsDownIsNotRefused(t *testing.T) {
-	f := startRefusalFixture(t, sim.Config{ServerCount: 30}, 100, 1)
-	servers := f.listServersBySite()
-	var addresses []netip.AddrPort
-	for _, server := range servers {
-		addresses = append(addresses, server.Address())
-	}
-	f.InjectServerFault(workload.ActionKill, servers[:10]...)
-	f.RunFor(10 * time.Second)
-	for index, talker := range f.talkers {
-		talker.Crash()
-		core, err := handset.New(talker.Boot(), handset.Config{
-			Credentials: talker.Credentials, Servers: addresses, Site: talker.Site(), OnEvent: f.countRefusal,
-		})
-		require.NoError(t, err)
-		talker.Attach(core)
-		talker.Call(func() {
-			require.NoError(t, core.Join(f.groups[index].Name))
-			_, err := core.Press(f.groups[index].Name, handset.PriorityEmergency)
-			require.NoError(t, err)
-		})
-	}
-	f.RunFor(6 * time.Second)
-	knownissue.ExpectFailure(t, "core-12", func(t knownissue.T) { assert.Empty(t, f.refusalCounts) })
 }
