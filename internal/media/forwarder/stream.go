@@ -108,6 +108,22 @@ func (t *stream) refreshRole() {
 	}
 }
 
+// refreshHomeSubscribers notifies the handsets whose home servers have changed. Those depend on the handset's
+// position in the ring, so they can change while the layout does not.
+func (t *stream) refreshHomeSubscribers() {
+	for _, child := range t.subscribers {
+		if !child.useHomeServer || child.routeFingerprint == 0 ||
+			child.routeFingerprint == t.computeFingerprint(t.assignParents(child)) {
+			continue
+		}
+		if t.layoutChangedAt = t.getTime(); t.isActive() {
+			child.requestRefresh()
+		} else {
+			child.requestPacedRefresh()
+		}
+	}
+}
+
 // update reacts to changes of the range, the group and the ring, and expires soft state.
 func (t *stream) update() {
 	now := t.getTime()
