@@ -10,16 +10,31 @@ import (
 	"ringtalk/internal/media/path"
 )
 
-// minRouteInterval keeps two servers that disagree from moving a subscriber back and forth.
-const minRouteInterval = time.Second
+const (
+	// minRouteInterval keeps two servers that disagree from moving a subscriber back and forth.
+	minRouteInterval = time.Second
+	// maxEntryCount is how many silent entries a node without a route retries, as many as a route has parents.
+	maxEntryCount = 3
+)
 
 // AddEntry subscribes through a server that need not belong to the group's route. It delivers
-// frames and names the route. It replaces earlier entries that do not answer.
+// frames and names the route. It replaces earlier entries that do not answer, except the latest ones while there is
+// no route: the silence may be the link's, and the new entry may have failed.
 func (s *Subscription) AddEntry(server wire.ID, address netip.AddrPort) {
 	if s.findParent(server) != nil {
 		return
 	}
-	s.removeParents(func(parent *parent) bool { return !parent.isAssigned && !parent.isResponsive() })
+	excessCount := len(s.parents)
+	if s.route == nil {
+		excessCount -= maxEntryCount - 1
+	}
+	s.removeParents(func(parent *parent) bool {
+		isRemoved := excessCount > 0 && !parent.isAssigned && !parent.isResponsive()
+		if isRemoved {
+			excessCount--
+		}
+		return isRemoved
+	})
 	entry := s.connectParent(server, address)
 	entry.requestedMode = ModeAll
 	s.parents, s.entryDeadline = append(s.parents, entry), s.env.Scheduler.Now().Add(entryTimeout)
