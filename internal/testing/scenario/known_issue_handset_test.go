@@ -1,0 +1,75 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"ringtalk/internal/base/quality"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// An error of the wall clock below half the round trip looks like a symmetric link.
+func TestWallClockErrorThatHidesAnAsymmetricDelayPlaysNoLateFrame(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{HandsetLink: netem.Profile{Delay: 20 * time.Millisecond}}, 3)
+	slow := f.members[1]
+	slow.StepWallClock(-190 * time.Millisecond)
+	outage := f.InjectHandsetFault(workload.ActionKill, slow)
+	slow.Downlink.Profile.Delay = 400 * time.Millisecond
+	outage.End()
+	f.RunFor(40 * time.Second)
+	f.members[0].PressButton(f.group, sim.PressConfig{Duration: 3 * time.Second})
+	f.RunFor(6 * time.Second)
+	maxDelay := f.checkHistory().FrameDelay.Max
+	knownissue.ExpectFailure(t, "K90", func(t knownissue.T) { assert.LessOrEqual(t, maxDelay, 400.0) })
+}
+
+func TestUnannouncedAddressChangeInASilenceCostsAtMostOneSecond(t *testing.T) {
+	f := startCluster(t, 3)
+	f.createGroup(false, f.AddHandsets(30, handset.RelayConfig{}))
+	f.RunFor(time.Minute)
+	for _, listener := range f.members[1:] {
+		listener.Host.ChangeAddress()
+	}
+	press := f.members[0].PressButton(f.group, sim.PressConfig{Duration: 8 * time.Second})
+	f.RunFor(10 * time.Second)
+	maxLostCount := 0
+	for _, listener := range f.members[1:] {
+		maxLostCount = max(maxLostCount, press.FrameCount-listener.PlayedFrames)
+	}
+	knownissue.ExpectFailure(t, "K98", func(t knownissue.T) {
+		assert.LessOrEqual(t, maxLostCount, int(time.Second/wire.FrameDuration))
+	})
+}
+
+func TestQualityIsCountedOnceIfItsRegistrarFailsBeforeTheAcknowledgement(t *testing.T) {
+	f := startSmallGroup(t)
+	f.sendShortBursts(1)
+	listener := f.members[1]
+	name := f.fetchConnections(listener)[0].Server
+	registrar := f.Servers[slices.IndexFunc(f.Servers, func(server *sim.Server) bool { return server.Name() == name })]
+	countBursts := func(server *sim.Server) (burstCount uint64) {
+		for _, counters := range server.Node.Operations.GetQualityTotals() {
+			burstCount += counters[quality.Bursts]
+		}
+		return burstCount
+	}
+	f.Block(registrar.Host, listener.Host)
+	f.requireWithin(time.Minute, func() bool { return f.fetchConnections(listener)[0].BurstCount > 0 })
+	burstCount := countBursts(registrar)
+	f.InjectServerFault(workload.ActionKill, registrar)
+	f.RunFor(time.Minute)
+	for _, server := range f.Servers {
+		if server != registrar {
+			burstCount += countBursts(server)
+		}
+	}
+	knownissue.ExpectFailure(t, "K25", func(t knownissue.T) { assert.EqualValues(t, len(f.members)-1, burstCount) })
+}
