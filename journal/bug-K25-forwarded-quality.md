@@ -6,5 +6,5 @@
 - **Fix:** The first registrar confirms it by returning it without counts, and only then is it acknowledged. This starts with
   protocol version 3. An interval still counts twice if its acknowledgement is lost and the server that counted it fails: no
   survivor can know whether it was counted, unless the metrics were replicated before each acknowledgement.
-- **Test:** `TestForwardedQualitySurvivesLossBetweenServers`.
+- **Test:** `TestForwardedQualitySurvivesLossBetweenServers`. The double count has an expected-to-fail test.
 - **Cost:** One more datagram per forwarded interval, which stays in the reports of the handset for one more refresh.

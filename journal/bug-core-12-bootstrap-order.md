@@ -10,3 +10,5 @@
   fails with the stride alone.
 - **Cost:** A handset that presses without any server and has nine or more addresses keeps up to 16 handshakes open in place
   of 3.
+- **Measured** with the fixes of K71 and of the home servers: `lte_trace` had 170 violations of P3 in six seeds before and 173 after,
+  with 10 to 51 per seed. `busy_stalls` was unchanged, and `delay_spikes` lost 7 frames in place of 2, without a violation.

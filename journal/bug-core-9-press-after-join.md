@@ -8,3 +8,4 @@
   assumes a replica in another site. The grant returns the lifetime that the controller stored, so the copies may differ.
 - **Test:** `TestPressDirectlyAfterJoinOnSlowLinkIsPlayed`, now with ten delays.
 - **Cost:** The hold after such a press can start up to 40 ms later.
+- **Measured:** `delay_spikes` and `lte_trace` were unchanged. `busy_stalls` missed 17.9% of its bursts in place of 19.7%, without a violation.

@@ -1,0 +1,9 @@
+# A silent listener whose NAT changes its address misses the start of a burst
+
+- **Found by:** The project's own documents.
+- **Symptom:** In the simulator, the worst of 29 listeners lost 4.2 s.
+- **Cause:** No server can reach the listener before its next refresh. A server that has lost its file of sessions is in the
+  same position (K89).
+- **Fix:** **Open.** Only a datagram from every idle handset at least once per second would bound the loss to 1 s, about four
+  times the refreshes of today. It was not built. The listener is told of the missed burst, and can replay it.
+- **Test:** `TestUnannouncedAddressChangeInASilenceCostsAtMostOneSecond`, expected to fail.
