@@ -36,7 +36,7 @@ func TestUnannouncedAddressChangeInASilenceCostsAtMostOneSecond(t *testing.T) {
 	f.createGroup(false, f.AddHandsets(30, handset.RelayConfig{}))
 	f.RunFor(time.Minute)
 	for _, listener := range f.members[1:] {
-		listener.Host.ChangeAddress()
+		listener.ChangeAddress()
 	}
 	press := f.members[0].PressButton(f.group, sim.PressConfig{Duration: 8 * time.Second})
 	f.RunFor(10 * time.Second)
