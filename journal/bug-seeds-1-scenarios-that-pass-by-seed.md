@@ -11,7 +11,7 @@ so any change of the product can fail a test that it does not concern. `-seed` n
 | `TestQualityCountsSurviveRegistrarCrashAndClose` | 6 of 20 | An interval is forwarded to a dead registrar (K25) | Fixed; likewise |
 | `TestReopenedIncidentReportsNoEarlierBurstAsMissed` | 3 of 60 | False notices | Fixed: [seeds-2](bug-seeds-2-stale-membership.md) |
 | `TestQueueThatGrowsQuickly…`, `TestOnlyTheBurstsOfEachJoin…` | 4 of 20, 8 of 60 | Up to 18 frames lost; an extra notice | 100 seeds pass at 76db853; the cause was not traced |
-| `TestFanoutServerFailureDuringSilentHold…/300ms` | 8 of 20 | 51 or 52 frames lost, above the 1 s of P3 | **Open** |
+| `TestFanoutServerFailureDuringSilentHold…/300ms` | 8 of 20 | 51 or 52 frames lost, above the 1 s of P3 | Fixed: [F9](bug-F9-audio-seeds.md) |
 | `TestJoinsSucceedWhenFanoutServersHaveFailed` | 8 of 20 | Five or more joins take over 600 ms | 150 seeds pass with the fixes of core-12 and K71 |
 | `TestOutageThatEndsBeforeTheDeadline…/uplink`, `TestOutageAtTheRelease…`, `TestAsymmetricDelay…` | 14 of 60, 3 of 60, 4 of 20 | 1 to 8 frames lost, within P3 | **Open** |
 | `TestLastRepairRounds…`, `TestFullDisksRefuse…`, `TestPreemptionWaits…` | 6, 5 and 4 of 60 | 30 NACKs; not stored within 3 s of free space; 622 ms | **Open** |

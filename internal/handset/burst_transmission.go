@@ -57,9 +57,21 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 	if link.IsStalled() {
 		requiredCount = 1
 	}
+	completeCount := 0
 	for index, target := range targets {
+		// The budget limits only substitutes for overdue paths. A partial path does not reach every listener.
+		isRequired := index < requiredCount || !target.IsPartial && completeCount < requiredCount
+		if !target.IsPartial {
+			completeCount++
+		}
 		span, spanFlags := s.findUnsentFrames(target.Session())
-		if span.IsEmpty() || index >= requiredCount && !link.GetBudget(path.Uplink).TryCharge(span.End-span.First) {
+		if span.IsEmpty() {
+			continue
+		}
+		if !isRequired && !link.GetBudget(path.Uplink).TryCharge(span.End-span.First) {
+			if now > deadline { // Without frames, a substitute cannot answer and show that the best path has failed.
+				s.call.subscription.ProbeSilence(s.estimateCapture(s.acknowledgedEnd))
+			}
 			continue
 		}
 		if !isOverdue {

@@ -103,11 +103,15 @@ func New(env machine.Environment, config Config) (*Handset, error) {
 func (h *Handset) Profile() registration.Profile { return h.profile }
 
 func (h *Handset) handleProfile(profile registration.Profile) {
+	previousGroups := listGroupNames(h.profile)
 	h.profile = profile
-	h.recordings.SetProfileGroups(listGroupNames(profile))
+	currentGroups := listGroupNames(profile)
+	h.recordings.SetProfileGroups(currentGroups)
 	h.emitEvent(Event{Type: EventProfileChanged})
 	for _, pending := range h.calls {
-		if pending.subscription.State() == subscription.Refused || pending.subscription.IsJoinOverdue() {
+		// The refusals that ended the subscriptions of a removed member may all have been lost.
+		isRemoved := slices.Contains(previousGroups, pending.name) && !slices.Contains(currentGroups, pending.name)
+		if isRemoved || pending.subscription.State() == subscription.Refused || pending.subscription.IsJoinOverdue() {
 			pending.subscription.Refresh()
 		}
 	}

@@ -39,6 +39,9 @@ type relayLink struct {
 	// session is to the relay, and server is the session on which the relay was offered.
 	session, server *transport.Session
 	probeCount      int
+	probedAt        clock.Time
+	// wasProbeSlow says that the latest answer of an attached relay took too long.
+	wasProbeSlow bool
 	// isReachable is set once the relay has answered; the next Subscribe then names it.
 	isReachable bool
 	score       int
@@ -80,6 +83,7 @@ func (l *relayLink) reject() {
 // the relay a new address.
 func (l *relayLink) sendProbe() {
 	if l.session != nil {
+		l.probedAt = l.call.getTime()
 		l.session.SendProto(wire.KindRelayProbe, &wire.RelayProbe{Group: l.call.group.Bytes()})
 	}
 }
@@ -102,14 +106,37 @@ func (h *Handset) handleRelayProbe(session *transport.Session, probe *wire.Relay
 		h.relay.acceptChild(session, c)
 	case c.relayLink.session == session && !c.relayLink.isReachable:
 		c.relayLink.attach()
+	case c.relayLink.session == session:
+		c.relayLink.checkRoundTrip(c.getTime().Sub(c.relayLink.probedAt))
 	}
+}
+
+// checkRoundTrip rejects a relay whose path has become too slow, before a burst shows it. One slow answer may
+// have waited for a radio to wake, so a second probe must confirm it.
+func (l *relayLink) checkRoundTrip(roundTrip time.Duration) {
+	switch isSlow := estimateRelayedAge(roundTrip/2, roundTrip/2) > maxRelayedAge; {
+	case isSlow && l.wasProbeSlow:
+		l.reject()
+	case isSlow:
+		l.wasProbeSlow = true
+		l.sendProbe()
+	default:
+		l.wasProbeSlow = false
+	}
+}
+
+// estimateRelayedAge returns the age at which a relayed frame arrives. The direct path takes about one
+// serverRoundTrip, if the talker's link is like this one.
+func estimateRelayedAge(serverRoundTrip, relayDelay time.Duration) time.Duration {
+	return serverRoundTrip + relayFramesPerDatagram*wire.FrameDuration + relayDelay
 }
 
 // attach asks the server to send through the relay, unless a repair would then miss the deadline.
 func (l *relayLink) attach() {
-	// The direct path takes about one round trip, if the talker's link is like this one.
-	relayDelay, roundTrip := l.session.RoundTripTime()/2, l.server.RoundTripTime()
-	relayedAge := roundTrip + relayFramesPerDatagram*wire.FrameDuration + relayDelay
+	// The relay's session is new, so it shows a slower link long before the average of the server's does.
+	relayDelay := l.session.RoundTripTime() / 2
+	roundTrip := max(l.server.RoundTripTime(), relayDelay)
+	relayedAge := estimateRelayedAge(roundTrip, relayDelay)
 	if relayedAge > maxRelayedAge || relayedAge+roundTrip+relayRepairMargin > subscription.PlayoutDeadline {
 		l.disconnect()
 		return

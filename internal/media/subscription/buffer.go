@@ -18,8 +18,9 @@ const (
 	// BurstTimeout ends a burst whose talker has disappeared.
 	BurstTimeout = 3 * time.Second
 
-	// minPause is the interruption of the capture after which listeners only rarely request the next frame.
-	minPause = PlayoutDeadline
+	// minPause is the interruption of the capture from which a listener may probe its parents before the next batch
+	// arrives. It would notice a failure after that probe only a second later.
+	minPause = probeSilence - 4*wire.FrameDuration
 	// slotCount also limits a talker's rate, to slotCount frames per PlayoutDeadline.
 	slotCount = 32
 	// minExpiryGain exceeds the difference between the clock uncertainties of two healthy paths.

@@ -110,12 +110,21 @@ func (s *Subscription) GetPrimarySession() *transport.Session {
 	return nil
 }
 
+// ProbeSilence is ProbeParents for a burst that has made no progress since silenceStart. The replies to an
+// earlier probe cannot explain that, so such a probe does not delay this one.
+func (s *Subscription) ProbeSilence(silenceStart clock.Time) {
+	if s.probedAt <= silenceStart && !s.config.Link.IsReliable {
+		s.nextProbe = 0
+	}
+	s.ProbeParents()
+}
+
 // ProbeParents refreshes the parents together, at most once per maxRetryInterval. Their replies show
 // which of them is slow, cut off or restarted, long before the next regular refresh would.
 func (s *Subscription) ProbeParents() {
 	s.expedite(s.env.Scheduler.Now())
 	if now := s.env.Scheduler.Now(); now >= s.nextProbe {
-		if s.nextProbe = now.Add(maxRetryInterval); s.config.Link.IsReliable {
+		if s.probedAt, s.nextProbe = now, now.Add(maxRetryInterval); s.config.Link.IsReliable {
 			s.nextProbe = now.Add(RefreshInterval / 3)
 		}
 		for _, parent := range s.parents {

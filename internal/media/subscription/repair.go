@@ -28,6 +28,9 @@ const (
 	sourceRoundCount = 2
 	// probeSilence is how long a burst may make no progress before the parents are probed.
 	probeSilence = 250 * time.Millisecond
+	// maxFirstNackDelay is the longest wait after a frame is overdue. On a fast link the playout delay is short, so
+	// an answer in the final phase would end a pause of more than 200 ms.
+	maxFirstNackDelay = 130 * time.Millisecond
 )
 
 type repairState struct {
@@ -116,7 +119,7 @@ func (r *Receiver) requestRepair() {
 	if probeAt := r.buffer.lastArrival.Add(maxSilence); now < probeAt {
 		wakeAt = min(wakeAt, probeAt)
 	} else {
-		r.ProbeParents()
+		r.ProbeSilence(r.buffer.lastArrival)
 		wakeAt = min(wakeAt, r.checkSilentSource(now))
 	}
 	state.timer.ResetAt(wakeAt)
@@ -187,6 +190,9 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 		// The source delivers later frames but not these, so it may lack them too; or it may have failed.
 		// On a fast link, the player skips the gap before the last useful instant.
 		dueAt = min(dueAt, missing.overdueAt.Add(maxPostponement+sourceRoundCount*computeRoundTime(r.repairTime)))
+	}
+	if episode.NextAttempt == 0 && !target.IsLoaded() && (isSource || situation.Intensity == repair.Full && !r.isSpare(target)) {
+		dueAt = min(dueAt, missing.overdueAt.Add(maxFirstNackDelay))
 	}
 	if !missing.hasSuccessor && episode.NextAttempt == 0 {
 		dueAt = max(dueAt, episode.NotBefore)

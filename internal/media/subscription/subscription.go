@@ -83,6 +83,7 @@ type Subscription struct {
 	settledSince   clock.Time
 	lastNonce      clock.Time
 	refreshPhase   time.Duration
+	probedAt       clock.Time
 	nextProbe      clock.Time
 	// silentBurstUntil is when a burst that has stopped arriving counts as ended.
 	silentBurstUntil clock.Time

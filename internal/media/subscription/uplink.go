@@ -88,7 +88,8 @@ func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
 	for index := range candidates {
 		now, parent := s.env.Scheduler.Now(), s.findParent(candidates[index].Peer())
 		isCold := !s.route.GetDelegated() && now < parent.report.warmAt
-		candidates[index].IsPartial = candidates[index].IsPartial || isCold || now < parent.isolatedUntil
+		isRetiring := !parent.isAssigned && s.route != nil // Its listeners leave it.
+		candidates[index].IsPartial = candidates[index].IsPartial || isCold || isRetiring || now < parent.isolatedUntil
 	}
 	return path.Select(candidates, requiredCount)
 }

@@ -18,7 +18,6 @@ var seedDependentTests = []struct {
 	name      string
 	seedCount int
 }{
-	{"TestFanoutServerFailureDuringSilentHoldCostsAtMostOneSecond/300ms", 100},
 	{"TestOutageThatEndsBeforeTheDeadlineCostsNoFrame/uplink", 60},
 	{"TestAsymmetricDelayPlaysNoLateFrame/listener_downlink_300ms_wall_clock_0s", 150},
 	{"TestPreemptionWaitsForOnlyOneCommit", 200},

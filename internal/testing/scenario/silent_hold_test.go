@@ -15,7 +15,7 @@ import (
 // shortly before it continues. No listener may lose more than 1 s.
 func runFailuresDuringSilence(t *testing.T, start func(*testing.T) (f *fixture, talker *sim.Handset, injectFailure func())) {
 	const framesPerSecond = int(time.Second / wire.FrameDuration)
-	for _, silence := range []time.Duration{300 * time.Millisecond, 1400 * time.Millisecond, 2900 * time.Millisecond, 4 * time.Second} {
+	for _, silence := range []time.Duration{300 * time.Millisecond, 370 * time.Millisecond, 1400 * time.Millisecond, 2900 * time.Millisecond, 4 * time.Second} {
 		t.Run(silence.String(), func(t *testing.T) {
 			f, talker, injectFailure := start(t)
 			f.requireWithin(time.Second, talker.PressButton(f.group, sim.PressConfig{IsSilent: true}).IsGranted)

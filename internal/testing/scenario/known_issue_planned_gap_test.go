@@ -1,0 +1,40 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/testing/sim"
+)
+
+// The listener notices that it cannot reach a replica only when the talker moves there.
+func TestRestartThatMovesTheTalkerToAnUnreachableReplicaCausesNoLongGap(t *testing.T) {
+	f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond}, 6)
+	replicas := f.ListReplicas(f.group)
+	talker := f.findMemberInSite(replicas[1].Site())
+	f.startTalking(talker)
+	f.RunFor(time.Second)
+	f.CutAccess(replicas[0], []*sim.Handset{f.findMemberInSite(replicas[2].Site())})
+	f.CutAccess(replicas[2], []*sim.Handset{f.findMemberInSite(replicas[0].Site())})
+	f.RunFor(1500 * time.Millisecond)
+	f.InjectServerFault(sim.ActionRestart, replicas[1])
+	f.RunFor(4 * time.Second)
+	gaps := f.checkHistory().MaxGap
+	knownissue.ExpectFailure(t, "K75", func(t knownissue.T) { assert.LessOrEqual(t, max(gaps.Planned, gaps.Failure), 200.0) })
+}
+
+// The talker and the listeners all move to slow links, and the burst starts before any refresh has probed a relay.
+func TestBurstJustAfterThePathOfARelayBecameTooSlowLosesNoFrame(t *testing.T) {
+	f := startRelayGroupOnLowDelayLinks(t)
+	f.createRelayGroup(100)
+	for _, member := range f.members {
+		member.SetLink(highDelayLink)
+	}
+	f.startTalking(f.members[0])
+	f.RunFor(3 * time.Second)
+	lostCount := f.checkHistory().LostFrames
+	knownissue.ExpectFailure(t, "media-1", func(t knownissue.T) { assert.Zero(t, lostCount) })
+}

@@ -1,0 +1,100 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+var (
+	lowDelayLink  = netem.Profile{Delay: 2 * time.Millisecond}
+	highDelayLink = netem.Profile{Delay: 100 * time.Millisecond}
+)
+
+// startTalkerAtFollower returns a group on low-delay links, a follower, and the member in its site.
+func startTalkerAtFollower(t *testing.T) (f *fixture, replica *sim.Server, talker *sim.Handset) {
+	f = startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: lowDelayLink, SiteDelay: 15 * time.Millisecond}, 3)
+	replica = f.ListReplicas(f.group)[1]
+	return f, replica, f.findMemberInSite(replica.Site())
+}
+
+// The listeners leave a stopping replica before a talker on a slower link has retired it.
+func TestTalkerPrefersDegradedReplicasToAStoppingOne(t *testing.T) {
+	f, replica, talker := startTalkerAtFollower(t)
+	others := slices.DeleteFunc(f.ListReplicas(f.group), func(other *sim.Server) bool { return other == replica })
+	f.InjectServerFault(workload.ActionPause, others...).EndAfter(150 * time.Millisecond)
+	f.startTalking(talker)
+	f.RunFor(time.Second)
+	talker.SetLink(highDelayLink)
+	f.InjectServerFault(sim.ActionRestart, replica)
+	f.RunFor(4 * time.Second)
+	require.Zero(t, f.requirePromises().LostFrames)
+}
+
+// Every acknowledgement on a link that became slower seems late, so none refills the budget for repairs.
+func TestTalkerWithAnEmptyRepairBudgetLeavesAFailedReplica(t *testing.T) {
+	for _, delay := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond} {
+		for offset := time.Second; offset < 3*time.Second; offset += 400 * time.Millisecond {
+			t.Run(fmt.Sprintf("delay=%v offset=%v", delay, offset), func(t *testing.T) {
+				f, replica, talker := startTalkerAtFollower(t)
+				f.requireBurstSurvives(talker, 0, time.Second, func() {
+					talker.SetLink(netem.Profile{Delay: delay})
+					f.AfterFunc(offset, func() { f.CutAccess(replica, []*sim.Handset{talker}) })
+				})
+			})
+		}
+	}
+}
+
+// A restarted replica is partial while its listeners return, so the other one is no mere substitute.
+func TestTalkerWithAnEmptyRepairBudgetKeepsSendingToAReplicaWithAllListeners(t *testing.T) {
+	f, replica, talker := startTalkerAtFollower(t)
+	f.startTalking(talker)
+	f.InjectServerFault(sim.ActionRestart, replica).EndAfter(3 * time.Second)
+	f.RunFor(3600 * time.Millisecond)
+	talker.SetLink(netem.Profile{Delay: 60 * time.Millisecond})
+	f.RunFor(time.Second)
+	f.CutAccess(replica, []*sim.Handset{talker})
+	f.RunFor(4 * time.Second)
+	require.Zero(t, f.requirePromises().LostFrames)
+}
+
+func startRelayGroupOnLowDelayLinks(t *testing.T) *fixture {
+	t.Parallel()
+	cluster, err := sim.NewCluster(sim.Config{Seed: *defaultSeed, ServerCount: 3, HandsetLink: lowDelayLink})
+	require.NoError(t, err)
+	return &fixture{Cluster: cluster, t: t}
+}
+
+func TestListenersLeaveRelaysWhosePathBecameTooSlow(t *testing.T) {
+	f := startRelayGroupOnLowDelayLinks(t)
+	f.createRelayGroup(100)
+	for _, member := range f.members {
+		member.SetLink(highDelayLink)
+	}
+	f.requireBurstSurvives(f.members[0], -15*time.Second, 0, func() {})
+}
+
+func TestListenersWhoseLinkBecameSlowerAcceptNoRelay(t *testing.T) {
+	f := startRelayGroupOnLowDelayLinks(t)
+	relays := f.AddHandsets(10, handset.RelayConfig{UplinkBitsPerSecond: 500_000})
+	f.createGroup(true, f.AddHandsets(100, handset.RelayConfig{}))
+	for _, member := range f.members {
+		member.SetLink(highDelayLink)
+	}
+	for _, relay := range relays {
+		f.changeGroup(directory.GroupChange{Members: directory.NewMembers(relay.Name())})
+		relay.JoinGroup(f.group)
+		relay.SetLink(netem.Profile{Delay: 20 * time.Millisecond})
+	}
+	f.requireBurstSurvives(f.members[0], 0, 0, func() {})
+}

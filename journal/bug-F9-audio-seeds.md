@@ -1,0 +1,38 @@
+# F9, media-1 and seeds-1: audio gaps in simulations
+
+Found by random simulations (K70, K73 to K75). The seeds below 1,000,000,000 were traced at f440436, with a scratch build that logs each
+Subscribe, reply, batch and NACK. The others are of the `delay_step` kind, traced just before this fix. The tests are in
+`listener_recovery_test.go`, `slower_link_test.go` and `silent_hold_test.go` of `internal/testing/scenario`.
+
+| Seeds | Trace | Fix | Scenario before the fix |
+|---|---|---|---|
+| 77013466 | The group was deleted, and none of the three refusals arrived. The handset stayed "joined" while the servers had dropped it, until each parent's refresh up to 12 s later | A call refreshes when its group leaves the profile | A whole burst of 6 s lost |
+| 51088277 (K73) | A press probed the parents 60 ms before the cut, so the silence was probed 1 s later | A probe from before a silence does not delay that silence's probe | 1.1 s lost |
+| seeds-1, silent hold | The same, after a late last batch. With a pause of 370 ms, the failure follows the pause's own probe, and only pauses of 385 ms were announced to standbys | Also announce pauses from 170 ms | 62 frames lost; with 300 ms, now 0 of 100 seeds fail |
+| 52012419, 77010508 | On a link without delay, the old primary had retired and the new one sent nothing. Other parents than the source were asked only near the deadline, 270 ms after the playout had run dry | The first NACK leaves at most 130 ms after a frame is overdue, unless the server is loaded | A gap of 283 ms |
+| 52011058 | The last batch was missing 3 s after a pause of the listener. The first NACK left 340 ms after the previous batch, as it does at a lowered intensity | The same | A gap of 257 ms |
+| 1000000237 | The talker's other replicas counted as degraded, so it sent only to the stopping one, which the listeners had left | A parent outside the route is partial | 29 frames lost |
+| 1000000363, 1000000318 | A restarted replica ranked first. The one that had the listeners counted as a substitute, for which the repair budget was empty: on a link that became slower, no answer seems timely | The budget does not apply to the first complete path | 6 frames lost |
+| None; found while scripting the previous row | With that empty budget, a talker whose replica failed sent nothing to another, so nothing showed the failure | It probes its parents once frames expire | Up to 2 s lost |
+| 1000000339, 1000000345 | A listener attached to a relay by a round trip of 23 ms to its server, which had become 200 ms | The new session to the relay bounds that round trip from below | 240 ms lost |
+| 1000000186, 1000000429 | An attached relay's path had become slower, and its frames arrived after 410 to 440 ms | Two slow answers to the probes of a refresh reject the relay | 40 ms lost |
+| 52001484 | The listener's primary and standby lost power together (K72) | Earlier: a third parent, and `TestAudioSurvivesTheFailureOfTwoFanoutServers` | At f440436, 1.28 to 6 s lost |
+| 52010117 | The primary rolled back and forgot its sessions while the standby was isolated, so no parent reached the listener until its refresh | Earlier: the third parent | At f440436, 6 s lost |
+| 52000831, 77009549, 77011384, 77018916, 41000352 (K75) | A `cut_access` is in force, and the frames start to come from a server that the listener cannot reach. It needs 250 ms of silence and a probe to notice. 41000352 was matched by its faults and gap only | **Open**, as K75: within P3's 1 s, but above 200 ms during a planned change | A gap of 513 ms |
+| 51062761 (K74) | Passes at f440436, so it could not be traced. Its description fits 52011058 | | |
+
+**Open, as media-1.** After a link becomes slower, its round trip is underestimated for seconds. A burst before the next refresh still uses a
+relay that is too slow. Seed 1000000462 loses 12 frames in single batches, with 100 ms links at both ends and 0.5% loss; that the old round trip
+withholds the redundant copies is a guess.
+
+**Results.** Of the 600 seeds from 1,000,000,000, seven failed before and one fails now. The frames excused by failures fell from 6,239 to 2,719.
+
+| Workload | Before | After |
+|---|---|---|
+| `delay_spikes` | No violation, 2 frames lost | No violation, 3 frames lost |
+| `busy_stalls`, seeds 2 and 3 | No violation; 19.2% and 14.4% of bursts missed | No violation; 19.7% and 16.1% |
+| An LTE trace, seeds 2 and 3 | 22 and 52 violations of P3; 12.0% and 10.8% missed | 25 and 52; 12.0% and 10.9% |
+
+**Cost.** On fast links, a silence of the talker causes its NACKs earlier. A pause of 170 to 385 ms within a burst now costs a batch per standby and an acknowledgement per listener.
+
+**Wrong guess.** Refreshing every parent after one refusal gained nothing: the refused parents count as silent, and the resulting bridge refreshes the other.
