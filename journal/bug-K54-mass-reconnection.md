@@ -71,4 +71,4 @@ The tester's scripts, once each on a machine with a load average near 80: `k54-w
 | The prediction and 72% | 0 |
 
 The last needs a reserve that `TestSurgeAboveThePacketLimitOfTheLinksCostsOnlyNewPresses` forbids: with 72%, the links carry 52.5% of their limit, and it requires 55%. It was therefore not kept.
-`known_issue_full_link_test.go` shows K52, K54 and K55.
+`known_issue_full_link_test.go` shows K52 to K55. In its simulation of K53, 2,700 handshakes share the ordinary receive queue with the presses of a surge, of which about 250 get no answer; no hold or audio is lost.
