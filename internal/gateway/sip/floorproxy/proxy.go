@@ -139,6 +139,9 @@ func (p *Proxy) Tick() {
 		_ = p.Handset.SendFrame(p.Group, frame)
 	}
 	switch {
+	case p.state == stateHolding && p.uplink.HasOverflowed():
+		p.notifier.notifyRevoked(client.ReasonOverloaded)
+		p.releaseFloor()
 	case p.now < p.deadline:
 	case p.state == stateHolding:
 		p.notifier.notifyRevoked(reasonMediaTimeout)

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxQueuedPackets bounds the reordering queue, and grows for packets shorter than a frame. Beyond it the oldest
-	// packet is dropped.
-	maxQueuedPackets = 25
+	// maxQueuedPackets bounds the queue, and grows for packets shorter than a frame. It exceeds any stall that a hold
+	// outlasts. Beyond it the uplink takes no further packet, so that its audio has no unmarked gap.
+	maxQueuedPackets = 500
 	// catchUpBacklog is the number of queued frames above which two leave per tick instead of one. A longer packet
 	// adds its further frames.
 	catchUpBacklog = 4
@@ -39,11 +39,12 @@ type Uplink struct {
 	payloadType uint8
 	transcoder  *transcoder
 
-	hasSource    bool
-	source       uint32
-	nextSequence uint16
-	gapTicks     int
-	packets      []queuedPacket
+	hasSource     bool
+	source        uint32
+	nextSequence  uint16
+	gapTicks      int
+	packets       []queuedPacket
+	hasOverflowed bool
 	// samples holds decoded audio that has not been encoded yet.
 	samples []int16
 	// packetSamples is the length of the latest audio packet, or zero.
@@ -80,10 +81,14 @@ func (u *Uplink) PushPacket(packet *rtp.Packet) {
 	if packet.PayloadType == u.payloadType {
 		queued.payload = bytes.Clone(packet.Payload)
 	}
-	u.packets = slices.Insert(u.packets, index, queued)
 	maxPacketCount := max(maxQueuedPackets, maxQueuedPackets*u.transcoder.countFrameSamples()/u.getPacketSamples())
-	u.packets = u.packets[max(0, len(u.packets)-maxPacketCount):]
+	if u.hasOverflowed = u.hasOverflowed || len(u.packets) >= maxPacketCount; !u.hasOverflowed {
+		u.packets = slices.Insert(u.packets, index, queued)
+	}
 }
+
+// HasOverflowed reports whether the queue has refused a packet. The burst must then end.
+func (u *Uplink) HasOverflowed() bool { return u.hasOverflowed }
 
 // getPacketSamples returns the expected length of a packet, which is at least that of the shortest Opus frame.
 func (u *Uplink) getPacketSamples() int {

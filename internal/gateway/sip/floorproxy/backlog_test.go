@@ -1,0 +1,32 @@
+package floorproxy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/gateway/sip/mcptt"
+)
+
+func TestSpeechOfAStallIsForwardedWhole(t *testing.T) {
+	const packetCount = 190
+	f := newFixture(consoleSession)
+	f.acquireFloor()
+	f.receiveAudio(packetCount)
+	f.receiveMessage(mcptt.FloorRelease)
+	f.advanceTime(5 * time.Second)
+	require.Equal(t, packetCount, f.frameCount)
+	require.Equal(t, 1, f.releaseCount)
+}
+
+func TestCallerIsToldWhenItsSpeechOverflowsTheQueue(t *testing.T) {
+	f := newFixture(consoleSession)
+	f.acquireFloor()
+	f.receiveAudio(1000)
+	f.Tick()
+	f.requireSent(t, mcptt.FloorGranted, mcptt.FloorRevoke)
+	f.advanceTime(10 * time.Second)
+	require.Equal(t, 500, f.frameCount)
+	require.Equal(t, 1, f.releaseCount)
+}
