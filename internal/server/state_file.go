@@ -112,12 +112,13 @@ func (f *stateFile) writeChanges(ctx context.Context) {
 
 // watchSessions tells the handsets of the previous run to connect again.
 func (s *server) watchSessions() *stateFile {
-	endpoint, delay := s.node.Endpoint, sessionSaveDelay
-	file := s.openStateFile("sessions", endpoint.ReportLostSessions, func() []byte {
-		list := endpoint.ExportHandsetSessions()
+	endpoint, delay := s.node.Endpoint, minSessionSaveDelay
+	adaptDelay := func(list []byte) []byte {
 		delay = min(max(time.Duration(len(list))*sessionSaveDelayPerByte, minSessionSaveDelay), sessionSaveDelay)
 		return list
-	})
+	}
+	file := s.openStateFile("sessions", func(list []byte) error { return endpoint.ReportLostSessions(adaptDelay(list)) },
+		func() []byte { return adaptDelay(endpoint.ExportHandsetSessions()) })
 	scheduleSave := func(session *transport.Session) {
 		if !session.Peer().IsServer() {
 			file.scheduleSave(delay)
