@@ -127,7 +127,7 @@ func (h *Handset) OwnAlarms() (alarms []Alarm) {
 
 // ResumeAlarm sends an alarm that a gateway's user numbers and keeps, and which Config.AlarmStore
 // therefore does not get. It is idempotent, and only follows an alarm whose State is AlarmAcknowledged.
-// With IsWithdrawn it also withdraws one of OwnAlarms.
+// With IsWithdrawn it also withdraws an alarm of the handset itself, which is saved.
 // Unless it precedes an emergency Resume, a server raises a separate alarm.
 func (h *Handset) ResumeAlarm(resumed Alarm) error {
 	return h.callInline(func() error { return h.inline.ResumeAlarm(resumed) })

@@ -80,3 +80,15 @@ func TestFailedLoadIsRepeated(t *testing.T) {
 	handset.Close()
 	require.ElementsMatch(t, []string{"north", "south"}, listSavedGroups(t, config))
 }
+
+func TestWithdrawalOfAnEarlierRunsAlarmIsSaved(t *testing.T) {
+	t.Parallel()
+	config := createOfflineConfig(t)
+	handset, err := client.Connect(config)
+	require.NoError(t, err)
+	require.NoError(t, handset.ResumeAlarm(client.Alarm{
+		ID: "a1", Sequence: 1, Group: "north", State: client.AlarmAcknowledged, AcknowledgedBy: "desk", IsWithdrawn: true,
+	}))
+	handset.Close()
+	require.Equal(t, []string{"north"}, listSavedGroups(t, config))
+}

@@ -10,3 +10,5 @@
   `TestAcknowledgedAlarmIsWithdrawnInALaterCall`.
 - **Cost:** An alarm from `*9` alone is withdrawn only in a call to `*9`. After a restart of the gateway, key 0 for an
   acknowledged alarm is refused.
+- **Follow-up:** Another tester (a model) read that such a late withdrawal was not saved for a restart. It is now:
+  `TestWithdrawalOfAnEarlierRunsAlarmIsSaved`.

@@ -171,6 +171,9 @@ func (s *Sender) ResumeAlarm(resumed alarm.Info) error {
 			return fmt.Errorf("the handset has %d unacknowledged alarms, which is the limit", alarm.MaxOpenPerHandset)
 		}
 		target = s.addAlarm(originResumed)
+		if resumed.IsWithdrawn && !s.endpoint.Credentials().IsDelegated {
+			target.origin = originSaved // Without a delegating user, nobody else repeats the withdrawal.
+		}
 		if resumed.State == alarm.StateAcknowledged {
 			target.adoptAcknowledgement(resumed)
 		}
