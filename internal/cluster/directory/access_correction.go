@@ -2,6 +2,7 @@ package directory
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"ringtalk/internal/base/wire"
@@ -27,7 +28,7 @@ func (h *AccessHistory) planRepair(group *Group, rollback *wire.Rollback) Access
 	correction := h.planCorrection(info)
 	correction.Removed = slices.DeleteFunc(correction.Removed, func(name string) bool {
 		_, isMember := group.GetMember(wire.HandsetID(name))
-		return !isMember && h.groups[group.Name].members[name].version >= rollback.ResumeVersion
+		return !isMember && h.groups[group.Name].summarizeMember(name, math.MaxUint64).latest.version >= rollback.ResumeVersion
 	})
 	maps.DeleteFunc(correction.Rejoined, func(name string, addedVersion uint64) bool {
 		return addedVersion <= group.memberVersions[wire.HandsetID(name)]

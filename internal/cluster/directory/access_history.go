@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"ringtalk/internal/base/wire"
@@ -18,22 +19,25 @@ type AccessHistory struct {
 }
 
 type groupHistory struct {
-	// createdVersion and deletedVersion are those of the latest creation and deletion, or zero.
-	createdVersion, deletedVersion uint64
-	// deletions has the second of every deletion: an entry of the first release has no exact version.
-	deletions map[uint64]bool
-	members   map[string]membershipChange
-	// addedVersions has the latest addition of each member.
-	addedVersions map[string]uint64
-	// namedVersions has the latest change of each member that was no lapse.
-	namedVersions map[string]uint64
+	// creations has the version of each creation, by its Unix time in milliseconds.
+	creations map[int64]uint64
+	deletions []uint64
+	// members has the changes of each member, in any order.
+	members map[string][]membershipChange
 }
 
-// membershipChange is the latest known change of one member. Its spec is unset for a removal.
+// membershipChange is a change of one member. Its spec is unset for a removal.
 type membershipChange struct {
-	version   uint64
-	isRemoval bool
-	spec      MemberSpec
+	version                        uint64
+	isRemoval, isAddition, isLapse bool
+	spec                           MemberSpec
+}
+
+// memberHistory summarizes the changes of one member.
+type memberHistory struct {
+	// named is the latest change that was no lapse.
+	latest, named membershipChange
+	addedVersion  uint64
 }
 
 // AccessCorrection takes from a rolled-back group the access that had ended since.
@@ -50,6 +54,8 @@ type AccessCorrection struct {
 
 	// lapsed has the selections of the removed and restricted members that only followed their groups and tags.
 	lapsed map[string]*wire.MemberSelection
+	// closedVersion is GroupChange.closedVersion.
+	closedVersion uint64
 }
 
 func (h *AccessHistory) getOrAddGroup(name string) *groupHistory {
@@ -57,10 +63,7 @@ func (h *AccessHistory) getOrAddGroup(name string) *groupHistory {
 		h.groups = map[string]*groupHistory{}
 	}
 	if h.groups[name] == nil {
-		h.groups[name] = &groupHistory{
-			deletions: map[uint64]bool{}, members: map[string]membershipChange{}, addedVersions: map[string]uint64{},
-			namedVersions: map[string]uint64{},
-		}
+		h.groups[name] = &groupHistory{creations: map[int64]uint64{}, members: map[string][]membershipChange{}}
 	}
 	return h.groups[name]
 }
@@ -78,29 +81,27 @@ func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
 	}
 	group := h.getOrAddGroup(entry.Target)
 	if isAction("delete") {
-		group.deletedVersion, group.deletions[version/versionsPerSecond] = max(group.deletedVersion, version), true
+		group.deletions = append(group.deletions, version)
 		return
 	}
 	if isAction("create") {
-		group.createdVersion = max(group.createdVersion, version)
+		group.creations[entry.Time.UnixMilli()] = max(group.creations[entry.Time.UnixMilli()], version)
 	}
 	changes := entry.Members
 	if changes == nil {
 		changes = migrateAuditDetail(entry.Detail)
 	}
-	for _, member := range changes.Removed {
-		group.addChange(member.Name, membershipChange{version: version, isRemoval: true})
-	}
-	for _, member := range slices.Concat(changes.Added, changes.Modified) {
-		group.addChange(member.Name, membershipChange{version: version, spec: describeMember(member)})
-	}
-	for _, member := range slices.Concat(changes.Added, changes.Modified, changes.Removed) {
-		if entry.Actor != lapseActor {
-			group.namedVersions[member.Name] = max(group.namedVersions[member.Name], version)
+	for _, members := range listMemberFields(changes) {
+		change := membershipChange{
+			version: version, isRemoval: members == &changes.Removed, isAddition: members == &changes.Added,
+			isLapse: entry.Actor == lapseActor,
 		}
-	}
-	for _, member := range changes.Added {
-		group.addedVersions[member.Name] = max(group.addedVersions[member.Name], version)
+		for _, member := range *members {
+			if !change.isRemoval {
+				change.spec = describeMember(member)
+			}
+			group.members[member.Name] = append(group.members[member.Name], change)
+		}
 	}
 }
 
@@ -124,15 +125,52 @@ func (h *AccessHistory) addTombstones(stored []*wire.AssignmentChange) {
 // addTombstone takes a removal that the audit log lacks as one by name.
 func (h *AccessHistory) addTombstone(groupName, handset string, version uint64) {
 	group := h.getOrAddGroup(groupName)
-	if !group.deletions[version/versionsPerSecond] && version > group.members[handset].version {
-		group.members[handset], group.namedVersions[handset] = membershipChange{version: version, isRemoval: true}, version
+	// An entry of the first release has no exact version.
+	isSameSecond := func(deletion uint64) bool { return deletion/versionsPerSecond == version/versionsPerSecond }
+	if !slices.ContainsFunc(group.deletions, isSameSecond) && version > group.summarizeMember(handset, math.MaxUint64).latest.version {
+		group.members[handset] = append(group.members[handset], membershipChange{version: version, isRemoval: true})
 	}
 }
 
-func (g *groupHistory) addChange(handset string, change membershipChange) {
-	if change.version > g.members[handset].version {
-		g.members[handset] = change
+// summarizeMember omits the changes from endVersion on.
+func (g *groupHistory) summarizeMember(handset string, endVersion uint64) (summary memberHistory) {
+	for _, change := range g.members[handset] {
+		if change.version >= endVersion {
+			continue
+		}
+		if change.version > summary.latest.version {
+			summary.latest = change
+		}
+		if !change.isLapse && change.version > summary.named.version {
+			summary.named = change
+		}
+		if change.isAddition {
+			summary.addedVersion = max(summary.addedVersion, change.version)
+		}
 	}
+	return summary
+}
+
+// findEndVersion returns the version that closed an incident after group.Version, or math.MaxUint64. The changes
+// after it belong to other groups of that name.
+func (g *groupHistory) findEndVersion(group GroupInfo) uint64 {
+	endVersion := uint64(math.MaxUint64)
+	for _, version := range g.deletions {
+		if group.IsIncident && version > max(group.Version, g.creations[group.CreatedAt.UnixMilli()]) {
+			endVersion = min(endVersion, version)
+		}
+	}
+	return endVersion
+}
+
+// findCreatedVersion returns the version of the latest creation before endVersion, or zero.
+func (g *groupHistory) findCreatedVersion(endVersion uint64) (createdVersion uint64) {
+	for _, version := range g.creations {
+		if version < endVersion {
+			createdVersion = max(createdVersion, version)
+		}
+	}
+	return createdVersion
 }
 
 // ListGroupsByRange returns the names of the groups that have a history.
@@ -152,17 +190,24 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 	if history == nil {
 		return correction
 	}
-	isDeleted := history.deletedVersion > max(group.Version, history.createdVersion)
+	endVersion := history.findEndVersion(group)
+	createdVersion := history.findCreatedVersion(endVersion)
+	isLater := func(version uint64) bool { return version > max(group.Version, createdVersion) }
 	correction = AccessCorrection{
-		Group: group.Name, IsClosed: isDeleted && group.IsIncident, IsUndeleted: isDeleted && !group.IsIncident,
+		Group: group.Name, IsClosed: endVersion != math.MaxUint64,
+		IsUndeleted: !group.IsIncident && slices.ContainsFunc(history.deletions, isLater),
+	}
+	if history.findCreatedVersion(math.MaxUint64) > endVersion {
+		correction.closedVersion = endVersion
 	}
 	for _, member := range group.Members {
-		change := history.members[member.Name]
-		if max(change.version, history.createdVersion) <= group.Version {
+		summary := history.summarizeMember(member.Name, endVersion)
+		change := summary.latest
+		if max(change.version, createdVersion) <= group.Version {
 			continue
 		}
 		if selection := group.selections[member.Name]; selection != nil &&
-			max(history.namedVersions[member.Name], history.createdVersion) <= group.Version {
+			max(summary.named.version, createdVersion) <= group.Version {
 			if correction.lapsed == nil {
 				correction.lapsed = map[string]*wire.MemberSelection{}
 			}
@@ -170,7 +215,7 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 		}
 		switch {
 		// A group that was deleted and created again has only the members that were added since.
-		case change.isRemoval || change.version < history.createdVersion:
+		case change.isRemoval || change.version < createdVersion:
 			correction.Removed = append(correction.Removed, member.Name)
 			continue
 		case change.spec.ReceiveOnly && !member.ReceiveOnly || change.spec.MaxPriority < member.MaxPriority:
@@ -179,14 +224,14 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 				MaxPriority: min(member.MaxPriority, change.spec.MaxPriority),
 			})
 		}
-		if addedVersion := history.addedVersions[member.Name]; addedVersion > group.Version {
+		if summary.addedVersion > group.Version {
 			if correction.Rejoined == nil {
 				correction.Rejoined = map[string]uint64{}
 			}
-			correction.Rejoined[member.Name] = addedVersion
+			correction.Rejoined[member.Name] = summary.addedVersion
 		}
 	}
-	if group.IsIncident && history.createdVersion <= group.Version {
+	if group.IsIncident && !correction.IsClosed && createdVersion <= group.Version {
 		correction.Removed = append(correction.Removed, history.listLostExclusions(group)...)
 	}
 	return correction
@@ -195,10 +240,11 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 // listLostExclusions returns the handsets that were removed from an incident by name, and that it lacks as members.
 // Its groups and tags would select them again.
 func (g *groupHistory) listLostExclusions(incident GroupInfo) (names []string) {
-	for name, change := range g.members {
+	for name := range g.members {
+		change := g.summarizeMember(name, math.MaxUint64).latest
 		_, isMember := incident.selections[name]
 		_, isExcluded := slices.BinarySearch(incident.ExcludedMembers, name)
-		if change.isRemoval && change.version > incident.Version && change.version == g.namedVersions[name] &&
+		if change.isRemoval && change.version > incident.Version && !change.isLapse &&
 			incident.selections != nil && !isMember && !isExcluded {
 			names = append(names, name)
 		}
@@ -227,7 +273,7 @@ func (c AccessCorrection) buildChanges() (changes []GroupChange) {
 		return len(change.RemovedMembers)+len(change.Members)+len(change.RejoinedMembers) == 0
 	})
 	if c.IsClosed {
-		changes = append(changes, GroupChange{Mode: ModeDelete, Name: c.Group, IsIncident: true})
+		changes = append(changes, GroupChange{Mode: ModeDelete, Name: c.Group, IsIncident: true, closedVersion: c.closedVersion})
 	}
 	return changes
 }
@@ -245,6 +291,6 @@ func (h *AccessHistory) CorrectGroup(group GroupInfo, apply func(GroupChange) er
 	if len(changes) == 0 && !correction.IsUndeleted {
 		return nil, nil
 	}
-	correction.lapsed = nil
+	correction.lapsed, correction.closedVersion = nil, 0
 	return []AccessCorrection{correction}, nil
 }

@@ -106,6 +106,7 @@ func (t *transaction) correctAssignments(history *AccessHistory) (isChanged bool
 		for _, assignment := range listMemberships(record) {
 			correction := history.planCorrection(GroupInfo{
 				Name: assignment.Group, Version: assignment.Version, IsIncident: assignment.IncidentOpenedAtMs != 0,
+				CreatedAt: time.UnixMilli(assignment.IncidentOpenedAtMs),
 				Members: []MemberSpec{{
 					Name: record.Name, ReceiveOnly: assignment.ReceiveOnly, MaxPriority: int(assignment.MaxPriority),
 				}},

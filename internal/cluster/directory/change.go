@@ -72,6 +72,9 @@ type GroupChange struct {
 	isInherited map[string]bool
 	// sources has the selected groups and tags, including those without members. It may be nil.
 	sources *wire.MemberSelection
+	// closedVersion dates a repeated close of an incident whose name was used again, so that its members get no burst
+	// of the later group. Zero means now.
+	closedVersion uint64
 }
 
 // HandsetChange creates, modifies, revokes or deletes one handset.
@@ -145,6 +148,7 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 		Mode: groupModes[c.Mode],
 		Group: &wire.GroupRecord{
 			Name:       c.Name,
+			Version:    c.closedVersion,
 			IsIncident: c.IsIncident,
 			MaxBurstMs: uint32(c.MaxBurstMillis),
 			QueueLimit: uint32(c.QueueLimit),

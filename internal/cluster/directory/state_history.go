@@ -66,7 +66,7 @@ func (t *transaction) trackIncarnations(group *Group, change *wire.GroupChange) 
 	if change.Mode != wire.GroupChange_MODE_DELETE || !t.isUpgraded && !group.IsIncident {
 		return
 	}
-	t.addClosedGroup(group.copyAsClosed(t.version))
+	t.addClosedGroup(group.copyAsClosed(cmp.Or(change.Group.Version, t.version)))
 	isObsolete := func(closed *Group) bool { return t.isUpgraded && t.hasOutlivedBursts(closed, closed.Version) }
 	for id, incarnations := range t.closedGroups {
 		if t.closedGroups[id] = slices.DeleteFunc(incarnations, isObsolete); len(t.closedGroups[id]) == 0 {
@@ -80,6 +80,9 @@ func (g *Group) copyAsClosed(version uint64) *Group {
 	closed := *g
 	closed.Version, closed.formerMembers = version, slices.Clone(g.formerMembers)
 	closed.members, closed.memberVersions = maps.Clone(g.members), maps.Clone(g.memberVersions)
+	for id, addedVersion := range closed.memberVersions {
+		closed.memberVersions[id] = min(addedVersion, version)
+	}
 	closed.selections, closed.restrictions, closed.sources, closed.isSourceGroup = nil, nil, nil, nil
 	return &closed
 }
