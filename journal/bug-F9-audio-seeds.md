@@ -30,7 +30,7 @@ withholds the redundant copies is a guess.
 | Workload | Before | After |
 |---|---|---|
 | `delay_spikes` | No violation, 2 frames lost | No violation, 3 frames lost |
-| `busy_stalls`, seeds 2 and 3 | No violation; 19.2% and 14.4% of bursts missed | No violation; 19.7% and 16.1% |
+| `busy_stalls`, seeds 2 to 9 | No violation; a mean of 20.2% of bursts missed | No violation; 20.5%: more in six seeds, fewer in one |
 | An LTE trace, seeds 2 and 3 | 22 and 52 violations of P3; 12.0% and 10.8% missed | 25 and 52; 12.0% and 10.9% |
 
 **Cost.** On fast links, a silence of the talker causes its NACKs earlier. A pause of 170 to 385 ms within a burst now costs a batch per standby and an acknowledgement per listener.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,18 +13,22 @@ import (
 
 // The listener notices that it cannot reach a replica only when the talker moves there.
 func TestRestartThatMovesTheTalkerToAnUnreachableReplicaCausesNoLongGap(t *testing.T) {
-	f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond}, 6)
-	replicas := f.ListReplicas(f.group)
-	talker := f.findMemberInSite(replicas[1].Site())
-	f.startTalking(talker)
-	f.RunFor(time.Second)
-	f.CutAccess(replicas[0], []*sim.Handset{f.findMemberInSite(replicas[2].Site())})
-	f.CutAccess(replicas[2], []*sim.Handset{f.findMemberInSite(replicas[0].Site())})
-	f.RunFor(1500 * time.Millisecond)
-	f.InjectServerFault(sim.ActionRestart, replicas[1])
-	f.RunFor(4 * time.Second)
-	gaps := f.checkHistory().MaxGap
-	knownissue.ExpectFailure(t, "K75", func(t knownissue.T) { assert.LessOrEqual(t, max(gaps.Planned, gaps.Failure), 200.0) })
+	longestGaps := measureSeeds(t, 6, func(t *testing.T, seed uint64) float64 {
+		f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond}, 6)
+		f.RunFor(time.Duration(seed) * time.Second) // A refresh just after the cut would reveal it in time.
+		replicas := f.ListReplicas(f.group)
+		talker := f.findMemberInSite(replicas[1].Site())
+		f.startTalking(talker)
+		f.RunFor(time.Second)
+		f.CutAccess(replicas[0], []*sim.Handset{f.findMemberInSite(replicas[2].Site())})
+		f.CutAccess(replicas[2], []*sim.Handset{f.findMemberInSite(replicas[0].Site())})
+		f.RunFor(1500 * time.Millisecond)
+		f.InjectServerFault(sim.ActionRestart, replicas[1])
+		f.RunFor(4 * time.Second)
+		gaps := f.checkHistory().MaxGap
+		return max(gaps.Planned, gaps.Failure)
+	})
+	knownissue.ExpectFailure(t, "K75", func(t knownissue.T) { assert.LessOrEqual(t, slices.Max(longestGaps), 200.0) })
 }
 
 // The talker and the listeners all move to slow links, and the burst starts before any refresh has probed a relay.
