@@ -37,6 +37,7 @@ func (s *Service) beginCatchUp(hasRecords bool) {
 	for _, peer := range s.layers.Overlay.ListPeers() {
 		s.repair.markUnverified(peer)
 	}
+	s.repair.markUnverified(wire.ID{})
 	s.scheduleRepair(allPartners, repairDelay)
 	if hasRecords {
 		s.verifyRetention()
@@ -169,18 +170,45 @@ func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp
 	case s.repair.unverified[caller] != 0:
 		result.Refusal = unavailable
 		s.scheduleRepair(caller, 0)
+	case s.mayTakeSecondCopy(caller) && s.expediteReplacements():
+		result.Refusal = unavailable
 	}
 	return result
 }
 
-// ExpediteRepair starts the passes for the available partners that may lack records, and reports whether there is any.
-func (s *Service) ExpediteRepair() (isPending bool) {
+// mayTakeSecondCopy reports whether server can become the partner of a record here, as far as this server knows.
+func (s *Service) mayTakeSecondCopy(server wire.ID) bool {
+	member, _ := s.layers.Overlay.GetMember(server)
+	return !isLeaving(member) && s.areSeparate(s.layers.Overlay.SelfID(), server) && s.getRecentRefusal(server) == accepted
+}
+
+// expediteReplacements starts the passes for the records that may have no valid partner, and reports whether there is any.
+func (s *Service) expediteReplacements() (isPending bool) {
 	for _, partner := range wire.SortedIDs(s.repair.unverified) {
-		if _, isNamed := s.repair.sharedBytes[partner]; isNamed && s.isAvailable(partner) && s.writer.isOpen {
-			if isPending = true; !slices.Contains(s.repair.queue, partner) {
-				s.scheduleRepair(partner, 0)
-			}
+		if !s.isValidPartner(partner) {
+			isPending = true
+			s.expeditePass(partner)
 		}
 	}
 	return isPending
+}
+
+func (s *Service) expeditePass(partner wire.ID) {
+	if !slices.Contains(s.repair.queue, partner) {
+		s.scheduleRepair(partner, 0)
+	}
+}
+
+// ExpediteRepair starts the passes that can restore a second copy on an available server, and reports whether there is any.
+func (s *Service) ExpediteRepair() (isPending bool) {
+	for _, partner := range wire.SortedIDs(s.repair.unverified) {
+		if _, isNamed := s.repair.sharedBytes[partner]; isNamed && s.isAvailable(partner) && s.writer.isOpen {
+			isPending = true
+			s.expeditePass(partner)
+		}
+	}
+	hasCandidate := slices.ContainsFunc(s.layers.Overlay.ListPeers(), func(peer wire.ID) bool {
+		return s.isAvailable(peer) && s.mayTakeSecondCopy(peer)
+	})
+	return hasCandidate && s.writer.isOpen && s.expediteReplacements() || isPending
 }

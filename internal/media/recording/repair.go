@@ -35,6 +35,7 @@ type repair struct {
 	lacksCopyFrom map[wire.ID]bool
 	// unverified has the servers that may lack records which name them, each with the value of lossCount at
 	// its latest possible loss. Only a round that started later removes one. roundLossCount is the running round's.
+	// The zero ID is in it while a record may have no partner.
 	unverified                map[wire.ID]uint64
 	lossCount, roundLossCount uint64
 	// sharedBytes has the audio of the records that name each partner, less what the running pass has repaired.
@@ -127,8 +128,9 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	if previous.bootID != 0 && current.bootID != previous.bootID {
 		s.repair.restartedAt[server] = s.getTime()
 	}
-	if !isSelf && current.bootID != previous.bootID {
+	if !isSelf && (current.bootID != previous.bootID || current.isGone) {
 		s.repair.markUnverified(server)
+		s.repair.markUnverified(wire.ID{})
 	}
 	self := s.layers.Overlay.Self()
 	mayTightenRule := !s.rule.separatesSites && member.Site != self.Site ||

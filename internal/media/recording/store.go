@@ -87,6 +87,7 @@ func (s *Service) adoptRecord(caller wire.ID, partnerBootID uint64, write *archi
 	s.repair.sharedBytes[partner] += write.AddedBytes
 	switch member, _ := s.layers.Overlay.GetMember(caller); {
 	case !s.isValidPartner(partner): // The caller may have known fewer servers than this one.
+		s.repair.markUnverified(partner)
 		s.retryRepair(partner)
 	case s.mayHaveLostCopy(partner, partnerBootID): // The pass for its restart may have preceded this commit.
 		s.verifyPartner(partner, repairDelay)
