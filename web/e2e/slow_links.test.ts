@@ -62,3 +62,27 @@ test("a console receives many alarms over a slow link", async () => {
     .poll(() => dispatcher.page.locator(".alarms h2").allTextContents(), ALARM_POLLING)
     .toContainEqual(expect.stringContaining("150 open alarms"));
 });
+
+test("fragments do not shrink after a rise of the round trip", async () => {
+  await fixture.cluster.runCommand("group", "create", "West", "Truck 3");
+  const user = await fixture.signIn("Truck 3");
+  await talkLongBurst(user);
+  await user.releaseTalkKey();
+  await user.waitForText(".display", "is stored");
+  const fragmentSizes = await user.page.evaluateHandle(() => {
+    const [sizes, parse] = [[] as number[], JSON.parse];
+    JSON.parse = (text): unknown => {
+      if (text.includes('"fragment":')) sizes.push(text.length);
+      return parse(text);
+    };
+    window.setRoundTrip(150);
+    return sizes;
+  });
+  await user.clickButton("Replay");
+  const countReplayedFrames = () => user.page.evaluate(() => window.probe.replayLevels.length);
+  await expect.poll(countReplayedFrames, TRANSFER_POLLING).toBeGreaterThan(0);
+  // The recording has about 60 kB, which is over 100 fragments of the minimum size.
+  const fragmentCount = (await fragmentSizes.jsonValue()).length;
+  expect(fragmentCount).toBeGreaterThan(1);
+  expect(fragmentCount).toBeLessThan(30);
+});

@@ -1,6 +1,6 @@
 import { getAlarmKey } from "./alarms";
 import { ClockOffset, readClock } from "./clock";
-import { computeFragmentSize, INITIAL_FRAGMENT_SIZE, sliceFragment } from "./fragments";
+import { FragmentSizer, INITIAL_FRAGMENT_SIZE, sliceFragment } from "./fragments";
 import {
   decodeFrame,
   encodeFrame,
@@ -240,13 +240,13 @@ export class Connection {
 
   /** Returns the whole message of which reply may be the first fragment. */
   private async readFragments(id: number, reply: Reply): Promise<Reply> {
-    let fragmentSize = INITIAL_FRAGMENT_SIZE;
+    const sizer = new FragmentSizer(() => this.probeRoundTrip());
     let text = "";
     while (reply.fragment !== undefined && !reply.isLast) {
       text += reply.fragment;
       const sentAt = readClock();
-      reply = await this.sendRequest({ type: "read_reply", fragmentSize }, id);
-      fragmentSize = this.adaptFragmentSize(fragmentSize, sentAt);
+      reply = await this.sendRequest({ type: "read_reply", fragmentSize: sizer.size }, id);
+      if (!reply.isLast) await this.adaptFragmentSize(sizer, sentAt);
     }
     return reply.fragment === undefined ? reply : (parseMessage(text + reply.fragment) as Reply);
   }
@@ -258,22 +258,29 @@ export class Connection {
 
   private async sendFragments(message: string): Promise<void> {
     this.isUploading = true;
-    let size = INITIAL_FRAGMENT_SIZE;
+    const sizer = new FragmentSizer(() => this.probeRoundTrip());
     for (let remainder = message; remainder !== "" && !this.isClosed;) {
       if (this.listener.isButtonDown) {
         await new Promise((resolve) => setTimeout(resolve, UPLOAD_PAUSE_MS));
         continue;
       }
-      const [text, sentAt] = [sliceFragment(remainder, size), readClock()];
+      const [text, sentAt] = [sliceFragment(remainder, sizer.size), readClock()];
       remainder = remainder.slice(text.length);
       await this.sendRequest({ type: "fragment", text, isLast: remainder === "" });
-      size = this.adaptFragmentSize(size, sentAt);
+      if (remainder !== "") await this.adaptFragmentSize(sizer, sentAt);
     }
     this.isUploading = false;
   }
 
-  private adaptFragmentSize(size: number, sentAt: number): number {
-    return computeFragmentSize(size, readClock() - sentAt, 2 * this.offset.estimateDelay());
+  private adaptFragmentSize(sizer: FragmentSizer, sentAt: number): Promise<void> {
+    return sizer.adaptSize(readClock() - sentAt, 2 * this.offset.estimateDelay());
+  }
+
+  /** The gateway confirms an empty fragment at once, and it changes no message. */
+  private async probeRoundTrip(): Promise<number> {
+    const sentAt = readClock();
+    await this.sendRequest({ type: "fragment", text: "", isLast: false });
+    return readClock() - sentAt;
   }
 
   private sendData(data: string | Uint8Array): void {

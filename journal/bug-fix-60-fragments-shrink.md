@@ -1,0 +1,11 @@
+# fix-60: after a rise of the round trip, alarms and replays waited for fragments of 512 bytes
+
+- **Found by:** an independent tester (a model), in the fixes of the page. It is a regression of [page-9](bug-page-9-slow-link-transfers.md).
+- **Symptom:** With the round trip raised to 200 ms, a console had a surge of 200 alarms after 9.7 to 15 s, and a replay started after 24.6 s.
+- **Cause:** All time above the connection's least round trip counted as transfer time, so each fragment was smaller than the last.
+- **Fix:** `FragmentSizer` measures the present round trip with an empty fragment, when the link first limits the size and whenever the size has halved.
+  In case that probe was delayed, a fragment grows only while its whole excess time would stay within 1 s.
+- **Test:** `fragments.test.ts`; `web/e2e/slow_links.test.ts` (the old page read a recording in 115 fragments). The tester's cases took 0.9 s and 1.7 s.
+- **Cost:** One more round trip in a transfer that the link limits. The protocol is unchanged.
+- **Rejected by reading:** A ping directly before each fragment, since its pong can share a TLS record with the fragment and make a slow link look fast.
+  The smoothed round trip, since it includes the wait behind fragments.
