@@ -68,7 +68,10 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 		h.inline.Invoke(func() {
 			h.frameOutput = newFrameOutput(h.inline, config.FrameSink)
 			h.inline.setReception(config.Reception)
-			err = h.scanner.setSelection(config.Selection)
+			// Incidents can have taken a stored selection above the limit. EventJoinRefused names the groups.
+			if err = h.scanner.setSelection(config.Selection); errors.Is(err, ErrTooManyGroups) {
+				err = nil
+			}
 		})
 		return err
 	})

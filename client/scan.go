@@ -7,12 +7,13 @@ import (
 	"slices"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/media/subscription"
 )
 
 // The events that only a Handset reports, and an InlineHandset does not.
 const (
 	EventSelectionChanged EventType = "selection_changed" // The Selection changed; Group is now selected.
-	EventLeft             EventType = "left"              // Group was left because the Selection no longer has it.
+	EventLeft             EventType = "left"              // Group was left: the Selection no longer has it, or has no room for it.
 )
 
 // subscriber is the part of a handset that a scanner controls.
@@ -59,7 +60,19 @@ func newScanner(onEvent func(Event), onFrame func(Frame)) *scanner {
 	}
 }
 
-func (s *scanner) setSelection(selection Selection) error { return s.applySelection(selection, true) }
+func (s *scanner) setSelection(selection Selection) error {
+	err := s.applySelection(selection, true)
+	if errors.Is(err, ErrTooManyGroups) {
+		s.reportUnjoinedGroups(err)
+	}
+	return err
+}
+
+func (s *scanner) reportUnjoinedGroups(err error) {
+	for _, name := range s.unjoinedGroups {
+		s.onEvent(Event{Type: EventJoinRefused, Group: name, Reason: ReasonOverloaded, Err: err})
+	}
+}
 
 func (s *scanner) applySelection(selection Selection, followsNewIncidents bool) error {
 	if err := selection.validate(); err != nil {
@@ -120,9 +133,11 @@ func (s *scanner) handleLeave(name string) {
 	_ = s.joinSelectedGroups() // setSelection has reported the error.
 }
 
+// leaveUnusedGroups also leaves the groups beyond the handset's limit, which would keep out those of higher priority.
 func (s *scanner) leaveUnusedGroups() {
+	usedGroups := s.priorityOrder[:min(len(s.priorityOrder), subscription.MaxGroupsPerHandset)]
 	for name, group := range s.groups {
-		if !group.isExplicit && !group.hasOpenPress && !slices.Contains(s.priorityOrder, name) {
+		if !group.isExplicit && !group.hasOpenPress && !slices.Contains(usedGroups, name) {
 			s.leaveGroup(name)
 			s.onEvent(Event{Type: EventLeft, Group: name})
 		}
@@ -143,9 +158,7 @@ func (s *scanner) handleEvent(event Event) {
 	if event.Type == EventProfileChanged {
 		s.hasProfile = true
 		if err := s.applySelection(s.selection, !s.defersIncidents); err != nil {
-			for _, name := range s.unjoinedGroups {
-				s.onEvent(Event{Type: EventJoinRefused, Group: name, Reason: ReasonOverloaded, Err: err})
-			}
+			s.reportUnjoinedGroups(err)
 		}
 	}
 	group := s.groups[event.Group]

@@ -42,7 +42,8 @@ func (h *Handset) Selection() (selection Selection) {
 	return selection
 }
 
-// SetSelection replaces the selection. A group with an open press stays joined until Release.
+// SetSelection replaces the selection. A group with an open press stays joined until Release. ErrTooManyGroups
+// means that the selection applies, but that its groups of lowest priority are not joined until there is room.
 func (h *Handset) SetSelection(selection Selection) error {
 	return h.callInline(func() error { return h.scanner.setSelection(selection) })
 }
@@ -69,7 +70,7 @@ func (s Selection) clone() Selection {
 	return s
 }
 
-// listGroups returns the groups to join, in descending priority. It may repeat a group.
+// listGroups returns the groups to join, in descending priority. No group is repeated.
 func (s Selection) listGroups() []string {
 	var groups []string
 	if s.Selected != "" {
@@ -85,7 +86,12 @@ func (s Selection) listGroups() []string {
 			}
 		}
 	}
-	return append(groups, s.Scanned...)
+	isListed := map[string]bool{}
+	return slices.DeleteFunc(append(groups, s.Scanned...), func(group string) bool {
+		isRepeated := isListed[group]
+		isListed[group] = true
+		return isRepeated
+	})
 }
 
 func (s Selection) hasIncident(group string) bool {

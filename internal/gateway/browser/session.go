@@ -231,7 +231,8 @@ func (s *session) setSelection(fields selectionFields) error {
 	s.selectionMutex.Lock()
 	defer s.selectionMutex.Unlock()
 	s.selectionRevision = fields.Revision
-	if err := s.handset.SetSelection(fields.Selection); err != nil {
+	// A selection above the limit applies nevertheless, and the page shows which groups are joined.
+	if err := s.handset.SetSelection(fields.Selection); err != nil && !errors.Is(err, client.ErrTooManyGroups) {
 		return err
 	}
 	s.reportProfileLocked()

@@ -39,6 +39,7 @@ export class FloorWatch {
       MAX_WATCHED_FLOORS,
     );
     const { selected = "" } = this.membership.selection;
+    if (groups.includes(selected) && !watchedGroups.includes(selected)) watchedGroups.splice(-1, 1, selected);
     const standbyGroups = this.pool.isPrimaryCutOff(selected) ? [selected] : [];
     for (const connection of connections) {
       connection.watchFloors(connection === primary ? watchedGroups : standbyGroups);
