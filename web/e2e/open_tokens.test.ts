@@ -62,3 +62,25 @@ test("the bursts before the only one that was reported are listed after a reconn
   await listener.page.reload();
   await listener.waitForText(".notice", "You missed 3 bursts.");
 });
+
+test("an incident whose name is used again does not list the heard bursts of the earlier one", async () => {
+  const [talker, listener] = await fixture.signInPair("East", "Truck 7", "Truck 8");
+  const openIncident = async () => {
+    await cluster.runCommand("incident", "open", "Flood", "--group=East", "--wait=0s");
+    for (const user of [talker, listener]) await user.waitForText(".display", "FloodIncidentFloor is free");
+  };
+  await openIncident();
+  for (let count = 0; count < 2; count++) await talker.talkAndStore(25);
+  await cluster.runCommand("incident", "close", "Flood");
+  for (const user of [talker, listener]) await user.waitForText(".display", "East");
+  await listener.page.reload();
+  await listener.waitUntilReady();
+  await openIncident();
+  await enterDeadZone(listener);
+  await talker.talkAndStore(25);
+  await listener.setCoverage(true);
+  await waitForMissedBursts(listener, 1, "you were offline");
+  await listener.page.reload();
+  await listener.waitUntilReady();
+  await listener.waitForText(".notice", "You missed 1 burst.");
+});

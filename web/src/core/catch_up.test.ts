@@ -48,3 +48,11 @@ test("a burst that was played just before a reload is not missed", () => {
   expect(account).toMatchObject({ lastTokens: [["north", "1"]], playedCounts: [] });
   expect(catchUp.missedBursts).toEqual([]);
 });
+
+test("a group that has ended continues at its last token when its name is used again", () => {
+  catchUp.tokens.endGroup("storm", "2");
+  reloadPage();
+  catchUp.tokens.startGroup("storm", 0n);
+  expect([2n, 3n].map((token) => catchUp.tokens.isOpen("storm", token))).toEqual([false, true]);
+  expect(account.openRanges).toEqual([]);
+});

@@ -26,11 +26,16 @@ export class OpenTokens {
     return isAfterLast || this.ranges.some((range) => containsToken(range, group, token));
   }
 
-  /** Opens the tokens of group after token, unless it has a last token. */
+  /**
+   * Opens the tokens of group after token, unless it has a last token. A group that has ended continues where it
+   * did, because its tokens go on when its name is used again.
+   */
   startGroup(group: string, token: bigint): void {
     if (this.getLastToken(group) !== undefined) return;
-    this.setRanges(this.ranges.filter(([name, , last]) => name !== group || last !== MAX_TOKEN));
-    this.setLastToken(group, token);
+    const isEnded = ([name, , last]: OpenRange) => name === group && last === MAX_TOKEN;
+    const endedRange = this.ranges.find(isEnded);
+    this.setRanges(this.ranges.filter((range) => !isEnded(range)));
+    this.setLastToken(group, endedRange ? BigInt(endedRange[1]) : token);
   }
 
   /** Keeps the tokens after lastToken open, of a group that can no longer be joined. Returns their range. */
