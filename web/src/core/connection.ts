@@ -96,8 +96,8 @@ export class Connection {
   /** Smoothed, in milliseconds. Zero until the first pong. */
   roundTripTime = 0;
   isClosed = false;
-  /** Whether the fragments of an upload are being sent. No other upload may start meanwhile. */
-  isUploading = false;
+  /** The upload whose fragments are being sent. No other upload may start meanwhile. */
+  unsentUpload: { group: string; token: string } | undefined;
   private acceptsFragments = false;
   private readonly socket: WebSocket;
   private readonly pendingCalls = new Map<number, (reply: Reply) => void>();
@@ -155,9 +155,8 @@ export class Connection {
   }
 
   send(message: PageMessage): void {
-    const text = formatMessage(message);
-    if (message.type === "upload" && this.acceptsFragments) void this.sendFragments(text);
-    else this.sendData(text);
+    if (message.type === "upload" && this.acceptsFragments) void this.sendFragments(message);
+    else this.sendData(formatMessage(message));
   }
 
   /** Returns the gateway's latest profile once. Each sendSelection is answered with a new one. */
@@ -256,10 +255,10 @@ export class Connection {
     if (!this.isClosed) this.dispatchMessage(message as GatewayMessage);
   }
 
-  private async sendFragments(message: string): Promise<void> {
-    this.isUploading = true;
+  private async sendFragments(message: Extract<PageMessage, { type: "upload" }>): Promise<void> {
+    this.unsentUpload = message;
     const sizer = new FragmentSizer(() => this.probeRoundTrip());
-    for (let remainder = message; remainder !== "" && !this.isClosed;) {
+    for (let remainder = formatMessage(message); remainder !== "" && !this.isClosed;) {
       if (this.listener.isButtonDown) {
         await new Promise((resolve) => setTimeout(resolve, UPLOAD_PAUSE_MS));
         continue;
@@ -269,7 +268,7 @@ export class Connection {
       await this.sendRequest({ type: "fragment", text, isLast: remainder === "" });
       if (remainder !== "") await this.adaptFragmentSize(sizer, sentAt);
     }
-    this.isUploading = false;
+    this.unsentUpload = undefined;
   }
 
   private adaptFragmentSize(sizer: FragmentSizer, sentAt: number): Promise<void> {

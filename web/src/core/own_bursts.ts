@@ -77,7 +77,10 @@ export class OwnBursts {
       this.changeBurst(this.latest, { isTruncated: press.reason !== undefined });
   }
 
-  handleEvent({ type, group, token, frameCount = 0, reason = "unknown" }: HandsetEvent): void {
+  handleEvent(
+    connection: PressConnection,
+    { type, group, token, frameCount = 0, reason = "unknown" }: HandsetEvent,
+  ): void {
     const burst = this.pending.find((candidate) => candidate.group === group && candidate.token === token);
     if (!burst) return;
     if (type === "burst_stored")
@@ -86,7 +89,10 @@ export class OwnBursts {
     if (type === "live_lost" && !burst.press?.isOpen) this.changeBurst(burst, { wasDelayed: true });
     if (type !== "burst_not_stored") return;
     this.changeBurst(burst, { storage: reason });
-    if (!burst.upload) return;
+    // Any other outcome is that of the live frames or of an earlier upload. Taking it for that of this part would
+    // skip the part, and the servers would end the recording before it.
+    const isUnsent = connection.unsentUpload?.group === group && connection.unsentUpload.token === token;
+    if (burst.upload?.connection !== connection || isUnsent) return;
     const hasEarlierPart = reason === "incomplete" && burst.upload.firstSequence > 0;
     burst.uploadEnd = hasEarlierPart ? burst.upload.firstSequence : undefined;
     burst.upload.retryAt = readClock() + (hasEarlierPart ? 0 : RETRY_INTERVAL_MS * this.pending.length);

@@ -22,7 +22,14 @@ const MAX_LIVE_ROUND_TRIP_MS = 320;
 
 export type PressConnection = Pick<
   Connection,
-  "send" | "sendFrame" | "offset" | "isUsable" | "isCongested" | "roundTripTime" | "hasCurrentVersion"
+  | "send"
+  | "sendFrame"
+  | "offset"
+  | "isUsable"
+  | "isCongested"
+  | "roundTripTime"
+  | "hasCurrentVersion"
+  | "unsentUpload"
 >;
 
 /** "releasing": the hold is over for the user, but no gateway has confirmed the release yet. */

@@ -252,7 +252,11 @@ export class Session implements ConnectionListener, MembershipListener {
       if (knownGroups.includes(group)) continue;
       tokens.startGroup(group, 0n);
       if (primary.hasCurrentVersion)
-        primary.send({ type: "mode", mode: "primary", lastTokens: [[group, "0"]] });
+        primary.send({
+          type: "mode",
+          mode: "primary",
+          lastTokens: [[group, tokens.getLastToken(group) ?? "0"]],
+        });
     }
   }
 
@@ -266,7 +270,7 @@ export class Session implements ConnectionListener, MembershipListener {
     const hasLostAccess =
       this.status !== "online" && (this.rejection === "revoked" || this.rejection === "expired");
     this.alarms.handleTick(isButtonDown, this.membership.isDispatcher, hasLostAccess);
-    const isUplinkBusy = isButtonDown || this.pool.connections.some(({ isUploading }) => isUploading);
+    const isUplinkBusy = isButtonDown || this.pool.connections.some(({ unsentUpload }) => unsentUpload);
     this.transmitter.bursts.uploadNextBurst(isUplinkBusy ? undefined : this.pool.findConnection(true));
     this.speaker.replay.advance(isButtonDown);
     if (readClock() < this.nextRefreshAt) return;

@@ -14,6 +14,7 @@ class RecordingGateway {
   isCongested = false;
   hasCurrentVersion = false;
   roundTripTime = 0;
+  unsentUpload: { group: string; token: string } | undefined;
   readonly log: (string | number)[] = [];
 
   constructor() {
@@ -363,3 +364,22 @@ test("an interrupted upload is repeated in smaller parts", async () => {
     [0, 500],
   ]);
 });
+
+test.each(["another gateway", "the gateway that is receiving the part"])(
+  "an outcome from %s does not confirm the last part of an upload",
+  async (source) => {
+    await first.grantFloor();
+    captureFrames(...Array<number>(9100).fill(20));
+    const uploadEnds: number[] = [];
+    first.send = second.send = (message) => {
+      if (message.type === "upload") uploadEnds.push(message.nextSequence + message.frames.length);
+    };
+    now = 4000;
+    transmitter.bursts.uploadNextBurst(second);
+    if (source !== "another gateway") second.unsentUpload = { group: "north", token: String(TOKEN) };
+    await (second.unsentUpload ? second : first).emitEvent("burst_not_stored", { reason: "incomplete" });
+    second.isUsable = false;
+    transmitter.bursts.uploadNextBurst(first);
+    expect(uploadEnds).toEqual([9100, 9100]);
+  },
+);

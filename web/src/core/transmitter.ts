@@ -65,7 +65,7 @@ export class Transmitter {
 
   handleEvent(connection: PressConnection, event: HandsetEvent): void {
     this.press?.handleEvent(connection, event);
-    this.bursts.handleEvent(event);
+    this.bursts.handleEvent(connection, event);
   }
 
   checkDeadlines(): void {
