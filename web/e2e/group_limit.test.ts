@@ -17,5 +17,6 @@ test("a console whose incidents exceed the limit of joined groups stays connecte
   await expect.poll(() => heading.textContent()).toBe("Monitoring 256 of 260 groups");
   await dispatcher.page.reload();
   await expect.poll(() => heading.textContent()).toBe("Monitoring 256 of 260 groups");
-  await dispatcher.talkAndStore(15);
+  await dispatcher.talkAndStore(200); // Longer than the timeout of a floor's report.
+  await expect.poll(() => dispatcher.page.locator(".connection").textContent()).not.toContain("Limited");
 }, 240_000);

@@ -13,7 +13,7 @@ const REPORT_TIMEOUT_MS = 3000;
 
 /** Asks the gateways for the floors of the groups that the page shows. */
 export class FloorWatch {
-  /** For each monitored group without a report, since when a usable gateway has owed one. */
+  /** For each monitored and watched group without a report, since when a usable gateway has owed one. */
   private unreportedSince = new Map<string, number>();
 
   constructor(
@@ -45,7 +45,7 @@ export class FloorWatch {
       connection.watchFloors(connection === primary ? watchedGroups : standbyGroups);
     }
     const unreportedGroups = monitoredGroups.filter(
-      (group) => primary?.isUsable && !primary.floors.has(group),
+      (group) => primary?.isUsable && !primary.floors.has(group) && watchedGroups.includes(group),
     );
     this.unreportedSince = new Map(
       unreportedGroups.map((group) => [group, this.unreportedSince.get(group) ?? readClock()]),
