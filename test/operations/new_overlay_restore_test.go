@@ -94,3 +94,23 @@ func TestNewFirstOperatorRestoresABackupThatDeletesItsName(t *testing.T) {
 		return httpapi.IsRefusal(err)
 	})
 }
+
+func TestRestoreByTheFirstOperatorKeepsItsLaterExpiry(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{})
+	olivia := newOperatorIssuedAt(t, cluster, "olivia", time.Now())
+	setExpiry := func(expiresAt time.Time) {
+		_, err := olivia.ChangeHandset(newContext(t), directory.HandsetChange{Name: "operator", ExpiresAt: &expiresAt})
+		require.NoError(t, err)
+	}
+	setExpiry(time.Now().Add(time.Second))
+	saved, extendedExpiry := saveBackup(t, olivia), time.Now().Add(time.Hour).Truncate(time.Second)
+	setExpiry(extendedExpiry)
+	time.Sleep(2 * time.Second) // A certificate's date has whole seconds.
+	renewed := newOperatorIssuedAt(t, cluster, "operator", time.Now())
+	_, err := saved.Restore(newContext(t), renewed, backup.RestoreOptions{Overwrites: true})
+	require.NoError(t, err)
+	record, err := olivia.GetHandset(newContext(t), "operator")
+	require.NoError(t, err)
+	assert.WithinDuration(t, extendedExpiry, record.ExpiresAt, 0)
+}

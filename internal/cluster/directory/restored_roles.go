@@ -42,10 +42,15 @@ func (s *Service) getUnlistedRole(peer identity.Identity) identity.Role {
 	return peer.Role
 }
 
+// FindAccessEntry returns this server's entry of the revocation list for peer, or nil. Callers must not modify it.
+func (s *Service) FindAccessEntry(peer identity.Identity) *wire.Revocation {
+	return s.findRevocation(peer)
+}
+
 // KeepFirstOperator returns an exported range that does not lock out caller, if that is the first operator with a
 // certificate from after the backup's deletion, demotion or expiry of that name. The certificate counts as a new
-// enrollment, and revokes the earlier ones.
-func KeepFirstOperator(exported []byte, caller identity.Identity, now time.Time) ([]byte, error) {
+// enrollment, and revokes the earlier ones. current is the result of FindAccessEntry, and keeps its expiry.
+func KeepFirstOperator(exported []byte, caller identity.Identity, current *wire.Revocation, now time.Time) ([]byte, error) {
 	if caller.Name != firstOperatorName {
 		return exported, nil
 	}
@@ -56,9 +61,14 @@ func KeepFirstOperator(exported []byte, caller identity.Identity, now time.Time)
 	issuedAtSeconds := caller.IssuedAt.Unix()
 	enrollment := &wire.Revocation{
 		Handset: caller.Name, Version: uint64(issuedAtSeconds) * versionsPerSecond, MinIssuedAtS: issuedAtSeconds,
-		Role: identity.RoleOperator.String(), RevokedAtMs: caller.IssuedAt.UnixMilli(),
+		Role: identity.RoleOperator.String(), RevokedAtMs: caller.IssuedAt.UnixMilli(), ExpiresAtMs: current.GetExpiresAtMs(),
 	}
 	locksOut := func(entry *wire.Revocation) bool {
+		// The overlay has itself ended that demotion or expiry, and its later entry survives the import.
+		if current.GetVersion() > entry.GetVersion() && current.Version != enrollment.Version &&
+			entry.GetMinIssuedAtS() <= issuedAtSeconds {
+			return false
+		}
 		isDemoted := entry.GetRole() != "" && entry.Role != enrollment.Role
 		return entry.GetVersion() < enrollment.Version && (isDemoted || entry.GetMinIssuedAtS() > issuedAtSeconds ||
 			checkExpiry(caller.Name, entry.GetExpiresAtMs(), now.UnixMilli()) != nil)

@@ -60,7 +60,7 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	}
 	snapshot, err := h.correctSnapshot(r, rangeID, snapshot)
 	if err == nil {
-		snapshot, err = directory.KeepFirstOperator(snapshot, r.caller, time.Now())
+		snapshot, err = h.keepFirstOperator(r, snapshot)
 	}
 	if err != nil {
 		return nil, err
@@ -73,6 +73,14 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 		return nil, err
 	}
 	return noContent{}, h.recordAudit(r, "range.restore", fmt.Sprint("range ", rangeID), "")
+}
+
+func (h *Handler) keepFirstOperator(r *request, snapshot []byte) ([]byte, error) {
+	current, err := awaitValue(r, func(done func(*wire.Revocation)) { done(h.config.Directory.FindAccessEntry(r.caller)) })
+	if err != nil {
+		return nil, err
+	}
+	return directory.KeepFirstOperator(snapshot, r.caller, current, time.Now())
 }
 
 // correctSnapshot repeats the later removals in a snapshot, unless the client has. The range's repair adds those of
