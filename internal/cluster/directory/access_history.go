@@ -183,13 +183,34 @@ func (h *AccessHistory) ListGroupsByRange(rangeCount int) map[wire.RangeID][]str
 	return byRange
 }
 
+// summarizeMember counts the deletion of a handset as a removal by name. A group that was deleted or lost at that time
+// has no record of it, and must not return with the next holder of the name.
+func (h *AccessHistory) summarizeMember(group *groupHistory, handset string, endVersion uint64) memberHistory {
+	summary := group.summarizeMember(handset, endVersion)
+	if version := h.handsets.deletedVersions[handset]; version > summary.latest.version && version < endVersion {
+		summary.latest = membershipChange{version: version, isRemoval: true}
+		summary.named = summary.latest
+	}
+	return summary
+}
+
+// mayCorrect reports whether h has a change of group or the deletion of one of its members.
+func (h *AccessHistory) mayCorrect(group *Group) bool {
+	if h.groups[group.Name] != nil {
+		return true
+	}
+	for _, member := range group.members {
+		if h.handsets.deletedVersions[member.Name] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // planCorrection compares group with the changes that are later than its version. A correction
 // never adds a member or a permission.
 func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrection) {
-	history := h.groups[group.Name]
-	if history == nil {
-		return correction
-	}
+	history := cmp.Or(h.groups[group.Name], &groupHistory{})
 	endVersion := history.findEndVersion(group)
 	createdVersion := history.findCreatedVersion(endVersion)
 	isLater := func(version uint64) bool { return version > max(group.Version, createdVersion) }
@@ -201,7 +222,7 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 		correction.closedVersion = endVersion
 	}
 	for _, member := range group.Members {
-		summary := history.summarizeMember(member.Name, endVersion)
+		summary := h.summarizeMember(history, member.Name, endVersion)
 		change := summary.latest
 		if max(change.version, createdVersion) <= group.Version {
 			continue

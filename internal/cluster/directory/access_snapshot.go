@@ -79,7 +79,7 @@ func (t *transaction) correctGroups(
 	history *AccessHistory, completeVersion uint64,
 ) (corrections []AccessCorrection, err error) {
 	for _, group := range listByID(t.groups) {
-		if history.groups[group.Name] == nil {
+		if !history.mayCorrect(group) {
 			continue
 		}
 		corrected, err := history.CorrectGroup(group.describeAt(completeVersion), func(change GroupChange) error {

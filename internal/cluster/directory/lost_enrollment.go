@@ -16,14 +16,19 @@ import (
 // enrollmentHistory has the latest enrollment of each handset, and the role of its latest creation.
 type enrollmentHistory struct {
 	enrollments, creations map[string]*wire.Rollback_Enrollment
+	// deletedVersions has the latest deletion of each handset.
+	deletedVersions map[string]uint64
 }
 
 func (h *enrollmentHistory) addAuditEntry(entry AuditEntry, version uint64) {
 	if h.enrollments == nil {
 		h.enrollments, h.creations = map[string]*wire.Rollback_Enrollment{}, map[string]*wire.Rollback_Enrollment{}
+		h.deletedVersions = map[string]uint64{}
 	}
 	event := &wire.Rollback_Enrollment{Handset: entry.Target, Version: version, IssuedAtS: entry.Time.Unix()}
 	switch {
+	case entry.Action == "handset.delete":
+		h.deletedVersions[entry.Target] = max(h.deletedVersions[entry.Target], version)
 	case entry.Action == enrollAction && version > h.enrollments[entry.Target].GetVersion():
 		h.enrollments[entry.Target] = event
 	case entry.Action == "handset.create" && version > h.creations[entry.Target].GetVersion():

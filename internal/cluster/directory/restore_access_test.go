@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,5 +38,25 @@ func TestRestoreKeepsAnIncidentClosedWhoseNameWasUsedAgain(t *testing.T) {
 			assert.NotContains(t, s.listEntitled("storm", secondVersion), "ann")
 			assert.ErrorContains(t, s.closeStorm("dana"), "is not open")
 		}
+	}
+}
+
+func TestRestoredGroupOmitsHandsetsThatWereDeletedAfterIt(t *testing.T) {
+	for _, isCorrectedBeforeImport := range []bool{true, false} {
+		s := startSimulation(t, 1, 0)
+		name := nameInRange("truck", s.findIndependentRange(getGroupRange("north")))
+		s.enrollHandset(name, "")
+		s.putGroup("north", directory.NewMembers("ann", name)...)
+		restore := s.backUpForRestore("north", isCorrectedBeforeImport)
+		s.changeGroups(directory.GroupChange{Mode: directory.ModeDelete, Name: "north"})
+		require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: name}))
+		s.enrollHandset(name, "")
+		s.RunFor(time.Second)
+		restore()
+		assert.Equal(t, []string{"ann"}, s.fetchMemberNames("north"))
+
+		s.putGroup("north", directory.NewMembers(name)...)
+		restore()
+		assert.Equal(t, []string{"ann", name}, s.fetchMemberNames("north"))
 	}
 }

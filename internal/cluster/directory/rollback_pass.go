@@ -187,7 +187,7 @@ func listMismatches(expected, stored []*wire.AssignmentChange, isAbsent func(*wi
 func (p *repairPass) correctGroups(r *rangeRepair, done func()) {
 	var groups []*Group
 	if !r.progress.isCorrected {
-		groups = slices.DeleteFunc(listByID(r.groups), func(group *Group) bool { return p.history.groups[group.Name] == nil })
+		groups = slices.DeleteFunc(listByID(r.groups), func(group *Group) bool { return !p.history.mayCorrect(group) })
 	}
 	rpc.VisitWithLimit(maxRangeRequests, groups, func(group *Group, finish func()) {
 		rollback := r.getRollback()
