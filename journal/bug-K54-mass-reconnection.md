@@ -54,8 +54,9 @@ Reconnection is slower: 2,400 handsets need about 12 s to return to one server o
 
 ## What remains
 
-The tester's scripts, once each on a machine with a load average near 80: `k54-without-surge.sh` passes. `k55-restart-all.sh` has no violation of P5, P6 or P8, but 150 of P3.
-`k54-failure-in-surge.sh` still fails (P2 31, P3 357, P8 4). `k53-connection-surge.sh` fails too, but its handsets' timers were 1.2 s late, so that run shows little.
+The tester's scripts, once each on a loaded machine: `k54-without-surge.sh` and `k53-connection-surge.sh` pass. `k55-restart-all.sh` has no violation of P5, P6 or P8, but 253 of P3.
+`k54-failure-in-surge.sh` still fails (P2 1, P3 40). In an earlier run, with 72% of the link as capacity and a load average near 80, it had P2 31, P3 357 and P8 4, so that reserve
+is proved only in simulation. `k53-connection-surge.sh` failed then too, with its handsets' timers 1.2 s late.
 
 - **K55.** After a restart of all servers, a listener hears nothing until its first handshake is admitted.
 - **K54 in a surge.** The calls of the failed server fill the other two links within 300 ms, and the elections then need 2 s for their four lossy hops. The table has six seeds of that workload.

@@ -8,3 +8,4 @@ Found by an independent tester (a model), area core.
   says that it is loaded is not bypassed, since a bridge would add to its load.
 - **Tests.** `site_link_test.go`. The old code lost 1.06 to 1.42 s of a 6 s burst in nine of its cases.
 - **Cost.** After such a silence the listeners get each batch twice for up to 14 s.
+- **Results.** Both of the tester's scenarios pass, once each. With this change and those for audio-4, -6 and -9, `delay_spikes` and `busy_stalls` have no violation, and lose 7 and 1,330 frames (11 and 791 at `b8700b3`).
