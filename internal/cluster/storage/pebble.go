@@ -85,11 +85,17 @@ func (f *guardedFS) openDisk(directory string, options *pebble.Options, post fun
 	return disk, nil
 }
 
-// OpenDatabase opens a Pebble store with the sizes of options, whose other fields it sets. As in a
+// OpenDatabase opens a Pebble store with the sizes and ReadOnly of options, whose other fields it sets. As in a
 // PebbleDisk, a failed write blocks the store instead of ending the process.
 func OpenDatabase(
 	fileSystem vfs.FS, directory string, options *pebble.Options, logger *slog.Logger,
 ) (*Database, error) {
+	if options.ReadOnly {
+		logPaths, _ := listLogs(fileSystem, directory)
+		if err := syncFiles(fileSystem, logPaths); err != nil {
+			return nil, fmt.Errorf("open store in %s: %w", directory, err)
+		}
+	}
 	guarded := &guardedFS{FS: fileSystem, logger: logger}
 	database, err := guarded.openDatabase(directory, options)
 	if err != nil {

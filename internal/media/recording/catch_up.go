@@ -162,6 +162,7 @@ func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp
 	}
 	_, hasRestarted := s.repair.restartedAt[caller]
 	result := &wire.ArchiveResult{KnowsEarlierRun: hasRestarted}
+	member, _ := s.layers.Overlay.GetMember(caller)
 	switch {
 	case s.writer.state == storeStateFailed:
 		result.Refusal = storeFailed
@@ -170,7 +171,7 @@ func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp
 	case s.repair.unverified[caller] != 0:
 		result.Refusal = unavailable
 		s.scheduleRepair(caller, 0)
-	case s.mayTakeSecondCopy(caller) && s.expediteReplacements():
+	case (isLeaving(member) || s.mayTakeSecondCopy(caller)) && s.expediteReplacements():
 		result.Refusal = unavailable
 	}
 	return result

@@ -40,6 +40,8 @@ type repair struct {
 	lossCount, roundLossCount uint64
 	// sharedBytes has the audio of the records that name each partner, less what the running pass has repaired.
 	sharedBytes map[wire.ID]int64
+	// unreadableDrain is nil unless the current drain has found the store unreadable.
+	unreadableDrain *unreadableDrain
 }
 
 // memberStatus has the properties of a server whose change starts a pass.
@@ -125,6 +127,9 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	if current == previous {
 		return
 	}
+	if isSelf {
+		s.repair.unreadableDrain = nil
+	}
 	if previous.bootID != 0 && current.bootID != previous.bootID {
 		s.repair.restartedAt[server] = s.getTime()
 	}
@@ -171,11 +176,16 @@ func (s *Service) getBootID(server wire.ID) uint64 {
 	return member.BootID
 }
 
-// IsDrained reports whether a draining server has given every record that it can read to two others.
+// IsDrained reports whether two other servers have every record of a draining server. The caller polls it.
 func (s *Service) IsDrained() bool {
 	self := s.repair.members[s.layers.Overlay.SelfID()]
-	isUnreadable := s.writer.state == storeStateFailed && !s.writer.isOpen
-	return self.isGone || self.isDraining && s.reports.byteCount == 0 && (isUnreadable || s.repair.countPasses() == 0)
+	switch {
+	case self.isGone || !self.isDraining || s.reports.byteCount > 0:
+		return self.isGone
+	case s.writer.state == storeStateFailed && !s.writer.isOpen:
+		return s.pollUnreadableDrain()
+	}
+	return s.repair.countPasses() == 0
 }
 
 func (s *Service) scheduleRepair(partner wire.ID, delay time.Duration) {

@@ -60,7 +60,11 @@ type DiskConfig struct {
 type DiskVolume struct {
 	config DiskConfig
 	// index is nil until Open has succeeded.
-	index         atomic.Pointer[storage.Database]
+	index atomic.Pointer[storage.Database]
+	// isReadOnly says that the volume was too full to open index for writing. Readers hold indexMutex, which
+	// excludes the replacement of such an index.
+	isReadOnly    atomic.Bool
+	indexMutex    sync.RWMutex
 	writes, reads chan func()
 	workers       sync.WaitGroup
 	// linkedSegments has the segments whose directory entries this process has synced.
@@ -87,27 +91,69 @@ func NewDiskVolume(config DiskConfig) *DiskVolume {
 	return v
 }
 
-// Open implements Volume. It creates the directory if necessary.
+// Open implements Volume. It creates the directory if necessary. A full volume is read-only until a later call finds space.
 func (v *DiskVolume) Open() error {
 	if v.index.Load() != nil {
 		_, err := v.getIndex()
-		return cmp.Or(err, v.checkIndexExists())
+		if err = cmp.Or(err, v.checkIndexExists()); err != nil || !v.isReadOnly.Load() {
+			return err
+		}
+		return v.reopenForWriting()
 	}
-	if err := v.probeDirectory(); err != nil {
-		return markFullDisk(err)
+	err := markFullDisk(v.probeDirectory())
+	switch {
+	case err == nil:
+		return v.openIndex(false)
+	case errors.Is(err, ErrFull) && v.openIndex(true) == nil:
+		return nil
 	}
-	options := &pebble.Options{CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles}
+	return err
+}
+
+// reopenForWriting replaces the read-only index if the volume has space and no read is in progress.
+func (v *DiskVolume) reopenForWriting() error {
+	// Lock would deadlock with a Scan whose visit calls Get.
+	if hasSpace := v.probeDirectory() == nil; !hasSpace || !v.indexMutex.TryLock() {
+		return nil
+	}
+	defer v.indexMutex.Unlock()
+	if err := v.index.Swap(nil).Close(); err != nil {
+		return err
+	}
+	return v.openIndex(false)
+}
+
+func (v *DiskVolume) openIndex(isReadOnly bool) error {
+	options := &pebble.Options{
+		CacheSize: blockCacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles, ReadOnly: isReadOnly,
+	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	index, err := storage.OpenDatabase(v.config.FileSystem, v.getPath(indexName), options, v.config.Logger)
 	if err != nil {
 		return fmt.Errorf("%w; if %s is damaged, move it away, and other servers restore its recordings",
 			markFullDisk(err), v.config.Directory)
 	}
-	if err := upgradeFormat(index.DB); err != nil {
+	if err = upgradeFormat(index.DB); err == nil && isReadOnly {
+		err = checkMigrated(index.DB)
+	}
+	if err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", v.config.Directory, err), index.Close())
 	}
+	v.isReadOnly.Store(isReadOnly)
 	v.index.Store(index)
 	return nil
+}
+
+// checkMigrated returns an error unless the conversion from format 1, which must write, has finished.
+func checkMigrated(index *pebble.DB) error {
+	_, closer, err := index.Get([]byte{migrationPrefix})
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		return nil
+	case err != nil:
+		return err
+	}
+	return errors.Join(ErrFull, closer.Close())
 }
 
 // getIndex returns an error for an index that is not open or has failed.
@@ -208,6 +254,8 @@ func (v *DiskVolume) RunRead(work, done func()) bool {
 
 // Get implements Volume.
 func (v *DiskVolume) Get(key []byte) ([]byte, error) {
+	v.indexMutex.RLock()
+	defer v.indexMutex.RUnlock()
 	index, err := v.getIndex()
 	if err != nil {
 		return nil, err
@@ -224,6 +272,8 @@ func (v *DiskVolume) Get(key []byte) ([]byte, error) {
 
 // Scan implements Volume.
 func (v *DiskVolume) Scan(lower, upper []byte, order Order, visit func(key, value []byte) bool) error {
+	v.indexMutex.RLock()
+	defer v.indexMutex.RUnlock()
 	index, err := v.getIndex()
 	if err != nil {
 		return err
@@ -250,6 +300,9 @@ func (v *DiskVolume) Commit(changes []Change) error {
 	index, err := v.getIndex()
 	if err != nil {
 		return err
+	}
+	if v.isReadOnly.Load() {
+		return ErrFull
 	}
 	batch := &v.batch
 	defer batch.Reset()
@@ -356,6 +409,9 @@ func (v *DiskVolume) DiscardRanges(name string, ranges []ByteRange) error {
 
 // MeasureFreeBytes implements Volume.
 func (v *DiskVolume) MeasureFreeBytes() int64 {
+	if v.isReadOnly.Load() {
+		return 0
+	}
 	usage, _ := v.config.FileSystem.GetDiskUsage(v.config.Directory) // After an error, nothing is available.
 	reserve := v.config.MinFreeBytes
 	if reserve == 0 {
