@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"ringtalk/internal/media/recording"
 )
@@ -80,6 +81,19 @@ func (a audience) keepEarlierAnswers(earlier audience) audience {
 	}
 	slices.SortFunc(a.Deliveries, func(a, b recording.Delivery) int { return strings.Compare(a.Handset, b.Handset) })
 	return a
+}
+
+// invalidateAnswers makes those answers unknown that may not hold for a recording which has grown to frameCount frames.
+func (a audience) invalidateAnswers(frameCount int) {
+	for index := range a.Deliveries {
+		saved := &a.Deliveries[index]
+		isStillValid := saved.Outcome == recording.OutcomeTalker || saved.Outcome == recording.OutcomeNotMember ||
+			saved.Outcome == recording.OutcomeUnknown || saved.Outcome == recording.OutcomeLive && saved.PlayedFrameCount >= frameCount
+		if saved.FrameCount = frameCount; !isStillValid {
+			saved.Outcome, saved.IsReplayed, saved.Since = recording.OutcomeUnknown, false, time.Time{}
+			saved.Explanation = "The recording has grown since this answer: " + saved.Explanation
+		}
+	}
 }
 
 func hasHeard(delivery recording.Delivery) bool {

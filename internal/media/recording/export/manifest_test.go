@@ -55,3 +55,20 @@ func TestLongestNamesFitAFileName(t *testing.T) {
 	source.recordings[0].Talker, source.recordings[0].Token = name, 1<<63
 	assert.Zero(t, source.exportTo(t, outputDirectory).FailureCount)
 }
+
+func TestRepeatedExportOfAGrownBurstDropsOutdatedAnswers(t *testing.T) {
+	for name, laterOutcome := range map[string]recording.Outcome{"unknown": recording.OutcomeUnknown, "no answer": ""} {
+		t.Run(name, func(t *testing.T) {
+			source, outputDirectory := newSingleSource("north", recording.OutcomeLive), t.TempDir()
+			source.exportTo(t, outputDirectory)
+			source.recordings[0] = newRecording("north", 1, [][]byte{[]byte("one"), []byte("two")})
+			source.outcome = laterOutcome
+			source.exportTo(t, outputDirectory)
+			assert.Contains(t, readFile(t, outputDirectory, heardName), ",bob,,unknown,")
+
+			source.outcome = recording.OutcomeFramesLost
+			source.exportTo(t, outputDirectory)
+			assert.Contains(t, readFile(t, outputDirectory, heardName), ",bob,,frames_lost,")
+		})
+	}
+}

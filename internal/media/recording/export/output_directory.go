@@ -151,7 +151,8 @@ func (l manifestLine) isAudienceFinal() bool {
 // updateItem makes saved agree with entry, which the servers have just listed.
 func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry recording.Entry) error {
 	countFrames := func(entry recording.Entry) int { return entry.FrameCount - entry.MissingFrameCount }
-	hasGrown := countFrames(entry) > countFrames(saved.Entry) || entry.IsComplete && !saved.IsComplete
+	earlierFrameCount := countFrames(saved.Entry)
+	hasGrown := countFrames(entry) > earlierFrameCount || entry.IsComplete && !saved.IsComplete
 	data, err := os.ReadFile(filepath.Join(d.path, saved.File))
 	if hasGrown || err != nil || computeChecksum(data) != saved.SHA256 {
 		if err := saved.fetchAudio(source, d.createFile); err != nil || saved.failure != "" {
@@ -166,6 +167,9 @@ func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry reco
 		earlier, err := d.loadAudience(&saved.item)
 		if err != nil {
 			return err
+		}
+		if countFrames(saved.Entry) > earlierFrameCount {
+			earlier.invalidateAnswers(saved.FrameCount)
 		}
 		heard = heard.keepEarlierAnswers(earlier)
 	}
