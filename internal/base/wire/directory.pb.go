@@ -149,6 +149,7 @@ type MemberRecord struct {
 	Selection        *MemberSelection       `protobuf:"bytes,6,opt,name=selection,proto3" json:"selection,omitempty"`                                          // Absent for a member that was added by name.
 	IsRestricted     bool                   `protobuf:"varint,7,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`               // Its permissions in an incident were lowered by name.
 	IsInherited      bool                   `protobuf:"varint,8,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`                  // In a change: it was added by name to a selected incident.
+	Restriction      *MemberRecord          `protobuf:"bytes,9,opt,name=restriction,proto3" json:"restriction,omitempty"`                                      // In an incident's audit record, from minor version 3: the limit set by name.
 	VersionAge       uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`                    // In a stored group: its version minus the version that added the member.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -238,6 +239,13 @@ func (x *MemberRecord) GetIsInherited() bool {
 		return x.IsInherited
 	}
 	return false
+}
+
+func (x *MemberRecord) GetRestriction() *MemberRecord {
+	if x != nil {
+		return x.Restriction
+	}
+	return nil
 }
 
 func (x *MemberRecord) GetVersionAge() uint64 {
@@ -371,7 +379,7 @@ func (x *FormerMember) GetRemovedVersion() uint64 {
 type GroupRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // In a deletion that a correction repeats: the original version, or 0.
 	IsIncident      bool                   `protobuf:"varint,3,opt,name=is_incident,json=isIncident,proto3" json:"is_incident,omitempty"`
 	MaxBurstMs      uint32                 `protobuf:"varint,4,opt,name=max_burst_ms,json=maxBurstMs,proto3" json:"max_burst_ms,omitempty"`
 	QueueLimit      uint32                 `protobuf:"varint,5,opt,name=queue_limit,json=queueLimit,proto3" json:"queue_limit,omitempty"`
@@ -380,7 +388,7 @@ type GroupRecord struct {
 	Members         []*MemberRecord        `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
 	MemberCount     uint32                 `protobuf:"varint,9,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`             // Also set when a query omits the members.
 	ExcludedMembers []string               `protobuf:"bytes,10,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"` // Were removed from an incident by name. Sorted.
-	// The next five are only in snapshots. A change may have sources.
+	// The next four are only in snapshots. A change may have sources, and restrictions that tighten the stored ones.
 	RemovalVersion    uint64           `protobuf:"varint,11,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"` // Of the creation or the latest removal of a member. 0 means version.
 	FormerMembers     []*FormerMember  `protobuf:"bytes,12,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
 	LongestRetentionS int64            `protobuf:"varint,13,opt,name=longest_retention_s,json=longestRetentionS,proto3" json:"longest_retention_s,omitempty"`
@@ -4197,7 +4205,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\xdc\x02\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\x96\x03\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
@@ -4206,7 +4214,8 @@ const file_directory_proto_rawDesc = "" +
 	"\x12keeps_receive_only\x18\x05 \x01(\bR\x10keepsReceiveOnly\x127\n" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12#\n" +
 	"\ris_restricted\x18\a \x01(\bR\fisRestricted\x12!\n" +
-	"\fis_inherited\x18\b \x01(\bR\visInherited\x12\x1f\n" +
+	"\fis_inherited\x18\b \x01(\bR\visInherited\x128\n" +
+	"\vrestriction\x18\t \x01(\v2\x16.ringtalk.MemberRecordR\vrestriction\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
 	"versionAge\"\xaf\x01\n" +
 	"\x0fMemberSelection\x12\x18\n" +
@@ -4667,88 +4676,89 @@ var file_directory_proto_goTypes = []any{
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
-	46, // 1: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
-	2,  // 2: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
-	4,  // 3: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
-	3,  // 4: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
-	2,  // 5: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
-	3,  // 6: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
-	6,  // 7: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	8,  // 8: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	10, // 9: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
-	9,  // 10: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	10, // 11: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	47, // 12: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	48, // 13: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	0,  // 14: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 15: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	50, // 16: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 17: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 18: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 19: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	12, // 20: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	13, // 21: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	14, // 22: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 23: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	16, // 24: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	17, // 25: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	15, // 26: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	18, // 27: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	19, // 28: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 29: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 30: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	34, // 31: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	11, // 32: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	22, // 33: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	23, // 34: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 35: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	26, // 36: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 37: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 38: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 39: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	51, // 40: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	52, // 41: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	31, // 42: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	29, // 43: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	53, // 44: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 45: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 46: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 47: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	32, // 48: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	54, // 49: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	30, // 50: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	11, // 51: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	14, // 52: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	14, // 53: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	32, // 54: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 55: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 56: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 57: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	18, // 58: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	25, // 59: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	24, // 60: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 61: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	21, // 62: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 63: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	11, // 64: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	34, // 65: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	36, // 66: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	37, // 67: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	37, // 68: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	34, // 69: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 70: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	39, // 71: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	40, // 72: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	34, // 73: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	34, // 74: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 75: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 76: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	49, // 77: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	2,  // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
+	46, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
+	2,  // 3: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
+	4,  // 4: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
+	3,  // 5: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
+	2,  // 6: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
+	3,  // 7: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
+	6,  // 8: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
+	8,  // 9: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	10, // 10: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
+	9,  // 11: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	10, // 12: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	47, // 13: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	48, // 14: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	0,  // 15: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 16: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	50, // 17: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 18: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 19: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 20: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	12, // 21: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	13, // 22: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	14, // 23: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 24: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	16, // 25: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	17, // 26: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	15, // 27: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	18, // 28: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	19, // 29: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 30: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 31: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	34, // 32: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	11, // 33: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	22, // 34: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	23, // 35: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 36: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	26, // 37: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 38: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 39: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 40: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	51, // 41: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	52, // 42: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	31, // 43: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	29, // 44: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	53, // 45: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 46: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 47: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 48: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	32, // 49: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	54, // 50: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	30, // 51: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	11, // 52: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	14, // 53: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	14, // 54: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	32, // 55: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 56: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 57: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 58: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	18, // 59: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	25, // 60: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	24, // 61: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 62: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	21, // 63: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 64: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	11, // 65: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	34, // 66: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	36, // 67: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	37, // 68: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	37, // 69: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	34, // 70: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 71: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	39, // 72: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	40, // 73: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	34, // 74: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	34, // 75: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 76: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 77: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	49, // 78: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

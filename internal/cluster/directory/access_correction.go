@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -34,6 +35,42 @@ func (h *AccessHistory) planRepair(group *Group, rollback *wire.Rollback) Access
 		return addedVersion <= group.memberVersions[wire.HandsetID(name)]
 	})
 	return correction
+}
+
+// addLostRestrictions adds the restrictions that were set after incident.Version. They may concern handsets that it
+// lacks, or that their groups limited as much.
+func (c *AccessCorrection) addLostRestrictions(incident GroupInfo, history *groupHistory) {
+	if incident.selections == nil {
+		return
+	}
+	c.restrictions, c.isAbsent = map[string]restriction{}, map[string]bool{}
+	isRemoved, isListed := map[string]bool{}, map[string]bool{}
+	for _, name := range c.Removed {
+		isRemoved[name] = true
+	}
+	for _, member := range c.Restricted {
+		isListed[member.Name] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(history.members)) {
+		change, known := history.summarizeMember(name, math.MaxUint64).named, cmp.Or(incident.restrictions[name], noRestriction)
+		limit := known.intersect(cmp.Or(change.restriction, noRestriction))
+		if change.version <= incident.Version || limit == known {
+			continue
+		}
+		c.restrictions[name] = limit
+		member := MemberSpec{Name: name, MaxPriority: DefaultMaxPriority}
+		if index, isMember := slices.BinarySearchFunc(incident.Members, name, compareMemberName); isMember && !isRemoved[name] {
+			member = incident.Members[index]
+		} else {
+			c.isAbsent[name] = true
+		}
+		if !isListed[name] {
+			c.Restricted = append(c.Restricted, member)
+		}
+	}
+	for index, member := range c.Restricted {
+		c.Restricted[index] = cmp.Or(c.restrictions[member.Name], noRestriction).limitMember(member)
+	}
 }
 
 func (c GroupChange) encodeCorrection() *wire.DirectoryChange { return c.encodeForActor(restoreActor) }

@@ -31,6 +31,8 @@ type membershipChange struct {
 	version                        uint64
 	isRemoval, isAddition, isLapse bool
 	spec                           MemberSpec
+	// restriction is zero unless the entry has it. spec then stands for it.
+	restriction restriction
 }
 
 // memberHistory summarizes the changes of one member.
@@ -54,6 +56,9 @@ type AccessCorrection struct {
 
 	// lapsed has the selections of the removed and restricted members that only followed their groups and tags.
 	lapsed map[string]*wire.MemberSelection
+	// restrictions has those that an incident has lost. isAbsent has the handsets of Restricted that are no members.
+	restrictions map[string]restriction
+	isAbsent     map[string]bool
 	// closedVersion is GroupChange.closedVersion.
 	closedVersion uint64
 }
@@ -97,6 +102,9 @@ func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
 			isLapse: entry.Actor == lapseActor,
 		}
 		for _, member := range *members {
+			if change.restriction = (restriction{}); member.Restriction != nil {
+				change.restriction = decodeRestriction(member.Restriction)
+			}
 			if !change.isRemoval {
 				change.spec = describeMember(member)
 			}
@@ -227,8 +235,8 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 		if max(change.version, createdVersion) <= group.Version {
 			continue
 		}
-		if selection := group.selections[member.Name]; selection != nil &&
-			max(summary.named.version, createdVersion) <= group.Version {
+		if selection := group.selections[member.Name]; selection != nil && createdVersion <= group.Version &&
+			(summary.named.version <= group.Version || summary.named.restriction != restriction{}) {
 			if correction.lapsed == nil {
 				correction.lapsed = map[string]*wire.MemberSelection{}
 			}
@@ -254,6 +262,7 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 	}
 	if group.IsIncident && !correction.IsClosed && createdVersion <= group.Version {
 		correction.Removed = append(correction.Removed, history.listLostExclusions(group)...)
+		correction.addLostRestrictions(group, history)
 	}
 	return correction
 }
@@ -278,6 +287,7 @@ func (g *groupHistory) listLostExclusions(incident GroupInfo) (names []string) {
 func (c AccessCorrection) buildChanges() (changes []GroupChange) {
 	named := GroupChange{Mode: ModeUpdate, Name: c.Group, RejoinedMembers: c.Rejoined}
 	derived := GroupChange{Mode: ModeUpdate, Name: c.Group, IsIncident: true, IsDerived: true, selections: c.lapsed}
+	derived.restrictions = c.restrictions
 	selectChange := func(handset string) *GroupChange {
 		if c.lapsed[handset] != nil {
 			return &derived
@@ -288,10 +298,12 @@ func (c AccessCorrection) buildChanges() (changes []GroupChange) {
 		selectChange(name).RemovedMembers = append(selectChange(name).RemovedMembers, name)
 	}
 	for _, member := range c.Restricted {
-		selectChange(member.Name).Members = append(selectChange(member.Name).Members, member)
+		if !c.isAbsent[member.Name] {
+			selectChange(member.Name).Members = append(selectChange(member.Name).Members, member)
+		}
 	}
 	changes = slices.DeleteFunc([]GroupChange{named, derived}, func(change GroupChange) bool {
-		return len(change.RemovedMembers)+len(change.Members)+len(change.RejoinedMembers) == 0
+		return len(change.RemovedMembers)+len(change.Members)+len(change.RejoinedMembers)+len(change.restrictions) == 0
 	})
 	if c.IsClosed {
 		changes = append(changes, GroupChange{Mode: ModeDelete, Name: c.Group, IsIncident: true, closedVersion: c.closedVersion})
@@ -312,6 +324,6 @@ func (h *AccessHistory) CorrectGroup(group GroupInfo, apply func(GroupChange) er
 	if len(changes) == 0 && !correction.IsUndeleted {
 		return nil, nil
 	}
-	correction.lapsed, correction.closedVersion = nil, 0
+	correction.lapsed, correction.restrictions, correction.isAbsent, correction.closedVersion = nil, nil, nil, 0
 	return []AccessCorrection{correction}, nil
 }

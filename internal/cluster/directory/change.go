@@ -72,6 +72,8 @@ type GroupChange struct {
 	isInherited map[string]bool
 	// sources has the selected groups and tags, including those without members. It may be nil.
 	sources *wire.MemberSelection
+	// restrictions tighten those of an incident, also for handsets that are no members.
+	restrictions map[string]restriction
 	// closedVersion dates a repeated close of an incident whose name was used again, so that its members get no burst
 	// of the later group. Zero means now.
 	closedVersion uint64
@@ -147,14 +149,15 @@ func (c GroupChange) encode() *wire.DirectoryChange {
 	return &wire.DirectoryChange{Change: &wire.DirectoryChange_Group{Group: &wire.GroupChange{
 		Mode: groupModes[c.Mode],
 		Group: &wire.GroupRecord{
-			Name:       c.Name,
-			Version:    c.closedVersion,
-			IsIncident: c.IsIncident,
-			MaxBurstMs: uint32(c.MaxBurstMillis),
-			QueueLimit: uint32(c.QueueLimit),
-			RetentionS: (*int64)(c.Retention),
-			Members:    convertAll(c.Members, MemberSpec.encode),
-			Sources:    c.sources,
+			Name:         c.Name,
+			Version:      c.closedVersion,
+			IsIncident:   c.IsIncident,
+			MaxBurstMs:   uint32(c.MaxBurstMillis),
+			QueueLimit:   uint32(c.QueueLimit),
+			RetentionS:   (*int64)(c.Retention),
+			Members:      convertAll(c.Members, MemberSpec.encode),
+			Sources:      c.sources,
+			Restrictions: encodeRestrictions(c.restrictions),
 		},
 		IsDerived:       c.IsDerived,
 		RemovedMembers:  c.RemovedMembers,

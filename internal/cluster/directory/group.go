@@ -92,7 +92,7 @@ func decodeGroup(record *wire.GroupRecord) *Group {
 		group.selections, group.isExcluded = map[wire.ID]*wire.MemberSelection{}, map[string]bool{}
 		group.restrictions = map[string]restriction{}
 		for _, limit := range record.Restrictions {
-			group.restrictions[limit.Name] = restriction{limit.ReceiveOnly, uint8(limit.MaxPriority)}
+			group.restrictions[limit.Name] = decodeRestriction(limit)
 		}
 	}
 	group.setSources(record.Sources)
@@ -125,7 +125,7 @@ func (g *Group) encode(withMembers bool) *wire.GroupRecord {
 	if !withMembers {
 		return record
 	}
-	record.ExcludedMembers = slices.Sorted(maps.Keys(g.isExcluded))
+	record.ExcludedMembers, record.Restrictions = slices.Sorted(maps.Keys(g.isExcluded)), encodeRestrictions(g.restrictions)
 	record.Members = make([]*wire.MemberRecord, 0, len(g.members))
 	for id, member := range g.members {
 		record.Members = append(record.Members, &wire.MemberRecord{
@@ -143,6 +143,5 @@ func (g *Group) encodeWithHistory() *wire.GroupRecord {
 	record := g.encode(true)
 	record.RemovalVersion, record.FormerMembers = g.removalVersion, g.formerMembers
 	record.LongestRetentionS, record.Sources = int64(g.longestRetention), g.sources
-	record.Restrictions = g.encodeRestrictions()
 	return record
 }

@@ -134,6 +134,7 @@ func (s *Service) changeIncident(
 		result.IsRetentionChanged = result.WasOpen && change.Retention != nil
 		change.Members, change.selections = selection.listMembers(), selection.sources
 		change.isInherited, change.sources = selection.isInherited, selection.requested
+		change.restrictions = selection.listRestrictions()
 		s.ChangeGroups(actor, []GroupChange{change}, func(outcomes []Outcome) { done(result, FindError(outcomes)) })
 	})
 }

@@ -116,3 +116,15 @@ func TestOnlyAChangeByNameLiftsAnIncidentRestriction(t *testing.T) {
 	s.addStormSources("north")
 	require.Equal(t, map[string]bool{"ann": false, "bob": false, "cy": false}, s.fetchStormRestrictions())
 }
+
+func TestIncidentInheritsTheRestrictionsOfASelectedIncident(t *testing.T) {
+	s := startStormIncident(t)
+	s.putGroup("storm", directory.MemberSpec{Name: "ann", ReceiveOnly: true}, directory.MemberSpec{Name: "cy", ReceiveOnly: true})
+	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "flood", Groups: []string{"storm", "south"}}))
+	s.RunFor(time.Second)
+	s.putGroup("weather", directory.NewMembers("ann", "cy")...)
+	s.RunFor(5 * time.Second)
+	assert.Equal(t, []directory.MemberSpec{
+		{Name: "ann", ReceiveOnly: true, MaxPriority: 3}, {Name: "bob", MaxPriority: 3}, {Name: "cy", MaxPriority: 3},
+	}, s.fetchMembers("flood"))
+}

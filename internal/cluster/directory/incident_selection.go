@@ -23,6 +23,8 @@ type incidentSelection struct {
 	sources map[string]*wire.MemberSelection
 	// isInherited has the members that were added by name to a selected incident, and that spec does not name.
 	isInherited map[string]bool
+	// restrictions has for each member of the selected groups the most that the restriction in any of them permits.
+	restrictions map[string]restriction
 	// requested has the tags and the standing groups of spec.
 	requested *wire.MemberSelection
 	// retentions has those of the selected groups. A tag and a group that cannot be read count as the default.
@@ -38,7 +40,7 @@ func newIncidentSelection(service *Service, spec IncidentSpec) *incidentSelectio
 	return &incidentSelection{
 		service: service, spec: spec, members: map[string]MemberSpec{}, individuals: map[string]*wire.HandsetRecord{},
 		sources: map[string]*wire.MemberSelection{}, isInherited: map[string]bool{},
-		requested: &wire.MemberSelection{Tags: spec.Tags},
+		requested: &wire.MemberSelection{Tags: spec.Tags}, restrictions: map[string]restriction{},
 	}
 }
 
@@ -70,6 +72,7 @@ func (s *incidentSelection) selectGroup(group GroupInfo) {
 	source := newGroupSelection(group.Name, group.Version)
 	for _, member := range group.Members {
 		s.grantPermissions(member)
+		s.inheritRestriction(member.Name, cmp.Or(group.restrictions[member.Name], noRestriction))
 		switch inherited := group.selections[member.Name]; {
 		case !group.IsIncident:
 			s.addSources(member.Name, source)
@@ -79,6 +82,22 @@ func (s *incidentSelection) selectGroup(group GroupInfo) {
 			s.isInherited[member.Name] = true
 		}
 	}
+}
+
+func (s *incidentSelection) inheritRestriction(handset string, limit restriction) {
+	known, isKnown := s.restrictions[handset]
+	unlimited := MemberSpec{MaxPriority: DefaultMaxPriority}
+	if !isKnown || permitsMore(limit.limitMember(unlimited), known.limitMember(unlimited)) {
+		s.restrictions[handset] = limit
+	}
+}
+
+// listRestrictions returns the inherited restrictions that the selected permissions do not exceed.
+func (s *incidentSelection) listRestrictions() map[string]restriction {
+	maps.DeleteFunc(s.restrictions, func(name string, limit restriction) bool {
+		return limit == noRestriction || permitsMore(s.members[name], limit.limitMember(s.members[name]))
+	})
+	return s.restrictions
 }
 
 func (s *incidentSelection) refuse(code ErrorCode, format string, arguments ...any) {
@@ -251,6 +270,7 @@ func (s *incidentSelection) keepPermissions(current []MemberSpec) {
 	for _, member := range current {
 		if _, isSelected := s.members[member.Name]; isSelected {
 			s.grantPermissions(member)
+			delete(s.restrictions, member.Name)
 		}
 	}
 }

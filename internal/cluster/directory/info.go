@@ -25,6 +25,8 @@ type GroupInfo struct {
 
 	// selections has the members that groups or tags brought into an incident.
 	selections map[string]*wire.MemberSelection
+	// restrictions omits noRestriction.
+	restrictions map[string]restriction
 }
 
 // HandsetState says whether a handset can connect.
@@ -62,8 +64,9 @@ type HandsetInfo struct {
 
 func describeGroup(record *wire.GroupRecord) GroupInfo {
 	var selections map[string]*wire.MemberSelection
+	var restrictions map[string]restriction
 	if record.IsIncident {
-		selections = map[string]*wire.MemberSelection{}
+		selections, restrictions = map[string]*wire.MemberSelection{}, decodeRestrictions(record)
 		for _, member := range record.Members {
 			selections[member.Name] = member.Selection
 		}
@@ -81,6 +84,7 @@ func describeGroup(record *wire.GroupRecord) GroupInfo {
 		Members:         convertAll(record.Members, describeMember),
 		ExcludedMembers: record.ExcludedMembers,
 		selections:      selections,
+		restrictions:    restrictions,
 	}
 }
 

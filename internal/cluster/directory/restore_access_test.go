@@ -60,3 +60,39 @@ func TestRestoredGroupOmitsHandsetsThatWereDeletedAfterIt(t *testing.T) {
 		assert.Equal(t, []string{"ann", name}, s.fetchMemberNames("north"))
 	}
 }
+
+func TestRestoreSeparatesAnIncidentsRestrictionFromLaterLapses(t *testing.T) {
+	for _, isCorrectedBeforeImport := range []bool{true, false} {
+		s := startStormIncident(t)
+		restore := s.backUpForRestore("storm", isCorrectedBeforeImport)
+		limited := []directory.MemberSpec{{Name: "ann", MaxPriority: 2}, {Name: "bob", MaxPriority: 2}}
+		s.putGroup("storm", limited...)
+		s.changeGroups(directory.GroupChange{
+			Name: "north", RemovedMembers: []string{"ann"}, Members: []directory.MemberSpec{{Name: "bob", ReceiveOnly: true}},
+		})
+		for range 2 {
+			restore()
+			require.Equal(t, map[string]bool{"bob": true, "cy": false}, s.fetchStormRestrictions())
+		}
+		s.putGroup("north", directory.NewMembers("ann", "bob")...)
+		s.RunFor(5 * time.Second)
+		assert.Equal(t, append(limited, directory.MemberSpec{Name: "cy", MaxPriority: 3}), s.fetchMembers("storm"))
+	}
+}
+
+func TestRestoreKeepsRestrictionsThatTheBackupsMembersDoNotShow(t *testing.T) {
+	for _, isCorrectedBeforeImport := range []bool{true, false} {
+		s := startStormIncident(t)
+		s.putGroup("north", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+		s.putGroup("storm", directory.MemberSpec{Name: "ann", KeepsReceiveOnly: true, MaxPriority: 2})
+		restore := s.backUpForRestore("storm", isCorrectedBeforeImport)
+		s.putGroup("east", directory.NewMembers("dee")...)
+		s.addStormSources("east")
+		s.putGroup("storm", directory.MemberSpec{Name: "ann", ReceiveOnly: true}, directory.MemberSpec{Name: "dee", ReceiveOnly: true})
+		restore()
+		require.NotContains(t, s.fetchStormRestrictions(), "dee")
+		s.putGroup("north", directory.NewMembers("ann")...)
+		s.addStormSources("east")
+		assert.Equal(t, map[string]bool{"ann": true, "bob": false, "cy": false, "dee": true}, s.fetchStormRestrictions())
+	}
+}

@@ -19,7 +19,8 @@ type identifiedMember struct {
 	Member
 	selection *wire.MemberSelection
 	// restriction is set in an incident, from accessMinorVersion on.
-	restriction restriction
+	restriction          restriction
+	isRestrictionChanged bool
 }
 
 func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
@@ -58,6 +59,10 @@ func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
 		t.applyRejoins(group, change.RejoinedMembers),
 	)
 	members := group.applyMemberEdit(edit)
+	if group.IsIncident && t.minorVersion >= accessMinorVersion {
+		group.tightenRestrictions(change.Group.Restrictions)
+		group.addRestrictionsToAudit(members)
+	}
 	t.sendAssignments(group, edit)
 	if change.Mode == wire.GroupChange_MODE_DELETE {
 		action = "delete"
@@ -178,7 +183,7 @@ func (g *Group) applyMemberEdit(edit memberEdit) []*wire.MemberChanges {
 	for _, member := range edit.stored {
 		if previous, isMember := g.members[member.id]; !isMember {
 			added = append(added, member.Member)
-		} else if previous != member.Member {
+		} else if previous != member.Member || member.isRestrictionChanged {
 			modified = append(modified, member.Member)
 		}
 		g.members[member.id] = member.Member

@@ -17,6 +17,35 @@ type restriction struct {
 
 var noRestriction = restriction{maxPriority: DefaultMaxPriority}
 
+func decodeRestriction(record *wire.MemberRecord) restriction {
+	return restriction{record.ReceiveOnly, cmp.Or(uint8(record.MaxPriority), DefaultMaxPriority)}
+}
+
+// intersect returns what both r and other permit.
+func (r restriction) intersect(other restriction) restriction {
+	return restriction{r.isReceiveOnly || other.isReceiveOnly, min(r.maxPriority, other.maxPriority)}
+}
+
+func (r restriction) limitMember(member MemberSpec) MemberSpec {
+	return MemberSpec{
+		Name: member.Name, ReceiveOnly: member.ReceiveOnly || r.isReceiveOnly,
+		MaxPriority: min(member.MaxPriority, int(r.maxPriority)),
+	}
+}
+
+// decodeRestrictions returns the results of getRestriction for an encoded group, except noRestriction.
+func decodeRestrictions(record *wire.GroupRecord) (restrictions map[string]restriction) {
+	for index, member := range slices.Concat(record.Members, record.Restrictions) {
+		if member.IsRestricted || index >= len(record.Members) {
+			if restrictions == nil {
+				restrictions = map[string]restriction{}
+			}
+			restrictions[member.Name] = decodeRestriction(member)
+		}
+	}
+	return restrictions
+}
+
 // getRestriction takes the permissions of a member that was restricted before accessMinorVersion as its restriction.
 func (g *Group) getRestriction(handset string) restriction {
 	if stored, isStored := g.restrictions[handset]; isStored {
@@ -54,6 +83,7 @@ func planRestriction(incident *Group, member *identifiedMember, change *wire.Gro
 			limit.isReceiveOnly = record.ReceiveOnly
 		}
 	}
+	member.isRestrictionChanged = limit != incident.getRestriction(member.Name)
 	member.restriction, member.isRestricted = limit, limit != noRestriction
 	member.ReceiveOnly = member.ReceiveOnly || limit.isReceiveOnly
 	member.MaxPriority = min(member.MaxPriority, limit.maxPriority)
@@ -73,9 +103,28 @@ func trackRestrictions(incident *Group, edit memberEdit, isDerived bool) {
 	}
 }
 
-func (g *Group) encodeRestrictions() (records []*wire.MemberRecord) {
-	for _, name := range slices.Sorted(maps.Keys(g.restrictions)) {
-		limit := g.restrictions[name]
+// tightenRestrictions adds those of a change, whose members' permissions are already within them.
+func (g *Group) tightenRestrictions(records []*wire.MemberRecord) {
+	for _, record := range records {
+		if !g.isExcluded[record.Name] {
+			g.setRestriction(record.Name, g.getRestriction(record.Name).intersect(decodeRestriction(record)))
+		}
+	}
+}
+
+// addRestrictionsToAudit lets a correction tell a member's restriction from what its groups and tags gave.
+func (g *Group) addRestrictionsToAudit(parts []*wire.MemberChanges) {
+	for _, changes := range parts {
+		for _, record := range slices.Concat(changes.Added, changes.Modified) {
+			limit := g.getRestriction(record.Name)
+			record.Restriction = Member{ReceiveOnly: limit.isReceiveOnly, MaxPriority: limit.maxPriority}.encodeForAudit()
+		}
+	}
+}
+
+func encodeRestrictions(restrictions map[string]restriction) (records []*wire.MemberRecord) {
+	for _, name := range slices.Sorted(maps.Keys(restrictions)) {
+		limit := restrictions[name]
 		records = append(records, &wire.MemberRecord{
 			Name: name, ReceiveOnly: limit.isReceiveOnly, MaxPriority: uint32(limit.maxPriority),
 		})
