@@ -5,7 +5,9 @@
 - **Cause:** All time above the connection's least round trip counted as transfer time, so each fragment was smaller than the last.
 - **Fix:** `FragmentSizer` measures the present round trip with an empty fragment, when the link first limits the size and whenever the size has halved.
   In case that probe was delayed, a fragment grows only while its whole excess time would stay within 1 s.
-- **Test:** `fragments.test.ts`; `web/e2e/slow_links.test.ts` (the old page read a recording in 115 fragments). The tester's cases took 0.9 s and 1.7 s.
+- **Test:** `fragments.test.ts`; `web/e2e/slow_links.test.ts` (the old page read a recording in 115 fragments). The tester's replay started after 1.6 to 1.7 s.
+  On a loaded host the alarms took 0.9, 1.4 and 1.8 s with a probe in each transfer, and 0.4, 0.5, 0.9 and 1.1 s once a transfer started from the connection's latest probe.
 - **Cost:** One more round trip in a transfer that the link limits. The protocol is unchanged.
+  Each large update still starts at 4 kB and takes several round trips, so an alarm behind such a surge can exceed 1 s.
 - **Rejected by reading:** A ping directly before each fragment, since its pong can share a TLS record with the fragment and make a slow link look fast.
   The smoothed round trip, since it includes the wait behind fragments.

@@ -99,6 +99,7 @@ export class Connection {
   /** The upload whose fragments are being sent. No other upload may start meanwhile. */
   unsentUpload: { group: string; token: string } | undefined;
   private acceptsFragments = false;
+  private probedRoundTrip = 0;
   private readonly socket: WebSocket;
   private readonly pendingCalls = new Map<number, (reply: Reply) => void>();
   private unreadProfile: Profile | undefined;
@@ -239,7 +240,7 @@ export class Connection {
 
   /** Returns the whole message of which reply may be the first fragment. */
   private async readFragments(id: number, reply: Reply): Promise<Reply> {
-    const sizer = new FragmentSizer(() => this.probeRoundTrip());
+    const sizer = new FragmentSizer(() => this.probeRoundTrip(), this.probedRoundTrip);
     let text = "";
     while (reply.fragment !== undefined && !reply.isLast) {
       text += reply.fragment;
@@ -257,7 +258,7 @@ export class Connection {
 
   private async sendFragments(message: Extract<PageMessage, { type: "upload" }>): Promise<void> {
     this.unsentUpload = message;
-    const sizer = new FragmentSizer(() => this.probeRoundTrip());
+    const sizer = new FragmentSizer(() => this.probeRoundTrip(), this.probedRoundTrip);
     for (let remainder = formatMessage(message); remainder !== "" && !this.isClosed;) {
       if (this.listener.isButtonDown) {
         await new Promise((resolve) => setTimeout(resolve, UPLOAD_PAUSE_MS));
@@ -279,7 +280,8 @@ export class Connection {
   private async probeRoundTrip(): Promise<number> {
     const sentAt = readClock();
     await this.sendRequest({ type: "fragment", text: "", isLast: false });
-    return readClock() - sentAt;
+    this.probedRoundTrip = readClock() - sentAt;
+    return this.probedRoundTrip;
   }
 
   private sendData(data: string | Uint8Array): void {

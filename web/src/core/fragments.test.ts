@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { FragmentSizer } from "./fragments";
 
 const MIN_ROUND_TRIP_MS = 10;
@@ -41,4 +41,13 @@ test("a delayed probe does not enlarge fragments on a slow link", async () => {
   const sizer = new FragmentSizer(() => Promise.resolve(2000));
   await sizer.adaptSize(MIN_ROUND_TRIP_MS + 1024, MIN_ROUND_TRIP_MS);
   expect(sizer.size).toBe(4096);
+});
+
+test("an earlier probe saves the next one, unless the link limits the size", async () => {
+  const probeRoundTrip = vi.fn(() => Promise.resolve(MIN_ROUND_TRIP_MS));
+  const sizer = new FragmentSizer(probeRoundTrip, 200);
+  await sizer.adaptSize(200, MIN_ROUND_TRIP_MS);
+  expect([sizer.size, probeRoundTrip.mock.calls.length]).toEqual([16_384, 0]);
+  await sizer.adaptSize(MIN_ROUND_TRIP_MS + 800, MIN_ROUND_TRIP_MS);
+  expect([sizer.size, probeRoundTrip.mock.calls.length]).toEqual([2048, 1]);
 });

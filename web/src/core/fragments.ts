@@ -17,11 +17,14 @@ const MAX_TRANSFER_TIME_MS = 1000;
  */
 export class FragmentSizer {
   size = INITIAL_FRAGMENT_SIZE;
-  private roundTrip = 0;
   /** The round trip is probed when the link first limits the size, and again whenever the size has halved. */
   private probeThreshold = Infinity;
 
-  constructor(private readonly probeRoundTrip: () => Promise<number>) {}
+  /** roundTrip is the result of the connection's latest probe, which saves a probe while it still holds. */
+  constructor(
+    private readonly probeRoundTrip: () => Promise<number>,
+    private roundTrip = 0,
+  ) {}
 
   /** Updates size after a fragment whose exchange took elapsedTime on a connection with minRoundTrip. */
   async adaptSize(elapsedTime: number, minRoundTrip: number): Promise<void> {
