@@ -22,6 +22,9 @@ func (s *state) keepLaterGroups(previous *state) {
 		for _, later := range previous.listIncarnations(id) {
 			group.excludeAbsences(later)
 		}
+		if later := previous.groups[id]; isSameIncarnation(later, group) {
+			group.keepLaterMemberships(later)
+		}
 		s.version = max(s.version, group.Version)
 		s.reopenIncident(id, group)
 	}
@@ -41,6 +44,35 @@ func (g *Group) excludeAbsences(later *Group) {
 			g.memberVersions[id], g.Version = start, max(g.Version, start)
 		}
 	}
+}
+
+// keepLaterMemberships gives g the former members that later knows, and ends the memberships that only later has.
+// A correction dates a removal at the restore, so the date that later has replaces it.
+func (g *Group) keepLaterMemberships(later *Group) {
+	type interval struct {
+		name         string
+		addedVersion uint64
+	}
+	removedVersions := map[interval]uint64{}
+	for _, former := range slices.Concat(g.formerMembers, later.formerMembers) {
+		removedVersions[interval{former.Name, former.AddedVersion}] = former.RemovedVersion
+	}
+	for id, member := range later.members {
+		key := interval{member.Name, later.memberVersions[id]}
+		if _, isMember := g.members[id]; !isMember && removedVersions[key] == 0 {
+			removedVersions[key], g.Version = later.Version+1, max(g.Version, later.Version+1)
+		}
+	}
+	g.formerMembers = nil
+	for key, removedVersion := range removedVersions {
+		g.formerMembers = append(g.formerMembers, &wire.FormerMember{
+			Name: key.name, AddedVersion: key.addedVersion, RemovedVersion: removedVersion,
+		})
+	}
+	slices.SortFunc(g.formerMembers, func(a, b *wire.FormerMember) int {
+		return cmp.Or(cmp.Compare(a.RemovedVersion, b.RemovedVersion), cmp.Compare(a.Name, b.Name),
+			cmp.Compare(a.AddedVersion, b.AddedVersion))
+	})
 }
 
 // reopenIncident discards the closed copy of a group that an earlier restore has ended, if it is an incident. That

@@ -66,3 +66,27 @@ func TestBurstsOfALostGroupHaveTheOverlaysRetention(t *testing.T) {
 	}))
 	assert.Equal(t, retention, s.fetchRetention("north", version))
 }
+
+func TestRestoreKeepsTheMembersOfLaterBursts(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	listMembersAt := func(version uint64) []string {
+		names, err := callNode(s, func(n *node.Node, done func([]string, error)) {
+			n.Directory.FetchMembersAt(wire.GroupID("north"), version, done)
+		})
+		require.NoError(t, err)
+		return names
+	}
+	s.putGroup("north", directory.NewMembers("ann", "bob")...)
+	restore, expected := s.backUpGroup("north"), map[uint64][]string{s.fetchVersion("north"): {"ann", "bob"}}
+	s.changeGroups(directory.GroupChange{Name: "north", RemovedMembers: []string{"bob"}, Members: directory.NewMembers("cy")})
+	expected[s.fetchVersion("north")] = []string{"ann", "cy"}
+	s.changeGroups(directory.GroupChange{Name: "north", RemovedMembers: []string{"cy"}, Members: directory.NewMembers("dee")})
+	expected[s.fetchVersion("north")] = []string{"ann", "dee"}
+	for range 2 {
+		restore(true)
+		expected[s.fetchVersion("north")] = []string{"ann"}
+		for version, names := range expected {
+			assert.Equal(t, names, listMembersAt(version))
+		}
+	}
+}
