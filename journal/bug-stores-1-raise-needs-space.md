@@ -8,4 +8,5 @@
 - **Tests.** `TestExtensionNeedsNoSpaceAndKeepsNoOtherAudio`, `TestRetainedRecordDoesNotKeepLaterSegments`.
   `TestExtendedBurstOutlivesItsSegment` asserted the move, and now asserts the original file and one pin.
 - **Cost.** An index gets format 3 with its first pin, which f440436 refuses. Without hole punching, erased ranges keep their space.
-- **Not run:** a store that f440436 left stuck. By the code, its first expiry pass, about a minute after the start, extends the hidden bursts.
+- **Checked later.** The script's variant `next-hour` passes. A copy of it upgraded stores that `f440436` had left stuck (214 of 400 bursts denied): all 400 were
+  served at once. New bursts got `disk_full` until the old segment's hour had ended and its unused ranges were erased; four minutes after that they were stored.

@@ -183,3 +183,19 @@ func TestBacklogAfterASlowJoinHasOneRange(t *testing.T) {
 	}
 	assert.Equal(t, [][2]uint64{{0, 2}, {2, 3}}, bounds)
 }
+
+func TestLastFrameOfABurstThatEndedBeforeARejoinIsCounted(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.Leave(f.group.id)
+	f.advanceTime(time.Second)
+	f.Join("north")
+	f.deliverRefresh(3, 0, 0)
+	frames := []wire.Frame{{Expiry: f.getTime().Add(playoutTimeout)}}
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 3, FirstSequence: 29, Frames: frames})
+	f.ObservePlayout(f.group.id, 3)
+	f.advanceTime(time.Second)
+	require.NotNil(t, f.group.findTokenRange(3))
+	played := f.deliverInfo(&wire.BurstInfo{Token: 3, ExpiresAtMs: 1, IsFinal: true, FrameCount: 30, PresentFrameCount: 30})
+	assert.Len(t, f.missed, 1)
+	assert.EqualValues(t, 1, played.getPlayedCount())
+}

@@ -60,7 +60,8 @@ func (g *groupState) openLiveRange(batch *wire.FrameBatch) *tokenRange {
 	if len(batch.Frames) > 0 && g.firstLiveToken == 0 {
 		g.firstLiveToken = batch.Token
 	}
-	if isPlayable && batch.Token <= min(g.earlierToken, g.firstToken) { // Its hold ended before the join.
+	isUntracked := batch.Token <= g.earlierToken || g.hasLeft && batch.Token > g.leftToken
+	if isPlayable && isUntracked && batch.Token <= g.firstToken { // Its hold ended before the join.
 		g.lowerFirstToken(batch.Token - 1)
 	}
 	observed := g.isolateToken(batch.Token)
