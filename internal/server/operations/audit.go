@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
 )
 
 // Every server archives the audit records that it sees, and copies its archive to the archivists:
@@ -46,6 +47,7 @@ type auditReplication struct {
 	auditCopies    map[wire.ID]*auditCopy
 	auditCopyTimer *clock.Timer
 	auditBypass    *auditBypass
+	auditCatchUp   *auditCatchUp
 }
 
 // auditCopy is the progress of copying the local archive to one run of an archivist.
@@ -70,6 +72,7 @@ func (s *Service) OpenArchive(config audit.Config) (err error) {
 		return err
 	}
 	s.auditBypass = newAuditBypass(s, config.Table.Fault)
+	s.auditCatchUp = newAuditCatchUp(s)
 	s.Directory.OnAudit(s.auditBypass.appendRecord)
 	s.Directory.SetAuditWriter(newAuditCommitter(s).commitRecord)
 	s.Directory.SetAuditReader(s.FetchAuditPage)
@@ -138,6 +141,7 @@ func (s *Service) isArchiveHandedOver(arrival uint64) bool {
 
 func (s *Service) copyArchive() {
 	s.auditCopyTimer.ResetAfter(s.env.AddJitter(auditCheckInterval))
+	s.auditCatchUp.checkCopies()
 	for _, archivist := range s.listArchivists() {
 		if s.findAuditCopy(archivist) == nil {
 			member, _ := s.Overlay.GetMember(archivist)
@@ -165,7 +169,11 @@ func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
 			if progress.cursor, progress.isCursorKnown = cursor, true; cursor > s.Archive.LastArrival() {
 				progress.cursor = 0
 			}
-			byteCount := (transfer.CountBytes() + auditSyncBytes) * s.Overlay.CountMembers()
+			senderCount := s.Overlay.CountMembers()
+			if s.isArchivist() { // It has the whole log, for which a new archivist's readiness waits.
+				senderCount = min(senderCount, overlay.ReplicaCount)
+			}
+			byteCount := (transfer.CountBytes() + auditSyncBytes) * senderCount
 			s.env.Scheduler.AfterFunc(auditByteInterval*time.Duration(byteCount), func() {
 				progress.isInProgress = false
 				s.continueAuditCopy(archivist, progress)

@@ -66,7 +66,7 @@ func (s *Service) CheckReadiness() error {
 		stats := s.Host.Stats()
 		return fmt.Errorf("not all replicas have caught up with a leader (%d replicas, %d recovering)", stats.ReplicaCount, stats.RecoveringCount)
 	default:
-		return cmp.Or(s.checkContact(), s.checkAlarmCatchUp(), s.Recordings.CheckCatchUp())
+		return cmp.Or(s.checkContact(), s.checkAlarmCatchUp(), s.auditCatchUp.getError(), s.Recordings.CheckCatchUp())
 	}
 }
 
