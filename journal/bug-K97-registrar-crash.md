@@ -10,3 +10,6 @@
   `TestListenerInALargeRingLearnsOfAnIncidentAfterItsRegistrarCrashes` failed on the old code.
 - **Cost:** almost four times the registration traffic of a handset without a group; a message to each gossip neighbor per failure; protocol version 3.
 - **Not measured:** the loss of a whole site, after which the warnings are paced.
+
+A redirect can name the crashed registrar again. Trying it once more took over 10 s in 7 of 40 seeds of
+`TestHandsetWithoutGroupsLearnsOfAnIncidentAfterItsRegistrarCrashes`, so a handset now tries that server last.

@@ -4,6 +4,7 @@ package registration
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/machine"
@@ -50,7 +51,9 @@ type Registration struct {
 	registrar *transport.Session
 	// candidates are the untried servers of the latest redirect.
 	candidates []*wire.RegistrarAddress
-	revision   *wire.DirectoryRevision
+	// silentServer is the latest registrar that stopped answering.
+	silentServer wire.ID
+	revision     *wire.DirectoryRevision
 	// serverAttemptCount counts the attempts to reach registrar, and redirectCount the redirects
 	// since the last success.
 	serverAttemptCount, redirectCount int
@@ -99,6 +102,9 @@ func (r *Registration) sendRequest() {
 			// The search for another registrar starts without backoff.
 			r.isRegistered = false
 			r.exchange.ResetAttempts()
+		}
+		if r.registrar != nil && r.registrar.IsEstablished() {
+			r.silentServer = r.registrar.Peer().ID
 		}
 		r.replaceRegistrar(r.acquireCandidate())
 	}
@@ -180,6 +186,12 @@ func (r *Registration) handleRedirect(registrars []*wire.RegistrarAddress) {
 		r.env.Random.Shuffle(len(registrars), func(i, j int) {
 			registrars[i], registrars[j] = registrars[j], registrars[i]
 		})
+		// The server that redirects may not have noticed the failure.
+		isSilent := func(registrar *wire.RegistrarAddress) bool { return wire.ParseID(registrar.Id) == r.silentServer }
+		if index := slices.IndexFunc(registrars, isSilent); index >= 0 {
+			last := len(registrars) - 1
+			registrars[index], registrars[last] = registrars[last], registrars[index]
+		}
 		r.candidates = registrars
 	}
 	// Later redirects wait for the retry timer, since servers may redirect to each other.
