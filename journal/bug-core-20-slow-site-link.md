@@ -9,3 +9,5 @@ Found by an independent tester (a model), area core.
 - **Tests.** `site_link_test.go`. The old code lost 1.06 to 1.42 s of a 6 s burst in nine of its cases.
 - **Cost.** After such a silence the listeners get each batch twice for up to 14 s.
 - **Results.** Both of the tester's scenarios pass, once each. With this change and those for audio-4, -6 and -9, `delay_spikes` and `busy_stalls` have no violation, and lose 7 and 1,330 frames (11 and 791 at `b8700b3`).
+- **Later.** A flapping link cost 1.04 s in 1 of 40 seeds: a bridge that the replica's silence had caused ended with its first reply. That reply now
+  starts the bypass, if another replica had clearly overtaken it; 0 of 40 seeds fail. Without that condition, stalls of the listener's own link raised its bytes per frame to 171.

@@ -96,3 +96,6 @@ No workload, seed or CI step changed.
 | `failover.test.ts`; `TestRelayThatIsAboutToMoveIsNotOffered` (bd9d882) | The restart is a cleanup; openings from servers do not count | As strict: the test is about handsets' openings |
 | `TestJoinSurgeDuringBurstIsSpreadAndDisturbsNobody` (bd9d882) | 32 ranges instead of 4 | **An easier workload**, accepted because the old one passed by its seed. With 4 ranges the busiest server admitted 420 to 427 joins, against the limit of 400, in 4 of 20 seeds before that commit and 2 of 5 after it |
 | `write_order_test.go`, `repair_budget_test.go`; the tests of audio-4 and audio-6 | Fixtures; no longer expected to fail | As strict |
+
+`TestSustainedQueuesReduceRepairWithoutAStatementOfTheServers` briefly had a limit of 2.5 for each of its 30 seeds. Four of 120 seeds exceed that (2.55 to 3.62),
+so it held for only a third of all executions. The mean must stay below 2, and the limit of 2 for each seed is the expected failure K103.

@@ -36,9 +36,12 @@ func (s *Subscription) bypassParent(now clock.Time, bypassed *parent) {
 
 // checkLateReply runs before a reply that took roundTrip is confirmed. A late one must not end a bridge.
 func (s *Subscription) checkLateReply(now clock.Time, sender *parent, roundTrip time.Duration) {
-	isSuspect := sender.isBypassed(now) ||
-		now < s.silentBurstUntil && sender.IsClearlyOvertaken() && !sender.IsLoaded() && !s.route.GetDelegated()
-	if primary := s.getPrimary(); isSuspect && primary != nil && roundTrip > primary.RoundTrip()+maxExtraRoundTrip {
+	primary := s.getPrimary()
+	wasOvertaken := now < s.silentBurstUntil && sender.IsClearlyOvertaken() && !sender.IsLoaded() && !s.route.GetDelegated()
+	isLate := primary != nil && roundTrip > primary.RoundTrip()+maxExtraRoundTrip
+	// A source that returns in the middle of a burst may be behind a flapping link.
+	hasReturned := sender != primary && !sender.isResponsive()
+	if wasOvertaken && (isLate || hasReturned) || sender.isBypassed(now) && isLate {
 		s.bypassParent(now, sender)
 	}
 }

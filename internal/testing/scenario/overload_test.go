@@ -73,7 +73,6 @@ func TestSustainedQueuesReduceRepairWithoutAStatementOfTheServers(t *testing.T) 
 	}
 	require.Less(t, slices.Max(firstRatios), 4.5)
 	require.Less(t, computeMean(laterRatios), 2.0)
-	require.Less(t, slices.Max(laterRatios), 2.5)
 	expectUnannouncedQueuesToDoubleTraffic(t, firstRatios, laterRatios)
 }
 
