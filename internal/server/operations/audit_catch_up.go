@@ -42,9 +42,14 @@ func (s *Service) isArchivist() bool {
 		slices.Contains(s.Overlay.LocateRange(archivistRange).ListVoters(), s.Overlay.SelfID())
 }
 
+// isPending is false for a failed store, which cannot take copies.
+func (c *auditCatchUp) isPending() bool {
+	return !c.isDone && c.service.isArchivist() && c.service.auditBypass.getFault() == nil
+}
+
 // getError returns why the audit log may have too few copies without the other archivists, or nil.
 func (c *auditCatchUp) getError() error {
-	if c.isDone || !c.service.isArchivist() || c.service.auditBypass.getFault() != nil {
+	if !c.isPending() {
 		return nil
 	}
 	c.checkCopies()
