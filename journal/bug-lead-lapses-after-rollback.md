@@ -5,5 +5,5 @@
   not repeated if both copies agreed. An undefined record sent no lapse at the end of its repair.
 - **Fix:** after its repair a record awaits no earlier assignment, and every selected member reports its groups once more.
 - **Wrong guess:** the first change addressed only the lost lapse, and the seed that it was made for still failed.
-- **Open (restore-1):** a restriction or removal that changes nothing has no audit entry, so a later restore of another backup does not repeat it.
+- **Also found:** [restore-1](bug-restore-1-unchanged-restriction.md).
 - **Tests:** the one above, and `TestIncidentFollowsARecordThatWasRestoredBehindItsSource`.

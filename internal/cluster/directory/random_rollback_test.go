@@ -3,7 +3,6 @@ package directory_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -47,15 +46,9 @@ func checkRandomRollbacks(t *testing.T, seed uint64) {
 		switch choice := random.IntN(12); {
 		case choice < 3:
 			change.RemovedMembers = []string{name}
-			// A member that a rollback has dropped leaves no trace of its removal.
-			if slices.Contains(s.fetchMemberNames(group), name) {
-				delete(permitted[group], name)
-			}
+			delete(permitted[group], name)
 		case choice < 6:
 			change.Members = []directory.MemberSpec{{Name: name, ReceiveOnly: random.IntN(2) == 0, MaxPriority: 1 + random.IntN(3)}}
-			if slices.Contains(s.fetchMembers(group), change.Members[0]) {
-				continue // A change without effect has no audit entry.
-			}
 			permitted[group][name] = change.Members[0]
 		case choice < 10:
 			restores[random.IntN(len(restores))](rangeID)

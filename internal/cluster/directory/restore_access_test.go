@@ -96,3 +96,18 @@ func TestRestoreKeepsRestrictionsThatTheBackupsMembersDoNotShow(t *testing.T) {
 		assert.Equal(t, map[string]bool{"ann": true, "bob": false, "cy": false, "dee": true}, s.fetchStormRestrictions())
 	}
 }
+
+func TestSecondRestoreKeepsARestrictionAndARemovalThatChangedNothing(t *testing.T) {
+	for _, isCorrectedBeforeImport := range []bool{true, false} {
+		s := startSimulation(t, 1, 0)
+		restricted := []directory.MemberSpec{{Name: "ann", ReceiveOnly: true, MaxPriority: 3}, {Name: "cy", MaxPriority: 1}}
+		s.putGroup("north", restricted...)
+		restoreRestricted := s.backUpForRestore("north", isCorrectedBeforeImport)
+		s.putGroup("north", directory.MemberSpec{Name: "ann"}, directory.MemberSpec{Name: "bob"}, directory.MemberSpec{Name: "cy", MaxPriority: 3})
+		restoreUnrestricted := s.backUpForRestore("north", isCorrectedBeforeImport)
+		restoreRestricted()
+		s.changeGroups(directory.GroupChange{Name: "north", Members: restricted, RemovedMembers: []string{"bob"}})
+		restoreUnrestricted()
+		assert.Equal(t, restricted, s.fetchMembers("north"))
+	}
+}

@@ -21,6 +21,8 @@ type identifiedMember struct {
 	// restriction is set in an incident, from accessMinorVersion on.
 	restriction          restriction
 	isRestrictionChanged bool
+	// isAlwaysAudited puts the member in the audit record even if the group's members stay the same.
+	isAlwaysAudited bool
 }
 
 func (t *transaction) changeGroup(change *wire.GroupChange) *Error {
@@ -124,7 +126,9 @@ func (t *transaction) planMemberEdit(group *Group, change *wire.GroupChange) (ed
 		return members
 	}
 	for _, name := range change.RemovedMembers {
-		edit.removed = appendOnce(edit.removed, identifiedMember{id: wire.HandsetID(name), Member: Member{Name: name}})
+		edit.removed = appendOnce(edit.removed, identifiedMember{
+			id: wire.HandsetID(name), Member: Member{Name: name}, isAlwaysAudited: t.auditsUnchangedLimits(change),
+		})
 	}
 	edit.stored = make([]identifiedMember, 0, len(records))
 	for _, record := range records {
@@ -139,6 +143,12 @@ func (t *transaction) planMemberEdit(group *Group, change *wire.GroupChange) (ed
 		}
 	}
 	return edit
+}
+
+// auditsUnchangedLimits reports whether the removals and restrictions of change are audited even without an effect.
+// After a rollback they may have one on a newer backup, whose restore must repeat them.
+func (t *transaction) auditsUnchangedLimits(change *wire.GroupChange) bool {
+	return t.rollback != nil && t.minorVersion >= accessMinorVersion && !change.IsDerived && t.actor != restoreActor
 }
 
 // planMember merges one member of a change with what the group has of it.
@@ -159,6 +169,7 @@ func (t *transaction) planMember(group *Group, change *wire.GroupChange, record 
 	if group.IsIncident {
 		t.planIncidentMember(group, &member, change, record)
 	}
+	member.isAlwaysAudited = t.auditsUnchangedLimits(change) && requestsRestriction(record)
 	return member
 }
 
@@ -183,13 +194,13 @@ func (g *Group) applyMemberEdit(edit memberEdit) []*wire.MemberChanges {
 	for _, member := range edit.stored {
 		if previous, isMember := g.members[member.id]; !isMember {
 			added = append(added, member.Member)
-		} else if previous != member.Member || member.isRestrictionChanged {
+		} else if previous != member.Member || member.isRestrictionChanged || member.isAlwaysAudited {
 			modified = append(modified, member.Member)
 		}
 		g.members[member.id] = member.Member
 	}
 	for _, member := range edit.removed {
-		if _, isMember := g.members[member.id]; isMember {
+		if _, isMember := g.members[member.id]; isMember || member.isAlwaysAudited {
 			removed = append(removed, Member{Name: member.Name})
 		}
 		delete(g.members, member.id)
