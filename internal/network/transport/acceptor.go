@@ -30,13 +30,13 @@ type acceptor struct {
 	// sessions finds the inbound session that a repeated handshake continues.
 	sessions map[dialID]*Session
 
-	// handshakesByRemote holds the elements of urgent, queued and answered.
+	// handshakesByRemote holds the elements of the queues and of answered.
 	handshakesByRemote map[remoteIndex]*inboundHandshake
 	// unconfirmed holds, by local index, the elements of answered that await their confirmation.
 	unconfirmed map[uint32]*inboundHandshake
-	// urgent precedes queued.
-	urgent, queued []*inboundHandshake
-	answered       []*inboundHandshake
+	// The queues, in order of precedence. unmarked has the dialers whose protocol version cannot state urgency.
+	urgent, unmarked, queued []*inboundHandshake
+	answered                 []*inboundHandshake
 
 	admissionTimer     *clock.Timer
 	expiryTimer        *clock.Timer

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
 )
 
 const (
@@ -60,6 +61,8 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 	queue, isLong := &a.queued, e.hasHandshakeBacklog(1)
 	if isUrgent {
 		queue, isLong = &a.urgent, len(a.urgent) >= cookieThreshold
+	} else if peerVersion < wire.ProtocolVersion3 {
+		queue, isLong = &a.unmarked, len(a.unmarked) >= cookieThreshold
 	}
 	if isLong && !a.requireCookie(remote, datagram) || len(*queue) >= maxQueuedInitiations {
 		e.CountDrop(DropOverloaded)
@@ -120,7 +123,7 @@ func (e *Endpoint) tryInviteHandshake() bool {
 // getAdmissionTime returns when the next queued initiation may be answered.
 func (a *acceptor) getAdmissionTime() clock.Time {
 	switch {
-	case len(a.urgent) > 0:
+	case len(a.urgent)+len(a.unmarked) > 0:
 		return a.nextAdmissionAt
 	case len(a.queued) > 0:
 		return max(a.nextAdmissionAt, a.nextOrdinaryAt)
@@ -137,6 +140,8 @@ func (a *acceptor) admitInitiations() {
 		queue := &a.queued
 		if len(a.urgent) > 0 {
 			queue = &a.urgent
+		} else if len(a.unmarked) > 0 {
+			queue = &a.unmarked
 		}
 		switch h := popFirst(queue); {
 		case !h.isQueued: // It became urgent, and was in both queues.
