@@ -52,6 +52,7 @@ type Archive struct {
 	table           *table
 	pendingJobCount int
 	lastArrival     uint64
+	isPartial       bool
 	notifyArrival   func()
 
 	buffered []*wire.AuditRecord
@@ -73,6 +74,7 @@ func Open(env machine.Environment, config Config, notifyArrival func()) (*Archiv
 	}
 	a := &Archive{
 		env: env, config: config, table: opened, lastArrival: opened.lastArrival, notifyArrival: notifyArrival,
+		isPartial: opened.isPartial,
 	}
 	a.flushTimer = env.Scheduler.NewTimer(a.flushRecords)
 	env.Scheduler.AfterFunc(time.Minute, a.deleteExpired)
@@ -81,6 +83,15 @@ func Open(env machine.Environment, config Config, notifyArrival func()) (*Archiv
 
 // LastArrival returns the arrival number of the newest stored record, or zero.
 func (a *Archive) LastArrival() uint64 { return a.lastArrival }
+
+// IsPartial reports whether the archive may lack records whose writers count on it. That holds for an empty disk.
+func (a *Archive) IsPartial() bool { return a.isPartial }
+
+// SetPartial stores the value of IsPartial, which does not change if the write fails.
+func (a *Archive) SetPartial(isPartial bool, done func(error)) {
+	runJob(a, func() (struct{}, error) { return struct{}{}, a.table.commitWithMetadata(&storage.Batch{}, isPartial) },
+		func(_ struct{}, err error) { done(err) })
+}
 
 // IsFlushed reports whether every appended record is stored.
 func (a *Archive) IsFlushed() bool { return a.unwrittenBytes == 0 }
@@ -191,12 +202,14 @@ func runJob[Result any](a *Archive, work func() (Result, error), done func(Resul
 	}
 	a.pendingJobCount++
 	var lastArrival uint64
+	var isPartial bool
 	var err error
 	a.config.Execute(func() {
 		result, err = work()
-		lastArrival = a.table.lastArrival
+		lastArrival, isPartial = a.table.lastArrival, a.table.isPartial
 	}, func() {
 		a.pendingJobCount--
+		a.isPartial = isPartial
 		if lastArrival > a.lastArrival {
 			a.lastArrival = lastArrival
 			a.notifyArrival()

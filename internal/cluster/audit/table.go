@@ -21,6 +21,7 @@ const (
 	recordPrefix  = 'r' // Then the record's key. The value is the record.
 	targetPrefix  = 't' // Then the hash of the target and the record's key. The value is the record's key.
 	versionPrefix = 'v' // The value is formatVersion.
+	partialPrefix = 'w' // The key exists while the archive is partial. Earlier releases ignore it.
 )
 
 const (
@@ -38,6 +39,7 @@ type table struct {
 	// lastArrival numbers the records in the order of their arrival. It is at least the wall clock
 	// in microseconds, so that a disk that is empty or an old copy does not repeat a number.
 	lastArrival uint64
+	isPartial   bool
 }
 
 // Transfer is the records of an archive whose arrival numbers are above After and at most Through.
@@ -74,10 +76,12 @@ func CheckTable(disk storage.Table) error {
 
 func openTable(disk storage.Table) (*table, error) {
 	t := &table{Table: disk}
-	version, err := t.Get(joinKey(versionPrefix))
-	if err != nil {
+	version, versionErr := t.Get(joinKey(versionPrefix))
+	partial, partialErr := t.Get(joinKey(partialPrefix))
+	if err := cmp.Or(versionErr, partialErr); err != nil {
 		return nil, err
 	}
+	t.isPartial = version == nil || partial != nil
 	if version != nil && !bytes.Equal(version, []byte{formatVersion}) {
 		return nil, fmt.Errorf("the audit archive has format version %d, expected %d", version, formatVersion)
 	}
@@ -116,9 +120,22 @@ func (t *table) commitChanges(batch *storage.Batch) error {
 	if batch.IsEmpty() {
 		return nil
 	}
+	return t.commitWithMetadata(batch, t.isPartial)
+}
+
+func (t *table) commitWithMetadata(batch *storage.Batch, isPartial bool) error {
 	batch.Sync = true
 	batch.Put(joinKey(versionPrefix), []byte{formatVersion})
-	return t.Commit(batch)
+	if isPartial {
+		batch.Put(joinKey(partialPrefix), []byte{1})
+	} else if t.isPartial {
+		batch.Delete(joinKey(partialPrefix))
+	}
+	err := t.Commit(batch)
+	if err == nil {
+		t.isPartial = isPartial
+	}
+	return err
 }
 
 // acceptTransfer stores a transfer that leaves no gap, and returns the cursor of its source.
@@ -180,6 +197,7 @@ func (t *table) readTransfer(after uint64) (Transfer, error) {
 }
 
 func (t *table) readPage(filter Filter) (page Page, err error) {
+	page.IsPartial = t.isPartial
 	prefix := joinKey(recordPrefix)
 	if filter.Target != "" {
 		prefix = joinKey(targetPrefix, hashFields(filter.Target))

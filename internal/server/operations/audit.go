@@ -189,7 +189,7 @@ func (s *Service) continueAuditCopy(archivist wire.ID, progress *auditCopy) {
 
 // FetchAuditPage returns the newest entries that filter selects. It first asks the other servers for
 // what they have not yet copied, and then the archivists, so it misses no entry that is in transit.
-// If only a minority of the archivists answers, it passes their page together with ErrPartialView.
+// Without a read quorum of the archivists, it passes their page together with ErrPartialView.
 func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, error)) {
 	archivists := s.listArchivists()
 	others := slices.DeleteFunc(append(s.Overlay.ListPeers(), s.Overlay.SelfID()), func(peer wire.ID) bool {
@@ -202,12 +202,19 @@ func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, erro
 				return
 			}
 			var err error
-			if !s.isArchivistMajority(len(archivistPages)) {
-				err = fmt.Errorf("%w: the audit log is on the replicas of range %d, and only %d of them can be read",
-					ErrPartialView, archivistRange, len(archivistPages))
+			isPartial := func(page audit.Page) bool { return page.IsPartial }
+			wholeCount := len(slices.DeleteFunc(slices.Collect(maps.Values(archivistPages)), isPartial))
+			if !s.isAuditReadQuorum(len(archivistPages), wholeCount) {
+				err = fmt.Errorf("%w: the audit log is on the replicas of range %d, and only %d of them can be read and have caught up",
+					ErrPartialView, archivistRange, wholeCount)
 			}
 			maps.Copy(pages, archivistPages)
 			done(audit.MergePages(slices.Collect(maps.Values(pages)), filter.Limit), err)
 		})
 	})
+}
+
+// isAuditReadQuorum reports whether answerCount archivists, of which wholeCount are not partial, have every stored entry.
+func (s *Service) isAuditReadQuorum(answerCount, wholeCount int) bool {
+	return s.isArchivistMajority(wholeCount) || answerCount >= len(s.Overlay.LocateRange(archivistRange).ListVoters())
 }

@@ -19,6 +19,7 @@ const (
 )
 
 // auditCatchUp establishes that this server, as an archivist, has what the other archivists had when it became one.
+// It is done with the records of the live ones. The archive stays partial until it has those of a read quorum.
 type auditCatchUp struct {
 	service *Service
 	// arrivals has the last arrival number of each archivist at its first answer.
@@ -61,38 +62,53 @@ func (c *auditCatchUp) checkCopies() {
 	if !s.isArchivist() {
 		c.isDone = false
 		clear(c.arrivals)
+		if !s.Archive.IsPartial() && s.Overlay.IsJoined() && s.auditBypass.getFault() == nil {
+			s.Archive.SetPartial(true, func(error) {}) // The next check repeats a failed write.
+		}
 		return
 	}
-	if c.isDone || c.isChecking {
+	if c.isDone && !s.Archive.IsPartial() || c.isChecking {
 		return
 	}
 	c.isChecking = true
-	isComplete := s.Overlay.IsJoined()
-	rpc.VisitAll(s.listArchivists(), func(peer wire.ID, finish func()) {
-		c.checkCopy(peer, func(hasCopy bool) {
-			isComplete = isComplete && hasCopy
+	isComplete, copyCount := s.Overlay.IsJoined(), 0
+	archivists := s.listArchivists()
+	peers := slices.DeleteFunc(slices.Clone(archivists), func(id wire.ID) bool { return id == s.Overlay.SelfID() })
+	rpc.VisitAll(peers, func(peer wire.ID, finish func()) {
+		c.checkCopy(peer, func(hasCopy, isRefused bool) {
+			if isComplete = isComplete && (hasCopy || isRefused); hasCopy {
+				copyCount++
+			}
 			finish()
 		})
 	}, func() {
-		c.isDone = isComplete
-		s.env.Scheduler.AfterFunc(auditCatchUpInterval, func() {
-			c.isChecking = false
-			c.checkCopies()
-		})
+		selfCount := len(archivists) - len(peers)
+		if isComplete && s.Archive.IsPartial() && s.isAuditReadQuorum(selfCount+copyCount, copyCount) {
+			s.Archive.SetPartial(false, func(error) { c.finishCheck(true) })
+		} else {
+			c.finishCheck(isComplete)
+		}
 	})
 }
 
-func (c *auditCatchUp) checkCopy(peer wire.ID, done func(hasCopy bool)) {
+// finishCheck leaves an archive that is done, but partial, to the periodic check.
+func (c *auditCatchUp) finishCheck(isComplete bool) {
+	c.isDone = c.isDone || isComplete
+	c.service.env.Scheduler.AfterFunc(auditCatchUpInterval, func() {
+		if c.isChecking = false; !c.isDone {
+			c.checkCopies()
+		}
+	})
+}
+
+func (c *auditCatchUp) checkCopy(peer wire.ID, done func(hasCopy, isRefused bool)) {
 	s := c.service
-	if peer == s.Overlay.SelfID() {
-		done(true)
-		return
-	}
 	auditArrivalMethod.call(s, peer, struct{}{}, func(arrival uint64, err error) {
 		if err != nil {
-			// A peer with a failed store, or of protocol version 2, refuses.
+			// A peer with a failed store refuses. So does one of protocol version 2, which copies but cannot confirm it.
 			_, isRefused := errors.AsType[*directory.Error](err)
-			done(isRefused)
+			member, _ := s.Overlay.GetMember(peer)
+			done(isRefused && member.ProtocolVersion() < wire.ProtocolVersion3, isRefused)
 			return
 		}
 		if first, isKnown := c.arrivals[peer]; isKnown {
@@ -100,7 +116,7 @@ func (c *auditCatchUp) checkCopy(peer wire.ID, done func(hasCopy bool)) {
 		}
 		c.arrivals[peer] = arrival
 		s.Archive.AcceptTransfer(audit.Transfer{Source: peer}, func(cursor uint64, err error) {
-			done(err == nil && cursor >= arrival)
+			done(err == nil && cursor >= arrival, false)
 		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/server/operations"
 	"ringtalk/internal/testing/sim"
@@ -42,6 +43,36 @@ func TestStaleArchivistDoesNotReturnItsLogAsComplete(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	_, err = f.fetchAuditActions(stale)
 	assert.ErrorIs(t, err, operations.ErrPartialView)
+}
+
+func TestArchivistThatLostItsDiskDoesNotCountTowardsACompleteRead(t *testing.T) {
+	f := startCluster(t, 3)
+	stale, wiped, current := f.Servers[0], f.Servers[1], f.Servers[2]
+	current.AuditDisk = storage.NewMemoryDisk()
+	f.InjectServerFault(workload.ActionKill, current).End()
+	f.waitUntilReady(current)
+	isolation := f.InjectServerFault(workload.ActionIsolate, stale)
+	current.Call(func() { current.Node.Directory.RecordAudit(audit.Entry{Action: "recording.fetch"}) })
+	f.RunFor(5 * time.Second)
+	crash := f.InjectServerFault(workload.ActionKill, current)
+	wiped.AuditDisk = storage.NewMemoryDisk()
+	for _, action := range []workload.Action{workload.ActionWipe, workload.ActionKill} {
+		f.InjectServerFault(action, wiped).End()
+		isolation.End()
+		f.RunFor(10 * time.Second)
+		actions, err := f.fetchAuditActions(stale)
+		require.NotContains(t, actions, "recording.fetch")
+		require.ErrorIs(t, err, operations.ErrPartialView, "after the action %s", action)
+	}
+
+	crash.End()
+	f.RunFor(15 * time.Second)
+	f.InjectServerFault(workload.ActionKill, current)
+	f.InjectServerFault(workload.ActionKill, wiped).End()
+	f.RunFor(5 * time.Second)
+	actions, err := f.fetchAuditActions(stale)
+	require.NoError(t, err)
+	assert.Contains(t, actions, "recording.fetch")
 }
 
 func TestCommittedAuditEntrySurvivesTheLossOfItsServer(t *testing.T) {

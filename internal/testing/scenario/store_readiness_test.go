@@ -56,6 +56,18 @@ func TestServerIsNotReadyWhileItsPartnerCannotRestoreIt(t *testing.T) {
 	f.requireWithin(5*time.Second, func() bool { return f.countPendingBytes() == 0 })
 }
 
+func TestStalledRecordingStoreDelaysReadinessOnlyUntilItCountsAsFailed(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+	storageServers := f.listStorageServers(f.storeBurst(f.members[0]))
+	f.InjectServerFault(workload.ActionKill, storageServers...).End()
+	storageServers[0].Recordings.SetStalled(true)
+	f.RunFor(65 * time.Second)
+	require.Contains(t, storageServers[0].Node.Operations.ListStoreFaults(), "recordings")
+	for _, server := range f.Servers {
+		require.NoError(t, server.Node.Operations.CheckReadiness(), server.Name())
+	}
+}
+
 func TestStopWaitsForTheCopiesThatAWipedPartnerLacks(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3})
 	press := f.storeBurst(f.members[0])

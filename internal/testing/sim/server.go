@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -29,6 +30,8 @@ type Server struct {
 	Recordings *archive.MemoryVolume
 	// IsRemoved is set when a drain has completed and the server has stopped.
 	IsRemoved bool
+	// If AuditDisk is nil, every start loses the audit archive, which the other servers' copies must make up for.
+	AuditDisk *storage.MemoryDisk
 	// ProtocolVersion is announced from the next start on. Zero means the latest.
 	ProtocolVersion wire.ProtocolVersion
 
@@ -96,8 +99,7 @@ func (s *Server) startNode() {
 	if len(s.knownMembers) <= 1 {
 		config.Bootstrap = cluster.sampleBootstrapAddresses(s)
 	}
-	// Every start loses the audit archive, which the other servers' copies must make up for.
-	archive := audit.Config{Table: storage.NewMemoryDisk()}
+	archive := audit.Config{Table: cmp.Or(s.AuditDisk, storage.NewMemoryDisk())}
 	s.Node = requireValue(node.New(environment, node.Config{
 		ProtocolVersion: s.ProtocolVersion,
 		Credentials:     s.credentials, Disk: s.Disk, Overlay: config, Audit: archive,
