@@ -48,9 +48,14 @@ export class Microphone {
     this.setEnabled(true);
   }
 
-  stopCapture(): void {
+  /** Disables the track, and keeps the device for a further startCapture. */
+  pauseCapture(): void {
     this.setEnabled(false);
     this.capture.port.onmessage = null;
+  }
+
+  stopCapture(): void {
+    this.pauseCapture();
     // Silence displaces the encoder's look-ahead, which would otherwise start the next burst, in any group.
     this.encoder.encodeFloat(new Float32Array(FRAME_SAMPLES));
     clearTimeout(this.idleTimer);

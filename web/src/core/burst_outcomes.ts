@@ -17,10 +17,12 @@ export interface BurstOutcome {
   wasDelayed: boolean;
   /** Whether the end of what the user said is missing. */
   isTruncated: boolean;
+  /** Whether capture was paused within it. */
+  hasGap?: boolean;
 }
 
-export function needsNotice({ storage, wasDelayed, isTruncated }: BurstOutcome): boolean {
-  return wasDelayed || isTruncated || !ORDINARY_STATES.includes(storage);
+export function needsNotice({ storage, wasDelayed, isTruncated, hasGap = false }: BurstOutcome): boolean {
+  return wasDelayed || isTruncated || hasGap || !ORDINARY_STATES.includes(storage);
 }
 
 /** Keeps the outcome of each burst that had a problem, in the account, until the user has dismissed it. */

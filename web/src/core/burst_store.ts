@@ -11,6 +11,8 @@ export interface BurstChunk {
   wasDelayed: boolean;
   /** Whether the end of the speech is missing if no later chunk exists. */
   isTruncated: boolean;
+  /** Whether capture was paused within the burst. */
+  hasGap?: boolean;
   payloads: Uint8Array[];
 }
 

@@ -1,5 +1,5 @@
 import { getAlarmKey } from "./alarms";
-import { ClockOffset, readClock } from "./clock";
+import { ClockOffset, getJumpTotal, hasJumpedSince, readClock } from "./clock";
 import { FragmentSizer, INITIAL_FRAGMENT_SIZE, sliceFragment } from "./fragments";
 import {
   decodeFrame,
@@ -37,6 +37,8 @@ const CLOSE_TIMEOUT_MS = 3000;
 const CONNECT_TIMEOUT_MS = 5000;
 /** The gateway computes the frames' deadlines from the link's delay, and is told when that changes by more. */
 const MAX_DELAY_ERROR_MS = 2;
+/** A jump of the wall clock shortens leases and the frames' lifetimes until the next pong. A larger one causes a ping. */
+const MAX_UNMEASURED_JUMP_MS = 20;
 const MAX_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
 const UPLOAD_PAUSE_MS = 100;
 const CLOSED_REPLY = {
@@ -113,6 +115,7 @@ export class Connection {
   private lastCallId = 0;
   private selectionRevision = 0;
   private lastPingAt = readClock();
+  private jumpTotalAtPing = getJumpTotal();
   /** The age of the oldest unanswered ping, or undefined if there is none. */
   private unansweredTime: number | undefined = 0;
 
@@ -211,12 +214,14 @@ export class Connection {
       this.isResponsive = this.unansweredTime <= timeout + 2 * this.roundTripTime;
       if (this.unansweredTime > (this.roundTripTime ? CLOSE_TIMEOUT_MS : CONNECT_TIMEOUT_MS)) this.close();
     }
-    if (readClock() - this.lastPingAt >= pingInterval) this.sendPing();
+    const isDue = readClock() - this.lastPingAt >= pingInterval;
+    if (isDue || getJumpTotal() - this.jumpTotalAtPing > MAX_UNMEASURED_JUMP_MS) this.sendPing();
   }
 
   /** isLate says that audio has just become overdue. The gateway then makes TCP retransmit sooner. */
   sendPing(isLate = false): void {
     this.lastPingAt = readClock();
+    this.jumpTotalAtPing = getJumpTotal();
     this.unansweredTime ??= 0;
     this.reportedDelay = this.offset.estimateDelay();
     this.send({ type: "ping", sentAt: this.lastPingAt, linkDelay: this.reportedDelay, isLate });
@@ -383,7 +388,8 @@ export class Connection {
   private applyPong(sentAt: number, gatewayTime: number): void {
     const now = readClock();
     this.offset.addSample(sentAt, gatewayTime, now);
-    this.roundTripTime += (now - sentAt - this.roundTripTime) / (this.roundTripTime ? 4 : 1);
+    if (!hasJumpedSince(sentAt))
+      this.roundTripTime += (now - sentAt - this.roundTripTime) / (this.roundTripTime ? 4 : 1);
     this.unansweredTime = undefined;
     this.isResponsive = true;
     if (Math.abs(this.offset.estimateDelay() - this.reportedDelay) > MAX_DELAY_ERROR_MS) this.sendPing();

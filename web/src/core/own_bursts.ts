@@ -1,7 +1,7 @@
 import type { BurstOutcome } from "./burst_outcomes";
 import type { BurstChunk, BurstStore } from "./burst_store";
 import { encodeBase64 } from "./bytes";
-import { readClock } from "./clock";
+import { readUptime } from "./clock";
 import type { Press, PressConnection } from "./press";
 import type { HandsetEvent } from "./protocol";
 
@@ -54,14 +54,14 @@ export class OwnBursts {
   }
 
   /** Adds the frame that press has just accepted. */
-  addFrame(press: Press, payload: Uint8Array, capturedAt: number): void {
+  addFrame(press: Press, payload: Uint8Array): void {
     if (this.latest?.press !== press) {
       const { group, token, ticket } = press;
       const name = { group, token: String(token), ticket, startedAt: new Date().toISOString() };
       this.latest = this.trackBurst({ ...name, wasDelayed: false, isTruncated: false, payloads: [] }, press);
     }
     const burst = this.latest;
-    burst.lastCapturedAt = capturedAt;
+    burst.lastCapturedAt = readUptime();
     if (burst.payloads.push(payload) % FRAMES_PER_CHUNK === 0) this.saveBurst(burst);
   }
 
@@ -71,10 +71,20 @@ export class OwnBursts {
       this.changeBurst(this.latest, { wasDelayed: true });
   }
 
+  /** Records that capture has stopped for press while the user is still talking. */
+  pauseCapture(press: Press): void {
+    if (this.latest?.press === press) this.changeBurst(this.latest, { isTruncated: true });
+  }
+
+  /** Records that capture starts for press. If it has frames already, the speech since then is missing. */
+  resumeCapture(press: Press): void {
+    if (this.latest?.press === press) this.changeBurst(this.latest, { hasGap: true, isTruncated: false });
+  }
+
   /** Records that press captures no more. Unless the user ended it, the user was still talking. */
   endCapture(press: Press): void {
     if (this.latest?.press === press)
-      this.changeBurst(this.latest, { isTruncated: press.reason !== undefined });
+      this.changeBurst(this.latest, { isTruncated: this.latest.isTruncated || press.reason !== undefined });
   }
 
   handleEvent(
@@ -95,17 +105,17 @@ export class OwnBursts {
     if (burst.upload?.connection !== connection || isUnsent) return;
     const hasEarlierPart = reason === "incomplete" && burst.upload.firstSequence > 0;
     burst.uploadEnd = hasEarlierPart ? burst.upload.firstSequence : undefined;
-    burst.upload.retryAt = readClock() + (hasEarlierPart ? 0 : RETRY_INTERVAL_MS * this.pending.length);
+    burst.upload.retryAt = readUptime() + (hasEarlierPart ? 0 : RETRY_INTERVAL_MS * this.pending.length);
   }
 
   /** Uploads at most one burst. connection is undefined while there is none, or while the uplink is in use. */
   uploadNextBurst(connection: PressConnection | undefined): void {
-    const computeAge = ({ lastCapturedAt }: OwnBurst) => readClock() - lastCapturedAt;
+    const computeAge = ({ lastCapturedAt }: OwnBurst) => readUptime() - lastCapturedAt;
     for (const burst of this.pending) {
       if (burst.storage === "storing" && computeAge(burst) > CONFIRMATION_TIMEOUT_MS)
         this.changeBurst(burst, { storage: "unknown" });
     }
-    const isDue = ({ upload }: OwnBurst) => !upload?.connection.isUsable || readClock() >= upload.retryAt;
+    const isDue = ({ upload }: OwnBurst) => !upload?.connection.isUsable || readUptime() >= upload.retryAt;
     const burst = this.pending.find(
       (candidate) => isDue(candidate) && computeAge(candidate) > UPLOAD_DELAY_MS,
     );
@@ -121,7 +131,7 @@ export class OwnBursts {
 
   private trackBurst(chunk: BurstChunk, press?: Press): OwnBurst {
     const savedFrameCount = chunk.payloads.length;
-    const burst = { ...chunk, press, savedFrameCount, storage: "storing", lastCapturedAt: readClock() };
+    const burst = { ...chunk, press, savedFrameCount, storage: "storing", lastCapturedAt: readUptime() };
     const [oldest] = this.pending;
     if (this.pending.push(burst) > MAX_PENDING_BURSTS && oldest)
       this.changeBurst(oldest, { storage: "discarded" });
@@ -139,16 +149,24 @@ export class OwnBursts {
     }
   }
 
-  private reportOutcome({ group, token, startedAt, storage, wasDelayed, isTruncated }: OwnBurst): void {
-    this.onOutcome?.({ group, token, startedAt, storage, wasDelayed, isTruncated });
+  private reportOutcome({
+    group,
+    token,
+    startedAt,
+    storage,
+    wasDelayed,
+    isTruncated,
+    hasGap,
+  }: OwnBurst): void {
+    this.onOutcome?.({ group, token, startedAt, storage, wasDelayed, isTruncated, hasGap });
   }
 
   private saveBurst(burst: OwnBurst): void {
-    const { group, token, ticket, startedAt, wasDelayed, savedFrameCount } = burst;
+    const { group, token, ticket, startedAt, wasDelayed, hasGap, savedFrameCount } = burst;
     const isTruncated = burst.isTruncated || (burst.press?.isOpen ?? false);
     const payloads = burst.payloads.slice(savedFrameCount);
     this.store?.saveChunk(
-      { group, token, ticket, startedAt, wasDelayed, isTruncated, payloads },
+      { group, token, ticket, startedAt, wasDelayed, isTruncated, hasGap, payloads },
       savedFrameCount,
       () => (burst.savedFrameCount = savedFrameCount + payloads.length),
     );

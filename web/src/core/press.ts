@@ -1,5 +1,6 @@
-import { readClock } from "./clock";
+import { readClock, readUptime } from "./clock";
 import type { Connection } from "./connection";
+import { Lease } from "./lease";
 import type { HandsetEvent, Priority } from "./protocol";
 
 /** A request or release that no gateway has answered ends after this long. Tick latency keeps it under 2 s. */
@@ -32,8 +33,11 @@ export type PressConnection = Pick<
   | "unsentUpload"
 >;
 
-/** "releasing": the hold is over for the user, but no gateway has confirmed the release yet. */
-export type PressPhase = "requesting" | "queued" | "holding" | "releasing" | "ended";
+/**
+ * "paused": the state of the lease is unknown, so nothing is captured until a gateway has answered a ping.
+ * "releasing": the hold is over for the user, but no gateway has confirmed the release yet.
+ */
+export type PressPhase = "requesting" | "queued" | "holding" | "paused" | "releasing" | "ended";
 
 interface Route {
   isGranted: boolean;
@@ -63,10 +67,13 @@ export class Press {
   readonly frames: CapturedFrame[] = [];
   /** The group may limit the member to less than the requested priority. */
   grantedPriority: Priority | undefined;
-  private leaseExpiry = -Infinity;
-  private phaseStartedAt = readClock();
-  /** When the target last answered, or became the target. */
+  private readonly lease = new Lease();
+  /** A readUptime() value. */
+  private phaseStartedAt = readUptime();
+  /** The readUptime() at which the target last answered, or became the target. */
   private answeredAt = 0;
+  /** The readClock() at which the press ceased to be open. */
+  private closedAt: number | undefined;
   /** Undefined while the press is open. */
   private repeatReleaseUntil: number | undefined;
   private confirmedCount = 0;
@@ -100,7 +107,11 @@ export class Press {
   /** Whether only pings can show in time that the target has failed. */
   get awaitsGateway(): boolean {
     if (this.phase === "holding") return !this.target?.hasCurrentVersion || this.hasOverdueFrame;
-    return this.phase === "requesting" || this.phase === "releasing";
+    return this.awaitsAnswer;
+  }
+
+  private get awaitsAnswer(): boolean {
+    return this.phase === "requesting" || this.phase === "paused" || this.phase === "releasing";
   }
 
   private get hasOverdueFrame(): boolean {
@@ -113,7 +124,7 @@ export class Press {
   isStalledAt(connection: PressConnection): boolean {
     const isAnswerDue =
       connection === this.target && (this.phase === "requesting" || this.phase === "holding");
-    return isAnswerDue && readClock() - this.answeredAt > STALL_TIMEOUT_MS;
+    return isAnswerDue && readUptime() - this.answeredAt > STALL_TIMEOUT_MS;
   }
 
   usesConnection(connection: PressConnection): boolean {
@@ -130,7 +141,7 @@ export class Press {
         connection.send({ type: "release", group: this.group, request: this.request });
       return;
     }
-    this.answeredAt = readClock();
+    this.answeredAt = readUptime();
     if (!this.routes.has(connection)) this.openRoute(connection);
     this.sendPendingFrames();
     this.sendPendingRelease();
@@ -150,7 +161,7 @@ export class Press {
     if (this.phase === "ended" || !this.hasOverdueFrame || this.target?.isCongested || standby.isCongested)
       return;
     const now = readClock();
-    const latestCapture = (this.isOpen ? now : this.phaseStartedAt) - MIN_COPY_AGE_MS;
+    const latestCapture = (this.closedAt ?? now) - MIN_COPY_AGE_MS;
     for (const frame of this.frames.slice(Math.max(this.copiedCount, this.confirmedCount))) {
       if (now - frame.capturedAt < MIN_COPY_AGE_MS) return;
       this.copiedCount = frame.sequence + 1;
@@ -176,12 +187,10 @@ export class Press {
   }
 
   checkDeadlines(): void {
-    const now = readClock();
-    if (this.token !== 0n && now >= this.leaseExpiry) this.end("lease_expired");
-    const awaitsAnswer = this.phase === "requesting" || this.phase === "releasing";
-    if (awaitsAnswer && now - this.phaseStartedAt >= ANSWER_TIMEOUT_MS) {
-      this.end(this.target?.isUsable ? "no_quorum" : "offline");
-    }
+    if (this.token !== 0n) this.applyLeaseState();
+    if (!this.awaitsAnswer || readUptime() - this.phaseStartedAt < ANSWER_TIMEOUT_MS) return;
+    if (this.phase === "paused") this.end("lease_expired");
+    else this.end(this.target?.isUsable ? "no_quorum" : "offline");
   }
 
   handleEvent(connection: PressConnection, event: HandsetEvent): void {
@@ -194,10 +203,8 @@ export class Press {
     if (route && isOwnToken && event.type === "frames_confirmed")
       this.confirmedCount = Math.max(this.confirmedCount, event.frameCount ?? 0);
     if (!route || event.request !== this.request) return;
-    if (connection === this.target) this.answeredAt = readClock();
-    if (event.leaseExpiry !== undefined) {
-      this.leaseExpiry = Math.max(this.leaseExpiry, connection.offset.convertToLocal(event.leaseExpiry));
-    }
+    if (connection === this.target) this.answeredAt = readUptime();
+    if (event.leaseExpiry !== undefined) this.lease.extendExpiry(connection.offset, event.leaseExpiry);
     if (event.type === "granted") {
       route.isGranted = true;
       this.ticket ??= event.ticket;
@@ -216,7 +223,7 @@ export class Press {
   private handleEnd(connection: PressConnection, reason: string | undefined): void {
     if (connection !== this.target) {
       this.abandonRoute(connection);
-    } else if (reason === "no_quorum" && (this.phase === "queued" || this.phase === "holding")) {
+    } else if (reason === "no_quorum" && this.isOpen && this.phase !== "requesting") {
       // After a move, the target does not know that the request was acknowledged, so its refusal is not final.
       this.openRoute(connection);
     } else {
@@ -226,14 +233,22 @@ export class Press {
   }
 
   private handleGrant(token: bigint): void {
-    if (readClock() >= this.leaseExpiry || (this.token !== 0n && token !== this.token)) {
+    if (this.lease.getState() === "expired" || (this.token !== 0n && token !== this.token)) {
       this.end("lease_expired");
       return;
     }
     this.token = token;
     this.sendPendingFrames();
     this.sendPendingRelease();
-    if (this.phase === "requesting" || this.phase === "queued") this.setPhase("holding");
+    this.applyLeaseState();
+  }
+
+  /** Derives the phase of a granted press from its lease. */
+  private applyLeaseState(): void {
+    const state = this.lease.getState();
+    const phase = state === "valid" ? "holding" : "paused";
+    if (state === "expired") this.end("lease_expired");
+    else if (this.isOpen && this.phase !== phase) this.setPhase(phase);
   }
 
   private sendPendingFrames(): void {
@@ -285,7 +300,8 @@ export class Press {
 
   private setPhase(phase: PressPhase): void {
     this.phase = phase;
-    this.phaseStartedAt = readClock();
+    this.phaseStartedAt = readUptime();
+    if (!this.isOpen) this.closedAt ??= readClock();
     if (!this.isOpen) this.repeatReleaseUntil ??= this.target ? readClock() + RELEASE_TIMEOUT_MS : -Infinity;
     this.onPhaseChange();
   }

@@ -120,7 +120,7 @@ export class Session implements ConnectionListener, MembershipListener {
     // A request that cannot pre-empt would only give up the hold, or the queue position, of the open one.
     const { press } = this.transmitter;
     const limit = press?.isOpen ? this.membership.priorityLimits.get(press.group) : undefined;
-    const keepsPress = press && limit && (press.phase === "holding" || limit <= press.priority);
+    const keepsPress = press && limit && (press.token !== 0n || limit <= press.priority);
     this.pressControl(control, keepsPress ? press.priority : Priority.emergency);
   }
 

@@ -44,6 +44,7 @@ class RecordingGateway {
 const microphone = {
   acquireDevice: vi.fn<(onFailure: () => void) => Promise<void>>(() => Promise.resolve()),
   startCapture: vi.fn<(onPacket: (packet: Uint8Array, capturedAt: number) => void) => void>(),
+  pauseCapture: vi.fn(),
   stopCapture: vi.fn(),
 };
 let now: number;
@@ -56,6 +57,7 @@ let second: RecordingGateway;
 beforeEach(() => {
   vi.clearAllMocks();
   vi.spyOn(clock, "readClock").mockImplementation(() => now);
+  vi.spyOn(clock, "readUptime").mockImplementation(() => now);
   [now, tones, first, second] = [0, [], new RecordingGateway(), new RecordingGateway()];
   transmitter = new Transmitter(
     microphone,

@@ -1,6 +1,6 @@
 import type { Microphone } from "../audio/microphone";
 import type { Tone } from "../audio/tones";
-import { readClock } from "./clock";
+import { readClock, readUptime } from "./clock";
 import { OwnBursts } from "./own_bursts";
 import { Press, type PressConnection } from "./press";
 import type { HandsetEvent, Priority } from "./protocol";
@@ -26,7 +26,10 @@ export class Transmitter {
   private lastReachableAt = 0;
 
   constructor(
-    private readonly microphone: Pick<Microphone, "acquireDevice" | "startCapture" | "stopCapture">,
+    private readonly microphone: Pick<
+      Microphone,
+      "acquireDevice" | "startCapture" | "pauseCapture" | "stopCapture"
+    >,
     private readonly playTone: (tone: Tone) => void,
     private readonly onChange: (press: Press) => void,
   ) {}
@@ -70,7 +73,7 @@ export class Transmitter {
 
   checkDeadlines(): void {
     const { press } = this;
-    const now = readClock();
+    const now = readUptime();
     press?.checkDeadlines();
     if (press?.phase !== "holding") return;
     if (now - this.lastCaptureAt > MICROPHONE_TIMEOUT_MS) {
@@ -88,11 +91,12 @@ export class Transmitter {
     press.checkDeadlines();
     if (press.phase !== "holding") return;
     this.playTone("granted");
+    this.bursts.resumeCapture(press);
     this.microphone.startCapture((payload, capturedAt) => {
-      this.lastCaptureAt = capturedAt;
+      this.lastCaptureAt = readUptime();
       press.sendFrame(payload, capturedAt);
       if (press.phase !== "holding") return;
-      this.bursts.addFrame(press, payload, capturedAt);
+      this.bursts.addFrame(press, payload);
       if (press.frames.length === 1) this.onChange(press);
     });
   }
@@ -100,8 +104,13 @@ export class Transmitter {
   private handlePhaseChange(press: Press): void {
     if (press.phase === "queued") this.playTone("queued");
     if (press.phase === "holding") {
-      this.lastCaptureAt = this.lastReachableAt = readClock();
+      this.lastCaptureAt = this.lastReachableAt = readUptime();
       this.isLive = true;
+    }
+    if (press.phase === "paused") {
+      this.microphone.pauseCapture();
+      this.bursts.pauseCapture(press);
+      if (press.frames.length > 0) this.playTone("notLive");
     }
     if (!press.isOpen) {
       this.microphone.stopCapture();

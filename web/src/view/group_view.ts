@@ -160,6 +160,7 @@ function collectPressFacts({ transmitter }: Session, group: string): GroupFacts[
   if (press?.group !== group || !press.isOpen) return undefined;
   const capturePhase = isLive ? "live" : "delayed";
   const holdPhase = press.frames.length > 0 ? capturePhase : "opening";
-  const phase = press.phase === "requesting" || press.phase === "queued" ? press.phase : holdPhase;
+  const waitPhase = press.phase === "queued" ? "queued" : "requesting";
+  const phase = press.phase === "holding" ? holdPhase : waitPhase;
   return { phase, position: press.position, isEmergency: press.grantedPriority === Priority.emergency };
 }

@@ -114,12 +114,12 @@ export function describeTalkGroupChange({ account, membership, transmitter }: Se
     : `${causeText} Talk now goes to ${selected}.`;
 }
 
-export function describeBurstOutcome({ storage, wasDelayed, isTruncated }: BurstOutcome): string {
+export function describeBurstOutcome({ storage, wasDelayed, isTruncated, hasGap }: BurstOutcome): string {
   const storageText = STORAGE_TEXTS[storage] ?? "is not stored";
-  if (isTruncated) {
-    const liveText = wasDelayed ? "did not all go out live, and " : "";
+  const liveText = wasDelayed ? "did not all go out live, and " : "";
+  if (hasGap) return `Part of your burst is missing: say it again. The rest ${liveText}${storageText}`;
+  if (isTruncated)
     return `The end of your burst is missing: say it again. The start ${liveText}${storageText}`;
-  }
   return `${wasDelayed ? "Your burst did not all go out live. It" : "Your burst"} ${storageText}`;
 }
 
