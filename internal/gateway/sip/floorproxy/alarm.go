@@ -45,14 +45,14 @@ func (p *Proxy) isEmergencyUnanswered() bool {
 func (p *Proxy) raiseAlarmUnlessPressed() {
 	if startsPress := p.state == stateIdle && p.session.CallerSends; !startsPress {
 		if _, err := p.Handset.RaiseAlarm(p.Group); err != nil {
-			p.PlayTone(alarmTones[client.AlarmNotSent])
+			p.playTone(alarmTones[client.AlarmNotSent])
 		}
 	}
 }
 
 func (p *Proxy) withdrawAlarms() {
 	if p.Handset.WithdrawAlarms() != nil {
-		p.PlayTone(media.ToneRefused)
+		p.playTone(media.ToneRefused)
 	}
 }
 
@@ -83,7 +83,7 @@ func (p *Proxy) announceAlarm() {
 	if a.tone == nil || p.now < a.dueAt {
 		return
 	}
-	p.PlayTone(a.tone)
+	p.playTone(a.tone)
 	if a.dueAt = p.now + alarmToneInterval; !a.isRepeated {
 		a.tone = nil
 	}

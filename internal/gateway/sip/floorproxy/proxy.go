@@ -71,8 +71,11 @@ type Proxy struct {
 	// now is the sum of all ticks.
 	now time.Duration
 	// burst is the EventBurstStarted of the burst being received, or the zero event.
-	burst client.Event
-	alarm alarmAnnouncer
+	burst  client.Event
+	alarm  alarmAnnouncer
+	bursts burstAnnouncer
+	// toneEnd is when the latest tone ends.
+	toneEnd time.Duration
 
 	state    pressState
 	request  client.RequestID
@@ -101,7 +104,7 @@ func (p *Proxy) SetSession(session media.Session) {
 	if session.Codec != p.session.Codec || hasNewPayloadType {
 		p.uplink = media.NewUplink(session)
 	}
-	p.session, p.notifier, p.messages.sendMessage = session, toneNotifier(p.PlayTone), p.SendMessage
+	p.session, p.notifier, p.messages.sendMessage = session, toneNotifier(p.playTone), p.SendMessage
 	if session.FloorAddress.IsValid() {
 		p.notifier = &p.messages
 	}
@@ -131,6 +134,7 @@ func (p *Proxy) Tick() {
 	p.now += media.FrameDuration
 	p.messages.tick()
 	p.announceAlarm()
+	p.announceBursts()
 	if p.state != stateHolding && p.state != stateDraining {
 		return
 	}
@@ -163,6 +167,10 @@ func (p *Proxy) HandleEvent(event client.Event) {
 	case event.Type == client.EventBurstEnded && event.Token == p.burst.Token:
 		p.burst = client.Event{}
 		p.AnnounceFloor()
+	case event.Type == client.EventLiveLost:
+		p.queueNotice(notLiveTone)
+	case event.Type == client.EventBurstStored || event.Type == client.EventBurstNotStored:
+		p.handleStorageOutcome(event)
 	case p.state == stateIdle || event.Request != p.request:
 	case event.Type == client.EventQueued && p.state == stateRequested:
 		p.queuePosition, p.permittedPriority = event.Position, event.Priority
@@ -174,6 +182,7 @@ func (p *Proxy) HandleEvent(event client.Event) {
 		p.permittedPriority = event.Priority
 		p.notifier.notifyGranted(p.permittedPriority, event.MaxBurst)
 	case event.Type == client.EventRefused || event.Type == client.EventFloorEnded:
+		p.trackBurst(event)
 		p.finishPress(event.Reason)
 	}
 }

@@ -1,6 +1,9 @@
 package media
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	toneSegmentSamples = 3 * narrowbandFrameSamples
@@ -17,6 +20,11 @@ var (
 	ToneRefused = Tone{400, 400, 400, 400, 400}
 	ToneRevoked = Tone{1200, 900, 600}
 )
+
+// Duration returns how long t plays.
+func (t Tone) Duration() time.Duration {
+	return time.Duration(len(t)*toneSegmentSamples) * time.Second / narrowbandRate
+}
 
 func (t Tone) synthesizeSamples() []int16 {
 	samples := make([]int16, 0, len(t)*toneSegmentSamples)

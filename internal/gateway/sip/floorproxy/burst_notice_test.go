@@ -1,0 +1,69 @@
+package floorproxy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/client"
+	"ringtalk/internal/gateway/sip/mcptt"
+	"ringtalk/internal/gateway/sip/media"
+)
+
+const ownToken = 3
+
+// newReleasedFixture returns a console that has released after packetCount packets, whose hold ends 1 s later.
+func newReleasedFixture(packetCount int) *fixture {
+	session := consoleSession
+	session.CallerReceives = true
+	f := newFixture(session)
+	f.acquireFloor()
+	f.receiveAudio(packetCount)
+	f.receiveMessage(mcptt.FloorRelease)
+	f.advanceTime(time.Second)
+	f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 1, Token: ownToken, FrameCount: f.frameCount})
+	return f
+}
+
+func TestCallerHearsTheOutcomeOfItsBurst(t *testing.T) {
+	stored := client.Event{Type: client.EventBurstStored, Token: ownToken}
+	newFailure := func(reason client.Reason) client.Event {
+		return client.Event{Type: client.EventBurstNotStored, Token: ownToken, Reason: reason}
+	}
+	diskFull := newFailure(client.ReasonDiskFull)
+	for name, test := range map[string]struct {
+		packetCount int
+		events      []client.Event
+		expected    []media.Tone
+	}{
+		"stored":        {5, []client.Event{stored}, nil},
+		"empty":         {0, nil, nil},
+		"recording off": {5, []client.Event{newFailure(client.ReasonRecordingOff)}, nil},
+		"late":          {5, []client.Event{{Type: client.EventLiveLost, Token: ownToken}, stored}, []media.Tone{notLiveTone}},
+		"unconfirmed":   {5, nil, []media.Tone{notStoredTone}},
+		"refused":       {5, []client.Event{newFailure(client.ReasonUploadRefused)}, []media.Tone{notStoredTone}},
+		"stored later":  {5, []client.Event{diskFull, diskFull, stored}, []media.Tone{notStoredTone, storedTone}},
+		"backlog lost":  {200, []client.Event{stored}, []media.Tone{notStoredTone}},
+	} {
+		f := newReleasedFixture(test.packetCount)
+		for _, event := range test.events {
+			f.HandleEvent(event)
+			f.advanceTime(time.Second)
+		}
+		f.advanceTime(time.Minute)
+		require.Equal(t, test.expected, f.tones, name)
+	}
+}
+
+func TestNoticeWaitsForATalkerAndIsRepeatedIfInterrupted(t *testing.T) {
+	f := newReleasedFixture(5)
+	f.HandleEvent(otherBurst)
+	f.advanceTime(2 * confirmationTimeout)
+	require.Empty(t, f.tones)
+	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &client.Alarm{Sequence: 1, State: client.AlarmShown}})
+	f.advanceTime(alarmToneDelay - notStoredTone.Duration()/2)
+	f.HandleEvent(client.Event{Type: client.EventBurstEnded, Token: otherBurst.Token})
+	f.advanceTime(time.Minute)
+	require.Equal(t, []media.Tone{notStoredTone, alarmTones[client.AlarmShown], notStoredTone}, f.tones)
+}
