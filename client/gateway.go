@@ -1,8 +1,10 @@
 package client
 
 import (
+	"slices"
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset"
 )
 
@@ -48,6 +50,16 @@ func (h *Handset) SetCredentials(credentials *Credentials) {
 // SendFrameCapturedAt is SendFrame for audio that was captured age ago.
 func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Duration) error {
 	return h.callInline(func() error { return h.inline.SendFrameCapturedAt(group, payload, age) })
+}
+
+// SetBacklog declares the frames of the hold in group, from firstSequence on, that are captured and wait for
+// SendFrame. If the hold ends first, the unsent ones are recorded, and count in its FrameCount. It retains frames.
+func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte) error {
+	if slices.ContainsFunc(frames, func(payload []byte) bool { return len(payload) > wire.MaxFramePayloadSize }) {
+		return ErrFrameTooLarge
+	}
+	h.runOnLoop(func() { h.inline.core.SetBacklog(group, firstSequence, frames) })
+	return nil
 }
 
 // ForwardFrame sends a frame, captured frame.Delay ago, of a hold that the user has through another gateway. The

@@ -99,6 +99,15 @@ func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Dur
 	return c.sender.addFrame(payload, c.getTime().Add(-max(age, 0)))
 }
 
+// SetBacklog declares the captured frames of the hold in group from firstSequence on, and retains frames. If the
+// hold ends before SendFrame has taken them all, the others are added to its recording.
+func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte) {
+	if c, err := h.findJoinedCall(group); err == nil && c.getOpenPress() != nil {
+		open := c.getOpenPress()
+		open.backlogSequence, open.backlog = firstSequence, frames
+	}
+}
+
 func (c *call) getOpenPress() *press {
 	if index := slices.IndexFunc(c.presses, (*press).isOpen); index >= 0 {
 		return c.presses[index]

@@ -71,6 +71,9 @@ type press struct {
 	isResumed bool
 	// isEndReported says that a resumed hold has had its EventFloorEnded, and still takes the frames in transit.
 	isEndReported bool
+	// backlog has the frames from backlogSequence on; see Handset.SetBacklog.
+	backlog         [][]byte
+	backlogSequence uint32
 
 	exchange  *exchange.Exchange
 	overdueAt clock.Time
@@ -167,7 +170,11 @@ func (p *press) end(reason Reason) {
 	case p.phase == phaseHolding:
 		// Only its user's release ends a resumed burst, because the user may have frames that this handset lacks.
 		endsBurst := !p.isResumed || reason == ReasonReleased
-		frameCount := p.call.sender.finish(endsBurst)
+		unsentFrames := p.listUnsentFrames()
+		frameCount := p.call.sender.finish(endsBurst && len(unsentFrames) == 0) + len(unsentFrames)
+		for _, payload := range unsentFrames {
+			p.call.handset.recordings.AddFrame(p.call.group, payload)
+		}
 		if endsBurst && reason != ReasonReleased {
 			p.call.handset.recordings.MarkTruncated(p.call.group)
 		}
@@ -182,6 +189,14 @@ func (p *press) end(reason Reason) {
 	if !p.isResumed {
 		p.startRelease()
 	}
+}
+
+// listUnsentFrames returns the part of the hold's backlog that directly follows its sent frames.
+func (p *press) listUnsentFrames() [][]byte {
+	if index := p.call.sender.batch.FirstSequence - p.backlogSequence; index < uint32(len(p.backlog)) {
+		return p.backlog[index:]
+	}
+	return nil
 }
 
 func (p *press) startRelease() {

@@ -57,7 +57,10 @@ func (b *bridge) run(ctx context.Context) {
 				b.sendAudioPacket(b.downlink.GeneratePacket(time.Now()))
 			})
 		case <-ctx.Done():
-			b.updateState(func() { b.isRunning = false })
+			b.updateState(func() {
+				b.proxy.FlushAudio()
+				b.isRunning = false
+			})
 			return
 		}
 	}

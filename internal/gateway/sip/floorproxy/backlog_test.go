@@ -30,3 +30,15 @@ func TestCallerIsToldWhenItsSpeechOverflowsTheQueue(t *testing.T) {
 	require.Equal(t, 500, f.frameCount)
 	require.Equal(t, 1, f.releaseCount)
 }
+
+func TestBacklogOutlastsAChangeOfPayloadType(t *testing.T) {
+	f := newFixture(consoleSession)
+	f.acquireFloor()
+	f.receiveAudio(100)
+	session := consoleSession
+	session.PayloadType++
+	f.SetSession(session)
+	f.receiveMessage(mcptt.FloorRelease)
+	f.advanceTime(5 * time.Second)
+	require.Equal(t, 100, f.frameCount)
+}

@@ -61,9 +61,13 @@ func (p *Proxy) queueNotice(tone media.Tone) {
 
 // trackBurst takes the event that ends the open press.
 func (p *Proxy) trackBurst(end client.Event) {
+	capturedFrameCount := p.sentFrameCount + p.refusedFrameCount
+	if p.state == stateDraining {
+		capturedFrameCount += len(p.uplink.ConvertBacklog())
+	}
 	switch {
-	case p.state == stateDraining && !p.uplink.IsEmpty():
-		// The caller has released, so it gets no revocation for the speech that was still queued.
+	case p.state != stateHolding && end.FrameCount < capturedFrameCount:
+		// The caller has released, so no revocation tells it that speech is missing.
 		p.reportFinalFailure()
 	case end.FrameCount > 0:
 		p.bursts.unconfirmed = append(p.bursts.unconfirmed, ownBurst{token: end.Token, deadline: p.now + confirmationTimeout})

@@ -31,6 +31,7 @@ type Handset interface {
 	RaiseAlarm(group string) (client.Alarm, error)
 	WithdrawAlarms() error
 	SendFrame(group string, payload []byte) error
+	SetBacklog(group string, firstSequence uint32, frames [][]byte) error
 }
 
 // pressState is the state of the caller's press.
@@ -87,6 +88,8 @@ type Proxy struct {
 	// queuePosition is zero unless the press is queued.
 	queuePosition int
 	uplink        *media.Uplink
+	// sentFrameCount counts the frames of the hold that the handset has accepted, and refusedFrameCount the others.
+	sentFrameCount, refusedFrameCount int
 	// deadline is the end of mediaTimeout in stateHolding, and of releaseDelay in stateDraining.
 	deadline time.Duration
 	// maxBurstEnd is when the controller will revoke the hold.
@@ -102,7 +105,7 @@ func (p *Proxy) SetSession(session media.Session) {
 	hasNewPayloadType := session.PayloadType != p.session.PayloadType ||
 		session.UplinkPayloadType != p.session.UplinkPayloadType
 	if session.Codec != p.session.Codec || hasNewPayloadType {
-		p.uplink = media.NewUplink(session)
+		p.uplink = p.uplink.ChangeSession(session)
 	}
 	p.session, p.notifier, p.messages.sendMessage = session, toneNotifier(p.playTone), p.SendMessage
 	if session.FloorAddress.IsValid() {
@@ -139,8 +142,12 @@ func (p *Proxy) Tick() {
 		return
 	}
 	for _, frame := range p.uplink.PopFrames() {
-		// The only errors are the end of the hold and of the handset, and an event reports both.
-		_ = p.Handset.SendFrame(p.Group, frame)
+		if !p.sendFrame(frame) {
+			p.refusedFrameCount++
+		}
+	}
+	if p.state == stateDraining || p.uplink.HasBacklog() {
+		p.declareBacklog(p.uplink.ConvertBacklog())
 	}
 	switch {
 	case p.state == stateHolding && p.uplink.HasOverflowed():
@@ -153,6 +160,32 @@ func (p *Proxy) Tick() {
 	case p.uplink.IsEmpty():
 		p.releasePress()
 	}
+}
+
+// FlushAudio passes all queued audio to the handset, at the end of the call. No other method may follow it.
+func (p *Proxy) FlushAudio() {
+	if p.state != stateHolding && p.state != stateDraining {
+		return
+	}
+	frames := p.uplink.ConvertBacklog()
+	for len(frames) > 0 && p.sendFrame(frames[0]) {
+		frames = frames[1:]
+	}
+	p.declareBacklog(frames)
+}
+
+// sendFrame reports whether the handset accepts frame. It refuses it after the hold, and above its frame rate.
+func (p *Proxy) sendFrame(frame []byte) bool {
+	if p.Handset.SendFrame(p.Group, frame) != nil {
+		return false
+	}
+	p.sentFrameCount++
+	return true
+}
+
+// declareBacklog makes the handset record frames even if the hold ends before they are sent.
+func (p *Proxy) declareBacklog(frames [][]byte) {
+	_ = p.Handset.SetBacklog(p.Group, uint32(p.sentFrameCount), frames) // No frame of an uplink is too large.
 }
 
 // HandleEvent processes an event of the handset in the proxy's group.
@@ -239,6 +272,7 @@ func (p *Proxy) finishPress(reason client.Reason) {
 	case stateHolding:
 		p.notifier.notifyRevoked(reason)
 	}
+	p.sentFrameCount, p.refusedFrameCount = 0, 0
 	nextPriority := p.nextPriority
 	p.state, p.queuePosition, p.nextPriority = stateIdle, 0, 0
 	if nextPriority != 0 {

@@ -57,6 +57,8 @@ func (f *fixture) SendFrame(string, []byte) error {
 	return nil
 }
 
+func (*fixture) SetBacklog(string, uint32, [][]byte) error { return nil }
+
 func (f *fixture) receiveMessage(messageType mcptt.MessageType, fields ...mcptt.Field) {
 	f.HandleMessage(mcptt.Message{Type: messageType, Fields: fields})
 }

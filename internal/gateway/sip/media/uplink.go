@@ -45,6 +45,8 @@ type Uplink struct {
 	gapTicks      int
 	packets       []queuedPacket
 	hasOverflowed bool
+	// frames holds what ConvertBacklog has taken from packets, and precedes them.
+	frames [][]byte
 	// samples holds decoded audio that has not been encoded yet.
 	samples []int16
 	// packetSamples is the length of the latest audio packet, or zero.
@@ -66,6 +68,15 @@ func NewUplink(session Session) *Uplink {
 	return &Uplink{codec: session.Codec, payloadType: payloadType, transcoder: newTranscoder(session.Codec.bandwidth)}
 }
 
+// ChangeSession returns an uplink for the session's codec that continues with the queued audio of u, which may be nil.
+func (u *Uplink) ChangeSession(session Session) *Uplink {
+	changed := NewUplink(session)
+	if u != nil {
+		changed.frames, changed.extraFrameCounts, changed.hasOverflowed = u.ConvertBacklog(), u.extraFrameCounts, u.hasOverflowed
+	}
+	return changed
+}
+
 // PushPacket queues a copy of packet. A packet of another payload type, such as a telephone event,
 // only occupies its sequence number.
 func (u *Uplink) PushPacket(packet *rtp.Packet) {
@@ -82,7 +93,7 @@ func (u *Uplink) PushPacket(packet *rtp.Packet) {
 		queued.payload = bytes.Clone(packet.Payload)
 	}
 	maxPacketCount := max(maxQueuedPackets, maxQueuedPackets*u.transcoder.countFrameSamples()/u.getPacketSamples())
-	if u.hasOverflowed = u.hasOverflowed || len(u.packets) >= maxPacketCount; !u.hasOverflowed {
+	if u.hasOverflowed = u.hasOverflowed || len(u.frames)+len(u.packets) >= maxPacketCount; !u.hasOverflowed {
 		u.packets = slices.Insert(u.packets, index, queued)
 	}
 }
@@ -101,9 +112,25 @@ func (u *Uplink) mayCatchUp() bool {
 	for _, count := range u.extraFrameCounts {
 		extraFrameCount += count
 	}
+	return u.HasBacklog() && extraFrameCount < maxExtraFrames
+}
+
+// HasBacklog reports whether more audio is queued than jitter explains.
+func (u *Uplink) HasBacklog() bool {
 	frameSamples, packetSamples := u.transcoder.countFrameSamples(), u.getPacketSamples()
-	backlog := len(u.packets)*packetSamples + len(u.samples) - max(packetSamples-frameSamples, 0)
-	return backlog > catchUpBacklog*frameSamples && extraFrameCount < maxExtraFrames
+	backlog := len(u.frames)*frameSamples + len(u.packets)*packetSamples + len(u.samples)
+	return backlog-max(packetSamples-frameSamples, 0) > catchUpBacklog*frameSamples
+}
+
+// ConvertBacklog returns the frames that PopFrames will return next, up to a missing packet that may still arrive.
+// The uplink does not modify the result later.
+func (u *Uplink) ConvertBacklog() [][]byte {
+	gapTicks := u.gapTicks
+	for frame := u.convertFrame(); frame != nil; frame = u.convertFrame() {
+		u.frames = append(u.frames, frame)
+	}
+	u.gapTicks = min(u.gapTicks, gapTicks)
+	return u.frames
 }
 
 // PopFrames returns the frames that are due. The caller calls it once per FrameDuration.
@@ -149,10 +176,18 @@ func (u *Uplink) countSkippedFrames() int {
 
 // IsEmpty reports whether no packet and less than one frame of audio are queued.
 func (u *Uplink) IsEmpty() bool {
-	return len(u.packets) == 0 && len(u.samples) < u.transcoder.countFrameSamples()
+	return len(u.frames)+len(u.packets) == 0 && len(u.samples) < u.transcoder.countFrameSamples()
 }
 
-func (u *Uplink) popFrame() []byte {
+func (u *Uplink) popFrame() (frame []byte) {
+	if len(u.frames) == 0 {
+		return u.convertFrame()
+	}
+	frame, u.frames = u.frames[0], u.frames[1:]
+	return frame
+}
+
+func (u *Uplink) convertFrame() []byte {
 	frameSamples := u.transcoder.countFrameSamples()
 	for len(u.samples) < frameSamples {
 		packet, isAvailable := u.popPacket()
