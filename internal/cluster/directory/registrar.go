@@ -165,7 +165,11 @@ func (r *registrar) redirectUnservedHandsets() {
 }
 
 func (r *registrar) redirectRanges(isSelected func(wire.RangeID) bool) {
-	for _, handsetID := range r.selectHandsets(func(id wire.ID) bool { return isSelected(r.service.findRange(id)) }) {
+	r.redirectHandsets(r.selectHandsets(func(id wire.ID) bool { return isSelected(r.service.findRange(id)) }))
+}
+
+func (r *registrar) redirectHandsets(handsetIDs []wire.ID) {
+	for _, handsetID := range handsetIDs {
 		for _, b := range slices.Clone(r.bindings[handsetID]) {
 			r.redirect(b.session, r.service.findRange(handsetID), nil)
 		}

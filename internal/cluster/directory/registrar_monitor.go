@@ -21,6 +21,9 @@ const (
 	hintInterval     = 50 * time.Millisecond
 	hintRoundCount   = 60
 	minHintsPerRound = 8
+	// The redirects of a stopping server end before its earliest exit.
+	redirectRoundCount   = 12
+	minRedirectsPerRound = 32
 )
 
 type registrarHint struct {
@@ -73,8 +76,24 @@ func (m *registrarMonitor) handleMemberChange(server wire.ID) {
 		m.changedServers[server] = !isSelf
 		m.timer.ResetIfEarlier(m.service.env.Scheduler.Now().Add(registrarFailoverDelay))
 	} else if isSelf {
-		m.service.registrar.redirectUnservedHandsets()
+		m.handOverRegistrations()
 	}
+}
+
+// handOverRegistrations redirects the handsets of this server, which is no longer active. Their requests would fill
+// the other servers' links if they came at once.
+func (m *registrarMonitor) handOverRegistrations() {
+	r := m.service.registrar
+	roundSize := max(len(r.bindings)/redirectRoundCount+1, minRedirectsPerRound)
+	var redirectRound func()
+	redirectRound = func() {
+		handsetIDs := r.selectHandsets(func(id wire.ID) bool { return !r.canServe(m.service.findRange(id)) })
+		r.redirectHandsets(handsetIDs[:min(len(handsetIDs), roundSize)])
+		if len(handsetIDs) > roundSize {
+			m.service.env.Scheduler.AfterFunc(hintInterval, redirectRound)
+		}
+	}
+	redirectRound()
 }
 
 // queueHints names each changed server to the handsets that may be registered with it.

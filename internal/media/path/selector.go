@@ -46,7 +46,7 @@ func Select(candidates []Candidate, requiredCount int) []Candidate {
 	// Short stalls are the only warning of the long ones of a contended host.
 	leastStall := time.Duration(math.MaxInt64)
 	for _, candidate := range candidates {
-		if !candidate.isBusy && candidate.computeRank(candidate.stall) == 0 {
+		if !candidate.isBusy && !candidate.IsPartial && candidate.computeRank(candidate.stall) == 0 {
 			leastStall = min(leastStall, candidate.stall)
 		}
 	}

@@ -68,7 +68,8 @@ type parentReport struct {
 	// isSelfAssigned says that the reply had a delegated route which lists the parent.
 	isSelfAssigned bool
 	mayBeCutOff    bool
-	// warmAt is when all listeners will have subscribed to this replica.
+	// isCold says that some listeners may not have subscribed to this replica. It expects them by warmAt.
+	isCold bool
 	warmAt clock.Time
 }
 

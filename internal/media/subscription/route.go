@@ -105,7 +105,8 @@ func (s *Subscription) refreshRestartedParents(now clock.Time, sender *parent, r
 		parent := s.findParent(wire.ParseID(named.Id))
 		if parent != nil && parent != sender && parent.report.bootID != 0 &&
 			parent.report.bootID != named.BootId && parent.reportedBootID != named.BootId {
-			parent.reportedBootID, parent.nextSend, parent.report.warmAt = named.BootId, now, clock.Never
+			parent.reportedBootID, parent.nextSend = named.BootId, now
+			parent.report.isCold, parent.report.warmAt = true, clock.Never
 			s.timer.ResetAt(now)
 		}
 	}

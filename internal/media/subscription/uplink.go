@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/path"
 	"ringtalk/internal/media/repair"
@@ -87,7 +88,12 @@ func (u Uplink) SelectTalkPaths(requiredCount int) []path.Candidate {
 	candidates := s.listCandidates((*parent).hasSession)
 	for index := range candidates {
 		now, parent := s.env.Scheduler.Now(), s.findParent(candidates[index].Peer())
-		isCold := !s.route.GetDelegated() && now < parent.report.warmAt
+		isCold := !s.route.GetDelegated() && parent.report.isCold
+		if isCold && now >= parent.report.warmAt {
+			// If its listeners are late, the route of the reply names the replica last.
+			parent.report.warmAt = clock.Never
+			s.RefreshParent(parent.Peer())
+		}
 		isRetiring := !parent.isAssigned && s.route != nil // Its listeners leave it.
 		candidates[index].IsPartial = candidates[index].IsPartial || isCold || isRetiring || now < parent.isolatedUntil
 	}

@@ -66,8 +66,15 @@ func (s *Service) CheckReadiness() error {
 		stats := s.Host.Stats()
 		return fmt.Errorf("not all replicas have caught up with a leader (%d replicas, %d recovering)", stats.ReplicaCount, stats.RecoveringCount)
 	default:
-		return cmp.Or(s.checkContact(), s.checkAlarmCatchUp(), s.auditCatchUp.getError(), s.Recordings.CheckCatchUp())
+		return cmp.Or(s.checkContact(), s.checkAlarmCatchUp(), s.auditCatchUp.getError(), s.Recordings.CheckCatchUp(), s.checkWarmUp())
 	}
+}
+
+func (s *Service) checkWarmUp() error {
+	if !s.Admission.HasWarmedUp() {
+		return errors.New("handsets are still connecting after the start")
+	}
+	return nil
 }
 
 // BeginStop hands over leadership and subscribers before a restart. The replicas stay.

@@ -48,3 +48,8 @@ func TestMassConnectionToSlowProcessorsCostsOnlyNewPresses(t *testing.T) {
 	report := f.checkHistory()
 	knownissue.ExpectFailure(t, "K53", func(t knownissue.T) { assert.Zero(t, report.CountViolations()) })
 }
+
+func TestRollingRestartOnNearlyFullLinksBreaksNoPromise(t *testing.T) {
+	report := runRollingRestart(t, `"server_link_packets_per_s": 6000`)
+	knownissue.ExpectFailure(t, "media-2", func(t knownissue.T) { assert.Zero(t, report.CountViolations()) })
+}
