@@ -32,4 +32,6 @@ const (
 	ModuleDirectory Module = 1
 	ModuleFloor     Module = 2
 	ModuleLocations Module = 3
+	// ModuleImportParts needs ProtocolVersion3.
+	ModuleImportParts Module = 4
 )

@@ -534,7 +534,8 @@ func (x *RangeSnapshot) GetModules() []*RangeModuleState {
 // RangeImportCondition may be appended to the RangeSnapshot of an import, from protocol version 3 on.
 type RangeImportCondition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Condition     *RangeModuleState      `protobuf:"bytes,100,opt,name=condition,proto3" json:"condition,omitempty"` // The module evaluates its state.
+	Condition     *RangeModuleState      `protobuf:"bytes,100,opt,name=condition,proto3" json:"condition,omitempty"`                   // The module evaluates its state.
+	PartCount     uint32                 `protobuf:"varint,101,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"` // Unless 0, the range must hold this many parts, which have the modules.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +577,58 @@ func (x *RangeImportCondition) GetCondition() *RangeModuleState {
 	return nil
 }
 
+func (x *RangeImportCondition) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+// RangeImportParts is the state of the module that collects large imports. Its command is one Part.
+type RangeImportParts struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Parts         []*RangeImportParts_Part `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeImportParts) Reset() {
+	*x = RangeImportParts{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeImportParts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeImportParts) ProtoMessage() {}
+
+func (x *RangeImportParts) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeImportParts.ProtoReflect.Descriptor instead.
+func (*RangeImportParts) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RangeImportParts) GetParts() []*RangeImportParts_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // RangeHardState is the stored state of one replica that is not replicated.
 type RangeHardState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -593,7 +646,7 @@ type RangeHardState struct {
 
 func (x *RangeHardState) Reset() {
 	*x = RangeHardState{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +658,7 @@ func (x *RangeHardState) String() string {
 func (*RangeHardState) ProtoMessage() {}
 
 func (x *RangeHardState) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +671,7 @@ func (x *RangeHardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHardState.ProtoReflect.Descriptor instead.
 func (*RangeHardState) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeHardState) GetReplicaId() uint64 {
@@ -683,7 +736,7 @@ type RangeEnvelope struct {
 
 func (x *RangeEnvelope) Reset() {
 	*x = RangeEnvelope{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +748,7 @@ func (x *RangeEnvelope) String() string {
 func (*RangeEnvelope) ProtoMessage() {}
 
 func (x *RangeEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +761,7 @@ func (x *RangeEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeEnvelope.ProtoReflect.Descriptor instead.
 func (*RangeEnvelope) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeEnvelope) GetRangeId() uint32 {
@@ -833,7 +886,7 @@ type RangeRaftMessage struct {
 
 func (x *RangeRaftMessage) Reset() {
 	*x = RangeRaftMessage{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +898,7 @@ func (x *RangeRaftMessage) String() string {
 func (*RangeRaftMessage) ProtoMessage() {}
 
 func (x *RangeRaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +911,7 @@ func (x *RangeRaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRaftMessage.ProtoReflect.Descriptor instead.
 func (*RangeRaftMessage) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeRaftMessage) GetMessage() []byte {
@@ -903,7 +956,7 @@ type RangeAbsence struct {
 
 func (x *RangeAbsence) Reset() {
 	*x = RangeAbsence{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +968,7 @@ func (x *RangeAbsence) String() string {
 func (*RangeAbsence) ProtoMessage() {}
 
 func (x *RangeAbsence) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +981,7 @@ func (x *RangeAbsence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeAbsence.ProtoReflect.Descriptor instead.
 func (*RangeAbsence) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeAbsence) GetBootId() uint64 {
@@ -965,7 +1018,7 @@ type RangeRecoveryQuery struct {
 
 func (x *RangeRecoveryQuery) Reset() {
 	*x = RangeRecoveryQuery{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1030,7 @@ func (x *RangeRecoveryQuery) String() string {
 func (*RangeRecoveryQuery) ProtoMessage() {}
 
 func (x *RangeRecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1043,7 @@ func (x *RangeRecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RangeRecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeRecoveryQuery) GetNonce() uint64 {
@@ -1029,7 +1082,7 @@ type RangeRecoveryAnswer struct {
 
 func (x *RangeRecoveryAnswer) Reset() {
 	*x = RangeRecoveryAnswer{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1094,7 @@ func (x *RangeRecoveryAnswer) String() string {
 func (*RangeRecoveryAnswer) ProtoMessage() {}
 
 func (x *RangeRecoveryAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1107,7 @@ func (x *RangeRecoveryAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecoveryAnswer.ProtoReflect.Descriptor instead.
 func (*RangeRecoveryAnswer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeRecoveryAnswer) GetNonce() uint64 {
@@ -1099,7 +1152,7 @@ type RangeLogReport struct {
 
 func (x *RangeLogReport) Reset() {
 	*x = RangeLogReport{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1164,7 @@ func (x *RangeLogReport) String() string {
 func (*RangeLogReport) ProtoMessage() {}
 
 func (x *RangeLogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1177,7 @@ func (x *RangeLogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLogReport.ProtoReflect.Descriptor instead.
 func (*RangeLogReport) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeLogReport) GetTerm() uint64 {
@@ -1173,7 +1226,7 @@ type RangeRebuild struct {
 
 func (x *RangeRebuild) Reset() {
 	*x = RangeRebuild{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1238,7 @@ func (x *RangeRebuild) String() string {
 func (*RangeRebuild) ProtoMessage() {}
 
 func (x *RangeRebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1251,7 @@ func (x *RangeRebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRebuild.ProtoReflect.Descriptor instead.
 func (*RangeRebuild) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeRebuild) GetGeneration() uint64 {
@@ -1240,7 +1293,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1305,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1318,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeRequest) GetRequestId() uint64 {
@@ -1359,7 +1412,7 @@ type RangeResponse struct {
 
 func (x *RangeResponse) Reset() {
 	*x = RangeResponse{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1424,7 @@ func (x *RangeResponse) String() string {
 func (*RangeResponse) ProtoMessage() {}
 
 func (x *RangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1437,7 @@ func (x *RangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResponse.ProtoReflect.Descriptor instead.
 func (*RangeResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{14}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeResponse) GetRequestId() uint64 {
@@ -1415,6 +1468,66 @@ func (x *RangeResponse) GetLeader() []byte {
 	return nil
 }
 
+type RangeImportParts_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ImportId      uint64                 `protobuf:"fixed64,1,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"` // The concatenation is a RangeSnapshot that has only modules.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeImportParts_Part) Reset() {
+	*x = RangeImportParts_Part{}
+	mi := &file_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeImportParts_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeImportParts_Part) ProtoMessage() {}
+
+func (x *RangeImportParts_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeImportParts_Part.ProtoReflect.Descriptor instead.
+func (*RangeImportParts_Part) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *RangeImportParts_Part) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
+func (x *RangeImportParts_Part) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RangeImportParts_Part) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
@@ -1441,7 +1554,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x12voter_change_count\x18\a \x01(\x04R\x10voterChangeCount\"@\n" +
 	"\x10RangeModuleState\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\rR\x06module\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x9c\x02\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xa2\x02\n" +
 	"\rRangeSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\rR\arangeId\x12\x1f\n" +
@@ -1450,9 +1563,17 @@ const file_replica_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12B\n" +
 	"\rconfiguration\x18\x06 \x01(\v2\x1c.ringtalk.RangeConfigurationR\rconfiguration\x124\n" +
-	"\amodules\x18\a \x03(\v2\x1a.ringtalk.RangeModuleStateR\amodulesJ\x04\bd\x10e\"P\n" +
+	"\amodules\x18\a \x03(\v2\x1a.ringtalk.RangeModuleStateR\amodulesJ\x04\bd\x10eJ\x04\be\x10f\"o\n" +
 	"\x14RangeImportCondition\x128\n" +
-	"\tcondition\x18d \x01(\v2\x1a.ringtalk.RangeModuleStateR\tcondition\"\x9b\x02\n" +
+	"\tcondition\x18d \x01(\v2\x1a.ringtalk.RangeModuleStateR\tcondition\x12\x1d\n" +
+	"\n" +
+	"part_count\x18e \x01(\rR\tpartCount\"\x98\x01\n" +
+	"\x10RangeImportParts\x125\n" +
+	"\x05parts\x18\x01 \x03(\v2\x1f.ringtalk.RangeImportParts.PartR\x05parts\x1aM\n" +
+	"\x04Part\x12\x1b\n" +
+	"\timport_id\x18\x01 \x01(\x06R\bimportId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x9b\x02\n" +
 	"\x0eRangeHardState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -1558,48 +1679,51 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_replica_proto_goTypes = []any{
-	(RangeNotice)(0),             // 0: ringtalk.RangeNotice
-	(RangeOperation)(0),          // 1: ringtalk.RangeOperation
-	(RangeOutcome)(0),            // 2: ringtalk.RangeOutcome
-	(*RangeMember)(nil),          // 3: ringtalk.RangeMember
-	(*RangeConfiguration)(nil),   // 4: ringtalk.RangeConfiguration
-	(*RangeModuleState)(nil),     // 5: ringtalk.RangeModuleState
-	(*RangeSnapshot)(nil),        // 6: ringtalk.RangeSnapshot
-	(*RangeImportCondition)(nil), // 7: ringtalk.RangeImportCondition
-	(*RangeHardState)(nil),       // 8: ringtalk.RangeHardState
-	(*RangeEnvelope)(nil),        // 9: ringtalk.RangeEnvelope
-	(*RangeRaftMessage)(nil),     // 10: ringtalk.RangeRaftMessage
-	(*RangeAbsence)(nil),         // 11: ringtalk.RangeAbsence
-	(*RangeRecoveryQuery)(nil),   // 12: ringtalk.RangeRecoveryQuery
-	(*RangeRecoveryAnswer)(nil),  // 13: ringtalk.RangeRecoveryAnswer
-	(*RangeLogReport)(nil),       // 14: ringtalk.RangeLogReport
-	(*RangeRebuild)(nil),         // 15: ringtalk.RangeRebuild
-	(*RangeRequest)(nil),         // 16: ringtalk.RangeRequest
-	(*RangeResponse)(nil),        // 17: ringtalk.RangeResponse
-	nil,                          // 18: ringtalk.RangeHardState.PeerLineagesEntry
+	(RangeNotice)(0),              // 0: ringtalk.RangeNotice
+	(RangeOperation)(0),           // 1: ringtalk.RangeOperation
+	(RangeOutcome)(0),             // 2: ringtalk.RangeOutcome
+	(*RangeMember)(nil),           // 3: ringtalk.RangeMember
+	(*RangeConfiguration)(nil),    // 4: ringtalk.RangeConfiguration
+	(*RangeModuleState)(nil),      // 5: ringtalk.RangeModuleState
+	(*RangeSnapshot)(nil),         // 6: ringtalk.RangeSnapshot
+	(*RangeImportCondition)(nil),  // 7: ringtalk.RangeImportCondition
+	(*RangeImportParts)(nil),      // 8: ringtalk.RangeImportParts
+	(*RangeHardState)(nil),        // 9: ringtalk.RangeHardState
+	(*RangeEnvelope)(nil),         // 10: ringtalk.RangeEnvelope
+	(*RangeRaftMessage)(nil),      // 11: ringtalk.RangeRaftMessage
+	(*RangeAbsence)(nil),          // 12: ringtalk.RangeAbsence
+	(*RangeRecoveryQuery)(nil),    // 13: ringtalk.RangeRecoveryQuery
+	(*RangeRecoveryAnswer)(nil),   // 14: ringtalk.RangeRecoveryAnswer
+	(*RangeLogReport)(nil),        // 15: ringtalk.RangeLogReport
+	(*RangeRebuild)(nil),          // 16: ringtalk.RangeRebuild
+	(*RangeRequest)(nil),          // 17: ringtalk.RangeRequest
+	(*RangeResponse)(nil),         // 18: ringtalk.RangeResponse
+	(*RangeImportParts_Part)(nil), // 19: ringtalk.RangeImportParts.Part
+	nil,                           // 20: ringtalk.RangeHardState.PeerLineagesEntry
 }
 var file_replica_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.RangeConfiguration.members:type_name -> ringtalk.RangeMember
 	4,  // 1: ringtalk.RangeSnapshot.configuration:type_name -> ringtalk.RangeConfiguration
 	5,  // 2: ringtalk.RangeSnapshot.modules:type_name -> ringtalk.RangeModuleState
 	5,  // 3: ringtalk.RangeImportCondition.condition:type_name -> ringtalk.RangeModuleState
-	18, // 4: ringtalk.RangeHardState.peer_lineages:type_name -> ringtalk.RangeHardState.PeerLineagesEntry
-	10, // 5: ringtalk.RangeEnvelope.raft:type_name -> ringtalk.RangeRaftMessage
-	11, // 6: ringtalk.RangeEnvelope.absence:type_name -> ringtalk.RangeAbsence
-	12, // 7: ringtalk.RangeEnvelope.recovery_query:type_name -> ringtalk.RangeRecoveryQuery
-	13, // 8: ringtalk.RangeEnvelope.recovery_answer:type_name -> ringtalk.RangeRecoveryAnswer
-	0,  // 9: ringtalk.RangeEnvelope.notice:type_name -> ringtalk.RangeNotice
-	14, // 10: ringtalk.RangeRecoveryAnswer.report:type_name -> ringtalk.RangeLogReport
-	4,  // 11: ringtalk.RangeLogReport.configuration:type_name -> ringtalk.RangeConfiguration
-	1,  // 12: ringtalk.RangeRequest.operation:type_name -> ringtalk.RangeOperation
-	2,  // 13: ringtalk.RangeResponse.outcome:type_name -> ringtalk.RangeOutcome
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 4: ringtalk.RangeImportParts.parts:type_name -> ringtalk.RangeImportParts.Part
+	20, // 5: ringtalk.RangeHardState.peer_lineages:type_name -> ringtalk.RangeHardState.PeerLineagesEntry
+	11, // 6: ringtalk.RangeEnvelope.raft:type_name -> ringtalk.RangeRaftMessage
+	12, // 7: ringtalk.RangeEnvelope.absence:type_name -> ringtalk.RangeAbsence
+	13, // 8: ringtalk.RangeEnvelope.recovery_query:type_name -> ringtalk.RangeRecoveryQuery
+	14, // 9: ringtalk.RangeEnvelope.recovery_answer:type_name -> ringtalk.RangeRecoveryAnswer
+	0,  // 10: ringtalk.RangeEnvelope.notice:type_name -> ringtalk.RangeNotice
+	15, // 11: ringtalk.RangeRecoveryAnswer.report:type_name -> ringtalk.RangeLogReport
+	4,  // 12: ringtalk.RangeLogReport.configuration:type_name -> ringtalk.RangeConfiguration
+	1,  // 13: ringtalk.RangeRequest.operation:type_name -> ringtalk.RangeOperation
+	2,  // 14: ringtalk.RangeResponse.outcome:type_name -> ringtalk.RangeOutcome
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1607,7 +1731,7 @@ func file_replica_proto_init() {
 	if File_replica_proto != nil {
 		return
 	}
-	file_replica_proto_msgTypes[6].OneofWrappers = []any{
+	file_replica_proto_msgTypes[7].OneofWrappers = []any{
 		(*RangeEnvelope_Raft)(nil),
 		(*RangeEnvelope_Absence)(nil),
 		(*RangeEnvelope_RecoveryQuery)(nil),
@@ -1620,7 +1744,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

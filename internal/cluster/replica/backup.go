@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,11 +12,25 @@ import (
 	"ringtalk/internal/base/wire"
 )
 
-// backupTimeout is how long ExportRange and ImportRange retry.
-const backupTimeout = 15 * time.Second
+const (
+	// MaxImportSize is the largest imported snapshot, in bytes. Before wire.ProtocolVersion3 it is MaxCommandSize.
+	MaxImportSize = 256 << 20
+	// backupTimeout is how long ExportRange and ImportRange wait for a majority.
+	backupTimeout = 15 * time.Second
+	// largeSnapshotTimeout is how long a range that has a majority may take to send or to load a snapshot.
+	largeSnapshotTimeout = time.Minute
+)
 
 // ErrConditionFailed means that ImportRangeIf changed nothing.
 var ErrConditionFailed = errors.New("replica: the condition of the import does not hold")
+
+// The results of an import that changed nothing.
+const (
+	resultConditionFailed = "\x01"
+	resultIncomplete      = "\x02"
+)
+
+var importErrors = map[string]error{resultConditionFailed: ErrConditionFailed, resultIncomplete: errImportIncomplete}
 
 // ImportGuard is a StateMachine that evaluates the conditions of ImportRangeIf, equally on every replica.
 type ImportGuard interface {
@@ -23,7 +39,21 @@ type ImportGuard interface {
 
 // ExportRange obtains a linearizable, versioned snapshot of a range from any server.
 func (h *Host) ExportRange(rangeID wire.RangeID, done func(snapshot []byte, err error)) {
-	h.callLeader(newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_EXPORT, 0, nil), backupTimeout, done)
+	h.callLeader(newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil), backupTimeout, func(_ []byte, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		h.callLeader(newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_EXPORT, 0, nil), largeSnapshotTimeout, done)
+	})
+}
+
+func (r *Range) encodeExport() []byte {
+	state := r.captureSnapshot()
+	state.modules = slices.DeleteFunc(state.modules, func(saved *wire.RangeModuleState) bool {
+		return saved.Module == uint32(wire.ModuleImportParts)
+	})
+	return state.encode(r.id, len(r.host.ranges))
 }
 
 // ImportRange replaces the state of a range with a result of ExportRange, from any server. The
@@ -36,20 +66,36 @@ func (h *Host) ImportRange(rangeID wire.RangeID, exported []byte, done func(erro
 // wire.ProtocolVersion3.
 func (h *Host) ImportRangeIf(rangeID wire.RangeID, exported []byte, condition *wire.RangeModuleState, done func(error)) {
 	state, err := h.decodeSnapshot(rangeID, exported)
-	if err != nil {
+	if err := cmp.Or(err, h.checkImportSize(len(exported))); err != nil {
 		h.deferCall(func() { done(fmt.Errorf("%w: %w", ErrInvalidRequest, err)) })
 		return
 	}
 	state.configuration.generation = h.computeNextGeneration(state.configuration.generation)
 	state.configuration.importID = h.env.Random.Uint64() | 1
-	payload := append(state.encode(rangeID, len(h.ranges)), mustMarshal(&wire.RangeImportCondition{Condition: condition})...)
-	request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_IMPORT, importModule, payload)
-	h.callLeader(request, backupTimeout, func(result []byte, err error) {
-		if len(result) > 0 {
-			err = ErrConditionFailed
+	parts, timeout := h.splitModules(state), backupTimeout
+	if len(parts) > 0 {
+		state.modules, timeout = nil, largeSnapshotTimeout
+	}
+	suffix := mustMarshal(&wire.RangeImportCondition{Condition: condition, PartCount: uint32(len(parts))})
+	payload := append(state.encode(rangeID, len(h.ranges)), suffix...)
+	h.storeImportParts(rangeID, parts, func(err error) {
+		if err != nil {
+			done(err)
+			return
 		}
-		done(err)
+		request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_IMPORT, importModule, payload)
+		h.callLeader(request, timeout, func(result []byte, err error) { done(cmp.Or(err, importErrors[string(result)])) })
 	})
+}
+
+func (h *Host) checkImportSize(byteCount int) error {
+	if byteCount > MaxImportSize {
+		return fmt.Errorf("the snapshot has %d bytes, the limit is %d", byteCount, MaxImportSize)
+	}
+	if byteCount > MaxCommandSize && h.overlay.ClusterVersion() < wire.ProtocolVersion3 {
+		return fmt.Errorf("the snapshot has %d bytes, the limit is %d until every server is upgraded", byteCount, MaxCommandSize)
+	}
+	return nil
 }
 
 // computeNextGeneration uses the wall clock to exceed generations of which no record survives.
@@ -57,30 +103,45 @@ func (h *Host) computeNextGeneration(previous uint64) uint64 {
 	return max(previous+1, uint64(max(h.env.WallClock().Unix(), 0)))
 }
 
-func (r *Range) permitsImport(encoded []byte) bool {
-	record := &wire.RangeImportCondition{}
-	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, record) != nil || record.Condition == nil {
+func (r *Range) permitsImport(condition *wire.RangeModuleState) bool {
+	if condition == nil {
 		return true
 	}
-	guard, isGuard := r.findStateMachine(record.Condition.Module).(ImportGuard)
-	return isGuard && guard.PermitsImport(record.Condition.State)
+	guard, isGuard := r.findStateMachine(condition.Module).(ImportGuard)
+	return isGuard && guard.PermitsImport(condition.State)
 }
 
-// applyImport returns an empty result unless the condition of the import has failed.
+// applyImport returns an empty result, or a key of importErrors.
 func (r *Range) applyImport(encoded []byte) ([]byte, error) {
+	suffix := &wire.RangeImportCondition{}
+	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, suffix) != nil {
+		suffix.Reset()
+	}
 	imported, err := r.host.decodeSnapshot(r.id, encoded)
 	if err == nil && imported.configuration.importID != r.configuration.importID {
-		if !r.permitsImport(encoded) {
-			return []byte{1}, nil
+		if !r.permitsImport(suffix.Condition) {
+			return []byte(resultConditionFailed), nil
 		}
-		next := r.configuration
-		next.entry, next.importID = r.applied, imported.configuration.importID
-		next.generation = max(next.generation+1, imported.configuration.generation)
-		err = r.replaceState(next, imported.modules)
+		err = r.installImport(imported, suffix.PartCount)
 	}
-	if err != nil {
+	if errors.Is(err, errImportIncomplete) {
+		return []byte(resultIncomplete), nil
+	} else if err != nil {
 		r.host.env.Logger.Warn("refused to import a snapshot", "range", r.id, "error", err)
 		return nil, ErrInvalidRequest
 	}
 	return nil, nil
+}
+
+func (r *Range) installImport(imported snapshot, partCount uint32) (err error) {
+	next := r.configuration
+	next.entry, next.importID = r.applied, imported.configuration.importID
+	next.generation = max(next.generation+1, imported.configuration.generation)
+	if partCount > 0 {
+		parts := r.findStateMachine(uint32(wire.ModuleImportParts)).(*importParts)
+		if imported.modules, err = parts.assembleModules(next.importID, partCount); err != nil {
+			return err
+		}
+	}
+	return r.replaceState(next, imported.modules)
 }

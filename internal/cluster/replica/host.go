@@ -75,6 +75,7 @@ func NewHost(env machine.Environment, endpoint *transport.Endpoint, ring *overla
 		},
 		ResponseID: func(response *wire.RangeResponse) *uint64 { return &response.RequestId },
 	})
+	h.Register(wire.ModuleImportParts, newImportParts)
 	h.sweepTimer = env.Scheduler.NewTimer(h.sweepReplicas)
 	return h
 }

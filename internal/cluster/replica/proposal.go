@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// MaxCommandSize is the largest command, request or imported snapshot, in bytes.
+	// MaxCommandSize is the largest command or request, in bytes.
 	MaxCommandSize = 32 << 20
 	// maxPendingProposals is the limit per range.
 	maxPendingProposals = 8192

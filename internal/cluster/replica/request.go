@@ -83,7 +83,7 @@ func (r *Range) executeLeaderRequest(
 		query := func() []byte { return r.findStateMachine(request.Module).Query(request.Payload) }
 		r.readLinearizably(query, request.IsBackground, respond)
 	case wire.RangeOperation_RANGE_OPERATION_EXPORT:
-		r.readLinearizably(r.encodeSnapshot, true, respond)
+		r.readLinearizably(r.encodeExport, true, respond)
 	case wire.RangeOperation_RANGE_OPERATION_PING:
 		r.readLinearizably(func() []byte { return nil }, false, respond)
 	default:

@@ -63,8 +63,8 @@ func Write(ctx context.Context, client *admin.Client, output io.Writer) (Manifes
 		if err != nil {
 			return err
 		}
-		if len(snapshot) > replica.MaxCommandSize {
-			return fmt.Errorf("the snapshot has %d bytes, and a restore accepts %d; delete large groups of this range", len(snapshot), replica.MaxCommandSize)
+		if len(snapshot) > replica.MaxImportSize {
+			return fmt.Errorf("the snapshot has %d bytes, and a restore accepts %d; delete large groups of this range", len(snapshot), replica.MaxImportSize)
 		}
 		return file.addEntry(formatSnapshotName(rangeID), snapshot)
 	})

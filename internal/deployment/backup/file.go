@@ -10,12 +10,13 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
 )
 
 const (
 	manifestName = "manifest.json"
-	// maxEntryBytes bounds the decompressed size of one entry. No server sends or accepts more.
-	maxEntryBytes = 64 << 20
+	// maxEntryBytes bounds the decompressed size of one entry. No server accepts more.
+	maxEntryBytes = replica.MaxImportSize
 )
 
 func formatSnapshotName(rangeID wire.RangeID) string { return fmt.Sprint("ranges/", rangeID) }

@@ -28,7 +28,7 @@ func (h *Handler) addRangeRoutes() {
 	h.route("GET "+rangePath+"/snapshot", role, h.withRange(h.exportRange))
 	// The body is a JSON string in base64.
 	snapshotLimit := requestLimit{
-		h.adminLimit.slots, int64(base64.StdEncoding.EncodedLen(replica.MaxCommandSize) + len(`""`)),
+		h.adminLimit.slots, int64(base64.StdEncoding.EncodedLen(replica.MaxImportSize) + len(`""`)),
 	}
 	h.routeWithLimit("PUT "+rangePath+"/snapshot", role, snapshotLimit, h.confirmRole(role, h.withRange(h.importRange)))
 	h.route("GET "+repairsPath, role, func(r *request) (any, error) { return await(r, h.config.Directory.ListRepairs) })
