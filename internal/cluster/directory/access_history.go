@@ -121,12 +121,28 @@ func (h *AccessHistory) AddHandset(handset HandsetInfo) {
 	}
 }
 
-// addTombstones is AddHandset for a list of assignments.
-func (h *AccessHistory) addTombstones(stored []*wire.AssignmentChange) {
-	for _, copied := range stored {
-		if isRemoval(copied.Assignment) {
-			h.addTombstone(copied.Assignment.Group, copied.Handset, copied.Assignment.Version)
-		}
+// addAssignment is AddHandset for one assignment. Its group has lost no change from resumeVersion on.
+func (h *AccessHistory) addAssignment(copied *wire.AssignmentChange, resumeVersion uint64) {
+	switch assignment := copied.Assignment; {
+	case isRemoval(assignment):
+		h.addTombstone(assignment.Group, copied.Handset, assignment.Version)
+	case !assignment.IsRepair && assignment.Version < resumeVersion:
+		h.addCopiedRestriction(copied.Handset, assignment)
+	}
+}
+
+// addCopiedRestriction takes a restriction that the audit log lacks as one by name.
+func (h *AccessHistory) addCopiedRestriction(handset string, assignment *wire.Assignment) {
+	record := &wire.MemberRecord{Name: handset, ReceiveOnly: assignment.ReceiveOnly, MaxPriority: assignment.MaxPriority}
+	if !requestsRestriction(record) {
+		return
+	}
+	group := h.getOrAddGroup(assignment.Group)
+	latest := h.summarizeMember(group, handset, math.MaxUint64).latest
+	isStricter := !latest.isRemoval && decodeRestriction(record).limitMember(latest.spec) != latest.spec
+	if assignment.Version > latest.version && (latest.version == 0 || isStricter) {
+		change := membershipChange{version: assignment.Version, spec: describeMember(record)}
+		group.members[handset] = append(group.members[handset], change)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
 )
 
@@ -109,5 +110,24 @@ func TestSecondRestoreKeepsARestrictionAndARemovalThatChangedNothing(t *testing.
 		s.changeGroups(directory.GroupChange{Name: "north", Members: restricted, RemovedMembers: []string{"bob"}})
 		restoreUnrestricted()
 		assert.Equal(t, restricted, s.fetchMembers("north"))
+	}
+}
+
+func TestRollbackKeepsRestrictionsThatOnlyTheRecordsKnow(t *testing.T) {
+	for _, group := range []string{"north", "storm"} {
+		s := startSimulation(t, 1, 0)
+		otherRange := s.findIndependentRange(getGroupRange(group))
+		limited, muted := nameInRange("limited", otherRange), nameInRange("muted", otherRange)
+		s.putGroup("north", directory.NewMembers(limited, muted)...)
+		require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "storm", Groups: []string{"north"}}))
+		restore := s.backUpForRestore(group, false)
+		restricted := []directory.MemberSpec{{Name: limited, MaxPriority: 1}, {Name: muted, ReceiveOnly: true, MaxPriority: 3}}
+		s.putGroup(group, restricted...)
+		s.RunFor(time.Second)
+		for _, server := range s.Servers {
+			server.Node.Directory.SetAuditReader(func(_ audit.Filter, done func(audit.Page, error)) { done(audit.Page{}, nil) })
+		}
+		restore()
+		assert.Equal(t, restricted, s.fetchMembers(group))
 	}
 }

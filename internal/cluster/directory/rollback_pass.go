@@ -139,7 +139,6 @@ func (p *repairPass) indexMemberships(r *rangeRepair, done func()) {
 func (p *repairPass) compareRange(rangeID wire.RangeID, answer *wire.DirectoryAnswer) {
 	s, remote := p.service, answer.Rollback
 	p.generations[rangeID] = answer.Generation
-	p.history.addTombstones(remote.GetStored())
 	isAbsent := func(stored *wire.Assignment) bool {
 		return stored.RemovedAtMs != 0 &&
 			(!stored.IsGroupLost || p.ranges[s.findRange(wire.GroupID(stored.Group))].isGroupLost(stored.Group))
@@ -150,7 +149,9 @@ func (p *repairPass) compareRange(rangeID wire.RangeID, answer *wire.DirectoryAn
 	}
 	for _, copied := range remote.GetStored() {
 		id := wire.GroupID(copied.Assignment.Group)
-		if r := p.ranges[s.findRange(id)]; copied.Assignment.Selection != nil && !r.progress.isCorrected && r.groups[id] != nil {
+		r := p.ranges[s.findRange(id)]
+		p.history.addAssignment(copied, r.getRollback().GetResumeVersion())
+		if copied.Assignment.Selection != nil && !r.progress.isCorrected && r.groups[id] != nil {
 			p.selected = append(p.selected, membership{copied.Assignment.Group, copied.Handset})
 		}
 	}

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"ringtalk/internal/base/wire"
@@ -58,7 +59,9 @@ func (s *Service) FetchChangeHistory(rangeID wire.RangeID, version uint64, done 
 	history := &AccessHistory{}
 	s.loadAuditHistory(history, version, func(auditErr error) {
 		s.fetchRollbacks([]wire.RangeID{rangeID}, func(_ wire.RangeID, answer *wire.DirectoryAnswer) {
-			history.addTombstones(answer.Rollback.GetStored())
+			for _, copied := range answer.Rollback.GetStored() {
+				history.addAssignment(copied, math.MaxUint64)
+			}
 		}, func(err error) { done(history, cmp.Or(auditErr, err)) })
 	})
 }
