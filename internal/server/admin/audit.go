@@ -22,6 +22,9 @@ const auditPath = "/v1/audit"
 const (
 	DefaultAuditLimit = 100
 	MaxAuditLimit     = 10_000
+	// shortPageBytes ends the response to a request with short_pages. An entry can name 1,000 members, so
+	// MaxAuditLimit entries can take longer than httpapi.RequestTimeout.
+	shortPageBytes = 2 << 20
 )
 
 func (h *Handler) addAuditRoutes() {
@@ -52,30 +55,32 @@ func (h *Handler) listAudit(r *request) (any, error) {
 		return time.Parse(time.RFC3339, text)
 	})
 	before, beforeErr := parseParameter(r, "before", audit.ParseID)
-	if err := cmp.Or(limitErr, sinceErr, beforeErr); err != nil {
+	permitsShortPage, shortErr := parseParameter(r, "short_pages", strconv.ParseBool)
+	if err := cmp.Or(limitErr, sinceErr, beforeErr, shortErr); err != nil {
 		return nil, err
 	}
 	if limit < 0 || limit > MaxAuditLimit {
 		return nil, httpapi.NewError(http.StatusBadRequest, "limit is %d, expected 1 to %d", limit, MaxAuditLimit)
 	}
 	query := r.URL.Query()
-	return h.fetchAudit(r, audit.Filter{
+	return h.fetchAudit(r, permitsShortPage, audit.Filter{
 		Actor: query.Get("actor"), Target: query.Get("target"), Since: since, Before: before,
 		Limit: cmp.Or(limit, DefaultAuditLimit),
 	})
 }
 
-// fetchAudit returns fewer than filter.Limit entries only if there are no more.
-func (h *Handler) fetchAudit(r *request, filter audit.Filter) ([]audit.Entry, error) {
+// fetchAudit returns fewer than filter.Limit entries only if there are no more, or if permitsShortPage.
+func (h *Handler) fetchAudit(r *request, permitsShortPage bool, filter audit.Filter) ([]audit.Entry, error) {
 	entries := []audit.Entry{}
-	for {
+	for byteCount := 0; ; {
 		page, err := await(r, func(done func(audit.Page, error)) { h.config.Operations.FetchAuditPage(filter, done) })
 		if errors.Is(err, operations.ErrPartialView) {
 			r.writer.Header().Set(httpapi.PartialViewHeader, err.Error())
 			err = nil
 		}
 		entries = append(entries, page.Entries...)
-		if err != nil || page.Next == "" || len(page.Entries) == filter.Limit {
+		byteCount += audit.Transfer{Entries: page.Entries}.CountBytes()
+		if err != nil || page.Next == "" || len(page.Entries) == filter.Limit || permitsShortPage && byteCount >= shortPageBytes {
 			return entries, err
 		}
 		filter.Before, filter.Limit = page.Next, filter.Limit-len(page.Entries)
@@ -88,7 +93,7 @@ func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func
 		pageSize := min(cmp.Or(remainingCount, MaxAuditLimit), MaxAuditLimit)
 		query := url.Values{
 			"actor": {filter.Actor}, "target": {filter.Target}, "since": {filter.Since.Format(time.RFC3339Nano)},
-			"before": {string(filter.Before)}, "limit": {strconv.Itoa(pageSize)},
+			"before": {string(filter.Before)}, "limit": {strconv.Itoa(pageSize)}, "short_pages": {"true"},
 		}
 		entries, err := fetchJSON[[]audit.Entry](ctx, c, auditPath+"?"+query.Encode())
 		if err != nil || len(entries) == 0 {
@@ -97,10 +102,10 @@ func (c *Client) VisitAudit(ctx context.Context, filter audit.Filter, visit func
 		readCount += len(entries)
 		c.ReportProgress("read", readCount, filter.Limit, "audit entries")
 		filter.Before = entries[len(entries)-1].ID
-		if err := visit(entries); err != nil || len(entries) < pageSize || pageSize == remainingCount {
+		if err := visit(entries); err != nil || len(entries) == remainingCount {
 			return err
 		}
-		remainingCount = max(remainingCount-pageSize, 0)
+		remainingCount = max(remainingCount-len(entries), 0)
 	}
 }
 
