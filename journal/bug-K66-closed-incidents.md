@@ -7,6 +7,6 @@
 - **Fix:** the closed copy has only the members and their history. On a host with a load average of 80, the median time of one close was
   158 and 227 ms before, and 66 and 81 ms after.
 - **Test:** `TestRangeWithManyClosedIncidentsFitsInABackup` failed on the old code.
-- **Open, not tried:** a range above 32 MiB cannot be backed up, which needs an import in several log entries
-  (`TestRangeWithGroupsOfTheLargestSizeFitsInABackup` is expected to fail). Reading or deleting a group is still one step; reading 100,000
+- **The limit of a backup** is in [bug-K66-large-backup.md](bug-K66-large-backup.md).
+- **Open:** reading or deleting a group is still one step; reading 100,000
   members took 134 to 176 ms on that host. The elections during an import of 400,000 handsets were not investigated.

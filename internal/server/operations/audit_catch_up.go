@@ -18,13 +18,16 @@ const (
 	auditCatchUpInterval = 50 * time.Millisecond
 )
 
-// auditCatchUp establishes that this server, as an archivist, has what the other archivists had when it became one.
+// auditCatchUp establishes that this server, as an archivist, has what the other archivists had when it became one,
+// and that its successors have what it had as one.
 // It is done with the records of the live ones. The archive stays partial until it has those of a read quorum.
 type auditCatchUp struct {
 	service *Service
 	// arrivals has the last arrival number of each archivist at its first answer.
 	arrivals           map[wire.ID]uint64
 	isDone, isChecking bool
+	// handoverArrival is the last arrival number that this server had as an archivist, or zero once its successors have it.
+	handoverArrival uint64
 }
 
 func newAuditCatchUp(s *Service) *auditCatchUp {
@@ -33,6 +36,9 @@ func newAuditCatchUp(s *Service) *auditCatchUp {
 		done(s.Archive.LastArrival(), nil)
 	})
 	c := &auditCatchUp{service: s, arrivals: map[wire.ID]uint64{}}
+	if s.Archive.HadTransfers() {
+		c.handoverArrival = s.Archive.LastArrival()
+	}
 	s.env.Scheduler.AfterFunc(auditCatchUpInterval, c.checkCopies)
 	return c
 }
@@ -50,6 +56,9 @@ func (c *auditCatchUp) isPending() bool {
 
 // getError returns why the audit log may have too few copies without the other archivists, or nil.
 func (c *auditCatchUp) getError() error {
+	if c.updateHandover(); !c.service.isArchivist() && c.handoverArrival != 0 && !c.service.isArchiveHandedOver(c.handoverArrival) {
+		return errors.New("the audit log is not yet on the replicas of range 0")
+	}
 	if !c.isPending() {
 		return nil
 	}
@@ -57,9 +66,33 @@ func (c *auditCatchUp) getError() error {
 	return errors.New("the audit log of the other servers is not yet on this server's disk")
 }
 
+// updateHandover ends the handover only while every archivist can take copies.
+func (c *auditCatchUp) updateHandover() {
+	switch s := c.service; {
+	case s.isArchivist():
+		c.handoverArrival = s.Archive.LastArrival()
+	case c.handoverArrival == 0:
+	case !s.isArchiveHandedOver(c.handoverArrival):
+		s.auditCopyTimer.ResetIfEarlier(s.env.Scheduler.Now().Add(auditCopyDelay))
+	case len(s.listArchivists()) >= max(len(s.Overlay.LocateRange(archivistRange).ListVoters()), 1):
+		c.handoverArrival = 0
+	}
+}
+
+// listSources returns peers and the archivists that have been replaced since their first answer.
+func (c *auditCatchUp) listSources(peers []wire.ID) []wire.ID {
+	ring, sources := c.service.Overlay, slices.Clone(peers)
+	for _, peer := range wire.SortedIDs(c.arrivals) {
+		if ring.IsAlive(peer) && !ring.IsDiskStalled(peer) && !slices.Contains(sources, peer) {
+			sources = append(sources, peer)
+		}
+	}
+	return sources
+}
+
 func (c *auditCatchUp) checkCopies() {
 	s := c.service
-	if !s.isArchivist() {
+	if c.updateHandover(); !s.isArchivist() {
 		c.isDone = false
 		clear(c.arrivals)
 		if !s.Archive.IsPartial() && s.Overlay.IsJoined() && s.auditBypass.getFault() == nil {
@@ -74,9 +107,9 @@ func (c *auditCatchUp) checkCopies() {
 	isComplete, copyCount := s.Overlay.IsJoined(), 0
 	archivists := s.listArchivists()
 	peers := slices.DeleteFunc(slices.Clone(archivists), func(id wire.ID) bool { return id == s.Overlay.SelfID() })
-	rpc.VisitAll(peers, func(peer wire.ID, finish func()) {
+	rpc.VisitAll(c.listSources(peers), func(peer wire.ID, finish func()) {
 		c.checkCopy(peer, func(hasCopy, isRefused bool) {
-			if isComplete = isComplete && (hasCopy || isRefused); hasCopy {
+			if isComplete = isComplete && (hasCopy || isRefused); hasCopy && slices.Contains(peers, peer) {
 				copyCount++
 			}
 			finish()

@@ -33,3 +33,34 @@ func TestAuditLogSurvivesTheReplacementOfEachDiskAsSoonAsAllServersAreReady(t *t
 	}
 	assert.Equal(t, entryCount, len(f.listDetails(audit.Filter{})))
 }
+
+func TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady(t *testing.T) {
+	const entryCount = 20_000
+	for _, restartsServers := range []bool{false, true} {
+		cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 1, RangeCount: 1, Acceleration: sim.Acceleration{StubsCryptography: true}})
+		require.NoError(t, err)
+		f, founder := auditFixture{cluster, t}, cluster.Servers[0]
+		for batch := range entryCount / 1000 {
+			founder.Call(func() {
+				for index := range 1000 {
+					founder.Node.Directory.RecordAudit(audit.Entry{Target: fmt.Sprint(batch, index), Detail: strings.Repeat("x", 2000)})
+				}
+			})
+			f.RunFor(time.Second)
+		}
+		founderID := founder.Node.Overlay.SelfID()
+		for site := 0; slices.Contains(founder.Node.Overlay.PlaceRange(0), founderID); site++ {
+			f.AddServer(site % 3)
+			f.RunFor(100 * time.Millisecond)
+		}
+		require.True(t, f.WaitUntil(func() bool { return founder.Node.Host.GetRange(0) == nil }, time.Minute))
+		if restartsServers {
+			f.InjectServerFault(workload.ActionKill, f.Servers...).End()
+		}
+		isUnready := func(server *sim.Server) bool { return !server.Node.IsReady() }
+		require.True(t, f.WaitUntil(func() bool { return !slices.ContainsFunc(f.Servers, isUnready) }, time.Minute))
+		f.InjectServerFault(workload.ActionWipe, founder).End()
+		f.RunFor(10 * time.Second)
+		assert.Equal(t, entryCount, len(f.listDetails(audit.Filter{})))
+	}
+}
