@@ -54,7 +54,6 @@ type Archive struct {
 	lastArrival     uint64
 	isPartial       bool
 	notifyArrival   func()
-	hadTransfers    bool
 
 	buffered []*wire.AuditRecord
 	// unwrittenBytes covers the buffered records and those that are being written.
@@ -75,8 +74,7 @@ func Open(env machine.Environment, config Config, notifyArrival func()) (*Archiv
 	}
 	a := &Archive{
 		env: env, config: config, table: opened, lastArrival: opened.lastArrival, notifyArrival: notifyArrival,
-		hadTransfers: opened.hadCursors,
-		isPartial:    opened.isPartial,
+		isPartial: opened.isPartial,
 	}
 	a.flushTimer = env.Scheduler.NewTimer(a.flushRecords)
 	env.Scheduler.AfterFunc(time.Minute, a.deleteExpired)
@@ -94,9 +92,6 @@ func (a *Archive) SetPartial(isPartial bool, done func(error)) {
 	runJob(a, func() (struct{}, error) { return struct{}{}, a.table.commitWithMetadata(&storage.Batch{}, isPartial) },
 		func(_ struct{}, err error) { done(err) })
 }
-
-// HadTransfers reports whether the archive had accepted another server's records before Open.
-func (a *Archive) HadTransfers() bool { return a.hadTransfers }
 
 // IsFlushed reports whether every appended record is stored.
 func (a *Archive) IsFlushed() bool { return a.unwrittenBytes == 0 }

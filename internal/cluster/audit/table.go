@@ -39,9 +39,7 @@ type table struct {
 	// lastArrival numbers the records in the order of their arrival. It is at least the wall clock
 	// in microseconds, so that a disk that is empty or an old copy does not repeat a number.
 	lastArrival uint64
-	// hadCursors means that the table had accepted a transfer before it was opened.
-	hadCursors bool
-	isPartial  bool
+	isPartial   bool
 }
 
 // Transfer is the records of an archive whose arrival numbers are above After and at most Through.
@@ -86,13 +84,6 @@ func openTable(disk storage.Table) (*table, error) {
 	t.isPartial = version == nil || partial != nil
 	if version != nil && !bytes.Equal(version, []byte{formatVersion}) {
 		return nil, fmt.Errorf("the audit archive has format version %d, expected %d", version, formatVersion)
-	}
-	err := t.Scan(storage.Bounds{Lower: joinKey(cursorPrefix), Upper: joinKey(cursorPrefix + 1)}, func(_, _ []byte) bool {
-		t.hadCursors = true
-		return false
-	})
-	if err != nil {
-		return nil, err
 	}
 	arrivals := storage.Bounds{Lower: joinKey(arrivalPrefix), Upper: joinKey(arrivalPrefix + 1), IsDescending: true}
 	return t, t.Scan(arrivals, func(key, _ []byte) bool {

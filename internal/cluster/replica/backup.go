@@ -74,7 +74,7 @@ func (h *Host) ImportRangeIf(rangeID wire.RangeID, exported []byte, condition *w
 	state.configuration.importID = h.env.Random.Uint64() | 1
 	parts, timeout := h.splitModules(state), backupTimeout
 	if len(parts) > 0 {
-		state.modules, timeout = nil, largeSnapshotTimeout
+		state.modules, timeout = nil, largeSnapshotTimeout+time.Duration(len(parts))*time.Second
 	}
 	suffix := mustMarshal(&wire.RangeImportCondition{Condition: condition, PartCount: uint32(len(parts))})
 	payload := append(state.encode(rangeID, len(h.ranges)), suffix...)

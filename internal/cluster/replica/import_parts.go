@@ -124,7 +124,8 @@ func (h *Host) storeImportParts(rangeID wire.RangeID, parts []*wire.RangeImportP
 			finish()
 			return
 		}
-		h.Store(rangeID, wire.ModuleImportParts, mustMarshal(part), func(_ []byte, err error) {
+		request := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_STORE, wire.ModuleImportParts, mustMarshal(part))
+		h.callLeader(request, largeSnapshotTimeout, func(_ []byte, err error) {
 			firstErr = cmp.Or(firstErr, err)
 			finish()
 		})

@@ -26,6 +26,10 @@ const (
 	// RequestTimeout is how long a server works on one request.
 	RequestTimeout = time.Minute
 	dialTimeout    = 3 * time.Second
+	// Only a range's snapshot exceeds largeBodySize. Each further byte extends the timeouts by timeoutPerByte.
+	largeBodySize       = 32 << 20
+	timeoutPerByte      = 2 * time.Microsecond
+	maxTimeoutExtension = 8 * time.Minute
 	// idleConnectionTimeout is below the server's, so that no request crosses the server's close.
 	idleConnectionTimeout = 30 * time.Second
 	// maxIdleConnectionCount lets the concurrent requests of an export reuse their connections to a server.
@@ -62,6 +66,24 @@ func NewTransport() *http.Transport {
 	transport.ResponseHeaderTimeout = RequestTimeout + dialTimeout
 	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = idleConnectionTimeout, maxIdleConnectionCount
 	return transport
+}
+
+// GetTimeoutExtension returns how much longer than an ordinary request one with a body of bodySize bytes may take.
+func GetTimeoutExtension(bodySize int64) time.Duration {
+	return min(time.Duration(max(bodySize-largeBodySize, 0)), maxTimeoutExtension/timeoutPerByte) * timeoutPerByte
+}
+
+// selectHTTPClient returns a client that waits as long as the server works on a body of bodySize bytes.
+func (c *Caller) selectHTTPClient(bodySize int) *http.Client {
+	extension := GetTimeoutExtension(int64(bodySize))
+	transport, isStandard := c.config.HTTPClient.Transport.(*http.Transport)
+	if extension == 0 || !isStandard || transport.ResponseHeaderTimeout == 0 {
+		return c.config.HTTPClient
+	}
+	client, transport := *c.config.HTTPClient, transport.Clone()
+	transport.ResponseHeaderTimeout += extension
+	transport.DisableKeepAlives, client.Transport = true, transport
+	return &client
 }
 
 // CallerConfig says which servers a Caller uses and as whom.
@@ -163,7 +185,7 @@ func (c *Caller) callServer(
 			time.Now().Add(requestTokenLifetime), digestRequest(method, path, body))
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := c.config.HTTPClient.Do(request)
+	response, err := c.selectHTTPClient(len(body)).Do(request)
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,8 @@ func (h *Handler) routeWrite(pattern string, requiredRole identity.Role, serve s
 
 func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, httpRequest *http.Request) {
-		ctx, cancel := context.WithTimeout(httpRequest.Context(), httpapi.RequestTimeout)
+		timeout := httpapi.RequestTimeout + httpapi.GetTimeoutExtension(httpRequest.ContentLength)
+		ctx, cancel := context.WithTimeout(httpRequest.Context(), timeout)
 		defer cancel()
 		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer, arrivedAt: time.Now()}
 		response, err := serve(r)

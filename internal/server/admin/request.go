@@ -50,7 +50,7 @@ func (r *request) readBody(maxSize int64) (err error) {
 	}
 	// An in-process writer has no connection, and needs no deadline.
 	controller := http.NewResponseController(r.writer)
-	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout + httpapi.GetTimeoutExtension(min(r.ContentLength, maxSize))))
 	r.body, err = io.ReadAll(io.LimitReader(r.Body, maxSize+1))
 	_ = controller.SetReadDeadline(time.Time{})
 	if err != nil {

@@ -27,6 +27,7 @@ type auditCatchUp struct {
 	arrivals           map[wire.ID]uint64
 	isDone, isChecking bool
 	// handoverArrival is the last arrival number that this server had as an archivist, or zero once its successors have it.
+	// Any server may have been an archivist before its start.
 	handoverArrival uint64
 }
 
@@ -35,10 +36,7 @@ func newAuditCatchUp(s *Service) *auditCatchUp {
 		s.auditCopyTimer.ResetAfter(0)
 		done(s.Archive.LastArrival(), nil)
 	})
-	c := &auditCatchUp{service: s, arrivals: map[wire.ID]uint64{}}
-	if s.Archive.HadTransfers() {
-		c.handoverArrival = s.Archive.LastArrival()
-	}
+	c := &auditCatchUp{service: s, arrivals: map[wire.ID]uint64{}, handoverArrival: s.Archive.LastArrival()}
 	s.env.Scheduler.AfterFunc(auditCatchUpInterval, c.checkCopies)
 	return c
 }

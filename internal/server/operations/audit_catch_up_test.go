@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/audit"
+	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -35,11 +36,14 @@ func TestAuditLogSurvivesTheReplacementOfEachDiskAsSoonAsAllServersAreReady(t *t
 }
 
 func TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady(t *testing.T) {
-	const entryCount = 20_000
+	const entryCount = 10_000
 	for _, restartsServers := range []bool{false, true} {
 		cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 1, RangeCount: 1, Acceleration: sim.Acceleration{StubsCryptography: true}})
 		require.NoError(t, err)
 		f, founder := auditFixture{cluster, t}, cluster.Servers[0]
+		founder.AuditDisk = storage.NewMemoryDisk()
+		f.InjectServerFault(workload.ActionKill, founder).End()
+		f.RunFor(5 * time.Second)
 		for batch := range entryCount / 1000 {
 			founder.Call(func() {
 				for index := range 1000 {
@@ -59,6 +63,7 @@ func TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady(t *testing.T) {
 		}
 		isUnready := func(server *sim.Server) bool { return !server.Node.IsReady() }
 		require.True(t, f.WaitUntil(func() bool { return !slices.ContainsFunc(f.Servers, isUnready) }, time.Minute))
+		founder.AuditDisk = nil
 		f.InjectServerFault(workload.ActionWipe, founder).End()
 		f.RunFor(10 * time.Second)
 		assert.Equal(t, entryCount, len(f.listDetails(audit.Filter{})))

@@ -1,0 +1,25 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCallerWaitsLongerForTheResponseToALargeBody(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		time.Sleep(200 * time.Millisecond)
+		_, _ = io.WriteString(w, "{}")
+	}))
+	defer server.Close()
+	transport := NewTransport()
+	transport.ResponseHeaderTimeout = time.Millisecond
+	caller, err := NewCaller(CallerConfig{URLs: []string{server.URL}, HTTPClient: &http.Client{Transport: transport}})
+	require.NoError(t, err)
+	require.NoError(t, caller.Call(t.Context(), http.MethodPut, "/", make([]byte, largeBodySize), nil))
+}
