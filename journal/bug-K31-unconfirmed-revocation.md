@@ -9,4 +9,6 @@
   range 0 is unreachable. A demotion and the replacement of a device do not wait for all ranges, so that a lost range does not stop enrollment.
 - **Test:** `TestRevocationFailsWhileAnotherRangeServesBeyondAPartition` failed on the old code. `TestNoGrantFollowsASuccessfulRevocationAcrossAPartition` replaces the expected failure, which
   required both a success and no grant, and so could not pass with any design that keeps those calls.
+- **Open:** `TestNoGrantFollowsAnUnconfirmedRevocationBeyondAPartition` is expected to fail. The far side receives the same messages with and without
+  the revocation, so it acts alike in both runs. Without it, a group that has its majority must keep its calls. It therefore keeps them with it.
 - **Cost:** at least 100 ms per request, and an error while any range has lost its majority.

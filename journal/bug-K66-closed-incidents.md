@@ -8,5 +8,8 @@
   158 and 227 ms before, and 66 and 81 ms after.
 - **Test:** `TestRangeWithManyClosedIncidentsFitsInABackup` failed on the old code.
 - **The limit of a backup** is in [bug-K66-large-backup.md](bug-K66-large-backup.md).
+- **Profiled, and not fixed (size-1):** with 100,000 members a read takes 110 ms and a deletion 202 ms. Of the read, 34% is encoding and 31% sorting.
+  Of the deletion, 49% is planning and 26% editing the maps. No local change reaches one frame's 20 ms: that needs reads in pages, a deletion in several
+  log entries, and snapshots in steps, since each compaction encodes the group too. `TestGroupOfTheLargestSizeIsReadAndDeletedInShortSteps` is expected to fail.
 - **Open:** reading or deleting a group is still one step; reading 100,000
   members took 134 to 176 ms on that host. The elections during an import of 400,000 handsets were not investigated.

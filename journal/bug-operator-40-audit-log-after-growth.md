@@ -7,5 +7,5 @@
 - **Fix:** a server that has been a replica is unready, and keeps the replicas' rate, until the present ones have its archive. Every server
   assumes that of its previous run. A new replica also goes on waiting for a peer that is replaced during the copy.
 - **Failed attempt:** recognizing a former replica by the cursors in its archive. A sole founder has none.
-- **Test:** `TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady`. The old code kept 6,634 entries, and none after a restart.
+- **Test:** `TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady`. The old code kept 9,610 of 10,000 entries, and none after a restart.
 - **Cost:** the former replica is unready during the copy, at 1.7 MB/s.
