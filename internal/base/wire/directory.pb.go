@@ -150,6 +150,7 @@ type MemberRecord struct {
 	IsRestricted     bool                   `protobuf:"varint,7,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`               // Its permissions in an incident were lowered by name.
 	IsInherited      bool                   `protobuf:"varint,8,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`                  // In a change: it was added by name to a selected incident.
 	Restriction      *MemberRecord          `protobuf:"bytes,9,opt,name=restriction,proto3" json:"restriction,omitempty"`                                      // In an incident's audit record, from minor version 3: the limit set by name.
+	IsNamed          bool                   `protobuf:"varint,10,opt,name=is_named,json=isNamed,proto3" json:"is_named,omitempty"`                             // With restriction: the member follows no group or tag.
 	VersionAge       uint64                 `protobuf:"varint,25,opt,name=version_age,json=versionAge,proto3" json:"version_age,omitempty"`                    // In a stored group: its version minus the version that added the member.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -246,6 +247,13 @@ func (x *MemberRecord) GetRestriction() *MemberRecord {
 		return x.Restriction
 	}
 	return nil
+}
+
+func (x *MemberRecord) GetIsNamed() bool {
+	if x != nil {
+		return x.IsNamed
+	}
+	return false
 }
 
 func (x *MemberRecord) GetVersionAge() uint64 {
@@ -4205,7 +4213,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\x96\x03\n" +
+	"\x0fdirectory.proto\x12\bringtalk\x1a\fsearch.proto\"\xb1\x03\n" +
 	"\fMemberRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12!\n" +
@@ -4215,7 +4223,9 @@ const file_directory_proto_rawDesc = "" +
 	"\tselection\x18\x06 \x01(\v2\x19.ringtalk.MemberSelectionR\tselection\x12#\n" +
 	"\ris_restricted\x18\a \x01(\bR\fisRestricted\x12!\n" +
 	"\fis_inherited\x18\b \x01(\bR\visInherited\x128\n" +
-	"\vrestriction\x18\t \x01(\v2\x16.ringtalk.MemberRecordR\vrestriction\x12\x1f\n" +
+	"\vrestriction\x18\t \x01(\v2\x16.ringtalk.MemberRecordR\vrestriction\x12\x19\n" +
+	"\bis_named\x18\n" +
+	" \x01(\bR\aisNamed\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
 	"versionAge\"\xaf\x01\n" +
 	"\x0fMemberSelection\x12\x18\n" +

@@ -33,6 +33,8 @@ type membershipChange struct {
 	spec                           MemberSpec
 	// restriction is zero unless the entry has it. spec then stands for it.
 	restriction restriction
+	// isNamed means that the member of an incident followed no group or tag after the change.
+	isNamed bool
 }
 
 // memberHistory summarizes the changes of one member.
@@ -56,6 +58,8 @@ type AccessCorrection struct {
 
 	// lapsed has the selections of the removed and restricted members that only followed their groups and tags.
 	lapsed map[string]*wire.MemberSelection
+	// named has the members of lapsed that have been added by name since.
+	named []string
 	// restrictions has those that an incident has lost. isAbsent has the handsets of Restricted that are no members.
 	restrictions map[string]restriction
 	isAbsent     map[string]bool
@@ -106,7 +110,7 @@ func (h *AccessHistory) AddAuditEntry(entry AuditEntry) {
 				change.restriction = decodeRestriction(member.Restriction)
 			}
 			if !change.isRemoval {
-				change.spec = describeMember(member)
+				change.spec, change.isNamed = describeMember(member), member.IsNamed
 			}
 			group.members[member.Name] = append(group.members[member.Name], change)
 		}
@@ -269,6 +273,9 @@ func (h *AccessHistory) planCorrection(group GroupInfo) (correction AccessCorrec
 				MaxPriority: min(member.MaxPriority, change.spec.MaxPriority),
 			})
 		}
+		if change.isNamed && correction.lapsed[member.Name] != nil {
+			correction.named = append(correction.named, member.Name)
+		}
 		if summary.addedVersion > group.Version {
 			if correction.Rejoined == nil {
 				correction.Rejoined = map[string]uint64{}
@@ -302,13 +309,17 @@ func (g *groupHistory) listLostExclusions(incident GroupInfo) (names []string) {
 // incident loses members before it closes, because those that it has then keep its recordings.
 func (c AccessCorrection) buildChanges() (changes []GroupChange) {
 	named := GroupChange{Mode: ModeUpdate, Name: c.Group, RejoinedMembers: c.Rejoined}
-	derived := GroupChange{Mode: ModeUpdate, Name: c.Group, IsIncident: true, IsDerived: true, selections: c.lapsed}
+	derived := GroupChange{Mode: ModeUpdate, Name: c.Group, IsIncident: true, IsDerived: true, selections: maps.Clone(c.lapsed)}
 	derived.restrictions = c.restrictions
 	selectChange := func(handset string) *GroupChange {
 		if c.lapsed[handset] != nil {
 			return &derived
 		}
 		return &named
+	}
+	for _, name := range c.named {
+		named.Members = append(named.Members, MemberSpec{Name: name, KeepsReceiveOnly: true})
+		delete(derived.selections, name)
 	}
 	for _, name := range c.Removed {
 		selectChange(name).RemovedMembers = append(selectChange(name).RemovedMembers, name)
@@ -341,5 +352,6 @@ func (h *AccessHistory) CorrectGroup(group GroupInfo, apply func(GroupChange) er
 		return nil, nil
 	}
 	correction.lapsed, correction.restrictions, correction.isAbsent, correction.closedVersion = nil, nil, nil, 0
+	correction.named = nil
 	return []AccessCorrection{correction}, nil
 }

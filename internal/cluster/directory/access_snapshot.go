@@ -50,6 +50,18 @@ func InspectSnapshot(exported []byte) (version uint64, needsCorrection bool, err
 	return restored.getCompleteVersion(), !restored.isImport, nil
 }
 
+// IsRevokedByImport reports whether the import of exported over current, a later export, revokes the present holder of
+// the name handset.
+func IsRevokedByImport(handset string, exported, current []byte) (bool, error) {
+	restored, _, err := decodeExported(exported)
+	if restored == nil {
+		return false, err
+	}
+	later, _, err := decodeExported(current)
+	id := wire.HandsetID(handset)
+	return later != nil && isDeletedSince(restored.handsets[id], later.handsets[id]), err
+}
+
 // CorrectSnapshot applies CorrectGroup to an exported range before its import. A correction after the import would
 // let a removed member hear a burst that is still in progress.
 func (h *AccessHistory) CorrectSnapshot(exported []byte, options Import) ([]byte, []AccessCorrection, error) {

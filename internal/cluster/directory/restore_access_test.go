@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/server/node"
 )
 
 // backUpForRestore returns a function that restores the range of group. If isCorrectedBeforeImport is false, the
@@ -129,5 +130,38 @@ func TestRollbackKeepsRestrictionsThatOnlyTheRecordsKnow(t *testing.T) {
 		}
 		restore()
 		assert.Equal(t, restricted, s.fetchMembers(group))
+	}
+}
+
+func TestRestoreKeepsAnIncidentsMemberThatReturnedByName(t *testing.T) {
+	for _, isCorrectedBeforeImport := range []bool{true, false} {
+		s := startStormIncident(t)
+		restore := s.backUpForRestore("storm", isCorrectedBeforeImport)
+		s.changeGroups(directory.GroupChange{Name: "north", RemovedMembers: []string{"ann", "bob"}})
+		s.RunFor(time.Second)
+		s.putGroup("storm", directory.MemberSpec{Name: "bob", ReceiveOnly: true})
+		s.putGroup("east", directory.NewMembers("ann")...)
+		s.addStormSources("east")
+		for range 2 {
+			restore()
+			assert.Equal(t, map[string]bool{"bob": true, "cy": false}, s.fetchStormRestrictions())
+		}
+	}
+}
+
+func TestRestoreKeepsTheDisplayNameOfALaterHandsetsBursts(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	s.putGroup("north")
+	name, restore := nameInRange("truck", getGroupRange("north")), s.backUpForRestore("north", true)
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: name, DisplayName: new("Ann Lee")}))
+	talkedAt := s.WallClock()
+	for range 2 {
+		restore()
+		names, _ := callNode(s, func(n *node.Node, done func(directory.NameHistory, error)) {
+			n.Directory.FetchNameHistory([]string{name}, func(names directory.NameHistory) { done(names, nil) })
+		})
+		assert.Equal(t, "Ann Lee", names.GetDisplayName(name, talkedAt))
+		_, err := s.fetchHandset(name)
+		assert.ErrorContains(t, err, "does not exist")
 	}
 }

@@ -198,9 +198,13 @@ func (s *state) keepLaterHistory(previous *state, importedAtMillis int64) {
 		}
 	}
 	for id, later := range previous.handsets {
-		if restored := s.handsets[id]; restored != nil && len(later.FormerNames) > len(restored.FormerNames) {
+		restored := s.handsets[id]
+		isRenamed := len(later.FormerNames) > len(restored.GetFormerNames())
+		isNameLost := !restored.GetIsDefined() && later.DisplayName != ""
+		// A server of protocol version 2 keeps only the names of the backup's handsets.
+		if isRenamed && restored != nil || s.isImport && (isRenamed || isNameLost) {
 			replaced := &wire.FormerName{DisplayName: later.DisplayName, ReplacedAtMs: importedAtMillis}
-			restored.FormerNames = append(slices.Clip(later.FormerNames), replaced)
+			s.ensureHandset(later.Name).FormerNames = append(slices.Clip(later.FormerNames), replaced)
 		}
 	}
 }

@@ -39,10 +39,15 @@ func (s *state) keepLaterAccess(previous *state) {
 	}
 }
 
+// isDeletedSince accepts nil.
+func isDeletedSince(record, later *wire.HandsetRecord) bool {
+	return record.GetIsDefined() && later.GetDeletionVersion() > record.DeletionVersion
+}
+
 func copyAccess(record, later *wire.HandsetRecord) {
 	// After a forced recovery, later may be a new record that never knew of the revocation.
 	isStillRevoked := record.IsRevoked && later.MinIssuedAtS <= record.MinIssuedAtS
-	isDeleted := record.IsDefined && later.DeletionVersion > record.DeletionVersion
+	isDeleted := isDeletedSince(record, later)
 	record.IsRevoked, record.IsEnrolled = later.IsRevoked || isStillRevoked, record.IsEnrolled || later.IsEnrolled
 	record.MinIssuedAtS = max(record.MinIssuedAtS, later.MinIssuedAtS)
 	record.EnrolledAtS = max(record.EnrolledAtS, later.EnrolledAtS)

@@ -118,6 +118,7 @@ func (g *Group) addRestrictionsToAudit(parts []*wire.MemberChanges) {
 		for _, record := range slices.Concat(changes.Added, changes.Modified) {
 			limit := g.getRestriction(record.Name)
 			record.Restriction = Member{ReceiveOnly: limit.isReceiveOnly, MaxPriority: limit.maxPriority}.encodeForAudit()
+			record.IsNamed = g.selections[wire.HandsetID(record.Name)] == nil
 		}
 	}
 }

@@ -163,6 +163,9 @@ func (c *Caller) Call(ctx context.Context, method, path string, input, output an
 	return decodeResponse(bytes.NewReader(fallback.body), path, output)
 }
 
+// GetName returns the name in the caller's credentials, which must not be nil.
+func (c *Caller) GetName() string { return c.config.Credentials.Name }
+
 // ListURLs returns a copy of the configured URLs.
 func (c *Caller) ListURLs() []string { return slices.Clone(c.config.URLs) }
 
