@@ -6,3 +6,4 @@
   Keeping the caller's access would give it the groups of the deleted handset.
 - **Test:** `TestRestoreThatWouldRevokeItsOperatorChangesNothing` failed on the old code.
 - **Cost:** one export of a range per `restore --overwrite`.
+- **The tester's script** requires the restore to succeed, so it still fails. It now shows the refusal, with no range loaded.

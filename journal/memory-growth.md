@@ -22,3 +22,12 @@ The last two keep about 0.9 kB for each group name that was ever used. That is u
 touches the proof that a lease has expired, and was not tried. The original growth therefore remains unexplained.
 
 K59, a fresh cluster that stays unready, did not recur in 120 starts of 3 or 9 servers, each on one core of a loaded machine.
+
+## Why the entries of unused names stay
+
+Two designs were examined in the code, and neither was built.
+
+| Design | Obstacle |
+|---|---|
+| Drop a location when the directory discards the closed group | Each store remembers what it has published. It would not publish a reused name again, whose bursts could then not be found |
+| Drop the floor too, and start new floors above the range's highest dropped token | Listeners take a jump of an idle group's token for missed bursts. Without that minimum a reused name repeats tokens |
