@@ -1,7 +1,7 @@
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
-import { chromium, type Browser } from "playwright-core";
+import { chromium, type Browser, type LaunchOptions } from "playwright-core";
 import type { Cluster } from "./cluster";
 
 export function findProgram(variable: string, name: string): string {
@@ -11,7 +11,11 @@ export function findProgram(variable: string, name: string): string {
 /** speechPath is the sound of the microphone. */
 export function launchChromium(cluster: Cluster, speechPath: string): Promise<Browser> {
   if (cluster.tlsAuthorityPath) trustAuthority(cluster.directory, cluster.tlsAuthorityPath);
-  return chromium.launch({
+  return chromium.launch(getChromiumOptions(cluster, speechPath));
+}
+
+export function getChromiumOptions(cluster: Cluster, speechPath: string): LaunchOptions {
+  return {
     executablePath: findProgram("CHROMIUM_PATH", "chromium"),
     env: { ...process.env, HOME: cluster.directory },
     args: [
@@ -20,7 +24,7 @@ export function launchChromium(cluster: Cluster, speechPath: string): Promise<Br
       "--disable-gpu",
       "--disable-quic",
     ],
-  });
+  };
 }
 
 /** Installs a CA for the Chromium whose home is homeDirectory, as an administrator would. */

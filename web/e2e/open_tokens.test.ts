@@ -5,12 +5,6 @@ import type { User } from "./user";
 const fixture = new Fixture(3);
 const { cluster } = fixture;
 
-async function enterDeadZone(user: User): Promise<void> {
-  await user.waitForText(".display", "Floor is free");
-  await user.setCoverage(false);
-  await user.waitForText(".connection", "Offline");
-}
-
 async function waitForMissedBursts(user: User, count: number, text: string): Promise<void> {
   await user.selectTab("History");
   await expect
@@ -39,7 +33,7 @@ test("the bursts of an incident that closed while the page was offline are liste
   const [talker, listener] = await fixture.signInPair("South", "Truck 3", "Truck 4");
   await cluster.runCommand("incident", "open", "Storm", "--group=South", "--wait=0s");
   for (const user of [talker, listener]) await user.waitForText(".display", "StormIncidentFloor is free");
-  await enterDeadZone(listener);
+  await listener.enterDeadZone();
   for (let count = 0; count < 2; count++) await talker.talkAndStore(15);
   await cluster.runCommand("incident", "close", "Storm");
   await listener.setCoverage(true);
@@ -50,7 +44,7 @@ test("the bursts of an incident that closed while the page was offline are liste
 
 test("the bursts before the only one that was reported are listed after a reconnection", async () => {
   const [talker, listener] = await fixture.signInPair("West", "Truck 5", "Truck 6");
-  await enterDeadZone(listener);
+  await listener.enterDeadZone();
   for (let count = 0; count < 3; count++) await talker.talkAndStore(15);
   await listener.page.evaluate(() => {
     const parse = JSON.parse;
@@ -76,7 +70,7 @@ test("an incident whose name is used again does not list the heard bursts of the
   await listener.page.reload();
   await listener.waitUntilReady();
   await openIncident();
-  await enterDeadZone(listener);
+  await listener.enterDeadZone();
   await talker.talkAndStore(25);
   await listener.setCoverage(true);
   await waitForMissedBursts(listener, 1, "you were offline");

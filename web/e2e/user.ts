@@ -21,6 +21,12 @@ export class User {
     await this.page.evaluate((value) => window.setCoverage(value), hasCoverage);
   }
 
+  async enterDeadZone(): Promise<void> {
+    await this.waitForText(".display", "Floor is free");
+    await this.setCoverage(false);
+    await this.waitForText(".connection", "Offline");
+  }
+
   async waitForText(selector: string, text: string): Promise<void> {
     await expect
       .poll(async () => (await this.page.locator(selector).allTextContents()).join())

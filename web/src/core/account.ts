@@ -1,7 +1,9 @@
 import { parseAccount, parseSelection, parseServers } from "./account_format";
+import { mergeChanges } from "./account_merge";
 import type { BurstOutcome } from "./burst_outcomes";
 import type { MissedEntry } from "./catch_up";
 import type { TalkGroupChange } from "./membership";
+import type { Replay } from "./playout_reports";
 import type { OpenRange, Role, Selection, Server } from "./protocol";
 import { readStoredValue, watchStoredValue, writeStoredValue } from "./storage";
 
@@ -45,6 +47,8 @@ export interface Account {
   playedCounts?: [burstKey: string, frameCount: number][];
   missedBursts?: MissedEntry[];
   burstOutcomes?: BurstOutcome[];
+  /** The finished replays that no gateway has had the time to pass on. */
+  unreportedReplays?: Replay[];
 }
 
 /** The fields that together say what the page has heard and missed. */
@@ -84,21 +88,6 @@ export function saveAccount(account: Account): void {
     savedCopies.set(account, structuredClone(account));
   writeStoredValue(sessionStorage, SELECTION_KEY_PREFIX + account.id, account.selection ?? null);
   if (account.servers.length > 0) writeStoredValue(localStorage, SERVERS_KEY, account.servers);
-}
-
-/** Returns stored with the changes from previous to current. Other tabs may have changed stored since previous. */
-function mergeChanges(stored: Account, previous: Account, current: Account): Account {
-  const isEqual = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
-  const hasChanged = (field: keyof Account) => !isEqual(previous[field], current[field]);
-  const fields = (Object.keys({ ...previous, ...current }) as (keyof Account)[]).filter(hasChanged);
-  if (CATCH_UP_FIELDS.some((field) => fields.includes(field))) fields.push(...CATCH_UP_FIELDS);
-  const merged = { ...stored, ...Object.fromEntries(fields.map((field) => [field, current[field]])) };
-  if (!fields.includes("burstOutcomes")) return merged;
-  const known = [...(previous.burstOutcomes ?? []), ...(current.burstOutcomes ?? [])];
-  const otherOutcomes = (stored.burstOutcomes ?? []).filter(
-    (other) => !known.some(({ group, token }) => group === other.group && token === other.token),
-  );
-  return { ...merged, burstOutcomes: [...otherOutcomes, ...(current.burstOutcomes ?? [])] };
 }
 
 export function loadKnownServers(): Server[] {

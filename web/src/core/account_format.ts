@@ -33,6 +33,7 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   playedCounts: checkList(checkTuple((key) => /^\d+ /.test(String(key)), isNumber)),
   missedBursts: checkList(checkObject({ ...BURST_FIELDS, talker: isString, frameCount: isNumber })),
   burstOutcomes: checkList(checkObject({ ...BURST_FIELDS, storage: isString })),
+  unreportedReplays: checkList(checkObject({ group: isString, token: isToken, frameCount: isNumber })),
 };
 
 /** Returns value without its malformed fields, or undefined if it names no enrollment. */

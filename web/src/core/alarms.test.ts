@@ -1,7 +1,10 @@
 import { beforeEach, expect, test, vi } from "vitest";
 import { AlarmBoard } from "./alarm_board";
 import { OwnAlarms, selectLatestReport } from "./alarms";
+import { readDurableValue } from "./durable_storage";
 import type { Alarm, PageMessage } from "./protocol";
+
+vi.mock("./durable_storage");
 
 const ALARM: Alarm = {
   handset: "truck",
@@ -19,6 +22,7 @@ const loadOwnAlarms = () => new OwnAlarms("truck", broadcast, vi.fn(), new Abort
 
 beforeEach(() => {
   messages = [];
+  vi.mocked(readDurableValue).mockResolvedValue(undefined);
   const items = new Map<string, string>();
   vi.stubGlobal("localStorage", { getItem: items.get.bind(items), setItem: items.set.bind(items) });
   vi.stubGlobal("addEventListener", vi.fn());
@@ -73,4 +77,21 @@ test("of two gateways' reports, a later press outranks an acknowledgement", () =
   ];
   expect(selectLatestReport([acknowledged, ALARM])).toBe(acknowledged);
   expect(selectLatestReport([repeated, acknowledged])).toBe(repeated);
+});
+
+test.each<[string, Partial<Alarm>, Partial<Alarm>]>([
+  ["second press", { isWithdrawn: true }, { sequence: 2, state: "not_sent" }],
+  ["withdrawal", {}, { isWithdrawn: true }],
+])("a %s that only one of the two storages has is sent", async (_, earlierChange, laterChange) => {
+  const [earlier, later] = [earlierChange, laterChange].map((change) => ({ ...ALARM, ...change }));
+  for (const [local, durable] of [
+    [earlier, later],
+    [later, earlier],
+  ]) {
+    localStorage.setItem("ringtalk.alarms.v1.truck", JSON.stringify([local]));
+    vi.mocked(readDurableValue).mockResolvedValue([durable]);
+    const own = loadOwnAlarms();
+    await new Promise((resolve) => setTimeout(resolve));
+    expect(own.listMessages()).toEqual([{ type: "alarm", alarm: later }]);
+  }
 });

@@ -1,4 +1,5 @@
 import type { Tone } from "../audio/tones";
+import { readDurableValue, writeDurableValue } from "./durable_storage";
 import type { Alarm, AlarmLocation, AlarmState, PageMessage } from "./protocol";
 import { allowAbsence, checkObject, filterList, isNumber, isString } from "./shapes";
 import { readStoredValue, watchStoredValue, writeStoredValue } from "./storage";
@@ -47,12 +48,25 @@ export function isWithdrawalLate(alarm: Alarm): boolean {
 
 /** Returns the most advanced of several gateways' reports of one alarm. A partition can make them differ. */
 export function selectLatestReport(reports: Alarm[]): Alarm | undefined {
-  const compareReports = (a: Alarm, b: Alarm) =>
+  return reports.toSorted(compareReports).at(-1);
+}
+
+function compareReports(a: Alarm, b: Alarm): number {
+  return (
     a.sequence - b.sequence ||
     STATE_ORDER.indexOf(a.state) - STATE_ORDER.indexOf(b.state) ||
     Number(a.isWithdrawalStored ?? false) - Number(b.isWithdrawalStored ?? false) ||
-    Date.parse(a.location?.measuredAt ?? "1970") - Date.parse(b.location?.measuredAt ?? "1970");
-  return reports.toSorted(compareReports).at(-1);
+    Date.parse(a.location?.measuredAt ?? "1970") - Date.parse(b.location?.measuredAt ?? "1970")
+  );
+}
+
+/** Orders two saved copies of one alarm by what the user did, and then by what the servers reported. */
+function compareCopies(a: Alarm, b: Alarm): number {
+  return (
+    a.sequence - b.sequence ||
+    Number(a.isWithdrawn ?? false) - Number(b.isWithdrawn ?? false) ||
+    compareReports(a, b)
+  );
 }
 
 /** The alarms that this handset has raised. They are stored, and repeated to each gateway until acknowledged. */
@@ -62,6 +76,8 @@ export class OwnAlarms {
   /** False if the storage has refused the alarms, so that a reload would lose them. */
   isSaved = true;
   private readonly storageKey: string;
+  /** The alarms that the user has raised or withdrawn in this page load. No saved copy is newer. */
+  private readonly changedIds = new Set<string>();
 
   constructor(
     private readonly handset: string,
@@ -77,6 +93,9 @@ export class OwnAlarms {
       onChange();
     };
     watchStoredValue(this.storageKey, adoptChanges, signal);
+    void readDurableValue(this.storageKey).then((value) => {
+      if (!signal.aborted) this.restoreAlarms(filterList(value, isAlarm));
+    });
   }
 
   /** The alarms for which the user still wants help. */
@@ -110,6 +129,7 @@ export class OwnAlarms {
       };
       this.alarms.push(alarm);
     }
+    this.changedIds.add(alarm.id);
     this.sendChange(alarm, {
       group,
       sequence: alarm.sequence + 1,
@@ -124,6 +144,7 @@ export class OwnAlarms {
 
   withdrawAlarm(id: string): void {
     const alarm = this.activeAlarms.find((candidate) => candidate.id === id);
+    this.changedIds.add(id);
     if (alarm) this.sendChange(alarm, { isWithdrawn: true });
   }
 
@@ -169,7 +190,20 @@ export class OwnAlarms {
     this.alarms = filterList(readStoredValue(localStorage, this.storageKey), isAlarm);
   }
 
+  /** Adopts those of durableAlarms that localStorage has lost, or has an earlier state of, after a crash. */
+  private restoreAlarms(durableAlarms: Alarm[]): void {
+    const restored = durableAlarms.filter((durable) => {
+      const known = this.alarms.find(({ id }) => id === durable.id);
+      return known ? !this.changedIds.has(known.id) && compareCopies(durable, known) > 0 : isOpen(durable);
+    });
+    if (restored.length === 0) return;
+    this.alarms = [...new Map([...this.alarms, ...restored].map((alarm) => [alarm.id, alarm])).values()];
+    this.saveAlarms();
+    this.listMessages().forEach(this.broadcast);
+  }
+
   private saveAlarms(): void {
+    void writeDurableValue(this.storageKey, this.alarms);
     this.isSaved = writeStoredValue(localStorage, this.storageKey, this.alarms);
     this.onChange();
   }

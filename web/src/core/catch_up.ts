@@ -36,6 +36,7 @@ export class CatchUp {
     this.tokens = new OpenTokens(account);
     this.playedCounts = new Map(account.playedCounts);
     this.openKeys = new Set(this.playedCounts.keys());
+    this.setMissedBursts(this.missedBursts); // Those of several tabs are in no order.
   }
 
   /** Newest first. */
@@ -108,9 +109,7 @@ export class CatchUp {
       reason: known?.reason ?? reason,
       playedFrameCount: known?.playedFrameCount ?? this.getPlayedCount(recording),
     };
-    this.account.missedBursts = [missed, ...this.missedBursts.filter((burst) => burst !== known)]
-      .sort((a, b) => Date.parse(b.startedAt) - Date.parse(a.startedAt))
-      .slice(0, MAX_MISSED_BURSTS);
+    this.setMissedBursts([missed, ...this.missedBursts.filter((burst) => burst !== known)]);
   }
 
   dismissBursts(bursts: BurstName[]): void {
@@ -123,5 +122,11 @@ export class CatchUp {
 
   removeHeardBursts(): void {
     this.account.missedBursts = this.missedBursts.filter((burst) => !this.isHeard(burst, burst.frameCount));
+  }
+
+  private setMissedBursts(bursts: MissedEntry[]): void {
+    this.account.missedBursts = bursts
+      .toSorted((a, b) => Date.parse(b.startedAt) - Date.parse(a.startedAt))
+      .slice(0, MAX_MISSED_BURSTS);
   }
 }

@@ -98,6 +98,8 @@ export class Connection {
   /** Smoothed, in milliseconds. Zero until the first pong. */
   roundTripTime = 0;
   isClosed = false;
+  /** Whether a profile has answered the latest selection, so that floors is no older than that selection. */
+  hasConfirmedSelection = false;
   /** The upload whose fragments are being sent. No other upload may start meanwhile. */
   unsentUpload: { group: string; token: string } | undefined;
   private acceptsFragments = false;
@@ -173,6 +175,7 @@ export class Connection {
   sendSelection(selection: Selection): void {
     if (!this.hasSentHello) return;
     this.unreadProfile = undefined;
+    this.hasConfirmedSelection = false;
     this.send({ type: "selection", selection, revision: ++this.selectionRevision });
   }
 
@@ -331,7 +334,8 @@ export class Connection {
         this.server = { ...this.server, ...message.servers[0], url: this.server.url };
         break;
       case "profile":
-        if (message.revision === this.selectionRevision) this.unreadProfile = message;
+        this.hasConfirmedSelection = message.revision === this.selectionRevision;
+        if (this.hasConfirmedSelection) this.unreadProfile = message;
         break;
       case "delegation_request":
         this.acceptsFragments = message.acceptsFragments ?? false;

@@ -30,14 +30,13 @@ export class FloorWatch {
   }
 
   /** A console also watches its muted tiles, as far as the limit permits. */
-  updateWatches(): void {
+  updateWatches(departedGroups: string[]): void {
     const { groups, isDispatcher } = this.membership;
     const { primary, connections } = this.pool;
     const monitoredGroups = groups.filter((group) => this.membership.isMonitored(group));
-    const watchedGroups = [...new Set([...monitoredGroups, ...(isDispatcher ? groups : [])])].slice(
-      0,
-      MAX_WATCHED_FLOORS,
-    );
+    const watchedGroups = [
+      ...new Set([...monitoredGroups, ...departedGroups, ...(isDispatcher ? groups : [])]),
+    ].slice(0, MAX_WATCHED_FLOORS);
     const { selected = "" } = this.membership.selection;
     if (groups.includes(selected) && !watchedGroups.includes(selected)) watchedGroups.splice(-1, 1, selected);
     const standbyGroups = this.pool.isPrimaryCutOff(selected) ? [selected] : [];

@@ -10,10 +10,17 @@ const MAX_TOKEN = String(2n ** 64n - 1n);
  * ranges. Reports arrive in any order and a burst can be uploaded late, so each token is closed by itself.
  */
 export class OpenTokens {
-  constructor(private readonly account: Pick<Account, "lastTokens" | "openRanges">) {}
+  constructor(private readonly account: Pick<Account, "lastTokens" | "openRanges">) {
+    this.setRanges(this.ranges); // Those of several tabs can exceed the limit.
+  }
 
   get ranges(): OpenRange[] {
     return this.account.openRanges ?? [];
+  }
+
+  /** Returns the groups that have a last token. */
+  listGroups(): string[] {
+    return this.account.lastTokens?.map(([group]) => group) ?? [];
   }
 
   getLastToken(group: string): string | undefined {
@@ -40,21 +47,24 @@ export class OpenTokens {
 
   /** Keeps the tokens after lastToken open, of a group that can no longer be joined. Returns their range. */
   endGroup(group: string, lastToken: string): OpenRange {
-    const range: OpenRange = [group, lastToken, MAX_TOKEN];
+    return this.addRange(group, lastToken, MAX_TOKEN);
+  }
+
+  addRange(...range: OpenRange): OpenRange {
     this.setRanges([...this.ranges, range]);
     return range;
   }
 
-  /** Forgets the last tokens of the groups that the user no longer listens to, whose further bursts are not missed. */
-  retainGroups(isMonitored: (group: string) => boolean): void {
-    this.account.lastTokens = this.account.lastTokens?.filter(([group]) => isMonitored(group));
+  /** Forgets the last tokens of the other groups, whose further bursts are not missed. */
+  retainGroups(isRetained: (group: string) => boolean): void {
+    this.account.lastTokens = this.account.lastTokens?.filter(([group]) => isRetained(group));
   }
 
   /** Records that token has been granted, so that it stays open if the user leaves group. */
   observeToken(group: string, token: bigint): void {
     const lastToken = this.getLastToken(group);
     if (lastToken === undefined || token <= BigInt(lastToken)) return;
-    this.setRanges([...this.ranges, [group, lastToken, String(token)]]);
+    this.addRange(group, lastToken, String(token));
     this.setLastToken(group, token);
   }
 

@@ -1,3 +1,4 @@
+import { saveAccount, type Account } from "./account";
 import { getBurstKey, type CatchUp } from "./catch_up";
 import { readClock } from "./clock";
 import type { Connection } from "./connection";
@@ -14,8 +15,17 @@ interface Report {
   token: string;
   /** Undefined if nothing of the burst arrived. */
   burst: Burst | undefined;
+  /** If set, the report is about this instead of the live audio. */
+  replay?: Replay;
   dueAt: number;
   sentThrough?: ReportConnection;
+}
+
+/** A replay that the user has heard to its end. */
+export interface Replay {
+  group: string;
+  token: string;
+  frameCount: number;
 }
 
 type ReportConnection = Pick<Connection, "isUsable" | "hasCurrentVersion" | "send">;
@@ -24,7 +34,18 @@ type ReportConnection = Pick<Connection, "isUsable" | "hasCurrentVersion" | "sen
 export class PlayoutReports {
   private readonly reports = new Map<string, Report>();
 
-  constructor(private readonly catchUp: CatchUp) {}
+  constructor(
+    private readonly account: Account,
+    private readonly catchUp: CatchUp,
+  ) {
+    account.unreportedReplays?.forEach((replay) => this.scheduleReplay(replay));
+  }
+
+  /** Keeps replay in the account until it is reported. */
+  reportReplay(replay: Replay): void {
+    this.scheduleReplay(replay);
+    this.saveReplays();
+  }
 
   scheduleReport(group: string, token: string, burst?: Burst): void {
     const key = getBurstKey({ group, token });
@@ -44,14 +65,26 @@ export class PlayoutReports {
     for (const [key, report] of this.reports) {
       if (!primary?.isUsable || now < report.dueAt || report.burst?.isActive) continue;
       if (report.sentThrough !== primary) {
-        this.sendReport(Object.assign(report, { dueAt: now, sentThrough: primary }));
+        Object.assign(report, { dueAt: now, sentThrough: primary });
+        if (report.replay) primary.send({ ...report.replay, type: "replayed" });
+        else this.sendReport(report, primary);
       } else if (now - report.dueAt > REPEAT_WINDOW_MS) {
         this.reports.delete(key);
+        if (report.replay) this.saveReplays();
       }
     }
   }
 
-  private sendReport({ group, token, burst, sentThrough: connection }: Required<Report>): void {
+  private scheduleReplay(replay: Replay): void {
+    this.reports.set(`replay ${getBurstKey(replay)}`, { ...replay, replay, burst: undefined, dueAt: 0 });
+  }
+
+  private saveReplays(): void {
+    this.account.unreportedReplays = [...this.reports.values()].flatMap(({ replay }) => replay ?? []);
+    saveAccount(this.account);
+  }
+
+  private sendReport({ group, token, burst }: Report, connection: ReportConnection): void {
     const name = { group, token };
     if (burst && this.catchUp.isHeard(name, burst.frameCount)) {
       // One gateway may have reported a miss of frames that the other one delivered.

@@ -5,8 +5,9 @@ import { readClock } from "./clock";
 import type { Connection } from "./connection";
 import { GroupReceiver, type Burst } from "./group_receiver";
 import type { Membership } from "./membership";
+import { MonitoredTokens } from "./monitored_tokens";
 import { PlayoutReports } from "./playout_reports";
-import type { Floor, Frame, HandsetEvent, RecordingInfo } from "./protocol";
+import type { Frame, HandsetEvent, RecordingInfo } from "./protocol";
 
 /** The volume of a console's unselected groups, relative to the selected one. */
 const UNSELECTED_GAIN = 0.4;
@@ -16,7 +17,8 @@ export class Reception {
   readonly catchUp: CatchUp;
   /** The group of the latest frame that was played. */
   lastHeardGroup: string | undefined;
-  private readonly reports: PlayoutReports;
+  readonly monitoredTokens: MonitoredTokens;
+  readonly reports: PlayoutReports;
   private readonly receivers = new Map<string, GroupReceiver>();
 
   constructor(
@@ -25,7 +27,8 @@ export class Reception {
     private readonly speaker: Speaker,
   ) {
     this.catchUp = new CatchUp(account);
-    this.reports = new PlayoutReports(this.catchUp);
+    this.reports = new PlayoutReports(account, this.catchUp);
+    this.monitoredTokens = new MonitoredTokens(this.catchUp.tokens, membership);
     speaker.onFramePlayed = ({ group, token }) =>
       this.catchUp.countPlayedFrames({ group, token: String(token) }, 1);
   }
@@ -67,7 +70,7 @@ export class Reception {
         receiver.refusalReason = event.reason;
         break;
       case "burst_started":
-        this.startGroup(event.group, BigInt(event.token) - 1n);
+        this.monitoredTokens.startGroup(event.group, BigInt(event.token) - 1n);
         if (receiver.startBurst(event)?.isEmergency) this.speaker.playTone("emergency");
         break;
       case "burst_ended":
@@ -80,18 +83,9 @@ export class Reception {
     }
   }
 
-  /** The first floor of a group tells from which token onward a silent group's bursts can be missed. */
-  handleFloor({ group, isAvailable, token, holder }: Floor): void {
-    if (isAvailable) this.startGroup(group, BigInt(token) - (holder ? 1n : 0n));
-  }
-
   handleOwnHold(group: string, token: bigint): void {
     this.getReceiver(group).fenceOwnToken(token);
     this.catchUp.tokens.closeToken(group, token);
-  }
-
-  private startGroup(group: string, lastToken: bigint): void {
-    if (this.membership.isMonitored(group)) this.catchUp.tokens.startGroup(group, lastToken);
   }
 
   private selectGain(group: string, burst: Burst, isTalking: boolean): number {
@@ -104,7 +98,7 @@ export class Reception {
   }
 
   private handleMissedBurst(recording: RecordingInfo, reason: string): void {
-    this.startGroup(recording.group, BigInt(recording.token) - 1n);
+    this.monitoredTokens.startGroup(recording.group, BigInt(recording.token) - 1n);
     this.catchUp.applyReport(recording, reason);
     // An earlier page load may have played a burst that precedes this one.
     if (recording.talker !== this.account.name && Date.parse(recording.startedAt) > performance.timeOrigin)

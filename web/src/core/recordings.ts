@@ -60,7 +60,7 @@ export async function replayRecording(
     return (reply.frames ?? []).map((frame) => (frame ? decodeBase64(frame) : null));
   }, throwRecordingError);
   const finishReplay = () => {
-    session.pool.broadcast({ type: "replayed", group, token, frameCount });
+    session.reception.reports.reportReplay({ group, token, frameCount });
     // The rest of an incomplete recording may still be uploaded, so it stays missed.
     if (recording.isComplete) catchUp.dismissBursts([recording]);
     else catchUp.markReplay(recording, { refusal: undefined, wasReplayed: true });

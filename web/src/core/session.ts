@@ -142,9 +142,7 @@ export class Session implements ConnectionListener, MembershipListener {
   }
 
   handleSelectionChange(isLocal: boolean): void {
-    // Without a connection the user may return to a group whose missed bursts are still unreported.
-    if (this.pool.primary?.isUsable)
-      this.reception.catchUp.tokens.retainGroups((group) => this.membership.isMonitored(group));
+    this.reception.monitoredTokens.handleSelectionChange(isLocal);
     saveAccount(this.account);
     if (isLocal)
       this.pool.connections.forEach((connection) => connection.sendSelection(this.membership.selection));
@@ -191,7 +189,7 @@ export class Session implements ConnectionListener, MembershipListener {
         break;
       }
       case "floor":
-        this.reception.handleFloor(message.floor);
+        this.reception.monitoredTokens.handleFloor(message.floor);
         break;
       case "alarms":
         this.alarms.applyReports(message.alarms, true);
@@ -231,7 +229,7 @@ export class Session implements ConnectionListener, MembershipListener {
   }
 
   /**
-   * The page may have missed the last bursts of an incident that has ended, and a crew any burst of one that is new
+   * The page may have missed the last bursts of an incident that has ended, and any burst of a group that is new
    * to it. A new gateway cannot know that.
    */
   private applyProfile(profile: Profile, primary: Connection): void {
@@ -247,9 +245,9 @@ export class Session implements ConnectionListener, MembershipListener {
       const openRanges = [tokens.endGroup(group, lastToken)];
       if (primary.hasCurrentVersion) primary.send({ type: "mode", mode: "primary", openRanges });
     }
-    if (!knownGroups || this.membership.isDispatcher) return;
-    for (const { group } of this.membership.selection.incidents ?? []) {
-      if (knownGroups.includes(group)) continue;
+    if (!knownGroups) return;
+    for (const group of this.membership.groups) {
+      if (knownGroups.includes(group) || !this.membership.isMonitored(group)) continue;
       tokens.startGroup(group, 0n);
       if (primary.hasCurrentVersion)
         primary.send({
@@ -276,7 +274,9 @@ export class Session implements ConnectionListener, MembershipListener {
     if (readClock() < this.nextRefreshAt) return;
     this.reception.catchUp.saveChanges(readClock());
     this.membership.expireChanges();
-    this.floors.updateWatches();
+    const { monitoredTokens } = this.reception;
+    if (this.pool.primary) monitoredTokens.applyFloors(this.pool.primary);
+    this.floors.updateWatches(monitoredTokens.listDepartedGroups());
     void this.names.fetchRequestedNames();
     this.renewCertificate().catch((error: unknown) =>
       console.warn("Renewing the certificate failed:", error),

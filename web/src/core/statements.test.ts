@@ -75,7 +75,11 @@ test("a change without a majority has an unknown outcome", async () => {
 test("the page gives no reason for frames that its gateway omitted", () => {
   const readClock = vi.spyOn(clock, "readClock").mockReturnValue(0);
   const catchUp = new CatchUp({ id: "1", name: "truck", role: "crew", servers: [] });
-  const [reports, receiver, send] = [new PlayoutReports(catchUp), new GroupReceiver(vi.fn()), vi.fn()];
+  const [reports, receiver, send] = [
+    new PlayoutReports({ id: "1", name: "truck", role: "crew", servers: [] }, catchUp),
+    new GroupReceiver(vi.fn()),
+    vi.fn(),
+  ];
   for (const sequence of [0, 50])
     receiver.acceptFrame({ group: "north", token: 1n, sequence, time: 0, payload: new Uint8Array() }, 100);
   catchUp.countPlayedFrames({ group: "north", token: "1" }, 2);

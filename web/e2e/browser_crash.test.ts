@@ -1,0 +1,48 @@
+import path from "node:path";
+import { chromium } from "playwright-core";
+import { expect, onTestFinished, test } from "vitest";
+import { getChromiumOptions } from "./browsers";
+import { Fixture } from "./fixture";
+import { installNetworkFaults } from "./network";
+import { User } from "./user";
+
+const { cluster } = new Fixture(3);
+
+/** Chromium writes localStorage to its disk no sooner than 5 s after a change. */
+const CRASH_DELAY_MS = 3000;
+
+/** Opens url in a browser of its own, whose profile is on disk. */
+async function startBrowser(url: string): Promise<User> {
+  const context = await chromium.launchPersistentContext(
+    path.join(cluster.directory, "profile"),
+    getChromiumOptions(cluster, path.join(cluster.directory, "speech.wav")),
+  );
+  onTestFinished(() => context.close());
+  await context.addInitScript(installNetworkFaults);
+  const user = new User(await context.newPage());
+  await user.page.goto(url);
+  await user.waitUntilReady();
+  return user;
+}
+
+async function killBrowser({ page }: User): Promise<void> {
+  const devtools = await page.context().browser()?.newBrowserCDPSession();
+  const processes = (await devtools?.send("SystemInfo.getProcessInfo"))?.processInfo ?? [];
+  const closed = page.context().waitForEvent("close");
+  // A process that outlived another could still write its data.
+  for (const signal of ["SIGSTOP", "SIGKILL"]) processes.forEach(({ id }) => process.kill(id, signal));
+  await closed;
+}
+
+test("an unsent alarm survives a crash of the browser", async () => {
+  const enrolled = await startBrowser(`${cluster.getUrl()}/#code=${await cluster.addHandset("Truck 1")}`);
+  await enrolled.page.context().close();
+  const sender = await startBrowser(cluster.getUrl());
+  await sender.setCoverage(false);
+  await sender.raiseAlarm();
+  await sender.page.waitForTimeout(CRASH_DELAY_MS);
+  await killBrowser(sender);
+  const restarted = await startBrowser(cluster.getUrl());
+  await restarted.waitForText(".notice", "Alarm sent");
+  expect(JSON.stringify(await cluster.runCommand("alarm", "list"))).toContain("Truck 1");
+});

@@ -1,0 +1,120 @@
+import { readClock } from "./clock";
+import type { Connection } from "./connection";
+import type { Membership } from "./membership";
+import type { OpenTokens } from "./open_tokens";
+import type { Floor } from "./protocol";
+import type { RecordingPage } from "./recordings";
+
+/** Equals slowJoinDuration of the Go client. A burst can start and end unseen during a longer join. */
+const SLOW_JOIN_MS = 700;
+const RETRY_INTERVAL_MS = 3000;
+
+interface PendingJoin {
+  /** Both are Date.now() values, because they are compared with the dates of recordings. */
+  selectedAt: number;
+  leftAt?: number;
+  retryAt: number;
+}
+
+/**
+ * Makes the open tokens cover the time during which each group was monitored. The page may have been without
+ * coverage at a change of selection, so it uses a floor only once the gateway has confirmed that change.
+ */
+export class MonitoredTokens {
+  private readonly pendingJoins = new Map<string, PendingJoin>();
+  private isListing = false;
+
+  constructor(
+    private readonly tokens: OpenTokens,
+    private readonly membership: Membership,
+  ) {}
+
+  /** The groups that are no longer monitored, and whose floor must still say up to which token they were. */
+  listDepartedGroups(): string[] {
+    return this.tokens.listGroups().filter((group) => !this.membership.isMonitored(group));
+  }
+
+  /** isLocal says that the page made the change. */
+  handleSelectionChange(isLocal: boolean): void {
+    const { groups } = this.membership;
+    this.tokens.retainGroups((group) => groups.includes(group) || this.membership.isMonitored(group));
+    for (const group of isLocal ? groups : []) {
+      const isNew = this.membership.isMonitored(group) && this.tokens.getLastToken(group) === undefined;
+      if (isNew && !this.pendingJoins.has(group))
+        this.pendingJoins.set(group, { selectedAt: Date.now(), retryAt: 0 });
+    }
+    for (const [group, join] of this.pendingJoins)
+      join.leftAt = this.membership.isMonitored(group) ? undefined : (join.leftAt ?? Date.now());
+  }
+
+  applyFloors(primary: Connection): void {
+    if (!primary.isUsable || !primary.hasConfirmedSelection) return;
+    for (const group of this.listDepartedGroups()) {
+      const floor = primary.floors.get(group);
+      if (!floor?.isAvailable) continue;
+      this.openRange(primary, group, BigInt(this.tokens.getLastToken(group) ?? 0), BigInt(floor.token));
+      this.tokens.retainGroups((other) => other !== group);
+    }
+    for (const [group, join] of this.pendingJoins) {
+      if (this.membership.isMonitored(group)) {
+        const floor = primary.floors.get(group);
+        if (!floor?.isAvailable) continue;
+        this.handleFloor(floor);
+      }
+      if ((join.leftAt ?? Date.now()) - join.selectedAt <= SLOW_JOIN_MS) this.pendingJoins.delete(group);
+      else if (!this.isListing && readClock() >= join.retryAt) void this.openSlowJoin(primary, group, join);
+    }
+  }
+
+  /** The first floor of a group tells from which token onward a silent group's bursts can be missed. */
+  handleFloor({ group, isAvailable, token, holder }: Floor): void {
+    if (isAvailable) this.startGroup(group, BigInt(token) - (holder ? 1n : 0n));
+  }
+
+  startGroup(group: string, lastToken: bigint): void {
+    if (this.membership.isMonitored(group)) this.tokens.startGroup(group, lastToken);
+  }
+
+  /** Opens the tokens of the bursts that started between the selection of group and its first floor. */
+  private async openSlowJoin(primary: Connection, group: string, join: PendingJoin): Promise<void> {
+    this.isListing = true;
+    try {
+      const found = this.membership.groups.includes(group)
+        ? await listTokensDuring(primary, group, join)
+        : [];
+      this.openRange(primary, group, (found.at(-1) ?? 1n) - 1n, found[0] ?? 0n);
+      this.pendingJoins.delete(group);
+    } catch {
+      join.retryAt = readClock() + RETRY_INTERVAL_MS;
+    }
+    this.isListing = false;
+  }
+
+  private openRange(primary: Connection, group: string, afterToken: bigint, lastToken: bigint): void {
+    if (afterToken >= lastToken) return;
+    const openRanges = [this.tokens.addRange(group, String(afterToken), String(lastToken))];
+    if (primary.hasCurrentVersion && primary.mode === "primary")
+      primary.send({ type: "mode", mode: "primary", openRanges });
+  }
+}
+
+/** Resolves to the tokens of the recordings of group that started from selectedAt to leftAt, newest first. */
+async function listTokensDuring(
+  connection: Connection,
+  group: string,
+  { selectedAt, leftAt = Infinity }: PendingJoin,
+): Promise<bigint[]> {
+  const tokens: bigint[] = [];
+  for (let token = "0"; ;) {
+    const page = (await connection.sendCall({ type: "list_recordings", group, token })) as RecordingPage;
+    if (page.isPartial) throw new Error(`the list of recordings of group ${group} is partial`);
+    const recent = page.recordings.filter(({ startedAt }) => Date.parse(startedAt) >= selectedAt);
+    tokens.push(
+      ...recent
+        .filter(({ startedAt }) => Date.parse(startedAt) <= leftAt)
+        .map((recording) => BigInt(recording.token)),
+    );
+    token = page.nextToken;
+    if (token === "0" || recent.length < page.recordings.length) return tokens;
+  }
+}
