@@ -98,6 +98,10 @@ func exportRecordings(s *adminSession, filter export.Filter, args []string) erro
 	if err != nil {
 		return err
 	}
+	if summary.EarlierFailureCount > 0 {
+		fmt.Fprintf(s.command.ErrOrStderr(), "earlier exports are incomplete: the column error of %s names %d of their problems\n",
+			summary.IndexPath, summary.EarlierFailureCount)
+	}
 	if summary.FailureCount > 0 {
 		return fmt.Errorf("the export is incomplete: the column error of %s names %d problems; repeat it to fetch the rest",
 			summary.IndexPath, summary.FailureCount)

@@ -27,10 +27,11 @@ type item struct {
 	File       string `json:"file"`
 	SHA256     string `json:"sha256"`
 	FrameSizes string `json:"frame_sizes,omitempty"`
+	// Failure says what the latest attempt could not export.
+	Failure string `json:"error,omitempty"`
 
 	// baseName is File without its extension.
 	baseName string
-	failure  string
 }
 
 // audience is who heard one recording, as the servers knew at CheckedAt.
@@ -81,11 +82,11 @@ func assignNames(items []*item) {
 	}
 }
 
-// fetchAudio writes the item's file. It returns only an error of create, and keeps one of source in failure.
+// fetchAudio writes the item's file. It returns only an error of create, and keeps one of source in Failure.
 func (i *item) fetchAudio(source Source, create createFunc) error {
 	fetched, err := source.Fetch(i.Group, i.Token)
 	if err != nil {
-		i.failure = "not exported: " + err.Error()
+		i.Failure = "not exported: " + err.Error()
 		return nil //nolint:nilerr // The export continues with the other recordings.
 	}
 	file := Encode(fetched)
@@ -99,18 +100,18 @@ func (i *item) fetchAudio(source Source, create createFunc) error {
 
 func computeChecksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// fetchAudience returns the zero value after an error, which it keeps in failure.
+// fetchAudience returns the zero value after an error, which it keeps in Failure.
 func (i *item) fetchAudience(source Source) audience {
 	deliveries, err := source.FetchDeliveries(i.Group, i.Token)
 	if err != nil {
-		i.failure = "who heard it is not exported: " + err.Error()
+		i.Failure = "who heard it is not exported: " + err.Error()
 		return audience{}
 	}
 	fetched := audience{time.Now().UTC(), deliveries}
 	if fetched.isPartial() {
-		i.failure = "who heard it is incomplete: the servers do not know the members at that time"
+		i.Failure = "who heard it is incomplete: the servers do not know the members at that time"
 	} else if fetched.mayLackReports() {
-		i.failure = "who heard it is incomplete: the servers that may store the reports did not answer"
+		i.Failure = "who heard it is incomplete: the servers that may store the reports did not answer"
 	}
 	return fetched
 }
@@ -150,7 +151,7 @@ func (s Selection) WriteZIP(ctx context.Context, source Source, output io.Writer
 	err := visitConcurrently(ctx, len(items), func(index int) error { return items[index].fetchAudio(source, create) })
 	if err == nil {
 		loadAudience := func(item *item) (audience, error) { return item.fetchAudience(source), nil }
-		_, err = s.writeTables(ctx, items, loadAudience, create)
+		_, err = writeTables(ctx, items, []incompleteExport{newIncompleteExport(s)}, loadAudience, create)
 	}
 	if err != nil {
 		return err

@@ -21,10 +21,15 @@ const (
 	checksumFormat = checksumKey + "%08x\"}\n"
 )
 
-func (l manifestLine) encode() ([]byte, error) {
-	encoded, err := json.Marshal(l)
+// appendLine is safe for concurrent use, because the file serializes its writes.
+func (d *outputDirectory) appendLine(line any) error {
+	encoded, err := json.Marshal(line)
+	if err != nil {
+		return err
+	}
 	encoded = bytes.TrimSuffix(encoded, []byte("}"))
-	return fmt.Appendf(encoded, checksumFormat, crc32.ChecksumIEEE(encoded)), err
+	_, err = d.manifest.Write(fmt.Appendf(encoded, checksumFormat, crc32.ChecksumIEEE(encoded)))
+	return err
 }
 
 func decodeManifestLine(encoded []byte) (line manifestLine, isIntact bool) {
@@ -32,7 +37,10 @@ func decodeManifestLine(encoded []byte) (line manifestLine, isIntact bool) {
 	if hasChecksum && string(encoded[len(content):]) != fmt.Sprintf(checksumFormat, crc32.ChecksumIEEE(content)) {
 		return line, false
 	}
-	return line, json.Unmarshal(encoded, &line) == nil && filepath.IsLocal(line.File)
+	if json.Unmarshal(encoded, &line) != nil {
+		return line, false
+	}
+	return line, filepath.IsLocal(line.File) || line.File == "" && (line.Failure != "" || line.IncompleteExports != nil)
 }
 
 // checkCompleteness returns an error if the tables name a recording that items lack, so that new ones would drop its rows.

@@ -28,6 +28,12 @@ const (
 type manifestLine struct {
 	item
 	audience
+	exportList
+}
+
+// exportList has a line of its own, which replaces the earlier ones. Earlier releases skip every line without a file.
+type exportList struct {
+	IncompleteExports []incompleteExport `json:"incomplete_exports_v1,omitzero"`
 }
 
 type burstKey struct {
@@ -47,20 +53,23 @@ type Summary struct {
 	// RecordingCount counts the selected recordings, and FetchedCount those that the directory lacked.
 	RecordingCount int `json:"recording_count"`
 	FetchedCount   int `json:"fetched_count"`
-	// FailureCount counts the problems that the index names.
-	FailureCount int    `json:"-"`
-	IndexPath    string `json:"index"`
+	// FailureCount counts the index's errors that concern the selection, and EarlierFailureCount its other errors.
+	FailureCount        int    `json:"-"`
+	EarlierFailureCount int    `json:"earlier_error_count,omitempty"`
+	IndexPath           string `json:"index"`
 }
 
 type outputDirectory struct {
-	path         string
-	manifest     *os.File
-	items        map[burstKey]*savedItem
-	fetchedCount atomic.Int64
+	path              string
+	manifest          *os.File
+	items             map[burstKey]*savedItem
+	incompleteExports []incompleteExport
+	fetchedCount      atomic.Int64
 }
 
 // WriteDirectory adds the recordings to a new directory, or to that of an earlier export. It fetches only those
-// that are absent, damaged or have grown, and keeps those that the servers no longer have.
+// that are absent, damaged or have grown, and keeps those that the servers no longer have. It also repeats the
+// directory's incomplete exports.
 func (s Selection) WriteDirectory(
 	ctx context.Context, source Source, path string, reportProgress func(doneCount int),
 ) (Summary, error) {
@@ -69,8 +78,17 @@ func (s Selection) WriteDirectory(
 		return Summary{}, err
 	}
 	defer d.manifest.Close()
-	selected := make([]*savedItem, len(s.Entries))
-	for index, entry := range s.Entries {
+	exports := []incompleteExport{newIncompleteExport(s)}
+	for _, earlier := range d.incompleteExports {
+		exports = append(exports, earlier.repeatSearch(source))
+	}
+	var entries []recording.Entry
+	for _, export := range exports {
+		entries = append(entries, export.entries...)
+	}
+	entries = removeDuplicateEntries(entries)
+	selected := make([]*savedItem, len(entries))
+	for index, entry := range entries {
 		selected[index] = d.getOrAddItem(entry)
 	}
 	var items []*item
@@ -80,17 +98,24 @@ func (s Selection) WriteDirectory(
 	slices.SortFunc(items, func(a, b *item) int { return compareEntries(a.Entry, b.Entry) })
 	assignNames(items)
 	err = visitConcurrently(ctx, len(selected), func(index int) error {
-		reportProgress(index)
-		return d.updateItem(source, selected[index], s.Entries[index])
+		reportProgress(min(index, len(s.Entries)))
+		return d.updateItem(source, selected[index], entries[index])
 	})
+	if err == nil {
+		err = d.saveIncompleteExports(exports)
+	}
 	if err := errors.Join(err, d.manifest.Sync(), d.readManifest()); err != nil {
 		return Summary{}, err
 	}
 	if err := d.checkCompleteness(items); err != nil {
 		return Summary{}, err
 	}
-	failureCount, err := s.writeTables(ctx, items, d.loadAudience, d.createFile)
-	return Summary{len(selected), int(d.fetchedCount.Load()), failureCount, filepath.Join(path, IndexName)}, err
+	errorCount, err := writeTables(ctx, items, d.incompleteExports, d.loadAudience, d.createFile)
+	failureCount := d.countFailures(exports[0])
+	return Summary{
+		RecordingCount: len(selected), FetchedCount: int(d.fetchedCount.Load()), IndexPath: filepath.Join(path, IndexName),
+		FailureCount: failureCount, EarlierFailureCount: errorCount - failureCount,
+	}, err
 }
 
 func openOutputDirectory(path string) (d *outputDirectory, err error) {
@@ -129,9 +154,10 @@ func (d *outputDirectory) readManifest() error {
 	for reader := bufio.NewReader(d.manifest); err == nil; {
 		var encoded []byte
 		encoded, err = reader.ReadBytes('\n')
-		if line, isIntact := decodeManifestLine(encoded); isIntact {
+		if line, isIntact := decodeManifestLine(encoded); isIntact && line.IncompleteExports != nil {
+			d.incompleteExports = line.IncompleteExports
+		} else if isIntact {
 			saved := d.getOrAddItem(line.Entry)
-			line.failure = saved.failure
 			*saved = savedItem{line.item, offset, int64(len(encoded)), line.isAudienceFinal()}
 		}
 		offset += int64(len(encoded))
@@ -144,7 +170,7 @@ func (d *outputDirectory) readManifest() error {
 
 func (l manifestLine) isAudienceFinal() bool {
 	mayChange := slices.ContainsFunc(l.Deliveries, func(delivery recording.Delivery) bool { return !hasHeard(delivery) })
-	isComplete := !l.CheckedAt.IsZero() && !l.isPartial() && !l.mayLackReports()
+	isComplete := l.Failure == "" && !l.CheckedAt.IsZero() && !l.isPartial() && !l.mayLackReports()
 	return isComplete && (!mayChange || l.CheckedAt.Sub(l.StartedAt) > reportPeriod)
 }
 
@@ -153,16 +179,22 @@ func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry reco
 	countFrames := func(entry recording.Entry) int { return entry.FrameCount - entry.MissingFrameCount }
 	earlierFrameCount := countFrames(saved.Entry)
 	hasGrown := countFrames(entry) > earlierFrameCount || entry.IsComplete && !saved.IsComplete
+	saved.Failure = ""
 	data, err := os.ReadFile(filepath.Join(d.path, saved.File))
 	if hasGrown || err != nil || computeChecksum(data) != saved.SHA256 {
-		if err := saved.fetchAudio(source, d.createFile); err != nil || saved.failure != "" {
+		if err := saved.fetchAudio(source, d.createFile); err != nil {
 			return err
 		}
-		d.fetchedCount.Add(1)
+		if saved.Failure == "" {
+			d.fetchedCount.Add(1)
+		}
 	} else if saved.isAudienceFinal {
 		return nil
 	}
-	heard := saved.fetchAudience(source)
+	var heard audience
+	if saved.Failure == "" {
+		heard = saved.fetchAudience(source)
+	}
 	if saved.lineSize > 0 {
 		earlier, err := d.loadAudience(&saved.item)
 		if err != nil {
@@ -173,11 +205,7 @@ func (d *outputDirectory) updateItem(source Source, saved *savedItem, entry reco
 		}
 		heard = heard.keepEarlierAnswers(earlier)
 	}
-	line, err := manifestLine{saved.item, heard}.encode()
-	if err == nil {
-		_, err = d.manifest.Write(line) // The file serializes this write with the others.
-	}
-	return err
+	return d.appendLine(manifestLine{item: saved.item, audience: heard})
 }
 
 func (d *outputDirectory) loadAudience(item *item) (loaded audience, err error) {

@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/media/recording"
 	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/network/httpapi"
 )
 
 // MaxRecordingCount bounds one export, whose list is held in memory.
@@ -26,9 +29,27 @@ type Source interface {
 
 // Filter selects the recordings of any of Groups by any of Talkers. A zero field selects all.
 type Filter struct {
-	Groups, Talkers []string
+	Groups  []string `json:"groups,omitempty"`
+	Talkers []string `json:"talkers,omitempty"`
 	// From and To bound the start of a burst, inclusively.
-	From, To time.Time
+	From time.Time `json:"from,omitzero"`
+	To   time.Time `json:"to,omitzero"`
+}
+
+func (f Filter) formatConditions() string {
+	var conditions []string
+	addConditions := func(name string, values ...string) {
+		for _, value := range values {
+			if value != "" {
+				conditions = append(conditions, name+" "+value)
+			}
+		}
+	}
+	addConditions("group", f.Groups...)
+	addConditions("talker", f.Talkers...)
+	addConditions("from", formatTime(f.From))
+	addConditions("to", formatTime(f.To))
+	return strings.Join(conditions, ", ")
 }
 
 // listQueries returns one query for each pair of a group and a talker.
@@ -91,19 +112,31 @@ type Selection struct {
 	Entries []recording.Entry
 	// UnreachableServers did not answer some search. If there are two or more, Entries may be incomplete.
 	UnreachableServers []string
+
+	filter Filter
 }
 
 // Select returns every recording that matches filter.
-func Select(source Source, filter Filter) (selection Selection, err error) {
+func Select(source Source, filter Filter) (Selection, error) {
+	return selectRecordings(source, filter, false)
+}
+
+// selectRecordings skips the checks of filter if isRepetition is set: a name may have been deleted since, and merged
+// periods may exceed MaxRecordingCount.
+func selectRecordings(source Source, filter Filter, isRepetition bool) (Selection, error) {
+	selection := Selection{filter: filter}
 	for _, query := range filter.listQueries() {
 		for isLastPage := false; !isLastPage; {
 			query.Limit = recording.MaxSearchLimit
 			page, err := source.Search(query)
+			if isRepetition && httpapi.GetStatus(err) == http.StatusNotFound {
+				break
+			}
 			if err != nil {
 				return Selection{}, err
 			}
 			selection.Entries = append(selection.Entries, page.Recordings...)
-			if len(selection.Entries) > MaxRecordingCount {
+			if !isRepetition && len(selection.Entries) > MaxRecordingCount {
 				message := fmt.Sprintf("more than %d recordings match; export a shorter period", MaxRecordingCount)
 				return Selection{}, &directory.Error{Code: directory.CodeInvalid, Message: message}
 			}
@@ -113,11 +146,16 @@ func Select(source Source, filter Filter) (selection Selection, err error) {
 	}
 	slices.SortFunc(selection.Entries, compareEntries)
 	// The copies of a burst from the previous release differ in their start time, so it can be on two pages.
+	selection.Entries = removeDuplicateEntries(selection.Entries)
+	return selection, nil
+}
+
+// removeDuplicateEntries keeps the first entry of each burst.
+func removeDuplicateEntries(entries []recording.Entry) []recording.Entry {
 	isSelected := map[burstKey]bool{}
-	selection.Entries = slices.DeleteFunc(selection.Entries, func(entry recording.Entry) (isRepeated bool) {
+	return slices.DeleteFunc(entries, func(entry recording.Entry) (isRepeated bool) {
 		key := burstKey{entry.Group, entry.Token}
 		isRepeated, isSelected[key] = isSelected[key], true
 		return isRepeated
 	})
-	return selection, nil
 }

@@ -42,8 +42,8 @@ type loadAudienceFunc func(*item) (audience, error)
 
 // writeTables returns the number of problems that the index names. No cell needs escaping against formulas,
 // because the directory refuses such names.
-func (s Selection) writeTables(
-	ctx context.Context, items []*item, loadAudience loadAudienceFunc, create createFunc,
+func writeTables(
+	ctx context.Context, items []*item, exports []incompleteExport, loadAudience loadAudienceFunc, create createFunc,
 ) (failureCount int, err error) {
 	written := slices.DeleteFunc(slices.Clone(items), func(item *item) bool { return item.File == "" })
 	var checksums []byte
@@ -65,7 +65,7 @@ func (s Selection) writeTables(
 	if err := writeTable(heardName, heardColumns, writeHeard); err != nil {
 		return 0, err
 	}
-	rows, failureCount := s.listIndexRows(items)
+	rows, failureCount := listIndexRows(items, exports)
 	writeIndex := func(table *csv.Writer) error { return table.WriteAll(rows) }
 	if err := writeTable(IndexName, indexColumns, writeIndex); err != nil {
 		return 0, err
@@ -106,7 +106,7 @@ func (a audience) formatRows(item *item) (rows [][]string) {
 	return rows
 }
 
-func (s Selection) listIndexRows(items []*item) (rows [][]string, failureCount int) {
+func listIndexRows(items []*item, exports []incompleteExport) (rows [][]string, failureCount int) {
 	for _, item := range items {
 		rows = append(rows, []string{
 			item.File, formatTime(item.StartedAt),
@@ -114,16 +114,18 @@ func (s Selection) listIndexRows(items []*item) (rows [][]string, failureCount i
 			item.Group, item.Talker, fmt.Sprint(item.Token), strconv.Itoa(item.Priority),
 			strconv.Itoa(item.FrameCount), strconv.Itoa(item.MissingFrameCount), strconv.FormatBool(item.IsComplete),
 			strings.TrimPrefix(path.Ext(item.File), "."),
-			item.FrameSizes, item.failure, item.TalkerDisplayName, item.SHA256,
+			item.FrameSizes, item.Failure, item.TalkerDisplayName, item.SHA256,
 		})
-		if item.failure != "" {
+		if item.Failure != "" {
 			failureCount++
 		}
 	}
-	if len(s.UnreachableServers) > 1 {
+	for _, export := range exports {
+		if export.SearchFailure == "" {
+			continue
+		}
 		notice := make([]string, len(indexColumns))
-		notice[slices.Index(indexColumns, "error")] =
-			"recordings may be absent, because these servers did not answer: " + strings.Join(s.UnreachableServers, " ")
+		notice[slices.Index(indexColumns, "error")] = fmt.Sprintf("%s (%s)", export.SearchFailure, export.Filter.formatConditions())
 		rows, failureCount = append(rows, notice), failureCount+1
 	}
 	return rows, failureCount
