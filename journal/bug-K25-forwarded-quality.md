@@ -8,3 +8,5 @@
   survivor can know whether it was counted, unless the metrics were replicated before each acknowledgement.
 - **Test:** `TestForwardedQualitySurvivesLossBetweenServers`. The double count has an expected-to-fail test.
 - **Cost:** One more datagram per forwarded interval, which stays in the reports of the handset for one more refresh.
+- **Failed attempt:** Acknowledging the interval of a failed server without counting it removes the double count. It loses those that the server
+  never got: 57 to 63 of 65 were counted with all 20 seeds of `TestQualityCountsSurviveRegistrarCrashAndClose`. Those report the outage, so it was not kept.

@@ -8,3 +8,6 @@
   its origin.
 - **Test:** `TestTunnelReachesIPv4LiteralThroughNAT64`.
 - **Cost:** None known.
+- **Attempt for the cached page:** Chromium refuses the service worker of another server with a `SecurityError`. The worker could fetch
+  another server's files itself, but every server could then run scripts with the page's key, where it now gets a delegation of 30 minutes.
+  That needs signed releases, and was not built. `web/e2e/known_issues.test.ts` shows the bug, and is expected to fail.

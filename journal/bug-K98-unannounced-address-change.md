@@ -5,5 +5,7 @@
 - **Cause:** No server can reach the listener before its next refresh. A server that has lost its file of sessions is in the
   same position (K89).
 - **Fix:** **Open.** Only a datagram from every idle handset at least once per second would bound the loss to 1 s, about four
-  times the refreshes of today. It was not built. The listener is told of the missed burst, and can replay it.
+  times the refreshes of today. The listener is told of the missed burst, and can replay it.
 - **Test:** `TestUnannouncedAddressChangeInASilenceCostsAtMostOneSecond`, expected to fail.
+- **Failed attempt:** With a refresh every 3 s instead of 12 s, the worst listener still lost 62 frames instead of 210, against the test's 50.
+  That does not justify four times the refreshes, which would also keep a cellular radio from sleeping.

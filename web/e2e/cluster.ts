@@ -28,7 +28,7 @@ export interface GroupStatus {
 /** Server processes on loopback, administered with the ringtalk command as an operator would. */
 export class Cluster {
   readonly directory = fs.mkdtempSync(path.join(os.tmpdir(), "ringtalk-browser-"));
-  private readonly binary = process.env.RINGTALK_BINARY ?? "";
+  binary = process.env.RINGTALK_BINARY ?? "";
   /** The CA of the servers' HTTPS certificates, or undefined if they serve plain HTTP. */
   tlsAuthorityPath: string | undefined;
   private readonly urls = new Map<string, string>();

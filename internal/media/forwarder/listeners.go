@@ -1,16 +1,22 @@
 package forwarder
 
 import (
+	"time"
+
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/network/transport"
 )
 
-// ListListeners returns the handsets that this server has admitted to the group, standbys included.
+// maxListenerSilence covers the longest interval between two refreshes, and the repetition of a lost one.
+const maxListenerSilence = subscription.RefreshInterval + 3*time.Second
+
+// ListListeners returns the handsets that this server has admitted to the group, standbys included, unless their
+// refresh is overdue.
 func (s *Service) ListListeners(group wire.ID) (handsets []wire.ID) {
 	if listed := s.streams[group]; listed != nil {
 		for _, child := range listed.subscribers {
-			if !child.isServer && child.mode != subscription.ModeNone {
+			if !child.isServer && child.mode != subscription.ModeNone && s.env.Scheduler.Since(child.lastHeard) <= maxListenerSilence {
 				handsets = append(handsets, child.id)
 			}
 		}
