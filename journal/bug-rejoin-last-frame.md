@@ -4,4 +4,4 @@
 - **Cause.** The first refresh named the burst as ended, and its playable end followed. Only a first join opened a range for such a burst.
 - **Fix.** A rejoin does too, for a token after the leave.
 - **Test.** `TestLastFrameOfABurstThatEndedBeforeARejoinIsCounted`.
-- **Not traced.** In the same runs, a listener once played nothing and got no event 3.2 s after its join.
+- **Further lead.** In the same runs, a listener once played nothing and got no event 3.2 s after its join. See [the causes found](bug-dead-zone-hides-incomplete-burst.md).

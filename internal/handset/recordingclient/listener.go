@@ -46,6 +46,8 @@ type listener struct {
 	// Every token up to latestToken is resolved, is in tokenRanges, or precedes the join.
 	latestToken    uint64
 	hasLatestToken bool
+	// maxRangeToken is the highest token that any range has had.
+	maxRangeToken uint64
 	// firstToken is the latest token that precedes the join.
 	firstToken uint64
 	// knowsEarlierRuns says that the application has named the last burst that they played.
@@ -255,7 +257,7 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 	}
 	if !g.hasLatestToken {
 		for _, pending := range g.departures {
-			pending.lastToken = min(pending.lastToken, baseline)
+			pending.lastToken = min(pending.lastToken, max(baseline, g.latestToken))
 		}
 		resolvedToken := g.latestToken
 		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
@@ -344,7 +346,8 @@ func (g *groupState) addTokenRange(afterToken, lastToken uint64) *tokenRange {
 	added := &tokenRange{group: g, afterToken: afterToken, lastToken: lastToken}
 	added.mayPrecedeAssignment = lastToken <= g.assignmentToken
 	added.request = newRequest(g, added.advance, added.handleReply)
-	g.tokenRanges = append(g.tokenRanges, added)
+	added.request.register() // A range that split creates may query without startRound.
+	g.tokenRanges, g.maxRangeToken = append(g.tokenRanges, added), max(g.maxRangeToken, lastToken)
 	return added
 }
 

@@ -199,3 +199,43 @@ func TestLastFrameOfABurstThatEndedBeforeARejoinIsCounted(t *testing.T) {
 	assert.Len(t, f.missed, 1)
 	assert.EqualValues(t, 1, played.getPlayedCount())
 }
+
+func (f *fixture) rejoinGroup() {
+	f.Leave(f.group.id)
+	f.Join("north")
+}
+
+func TestQueryOfASlowRejoinDoesNotHideABurstOfTheEarlierJoin(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.rejoinGroup()
+	f.advanceTime(time.Second)
+	f.deliverRefresh(2, 0, 0)
+	filtered := f.group.isolateToken(2)
+	require.NotZero(t, filtered.buildQuery().MaxAgeMs)
+	filtered.handleReply(&wire.ListReply{})
+
+	f.group.departures[0].handleReply(&wire.ListReply{OlderToken: new(uint64(2))})
+	f.group.tokenRanges[len(f.group.tokenRanges)-1].handleReply(&wire.ListReply{Bursts: []*wire.BurstInfo{{Token: 2}}})
+	assert.True(t, filtered.request.IsRunning())
+	assert.Zero(t, filtered.buildQuery().MaxAgeMs)
+}
+
+func TestExpiredFrameAfterARejoinDoesNotHideABurstOfTheEarlierJoin(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.rejoinGroup()
+	f.deliverRefresh(1, 0, 0)
+	f.rejoinGroup()
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1, Frames: make([]wire.Frame, 1)})
+	f.group.departures[0].handleReply(&wire.ListReply{OlderToken: new(uint64(1))})
+	assert.NotNil(t, f.group.findTokenRange(1))
+}
+
+func TestLastFrameOfABurstWhoseEndAnEarlierJoinSawIsCounted(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.rejoinGroup()
+	f.deliverRefresh(1, 0, 0)
+	f.rejoinGroup()
+	frames := []wire.Frame{{Expiry: f.getTime().Add(playoutTimeout)}}
+	f.ObserveBatch(wire.ServerID("east"), &wire.FrameBatch{Group: f.group.id, Token: 1, FirstSequence: 29, Frames: frames})
+	assert.NotNil(t, f.group.findTokenRange(1))
+}

@@ -64,6 +64,9 @@ func (g *groupState) openLiveRange(batch *wire.FrameBatch) *tokenRange {
 	if isPlayable && isUntracked && batch.Token <= g.firstToken { // Its hold ended before the join.
 		g.lowerFirstToken(batch.Token - 1)
 	}
+	if isPlayable && g.hasLeft && batch.Token > g.maxRangeToken { // An earlier join learned only of its end.
+		g.reopenToken(batch.Token)
+	}
 	observed := g.isolateToken(batch.Token)
 	isInProgressAtJoin := now.Sub(g.joinedAt) < time.Duration(batch.FirstSequence)*wire.FrameDuration
 	if observed != nil && observed.lastArrival == 0 && isInProgressAtJoin {

@@ -222,8 +222,12 @@ func (r *tokenRange) split(reply *wire.ListReply) {
 		if previousToken < info.Token-1 {
 			r.copyRange(previousToken, info.Token-1).awaitAmendment(reply.IsPartial)
 		}
-		if r.group.findTokenRange(info.Token) == nil { // An existing range has the played count, and its own query.
+		// An existing range has the played count. It may belong to a later join, whose query excludes the burst.
+		if existing := r.group.findTokenRange(info.Token); existing == nil {
 			r.group.addTokenRange(info.Token-1, info.Token).applyInfo(info, reply.IsPartial)
+		} else if existing.notBefore != 0 && existing.lastArrival == 0 && existing.completeInfo == nil {
+			existing.notBefore, existing.mayPrecedeAssignment = 0, r.mayPrecedeAssignment
+			existing.queryAfter(0)
 		}
 		previousToken = info.Token
 	}
