@@ -48,8 +48,7 @@ type lifeCycle struct {
 	phase phase
 	// grantedAt and endedAt are when the local replica showed the hold and its end, or zero.
 	grantedAt, endedAt clock.Time
-	// isGrantObserved says that grantedAt is accurate. The disk then has nothing that memory lacks, except
-	// for an archived burst.
+	// isGrantObserved says that a current replica applied the grant, and nothing had named the burst before.
 	isGrantObserved bool
 	// awaitedUntil follows from the timely frames of this server, or from another's BurstInfo.IsAwaited.
 	awaitedUntil clock.Time

@@ -199,11 +199,11 @@ func (s *Service) addTiming(id wire.ID, info *wire.BurstInfo) *wire.BurstInfo {
 	return info
 }
 
-// isInMemory reports whether the disk has nothing to add to a lookup.
+// isInMemory reports whether the disk has nothing to add to a lookup. It can have a burst before the replica applies its grant.
 func (s *Service) isInMemory(id wire.ID, afterToken, lastToken uint64) bool {
 	for token := lastToken; token > afterToken && lastToken-token < listingLimit; token-- {
 		b := s.findBurst(id, token)
-		if b == nil || s.hasExpired(b.getBestInfo()) || !b.getBestInfo().IsComplete() && !b.isGrantObserved {
+		if b == nil || s.hasExpired(b.getBestInfo()) || !b.getBestInfo().IsComplete() {
 			return false
 		}
 	}
