@@ -21,6 +21,8 @@ type alarmHistory struct {
 	seen map[*handsetHistory][]alarmEvent
 	// pressCount counts the sender's floor requests of emergency priority.
 	pressCount int
+	// serverOutages are the periods in which the sender knows the address of no server that answers.
+	serverOutages []interval
 }
 
 func (c *Checker) addAlarmRecord(record *history.Record) {
@@ -111,6 +113,9 @@ func (a *analysis) computeAlarmDeadline(raised alarmEvent, sender, dispatcher *h
 		if stored.sequence == raised.sequence {
 			deadline = min(deadline, findFreePeriod(obstacles, stored.time, maxAlarmDistribution).end)
 		}
+	}
+	for _, outage := range sender.alarms.serverOutages {
+		obstacles = append(obstacles, outage.extend(0, recoveryAllowance))
 	}
 	for _, fault := range a.faults.scheduled {
 		// The sender needs time to notice that its server has failed. A server that stalls waives no limit.

@@ -44,7 +44,12 @@ var serviceCases = []ruleCase{
 			b.addRecord(history.TypeServerOutage, -3000, "").EndTime = 9 * second
 		}
 	}},
+	{"alarm waits although its sender knows a running server", ruleLateAlarm, func(b *historyBuilder, violates bool) {
+		b.addRecord(history.TypeServerOutage, -3000, selectValue(violates, "b", "a")).EndTime = 9 * second
+		b.addAlarm(0, 1, 9000)
+	}},
 	{"alarm is late after a server has confirmed it", ruleLateAlarm, func(b *historyBuilder, violates bool) {
+		b.addRecord(history.TypeServerOutage, 0, "a").EndTime = 9 * second
 		b.addFault(0, 9000, "kill")
 		b.addRecord(history.TypeAlarmStored, 100, "a").Sequence = 1
 		b.addAlarm(0, 1, selectValue[history.Time](violates, 1101, 1100))

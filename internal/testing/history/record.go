@@ -41,7 +41,7 @@ const (
 	TypeRecovered    Type = "recovered"     // Handset, Group, Token, FrameCount
 	TypeAlarmRaised  Type = "alarm_raised"  // Handset, Sequence
 	TypeAlarmStored  Type = "alarm_stored"  // Handset, Sequence; the sender learns that a server has the alarm
-	TypeServerOutage Type = "server_outage" // EndTime if it ends; handsets may reach no server at all
+	TypeServerOutage Type = "server_outage" // EndTime if it ends; handsets, or only Handset, may reach no server
 	TypeAlarmSeen    Type = "alarm_seen"    // Handset, Sequence, Dispatcher
 	TypeQuorumLoss   Type = "quorum_loss"   // Groups, Certain; EndTime if it ends
 	TypeRestriction  Type = "restriction"   // Action; Handset and Group, or empty for all; EndTime if it ends

@@ -7,6 +7,7 @@ import (
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/handset"
+	"ringtalk/internal/network/transport"
 	"ringtalk/internal/testing/history"
 	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/user"
@@ -41,6 +42,9 @@ type Handset struct {
 	faultCount  int
 	isRevoked   bool
 	isClosing   bool
+	// knownServers has those that the present run has had as a bootstrap address or in a session.
+	knownServers []*Server
+	outages      []history.Record
 	// storedBursts has each EventBurstStored.
 	storedBursts []handset.Event
 	playedCounts map[burstID]int
@@ -118,7 +122,11 @@ func (h *Handset) startCore() {
 		SavedAlarms: h.SavedAlarms, SaveAlarms: func(state []byte) { h.SavedAlarms = state },
 		SavedBursts: h.SavedBursts, SaveBursts: func(state []byte) { h.SavedBursts = state },
 	}))
-	h.isClosing = false
+	h.isClosing, h.knownServers = false, nil
+	h.addKnownServers(h.bootstrap...)
+	h.Core.Machine.(*transport.Endpoint).OnEstablished(func(session *transport.Session) {
+		h.addKnownServers(session.RemoteAddress())
+	})
 	h.Attach(h.Core)
 	for _, joined := range h.memberships {
 		h.Call(func() { requireSuccess(h.Core.Join(joined.group)) })
@@ -137,7 +145,16 @@ func (h *Handset) resolveBootstrapAddresses() []netip.AddrPort {
 			addresses = append(addresses, server.Address())
 		}
 	}
+	h.addKnownServers(addresses...)
 	return addresses
+}
+
+func (h *Handset) addKnownServers(addresses ...netip.AddrPort) {
+	for _, server := range h.cluster.Servers {
+		if slices.Contains(addresses, server.Address()) && !slices.Contains(h.knownServers, server) {
+			h.knownServers = append(h.knownServers, server)
+		}
+	}
 }
 
 // discardState records that the handset is offline and ends its presses.

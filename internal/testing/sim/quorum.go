@@ -30,6 +30,7 @@ type quorumTracker struct {
 	cluster *Cluster
 	losses  map[quorumLossKey][]history.Record
 	// outages are the periods in which every server has a fault that can keep handsets from reaching it.
+	// Handset.outages has the other periods in which that holds for every server that one handset knows.
 	outages   []history.Record
 	isPolling bool
 	// observedAt is the time of the previous observation.
@@ -83,7 +84,15 @@ func (t *quorumTracker) observeRanges() {
 			mayLack && hasThreeVoters && c.countConnected(voters, (*Server).IsRunning) < 2)
 	}
 	t.observedAt = c.getHistoryTime()
-	t.updateOutage(!slices.ContainsFunc(c.Servers, func(server *Server) bool { return server.canCertainlyAnswer(faults) }))
+	answering := selectElements(c.Servers, func(server *Server) bool { return server.canCertainlyAnswer(faults) })
+	t.outages = t.updateOutages(t.outages, "", len(answering) == 0)
+	for _, user := range c.Handsets {
+		user.outages = t.updateOutages(user.outages, user.Name(), len(answering) > 0 && !user.knowsAnsweringServer(faults))
+	}
+}
+
+func (h *Handset) knowsAnsweringServer(faults []*Fault) bool {
+	return slices.ContainsFunc(h.knownServers, func(server *Server) bool { return server.canCertainlyAnswer(faults) })
 }
 
 // canCertainlyAnswer reports whether none of faults keeps a handset from reaching the server.
@@ -97,14 +106,15 @@ func (s *Server) canCertainlyAnswer(faults []*Fault) bool {
 	})
 }
 
-func (t *quorumTracker) updateOutage(isOutage bool) {
-	switch last := len(t.outages) - 1; {
-	case isOutage == (last >= 0 && t.outages[last].EndTime == 0):
+func (t *quorumTracker) updateOutages(outages []history.Record, handset string, isOutage bool) []history.Record {
+	switch last := len(outages) - 1; {
+	case isOutage == (last >= 0 && outages[last].EndTime == 0):
 	case isOutage:
-		t.outages = append(t.outages, history.Record{Type: history.TypeServerOutage, Time: t.observedAt})
+		outages = append(outages, history.Record{Type: history.TypeServerOutage, Time: t.observedAt, Handset: handset})
 	default:
-		t.outages[last].EndTime = t.observedAt
+		outages[last].EndTime = t.observedAt
 	}
+	return outages
 }
 
 func (c *Cluster) mayLackMajority(descriptor overlay.RangeDescriptor, voters []*Server, faults []*Fault) bool {
@@ -171,6 +181,9 @@ func (t *quorumTracker) recordLosses() {
 	}
 	c, groupsByRange := t.cluster, map[wire.RangeID]map[string]bool{}
 	for _, user := range c.Handsets {
+		for index := range user.outages {
+			c.sink.Add(&user.outages[index])
+		}
 		for _, joined := range user.memberships {
 			rangeID := wire.GroupID(joined.group).Range(c.config.RangeCount)
 			if groupsByRange[rangeID] == nil {
