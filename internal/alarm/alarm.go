@@ -213,3 +213,6 @@ func decodeTime(unixMillis int64) time.Time {
 	}
 	return time.UnixMilli(unixMillis).UTC()
 }
+
+// MaxUnreachableServerCount bounds the servers that a console watches because their peers do not reach them.
+const MaxUnreachableServerCount = 8

@@ -69,7 +69,7 @@ func (h *Handset) raiseAlarmForPress(group string, priority Priority) {
 
 // isSendingAlarms reports whether Close should wait for a server's confirmation.
 func (h *Handset) isSendingAlarms() bool {
-	return h.alarms.IsSending() || h.console != nil && h.console.IsSending()
+	return h.alarms.IsSending() || h.alarms.IsReportingToHubs() || h.console != nil && h.console.IsSending()
 }
 
 func (h *Handset) closeAlarms() {

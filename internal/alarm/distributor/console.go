@@ -24,7 +24,7 @@ type consoleTable struct {
 	list          []*console
 	expiryTimer   *clock.Timer
 	localWatchers []*func()
-	announced     []*wire.AlarmServer
+	announced     *wire.AlarmWatchStatus
 }
 
 type console struct {
@@ -93,31 +93,50 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 		s.mesh.keepaliveTimer.ResetAfter(0)
 	}
 	watcher.refreshedAt, watcher.isStandby = s.env.Scheduler.Now(), watch.IsStandby
-	var alternates []*wire.AlarmServer
+	var servers *wire.AlarmWatchStatus
 	if watch.NeedsAlternates {
-		alternates = s.listAlternates(s.ring.IsAlive)
+		servers = s.selectServersToWatch()
 	}
-	t.sendWatchStatus(watcher, alternates)
+	t.sendWatchStatus(watcher, servers)
 }
 
-func (t *consoleTable) sendWatchStatus(watcher *console, alternates []*wire.AlarmServer) {
+// selectServersToWatch returns a status that has only its two lists of servers.
+func (s *Service) selectServersToWatch() *wire.AlarmWatchStatus {
+	status := &wire.AlarmWatchStatus{Alternates: s.listAlternates(s.ring.IsAlive)}
+	peers := s.ring.ListPeers()
+	unreachable := slices.DeleteFunc(slices.Clone(peers), s.ring.IsAlive)
+	// A server that has lost most of its peers is cut off itself.
+	if len(unreachable) <= min(alarm.MaxUnreachableServerCount, len(peers)/2) {
+		for _, id := range unreachable {
+			if member, _ := s.ring.GetMember(id); member.State == overlay.StateActive {
+				status.UnreachableServers = append(status.UnreachableServers, describeServer(member))
+			}
+		}
+	}
+	return status
+}
+
+func describeServer(member overlay.Member) *wire.AlarmServer {
+	return &wire.AlarmServer{Id: member.ID.Bytes(), Address: member.Address.String(), Site: member.Site}
+}
+
+func (t *consoleTable) sendWatchStatus(watcher *console, servers *wire.AlarmWatchStatus) {
 	self := t.service.ring.Self()
 	watcher.session.SendProto(wire.KindAlarmWatchStatus, &wire.AlarmWatchStatus{
 		IsCurrent: watcher.feed.isCurrent(), IsLeaving: self.State == overlay.StateDraining, Site: self.Site,
-		Alternates: alternates,
+		Alternates: servers.GetAlternates(), UnreachableServers: servers.GetUnreachableServers(),
 	})
 }
 
-// announceAlternates tells the consoles at once if the hubs have changed.
+// announceAlternates tells the consoles at once if the servers to watch have changed.
 func (t *consoleTable) announceAlternates() {
 	if len(t.list) == 0 {
 		return
 	}
-	alternates := t.service.listAlternates(t.service.ring.IsAlive)
-	if !slices.EqualFunc(alternates, t.announced, func(a, b *wire.AlarmServer) bool { return proto.Equal(a, b) }) {
-		t.announced = alternates
+	if servers := t.service.selectServersToWatch(); !proto.Equal(servers, t.announced) {
+		t.announced = servers
 		for _, watcher := range t.list {
-			t.sendWatchStatus(watcher, alternates)
+			t.sendWatchStatus(watcher, servers)
 		}
 	}
 }
@@ -157,7 +176,7 @@ func (s *Service) listAlternates(isEligible func(wire.ID) bool) (alternates []*w
 	var secondHubs []*wire.AlarmServer
 	for _, site := range append(sites, ring.Self().Site) {
 		for rank, hub := range ring.ListSuccessorsWhere(hubPosition, site, countPerSite, isEligible) {
-			alternate := &wire.AlarmServer{Id: hub.ID.Bytes(), Address: hub.Address.String(), Site: site}
+			alternate := describeServer(hub)
 			if rank == 0 {
 				alternates = append(alternates, alternate)
 			} else {

@@ -861,10 +861,12 @@ type AlarmWatchStatus struct {
 	// Further servers to watch, one of each site first.
 	Alternates []*AlarmServer `protobuf:"bytes,3,rep,name=alternates,proto3" json:"alternates,omitempty"`
 	// The server is being drained, so the console should watch another one as well.
-	IsLeaving     bool   `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
-	Site          string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLeaving bool   `protobuf:"varint,4,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	Site      string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
+	// Sent with alternates: servers that this one does not reach. Their alarms may reach no hub.
+	UnreachableServers []*AlarmServer `protobuf:"bytes,6,rep,name=unreachable_servers,json=unreachableServers,proto3" json:"unreachable_servers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AlarmWatchStatus) Reset() {
@@ -930,6 +932,13 @@ func (x *AlarmWatchStatus) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *AlarmWatchStatus) GetUnreachableServers() []*AlarmServer {
+	if x != nil {
+		return x.UnreachableServers
+	}
+	return nil
 }
 
 // SavedAlarms is what a handset keeps across restarts.
@@ -1067,7 +1076,7 @@ const file_alarm_proto_rawDesc = "" +
 	"\vAlarmServer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\"\xba\x01\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"\x82\x02\n" +
 	"\x10AlarmWatchStatus\x12\x1d\n" +
 	"\n" +
 	"is_refused\x18\x01 \x01(\bR\tisRefused\x12\x1d\n" +
@@ -1078,7 +1087,8 @@ const file_alarm_proto_rawDesc = "" +
 	"alternates\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x04 \x01(\bR\tisLeaving\x12\x12\n" +
-	"\x04site\x18\x05 \x01(\tR\x04site\"\x8a\x01\n" +
+	"\x04site\x18\x05 \x01(\tR\x04site\x12F\n" +
+	"\x13unreachable_servers\x18\x06 \x03(\v2\x15.ringtalk.AlarmServerR\x12unreachableServers\"\x8a\x01\n" +
 	"\vSavedAlarms\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12/\n" +
@@ -1124,12 +1134,13 @@ var file_alarm_proto_depIdxs = []int32{
 	0,  // 6: ringtalk.AlarmUpdate.subscription:type_name -> ringtalk.AlarmUpdate.Subscription
 	5,  // 7: ringtalk.AlarmUpdate.records:type_name -> ringtalk.AlarmRecord
 	11, // 8: ringtalk.AlarmWatchStatus.alternates:type_name -> ringtalk.AlarmServer
-	5,  // 9: ringtalk.SavedAlarms.records:type_name -> ringtalk.AlarmRecord
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 9: ringtalk.AlarmWatchStatus.unreachable_servers:type_name -> ringtalk.AlarmServer
+	5,  // 10: ringtalk.SavedAlarms.records:type_name -> ringtalk.AlarmRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_alarm_proto_init() }

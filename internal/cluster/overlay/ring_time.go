@@ -15,7 +15,8 @@ const (
 	// A peer's clock counts for clockSampleLifetime after its latest ping, so that it also corrects a server that is cut off.
 	clockSampleLifetime = 10 * time.Minute
 	// Two clocks cannot show which is wrong.
-	minPeerClockCount = 2
+	minPeerClockCount   = 2
+	maxClockPeriodCount = 16
 )
 
 // peerClocks has the wall clocks of the peers, each as its offset from the local monotonic clock.
@@ -24,6 +25,14 @@ type peerClocks struct {
 	// sortedOffsets is valid until sortedUntil.
 	sortedOffsets []time.Duration
 	sortedUntil   clock.Time
+	// clockPeriods has the latest periods between steps of GetRingTime, oldest first.
+	clockPeriods []clockPeriod
+}
+
+type clockPeriod struct {
+	offset time.Duration
+	// firstReadAt and lastReadAt are the calls of GetRingTime that found offset.
+	firstReadAt, lastReadAt clock.Time
 }
 
 type clockSample struct {
@@ -34,6 +43,30 @@ type clockSample struct {
 // GetRingTime returns the local wall clock, or the median of the servers' clocks if the local one deviates from it.
 // Dates that several servers compare come from it, so that a minority of wrong clocks changes no answer.
 func (o *Overlay) GetRingTime() time.Time {
+	ringTime, now := o.computeRingTime(), o.env.Scheduler.Now()
+	offset, last := time.Duration(ringTime.UnixNano()-int64(now)), len(o.clockPeriods)-1
+	if last >= 0 && (offset-o.clockPeriods[last].offset).Abs() <= maxClockDeviation {
+		o.clockPeriods[last].offset, o.clockPeriods[last].lastReadAt = offset, now
+	} else {
+		o.clockPeriods = append(o.clockPeriods[max(last+2-maxClockPeriodCount, 0):], clockPeriod{offset, now, now})
+	}
+	return ringTime
+}
+
+// MeasureAge returns the time since GetRingTime last showed date, even if it has stepped during this run.
+func (o *Overlay) MeasureAge(date time.Time) time.Duration {
+	const margin = heartbeatInterval + maxClockDeviation
+	ringTime := o.GetRingTime()
+	for _, period := range slices.Backward(o.clockPeriods) {
+		shownAt := clock.Time(date.UnixNano()).Add(-period.offset)
+		if period.firstReadAt.Add(-margin) <= shownAt && shownAt <= period.lastReadAt.Add(margin) {
+			return o.env.Scheduler.Since(shownAt)
+		}
+	}
+	return ringTime.Sub(date)
+}
+
+func (o *Overlay) computeRingTime() time.Time {
 	local, now, offsets := o.env.WallClock(), o.env.Scheduler.Now(), o.listClockOffsets()
 	if len(offsets) < minPeerClockCount {
 		return local
@@ -76,4 +109,5 @@ func (o *Overlay) observePeerClock(session *transport.Session, ping *wire.Overla
 		o.clockSamples = map[wire.ID]clockSample{}
 	}
 	o.clockSamples[session.Peer().ID] = clockSample{offset, o.env.Scheduler.Now()}
+	o.GetRingTime() // An idle server must also update clockPeriods.
 }

@@ -34,8 +34,8 @@ type Console struct {
 	timer     *clock.Timer
 
 	servers []*watchedServer
-	// hubs has the most recently named one last.
-	hubs []knownHub
+	// hubs and unreachableServers, which are watched alike, have the most recently named one last.
+	hubs, unreachableServers []knownHub
 	// alternatesDueAt is when to ask for the hubs again.
 	alternatesDueAt clock.Time
 	// searchCount counts the attempts to find a server, while none answers.

@@ -55,8 +55,15 @@ func (r *hubReporter) handleStatus(status *wire.AlarmStatus) {
 	}
 }
 
+func (r *hubReporter) isNeeded() bool {
+	return r.isCutOff || alarm.Describe(r.own.record).State == alarm.StateStored
+}
+
+// isPending reports whether any of the first hubReportCount reports is still due.
+func (r *hubReporter) isPending() bool { return r.timer.IsArmed() && r.isNeeded() }
+
 func (r *hubReporter) handleTimeout() {
-	if len(r.connected) == 0 && (r.isCutOff || alarm.Describe(r.own.record).State == alarm.StateStored) {
+	if len(r.connected) == 0 && r.isNeeded() {
 		for _, hub := range r.offered {
 			if address, err := netip.ParseAddrPort(hub.Address); err == nil {
 				r.connected = append(r.connected, wire.ParseID(hub.Id))

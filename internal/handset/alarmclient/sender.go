@@ -237,6 +237,11 @@ func (s *Sender) HasResumedAlarm() bool {
 	return slices.ContainsFunc(s.alarms, func(own *ownAlarm) bool { return own.origin == originResumed })
 }
 
+// IsReportingToHubs reports whether the server of an alarm may be cut off, and reports to the hubs are still due.
+func (s *Sender) IsReportingToHubs() bool {
+	return slices.ContainsFunc(s.alarms, func(own *ownAlarm) bool { return own.hubs.isPending() })
+}
+
 // IsSending reports whether a press or a withdrawal awaits a server's confirmation.
 func (s *Sender) IsSending() bool { return slices.ContainsFunc(s.alarms, (*ownAlarm).isUnconfirmed) }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
@@ -41,7 +42,7 @@ type watchedServer struct {
 	unansweredSince clock.Time
 }
 
-// knownHub is an element of AlarmWatchStatus.alternates.
+// knownHub is an element of AlarmWatchStatus.alternates or unreachable_servers.
 type knownHub struct {
 	*wire.AlarmServer
 	listedAt clock.Time
@@ -82,7 +83,9 @@ func (c *Console) refreshSubscriptions() {
 // replaceServers drops the silent servers and the surplus ones, adds the hubs, and selects the standbys.
 func (c *Console) replaceServers() {
 	now := c.env.Scheduler.Now()
-	c.hubs = slices.DeleteFunc(c.hubs, func(hub knownHub) bool { return now.Sub(hub.listedAt) > hubLifetime })
+	isExpired := func(hub knownHub) bool { return now.Sub(hub.listedAt) > hubLifetime }
+	c.hubs, c.unreachableServers = slices.DeleteFunc(c.hubs, isExpired), slices.DeleteFunc(c.unreachableServers, isExpired)
+	hubs := slices.Concat(c.hubs, c.unreachableServers)
 	primaryCount, hasPrimary := 0, map[string]bool{}
 	for _, server := range slices.Clone(c.servers) {
 		// A server that is being drained is watched until it stops.
@@ -92,34 +95,34 @@ func (c *Console) replaceServers() {
 			primaryCount, hasPrimary[server.site] = primaryCount+1, true
 		}
 		isStale := server.unansweredSince != 0 && now.Sub(server.unansweredSince) > staleTimeout-refreshInterval
-		if isStale || server.isStandby && c.findHub(server.id) < 0 {
+		if isStale || server.isStandby && findHub(hubs, server.id) < 0 {
 			c.pool.Release(server.session)
 			c.servers = slices.DeleteFunc(c.servers, func(other *watchedServer) bool { return other == server })
 		}
 	}
-	for _, hub := range c.hubs {
+	for _, hub := range hubs {
 		if address, err := netip.ParseAddrPort(hub.Address); err == nil {
 			c.addServer(wire.ParseID(hub.Id), address, hub.Site)
 		}
 	}
 }
 
-func (c *Console) findHub(id wire.ID) (index int) {
-	return slices.IndexFunc(c.hubs, func(hub knownHub) bool { return wire.ParseID(hub.Id) == id })
+func findHub(hubs []knownHub, id wire.ID) (index int) {
+	return slices.IndexFunc(hubs, func(hub knownHub) bool { return wire.ParseID(hub.Id) == id })
 }
 
 // addHubs keeps those that other servers have named, because one that is cut off knows of fewer.
-func (c *Console) addHubs(alternates []*wire.AlarmServer) {
+func (c *Console) addHubs(hubs []knownHub, alternates []*wire.AlarmServer, maxCount int) []knownHub {
 	now := c.env.Scheduler.Now()
 	for _, alternate := range alternates {
-		if index := c.findHub(wire.ParseID(alternate.Id)); index >= 0 {
-			c.hubs = slices.Delete(c.hubs, index, index+1)
+		if index := findHub(hubs, wire.ParseID(alternate.Id)); index >= 0 {
+			hubs = slices.Delete(hubs, index, index+1)
 		} else {
 			c.timer.ResetIfEarlier(now)
 		}
-		c.hubs, c.alternatesDueAt = append(c.hubs, knownHub{alternate, now}), now.Add(alternatesInterval)
+		hubs, c.alternatesDueAt = append(hubs, knownHub{alternate, now}), now.Add(alternatesInterval)
 	}
-	c.hubs = c.hubs[max(len(c.hubs)-maxWatchedHubCount, 0):]
+	return hubs[max(len(hubs)-maxCount, 0):]
 }
 
 // searchUnlessAnswered tries any other server while none has answered the previous refresh.
@@ -171,7 +174,8 @@ func (c *Console) handleStatus(session *transport.Session, status *wire.AlarmWat
 	}
 	server.status, server.answeredAt, c.searchCount = status, c.env.Scheduler.Now(), 0
 	if server.unansweredSince = 0; c.timer.IsArmed() {
-		c.addHubs(status.Alternates)
+		c.hubs = c.addHubs(c.hubs, status.Alternates, maxWatchedHubCount)
+		c.unreachableServers = c.addHubs(c.unreachableServers, status.UnreachableServers, alarm.MaxUnreachableServerCount)
 	}
 	c.updateStatus()
 }

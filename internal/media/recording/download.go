@@ -101,7 +101,7 @@ func (s *Service) measureAge(info *wire.BurstInfo) int64 {
 	if info.AgeMs != 0 { // It does not depend on two wall clocks.
 		return int64(info.AgeMs)
 	}
-	return s.getWallMillis() - info.StartedAtMs
+	return s.layers.Overlay.MeasureAge(time.UnixMilli(info.StartedAtMs)).Milliseconds()
 }
 
 // findOlderToken returns the first of bursts that began at least minAgeMillis ago, or zero.

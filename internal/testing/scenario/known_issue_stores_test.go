@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
 )
 
 func TestAlarmOfACutOffServerThatIsNoHubReachesTheConsoleWithoutItsSender(t *testing.T) {
@@ -24,20 +24,7 @@ func TestAlarmOfACutOffServerThatIsNoHubReachesTheConsoleWithoutItsSender(t *tes
 	knownissue.ExpectFailure(t, "K96", func(t knownissue.T) { assert.Equal(t, 1, countOpenAlarms(console)) })
 }
 
-func TestSlowJoinReportsABurstWhileEveryServerClockIsWrong(t *testing.T) {
-	f := startRecordedGroup(t, sim.Config{ServerCount: 3, CertificateAge: 24 * time.Hour})
-	listener := f.members[5]
-	listener.Call(func() { listener.Core.Leave(f.group.Name) })
-	f.RunFor(time.Second)
-	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
-	listener.JoinGroup(f.group)
-	f.stepServerClocks(-time.Hour)
-	f.RunFor(3 * time.Second)
-	press := f.storeBurst(f.members[0])
-	f.stepServerClocks(time.Hour)
-	f.flushCaches()
-	deadZone.End()
-	f.RunFor(30 * time.Second)
-	events := f.listEvents(listener, handset.EventBurstMissed, press.Token)
+func TestSlowJoinReportsABurstAfterWrongClocksAndARestartOfEveryServer(t *testing.T) {
+	events := missBurstWithWrongClocks(t, func(f *recordingFixture) { f.InjectServerFault(workload.ActionKill, f.Servers...).End() })
 	knownissue.ExpectFailure(t, "K16", func(t knownissue.T) { assert.Len(t, events, 1) })
 }

@@ -105,3 +105,26 @@ func TestServerThatReturnsAfterTheRetentionDoesNotOpenAnAcknowledgedAlarm(t *tes
 	f.requireOpenOnServers(0, f.Servers, 0)
 	assert.Zero(t, countOpenAlarms(console))
 }
+
+// missBurstWithWrongClocks returns a listener's events about a burst during its slow join. injectFault runs after the burst.
+func missBurstWithWrongClocks(t *testing.T, injectFault func(*recordingFixture)) []handset.Event {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, CertificateAge: 24 * time.Hour})
+	listener := f.members[5]
+	listener.Call(func() { listener.Core.Leave(f.group.Name) })
+	f.RunFor(time.Second)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, listener)
+	listener.JoinGroup(f.group)
+	f.stepServerClocks(-time.Hour)
+	f.RunFor(3 * time.Second)
+	press := f.storeBurst(f.members[0])
+	f.stepServerClocks(time.Hour)
+	injectFault(f)
+	f.flushCaches()
+	deadZone.End()
+	f.RunFor(30 * time.Second)
+	return f.listEvents(listener, handset.EventBurstMissed, press.Token)
+}
+
+func TestSlowJoinReportsABurstWhileEveryServerClockIsWrong(t *testing.T) {
+	assert.Len(t, missBurstWithWrongClocks(t, func(*recordingFixture) {}), 1)
+}
