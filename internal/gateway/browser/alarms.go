@@ -44,6 +44,16 @@ type console struct {
 	// sentIndex is that of the latest change that the page has.
 	sentIndex uint64
 	isCurrent bool
+	// While the page reads a large update, it has the state wasCurrent and gets previews of the changes after previewIndex.
+	isReading, wasCurrent bool
+	previewIndex          uint64
+}
+
+func (c *console) getStartIndex() uint64 {
+	if c.isReading {
+		return c.previewIndex
+	}
+	return c.sentIndex
 }
 
 type alarmAction struct {
@@ -145,27 +155,32 @@ func (b *alarmBoard) run() {
 
 func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]identity.Identity) error {
 	config, updates := b.config, map[uint64]*alarmUpdate{}
+	for _, watcher := range consoles {
+		watcher.isReading = watcher.session.hasUnreadAlarmUpdate()
+	}
 	err := config.CallNode(func() {
 		for action, dispatcher := range actions {
 			b.applyAction(action, dispatcher)
 		}
 		for _, watcher := range consoles {
-			if watcher.authorize(config.Node) && updates[watcher.sentIndex] == nil {
-				alarms, lastIndex := config.Alarms.ListChanges(watcher.sentIndex, maxAlarmsPerRound)
-				updates[watcher.sentIndex] = &alarmUpdate{alarms: alarms, lastIndex: lastIndex}
+			if index := watcher.getStartIndex(); watcher.authorize(config.Node) && updates[index] == nil {
+				alarms, lastIndex := config.Alarms.ListChanges(index, maxAlarmsPerRound)
+				updates[index] = &alarmUpdate{alarms: alarms, lastIndex: lastIndex}
 			}
 		}
 	})
 	for _, watcher := range consoles {
-		if watcher.session.hasUnreadAlarmUpdate() {
-			continue
-		}
-		if update := updates[watcher.sentIndex]; watcher.dispatcher.Load() != nil && update != nil {
+		switch update, isAuthorized := updates[watcher.getStartIndex()], watcher.dispatcher.Load() != nil; {
+		case watcher.isReading:
+			if isAuthorized && update != nil {
+				watcher.sendPreview(update)
+			}
+		case isAuthorized && update != nil:
 			watcher.sendUpdate(update)
 			if !update.isLast() {
 				b.requestRound()
 			}
-		} else if watcher.isCurrent {
+		case watcher.isCurrent:
 			watcher.isCurrent = false
 			watcher.session.page.sendMessage(gatewayMessage{
 				"type": "alarms", "alarms": []client.Alarm{}, "isCurrent": false,
@@ -203,19 +218,32 @@ func (c *console) authorize(node Node) bool {
 
 func (u *alarmUpdate) isLast() bool { return len(u.alarms) < maxAlarmsPerRound }
 
+// sendPreview lets a few open alarms overtake the large update. The next update repeats them, in case that one has older versions.
+func (c *console) sendPreview(update *alarmUpdate) {
+	c.previewIndex = update.lastIndex
+	isAcknowledged := func(info alarm.Info) bool { return info.State == alarm.StateAcknowledged }
+	open := slices.DeleteFunc(slices.Clone(update.alarms), isAcknowledged)
+	if encoded, err := encodeAlarms(open, c.wasCurrent); err == nil && len(open) > 0 && len(encoded) <= maxWholeUpdateBytes {
+		c.session.sendAlarmUpdate(encoded)
+	}
+}
+
+func encodeAlarms(infos []alarm.Info, isCurrent bool) ([]byte, error) {
+	alarms := make([]client.Alarm, 0, len(infos))
+	for _, info := range infos {
+		alarms = append(alarms, describeAlarm(info))
+	}
+	return json.Marshal(gatewayMessage{"type": "alarms", "alarms": alarms, "isCurrent": isCurrent})
+}
+
 func (c *console) sendUpdate(update *alarmUpdate) {
-	wasCurrent := c.isCurrent
-	if c.sentIndex, c.isCurrent = update.lastIndex, update.isLast(); wasCurrent && len(update.alarms) == 0 {
+	c.wasCurrent, c.previewIndex = c.isCurrent, update.lastIndex
+	if c.sentIndex, c.isCurrent = update.lastIndex, update.isLast(); c.wasCurrent && len(update.alarms) == 0 {
 		return
 	}
 	if update.encoded == nil {
-		alarms := make([]client.Alarm, 0, len(update.alarms))
-		for _, info := range update.alarms {
-			alarms = append(alarms, describeAlarm(info))
-		}
 		var err error
-		message := gatewayMessage{"type": "alarms", "alarms": alarms, "isCurrent": c.isCurrent}
-		if update.encoded, err = json.Marshal(message); err != nil {
+		if update.encoded, err = encodeAlarms(update.alarms, c.isCurrent); err != nil {
 			c.session.page.disconnect(err)
 			return
 		}

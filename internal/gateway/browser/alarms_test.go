@@ -80,6 +80,29 @@ func connectSenders(t testing.TB, cluster *localcluster.Cluster, count int) (rai
 	}
 }
 
+func TestAlarmOvertakesALargeUpdateThatTheConsoleIsReading(t *testing.T) {
+	const surgeCount = 100
+	cluster, _, _ := startCall(t)
+	url := cluster.ListURLs()[0]
+	observer := attachConsole(t, cluster, url, "observer")
+	require.NoError(t, connectSenders(t, cluster, surgeCount)())
+	require.NoError(t, observer.showAlarms(surgeCount))
+
+	console := dialGateway(t, url)
+	require.NoError(t, wsjson.Write(console.ctx, console.socket, map[string]any{
+		"type": "hello", "version": 2, "instance": "1", "readsFragments": true,
+		"delegation": console.signDelegation(issueHandset(t, cluster, "console", identity.RoleDispatcher)),
+	}))
+	go console.sendPings()
+	console.sendText(`{"type":"watch_alarms"}`)
+	console.readUntil(`"large_message"`)
+	observer.sendText(`{"type":"alarm","alarm":{"id":"later","sequence":1,"pressCount":1,"raisedAt":"2030-01-01T00:00:00Z"}}`)
+	require.Contains(t, console.readUntil(`"later"`), `"isCurrent":false`)
+	console.sendText(`{"type":"read_reply","id":-1,"fragmentSize":1000000}`)
+	console.readUntil(`"isLast":true`)
+	require.Contains(t, console.readUntil(`"later"`), `"isCurrent":true`)
+}
+
 // runAlarmSurge raises the alarms during a burst of frameCount frames between two pages on the first of the
 // consoles' two gateways. It returns when the last socket had the last alarm, and the frames that were delivered.
 func runAlarmSurge(t testing.TB, alarmCount, consoleCount int, frameCount uint32) (time.Duration, []uint32) {

@@ -112,7 +112,7 @@ func (s *session) hasUnreadAlarmUpdate() bool {
 	return s.replies.hasReply(alarmUpdateID)
 }
 
-// sendAlarmUpdate does not modify content. The caller sends no further update while this one is unread.
+// sendAlarmUpdate does not modify content. The caller sends no further large update while this one is unread.
 func (s *session) sendAlarmUpdate(content []byte) {
 	if s.page.readsFragments && len(content) > maxWholeUpdateBytes && s.replies.addReply(alarmUpdateID, content) == nil {
 		s.page.sendMessage(gatewayMessage{"type": "large_message", "id": alarmUpdateID})
