@@ -9,3 +9,10 @@
 - **Cost.** About 14 bytes per ping.
 - **Still open.** With fewer than three servers, or if most clocks are wrong, nothing shows which is right. The seeds step most clocks; without the
   simulator's exception for such answers, 2 of 800 seeds had a false `offline`.
+
+## A step of most clocks
+
+- **Fix.** Each server keeps the last 16 periods between steps of that median, and computes a burst's age on its monotonic clock from the period that contains the date.
+- **Test.** `TestSlowJoinReportsABurstWhileEveryServerClockIsWrong`, which was expected to fail.
+- **Cost.** After a backward step a date is ambiguous. It counts as the later instant, so a slow join can report an earlier burst too.
+- **Still open.** A restart loses the periods. `heard` and access compare two stored dates, for which every record would need its period.

@@ -8,3 +8,14 @@
 - **Tests.** `TestConsoleSeesTheAlarmOfTheOnlySurvivingHub`, `TestConsoleSeesTheAlarmOfAHubThatIsCutOffFromItsPeers`.
 - **Cost.** Three more sessions per console in three sites, and 0.6 more refreshes per second.
 - **Limit.** An alarm waits if its server is no hub and is cut off, and its sender is gone before it has reached a hub.
+
+## A cut-off server that is no hub
+
+| Change | Result in simulation | Test, which failed before |
+|---|---|---|
+| Servers name up to 8 peers that they do not reach, and consoles watch those too. One that has lost most peers names none | Among 15 servers, an alarm at the instant of the cut takes at most 1.3 s instead of the whole partition, and one 20 s later under 1 s | `TestConsoleWatchesAServerThatIsNoHubOnceItsPeersHaveLostIt` |
+| `Close` waits for the first reports to the hubs | A sender that closes at `stored` still crosses the partition | `TestSenderThatClosesAfterStoredStillReportsPastACutOffServer` |
+
+- **Cost.** A console keeps dialing up to 8 failed servers. `Close` takes its full second after an alarm that no console has shown.
+- **Rejected.** Watching every server: a console would need 1,000 sessions in the largest ring.
+- **Still open.** The failure detector needs over 1 s. A page watches only its own gateways, and more than 8 cut-off servers are not named. Then only the sender can carry the alarm.

@@ -11,3 +11,10 @@
   Each large update still starts at 4 kB and takes several round trips, so an alarm behind such a surge can exceed 1 s.
 - **Rejected by reading:** A ping directly before each fragment, since its pong can share a TLS record with the fragment and make a slow link look fast.
   The smoothed round trip, since it includes the wait behind fragments.
+
+## An alarm behind a large update
+
+- **Cause:** The gateway sent no update until the page had read the previous one.
+- **Fix:** Meanwhile it sends each round's open alarms at once if they fit into 8 kB, and repeats them afterwards. The protocol is unchanged.
+- **Test:** `TestAlarmOvertakesALargeUpdateThatTheConsoleIsReading`, which failed before.
+- **Limit:** More than about 30 alarms within 20 ms are a large update themselves, and take several round trips.

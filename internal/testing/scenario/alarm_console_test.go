@@ -94,3 +94,22 @@ func TestSenderThatClosesAfterStoredStillReportsPastACutOffServer(t *testing.T) 
 	}
 	f.requireOpenCount(800*time.Millisecond, console, storedCount)
 }
+
+func TestAlarmWaitsForAServerThatItsSenderKnows(t *testing.T) {
+	f := startCluster(t, 3)
+	sender := f.AddHandset(sim.HandsetConfig{Name: "sender"})
+	console, founders := f.AddSiteDispatchers()[0], slices.Clone(f.Servers)
+	f.RunFor(time.Second)
+	deadZone := f.InjectHandsetFault(sim.ActionDisconnect, sender)
+	_, addition := f.AddServer(0)
+	f.requireWithin(time.Minute, addition.IsEnded)
+	crash := f.InjectServerFault(workload.ActionKill, founders...)
+	deadZone.End()
+	sender.RaiseAlarm("north")
+	f.RunFor(20 * time.Second)
+	require.Zero(t, countOpenAlarms(console))
+	crash.End()
+	f.requireOpenCount(2*time.Second, console, 1)
+	f.RunFor(5 * time.Second)
+	f.requirePromises()
+}
