@@ -33,10 +33,13 @@ type joinState struct {
 // the only server that it knows of.
 func (o *Overlay) IsJoined() bool { return o.isJoined && o.conflict == nil }
 
+// KnowsRing is false for a server with an empty disk until it has joined. It then seems to be the only member.
+func (o *Overlay) KnowsRing() bool { return o.isJoined || o.hasInitialMembers }
+
 // ListMembersToStore returns the table for Config.Members of the next start. A new server stores no
 // other until it has joined: two that knew only each other would form a ring of their own.
 func (o *Overlay) ListMembersToStore() []Member {
-	if !o.isJoined && !o.hasInitialMembers {
+	if !o.KnowsRing() {
 		return []Member{o.Self()}
 	}
 	return o.Members()
@@ -46,7 +49,7 @@ func (o *Overlay) ListMembersToStore() []Member {
 // If no server has its membership table, a replica shows that: after a wait for a better answer, it suffices to
 // know a majority of the voters of each range that has one here.
 func (o *Overlay) canAdmit() bool {
-	if o.isJoined || o.hasInitialMembers {
+	if o.KnowsRing() {
 		return true
 	}
 	hasReplica := false

@@ -1,6 +1,7 @@
 package alarmclient
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -95,4 +96,17 @@ func TestConsoleIsNotCurrentWhileItsServerIsSilent(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	_, status = f.console.TakeChanges()
 	assert.Equal(t, WatchCurrent, status)
+}
+
+func TestListsThatExceedTheLimitDoNotCauseARefreshEach(t *testing.T) {
+	f, watchCount := newFixture(t), 0
+	transport.HandleProto(f.server, wire.KindAlarmWatch, transport.FromHandsets, func(session *transport.Session, _ *wire.AlarmWatch) {
+		if watchCount++; watchCount < 1000 {
+			servers := []*wire.AlarmServer{{Id: wire.ServerID(strconv.Itoa(watchCount)).Bytes()}}
+			session.SendProto(wire.KindAlarmWatchStatus, &wire.AlarmWatchStatus{IsCurrent: true, Alternates: servers, UnreachableServers: servers})
+		}
+	})
+	NewConsole(f.env, f.endpoint, f.pool, f.exchanges, func() {})
+	f.RunFor(5 * time.Second)
+	assert.Less(t, watchCount, 2*maxWatchedHubCount)
 }

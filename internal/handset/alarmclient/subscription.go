@@ -117,7 +117,7 @@ func (c *Console) addHubs(hubs []knownHub, alternates []*wire.AlarmServer, maxCo
 	for _, alternate := range alternates {
 		if index := findHub(hubs, wire.ParseID(alternate.Id)); index >= 0 {
 			hubs = slices.Delete(hubs, index, index+1)
-		} else {
+		} else if len(hubs) < maxCount { // Lists that displace each other would otherwise cause a refresh each.
 			c.timer.ResetIfEarlier(now)
 		}
 		hubs, c.alternatesDueAt = append(hubs, knownHub{alternate, now}), now.Add(alternatesInterval)

@@ -6,10 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/media/recording/archive"
 )
 
 const (
@@ -28,6 +31,7 @@ type catchUp struct {
 	unconfirmed map[wire.ID]bool
 	// wasEmpty says that the store opened without a record. includesAllPeers is false for a server that is new to the ring.
 	wasEmpty, includesAllPeers bool
+	isCheckingAudio            bool
 	timer                      *clock.Timer
 	pollCount                  int
 }
@@ -43,9 +47,27 @@ func (s *Service) beginCatchUp(hasRecords bool) {
 		s.verifyRetention()
 	}
 	if c := &s.catchUp; c.unconfirmed == nil && !c.timer.IsArmed() {
-		c.wasEmpty = !hasRecords
-		c.timer.ResetAfter(0)
+		c.wasEmpty, c.isCheckingAudio = !hasRecords, hasRecords
+		if c.timer.ResetAfter(0); hasRecords {
+			s.discardLostAudio(nil)
+		}
 	}
+}
+
+// discardLostAudio removes the records of deleted segments, which the digests would count as present. previous is the first record
+// of the preceding call. If that is still there, the store takes no writes.
+func (s *Service) discardLostAudio(previous *wire.ArchiveRecord) {
+	var lost []*wire.ArchiveRecord
+	s.readArchive(func(_ *wire.ArchiveResult, now int64) (err error) {
+		lost, err = s.archive.FindLostAudio(now)
+		return err
+	}, func(*wire.ArchiveResult) {
+		if s.catchUp.isCheckingAudio = len(lost) > 0 && !proto.Equal(lost[0], previous); s.catchUp.isCheckingAudio {
+			s.reportDiskError(fmt.Errorf("segment %s: %w", lost[0].Segment, archive.ErrDamaged))
+			s.discardDamaged(lost...)
+			s.writeArchive(nil, true, func(error) { s.discardLostAudio(lost[0]) })
+		}
+	})
 }
 
 // CheckCatchUp returns an error while this server may lack a copy that a live peer has, or the reverse.
@@ -111,7 +133,7 @@ func (s *Service) selectPeers() {
 
 func (s *Service) pollCatchUp() {
 	c := &s.catchUp
-	if !s.layers.Overlay.IsJoined() || !s.writer.isMigrated {
+	if !s.layers.Overlay.IsJoined() || !s.writer.isMigrated || c.isCheckingAudio {
 		c.timer.ResetAfter(minCatchUpInterval)
 		return
 	}
@@ -135,12 +157,14 @@ func (s *Service) pollCatchUp() {
 }
 
 func (s *Service) askPeer(peer wire.ID, finish func()) {
+	// The own pass tells the peer of discarded records, so an earlier answer does not cover them.
+	wasVerified := s.repair.unverified[peer] == 0 || s.catchUp.wasEmpty
 	handleResult := func(result *wire.ArchiveResult) {
 		if result.KnowsEarlierRun {
 			s.includeAllPeers()
 		}
 		isVerified := s.repair.unverified[peer] == 0
-		if result.Refusal == storeFailed || result.Refusal == accepted && isVerified {
+		if result.Refusal == storeFailed || result.Refusal == accepted && wasVerified && isVerified {
 			delete(s.catchUp.unconfirmed, peer)
 		} else if !isVerified {
 			s.scheduleRepair(peer, 0)
@@ -183,10 +207,10 @@ func (s *Service) mayTakeSecondCopy(server wire.ID) bool {
 	return !isLeaving(member) && s.areSeparate(s.layers.Overlay.SelfID(), server) && s.getRecentRefusal(server) == accepted
 }
 
-// expediteReplacements starts the passes for the records that may have no valid partner, and reports whether there is any.
+// expediteReplacements starts the passes for the records whose partner is invalid or may not have them yet, and reports whether there is any.
 func (s *Service) expediteReplacements() (isPending bool) {
 	for _, partner := range wire.SortedIDs(s.repair.unverified) {
-		if !s.isValidPartner(partner) {
+		if !s.isValidPartner(partner) || s.repair.isSuccessor[partner] && s.isAvailable(partner) {
 			isPending = true
 			s.expeditePass(partner)
 		}

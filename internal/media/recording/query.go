@@ -47,6 +47,9 @@ type storeQuery struct {
 // askStores passes the servers that did not answer to done. The zero ID stands for those that it could not find.
 func (s *Service) askStores(q storeQuery, done func(silent []wire.ID)) {
 	q.service, q.done, q.asked = s, done, map[wire.ID]bool{}
+	if !s.layers.Overlay.KnowsRing() {
+		q.silent = []wire.ID{{}}
+	}
 	switch q.scope {
 	case askEveryone:
 		q.broadcast()

@@ -38,9 +38,11 @@ type repair struct {
 	// The zero ID is in it while a record may have no partner.
 	unverified                map[wire.ID]uint64
 	lossCount, roundLossCount uint64
+	// isSuccessor has the unverified servers that have become the partner of a record which they may lack.
+	isSuccessor map[wire.ID]bool
 	// sharedBytes has the audio of the records that name each partner, less what the running pass has repaired.
 	sharedBytes map[wire.ID]int64
-	// unreadableDrain is nil unless the current drain has found the store unreadable.
+	// unreadableDrain belongs to the current drain, or is nil.
 	unreadableDrain *unreadableDrain
 }
 
@@ -71,6 +73,7 @@ func (r *repair) markUnverified(partner wire.ID) {
 func (r *repair) markVerified(partner wire.ID) {
 	if r.unverified[partner] <= r.roundLossCount {
 		delete(r.unverified, partner)
+		delete(r.isSuccessor, partner)
 	}
 }
 
@@ -78,6 +81,12 @@ func (r *repair) markVerified(partner wire.ID) {
 func (s *Service) verifyPartner(partner wire.ID, delay time.Duration) {
 	s.repair.markUnverified(partner)
 	s.scheduleRepair(partner, delay)
+}
+
+// verifySuccessor is verifyPartner for records that the pass for their earlier partner no longer visits.
+func (s *Service) verifySuccessor(partner wire.ID) {
+	s.repair.isSuccessor[partner] = true
+	s.verifyPartner(partner, repairDelay)
 }
 
 // countPendingBytes returns the audio here that is not known to have a second copy.
@@ -99,7 +108,7 @@ func (s *Service) initializeRepair() {
 	s.repair = repair{
 		due: map[wire.ID]clock.Time{}, members: map[wire.ID]memberStatus{}, lacksCopyFrom: map[wire.ID]bool{},
 		restartedAt: map[wire.ID]clock.Time{}, timer: s.env.Scheduler.NewTimer(s.startRound),
-		unverified: map[wire.ID]uint64{}, sharedBytes: map[wire.ID]int64{},
+		unverified: map[wire.ID]uint64{}, sharedBytes: map[wire.ID]int64{}, isSuccessor: map[wire.ID]bool{},
 	}
 	// No change is reported for the members that the server has stored.
 	for _, peer := range s.layers.Overlay.ListPeers() {
@@ -183,9 +192,9 @@ func (s *Service) IsDrained() bool {
 	case self.isGone || !self.isDraining || s.reports.byteCount > 0:
 		return self.isGone
 	case s.writer.state == storeStateFailed && !s.writer.isOpen:
-		return s.pollUnreadableDrain()
+		return s.pollUnreadableDrain(s.layers.Overlay.ListPeers())
 	}
-	return s.repair.countPasses() == 0
+	return s.repair.countPasses() == 0 && s.pollUnreadableDrain(wire.SortedIDs(s.repair.lacksCopyFrom))
 }
 
 func (s *Service) scheduleRepair(partner wire.ID, delay time.Duration) {
@@ -248,7 +257,7 @@ func (s *Service) startRound() {
 			}
 		}
 		for partner := range r.unverified {
-			if _, isNamed := sharedBytes[partner]; isMeasured && !isNamed {
+			if _, isNamed := sharedBytes[partner]; isMeasured && !isNamed && !slices.Contains(r.queue, partner) {
 				r.markVerified(partner)
 			}
 		}

@@ -92,7 +92,9 @@ func (p *repairPass) compareDigests(hour int64) {
 				p.selectPeriod(0, math.MaxInt64)
 			case other.Refusal != accepted || own.Refusal != accepted:
 				p.hours, p.hasFailed = nil, true
-				s.repair.lacksCopyFrom[p.partner] = s.repair.lacksCopyFrom[p.partner] || request.LacksCopy
+				if request.LacksCopy {
+					s.repair.lacksCopyFrom[p.partner] = true
+				}
 			default:
 				p.selectDifferences(hour, own.Digests, other.Digests)
 			}
@@ -120,6 +122,14 @@ func (p *repairPass) selectDifferences(hour int64, own, other map[int64]uint64) 
 func (s *Service) serveDigests(caller wire.ID, request *wire.ArchiveCall_Digests, reply replyFunc) {
 	if request.LacksCopy {
 		s.verifyPartner(caller, 0)
+	}
+	// A draining caller may have named new partners here before it found that it cannot send them the audio.
+	if member, _ := s.layers.Overlay.GetMember(caller); request.LacksCopy && isLeaving(member) {
+		for _, partner := range wire.SortedIDs(s.repair.sharedBytes) {
+			if s.repair.isPending(partner) {
+				s.verifySuccessor(partner)
+			}
+		}
 	}
 	switch {
 	case s.writer.state == storeStateFailed:

@@ -91,9 +91,9 @@ func (s *Service) adoptRecord(caller wire.ID, partnerBootID uint64, write *archi
 		s.retryRepair(partner)
 	case s.mayHaveLostCopy(partner, partnerBootID): // The pass for its restart may have preceded this commit.
 		s.verifyPartner(partner, repairDelay)
-	// A draining caller may fail before the partner that it has named has the record. The new partner of a
-	// report lacks its earlier receipts.
-	case isLeaving(member), write.HasChangedPartner && write.HasFurtherReceipts:
+	case write.HasChangedPartner && write.HasFurtherReceipts: // The new partner lacks the earlier receipts.
+		s.verifySuccessor(partner)
+	case isLeaving(member): // It may fail before the partner that it has named has the record.
 		s.scheduleRepair(partner, transferTimeout)
 	}
 }
@@ -144,7 +144,7 @@ func (s *Service) discardDamaged(records ...*wire.ArchiveRecord) {
 	for _, record := range records {
 		s.writeArchive([]*archive.Write{{Action: archive.ActionRemove, Record: record}}, true, func(error) {
 			s.repair.lacksCopyFrom[wire.ParseID(record.Partner)] = true
-			s.scheduleRepair(wire.ParseID(record.Partner), repairDelay)
+			s.verifyPartner(wire.ParseID(record.Partner), repairDelay)
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 const drainPollInterval = time.Second
 
-// unreadableDrain is the drain of a store that cannot be read. Any peer may be a partner, so each must confirm that
+// unreadableDrain is the drain of records that cannot be read. Each possible partner must confirm that
 // it has replaced the copies which were here.
 type unreadableDrain struct {
 	// isNotified has the peers that have scheduled their pass, and isConfirmed those whose pass has succeeded.
@@ -20,15 +20,15 @@ type unreadableDrain struct {
 	pollCount               int
 }
 
-// pollUnreadableDrain reports whether every peer has confirmed, and otherwise asks the others.
-func (s *Service) pollUnreadableDrain() (isDrained bool) {
+// pollUnreadableDrain reports whether each of partners has confirmed, and otherwise asks the others.
+func (s *Service) pollUnreadableDrain(partners []wire.ID) (isDrained bool) {
 	if s.repair.unreadableDrain == nil {
 		s.repair.unreadableDrain = &unreadableDrain{isNotified: map[wire.ID]bool{}, isConfirmed: map[wire.ID]bool{}}
 	}
 	drain, ring := s.repair.unreadableDrain, s.layers.Overlay
-	awaited := slices.DeleteFunc(slices.Clone(ring.ListPeers()), func(peer wire.ID) bool {
-		member, _ := ring.GetMember(peer)
-		return drain.isConfirmed[peer] || member.State == overlay.StateLeft
+	awaited := slices.DeleteFunc(slices.Clone(partners), func(peer wire.ID) bool {
+		member, isKnown := ring.GetMember(peer)
+		return drain.isConfirmed[peer] || !isKnown || member.State == overlay.StateLeft
 	})
 	if len(awaited) == 0 || drain.isPolling {
 		return len(awaited) == 0

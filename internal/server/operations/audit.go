@@ -216,5 +216,6 @@ func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, erro
 
 // isAuditReadQuorum reports whether answerCount archivists, of which wholeCount are not partial, have every stored entry.
 func (s *Service) isAuditReadQuorum(answerCount, wholeCount int) bool {
-	return s.isArchivistMajority(wholeCount) || answerCount >= len(s.Overlay.LocateRange(archivistRange).ListVoters())
+	voterCount := len(s.Overlay.LocateRange(archivistRange).ListVoters())
+	return s.Overlay.KnowsRing() && (s.isArchivistMajority(wholeCount) || answerCount >= voterCount)
 }

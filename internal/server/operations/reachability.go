@@ -93,10 +93,10 @@ func (t *majorityTally) addServer(server wire.ID) {
 
 // checkMajority returns ErrPartialView unless the servers are such a majority, or are all the members.
 func (t *majorityTally) checkMajority() error {
-	if 2*t.rangeCount > len(t.missingCounts) {
+	ring := t.service.Overlay
+	if ring.KnowsRing() && 2*t.rangeCount > len(t.missingCounts) {
 		return nil
 	}
-	ring := t.service.Overlay
 	memberCount := len(ring.ListPeers()) + 1
 	if !ring.IsJoined() {
 		return fmt.Errorf("%w: server %s has not joined", ErrPartialView, ring.Self().Name)

@@ -1,27 +1,28 @@
 package scenario
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"ringtalk/internal/testing/knownissue"
-	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
 func TestAlarmOfACutOffServerThatIsNoHubReachesTheConsoleWithoutItsSender(t *testing.T) {
 	f := startRingWithHubs(t)
 	console := f.addConsole(0)
-	isolated, _ := f.selectOriginAndHubs()
-	for _, peer := range slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return server == isolated }) {
-		f.Block(isolated.Host, peer.Host)
+	timelyCount := 0
+	for index, isolated := range f.Servers {
+		isolation := f.InjectServerFault(workload.ActionIsolate, isolated)
+		raiseAtServer(isolated)
+		f.RunFor(time.Second)
+		timelyCount += countOpenAlarms(console) - index
+		isolation.End()
+		f.RunFor(5 * time.Second)
 	}
-	raiseAtServer(isolated)
-	f.RunFor(time.Second)
-	knownissue.ExpectFailure(t, "K96", func(t knownissue.T) { assert.Equal(t, 1, countOpenAlarms(console)) })
+	knownissue.ExpectFailure(t, "K96", func(t knownissue.T) { assert.Equal(t, len(f.Servers), timelyCount) })
 }
 
 func TestSlowJoinReportsABurstAfterWrongClocksAndARestartOfEveryServer(t *testing.T) {
