@@ -20,7 +20,7 @@ func TestAlarmOfACutOffServerThatIsNoHubReachesTheConsoleWithoutItsSender(t *tes
 		f.RunFor(time.Second)
 		timelyCount += countOpenAlarms(console) - index
 		isolation.End()
-		f.RunFor(5 * time.Second)
+		f.RunFor(70 * time.Second) // The console stops watching the servers that were named meanwhile.
 	}
 	knownissue.ExpectFailure(t, "K96", func(t knownissue.T) { assert.Equal(t, len(f.Servers), timelyCount) })
 }
