@@ -19,3 +19,5 @@
 - **Cost.** A console keeps dialing up to 8 failed servers. `Close` takes its full second after an alarm that no console has shown.
 - **Rejected.** Watching every server: a console would need 1,000 sessions in the largest ring.
 - **Still open.** The failure detector needs over 1 s. A page watches only its own gateways, and more than 8 cut-off servers are not named. Then only the sender can carry the alarm.
+- **Wrong turn.** Each newly named server made the console refresh at once. In a large ring the lists differed and displaced each other, so it refreshed without end (seed 120).
+  An entry that displaces another now waits for the next refresh: `TestListsThatExceedTheLimitDoNotCauseARefreshEach`.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/media/recording/archive"
 	"ringtalk/internal/server/operations"
 	"ringtalk/internal/testing/sim"
@@ -55,7 +56,7 @@ func TestDrainOfDamagedAudioEndsOnlyWithTwoOtherCopies(t *testing.T) {
 	server := f.listStorageServers(press)[0]
 	server.Recordings.DamageSegments()
 	f.DrainServer(server)
-	f.requireWithin(30*time.Second, server.Node.Operations.IsHandedOver)
+	f.requireWithin(30*time.Second, func() bool { return server.Node.Overlay.Self().State == overlay.StateLeft })
 	require.True(t, f.isInTwoSites(press))
 }
 
