@@ -1,60 +1,56 @@
-// Each test asserts the right result of an open bug, and fails the suite once it passes. Its setup is in a hook,
-// so that a failure of the setup is not taken for the expected one.
+// Each test asserts the right result of an open bug, and fails the suite once it passes.
 import fs from "node:fs";
 import path from "node:path";
-import { beforeAll, describe, expect, test } from "vitest";
+import { expect, test } from "vitest";
 import { FRAME_DURATION_MS } from "../src/core/protocol";
 import { Fixture } from "./fixture";
 
 const fixture = new Fixture(3);
 const { cluster } = fixture;
 
-describe("K63", () => {
+/** Setup belongs outside check, so that its failure still fails the test. */
+function expectFailure(bugId: string, check: () => void): void {
+  expect(
+    check,
+    `known issue ${bugId} no longer fails: remove expectFailure and its line in README.md`,
+  ).toThrow();
+}
+
+test("a cached page whose own server is gone is updated by the others", async () => {
   // They have the same length, so that replacing one in the program makes a release with another page.
   const [oldText, newText] = ["Floor is free", "Floor is idle"];
-  let displayedText: string | null;
+  let displayedText: string | null = null;
 
-  beforeAll(async () => {
-    const [origin = "", ...others] = cluster.listServers();
-    await cluster.runCommand("group", "create", "North", "Truck 1");
-    const { page } = await fixture.signIn("Truck 1", { server: origin });
-    await page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
-    const program = fs.readFileSync(cluster.binary, "latin1").replaceAll(oldText, newText);
-    cluster.binary = path.join(cluster.directory, "ringtalk-next");
-    fs.writeFileSync(cluster.binary, program, { encoding: "latin1", mode: 0o700 });
-    for (const server of others) await cluster.stopServer(server, "SIGKILL");
-    await cluster.startServers(...others);
-    await cluster.stopServer(origin, "SIGKILL");
-    for (let count = 0; count < 2; count++) {
-      await page.reload();
-      displayedText = await page.locator(".display", { hasText: "Floor is " }).textContent();
-    }
-  });
-
-  test.fails("a cached page whose own server is gone is updated by the others", () => {
-    expect(displayedText).toContain(newText);
-  });
+  const [origin = "", ...others] = cluster.listServers();
+  await cluster.runCommand("group", "create", "North", "Truck 1");
+  const { page } = await fixture.signIn("Truck 1", { server: origin });
+  await page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+  const program = fs.readFileSync(cluster.binary, "latin1").replaceAll(oldText, newText);
+  cluster.binary = path.join(cluster.directory, "ringtalk-next");
+  fs.writeFileSync(cluster.binary, program, { encoding: "latin1", mode: 0o700 });
+  for (const server of others) await cluster.stopServer(server, "SIGKILL");
+  await cluster.startServers(...others);
+  await cluster.stopServer(origin, "SIGKILL");
+  for (let count = 0; count < 2; count++) {
+    await page.reload();
+    displayedText = await page.locator(".display", { hasText: "Floor is " }).textContent();
+  }
+  expectFailure("K63", () => expect(displayedText).toContain(newText));
 });
 
-describe("K85", () => {
+test("the frames behind a lost packet still play", async () => {
   /** TCP delivers nothing for this long if a segment and its retransmission are lost, at a round trip of 60 ms. */
   const STALL_MS = 780;
   const MAX_GAP_MS = 200;
-  let lostMs: number;
 
-  beforeAll(async () => {
-    const [talker, listener] = await fixture.signInPair("South", "Truck 2", "Truck 3");
-    await talker.pressTalkKey();
-    await listener.listAudibleGroups();
-    await listener.page.evaluate(() => window.setDownlinkStalled(true));
-    await talker.keepTalking(STALL_MS / FRAME_DURATION_MS);
-    await listener.page.evaluate(() => window.setDownlinkStalled(false));
-    await talker.keepTalking(100);
-    const sequences = (await listener.readProbe()).frames.map(({ sequence }) => sequence);
-    lostMs = (Math.max(...sequences) - Math.min(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
-  });
-
-  test.fails("the frames behind a lost packet still play", () => {
-    expect(lostMs).toBeLessThanOrEqual(MAX_GAP_MS);
-  });
+  const [talker, listener] = await fixture.signInPair("South", "Truck 2", "Truck 3");
+  await talker.pressTalkKey();
+  await listener.listAudibleGroups();
+  await listener.page.evaluate(() => window.setDownlinkStalled(true));
+  await talker.keepTalking(STALL_MS / FRAME_DURATION_MS);
+  await listener.page.evaluate(() => window.setDownlinkStalled(false));
+  await talker.keepTalking(100);
+  const sequences = (await listener.readProbe()).frames.map(({ sequence }) => sequence);
+  const lostMs = (Math.max(...sequences) - Math.min(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
+  expectFailure("K85", () => expect(lostMs).toBeLessThanOrEqual(MAX_GAP_MS));
 });
