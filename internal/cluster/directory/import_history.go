@@ -21,6 +21,7 @@ func (s *state) keepLaterGroups(previous *state) {
 	for id, group := range s.groups {
 		for _, later := range previous.listIncarnations(id) {
 			group.excludeAbsences(later)
+			group.longestRetention = max(group.longestRetention, later.longestRetention)
 		}
 		if later := previous.groups[id]; isSameIncarnation(later, group) {
 			group.keepLaterMemberships(later)

@@ -165,3 +165,15 @@ func TestRestoreKeepsTheDisplayNameOfALaterHandsetsBursts(t *testing.T) {
 		assert.ErrorContains(t, err, "does not exist")
 	}
 }
+
+func TestRestoreKeepsTheRestrictionOfAHandsetThatTheBackupExcludes(t *testing.T) {
+	for _, isCorrectedBeforeImport := range []bool{true, false} {
+		s := startStormIncident(t)
+		s.removeGroupMember("storm", "ann")
+		restore, limited := s.backUpForRestore("storm", isCorrectedBeforeImport), directory.MemberSpec{Name: "ann", MaxPriority: 1}
+		s.putGroup("storm", limited)
+		restore()
+		s.putGroup("storm", directory.NewMembers("ann")...)
+		assert.Contains(t, s.fetchMembers("storm"), limited)
+	}
+}

@@ -106,9 +106,7 @@ func trackRestrictions(incident *Group, edit memberEdit, isDerived bool) {
 // tightenRestrictions adds those of a change, whose members' permissions are already within them.
 func (g *Group) tightenRestrictions(records []*wire.MemberRecord) {
 	for _, record := range records {
-		if !g.isExcluded[record.Name] {
-			g.setRestriction(record.Name, g.getRestriction(record.Name).intersect(decodeRestriction(record)))
-		}
+		g.setRestriction(record.Name, g.getRestriction(record.Name).intersect(decodeRestriction(record)))
 	}
 }
 
