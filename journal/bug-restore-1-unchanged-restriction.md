@@ -7,7 +7,8 @@
 - **Fix:** a range that was ever rolled back audits every restriction and removal that names a member.
 - **Tests:** `TestSecondRestoreKeepsARestrictionAndARemovalThatChangedNothing` failed on the old code. The random test has lost both
   exceptions, and passed 600 seeds.
-- **Wrong guess:** that a restore also loses the removal of a handset that had already left an incident. That test passed on the old code.
+- **The same mistake:** the removal of a handset that had already left an incident excluded it without an audit entry. A first test of that passed on the old code,
+  so the fix was dropped. Then 3 of 1,500 random histories brought the handset back. It is audited now: `TestRestoreKeepsTheRemovalOfAHandsetThatHadLeftAnIncident`.
 - **Cost:** one audit entry for each repeated request in such a range.
 - **Not covered:** an import of a roster that reports no change sends no request, and a `replace` does not name the members that it omits.
   Neither removes a member that is absent, so a newer backup that has the member restores it.

@@ -177,3 +177,18 @@ func TestRestoreKeepsTheRestrictionOfAHandsetThatTheBackupExcludes(t *testing.T)
 		assert.Contains(t, s.fetchMembers("storm"), limited)
 	}
 }
+
+func TestRestoreKeepsTheRemovalOfAHandsetThatHadLeftAnIncident(t *testing.T) {
+	s := startStormIncident(t)
+	restoreStorm, restoreNorth := s.backUpGroup("storm"), s.backUpForRestore("north", true)
+	s.removeGroupMember("north", "ann")
+	s.RunFor(time.Second)
+	require.NotContains(t, s.fetchMemberNames("storm"), "ann")
+	s.removeGroupMember("storm", "ann")
+	s.RunFor(time.Second)
+	restoreStorm(true)
+	restoreNorth()
+	s.putGroup("north", directory.NewMembers("ann")...)
+	s.RunFor(time.Second)
+	assert.NotContains(t, s.fetchMemberNames("storm"), "ann")
+}

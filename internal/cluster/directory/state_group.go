@@ -126,8 +126,10 @@ func (t *transaction) planMemberEdit(group *Group, change *wire.GroupChange) (ed
 		return members
 	}
 	for _, name := range change.RemovedMembers {
+		addsExclusion := group.IsIncident && !group.isExcluded[name]
 		edit.removed = appendOnce(edit.removed, identifiedMember{
-			id: wire.HandsetID(name), Member: Member{Name: name}, isAlwaysAudited: t.auditsUnchangedLimits(change),
+			id: wire.HandsetID(name), Member: Member{Name: name},
+			isAlwaysAudited: t.isChangeByName(change) && (t.rollback != nil || addsExclusion),
 		})
 	}
 	edit.stored = make([]identifiedMember, 0, len(records))
@@ -145,10 +147,10 @@ func (t *transaction) planMemberEdit(group *Group, change *wire.GroupChange) (ed
 	return edit
 }
 
-// auditsUnchangedLimits reports whether the removals and restrictions of change are audited even without an effect.
-// After a rollback they may have one on a newer backup, whose restore must repeat them.
-func (t *transaction) auditsUnchangedLimits(change *wire.GroupChange) bool {
-	return t.rollback != nil && t.minorVersion >= accessMinorVersion && !change.IsDerived && t.actor != restoreActor
+// isChangeByName reports whether a client named the members of change. After a rollback, its removals and restrictions
+// are audited even without an effect, because the restore of a newer backup must repeat them.
+func (t *transaction) isChangeByName(change *wire.GroupChange) bool {
+	return t.minorVersion >= accessMinorVersion && !change.IsDerived && t.actor != restoreActor
 }
 
 // planMember merges one member of a change with what the group has of it.
@@ -169,7 +171,7 @@ func (t *transaction) planMember(group *Group, change *wire.GroupChange, record 
 	if group.IsIncident {
 		t.planIncidentMember(group, &member, change, record)
 	}
-	member.isAlwaysAudited = t.auditsUnchangedLimits(change) && requestsRestriction(record)
+	member.isAlwaysAudited = t.isChangeByName(change) && t.rollback != nil && requestsRestriction(record)
 	return member
 }
 
