@@ -113,9 +113,10 @@ func (s *Service) BeginDrain() error {
 	return nil
 }
 
-// IsHandedOver reports whether the handover of BeginStop or BeginDrain has finished.
+// IsHandedOver reports whether the handover of BeginStop or BeginDrain has finished. Alarms can keep arriving,
+// so they must be copied now, but do not restart settlePeriod.
 func (s *Service) IsHandedOver() bool {
-	return s.emptySince != 0 && s.env.Scheduler.Since(s.emptySince) >= settlePeriod
+	return s.emptySince != 0 && s.env.Scheduler.Since(s.emptySince) >= settlePeriod && s.Alarms.CountUncopied() == 0
 }
 
 // AnnounceExit tells the remaining handsets that this server exits now. An idle handset would otherwise
@@ -154,7 +155,7 @@ func (s *Service) pollHandover() {
 		return
 	}
 	s.handoverTimer.ResetAfter(handoverPollInterval)
-	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained() && s.Alarms.CountUncopied() == 0
+	isDrained := !s.isLeaving() || s.Host.IsDrained() && s.Recordings.IsDrained()
 	isEmpty := s.Host.IsHandedOver() && s.Forwarder.IsIdle() && s.isGatewayIdle() && isDrained
 	if !isEmpty {
 		s.busyAt = s.env.Scheduler.Now()

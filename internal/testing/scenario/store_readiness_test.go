@@ -125,6 +125,21 @@ func TestDrainWaitsUntilAnotherServerHasStoredItsAlarms(t *testing.T) {
 	f.requireOpenOnServers(5*time.Second, others, 1)
 }
 
+func TestDrainEndsWhileAlarmsKeepArriving(t *testing.T) {
+	f := startConfiguredCluster(t, sim.Config{ServerCount: 6, DiskLatency: 40 * time.Millisecond})
+	draining := f.Servers[0]
+	drain, alarmCount := f.DrainServer(draining), 0
+	for !f.WaitUntil(func() bool { return !draining.IsRunning() }, 310*time.Millisecond) {
+		require.Less(t, alarmCount, 30)
+		alarmCount++
+		draining.Call(func() {
+			draining.Node.Alarms.RaiseForRequest(wire.GroupID("north"), &wire.FloorEntry{Handset: strconv.Itoa(alarmCount)})
+		})
+	}
+	f.requireWithin(10*time.Second, drain.IsEnded)
+	f.requireOpenOnServers(5*time.Second, f.Servers[1:], alarmCount)
+}
+
 func TestWipedStoreWhosePartnerIsDownDeniesNoBurst(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
 	press := f.storeBurst(f.members[0])
