@@ -170,7 +170,10 @@ func (c *Client) findGroup(name string) *groupState {
 func (c *Client) ObserveSubscribeReply(server wire.ID, reply *wire.SubscribeReply) {
 	c.config.Exchanges.ResumeSuspended()
 	group := c.groups[wire.ParseID(reply.Group)]
-	if group == nil || reply.EndedToken == nil {
+	if group == nil {
+		return
+	}
+	if group.observeRefusal(reply.Refusal); reply.EndedToken == nil {
 		return
 	}
 	if !slices.Contains(group.servers, server) {

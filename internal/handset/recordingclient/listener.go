@@ -29,6 +29,8 @@ const (
 type listener struct {
 	// joinedAt is zero while the group is not joined.
 	joinedAt clock.Time
+	// isRefused says that the group has been closed, or the handset removed from it.
+	isRefused bool
 	// The first join of this run came firstJoinDelay after its start. The holds up to earlierToken may have
 	// begun before it: a server named them within maxParentLag of the first token, at firstTokenAt.
 	firstJoinDelay time.Duration
@@ -116,6 +118,7 @@ func (c *Client) Leave(group wire.ID) {
 	state.hasLeft, state.leftToken, state.rejoinToken = true, state.latestToken, math.MaxUint64
 	state.reportState(wire.ReceiptType_RECEIPT_TYPE_NOT_JOINED)
 	state.queryEnded(state.latestToken)
+	state.startPolling()
 }
 
 // ReportMissedAfter makes every burst after token that this handset does not play count as missed.

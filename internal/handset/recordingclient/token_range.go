@@ -52,8 +52,8 @@ type tokenRange struct {
 	state     rangeState
 	request   *request
 	// mayPrecedeAssignment limits the range to the bursts of the present membership.
-	mayPrecedeAssignment bool
-	retryCount           int
+	mayPrecedeAssignment  bool
+	retryCount, pollCount int
 	burstOutcome
 }
 
@@ -207,6 +207,7 @@ func (r *tokenRange) handleReply(reply *wire.ListReply) {
 func (r *tokenRange) copyRange(afterToken, lastToken uint64) *tokenRange {
 	added := r.group.addTokenRange(afterToken, lastToken)
 	added.notBefore, added.mayPrecedeAssignment, added.retryCount = r.notBefore, r.mayPrecedeAssignment, r.retryCount
+	added.pollCount = r.pollCount
 	return added
 }
 
@@ -256,7 +257,7 @@ func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 		r.queryAfter(floor.MaxFrameLifetime)
 		r.state, r.completeInfo, r.isCompletionReported = awaitingLastFrames, info, true
 		r.reportMissed(info)
-	case r.endedAt == 0 && r.group.isTracked():
+	case r.endedAt == 0 && r.group.expectsRefresh():
 		r.state = awaitingEnd
 		r.request.Stop()
 	case r.endedAt == 0: // No refresh follows.
@@ -279,10 +280,13 @@ func (r *tokenRange) isDuplicate() bool {
 }
 
 func (r *tokenRange) awaitAmendment(isPartial bool) {
-	if r.state = awaitingAmendment; isPartial {
+	switch r.state = awaitingAmendment; {
+	case isPartial:
 		r.retryLater()
-	} else {
+	case r.group.expectsRefresh():
 		r.request.close()
+	default:
+		r.schedulePoll()
 	}
 }
 
