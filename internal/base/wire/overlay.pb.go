@@ -37,8 +37,11 @@ type OverlayMember struct {
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	// Set by a watcher after the hold-down period. The member refutes it with a higher version.
 	IsReportedFailed bool `protobuf:"varint,8,opt,name=is_reported_failed,json=isReportedFailed,proto3" json:"is_reported_failed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The fields of overlay.Member, since protocol version 3.
+	LossNumber         uint64 `protobuf:"varint,9,opt,name=loss_number,json=lossNumber,proto3" json:"loss_number,omitempty"`
+	RepairedLossNumber uint64 `protobuf:"varint,10,opt,name=repaired_loss_number,json=repairedLossNumber,proto3" json:"repaired_loss_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OverlayMember) Reset() {
@@ -125,6 +128,20 @@ func (x *OverlayMember) GetIsReportedFailed() bool {
 		return x.IsReportedFailed
 	}
 	return false
+}
+
+func (x *OverlayMember) GetLossNumber() uint64 {
+	if x != nil {
+		return x.LossNumber
+	}
+	return 0
+}
+
+func (x *OverlayMember) GetRepairedLossNumber() uint64 {
+	if x != nil {
+		return x.RepairedLossNumber
+	}
+	return 0
 }
 
 // OverlayRange says where the replicas of one range are.
@@ -559,7 +576,7 @@ var File_overlay_proto protoreflect.FileDescriptor
 
 const file_overlay_proto_rawDesc = "" +
 	"\n" +
-	"\roverlay.proto\x12\bringtalk\"\xda\x01\n" +
+	"\roverlay.proto\x12\bringtalk\"\xad\x02\n" +
 	"\rOverlayMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -568,7 +585,11 @@ const file_overlay_proto_rawDesc = "" +
 	"\aboot_id\x18\x05 \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\rR\x05state\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12,\n" +
-	"\x12is_reported_failed\x18\b \x01(\bR\x10isReportedFailed\"\xe2\x01\n" +
+	"\x12is_reported_failed\x18\b \x01(\bR\x10isReportedFailed\x12\x1f\n" +
+	"\vloss_number\x18\t \x01(\x04R\n" +
+	"lossNumber\x120\n" +
+	"\x14repaired_loss_number\x18\n" +
+	" \x01(\x04R\x12repairedLossNumber\"\xe2\x01\n" +
 	"\fOverlayRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\rR\arangeId\x12\x1e\n" +
 	"\n" +

@@ -48,6 +48,10 @@ type Member struct {
 	// IsFailed means that the server has been unreachable or stalled for the hold-down period.
 	// Placement excludes it until it returns.
 	IsFailed bool
+	// LossNumber is zero unless the server was removed without a drain. A later such loss has a higher number.
+	LossNumber uint64
+	// RepairedLossNumber is the latest loss after which the server has had a second copy of all its recordings.
+	RepairedLossNumber uint64
 }
 
 // isPlaceable reports whether the member should hold replicas.
@@ -65,6 +69,7 @@ func encodeMember(entry *memberEntry) *wire.OverlayMember {
 	record := &wire.OverlayMember{
 		Name: entry.Name, Site: entry.Site, Url: entry.URL, BootId: entry.BootID,
 		State: uint32(entry.State), Version: entry.Version, IsReportedFailed: entry.isReportedFailed(),
+		LossNumber: entry.LossNumber, RepairedLossNumber: entry.RepairedLossNumber,
 	}
 	if entry.Address.IsValid() {
 		record.Address, _ = entry.Address.MarshalBinary() // It never fails.
@@ -76,6 +81,7 @@ func decodeMember(record *wire.OverlayMember) (member Member, isValid bool) {
 	member = Member{
 		ID: wire.ServerID(record.Name), Name: record.Name, Site: record.Site, URL: record.Url,
 		BootID: record.BootId, State: State(record.State), Version: record.Version,
+		LossNumber: record.LossNumber, RepairedLossNumber: record.RepairedLossNumber,
 	}
 	if len(record.Address) > 0 && member.Address.UnmarshalBinary(record.Address) != nil {
 		return Member{}, false

@@ -56,6 +56,7 @@ func (o *Overlay) initializeMembership() {
 		member.ID = wire.ServerID(member.Name)
 		if member.ID == o.self.ID {
 			o.requireVersionAbove(member.Version)
+			o.self.RepairedLossNumber = member.RepairedLossNumber
 		} else if o.members[member.ID] == nil {
 			o.storeMember(o.insertMember(member.ID), member, member.IsFailed)
 		}
@@ -118,6 +119,15 @@ func (o *Overlay) SetState(state State) {
 	o.queueNotification(o.self.ID)
 }
 
+// AnnounceRepairedLoss raises this server's RepairedLossNumber to lossNumber.
+func (o *Overlay) AnnounceRepairedLoss(lossNumber uint64) {
+	if member := o.self.Member; lossNumber > member.RepairedLossNumber {
+		member.RepairedLossNumber = lossNumber
+		o.announceSelf(member)
+		o.queueNotification(o.self.ID)
+	}
+}
+
 // RemoveMember announces that an unreachable server has left, so that its replicas are replaced
 // without the hold-down period. If the server runs again, it refutes this and rejoins.
 func (o *Overlay) RemoveMember(id wire.ID) error {
@@ -126,6 +136,12 @@ func (o *Overlay) RemoveMember(id wire.ID) error {
 		return fmt.Errorf("overlay: %s is not the Node-ID of another member", id)
 	}
 	member := entry.Member
+	// A server of an earlier version would forward a record without its RepairedLossNumber.
+	if member.State != StateLeft && o.ClusterVersion() >= wire.ProtocolVersion3 {
+		for _, other := range o.ring {
+			member.LossNumber = max(member.LossNumber, other.LossNumber+1, other.RepairedLossNumber+1)
+		}
+	}
 	member.State, member.Version, member.IsFailed = StateLeft, member.Version+1, false
 	o.queueMember(o.mergeMember(member, false))
 	return nil

@@ -144,7 +144,7 @@ func (q *storeQuery) finish() {
 	}
 	done := q.done
 	q.done = nil
-	done(append(q.silent, q.listUnrestoredStores()...))
+	done(slices.Concat(q.silent, q.listUnrestoredStores(), q.service.listUnreplacedStores(q.silent)))
 }
 
 // listUnrestoredStores returns the stores whose answers count for nothing, because they await the copies of a silent one.

@@ -57,7 +57,7 @@ func (p *repairPass) selectPeriod(fromMillis, toMillis int64) {
 		return
 	}
 	p.selections = append(p.selections, archive.Selection{
-		Partner: &p.partner, FromMs: max(fromMillis, p.service.getWallMillis()), ToMs: toMillis,
+		Partner: &p.partner, FromMs: max(fromMillis, p.service.getExpiredBefore()), ToMs: toMillis,
 		MaxCount: repairPageSize, MaxBytes: repairPageBytes,
 	})
 }
@@ -149,6 +149,13 @@ func (s *Service) readDigests(partner wire.ID, hour int64, done replyFunc) {
 }
 
 func (p *repairPass) repairPage(records []*wire.ArchiveRecord, next func()) {
+	p.service.selectUnexpired(records, func(unexpired []*wire.ArchiveRecord, isComplete bool) {
+		p.hasFailed = p.hasFailed || !isComplete
+		p.repairRecords(unexpired, next)
+	})
+}
+
+func (p *repairPass) repairRecords(records []*wire.ArchiveRecord, next func()) {
 	s := p.service
 	hasShortage := false
 	rpc.VisitAll(records, func(record *wire.ArchiveRecord, finish func()) {

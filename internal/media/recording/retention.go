@@ -52,6 +52,10 @@ type expiry struct {
 	mayLackRaise bool
 	// unconfirmedRaises has the groups for which ExtendRetention is being repeated.
 	unconfirmedRaises map[string]*clock.Timer
+	// unwrittenRaises has the retentions that the disk has refused, by group. Reads apply them.
+	unwrittenRaises map[wire.ID]*directory.RecordingAccess
+	// failedRaiseCount invalidates a pass that began before a raise failed.
+	failedRaiseCount int
 }
 
 // retentionPass applies each group's present retention to stored records. It keeps the records of a group
@@ -67,6 +71,7 @@ type retentionPass struct {
 
 func (s *Service) initializeExpiry() {
 	s.expiry = expiry{startedAt: s.getTime(), startedAtMillis: s.getWallMillis(), unconfirmedRaises: map[string]*clock.Timer{}}
+	s.expiry.unwrittenRaises = map[wire.ID]*directory.RecordingAccess{}
 	s.expiry.timer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.runExpiryPass)
 	s.layers.Directory.OnDefaultRetentionRaise(func() {
 		s.expiry.defaultRaisedAt, s.expiry.raiseSettlesAt = s.getTime(), s.getTime().Add(raiseDelay)
@@ -83,6 +88,36 @@ func (s *Service) verifyRetention() {
 	}
 }
 
+// handleFailedRaise makes the expiries unverified that the raise may concern.
+func (s *Service) handleFailedRaise() {
+	e := &s.expiry
+	e.verifiedUntil = min(e.verifiedUntil, s.getWallMillis()-expiryLookahead.Milliseconds())
+	if e.failedRaiseCount++; e.timer.IsArmed() {
+		e.timer.ResetIfEarlier(s.getTime().Add(reopenInterval))
+	}
+}
+
+// getExpiredBefore returns the Unix time before which a stored expiry is known to be final.
+func (s *Service) getExpiredBefore() int64 { return min(s.getWallMillis(), s.expiry.verifiedUntil) }
+
+// selectUnexpired passes the records that have not expired to done, with their present retention. isComplete is false
+// if it has omitted one whose retention is unknown.
+func (s *Service) selectUnexpired(records []*wire.ArchiveRecord, done func(unexpired []*wire.ArchiveRecord, isComplete bool)) {
+	// The store that gets a copy reads the retention of a later expiry itself.
+	verifiesBefore := s.getWallMillis() + expiryLookahead.Milliseconds()
+	unverified := slices.DeleteFunc(slices.Clone(records), func(record *wire.ArchiveRecord) bool {
+		return archive.GetExpiry(record) < s.expiry.verifiedUntil || archive.GetExpiry(record) >= verifiesBefore
+	})
+	pass := s.newRetentionPass(0)
+	pass.readRetentions(unverified, func() {
+		hasExpired := func(record *wire.ArchiveRecord) bool { return archive.GetExpiry(record) <= s.getWallMillis() }
+		isUnknown := func(record *wire.ArchiveRecord) bool {
+			return hasExpired(record) && pass.retentions[archive.GetGroup(record)] == nil
+		}
+		done(slices.DeleteFunc(records, hasExpired), !slices.ContainsFunc(unverified, isUnknown))
+	})
+}
+
 // readUnexpired is readArchive for a read of bursts. It does not deny one that seems to have expired, unless a pass
 // has confirmed its retention.
 func (s *Service) readUnexpired(read func(result *wire.ArchiveResult, now int64) error, done replyFunc) {
@@ -90,6 +125,11 @@ func (s *Service) readUnexpired(read func(result *wire.ArchiveResult, now int64)
 	s.readArchive(func(result *wire.ArchiveResult, now int64) error {
 		return read(result, min(now, verifiedUntil))
 	}, func(result *wire.ArchiveResult) {
+		for _, info := range result.Bursts {
+			if access := s.expiry.unwrittenRaises[wire.GroupID(info.Group)]; access != nil {
+				raiseExpiry(&wire.ArchiveRecord{Info: info}, access, 0)
+			}
+		}
 		if slices.ContainsFunc(result.Bursts, s.hasExpired) {
 			result.Bursts, result.Audio, result.Refusal = slices.DeleteFunc(result.Bursts, s.hasExpired), nil, unavailable
 		}
@@ -111,9 +151,13 @@ func (s *Service) runExpiryPass() {
 	} else if e.removedBefore == hour {
 		selection.FromMs = min(now, e.verifiedUntil) - expiryLookahead.Milliseconds()
 	}
+	failedRaiseCount := e.failedRaiseCount
 	s.applyRetention(selection, hour, func(isComplete bool) {
-		if isComplete {
+		if isComplete = isComplete && failedRaiseCount == e.failedRaiseCount; isComplete {
 			e.verifiedUntil, e.mayLackRaise = verifiedUntil, e.mayLackRaise && !isExhaustive
+		}
+		if !e.mayLackRaise {
+			clear(e.unwrittenRaises)
 		}
 		if e.removedBefore = hour; !isComplete {
 			e.removedBefore = 0
@@ -183,6 +227,7 @@ func (s *Service) serveExtend(request *wire.ArchiveCall_Extend, reply replyFunc)
 	s.applyRetention(archive.Selection{Group: id, ToMs: math.MaxInt64}, 0, func(isComplete bool) {
 		if !isComplete {
 			result.Refusal = unavailable
+			s.handleFailedRaise()
 		}
 		s.evictSettled(id)
 		replyOnce()
@@ -284,6 +329,12 @@ func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()
 	}
 	p.service.writeArchive(writes, true, func(err error) {
 		p.hasFailed = p.hasFailed || err != nil
+		for _, write := range writes {
+			if id := archive.GetGroup(write.Record); err != nil && write.Action == archive.ActionExtend {
+				p.service.expiry.unwrittenRaises[id], p.service.expiry.mayLackRaise = p.retentions[id], true
+				p.service.handleFailedRaise()
+			}
+		}
 		p.service.env.Scheduler.AfterFunc(retentionPause, next)
 	})
 }

@@ -55,7 +55,8 @@ type Page struct {
 	Recordings []Entry `json:"recordings"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor"`
-	// UnreachableServers did not answer, or have lost their disk and await one that did not. A recording is absent only if both of its servers are listed.
+	// UnreachableServers did not answer, or have lost copies that one which did not has yet to replace.
+	// A recording is absent only if both of its servers are listed.
 	UnreachableServers []string `json:"unreachable_servers"`
 }
 

@@ -112,6 +112,7 @@ type Service struct {
 	writer      writer
 	repair      repair
 	catchUp     catchUp
+	lost        lostServers
 	chunkBudget *rate.Limiter
 	expiry      expiry
 	reports     reportQueue
@@ -143,6 +144,7 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 	s.initializeReports()
 	s.initializeWriter()
 	s.initializeRepair()
+	s.initializeLostServers()
 	env.Scheduler.AfterFunc(firstScrubDelay, s.runScrub)
 	s.catchUp.timer = env.Scheduler.NewTimer(s.pollCatchUp)
 	layers.Host.OnRangeChange(s.handleRangeChange)

@@ -32,6 +32,9 @@ type Member struct {
 	BootID   uint64        `json:"boot_id,omitempty"`
 	URL      string        `json:"url,omitempty"`
 	IsFailed bool          `json:"is_failed,omitempty"`
+	// Earlier releases ignore these.
+	LossNumber         uint64 `json:"loss_number,omitempty"`
+	RepairedLossNumber uint64 `json:"repaired_loss_number,omitempty"`
 }
 
 type membersFile struct {

@@ -28,6 +28,7 @@ type MemoryVolume struct {
 	drawLatency func() time.Duration
 	isStalled   bool
 	isFull      bool
+	isReadOnly  bool
 	failure     error
 	// unsynced is the commit of the write in progress. Its segment data is already durable.
 	unsynced   []Change
@@ -78,6 +79,9 @@ func (v *MemoryVolume) Open() error { return v.failure }
 
 // SetFull sets whether the volume has no free space.
 func (v *MemoryVolume) SetFull(isFull bool) { v.isFull = isFull }
+
+// SetReadOnly is SetFull for a volume whose index has no space either.
+func (v *MemoryVolume) SetReadOnly(isReadOnly bool) { v.isFull, v.isReadOnly = isReadOnly, isReadOnly }
 
 // DamageSegments replaces all audio by zeros.
 func (v *MemoryVolume) DamageSegments() {
@@ -143,6 +147,9 @@ func (v *MemoryVolume) Scan(lower, upper []byte, order Order, visit func(key, va
 
 // Commit implements Volume. The changes take effect just before the write's done runs.
 func (v *MemoryVolume) Commit(changes []Change) error {
+	if v.isReadOnly {
+		return ErrFull
+	}
 	for _, change := range changes {
 		v.unsynced = append(v.unsynced, Change{bytes.Clone(change.Key), bytes.Clone(change.Value)})
 	}
