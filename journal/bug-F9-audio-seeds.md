@@ -21,7 +21,7 @@ Subscribe, reply, batch and NACK. The others are of the `delay_step` kind, trace
 | 52000831, 77009549, 77011384, 77018916, 41000352 (K75) | A `cut_access` is in force, and the frames start to come from a server that the listener cannot reach. It needs 250 ms of silence and a probe to notice. 41000352 was matched by its faults and gap only | **Open**, as K75: within P3's 1 s, but above 200 ms during a planned change | A gap of 513 ms |
 | 51062761 (K74) | Passes at f440436, so it could not be traced. Its description fits 52011058 | | |
 
-**Open, as media-1.** After a link becomes slower, its round trip is underestimated for seconds. A burst before the next refresh still uses a
+**Open, as [media-1](bug-media-1-slower-links.md).** After a link becomes slower, its round trip is underestimated for seconds. A burst before the next refresh still uses a
 relay that is too slow. Seed 1000000462 loses 12 frames in single batches, with 100 ms links at both ends and 0.5% loss; that the old round trip
 withholds the redundant copies is a guess.
 

@@ -22,3 +22,8 @@ K14 and K77 are from the project's own runs. An independent tester (a model) fou
 - **Rejected.** Keeping a disk marked as stalled until a fast write: equally slow disks would leave no candidate, and all would fail after the hold-down.
   A leader that hands over whenever its followers are far: with three slow links the leadership would circle. A period of 30 s failed `TestRandomFaults`, which allows 20 s to converge.
 - **Cost.** One optional field. The preferred server leads up to 15 s later after repeated failures.
+
+## A late grant did not count as an acknowledgement
+
+Another execution of `TestSlowLinkOfOneServerCausesNoRefusal` had one `no_quorum` 0.2 s after the controller's answer had arrived. A grant with less than 1.5 s of its lease starts no hold,
+and the press still counted as unanswered. It now counts as queued at position 1 until the next grant. `TestPressWhoseFirstGrantIsLateIsNotRefused` shows it.

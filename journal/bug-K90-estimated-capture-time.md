@@ -8,3 +8,10 @@
   lies in one direction; media.md says that this leaves no time for live audio above a round trip of about 250 ms. It was not
   built. The callback queue was examined too, and already drops a frame that it has made late.
 - **Test:** `TestWallClockErrorThatHidesAnAsymmetricDelayPlaysNoLateFrame`, expected to fail.
+
+## Late frames with right wall clocks
+
+Seeds 313430, 315527 and 316156 of `ebc35d6` played frames at up to 432 ms. Each had a first handshake on a degraded link, with a round trip of 0.6 to 1.8 s, and frames
+that preceded the first comparison of the wall clocks. Above 260 ms, a handset now assumes the worse direction until that comparison.
+`TestJoinDuringABurstOnASlowDownlinkPlaysNoLateFrame` played a frame at 408 ms before. The cost is the backlog of a join on such a link.
+With that fix alone, two seeds pass. The talker of 315527 still has one frame played at 403 ms, which was not traced.

@@ -302,7 +302,10 @@ func (p *press) handleQueued(position int, priority Priority) {
 
 // handleLateGrant requests a new grant. If that one is late too, the link is too slow for a hold, and the press
 // ends so that the next request need not wait for the lease.
-func (p *press) handleLateGrant(now, nonce clock.Time) {
+func (p *press) handleLateGrant(now, nonce clock.Time, priority Priority) {
+	if p.phase == phaseRequesting {
+		p.handleQueued(1, priority) // The grant has acknowledged the request.
+	}
 	switch {
 	case p.lateGrantAt == 0:
 		p.lateGrantAt = now
@@ -321,7 +324,7 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 		return
 	}
 	if p.phase != phaseHolding && leaseEnd.Sub(now) < minInitialLease {
-		p.handleLateGrant(now, nonce)
+		p.handleLateGrant(now, nonce, Priority(status.Entry.Priority))
 		return
 	}
 	if !slices.Contains(p.nonces, nonce) {

@@ -114,7 +114,7 @@ func (h *Handset) handleRelayProbe(session *transport.Session, probe *wire.Relay
 // checkRoundTrip rejects a relay whose path has become too slow, before a burst shows it. One slow answer may
 // have waited for a radio to wake, so a second probe must confirm it.
 func (l *relayLink) checkRoundTrip(roundTrip time.Duration) {
-	switch isSlow := estimateRelayedAge(roundTrip/2, roundTrip/2) > maxRelayedAge; {
+	switch isSlow := isRelayTooSlow(roundTrip); {
 	case isSlow && l.wasProbeSlow:
 		l.reject()
 	case isSlow:
@@ -162,6 +162,14 @@ func (l *relayLink) handleSubscribeReply(server *transport.Session, reply *wire.
 	if l.isReachable && !reply.IsRelayed && (server == l.server || server == l.call.subscription.GetPrimarySession()) {
 		l.disconnect()
 	}
+	// The path to the relay has this handset's link and one like it.
+	if roundTrip := server.PredictRoundTripTime(); l.isReachable && server != l.server && isRelayTooSlow(2*roundTrip) {
+		l.sendProbe()
+	}
+}
+
+func isRelayTooSlow(roundTrip time.Duration) bool {
+	return estimateRelayedAge(roundTrip/2, roundTrip/2) > maxRelayedAge
 }
 
 func (h *Handset) handleRelayedFrames(session *transport.Session, message []byte) {

@@ -134,6 +134,9 @@ func (s *Subscription) Refresh() {
 	s.timer.ResetAfter(0)
 }
 
+// UpdateModes applies a change of the result of Config.GetBridging.
+func (s *Subscription) UpdateModes() { s.timer.ResetAfter(0) }
+
 // RefreshParent sends a Subscribe to server now, and reports whether it is a parent.
 func (s *Subscription) RefreshParent(server wire.ID) bool {
 	parent := s.findParent(server)

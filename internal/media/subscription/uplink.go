@@ -66,6 +66,7 @@ func (u Uplink) EstimateWorstListener() (transitTime, repairTime time.Duration) 
 // is unknown, it assumes that a replica is in another site than the servers that have answered.
 func (u Uplink) EstimateMaxTransitTime() time.Duration {
 	transitTime, _ := u.EstimateWorstListener()
+	transitTime = max(transitTime, u.suspectSlowerLink())
 	isComplete, nearest := u.subscription.route != nil, time.Duration(0)
 	for _, parent := range u.subscription.parents {
 		if parent.hasSession() {
@@ -78,6 +79,21 @@ func (u Uplink) EstimateMaxTransitTime() time.Duration {
 		return transitTime
 	}
 	return max(transitTime, nearest+ProxyAllowance)
+}
+
+// suspectSlowerLink returns the newest round trip to any parent if it is far above the least one, or else zero. After
+// a handshake during the burst, such a link shortens the lifetime of frames by that much.
+func (u Uplink) suspectSlowerLink() time.Duration {
+	var newest *transport.Session
+	for _, parent := range u.subscription.parents {
+		if session := parent.Session(); session != nil && (newest == nil || session.LastReceived() > newest.LastReceived()) {
+			newest = session
+		}
+	}
+	if newest == nil || newest.PredictRoundTripTime() == newest.MinRoundTripTime() {
+		return 0
+	}
+	return min(newest.PredictRoundTripTime()+ProxyAllowance, transport.MaxLiveRoundTrip)
 }
 
 // SelectTalkPaths returns the paths that must carry a talker's frames, so that requiredCount of them

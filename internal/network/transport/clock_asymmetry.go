@@ -67,6 +67,9 @@ func (s *Session) EstimateReceiveBias() time.Duration {
 // combineBiases returns the bias of a direction for which the wall clocks show wallClockBias. A round trip that has
 // grown suggests a queue, but may be a slower link, so without their support it leaves frames the time to play.
 func (s *Session) combineBiases(wallClockBias time.Duration) time.Duration {
+	if roundTrip := s.MinRoundTripTime(); roundTrip > MaxLiveRoundTrip && !s.asymmetry.isMeasured && !s.endpoint.isServer {
+		wallClockBias = roundTrip / 2 // Until the wall clocks are compared, either direction may be the slow one.
+	}
 	suspectedBias := s.EstimateClockBias()
 	if suspectedBias > 0 && s.asymmetry.isMeasured {
 		suspectedBias = min(suspectedBias, max(wallClockBias, maxSuspectedDelay-s.MinRoundTripTime()/2))

@@ -54,6 +54,7 @@ type peerClock struct {
 	// latest holds the send and arrival times of the peer's latest record; zero before the first.
 	latest                          clockBound
 	roundTripTime, maxRoundTripTime time.Duration
+	step                            delayStep
 }
 
 // ConvertPeerTime returns what the local clock reads at the instant when the peer's clock reads
@@ -138,7 +139,9 @@ func (c *peerClock) handleRecord(record []byte, now clock.Time) {
 		c.roundTripSampleCount = 0
 	}
 	if echo := parseTime(record[2*timeSize:]); echo > 0 {
-		c.addRoundTripSample(max(now.Sub(echo), 0))
+		sample := max(now.Sub(echo), 0)
+		c.addRoundTripSample(sample)
+		c.step.addSample(now, sample, c.upper.projectUpper(sentAt).Sub(c.lower.projectLower(sentAt)))
 	} else {
 		c.nextRecordAt = now // The peer has no recent record.
 	}

@@ -43,3 +43,14 @@ func TestSlowLinkOfOneServerCausesNoRefusal(t *testing.T) {
 		})
 	}
 }
+
+func TestPressWhoseFirstGrantIsLateIsNotRefused(t *testing.T) {
+	f := startSmallGroup(t)
+	talker := f.members[0]
+	talker.Downlink.Profile.Delay = 1600 * time.Millisecond
+	press := talker.PressButton(f.group, sim.PressConfig{IsSilent: true})
+	f.RunFor(1600 * time.Millisecond)
+	talker.Downlink.Profile.Delay = 300 * time.Millisecond
+	f.RunFor(time.Second)
+	assert.True(t, press.IsGranted(), "the press was refused with reason %q", press.Reason)
+}

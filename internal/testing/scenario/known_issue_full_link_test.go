@@ -27,6 +27,7 @@ func TestServerFailureDuringASurgeOnLimitedLinksBreaksNoPromise(t *testing.T) {
 	knownissue.ExpectFailure(t, "K54", func(t knownissue.T) { assert.Zero(t, report.CountViolations()) })
 }
 
+// K51 is the same fault with pages, whose TCP connections the simulator does not have.
 func TestFallingLinkLimitDuringASurgeBreaksNoPromise(t *testing.T) {
 	report := runFaultDuringSurge(t, func(f *surgeFixture) {
 		for _, server := range f.Servers {

@@ -35,9 +35,7 @@ func TestRestartThatMovesTheTalkerToAnUnreachableReplicaCausesNoLongGap(t *testi
 func TestBurstJustAfterThePathOfARelayBecameTooSlowLosesNoFrame(t *testing.T) {
 	f := startRelayGroupOnLowDelayLinks(t)
 	f.createRelayGroup(100)
-	for _, member := range f.members {
-		member.SetLink(highDelayLink)
-	}
+	f.slowDownLinks()
 	f.startTalking(f.members[0])
 	f.RunFor(3 * time.Second)
 	lostCount := f.checkHistory().LostFrames

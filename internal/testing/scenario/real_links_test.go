@@ -152,6 +152,21 @@ func TestAsymmetricDelayPlaysNoLateFrame(t *testing.T) {
 	}
 }
 
+// The backlog precedes the reply with which the wall clocks are compared.
+func TestJoinDuringABurstOnASlowDownlinkPlaysNoLateFrame(t *testing.T) {
+	for _, delay := range []time.Duration{340 * time.Millisecond, 370 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startGroupOnLinks(t, sim.Config{ServerCount: 1, HandsetLink: netem.Profile{Delay: 20 * time.Millisecond}}, 3)
+			outage := f.InjectHandsetFault(workload.ActionKill, f.members[1])
+			f.members[1].Downlink.Profile.Delay = delay
+			f.startTalking(f.members[0])
+			outage.End()
+			f.RunFor(6 * time.Second)
+			require.LessOrEqual(t, f.checkHistory().FrameDelay.Max, 400.0)
+		})
+	}
+}
+
 // The round trip to another site exceeds 100 ms, from which wall clocks count as evidence of asymmetry.
 func TestOrdinaryWallClockErrorLeavesTimeForRepair(t *testing.T) {
 	link := netem.Profile{Delay: 37 * time.Millisecond}

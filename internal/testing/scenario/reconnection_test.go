@@ -20,11 +20,19 @@ const (
 
 // runOnLimitedLinks runs a workload with those calls and that fault on three servers whose links carry 6,000 packets/s.
 func runOnLimitedLinks(t *testing.T, calls, fault string) *checker.Report {
-	t.Parallel()
-	definition, err := workload.Parse(fmt.Appendf(nil, `{"name": "limited_links", "idle_s": 10, "finish_s": 5, "servers": 3, "sites": 3,
-		"server_link_packets_per_s": 6000, "network": {"handset_delay_ms": 30, "site_delay_ms": 15}, %s, "faults": [%s]}`, calls, fault))
+	return runWorkload(t, parseWorkload(t, `{"name": "limited_links", "idle_s": 10, "finish_s": 5, "servers": 3, "sites": 3,
+		"server_link_packets_per_s": 6000, "network": {"handset_delay_ms": 30, "site_delay_ms": 15}, %s, "faults": [%s]}`, calls, fault), nil)
+}
+
+func parseWorkload(t *testing.T, format string, arguments ...any) *workload.Workload {
+	definition, err := workload.Parse(fmt.Appendf(nil, format, arguments...))
 	require.NoError(t, err)
-	report, err := sim.RunWorkload(definition, sim.WorkloadOptions{Acceleration: sim.Acceleration{StubsCryptography: true}})
+	return definition
+}
+
+func runWorkload(t *testing.T, definition *workload.Workload, onPhase func(*sim.Cluster, sim.Phase)) *checker.Report {
+	t.Parallel()
+	report, err := sim.RunWorkload(definition, sim.WorkloadOptions{Acceleration: sim.Acceleration{StubsCryptography: true}, OnPhase: onPhase})
 	require.NoError(t, err)
 	return report.Report
 }

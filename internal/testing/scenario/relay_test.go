@@ -150,3 +150,12 @@ func TestRepairAfterRelayDepartureDoesNotGrowWithGroupSize(t *testing.T) {
 		require.Less(t, max(repairMessageCount, childDatagramCount, otherDatagramCount), 8*60)
 	}
 }
+
+func TestListenersOfFailedRelaysHearABurstWhoseStartTheyMissed(t *testing.T) {
+	f := startCluster(t, 3)
+	f.createRelayGroup(100)
+	f.InjectHandsetFault(workload.ActionKill, f.members[90:]...)
+	f.members = f.members[:90]
+	f.InjectHandsetFault(sim.ActionBlockDownlink, f.members[1:]...).EndAfter(time.Second)
+	f.requireBurstSurvives(f.members[0], 0, time.Second, func() {})
+}

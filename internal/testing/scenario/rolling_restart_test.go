@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/sim"
-	"ringtalk/internal/testing/workload"
 )
 
 // restartInTurn stops each of servers gracefully and starts it again, once the previous one is ready.
@@ -37,27 +35,19 @@ func restartInTurn(cluster *sim.Cluster, servers []*sim.Server, done func()) {
 
 // runRollingRestart restarts three servers with 2,400 handsets during calls. serverLimit is a field of the workload.
 func runRollingRestart(t *testing.T, serverLimit string) *checker.Report {
-	t.Parallel()
-	definition, err := workload.Parse(fmt.Appendf(nil, `{"name": "rolling_restart", "seed": 1, "idle_s": 5, "duration_s": 75, "finish_s": 5,
+	definition := parseWorkload(t, `{"name": "rolling_restart", "seed": 1, "idle_s": 5, "duration_s": 75, "finish_s": 5,
 		"servers": 3, "sites": 3, "handsets": 2400, %s, "network": {"handset_delay_ms": 30, "site_delay_ms": 15},
 		"groups": {"count": 600, "size_zipf": 0.6, "min_size": 3, "max_size": 300, "per_handset": 2},
-		"talk": {"requests_per_s": 6, "burst_ms_median": 3000, "burst_ms_p99": 8000, "cancel_after_ms": 10000}}`, serverLimit))
-	require.NoError(t, err)
+		"talk": {"requests_per_s": 6, "burst_ms_median": 3000, "burst_ms_p99": 8000, "cancel_after_ms": 10000}}`, serverLimit)
 	isComplete := false
-	report, err := sim.RunWorkload(definition, sim.WorkloadOptions{
-		Acceleration: sim.Acceleration{StubsCryptography: true},
-		OnPhase: func(cluster *sim.Cluster, phase sim.Phase) {
-			if phase == sim.PhaseLoad {
-				cluster.AfterFunc(4*time.Second, func() { restartInTurn(cluster, cluster.Servers, func() { isComplete = true }) })
-			}
-			if phase == sim.PhaseCheck {
-				cluster.WaitUntil(func() bool { return isComplete }, time.Minute)
-			}
-		},
+	return runWorkload(t, definition, func(cluster *sim.Cluster, phase sim.Phase) {
+		if phase == sim.PhaseLoad {
+			cluster.AfterFunc(4*time.Second, func() { restartInTurn(cluster, cluster.Servers, func() { isComplete = true }) })
+		}
+		if phase == sim.PhaseCheck {
+			require.True(t, cluster.WaitUntil(func() bool { return isComplete }, time.Minute))
+		}
 	})
-	require.NoError(t, err)
-	require.True(t, isComplete)
-	return report.Report
 }
 
 func TestRollingRestartOfBusyServersBreaksNoPromise(t *testing.T) {
@@ -68,6 +58,9 @@ func TestRollingRestartOfBusyServersBreaksNoPromise(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			report := runRollingRestart(t, serverLimit)
 			require.Zero(t, report.CountViolations(), report.FormatSummary())
+			if name == "link" {
+				expectRestartsToCauseOverloadRefusals(t, report)
+			}
 		})
 	}
 }

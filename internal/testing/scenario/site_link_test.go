@@ -51,3 +51,22 @@ func TestCutBetweenTwoSitesCostsAtMostOneSecondOnSlowLinks(t *testing.T) {
 		})
 	}
 }
+
+// The listener's replica still forwards for the talker's, so it has an upstream subscription that requests no bridge.
+func TestAudioBypassesACutThatFollowsAnotherOfTheSameSite(t *testing.T) {
+	for delay := 20 * time.Second; delay <= 25*time.Second; delay += time.Second {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: wideAreaLink, SiteDelay: 15 * time.Millisecond}, 3)
+			replicas := f.ListReplicas(f.group)
+			f.requireBurstSurvives(f.findMemberInSite(replicas[0].Site()), 4*time.Second, time.Second, func() {
+				f.filterSiteLink(replicas[:2], func(simnet.Packet) bool { return false })
+			})
+			f.Filter = nil
+			f.Partition(f.listSiteHosts(replicas[1].Site()), []*simnet.Host{replicas[2].Host})
+			f.RunFor(delay)
+			f.requireBurstSurvives(f.findMemberInSite(replicas[1].Site()), 0, time.Second, func() {
+				f.CutAccess(replicas[1], []*sim.Handset{f.findMemberInSite(replicas[2].Site())})
+			})
+		})
+	}
+}

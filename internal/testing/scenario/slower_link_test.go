@@ -12,6 +12,7 @@ import (
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -78,9 +79,7 @@ func startRelayGroupOnLowDelayLinks(t *testing.T) *fixture {
 func TestListenersLeaveRelaysWhosePathBecameTooSlow(t *testing.T) {
 	f := startRelayGroupOnLowDelayLinks(t)
 	f.createRelayGroup(100)
-	for _, member := range f.members {
-		member.SetLink(highDelayLink)
-	}
+	f.slowDownLinks()
 	f.requireBurstSurvives(f.members[0], -15*time.Second, 0, func() {})
 }
 
@@ -88,13 +87,52 @@ func TestListenersWhoseLinkBecameSlowerAcceptNoRelay(t *testing.T) {
 	f := startRelayGroupOnLowDelayLinks(t)
 	relays := f.AddHandsets(10, handset.RelayConfig{UplinkBitsPerSecond: 500_000})
 	f.createGroup(true, f.AddHandsets(100, handset.RelayConfig{}))
-	for _, member := range f.members {
-		member.SetLink(highDelayLink)
-	}
+	f.slowDownLinks()
 	for _, relay := range relays {
 		f.changeGroup(directory.GroupChange{Members: directory.NewMembers(relay.Name())})
 		relay.JoinGroup(f.group)
 		relay.SetLink(netem.Profile{Delay: 20 * time.Millisecond})
 	}
 	f.requireBurstSurvives(f.members[0], 0, 0, func() {})
+}
+
+func TestRefreshOfAnyParentRevealsARelayWhosePathBecameTooSlow(t *testing.T) {
+	f := startRelayGroupOnLowDelayLinks(t)
+	f.createRelayGroup(100)
+	f.requireBurstSurvives(f.members[0], -6*time.Second, 0, f.slowDownLinks)
+}
+
+func (f *fixture) slowDownLinks() {
+	for _, member := range f.members {
+		member.SetLink(highDelayLink)
+	}
+}
+
+// The old sessions keep their tight clock bounds, and those of a new one shorten the frames' lifetime by 200 ms more.
+func TestFramesOutliveAHandshakeOnALinkThatBecameSlower(t *testing.T) {
+	f, replica, talker := startTalkerAtFollower(t)
+	f.InjectServerFault(sim.ActionRestart, replica).EndAfter(14 * time.Second)
+	f.RunFor(3 * time.Second)
+	f.slowDownLinks()
+	f.RunFor(10 * time.Second)
+	f.startTalking(talker)
+	f.RunFor(10 * time.Second)
+	require.Zero(t, f.requirePromises().LostFrames)
+}
+
+// A NACK would come too late on such a link, so the server must know its round trip.
+func TestLostBatchOnALinkThatBecameSlowerCostsNoFrame(t *testing.T) {
+	f, replica, talker := startTalkerAtFollower(t)
+	f.slowDownLinks()
+	f.RunFor(30 * time.Second)
+	f.requireBurstSurvives(talker, 4*time.Second, 0, func() {
+		isDropped := map[*simnet.Host]bool{}
+		f.Filter = func(packet simnet.Packet) bool {
+			if packet.Source != replica.Host || isDropped[packet.Destination] {
+				return true
+			}
+			isDropped[packet.Destination] = true
+			return false
+		}
+	})
 }

@@ -1,0 +1,78 @@
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/handset"
+	"ringtalk/internal/network/netem"
+	"ringtalk/internal/testing/checker"
+	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// Like recorded LTE, the links pass 75 kB/s after a stall of 1 s. The repair attempts in their queues delay the
+// later frames. This is K78, and its kin in F12.
+func TestLongStallsCostLittleMoreAudioThanTheLinkForces(t *testing.T) {
+	var trace []byte
+	for timeMs := 1000; timeMs <= 40_000; timeMs += 20 {
+		trace = fmt.Appendln(trace, timeMs)
+	}
+	workloadPath := filepath.Join(t.TempDir(), "workload")
+	require.NoError(t, os.WriteFile(workloadPath+".trace", trace, 0o600))
+	require.NoError(t, os.WriteFile(workloadPath, []byte(`{"name": "long_stalls", "seed": 2, "duration_s": 40, "servers": 3, "sites": 3, "handsets": 200,
+		"groups": {"count": 30, "size_zipf": 0.6, "min_size": 3, "per_handset": 2}, "catch_up": true,
+		"talk": {"requests_per_s": 4, "activity_zipf": 0.6, "burst_ms_median": 3900, "burst_ms_p99": 16000, "frame_bytes": 60, "cancel_after_ms": 10000},
+		"network": {"handset_delay_ms": 20, "site_delay_ms": 15, "handset_trace": {"uplink": "workload.trace", "downlink": "workload.trace"}}}`), 0o600))
+	definition, err := workload.Load(workloadPath)
+	require.NoError(t, err)
+	report := runWorkload(t, definition, nil)
+	knownissue.ExpectFailure(t, "K78", func(t knownissue.T) { assert.Zero(t, report.Violations["P3"]) })
+}
+
+// The calls would fit two servers. The subscriptions after a restart count as load, although they could wait.
+func expectRestartsToCauseOverloadRefusals(t *testing.T, report *checker.Report) {
+	knownissue.ExpectFailure(t, "K24", func(t knownissue.T) { assert.Zero(t, report.Refusals["overloaded"]) })
+}
+
+// The log stores the lifetime of a request's frames when it is queued.
+func TestBurstThatWasQueuedBeforeTheLinksBecameSlowerLosesNoFrame(t *testing.T) {
+	f, replica, talker := startTalkerAtFollower(t)
+	f.InjectServerFault(sim.ActionRestart, replica).EndAfter(6 * time.Second)
+	f.RunFor(3 * time.Second)
+	holder := f.findMemberInSite(f.FindController(f.group).Site())
+	f.requireWithin(time.Second, holder.PressButton(f.group, sim.PressConfig{IsSilent: true, Duration: 10 * time.Second}).IsGranted)
+	press := talker.PressButton(f.group, sim.PressConfig{Duration: 3 * time.Second})
+	f.requireWithin(time.Second, press.IsQueued)
+	for _, member := range f.members {
+		member.SetLink(netem.Profile{Delay: 110 * time.Millisecond})
+	}
+	f.requireWithin(20*time.Second, press.IsEnded)
+	f.RunFor(time.Second)
+	lostCount := f.checkHistory().LostFrames
+	knownissue.ExpectFailure(t, "media-1", func(t knownissue.T) { assert.Zero(t, lostCount) })
+}
+
+// The holder learns of the restore only from the answer to its next renewal, of which the first ones are lost.
+func TestRestoreThatEndsAHoldCostsAtMostOneSecond(t *testing.T) {
+	f := startSmallGroup(t)
+	restore, holder, isRenewed := f.backUpRange(), f.members[0], false
+	f.startTalking(holder)
+	holder.OnEvent = func(event handset.Event) { isRenewed = isRenewed || event.Type == handset.EventLeaseRenewed }
+	f.requireWithin(time.Second, func() bool { return isRenewed })
+	restore()
+	f.RunFor(550 * time.Millisecond)
+	holder.Downlink.Blocked = true
+	f.RunFor(600 * time.Millisecond)
+	holder.Downlink.Blocked = false
+	f.RunFor(2 * time.Second)
+	report := f.checkHistory()
+	knownissue.ExpectFailure(t, "media-4", func(t knownissue.T) { assert.Zero(t, report.Violations["P3"]) })
+}
