@@ -21,6 +21,8 @@ const (
 
 	// A server heard within recentContact is a better entry than a nearer one, which may have failed.
 	recentContact = 100 * time.Millisecond
+	// maxPickTimeout bounds the allowance for a round trip, whose estimate a pause can inflate.
+	maxPickTimeout = 300 * time.Millisecond
 	// retention is how long an unused session stays open.
 	retention = 5 * time.Second
 )
@@ -41,7 +43,8 @@ type pooledSession struct {
 	session     *transport.Session
 	userCount   int
 	unusedSince clock.Time
-	pickedAt    clock.Time
+	// firstPickedAt is the earliest pick since the server was last heard, and pickedAt the latest.
+	firstPickedAt, pickedAt clock.Time
 }
 
 // Pool holds at most one session per server. It is not safe for concurrent use.
@@ -190,6 +193,9 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 		return cmp.Or(cmp.Compare(a.getUnansweredPick(now), b.getUnansweredPick(now)),
 			rotation, cmp.Compare(a.estimateCost(now), b.estimateCost(now)))
 	})
+	if picked.session.LastReceived() > picked.pickedAt {
+		picked.firstPickedAt = now
+	}
 	picked.pickedAt = now
 	return picked.session
 }
@@ -200,7 +206,7 @@ func (p *Pool) isLive(entry *pooledSession) bool {
 
 // getUnansweredPick returns when the session was last picked if an answer is overdue, or else zero.
 func (s *pooledSession) getUnansweredPick(now clock.Time) clock.Time {
-	if s.session.LastReceived() > s.pickedAt || now.Sub(s.pickedAt) <= s.session.RoundTripTime() {
+	if s.session.LastReceived() > s.pickedAt || now.Sub(s.firstPickedAt) <= min(s.session.RoundTripTime(), maxPickTimeout) {
 		return 0
 	}
 	return s.pickedAt
