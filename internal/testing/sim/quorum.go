@@ -86,8 +86,11 @@ func (t *quorumTracker) observeRanges() {
 	t.observedAt = c.getHistoryTime()
 	answering := selectElements(c.Servers, func(server *Server) bool { return server.canCertainlyAnswer(faults) })
 	t.outages = t.updateOutages(t.outages, "", len(answering) == 0)
+	// A handset must overcome drains and the failure of any one server.
+	failedCount := len(selectElements(c.Servers, func(server *Server) bool { return !server.IsRemoved && server.hasFailed(faults) }))
 	for _, user := range c.Handsets {
-		user.outages = t.updateOutages(user.outages, user.Name(), len(answering) > 0 && !user.knowsAnsweringServer(faults))
+		isOutage := len(answering) > 0 && failedCount > 1 && !user.knowsAnsweringServer(faults)
+		user.outages = t.updateOutages(user.outages, user.Name(), isOutage)
 	}
 }
 
@@ -100,7 +103,11 @@ func (s *Server) canCertainlyAnswer(faults []*Fault) bool {
 	isJoining := slices.ContainsFunc(s.cluster.faults, func(fault *Fault) bool {
 		return fault.Record.Action == history.ActionAdd && !fault.IsEnded() && fault.Record.Targets[0] == s.Name()
 	})
-	return s.IsRunning() && s.isPermanent() && !isJoining && !slices.ContainsFunc(faults, func(fault *Fault) bool {
+	return s.isPermanent() && !isJoining && !s.hasFailed(faults)
+}
+
+func (s *Server) hasFailed(faults []*Fault) bool {
+	return !s.IsRunning() || slices.ContainsFunc(faults, func(fault *Fault) bool {
 		action := workload.Action(fault.Record.Action)
 		return fault.affects(s) && !fault.IsEnded() && !slices.Contains(linkActions, action) && action != ActionFillDisk
 	})
