@@ -9,4 +9,14 @@
 - **Cost:** one field per write. A drain of an unreachable server fails after 2 s instead of at the failure verdict.
 - **Rejected:** withdrawing the fragments, which misses a paused leader and a delayed datagram.
 - **The tester's script** cuts one link and requires the first change to fail. Writes now go around such a link, so it stops with a harness
-  error. A copy that also cuts that server's other link passes in both variants.
+  error. That is correct behavior: the change gets 200 after 1 s, and the later removal stays.
+- **The first copy proved nothing.** It also cut the server's other link, so the role check failed and no command was sent. A reviewer (a model)
+  replaced it: both links drop only that server's datagrams above 1,000 bytes. All other steps and assertions are the tester's.
+
+  | Copy | Build | Runs that show the bug |
+  |---|---|---|
+  | Both links cut | f440436 | 0 of 3 |
+  | Fragments dropped | f440436 | 3 of 3 in each variant |
+  | Fragments dropped | Fixed | 0 of 3 in each variant |
+  | Fragments dropped | Fixed, without the deadline | 0 of 3 in each variant: the command's base revision also refuses it |
+  | Fragments dropped | Fixed, without the deadline and the base revision | 2 of 2 in each variant |

@@ -31,6 +31,7 @@ These also failed, too rarely or too slowly for that search, and were not traced
 The whole suite passed on six and on two cores of a host with a load average of 60 to 180. The packages with real processes then ran ten times, 6 packages
 at once on two cores or 10 on three. One test failed once: `TestCommandsOfOperationsPage` had a gap of 12 frames, against 10, while 28 further servers
 shared those cores. Its limit is unchanged, and whether the host alone caused the gap is unknown.
+Eight more runs, two at once on two cores beside three busy loops and a browser test, lost none of 11,242 frames.
 
 | ID | Attempt | Result |
 |---|---|---|

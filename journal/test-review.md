@@ -99,3 +99,30 @@ No workload, seed or CI step changed.
 
 `TestSustainedQueuesReduceRepairWithoutAStatementOfTheServers` briefly had a limit of 2.5 for each of its 30 seeds. Four of 120 seeds exceed that (2.55 to 3.62),
 so it held for only a third of all executions. The mean must stay below 2, and the limit of 2 for each seed is the expected failure K103.
+
+## Changes from 92ff182 to e5d3472, and earlier ones without a review
+
+A model that wrote none of them read every removed line. It measured the queue tests with seeds 1 to 60 at f440436 and at ebc35d6:
+
+| Traffic ratio | Mean, then and now | Maximum | Seeds at or above 2 |
+|---|---|---|---|
+| Busy servers | 1.95, 1.90 | 2.10, 2.15 | 12, 13 |
+| Unannounced queues, first 4 s | 3.29, 3.25 | 4.07, 4.45 | 60, 60 |
+| Next 4 s | 2.04, 1.85 | 3.26, 3.52 | 30, 5 |
+
+| Test or rule | Change | Verdict |
+|---|---|---|
+| `TestQueuesAtBusyServers…` | The mean of 30 seeds below 2, instead of seed 1 | As strict: the old limit is expected to fail for all seeds (K102), and seed 1 still meets it |
+| `TestSustainedQueues…` | Likewise (K103); 4.5 for each seed; the limit of 2.5 dropped | Stricter: f440436 fails the mean, and 2.5 was never released. The limit of 4.5 has 1% of slack, so another random sequence can fail it |
+| `TestReportedQualityMatchesChecker` | 20 seeds; refused presses are subtracted; the mean loss within 0.02, not one seed's within 0.04 | Stricter: the counts stay exact, the refusals are compared too, and half the bias is detected |
+| `test/audit`: `check.go`, `check_test.go`, `audit_test.go` | No excuse in an upgrade; subsecond rules apply unless the host is slow | Stricter |
+| `TestRelayThatIsAboutToMove…`, `TestLargeGroupFollowsRestore…` | See above | Confirmed |
+| `server_outage` of one handset (f976d0e) | No alarm deadline while the sender knows no server that answers | **Looser:** it also excused drains and one stopped server, which f440436 did not. Repaired: at least two servers must have failed |
+| The copy of core-7's script | A second cut | **Vacuous:** f440436 passes it. [Replaced](bug-core-7-late-command.md) |
+| The expected failures of K66, K87 and restore-1 | Replaced with the fixes | Accepted. K66 now imports instead of comparing sizes; K87's test could not tell a step from a suspend, and its successors cover both |
+| The expected failures of K16 and K96 | Harder cases | Accepted: they show what remains of each bug |
+| The expected failures of core-12 and of three rows of seeds-1 | Removed with the fixes | As strict |
+| `TestRecordings`, `TestRandomRollbacks…`, `monitoring_test.go`, `silent_hold_test.go`, `verifyRepairsEnd`; three scenarios with many seeds | Fewer excuses, or more cases | Stricter |
+| `recordPresses`; the fixtures of the revocation, restart, slower-link and browser tests | Alternating alarms; shared setup | As strict |
+
+This reviewer's own change, a [warm-up burst](bug-K120-first-burst.md) in five browser tests, is an easier workload and needs another reviewer.
