@@ -1,6 +1,6 @@
 # media-1: bursts lose frames after links become much slower
 
-Found by the random scenarios of the kind `delay_step`. Of its 800 seeds from 1,000,300,000, 16 failed before and 8 with these fixes. **Partly open.**
+Found by the random scenarios of the kind `delay_step`. Of its 800 seeds from 1,000,300,000, 16 failed before and 7 with these fixes. **Partly open.**
 
 A session's least round trip is the width of its clock bounds. They stay valid when the link becomes slower, so it stayed too short for minutes.
 

@@ -21,3 +21,20 @@ The simulator shows it once processors or links are limited. Frames lost with th
 - **Cost.** With 2,400 handsets a server is ready after 6 to 15 s instead of 1 s, and never sooner than 0.75 s after its start. A talker sends to two replicas for one round trip longer.
 - **Still open.** On links of 6,000 packets/s, the leadership transfers, the notices of the groups in a call and the moved calls fill the two remaining links for about 2 s, and NACKs and
   Raft's repetitions keep them full. Thousands of frames are lost, also without any redirect. `TestRollingRestartOnNearlyFullLinksBreaksNoPromise` is expected to fail.
+
+## Real runs
+
+Three servers and 2,400 handsets, with each server restarted twice, on a machine with a load average of 25 to 80. They do not separate the versions.
+
+| Code | Violations of P4 per valid run, with the generator's longest lag in ms | Invalid runs, all with violations |
+|---|---|---|
+| `f440436` | | 2 |
+| Before | 2 (71), 2 (98), 0 (91), 0 (59), 0 (23), 0 (17) | 2 |
+| After | 16 (178), 0 (37), 0 (15), 0 (54) | 2 |
+
+Those 16 are one event of about 0.2 s at a server's exit, among scattered listeners of 21 groups. That fits the generator's lag, which was not proved to be its cause.
+
+## The gap in `storm_cellular`
+
+A real run with seed 41 had a gap of 220 ms while a server was added. In the simulator, seeds 41 to 43 have one violation of P4, also of 220 ms, and one of P3, both at `f440436` and
+now. The real run was not repeated, and none of these was traced.
