@@ -71,3 +71,12 @@ test.each([
   const listing = JSON.stringify(await cluster.runCommand("recording", "list", "--group", group));
   expect(Number(/"frame_count":(\d+)/.exec(listing)?.[1])).toBeGreaterThanOrEqual(encodedFrameCount - 2);
 });
+
+test("leaving the window while Emergency is arming raises the alarm, and opens no microphone", async () => {
+  const [sender, talker] = await fixture.signInPair("Arming", "Arming 1", "Arming 2");
+  await sender.page.evaluate(() => addEventListener("pointerdown", () => dispatchEvent(new Event("blur"))));
+  await sender.pressButton("Emergency");
+  await sender.waitForText(".notice", "Alarm sent");
+  await talker.talkAndStore(15);
+  expect((await sender.readProbe()).microphoneOpenCount).toBe(0);
+});

@@ -114,9 +114,10 @@ export class Session implements ConnectionListener, MembershipListener {
     this.pressControl(control, this.membership.isDispatcher ? Priority.high : Priority.normal);
   }
 
-  /** Raises an alarm, which needs no group, connection or floor, and then pre-empts like pressTalk. */
-  pressEmergency(control: string): void {
+  /** Raises an alarm, which needs no group, connection or floor, and with a control pre-empts like pressTalk. */
+  pressEmergency(control: string | undefined): void {
     this.alarms.raiseAlarm(this.membership.selection.selected ?? "");
+    if (control === undefined) return;
     // A request that cannot pre-empt would only give up the hold, or the queue position, of the open one.
     const { press } = this.transmitter;
     const limit = press?.isOpen ? this.membership.priorityLimits.get(press.group) : undefined;
@@ -185,6 +186,8 @@ export class Session implements ConnectionListener, MembershipListener {
         if (event.type === "connected" || event.rejection) this.rejection = event.rejection;
         if (event.alarm) this.alarms.applyReports([event.alarm], false);
         this.transmitter.handleEvent(connection, event);
+        if (event.type === "joined" && this.reception.getReceiver(event.group).refusalReason)
+          this.requestMissedBursts(event.group);
         if (event.group) this.reception.handleEvent(event);
         break;
       }
@@ -249,13 +252,15 @@ export class Session implements ConnectionListener, MembershipListener {
     for (const group of this.membership.groups) {
       if (knownGroups.includes(group) || !this.membership.isMonitored(group)) continue;
       tokens.startGroup(group, 0n);
-      if (primary.hasCurrentVersion)
-        primary.send({
-          type: "mode",
-          mode: "primary",
-          lastTokens: [[group, tokens.getLastToken(group) ?? "0"]],
-        });
+      this.requestMissedBursts(group);
     }
+  }
+
+  /** A gateway reports only the bursts since it joined group, unless it is given the page's last token. */
+  private requestMissedBursts(group: string): void {
+    const lastToken = this.reception.catchUp.tokens.getLastToken(group);
+    if (lastToken !== undefined && this.pool.primary?.hasCurrentVersion)
+      this.pool.primary.send({ type: "mode", mode: "primary", lastTokens: [[group, lastToken]] });
   }
 
   private handleTick(): void {

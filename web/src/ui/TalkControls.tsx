@@ -5,6 +5,7 @@ import type { Session } from "../core/session";
 import { loadTalkKey } from "../core/talk_key";
 import { getDisplayedGroup, getTalkGroup, viewGroup } from "../view/group_view";
 import { getRejection } from "../view/page_view";
+import { watchFocusLoss } from "./talk_keys";
 import { useReportOutcome } from "./Toast";
 
 /** A shorter touch of the Emergency button, or one that slides further, is taken for an accident. */
@@ -105,7 +106,7 @@ function TalkButton({ session }: { session: Session }) {
 
 function EmergencyButton({ session }: { session: Session }) {
   const [phase, setPhase] = useState<"idle" | "arming" | "hint">("idle");
-  const hold = useRef<{ control: string; timer: number }>(undefined);
+  const hold = useRef<{ control: string; timer: number; hasLostFocus?: boolean }>(undefined);
   const cancelHold = () => {
     if (!hold.current) return;
     clearTimeout(hold.current.timer);
@@ -115,9 +116,10 @@ function EmergencyButton({ session }: { session: Session }) {
   const startHold = (control: string) => {
     if (hold.current) return;
     const raiseAlarm = () => {
+      const mayBeReleased = hold.current?.hasLostFocus;
       hold.current = undefined;
       setPhase("idle");
-      session.pressEmergency(control);
+      session.pressEmergency(mayBeReleased ? undefined : control);
     };
     hold.current = { control, timer: window.setTimeout(raiseAlarm, EMERGENCY_HOLD_MS) };
     setPhase("arming");
@@ -131,6 +133,13 @@ function EmergencyButton({ session }: { session: Session }) {
     const timer = setTimeout(() => setPhase("idle"), HINT_DURATION_MS);
     return () => clearTimeout(timer);
   }, [phase]);
+  useEffect(() => {
+    const listeners = new AbortController();
+    watchFocusLoss(() => {
+      if (hold.current) hold.current.hasLostFocus = true;
+    }, listeners.signal);
+    return () => listeners.abort();
+  }, []);
   const handlers = useHoldHandlers("emergency", ["Enter", " "], startHold, endHold);
   const origin = useRef({ x: 0, y: 0 });
   return (

@@ -16,11 +16,16 @@ export function useTalkKeys(session: Session): void {
     addEventListener("keydown", handleKeyDown, options);
     addEventListener("keyup", (event) => session.transmitter.releaseButton(identifyKey(event)), options);
     addEventListener("mousedown", preventButtonFocus, options);
-    addEventListener("blur", releaseAll, options);
-    document.addEventListener("visibilitychange", releaseAll, options);
+    watchFocusLoss(releaseAll, listeners.signal);
     addEventListener("pagehide", () => session.transmitter.press?.end(), options);
     return () => listeners.abort();
   }, [session]);
+}
+
+/** Calls onLoss whenever the page could miss the release of a control, until signal aborts. */
+export function watchFocusLoss(onLoss: () => void, signal: AbortSignal): void {
+  addEventListener("blur", onLoss, { signal });
+  document.addEventListener("visibilitychange", onLoss, { signal });
 }
 
 /** A key that types a character belongs to the focused text field, and the space bar to any focused control. */

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/client"
 	"ringtalk/internal/gateway/sip/mcptt"
 )
 
@@ -41,4 +42,12 @@ func TestBacklogOutlastsAChangeOfPayloadType(t *testing.T) {
 	f.receiveMessage(mcptt.FloorRelease)
 	f.advanceTime(5 * time.Second)
 	require.Equal(t, 100, f.frameCount)
+}
+
+func TestCallerThatReleasedInAStallIsToldThatItsLeaseExpired(t *testing.T) {
+	f := newFixture(consoleSession)
+	f.acquireFloor()
+	f.receiveMessage(mcptt.FloorRelease)
+	f.reportPress(client.EventFloorEnded, client.ReasonLeaseExpired)
+	f.requireSent(t, mcptt.FloorGranted, mcptt.FloorRevoke, mcptt.FloorIdle)
 }

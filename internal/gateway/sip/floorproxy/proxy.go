@@ -266,10 +266,11 @@ func (p *Proxy) releasePress() {
 }
 
 func (p *Proxy) finishPress(reason client.Reason) {
-	switch p.state {
-	case stateRequested:
+	switch {
+	case p.state == stateRequested:
 		p.notifier.notifyRefused(reason)
-	case stateHolding:
+	// After a stall, a release can be handled before the expiry that preceded it.
+	case p.state == stateHolding, p.state == stateDraining && reason == client.ReasonLeaseExpired:
 		p.notifier.notifyRevoked(reason)
 	}
 	p.sentFrameCount, p.refusedFrameCount = 0, 0
