@@ -9,7 +9,7 @@
   pre-emption. `Resume` with `UploadBurst`, as a page uses them, would change how every SIP hold ends.
 - **Test:** `TestBacklogIsRecordedIfTheHoldEndsFirst`, `TestBacklogOutlastsAChangeOfPayloadType`.
 - **Cost:** Listeners get no live end of such a burst, and must replay its rest.
-- **A stall beyond the lease:** The hold ends before the gateway reads the packets, so they are not recorded, and the recording is complete at the last sent
+- **A lease expiry, pre-emption or time limit during the stall** (also clients-50, by a second tester)**:** The hold ends before the gateway reads the packets, so they are not recorded, and the recording is complete at the last sent
   frame, as for any handset whose lease expires. A caller that had released meanwhile was not told. It now gets the revocation
-  (`TestCallerThatReleasedInAStallIsToldThatItsLeaseExpired`).
+  (`TestCallerThatReleasedInAStallIsToldThatItsHoldEnded`).
   Recording that speech is **open**, with an expected-to-fail test. It needs the packets' arrival times, and an end of the hold that is not final.

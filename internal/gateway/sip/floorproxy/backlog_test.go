@@ -44,10 +44,12 @@ func TestBacklogOutlastsAChangeOfPayloadType(t *testing.T) {
 	require.Equal(t, 100, f.frameCount)
 }
 
-func TestCallerThatReleasedInAStallIsToldThatItsLeaseExpired(t *testing.T) {
-	f := newFixture(consoleSession)
-	f.acquireFloor()
-	f.receiveMessage(mcptt.FloorRelease)
-	f.reportPress(client.EventFloorEnded, client.ReasonLeaseExpired)
-	f.requireSent(t, mcptt.FloorGranted, mcptt.FloorRevoke, mcptt.FloorIdle)
+func TestCallerThatReleasedInAStallIsToldThatItsHoldEnded(t *testing.T) {
+	for _, reason := range []client.Reason{client.ReasonLeaseExpired, client.ReasonPreempted, client.ReasonMaxBurst} {
+		f := newFixture(consoleSession)
+		f.acquireFloor()
+		f.receiveMessage(mcptt.FloorRelease)
+		f.reportPress(client.EventFloorEnded, reason)
+		f.requireSent(t, mcptt.FloorGranted, mcptt.FloorRevoke, mcptt.FloorIdle)
+	}
 }

@@ -266,12 +266,13 @@ func (p *Proxy) releasePress() {
 }
 
 func (p *Proxy) finishPress(reason client.Reason) {
-	switch {
-	case p.state == stateRequested:
+	switch p.state {
+	case stateRequested:
 		p.notifier.notifyRefused(reason)
-	// After a stall, a release can be handled before the expiry that preceded it.
-	case p.state == stateHolding, p.state == stateDraining && reason == client.ReasonLeaseExpired:
-		p.notifier.notifyRevoked(reason)
+	case stateHolding, stateDraining: // After a stall, a release can be handled before the audio that preceded it.
+		if p.state == stateHolding || reason != client.ReasonReleased {
+			p.notifier.notifyRevoked(reason)
+		}
 	}
 	p.sentFrameCount, p.refusedFrameCount = 0, 0
 	nextPriority := p.nextPriority
