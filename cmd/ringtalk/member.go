@@ -3,11 +3,13 @@ package main
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/network/httpapi"
 )
 
 func init() {
@@ -47,16 +49,32 @@ func newMemberAddCommand() *cobra.Command {
 	return command
 }
 
-// removeMembers refuses a name that is not a member, since a misspelling would leave the intended
-// handset in the group.
+// checkRemovedMember refuses a name that is not a member, since a misspelling would leave the intended
+// handset in the group. It accepts an incident's former member, which could otherwise return by a group or tag.
+func checkRemovedMember(s *adminSession, group directory.GroupInfo, name string) error {
+	if slices.ContainsFunc(group.Members, func(member directory.MemberSpec) bool { return member.Name == name }) {
+		return nil
+	}
+	if group.IsIncident {
+		handset, err := s.client.GetHandset(s.ctx, name)
+		if err != nil && httpapi.GetStatus(err) != http.StatusNotFound {
+			return err
+		}
+		if handset.FormerGroups[group.Name] != 0 || slices.Contains(handset.Groups, group.Name) {
+			return nil
+		}
+	}
+	return fmt.Errorf("handset %q is not a member of group %q; nothing was changed", name, group.Name)
+}
+
 func removeMembers(s *adminSession, args []string) error {
 	group, err := s.client.GetGroup(s.ctx, args[0])
 	if err != nil {
 		return err
 	}
 	for _, name := range args[1:] {
-		if !slices.ContainsFunc(group.Members, func(member directory.MemberSpec) bool { return member.Name == name }) {
-			return fmt.Errorf("handset %q is not a member of group %q; nothing was changed", name, group.Name)
+		if err := checkRemovedMember(s, group, name); err != nil {
+			return err
 		}
 	}
 	change := directory.GroupChange{Mode: directory.ModeUpdate, Name: group.Name, RemovedMembers: args[1:]}

@@ -119,6 +119,9 @@ func printImportSummary(w io.Writer, plan roster.Plan) {
 	fmt.Fprintf(w, "groups:\t%d created\n", summary.GroupsCreated)
 	fmt.Fprintf(w, "memberships:\t%d added, %d modified, %d removed\n",
 		summary.MembershipsAdded, summary.MembershipsModified, summary.MembershipsRemoved)
+	for _, promotion := range plan.Promotions {
+		fmt.Fprintf(w, "granted to\t%s\n", promotion)
+	}
 	for _, removal := range plan.Removals {
 		fmt.Fprintf(w, "removed from\t%s\n", removal)
 	}

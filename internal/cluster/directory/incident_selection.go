@@ -265,7 +265,8 @@ func (s *incidentSelection) addIndividuals(done func()) {
 
 func compareMemberName(member MemberSpec, name string) int { return strings.Compare(member.Name, name) }
 
-// keepPermissions keeps a selected handset from losing what it may already do in the incident.
+// keepPermissions keeps what the incident's earlier groups give a selected handset. If that exceeds what its groups
+// and tags now give together, its record reports a lapse.
 func (s *incidentSelection) keepPermissions(current []MemberSpec) {
 	for _, member := range current {
 		if _, isSelected := s.members[member.Name]; isSelected {

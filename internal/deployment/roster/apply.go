@@ -25,6 +25,17 @@ func (p Plan) Apply(ctx context.Context, client *admin.Client, codes CodeFile) e
 			return err
 		}
 	}
+	immediate, deferred := p.splitMoves()
+	if err := immediate.applyChanges(ctx, client, codes); err != nil || len(deferred.Handsets)+len(deferred.Groups) == 0 {
+		return err
+	}
+	if err := p.waitForAddedGroups(ctx, client); err != nil {
+		return err
+	}
+	return deferred.applyChanges(ctx, client, codes)
+}
+
+func (p Plan) applyChanges(ctx context.Context, client *admin.Client, codes CodeFile) error {
 	var appliedCount atomic.Int64
 	countApplied := func(changeCount int) {
 		client.ReportProgress("applied", int(appliedCount.Add(int64(changeCount))),

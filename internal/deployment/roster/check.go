@@ -18,7 +18,8 @@ func (p Plan) Check(rows []Row, current Snapshot, importer string) error {
 	if err := admin.CheckOwnAccess(importer, p.Handsets); err != nil {
 		addFailure(importer, err)
 	}
-	for _, change := range p.Groups {
+	immediate, _ := p.splitMoves()
+	for _, change := range immediate.Groups {
 		count := current.groups[change.Name].MemberCount - len(change.RemovedMembers)
 		for _, member := range change.Members {
 			if _, isMember := current.memberships[member.Name][change.Name]; isMember {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"ringtalk/internal/base/identity"
 )
 
 // MutualAid is what all contractors of one file have in common.
@@ -23,6 +25,11 @@ func (a *MutualAid) CompleteRows(rows []Row, current Snapshot) error {
 		if isDefined(existing) && (existing.ExpiresAt.IsZero() || !slices.Contains(existing.Tags, a.Tag)) {
 			failures = append(failures, fmt.Errorf("line %d: handset %q exists and is no contractor of %q",
 				row.Line, row.Name, a.Tag))
+		}
+		// An operator can create handsets whose access outlasts the aid.
+		if row.Role == identity.RoleOperator.String() && existing.Role != row.Role {
+			failures = append(failures, fmt.Errorf("line %d: contractor %q would get the role operator; "+
+				"pass --column role= to ignore job titles, or give the role with 'ringtalk handset set'", row.Line, row.Name))
 		}
 		if row.ExpiresAt == nil || row.ExpiresAt.IsZero() || row.ExpiresAt.After(a.ExpiresAt) {
 			row.ExpiresAt = &a.ExpiresAt

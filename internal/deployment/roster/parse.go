@@ -19,6 +19,9 @@ const maxReportedRows = 20
 // scientificNotation matches a long number that a spreadsheet has rounded, such as 3.56938E+14.
 var scientificNotation = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
 
+// midnightSuffix matches the time that a spreadsheet appends to a date.
+var midnightSuffix = regexp.MustCompile(`[ T]+0?0:00(:00([.,]\d+)?)?$`)
+
 // Roster is the content of a file.
 type Roster struct {
 	Rows []Row
@@ -93,12 +96,16 @@ func (t table) parseRow(cells []string) (Row, error) {
 		row.DisplayName = new(strings.Join(strings.Fields(cell), " "))
 	}
 	if cell, hasColumn := t.getCell(cells, columnExpiresAt); hasColumn {
-		expiresAt, err := ParseExpiry(cell, time.Local)
+		expiresAt, err := parseExpiryCell(cell, time.Local)
 		if row.ExpiresAt = &expiresAt; err != nil {
 			return row, err
 		}
 	}
 	return row, row.validate()
+}
+
+func parseExpiryCell(cell string, location *time.Location) (time.Time, error) {
+	return ParseExpiry(midnightSuffix.ReplaceAllString(cell, ""), location)
 }
 
 // ParseExpiry converts a date, which means the end of that day in location, or a date with a time.
@@ -116,8 +123,7 @@ func ParseExpiry(text string, location *time.Location) (time.Time, error) {
 		if err != nil {
 			continue
 		}
-		// A spreadsheet writes a date as its midnight.
-		if hour, minute, second := parsed.Clock(); hour+minute+second == 0 {
+		if !strings.Contains(layout, ":") {
 			return clock.FindStartOfDay(parsed.AddDate(0, 0, 1), location).UTC(), nil
 		}
 		parsed, err = clock.ResolveLocalTime(parsed, location)

@@ -104,7 +104,7 @@ func TestParseExpiry(t *testing.T) {
 		"2030-02-01": "2030-02-02T05:00:00Z", "2030/2/1 00:00:00": "2030-02-02T05:00:00Z",
 		"2030-02-01 17:30": "2030-02-01T22:30:00Z", "2030-02-01T00:00:00+01:00": "2030-01-31T23:00:00Z",
 	} {
-		parsed, err := ParseExpiry(text, location)
+		parsed, err := parseExpiryCell(text, location)
 		require.NoError(t, err)
 		assert.Equal(t, expected, parsed.Format(time.RFC3339))
 	}

@@ -23,6 +23,11 @@ type Plan struct {
 	// are sorted.
 	Unlisted []string `json:"unlisted"`
 	Revoked  []string `json:"revoked"`
+	// Promotions names each handset that becomes a dispatcher or an operator, sorted.
+	Promotions []string `json:"promotions"`
+
+	// addedGroups has the new groups of each member of an open incident.
+	addedGroups map[string][]string
 }
 
 // Summary counts the changes of a Plan.
@@ -45,6 +50,9 @@ type planner struct {
 	removals []string
 	handsets map[wire.ID]directory.HandsetChange
 	groups   map[wire.ID]*directory.GroupChange
+
+	promotions  []string
+	addedGroups map[string][]string
 }
 
 // BuildPlan compares rows with the directory. Handsets without a row, and columns that the file
@@ -53,6 +61,7 @@ type planner struct {
 func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool) (Plan, error) {
 	p := &planner{
 		current: current, handsets: map[wire.ID]directory.HandsetChange{}, groups: map[wire.ID]*directory.GroupChange{},
+		promotions: []string{}, addedGroups: map[string][]string{},
 	}
 	var failures []error
 	spellings := newGroupSpellings(current)
@@ -74,6 +83,8 @@ func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool
 	plan := Plan{Summary: p.summary, Handsets: []directory.HandsetChange{}, Groups: []directory.GroupChange{}}
 	plan.Removals = append([]string{}, p.removals...)
 	slices.Sort(plan.Removals)
+	slices.Sort(p.promotions)
+	plan.Promotions, plan.addedGroups = p.promotions, p.addedGroups
 	for _, id := range wire.SortedIDs(p.handsets) {
 		plan.Handsets = append(plan.Handsets, p.handsets[id])
 	}
@@ -102,6 +113,9 @@ func (p *planner) planHandset(row Row, needsCode func(string) bool) {
 	} else if isUpdated {
 		p.summary.HandsetsUpdated++
 		p.nameHandsetRemovals(existing, change)
+	}
+	if changesRole && row.Role != identity.RoleCrew.String() && existing.Role != identity.RoleOperator.String() {
+		p.promotions = append(p.promotions, row.Name+": role "+row.Role)
 	}
 	if change.IssueCode {
 		p.summary.CodesIssued++
@@ -152,6 +166,9 @@ func (p *planner) planMemberships(row Row) {
 		case isInRecord:
 			// Otherwise storing the member again repairs the copy in the handset's record.
 			continue
+		}
+		if p.current.isInIncident[row.Name] && (!isMember || !isInRecord) {
+			p.addedGroups[row.Name] = append(p.addedGroups[row.Name], group)
 		}
 		change := p.ensureGroupChange(group)
 		change.Members = append(change.Members, expected)

@@ -15,6 +15,8 @@ type Snapshot struct {
 	groups   map[string]directory.GroupInfo
 	// memberships maps a handset, and then a standing group, to the group's own entry for it.
 	memberships map[string]map[string]directory.MemberSpec
+	// isInIncident has the members of the open incidents.
+	isInIncident map[string]bool
 }
 
 // FetchSnapshot reads all handsets and groups.
@@ -29,18 +31,21 @@ func FetchSnapshot(ctx context.Context, client *admin.Client) (Snapshot, error) 
 
 func newSnapshot(handsets []admin.Handset, groups []directory.GroupInfo) Snapshot {
 	s := Snapshot{
-		handsets:    map[string]directory.HandsetInfo{},
-		groups:      map[string]directory.GroupInfo{},
-		memberships: map[string]map[string]directory.MemberSpec{},
+		handsets:     map[string]directory.HandsetInfo{},
+		groups:       map[string]directory.GroupInfo{},
+		memberships:  map[string]map[string]directory.MemberSpec{},
+		isInIncident: map[string]bool{},
 	}
 	for _, handset := range handsets {
 		s.handsets[handset.Name] = handset.HandsetInfo
 	}
 	for _, group := range groups {
-		if s.groups[group.Name] = group; group.IsIncident {
-			continue
-		}
+		s.groups[group.Name] = group
 		for _, member := range group.Members {
+			if group.IsIncident {
+				s.isInIncident[member.Name] = true
+				continue
+			}
 			if s.memberships[member.Name] == nil {
 				s.memberships[member.Name] = map[string]directory.MemberSpec{}
 			}
