@@ -11,6 +11,7 @@ A session's least round trip is the width of its clock bounds. They stay valid w
 | 1000300711, 1000301071 | A relay had become too slow, and only the primary's refresh probed it | A slow reply of any parent probes it. That takes 4 s instead of 12 s; these two seeds are earlier still | `TestRefreshOfAnyParentRevealsARelayWhosePathBecameTooSlow`, 80 ms |
 
 - **Failed attempt.** Following two equal samples at once left only 4 failing seeds. But queues at busy servers then counted as distance, and multiplied the traffic by 2.3.
+- **Full links.** `TestFullLinksRecoverDuringASurge` failed with 1 of 8 seeds before these fixes, and with 2 after. With no longer lifetime while a server's link is full, none of the 8 fails. That may be chance.
 - **Cost.** After one slow sample, the next hold waits up to 185 ms longer. On `lte_trace`, release to grant rose by under 2 ms at p50, and by 41 and 0 ms at p99 (two seeds).
 - **Still open,** each with a test that is expected to fail: a burst in the first seconds after the change, and a request that was queued before it
   (1000301137, 1000301218), since the log has its lifetime.

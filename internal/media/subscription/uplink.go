@@ -82,7 +82,7 @@ func (u Uplink) EstimateMaxTransitTime() time.Duration {
 }
 
 // suspectSlowerLink returns the newest round trip to any parent if it is far above the least one, or else zero. After
-// a handshake during the burst, such a link shortens the lifetime of frames by that much.
+// a handshake during the burst, such a link shortens the lifetime of frames by that much. A server's full link explains the sample.
 func (u Uplink) suspectSlowerLink() time.Duration {
 	var newest *transport.Session
 	for _, parent := range u.subscription.parents {
@@ -90,7 +90,7 @@ func (u Uplink) suspectSlowerLink() time.Duration {
 			newest = session
 		}
 	}
-	if newest == nil || newest.PredictRoundTripTime() == newest.MinRoundTripTime() {
+	if newest == nil || u.HasFullLink() || newest.PredictRoundTripTime() == newest.MinRoundTripTime() {
 		return 0
 	}
 	return min(newest.PredictRoundTripTime()+ProxyAllowance, transport.MaxLiveRoundTrip)
