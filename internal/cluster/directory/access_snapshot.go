@@ -62,6 +62,21 @@ func IsRevokedByImport(handset string, exported, current []byte) (bool, error) {
 	return later != nil && isDeletedSince(restored.handsets[id], later.handsets[id]), err
 }
 
+// KeepMembershipHistory adds to exported, after CorrectSnapshot, the membership intervals of current, a later export.
+// From wire.ProtocolVersion3 on, the replicas do that when they apply the import.
+func KeepMembershipHistory(exported, current []byte) ([]byte, error) {
+	restored, encode, err := decodeExported(exported)
+	if restored == nil {
+		return exported, err
+	}
+	later, _, err := decodeExported(current)
+	if later == nil {
+		return exported, err
+	}
+	restored.keepMembershipHistory(later)
+	return encode(), nil
+}
+
 // CorrectSnapshot applies CorrectGroup to an exported range before its import. A correction after the import would
 // let a removed member hear a burst that is still in progress.
 func (h *AccessHistory) CorrectSnapshot(exported []byte, options Import) ([]byte, []AccessCorrection, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"ringtalk/internal/base/identity"
@@ -16,7 +17,13 @@ const serverEntryPrefix = ";server "
 // refreshRangeCount is how many ranges RefreshRevocation asks at once.
 const refreshRangeCount = 4
 
-var errRevokedInStoredList = errors.New("certificate revoked before the server's restart")
+// enrollmentGracePeriod is how long after a certificate's issue date a connected server's list may lack its enrollment.
+const enrollmentGracePeriod = 5 * time.Second
+
+var (
+	errRevokedInStoredList = errors.New("certificate revoked before the server's restart")
+	errEnrollmentUnknown   = errors.New("this server has not received the handset's new enrollment")
+)
 
 func (s *Service) findRevocation(peer identity.Identity) *wire.Revocation {
 	if peer.IsServer() {
@@ -27,7 +34,7 @@ func (s *Service) findRevocation(peer identity.Identity) *wire.Revocation {
 
 // Authorize returns an error if peer's certificate is revoked or its access has expired. It wraps an
 // *Error with the reason. It also wraps identity.ErrRevoked, which ends the handset's calls, unless the
-// list was just restored and may lack a new enrollment.
+// list may lack a new enrollment.
 func (s *Service) Authorize(peer identity.Identity) error {
 	revocation, isReplacedServer := s.findRevocation(peer), peer.IsServer() && peer.IssuedAt.Before(s.serversValidFrom)
 	if revocation == nil && !isReplacedServer {
@@ -43,9 +50,21 @@ func (s *Service) Authorize(peer identity.Identity) error {
 		return nil
 	case s.env.Scheduler.Now() < s.revocations.provisionalUntil:
 		return fmt.Errorf("%w: %w", errRevokedInStoredList, refusal)
+	case s.mayLackEnrollment(peer, revocation):
+		return fmt.Errorf("%w: %w", errEnrollmentUnknown, refusal)
 	default:
 		return fmt.Errorf("%w: %w", identity.ErrRevoked, refusal)
 	}
+}
+
+// mayLackEnrollment reports whether peer's certificate was issued after revocation, and the entry that replaces
+// revocation may be in transit or beyond a partition. An entry's version is a Unix time in microseconds.
+func (s *Service) mayLackEnrollment(peer identity.Identity, revocation *wire.Revocation) bool {
+	if revocation.GetMinIssuedAtS() != math.MaxInt64 || peer.IssuedAt.UnixMicro() <= int64(revocation.Version) {
+		return false
+	}
+	return s.overlay.GetRingTime().Sub(peer.IssuedAt).Abs() < enrollmentGracePeriod ||
+		!s.isMajorityAlive(s.overlay.LocateRange(revocationRange).ListVoters())
 }
 
 // GetRole returns the role in peer's certificate, unless it has been changed since.

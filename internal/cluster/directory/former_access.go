@@ -57,6 +57,7 @@ func (s *Service) WasRefusedAsDispatcher(peer identity.Identity, atMillis int64,
 	}
 	refusedEarlier := func(former *wire.Revocation) bool { return atMillis < former.ReplacedAtMs && refuses(former) }
 	// A list that was just restored may lack a new enrollment.
-	isRefused := errors.Is(s.Authorize(peer), identity.ErrRevoked) || s.GetRole(peer) < identity.RoleDispatcher
+	refusal := s.Authorize(peer)
+	isRefused := refusal != nil && !errors.Is(refusal, errRevokedInStoredList) || s.GetRole(peer) < identity.RoleDispatcher
 	return current != nil && (isRefused && refuses(current) || slices.ContainsFunc(current.FormerAccess, refusedEarlier))
 }

@@ -18,6 +18,15 @@ func (s *state) keepLaterGroups(previous *state) {
 			s.addClosedGroup(decodeGroup(later.encodeWithHistory()))
 		}
 	}
+	s.keepMembershipHistory(previous)
+	for id, group := range s.groups {
+		s.reopenIncident(id, group)
+	}
+}
+
+// keepMembershipHistory gives each imported group the membership intervals that previous has for it. The result
+// needs no field of wire.ProtocolVersion3.
+func (s *state) keepMembershipHistory(previous *state) {
 	for id, group := range s.groups {
 		for _, later := range previous.listIncarnations(id) {
 			group.excludeAbsences(later)
@@ -27,7 +36,6 @@ func (s *state) keepLaterGroups(previous *state) {
 			group.keepLaterMemberships(later)
 		}
 		s.version = max(s.version, group.Version)
-		s.reopenIncident(id, group)
 	}
 }
 

@@ -270,3 +270,24 @@ func TestRecoveredRecordsRegainTheirRevocations(t *testing.T) {
 		assert.Equal(t, directory.StateRevoked, info.State, name)
 	}
 }
+
+func TestServerThatMissedAnEnrollmentDoesNotReportItsCertificateAsRevoked(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	revoked := s.enrollHandset("alice", "")
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeRevoke, Name: "alice"}))
+	s.requireRevoked("alice", time.Second)
+	isolated := s.Servers[len(s.Servers)-1]
+	isolation := s.InjectServerFault(workload.ActionIsolate, isolated)
+	enrolled := s.enrollHandset("alice", "")
+	for range 30 {
+		err := isolated.Node.Directory.Authorize(enrolled)
+		require.Error(t, err)
+		require.NotErrorIs(t, err, identity.ErrRevoked)
+		require.ErrorIs(t, isolated.Node.Directory.Authorize(revoked), identity.ErrRevoked)
+		s.RunFor(time.Second)
+	}
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeRevoke, Name: "alice"}))
+	isolation.End()
+	s.RunFor(5 * time.Second)
+	assert.ErrorIs(t, isolated.Node.Directory.Authorize(enrolled), identity.ErrRevoked)
+}

@@ -52,7 +52,7 @@ func (b *Backup) Restore(
 	if len(options.Ranges) == b.RangeCount {
 		err = b.restoreAlarms(ctx, client)
 	}
-	err = errors.Join(err, b.restoreRanges(ctx, client, options.Ranges, corrector.CorrectSnapshot))
+	err = errors.Join(err, b.restoreRanges(ctx, client, options.Ranges, corrector))
 	for index := 0; err == nil && slices.Contains(options.Ranges, auditRange) && index < b.AuditPageCount; index++ {
 		var page []byte
 		if page, err = b.readEntry(formatAuditPageName(index)); err == nil {
@@ -69,7 +69,7 @@ func (b *Backup) Restore(
 }
 
 func (b *Backup) restoreRanges(
-	ctx context.Context, client *admin.Client, ranges []wire.RangeID, correct func(snapshot []byte) ([]byte, error),
+	ctx context.Context, client *admin.Client, ranges []wire.RangeID, corrector *admin.AccessCorrector,
 ) error {
 	inFlight := semaphore.NewWeighted(maxRestoreBytesInFlight)
 	return forEachRange(ctx, client, "restored", ranges, func(ctx context.Context, rangeID wire.RangeID) error {
@@ -82,7 +82,7 @@ func (b *Backup) restoreRanges(
 			return err
 		}
 		defer inFlight.Release(weight)
-		if snapshot, err = correct(snapshot); err != nil {
+		if snapshot, err = corrector.CorrectSnapshot(ctx, rangeID, snapshot); err != nil {
 			return err
 		}
 		return client.ImportRange(ctx, rangeID, snapshot)

@@ -43,6 +43,7 @@ type AccessCorrector struct {
 	groupsByRange        map[wire.RangeID][]string
 
 	mutex       sync.Mutex
+	exportErr   error
 	corrections map[string]directory.AccessCorrection
 	// rolledBackVersions has the version of each group before its first correction.
 	rolledBackVersions map[string]uint64
@@ -82,12 +83,22 @@ func (a *AccessCorrector) LoadHistory(ctx context.Context, includesHandsets bool
 }
 
 // CorrectSnapshot returns a range of a backup without the access that has ended since.
-func (a *AccessCorrector) CorrectSnapshot(snapshot []byte) ([]byte, error) {
+func (a *AccessCorrector) CorrectSnapshot(ctx context.Context, rangeID wire.RangeID, snapshot []byte) ([]byte, error) {
 	corrected, corrections, err := a.history.CorrectSnapshot(snapshot, directory.Import{
 		Time: a.startedAt, ClusterVersion: a.clusterVersion, IsHistoryComplete: a.auditErr == nil && a.handsetErr == nil,
 	})
 	a.addCorrections(corrections...)
-	return corrected, err
+	if err != nil || a.clusterVersion >= wire.ProtocolVersion3 {
+		return corrected, err
+	}
+	current, err := a.client.ExportRange(ctx, rangeID)
+	if err != nil {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.exportErr = errors.Join(a.exportErr, fmt.Errorf("range %d: %w", rangeID, err))
+		return corrected, nil
+	}
+	return directory.KeepMembershipHistory(corrected, current)
 }
 
 func (a *AccessCorrector) addCorrections(corrections ...directory.AccessCorrection) {
@@ -142,6 +153,9 @@ func (a *AccessCorrector) GetReport() AccessReport {
 	}
 	if a.handsetErr != nil {
 		report.UnreadSources = append(report.UnreadSources, "the handsets' records: "+a.handsetErr.Error())
+	}
+	if a.exportErr != nil {
+		report.UnreadSources = append(report.UnreadSources, "the replaced groups: "+a.exportErr.Error())
 	}
 	if a.repairErr != nil {
 		report.PendingRepair = a.repairErr.Error()
