@@ -1434,6 +1434,7 @@ type SelectionLapse struct {
 	Tags           []string      `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
 	Role           string        `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`
 	IsProvisional  bool          `protobuf:"varint,30,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"` // The record may be outdated by a Rollback, so the lapse adds no access.
+	IsDeletion     bool          `protobuf:"varint,31,opt,name=is_deletion,json=isDeletion,proto3" json:"is_deletion,omitempty"`          // The handset was deleted, so its exclusion from the incident ends.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1520,6 +1521,13 @@ func (x *SelectionLapse) GetRole() string {
 func (x *SelectionLapse) GetIsProvisional() bool {
 	if x != nil {
 		return x.IsProvisional
+	}
+	return false
+}
+
+func (x *SelectionLapse) GetIsDeletion() bool {
+	if x != nil {
+		return x.IsDeletion
 	}
 	return false
 }
@@ -4393,7 +4401,7 @@ const file_directory_proto_rawDesc = "" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x124\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x14.ringtalk.AssignmentR\n" +
-	"assignment\"\x9b\x02\n" +
+	"assignment\"\xbc\x02\n" +
 	"\x0eSelectionLapse\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\tR\bincident\x12\x18\n" +
 	"\ahandset\x18\x02 \x01(\tR\ahandset\x12+\n" +
@@ -4402,7 +4410,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x0fstanding_groups\x18\x05 \x03(\v2\x14.ringtalk.AssignmentR\x0estandingGroups\x12\x12\n" +
 	"\x04tags\x18\x06 \x03(\tR\x04tags\x12\x12\n" +
 	"\x04role\x18\a \x01(\tR\x04role\x12%\n" +
-	"\x0eis_provisional\x18\x1e \x01(\bR\risProvisional\"H\n" +
+	"\x0eis_provisional\x18\x1e \x01(\bR\risProvisional\x12\x1f\n" +
+	"\vis_deletion\x18\x1f \x01(\bR\n" +
+	"isDeletion\"H\n" +
 	"\x0eCodeRedemption\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\fR\akeyHash\"\x8b\x01\n" +

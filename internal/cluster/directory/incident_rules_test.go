@@ -128,3 +128,41 @@ func TestIncidentInheritsTheRestrictionsOfASelectedIncident(t *testing.T) {
 		{Name: "ann", ReceiveOnly: true, MaxPriority: 3}, {Name: "bob", MaxPriority: 3}, {Name: "cy", MaxPriority: 3},
 	}, s.fetchMembers("flood"))
 }
+
+func TestRelaxedRestrictionDoesNotMakeAnIncidentMemberPermanent(t *testing.T) {
+	s := startStormIncident(t)
+	s.putGroup("north", directory.MemberSpec{Name: "bob", MaxPriority: 1})
+	s.putGroup("storm", directory.MemberSpec{Name: "ann", MaxPriority: 1})
+	s.RunFor(5 * time.Second)
+	for _, name := range []string{"ann", "bob"} {
+		s.putGroup("storm", directory.MemberSpec{Name: name, MaxPriority: 2})
+		s.removeGroupMember("north", name)
+	}
+	// bob got more than his group gave, which counts as an addition by name.
+	assert.Equal(t, map[string]bool{"bob": false, "cy": false}, s.fetchStormRestrictions())
+}
+
+func TestIncidentPermissionsFollowTheRoleOfATaggedHandset(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: "ann", Role: "dispatcher", Tags: []string{"line"}}))
+	s.putGroup("north", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+	s.RunFor(time.Second)
+	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "storm", Tags: []string{"line"}}))
+	for _, role := range []string{"dispatcher", "crew", "dispatcher"} {
+		require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: "ann", Role: role}))
+		assert.Equal(t, map[string]bool{"ann": role == "crew"}, s.fetchStormRestrictions(), role)
+	}
+	s.putGroup("storm", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: "ann", Role: "operator"}))
+	assert.Equal(t, map[string]bool{"ann": true}, s.fetchStormRestrictions())
+}
+
+func TestDeletionExcludesNoLaterHandsetOfThatNameFromAnIncident(t *testing.T) {
+	s := startStormIncident(t)
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: "ann"}))
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: "ann"}))
+	s.putGroup("north", directory.NewMembers("ann")...)
+	require.NotContains(t, s.fetchStormRestrictions(), "ann")
+	s.addStormSources("north")
+	assert.Contains(t, s.fetchStormRestrictions(), "ann")
+}

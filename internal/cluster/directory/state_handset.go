@@ -62,6 +62,7 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 		t.setDisplayName(record, "")
 		record.IsDefined, record.Role, record.Tags, record.ExpiresAtMs = false, "", nil, 0
 		record.DeletionVersion = t.version
+		t.endSelections(record)
 		t.revokeHandset(record)
 		t.recordAudit("handset.delete", record.Name)
 	default:
@@ -71,6 +72,7 @@ func (t *transaction) changeHandset(change *wire.HandsetChange) *Error {
 }
 
 func (t *transaction) defineHandset(record *wire.HandsetRecord, change *wire.HandsetChange) {
+	previousRole := record.Role
 	details := t.changePrivileges(record, change)
 	if change.DisplayName != nil && *change.DisplayName != record.DisplayName {
 		t.setDisplayName(record, *change.DisplayName)
@@ -80,6 +82,8 @@ func (t *transaction) defineHandset(record *wire.HandsetRecord, change *wire.Han
 		record.Tags = change.Tags
 		t.sendLapses(record, true)
 		details = append(details, "tags ["+strings.Join(change.Tags, ", ")+"]")
+	} else if record.IsDefined && record.Role != previousRole && t.minorVersion >= accessMinorVersion {
+		t.sendLapses(record, true)
 	}
 	if len(change.CodeHash) > 0 {
 		t.replaceCode(record, change.CodeHash, change.CodeExpiresAtMs)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 )
@@ -39,7 +41,10 @@ func (t *transaction) planIncidentMember(
 	known := incident.selections[member.id]
 	isLowered := member.ReceiveOnly && !previous.ReceiveOnly ||
 		member.MaxPriority < cmp.Or(previous.MaxPriority, DefaultMaxPriority)
-	isRaised := previous.ReceiveOnly && !member.ReceiveOnly || member.MaxPriority > previous.MaxPriority
+	// Relaxing a restriction raises nothing above what the member's groups and tags give.
+	limit := incident.getRestriction(member.Name)
+	isRaised := previous.ReceiveOnly && !member.ReceiveOnly && !limit.isReceiveOnly ||
+		min(member.MaxPriority, limit.maxPriority) > previous.MaxPriority
 	switch {
 	case t.actor == lapseActor:
 		member.selection = added
@@ -170,6 +175,21 @@ func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
 	}
 }
 
+// endSelections keeps a deleted handset's selections and exclusions from applying to the next handset of its name.
+// The outbox delivers in order, so no earlier lapse can follow the end of an exclusion.
+func (t *transaction) endSelections(record *wire.HandsetRecord) {
+	if t.minorVersion < accessMinorVersion {
+		return
+	}
+	for index, assignment := range record.Assignments {
+		record.Assignments[index] = proto.CloneOf(assignment)
+		record.Assignments[index].Selection = nil
+		// A tombstone does not say whether its group is an incident.
+		lapse := &wire.SelectionLapse{Incident: assignment.Group, Handset: record.Name, Version: t.version, IsDeletion: true}
+		t.outbox.add(wire.GroupID(assignment.Group).Range(t.rangeCount), outboxEntry{lapse: lapse})
+	}
+}
+
 // exceedsSources reports whether an incident's assignment permits more than the groups in lapse do, as it does if it
 // was selected while a restriction in one of them was in transit.
 func exceedsSources(assignment *wire.Assignment, lapse *wire.SelectionLapse) bool {
@@ -189,6 +209,10 @@ func isSelectionSource(record *wire.HandsetRecord, group string) bool {
 // if the handset has been added or removed by name, or selected again, since.
 func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 	incident, id := t.groups[wire.GroupID(lapse.Incident)], wire.HandsetID(lapse.Handset)
+	if incident != nil && lapse.IsDeletion {
+		delete(incident.isExcluded, lapse.Handset)
+		return nil
+	}
 	if incident == nil || incident.isExcluded[lapse.Handset] || lapse.SelectionVersion < incident.sources.GetVersion() {
 		return nil
 	}
@@ -200,14 +224,18 @@ func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 	}
 	selection = incident.filterSources(selection)
 	change := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, IsIncident: true, IsDerived: true}
-	switch previous, isMember := incident.members[id]; {
+	previous, isMember := incident.members[id]
+	derived := derivePermissions(lapse, selection, previous)
+	if t.minorVersion >= accessMinorVersion && len(selection.Groups) == 0 && hasDispatcherRole(lapse) {
+		derived = MemberSpec{Name: lapse.Handset, MaxPriority: DefaultMaxPriority}
+	}
+	switch {
 	case isMember && incident.selections[id].GetVersion() != lapse.SelectionVersion:
 		return nil
-	case lapse.IsProvisional && (!isMember || permitsMore(derivePermissions(lapse, selection, previous),
-		describeMember(previous.encodeForAudit())) && countSources(selection) > 0):
+	case lapse.IsProvisional && (!isMember || permitsMore(derived, describeMember(previous.encodeForAudit())) && countSources(selection) > 0):
 		return nil
 	case countSources(selection) > 0:
-		change.Members = []MemberSpec{derivePermissions(lapse, selection, previous)}
+		change.Members = []MemberSpec{derived}
 		change.selections = map[string]*wire.MemberSelection{lapse.Handset: selection}
 	case isMember:
 		change.RemovedMembers = []string{lapse.Handset}
@@ -220,12 +248,16 @@ func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 	return err
 }
 
+func hasDispatcherRole(lapse *wire.SelectionLapse) bool {
+	role, _ := identity.ParseRole(lapse.Role)
+	return role >= identity.RoleDispatcher
+}
+
 // derivePermissions applies the rule of incidentSelection. What no group determines stays as in previous.
 func derivePermissions(lapse *wire.SelectionLapse, selection *wire.MemberSelection, previous Member) MemberSpec {
 	previousPriority := int(cmp.Or(previous.MaxPriority, DefaultMaxPriority))
 	derived := MemberSpec{Name: lapse.Handset, ReceiveOnly: previous.ReceiveOnly, MaxPriority: previousPriority}
-	role, _ := identity.ParseRole(lapse.Role)
-	countsAllGroups, isFirst := len(selection.Groups) == 0 && role < identity.RoleDispatcher, true
+	countsAllGroups, isFirst := len(selection.Groups) == 0 && !hasDispatcherRole(lapse), true
 	for _, group := range lapse.StandingGroups {
 		priority := cmp.Or(int(group.MaxPriority), previousPriority)
 		granted := MemberSpec{Name: lapse.Handset, ReceiveOnly: group.ReceiveOnly, MaxPriority: priority}
