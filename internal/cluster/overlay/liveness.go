@@ -40,8 +40,10 @@ const (
 type liveness struct {
 	isDown        bool
 	isDiskStalled bool
-	hasFastPeer   bool
-	isLinkSlow    bool
+	// stallEndedAt is when isDiskStalled was last cleared, or zero.
+	stallEndedAt clock.Time
+	hasFastPeer  bool
+	isLinkSlow   bool
 	// unhealthySince is when the hold-down period started, or zero.
 	unhealthySince    clock.Time
 	sentSequence      uint64
@@ -103,6 +105,12 @@ func (o *Overlay) IsDiskStalled(id wire.ID) bool {
 	}
 	link := o.links[id]
 	return link != nil && link.isDiskStalled
+}
+
+// HasStallEndedWithin reports whether the disk of another server has resumed its writes within period.
+func (o *Overlay) HasStallEndedWithin(id wire.ID, period time.Duration) bool {
+	link := o.links[id]
+	return link != nil && link.stallEndedAt != 0 && o.env.Scheduler.Since(link.stallEndedAt) < period
 }
 
 // IsUnstable reports whether the server keeps alternating between healthy and down or stalled, as a lossy link
@@ -315,6 +323,9 @@ func (o *Overlay) setHealth(link *link, isDown, isDiskStalled bool) {
 	if isDown && !link.isDown {
 		o.stats.DownDeclarations++
 		link.nextHeartbeatAt, link.downSequence = 0, link.sentSequence
+	}
+	if link.isDiskStalled && !isDiskStalled {
+		link.stallEndedAt = o.env.Scheduler.Now()
 	}
 	link.isDown, link.isDiskStalled = isDown, isDiskStalled
 	if !isDown && !isDiskStalled {

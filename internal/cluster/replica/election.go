@@ -22,6 +22,10 @@ const (
 	minCampaignTimeout  = 100 * time.Millisecond
 	maxPreVoteDoublings = 3
 	maxVoteDoublings    = 6
+	// A candidate that no voter has refused repeats its request in the same term for minVoteTimeout, which doubles with
+	// each term up to maxVoteTimeout. A vote waits for two writes, and a new campaign would discard it.
+	minVoteTimeout = 4 * diskStallTimeout
+	maxVoteTimeout = 4 * minVoteTimeout
 	// detectionLifetime is how long a detected failure supports a pre-vote after the leader has returned.
 	detectionLifetime = 2 * time.Second
 	// deferredPreVoteLifetime is how long a pre-vote waits for this replica's own failure detection.
@@ -42,6 +46,8 @@ type election struct {
 	campaignedAt            clock.Time
 	wasCutOff               bool
 	queriedAt               clock.Time
+	// voteDeadline ends the wait for the votes of the current term. It is zero after a refusal.
+	voteDeadline clock.Time
 	// The leader of failedTerm was last found to be down at failedAt.
 	failedTerm uint64
 	failedAt   clock.Time
@@ -196,12 +202,31 @@ func (r *Range) startCampaign() {
 	case !r.configuration.hasQuorum(r.isReachable):
 		// reviewLeader schedules a campaign when a member returns.
 		r.election.wasCutOff = r.election.attemptCount > maxPreVoteDoublings
+	case r.election.role == raft.StateCandidate && r.host.env.Scheduler.Now() < r.election.voteDeadline:
+		r.repeatVoteRequests()
 	case r.isDurable():
 		r.election.campaignedAt = r.host.env.Scheduler.Now()
 		r.callRaft(func(node *raft.RawNode) { _ = node.Campaign() })
 		r.processReady()
 	}
 	r.updateElectionTimer()
+}
+
+func (e *election) recordNewTerm(now clock.Time) {
+	e.voteDeadline = now.Add(min(minVoteTimeout<<min(e.termCount, maxVoteDoublings), maxVoteTimeout))
+	e.termCount++
+}
+
+// repeatVoteRequests sends what Raft sent at the start of this candidate's term. To Raft that is duplication.
+func (r *Range) repeatVoteRequests() {
+	last := r.log.getLast()
+	for _, m := range r.configuration.members {
+		if m.id != r.replicaID && r.configuration.canVote(m.id) {
+			r.sendRaftMessage(&raftpb.Message{
+				Type: raftpb.MsgVote.Enum(), To: new(m.id), Term: new(r.Term()), Index: &last.index, LogTerm: &last.term,
+			})
+		}
+	}
 }
 
 // handlePreVote keeps one replica's suspicion from deposing a leader that the others can reach.

@@ -132,7 +132,7 @@ func (r *Range) processReady() {
 
 func (r *Range) handleReady(ready *raft.Ready) {
 	if ready.GetTerm() > r.Term() {
-		r.election.termCount++
+		r.election.recordNewTerm(r.host.env.Scheduler.Now())
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.hardState.Term, r.hardState.Vote = ready.GetTerm(), ready.GetVote()

@@ -131,6 +131,10 @@ func (r *Range) prepareStep(message *raftpb.Message, leaderCommit uint64) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote:
 		return r.mayVoteFor(message)
+	case raftpb.MsgVoteResp:
+		if message.GetReject() && message.GetTerm() == r.Term() {
+			r.election.voteDeadline = 0
+		}
 	case raftpb.MsgPreVoteResp:
 		return message.GetReject() || r.mayVoteForSelf()
 	case raftpb.MsgTimeoutNow:

@@ -10,14 +10,24 @@ import (
 	"ringtalk/internal/cluster/overlay"
 )
 
-// transferTimeout, plus three round trips, is how long a leadership transfer may hold proposals.
-const transferTimeout = 250 * time.Millisecond
+const (
+	// transferTimeout, plus three round trips, is how long a leadership transfer may hold proposals.
+	transferTimeout = 250 * time.Millisecond
+	// stallReportDelay, plus a round trip, is how much later than the leader an equally slow follower reports its stall.
+	stallReportDelay = 50 * time.Millisecond
+	// slowDiskPeriod is how long a disk counts as slow after a stall.
+	slowDiskPeriod = 5 * time.Second
+)
 
 // transferIfPreferred transfers the leadership to the most preferred voter that ranks above this
 // replica and has been caught up for minWarmUp. All candidates rank above a leader that is
 // stopping, draining, stalled or outgoing. An unstable one gets the leadership only from a leader that cannot keep it.
 func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 	if !r.configuration.hasQuorum(r.canAcknowledge) {
+		return
+	}
+	if r.canKeepLeading() && r.mayElectionNeedSlowDisk() {
+		r.scheduleHandoffStep(handoffPollInterval)
 		return
 	}
 	candidates := r.listLeaderCandidates()
@@ -45,6 +55,18 @@ func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 		}
 		r.scheduleHandoffStep(handoffPollInterval)
 	}
+}
+
+// mayElectionNeedSlowDisk reports whether every majority has a slow disk, or the followers may be about to report theirs.
+// An election would then interrupt the renewal of leases for up to four slow writes.
+func (r *Range) mayElectionNeedSlowDisk() bool {
+	slowSince := r.host.writer.slowSince
+	if slowSince != 0 && r.host.env.Scheduler.Since(slowSince) < stallReportDelay+r.estimateRoundTrip() {
+		return true
+	}
+	return !r.configuration.hasQuorum(func(m member) bool {
+		return r.canAcknowledge(m) && !r.host.overlay.HasStallEndedWithin(m.server, slowDiskPeriod)
+	})
 }
 
 // canKeepLeading reports whether this replica stays a voter, its link is not slow, and its disk is at worst slow.

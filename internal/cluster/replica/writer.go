@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -41,12 +42,17 @@ type diskWriter struct {
 	startTimer, stallTimer *clock.Timer
 	isStalled              bool
 	syncCount, errorCount  uint64
+	// slowSince is the first timeout since the latest synchronous write without one, or zero.
+	slowSince clock.Time
 }
 
 func newDiskWriter(env machine.Environment, disk storage.Disk, onStallChange func(bool)) *diskWriter {
 	w := &diskWriter{env: env, disk: disk, onStallChange: onStallChange, isBusy: func() bool { return false }}
 	w.startTimer = env.Scheduler.NewTimer(w.startWrite)
-	w.stallTimer = env.Scheduler.NewTimer(func() { w.reportStall("timeout", diskStallTimeout) })
+	w.stallTimer = env.Scheduler.NewTimer(func() {
+		w.slowSince = cmp.Or(w.slowSince, env.Scheduler.Now())
+		w.reportStall("timeout", diskStallTimeout)
+	})
 	return w
 }
 
@@ -104,6 +110,8 @@ func (w *diskWriter) finishWrite(err error) {
 		w.isStalled = false
 		w.env.Logger.Info("disk writes have resumed")
 		w.onStallChange(false)
+	} else if w.active.batch.Sync {
+		w.slowSince = 0
 	}
 	group := w.active
 	if group.batch.Sync {
