@@ -34,6 +34,8 @@ type Server struct {
 	AuditDisk *storage.MemoryDisk
 	// ProtocolVersion is announced from the next start on. Zero means the latest.
 	ProtocolVersion wire.ProtocolVersion
+	// ExtraDiskLatency is added to each write to Disk.
+	ExtraDiskLatency time.Duration
 
 	cluster        *Cluster
 	credentials    *identity.Credentials
@@ -90,7 +92,7 @@ func (s *Server) startNode() {
 	}
 	// With a generator of its own, the number of accesses to recordings does not change the network's losses.
 	recordingRandom := rand.New(rand.NewPCG(cluster.config.Seed, uint64(slices.Index(cluster.Servers, s))))
-	s.Disk.Attach(environment.Scheduler, func() time.Duration { return drawLatency(s.Random()) })
+	s.Disk.Attach(environment.Scheduler, func() time.Duration { return drawLatency(s.Random()) + s.ExtraDiskLatency })
 	s.Recordings.Attach(environment.Scheduler, func() time.Duration { return drawLatency(recordingRandom) })
 	config := overlay.Config{
 		Name: s.Name(), Site: s.Site(), Address: s.Address(),
