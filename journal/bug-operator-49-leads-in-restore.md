@@ -9,4 +9,4 @@ An independent tester (a model), in the tools of operators, named them without s
 | A restore during an upgrade changes `heard`, and records disagree with groups | Not changed. Replicas of both versions must apply an import alike, so its fixes need protocol version 3. On real servers, removals held and tokens rose at each step of an upgrade; `heard` was not checked |
 | A new certificate is briefly refused as revoked | Not tried. By the code, a server refuses a revoked name until the new list reaches it, and an enrollment does not wait for every server |
 
-Both tests failed on the old code.
+Both tests failed on the old code. The last two leads were reproduced later: [restore](bug-operator-49-heard-in-an-upgrade.md), [enrollment](bug-operator-49-new-certificate-revoked.md).

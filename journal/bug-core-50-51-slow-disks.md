@@ -1,0 +1,21 @@
+# core-50, core-51: slow disks ended holds and refused presses
+
+- **Found by** an independent tester (a model), in the core, on three real servers with a delayed fsync, 12 holds and 12 groups with presses.
+- **Causes.** A stalled leader handed over to any voter that was between two slow writes, although it renews leases without its disk.
+  A candidate began a new pre-vote after 100 ms, which discarded the votes that waited for a disk.
+- **Fix.** A leader whose write is younger than 1 s hands over only if a majority has had no stall for 5 s, and first waits 50 ms and a round trip for their reports.
+  A candidate repeats its request in the same term for 2 s, unless a voter refuses.
+- **Tests:** `TestSlowLeaderHandsOverOnlyToAMajorityOfFastDisks` and `TestCandidateWaitsForTheVoteOfASlowDisk` failed on the old code.
+- **Cost:** that wait before a handover.
+
+| Fault, one run each | Refusals and ended holds before | After |
+|---|---|---|
+| 550 ms on two disks | 32 | 0 |
+| 550 ms on all | 6 | 0 |
+| 600 ms on one | 0 | 0 |
+| 400 ms on one, and another server is killed | 11, of which one hold | 7 refusals; 4 in a traced run |
+| 600 ms on one, and another server stops | 3 refusals | 8 refusals; 4 and 13 in traced runs |
+
+**core-51 stays open.** The elections were not its whole cause: two traced groups kept one leader through 10 s of refusals.
+Every commit needs the slow disk, and waits for the write in progress and its own, up to 1.2 s. The press probably also waits for the commit that ends the previous one,
+and so misses its deadline of 2 s. `TestPressesAreAcceptedWhileEveryMajorityHasASlowDisk` is expected to fail.
