@@ -39,6 +39,8 @@ type Event struct {
 	// IsTruncated says that the hold ended before the release, so the end of the speech was not captured. It
 	// is set in EventBurstStored and EventBurstNotStored.
 	IsTruncated bool
+	// IsBurstOpen is set in EventFloorEnded, and only for a gateway; see Handset.SetBacklog.
+	IsBurstOpen bool
 }
 
 // EventType says what an Event reports.
@@ -105,5 +107,6 @@ func convertEvent(event handset.Event) Event {
 		PlayedFrameCount: event.PlayedFrameCount,
 		Ticket:           Ticket(event.Ticket),
 		IsTruncated:      event.IsTruncated,
+		IsBurstOpen:      event.IsBurstOpen,
 	}
 }

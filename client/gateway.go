@@ -54,6 +54,9 @@ func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Dur
 
 // SetBacklog declares the frames of the hold in group, from firstSequence on, that are captured and wait for
 // SendFrame. If the hold ends first, the unsent ones are recorded, and count in its FrameCount. It retains frames.
+//
+// If a hold with a declared backlog, even an empty one, ends while its frames lag, EventFloorEnded has IsBurstOpen.
+// SetBacklog then still records frames, up to the hold's duration, until Release, Press or Leave completes the burst.
 func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte) error {
 	if slices.ContainsFunc(frames, func(payload []byte) bool { return len(payload) > wire.MaxFramePayloadSize }) {
 		return ErrFrameTooLarge

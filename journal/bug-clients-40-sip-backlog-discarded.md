@@ -12,4 +12,4 @@
 - **A lease expiry, pre-emption or time limit during the stall** (also clients-50, by a second tester)**:** The hold ends before the gateway reads the packets, so they are not recorded, and the recording is complete at the last sent
   frame, as for any handset whose lease expires. A caller that had released meanwhile was not told. It now gets the revocation
   (`TestCallerThatReleasedInAStallIsToldThatItsHoldEnded`).
-  Recording that speech is **open**, with an expected-to-fail test. It needs the packets' arrival times, and an end of the hold that is not final.
+  [A later fix](bug-clients-50-hold-ends-in-a-stall.md) records that speech.

@@ -38,6 +38,8 @@ type call struct {
 	retry   retryLimit
 	// sender transmits the latest burst of this handset.
 	sender *burstSender
+	// openBurst is nil unless the latest hold has ended and its recording has not.
+	openBurst *openBurst
 
 	leftAt     clock.Time
 	leaveTimer *clock.Timer
@@ -122,6 +124,7 @@ func (c *call) leave(reason Reason) {
 	if open := c.getOpenPress(); open != nil {
 		open.end(reason)
 	}
+	c.endOpenBurst()
 	c.handset.assignRelayCall()
 	c.leaveTimer.ResetAfter(0)
 }

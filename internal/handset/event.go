@@ -92,6 +92,8 @@ type Event struct {
 	// Recording and PlayedFrameCount are set in EventBurstMissed.
 	Recording        *wire.BurstInfo
 	PlayedFrameCount int
+	// IsBurstOpen is set in EventFloorEnded; see Handset.SetBacklog.
+	IsBurstOpen bool
 	// Ticket defines the burst for its upload, in EventGranted.
 	Ticket []byte
 	// IsTruncated says that capture stopped before the release, in EventBurstStored and EventBurstNotStored.

@@ -42,6 +42,7 @@ func (h *Handset) startPress(group string, request RequestID, priority Priority)
 	case c.getOpenPress() != nil:
 		return nil, ErrAlreadyPressed
 	}
+	c.endOpenBurst()
 	h.lastRequest = max(h.lastRequest, request)
 	if !c.subscription.Route().GetDelegated() {
 		c.subscription.ProbeParents() // The replies say which replica should take the frames.
@@ -59,7 +60,12 @@ func (h *Handset) mayBeResumed(request RequestID) bool {
 // Release ends the hold in a group, or cancels the request. Without either it has no effect. It also
 // ends a resumed request in a group that has just been left.
 func (h *Handset) Release(group string) {
-	if c := h.findCall(wire.GroupID(group)); c != nil && len(c.presses) > 0 {
+	c := h.findCall(wire.GroupID(group))
+	if c == nil {
+		return
+	}
+	c.endOpenBurst()
+	if len(c.presses) > 0 {
 		latest := c.presses[len(c.presses)-1]
 		if open := c.getOpenPress(); open != nil {
 			latest = open
@@ -90,22 +96,15 @@ func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Dur
 	if err != nil {
 		return err
 	}
-	if open := c.getOpenPress(); open == nil || !open.checkHold() {
+	open := c.getOpenPress()
+	if open == nil || !open.checkHold() {
 		return ErrNotHolder
 	}
 	if len(payload) > wire.MaxFramePayloadSize {
 		return ErrFrameTooLarge
 	}
+	open.backlog.observeFrame(c.getTime())
 	return c.sender.addFrame(payload, c.getTime().Add(-max(age, 0)))
-}
-
-// SetBacklog declares the captured frames of the hold in group from firstSequence on, and retains frames. If the
-// hold ends before SendFrame has taken them all, the others are added to its recording.
-func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte) {
-	if c, err := h.findJoinedCall(group); err == nil && c.getOpenPress() != nil {
-		open := c.getOpenPress()
-		open.backlogSequence, open.backlog = firstSequence, frames
-	}
 }
 
 func (c *call) getOpenPress() *press {

@@ -61,6 +61,7 @@ type press struct {
 	token         uint64
 	declinedToken uint64
 	firstSequence uint32
+	grantedAt     clock.Time
 	leaseEnd      clock.Time
 	maxBurstEnd   clock.Time
 	// lateGrantAt is when a grant first arrived with less than minInitialLease, or zero.
@@ -71,9 +72,8 @@ type press struct {
 	isResumed bool
 	// isEndReported says that a resumed hold has had its EventFloorEnded, and still takes the frames in transit.
 	isEndReported bool
-	// backlog has the frames from backlogSequence on; see Handset.SetBacklog.
-	backlog         [][]byte
-	backlogSequence uint32
+	// backlog is nil until Handset.SetBacklog.
+	backlog *backlog
 
 	exchange  *exchange.Exchange
 	overdueAt clock.Time
@@ -168,18 +168,7 @@ func (p *press) checkHold() bool {
 func (p *press) end(reason Reason) {
 	switch {
 	case p.phase == phaseHolding:
-		// Only its user's release ends a resumed burst, because the user may have frames that this handset lacks.
-		endsBurst := !p.isResumed || reason == ReasonReleased
-		unsentFrames := p.listUnsentFrames()
-		frameCount := p.call.sender.finish(endsBurst && len(unsentFrames) == 0) + len(unsentFrames)
-		for _, payload := range unsentFrames {
-			p.call.handset.recordings.AddFrame(p.call.group, payload)
-		}
-		if endsBurst && reason != ReasonReleased {
-			p.call.handset.recordings.MarkTruncated(p.call.group)
-		}
-		p.call.handset.recordings.EndHold(p.call.group, endsBurst)
-		p.emitEvent(Event{Type: EventFloorEnded, Reason: reason, FrameCount: frameCount})
+		p.endHold(reason)
 	case reason == ReasonReleased:
 		p.emitEvent(Event{Type: EventRefused, Reason: ReasonCancelled})
 	default:
@@ -191,12 +180,27 @@ func (p *press) end(reason Reason) {
 	}
 }
 
-// listUnsentFrames returns the part of the hold's backlog that directly follows its sent frames.
-func (p *press) listUnsentFrames() [][]byte {
-	if index := p.call.sender.batch.FirstSequence - p.backlogSequence; index < uint32(len(p.backlog)) {
-		return p.backlog[index:]
+func (p *press) endHold(reason Reason) {
+	c, recordings := p.call, p.call.handset.recordings
+	// Only its user's release ends a resumed burst, because the user may have frames that this handset lacks.
+	endsBurst := !p.isResumed || reason == ReasonReleased
+	isTruncated := endsBurst && reason != ReasonReleased
+	holdEnd := min(c.getTime(), p.leaseEnd, p.maxBurstEnd)
+	isBurstOpen := isTruncated && p.backlog.mayLackFrames(holdEnd)
+	unsentFrames := p.backlog.listFramesFrom(c.sender.batch.FirstSequence)
+	frameCount := c.sender.finish(endsBurst && !isBurstOpen && len(unsentFrames) == 0) + len(unsentFrames)
+	for _, payload := range unsentFrames {
+		recordings.AddFrame(c.group, payload)
 	}
-	return nil
+	if isTruncated {
+		recordings.MarkTruncated(c.group)
+	}
+	if isBurstOpen {
+		c.openBurst = &openBurst{frameCount: frameCount, frameLimit: int(holdEnd.Sub(p.grantedAt) / wire.FrameDuration)}
+	} else {
+		recordings.EndHold(c.group, endsBurst)
+	}
+	p.emitEvent(Event{Type: EventFloorEnded, Reason: reason, FrameCount: frameCount, IsBurstOpen: isBurstOpen})
 }
 
 func (p *press) startRelease() {
@@ -342,6 +346,7 @@ func (p *press) handleGrant(status *wire.FloorStatus) {
 	}
 	maxBurst := time.Duration(status.MaxBurstMs) * time.Millisecond
 	p.phase, p.token, p.entry, p.maxBurstEnd = phaseHolding, status.Token, status.Entry, now.Add(maxBurst)
+	p.grantedAt = now
 	p.timer.ResetIfEarlier(p.maxBurstEnd)
 	p.call.handset.recordings.StartHold(p.call.name, p.token, status.Ticket, p.firstSequence)
 	p.call.startSender(p)

@@ -1,7 +1,10 @@
 package sip
 
 import (
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 	"github.com/pion/rtp"
@@ -39,17 +42,74 @@ func TestBacklogIsRecordedIfTheHoldEndsFirst(t *testing.T) {
 			deliverBacklog(network.gateway, frames)
 			token := network.native.waitForEvent(t, client.EventBurstStarted).Token
 			endHold(t, network, console)
-			var stored [][]byte
-			require.Eventually(t, func() bool {
-				recording, err := network.native.FetchRecording(t.Context(), testGroup, token)
-				if err != nil {
-					return false
-				}
-				stored = recording.Frames
-				return recording.IsComplete
-			}, testTimeout, 10*client.FrameDuration)
+			stored := fetchCompleteRecording(t, network, token)
 			require.Len(t, stored, len(frames))
 			require.Equal(t, frames, stored)
 		})
 	}
+}
+
+// stallCall blocks the media of the gateway's only call while duringStall runs. Its handset continues.
+func stallCall(gateway *Gateway, duringStall func(*call)) {
+	gateway.mutex.Lock()
+	stalled := slices.Collect(maps.Values(gateway.calls))[0]
+	gateway.mutex.Unlock()
+	stalled.mutex.Lock()
+	bridge := stalled.bridge
+	stalled.mutex.Unlock()
+	bridge.updateState(func() { duringStall(stalled) })
+}
+
+func TestSpeechIsRecordedIfTheHoldEndsDuringAStall(t *testing.T) {
+	for name, endHold := range map[string]func(*testing.T, *network, *call){
+		"hang-up":     func(_ *testing.T, _ *network, stalled *call) { stalled.end(errEndedByCaller) },
+		"pre-emption": func(t *testing.T, n *network, _ *call) { n.native.acquireFloor(t, client.PriorityEmergency) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startNetwork(t)
+			console := connectCaller(t, network.gateway, testGroup)
+			console.acquireFloor()
+			frames := createFrames("console", 60)
+			console.sendFrames(frames[:10])
+			token := network.native.waitForEvent(t, client.EventBurstStarted).Token
+			stallCall(network.gateway, func(stalled *call) {
+				console.sendFrames(frames[10:])
+				time.Sleep(2 * client.FrameDuration) // The hold outlasts the last frame.
+				endHold(t, network, stalled)
+			})
+			require.Equal(t, frames, fetchCompleteRecording(t, network, token))
+		})
+	}
+}
+
+func TestSpeechOfAStallIsRecordedOnlyForTheDurationOfItsHold(t *testing.T) {
+	network := startNetwork(t)
+	console := connectCaller(t, network.gateway, testGroup)
+	requestedAt := time.Now()
+	console.acquireFloor()
+	frames := createFrames("console", 10)
+	console.sendFrames(frames)
+	token := network.native.waitForEvent(t, client.EventBurstStarted).Token
+	var maxFrameCount int
+	stallCall(network.gateway, func(*call) {
+		console.sendFrames(frames)
+		network.native.acquireFloor(t, client.PriorityEmergency)
+		maxFrameCount = int(time.Since(requestedAt) / client.FrameDuration)
+		console.sendFrames(createFrames("after the hold", maxFrameCount))
+	})
+	require.LessOrEqual(t, len(fetchCompleteRecording(t, network, token)), maxFrameCount)
+}
+
+func fetchCompleteRecording(t *testing.T, network *network, token uint64) [][]byte {
+	t.Helper()
+	var stored [][]byte
+	require.Eventually(t, func() bool {
+		recording, err := network.native.FetchRecording(t.Context(), testGroup, token)
+		if err != nil {
+			return false
+		}
+		stored = recording.Frames
+		return recording.IsComplete
+	}, testTimeout, 10*client.FrameDuration)
+	return stored
 }

@@ -14,6 +14,9 @@ import (
 	"ringtalk/internal/gateway/sip/media"
 )
 
+// minStallDuration is the interval between ticks from which packets may have accumulated in the sockets.
+const minStallDuration = 100 * time.Millisecond
+
 // bridge connects the media sockets of one call to one group of a handset. It is safe for
 // concurrent use.
 type bridge struct {
@@ -49,7 +52,8 @@ func (b *bridge) run(ctx context.Context) {
 	go receivePackets(b.control, parseFloorMessages, b.handleFloorMessages)
 	ticker := time.NewTicker(media.FrameDuration)
 	defer ticker.Stop()
-	for {
+	var backlogDeadline time.Time
+	for lastTick, hasEnded := time.Now(), false; !hasEnded; {
 		select {
 		case <-ticker.C:
 			b.updateState(func() {
@@ -57,13 +61,19 @@ func (b *bridge) run(ctx context.Context) {
 				b.sendAudioPacket(b.downlink.GeneratePacket(time.Now()))
 			})
 		case <-ctx.Done():
-			b.updateState(func() {
-				b.proxy.FlushAudio()
-				b.isRunning = false
-			})
-			return
+			hasEnded = true
 		}
+		now := time.Now()
+		if now.Sub(lastTick) >= minStallDuration {
+			backlogDeadline = now.Add(floorproxy.BacklogReadTime)
+		}
+		lastTick = now
 	}
+	time.Sleep(time.Until(backlogDeadline)) // After a stall, a BYE can be handled before the audio that preceded it.
+	b.updateState(func() {
+		b.proxy.FlushAudio()
+		b.isRunning = false
+	})
 }
 
 func (b *bridge) closeSockets() {

@@ -4,6 +4,7 @@
 package floorproxy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pion/rtp"
@@ -18,6 +19,8 @@ const (
 	mediaTimeout = 4 * time.Second
 	// releaseDelay is how long audio that was sent before a release, but arrives after it, is accepted.
 	releaseDelay = 60 * time.Millisecond
+	// BacklogReadTime is how long the packets that a stall has left in the socket are read before their burst ends.
+	BacklogReadTime = 200 * time.Millisecond
 
 	// The reasons for which the proxy itself ends a press.
 	reasonMediaTimeout client.Reason = "media_timeout"
@@ -43,6 +46,7 @@ const (
 	stateHolding
 	stateDraining  // The caller has released, and its last audio is being forwarded.
 	stateReleasing // The handset has released, and the event that ends the press is awaited.
+	stateRecording // The hold ended during a stall, whose audio is being read for the recording.
 )
 
 // notifier reports floor events to the caller.
@@ -90,7 +94,11 @@ type Proxy struct {
 	uplink        *media.Uplink
 	// sentFrameCount counts the frames of the hold that the handset has accepted, and refusedFrameCount the others.
 	sentFrameCount, refusedFrameCount int
-	// deadline is the end of mediaTimeout in stateHolding, and of releaseDelay in stateDraining.
+	// refusedFrames has those since the latest accepted frame.
+	refusedFrames [][]byte
+	// holdEnd is the EventFloorEnded that started stateRecording.
+	holdEnd client.Event
+	// deadline ends mediaTimeout in stateHolding, releaseDelay in stateDraining and BacklogReadTime in stateRecording.
 	deadline time.Duration
 	// maxBurstEnd is when the controller will revoke the hold.
 	maxBurstEnd time.Duration
@@ -127,9 +135,13 @@ func (p *Proxy) HandleAudio(packet *rtp.Packet) {
 		p.deadline = p.now + mediaTimeout
 		p.messages.confirmMessage(mcptt.FloorGranted)
 	}
-	if p.state == stateHolding || (p.state == stateDraining && p.now < p.deadline) {
+	if p.state == stateHolding || (p.hasOpenBurst() && p.now < p.deadline) {
 		p.uplink.PushPacket(packet)
 	}
+}
+
+func (p *Proxy) hasOpenBurst() bool {
+	return p.state == stateHolding || p.state == stateDraining || p.state == stateRecording
 }
 
 // Tick forwards the audio that is due and runs the timers. Call it once per media.FrameDuration.
@@ -138,12 +150,16 @@ func (p *Proxy) Tick() {
 	p.messages.tick()
 	p.announceAlarm()
 	p.announceBursts()
+	if p.state == stateRecording && p.now >= p.deadline {
+		p.finishRecording()
+	}
 	if p.state != stateHolding && p.state != stateDraining {
 		return
 	}
 	for _, frame := range p.uplink.PopFrames() {
 		if !p.sendFrame(frame) {
 			p.refusedFrameCount++
+			p.refusedFrames = append(p.refusedFrames, frame)
 		}
 	}
 	if p.state == stateDraining || p.uplink.HasBacklog() {
@@ -164,7 +180,7 @@ func (p *Proxy) Tick() {
 
 // FlushAudio passes all queued audio to the handset, at the end of the call. No other method may follow it.
 func (p *Proxy) FlushAudio() {
-	if p.state != stateHolding && p.state != stateDraining {
+	if !p.hasOpenBurst() {
 		return
 	}
 	frames := p.uplink.ConvertBacklog()
@@ -179,12 +195,13 @@ func (p *Proxy) sendFrame(frame []byte) bool {
 	if p.Handset.SendFrame(p.Group, frame) != nil {
 		return false
 	}
-	p.sentFrameCount++
+	p.sentFrameCount, p.refusedFrames = p.sentFrameCount+1, nil
 	return true
 }
 
 // declareBacklog makes the handset record frames even if the hold ends before they are sent.
 func (p *Proxy) declareBacklog(frames [][]byte) {
+	frames = slices.Concat(p.refusedFrames, frames)
 	_ = p.Handset.SetBacklog(p.Group, uint32(p.sentFrameCount), frames) // No frame of an uplink is too large.
 }
 
@@ -213,11 +230,32 @@ func (p *Proxy) HandleEvent(event client.Event) {
 		p.state, p.queuePosition, p.burst, p.uplink = stateHolding, 0, client.Event{}, media.NewUplink(p.session)
 		p.deadline, p.maxBurstEnd = p.now+mediaTimeout, p.now+event.MaxBurst
 		p.permittedPriority = event.Priority
+		p.declareBacklog(nil) // A stall can precede the first backlog.
 		p.notifier.notifyGranted(p.permittedPriority, event.MaxBurst)
+	case event.IsBurstOpen && p.hasOpenBurst():
+		p.startRecording(event)
 	case event.Type == client.EventRefused || event.Type == client.EventFloorEnded:
 		p.trackBurst(event)
 		p.finishPress(event.Reason)
 	}
+}
+
+// startRecording takes the event of a hold that ended before all of its packets were read.
+func (p *Proxy) startRecording(holdEnd client.Event) {
+	if p.now < p.deadline {
+		p.deadline = p.now + BacklogReadTime
+	}
+	p.state, p.holdEnd = stateRecording, holdEnd
+	p.notifier.notifyRevoked(holdEnd.Reason)
+}
+
+func (p *Proxy) finishRecording() {
+	frames := p.uplink.ConvertBacklog()
+	p.declareBacklog(frames)
+	p.releasePress()
+	p.holdEnd.FrameCount = p.sentFrameCount + len(p.refusedFrames) + len(frames)
+	p.trackBurst(p.holdEnd)
+	p.finishPress(p.holdEnd.Reason)
 }
 
 // requestFloor answers a repeated request with the state of the open press. A request with a
@@ -274,7 +312,7 @@ func (p *Proxy) finishPress(reason client.Reason) {
 			p.notifier.notifyRevoked(reason)
 		}
 	}
-	p.sentFrameCount, p.refusedFrameCount = 0, 0
+	p.sentFrameCount, p.refusedFrameCount, p.refusedFrames = 0, 0, nil
 	nextPriority := p.nextPriority
 	p.state, p.queuePosition, p.nextPriority = stateIdle, 0, 0
 	if nextPriority != 0 {
