@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
 )
 
@@ -165,4 +166,18 @@ func TestDeletionExcludesNoLaterHandsetOfThatNameFromAnIncident(t *testing.T) {
 	require.NotContains(t, s.fetchStormRestrictions(), "ann")
 	s.addStormSources("north")
 	assert.Contains(t, s.fetchStormRestrictions(), "ann")
+}
+
+func TestRestoreKeepsASelectedMemberThatWasLaterAddedByName(t *testing.T) {
+	s := startStormIncident(t)
+	restoreIncident, restoreSource := s.backUpGroup("storm"), s.backUpGroup("north")
+	restoreRange := s.backUpRanges()
+	s.putGroup("storm", directory.NewMembers("bob")...)
+	s.removeGroupMember("north", "bob")
+	require.Contains(t, s.fetchStormRestrictions(), "bob")
+	restoreIncident(true)
+	restoreSource(true)
+	restoreRange(wire.HandsetID("bob").Range(simulatedRangeCount))
+	s.RunFor(30 * time.Second)
+	assert.Contains(t, s.fetchStormRestrictions(), "bob")
 }

@@ -171,7 +171,8 @@ func (t *transaction) planMember(group *Group, change *wire.GroupChange, record 
 	if group.IsIncident {
 		t.planIncidentMember(group, &member, change, record)
 	}
-	member.isAlwaysAudited = t.isChangeByName(change) && t.rollback != nil && requestsRestriction(record)
+	endsSelection := group.selections[member.id] != nil && member.selection == nil
+	member.isAlwaysAudited = t.isChangeByName(change) && (endsSelection || t.rollback != nil && requestsRestriction(record))
 	return member
 }
 

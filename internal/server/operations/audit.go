@@ -19,8 +19,8 @@ import (
 const (
 	archivistRange wire.RangeID = 0
 
-	auditTransferMethod method[audit.Transfer, uint64] = "audit_transfer"
-	auditPageMethod     method[auditQuery, audit.Page] = "audit_page"
+	auditTransferMethod method[audit.Transfer, uint64]  = "audit_transfer"
+	auditPageMethod     method[auditQuery, auditAnswer] = "audit_page"
 
 	// auditCopyDelay lets records share a transfer.
 	auditCopyDelay = 200 * time.Millisecond
@@ -39,6 +39,12 @@ type auditQuery struct {
 	Filter audit.Filter `json:"filter"`
 	// Archivists are asked afterwards, so a server whose records they all have returns nothing.
 	Archivists []wire.ID `json:"archivists"`
+}
+
+type auditAnswer struct {
+	audit.Page
+	// Awaited is the result of auditCatchUp.listAwaited.
+	Awaited []wire.ID `json:"awaited,omitempty"`
 }
 
 type auditReplication struct {
@@ -77,12 +83,14 @@ func (s *Service) OpenArchive(config audit.Config) (err error) {
 	s.Directory.SetAuditWriter(newAuditCommitter(s).commitRecord)
 	s.Directory.SetAuditReader(s.FetchAuditPage)
 	registerArchiveMethod(s, auditTransferMethod, s.Archive.AcceptTransfer)
-	registerArchiveMethod(s, auditPageMethod, func(query auditQuery, done func(audit.Page, error)) {
+	registerArchiveMethod(s, auditPageMethod, func(query auditQuery, done func(auditAnswer, error)) {
 		if len(query.Archivists) > 0 && s.isArchiveCopied(query.Archivists) {
-			done(audit.Page{}, nil)
+			done(auditAnswer{}, nil)
 			return
 		}
-		s.Archive.ReadPage(query.Filter, done)
+		s.Archive.ReadPage(query.Filter, func(page audit.Page, err error) {
+			done(auditAnswer{page, s.auditCatchUp.listAwaited()}, err)
+		})
 	})
 	return nil
 }
@@ -195,27 +203,51 @@ func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, erro
 	others := slices.DeleteFunc(append(s.Overlay.ListPeers(), s.Overlay.SelfID()), func(peer wire.ID) bool {
 		return !s.Overlay.IsAlive(peer) || slices.Contains(archivists, peer)
 	})
-	auditPageMethod.callAll(s, others, auditQuery{filter, archivists}, func(pages map[wire.ID]audit.Page) {
-		auditPageMethod.callAll(s, archivists, auditQuery{Filter: filter}, func(archivistPages map[wire.ID]audit.Page) {
-			if len(archivistPages) == 0 {
+	auditPageMethod.callAll(s, others, auditQuery{filter, archivists}, func(answers map[wire.ID]auditAnswer) {
+		auditPageMethod.callAll(s, archivists, auditQuery{Filter: filter}, func(archivistAnswers map[wire.ID]auditAnswer) {
+			if len(archivistAnswers) == 0 {
 				done(audit.Page{}, errNoArchivist)
 				return
 			}
-			var err error
-			isPartial := func(page audit.Page) bool { return page.IsPartial }
-			wholeCount := len(slices.DeleteFunc(slices.Collect(maps.Values(archivistPages)), isPartial))
-			if !s.isAuditReadQuorum(len(archivistPages), wholeCount) {
-				err = fmt.Errorf("%w: the audit log is on the replicas of range %d, and only %d of them can be read and have caught up",
-					ErrPartialView, archivistRange, wholeCount)
+			maps.Copy(answers, archivistAnswers)
+			pages := make([]audit.Page, 0, len(answers))
+			for _, answer := range answers {
+				pages = append(pages, answer.Page)
 			}
-			maps.Copy(pages, archivistPages)
-			done(audit.MergePages(slices.Collect(maps.Values(pages)), filter.Limit), err)
+			done(audit.MergePages(pages, filter.Limit), s.checkAuditAnswers(archivistAnswers, answers))
 		})
 	})
 }
 
-// isAuditReadQuorum reports whether answerCount archivists, of which wholeCount are not partial, have every stored entry.
-func (s *Service) isAuditReadQuorum(answerCount, wholeCount int) bool {
+// checkAuditAnswers returns ErrPartialView unless answers, which include archivistAnswers, have every stored entry.
+func (s *Service) checkAuditAnswers(archivistAnswers, answers map[wire.ID]auditAnswer) error {
+	wholeCount, missingNames := 0, map[string]bool{}
+	for _, answer := range archivistAnswers {
+		if !answer.IsPartial {
+			wholeCount++
+		}
+		for _, server := range answer.Awaited {
+			if _, hasAnswered := answers[server]; !hasAnswered {
+				member, _ := s.Overlay.GetMember(server)
+				missingNames[member.Name] = true
+			}
+		}
+	}
+	switch {
+	case s.isAuditReadQuorum(len(archivistAnswers), wholeCount, len(missingNames)):
+		return nil
+	case len(missingNames) > 0:
+		return fmt.Errorf("%w: the servers %q have not handed over the audit log; start or remove them",
+			ErrPartialView, slices.Sorted(maps.Keys(missingNames)))
+	default:
+		return fmt.Errorf("%w: the audit log is on the replicas of range %d, and only %d of them can be read and have caught up",
+			ErrPartialView, archivistRange, wholeCount)
+	}
+}
+
+// isAuditReadQuorum reports whether answerCount archivists, of which wholeCount are not partial, have every stored entry,
+// while the partial ones lack the archives of missingCount servers.
+func (s *Service) isAuditReadQuorum(answerCount, wholeCount, missingCount int) bool {
 	voterCount := len(s.Overlay.LocateRange(archivistRange).ListVoters())
-	return s.Overlay.KnowsRing() && (s.isArchivistMajority(wholeCount) || answerCount >= voterCount)
+	return s.Overlay.KnowsRing() && (s.isArchivistMajority(wholeCount) || answerCount >= voterCount && missingCount == 0)
 }

@@ -8,23 +8,33 @@ import (
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/cluster/rpc"
 )
 
 const (
 	// auditArrivalMethod returns a server's last arrival number, and makes it copy its archive now.
-	auditArrivalMethod method[struct{}, uint64] = "audit_arrival"
+	auditArrivalMethod method[struct{}, auditArrival] = "audit_arrival"
 
 	auditCatchUpInterval = 50 * time.Millisecond
 )
+
+// auditArrival is the state of an archive.
+type auditArrival struct {
+	Number    uint64 `json:"number"`
+	IsPartial bool   `json:"is_partial,omitempty"`
+	// isCopied means that the asking server has the records up to Number.
+	isCopied bool
+}
 
 // auditCatchUp establishes that this server, as an archivist, has what the other archivists had when it became one,
 // and that its successors have what it had as one.
 // It is done with the records of the live ones. The archive stays partial until it has those of a read quorum.
 type auditCatchUp struct {
 	service *Service
-	// arrivals has the last arrival number of each archivist at its first answer.
-	arrivals           map[wire.ID]uint64
+	// arrivals has the first answer of each archivist, or its first that was not partial.
+	arrivals           map[wire.ID]*auditArrival
 	isDone, isChecking bool
 	// handoverArrival is the last arrival number that this server had as an archivist, or zero once its successors have it.
 	// Any server may have been an archivist before its start.
@@ -32,12 +42,20 @@ type auditCatchUp struct {
 }
 
 func newAuditCatchUp(s *Service) *auditCatchUp {
-	registerArchiveMethod(s, auditArrivalMethod, func(_ struct{}, done func(uint64, error)) {
+	registerArchiveMethod(s, auditArrivalMethod, func(_ struct{}, done func(auditArrival, error)) {
 		s.auditCopyTimer.ResetAfter(0)
-		done(s.Archive.LastArrival(), nil)
+		done(auditArrival{Number: s.Archive.LastArrival(), IsPartial: s.Archive.IsPartial()}, nil)
 	})
-	c := &auditCatchUp{service: s, arrivals: map[wire.ID]uint64{}, handoverArrival: s.Archive.LastArrival()}
+	c := &auditCatchUp{service: s, arrivals: map[wire.ID]*auditArrival{}, handoverArrival: s.Archive.LastArrival()}
 	s.env.Scheduler.AfterFunc(auditCatchUpInterval, c.checkCopies)
+	// A learner must ask the archivist that it replaces before that one leaves the range.
+	learnerTimer := s.env.Scheduler.NewTimer(c.checkCopies)
+	s.Host.OnRangeChange(func(rangeID wire.RangeID) {
+		local := s.Host.GetRange(rangeID)
+		if rangeID == archivistRange && !c.isDone && local != nil && local.HandoffPhase() != replica.PhaseStable {
+			learnerTimer.ResetAfter(0)
+		}
+	})
 	return c
 }
 
@@ -88,6 +106,25 @@ func (c *auditCatchUp) listSources(peers []wire.ID) []wire.ID {
 	return sources
 }
 
+// listAwaited returns the servers, except removed ones, whose whole archive this partial one has not received.
+func (c *auditCatchUp) listAwaited() []wire.ID {
+	return slices.DeleteFunc(wire.SortedIDs(c.arrivals), func(peer wire.ID) bool {
+		member, isKnown := c.service.Overlay.GetMember(peer)
+		return !c.service.Archive.IsPartial() || c.arrivals[peer].IsPartial || c.arrivals[peer].isCopied ||
+			!isKnown || member.State == overlay.StateLeft
+	})
+}
+
+// countWholeCopies includes the archivists that have been replaced.
+func (c *auditCatchUp) countWholeCopies() (count int) {
+	for _, arrival := range c.arrivals {
+		if arrival.isCopied && !arrival.IsPartial {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *auditCatchUp) checkCopies() {
 	s := c.service
 	if c.updateHandover(); !s.isArchivist() {
@@ -114,7 +151,8 @@ func (c *auditCatchUp) checkCopies() {
 		})
 	}, func() {
 		selfCount := len(archivists) - len(peers)
-		if isComplete && s.Archive.IsPartial() && s.isAuditReadQuorum(selfCount+copyCount, copyCount) {
+		if isComplete && s.Archive.IsPartial() &&
+			s.isAuditReadQuorum(selfCount+copyCount, c.countWholeCopies(), len(c.listAwaited())) {
 			s.Archive.SetPartial(false, func(error) { c.finishCheck(true) })
 		} else {
 			c.finishCheck(isComplete)
@@ -134,20 +172,26 @@ func (c *auditCatchUp) finishCheck(isComplete bool) {
 
 func (c *auditCatchUp) checkCopy(peer wire.ID, done func(hasCopy, isRefused bool)) {
 	s := c.service
-	auditArrivalMethod.call(s, peer, struct{}{}, func(arrival uint64, err error) {
+	auditArrivalMethod.call(s, peer, struct{}{}, func(answer auditArrival, err error) {
 		if err != nil {
 			// A peer with a failed store refuses. So does one of protocol version 2, which copies but cannot confirm it.
 			_, isRefused := errors.AsType[*directory.Error](err)
 			member, _ := s.Overlay.GetMember(peer)
-			done(isRefused && member.ProtocolVersion() < wire.ProtocolVersion3, isRefused)
+			isCopied := isRefused && member.ProtocolVersion() < wire.ProtocolVersion3
+			if isCopied {
+				c.arrivals[peer] = &auditArrival{isCopied: true}
+			}
+			done(isCopied, isRefused)
 			return
 		}
-		if first, isKnown := c.arrivals[peer]; isKnown {
-			arrival = min(arrival, first)
+		arrival := c.arrivals[peer]
+		// A lower number means that the peer has lost its disk.
+		if arrival == nil || answer.Number < arrival.Number || arrival.IsPartial && !answer.IsPartial {
+			arrival, c.arrivals[peer] = &answer, &answer
 		}
-		c.arrivals[peer] = arrival
 		s.Archive.AcceptTransfer(audit.Transfer{Source: peer}, func(cursor uint64, err error) {
-			done(err == nil && cursor >= arrival, false)
+			arrival.isCopied = err == nil && cursor >= arrival.Number
+			done(arrival.isCopied, false)
 		})
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/storage"
+	"ringtalk/internal/server/operations"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
@@ -35,29 +36,36 @@ func TestAuditLogSurvivesTheReplacementOfEachDiskAsSoonAsAllServersAreReady(t *t
 	assert.Equal(t, entryCount, len(f.listDetails(audit.Filter{})))
 }
 
+const founderEntryCount = 10_000
+
+// replaceFounder adds servers until the sole founder has no replica. The copy of its audit log is then in progress.
+func replaceFounder(t *testing.T) (auditFixture, *sim.Server) {
+	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 1, RangeCount: 1, Acceleration: sim.Acceleration{StubsCryptography: true}})
+	require.NoError(t, err)
+	f, founder := auditFixture{cluster, t}, cluster.Servers[0]
+	founder.AuditDisk = storage.NewMemoryDisk()
+	f.InjectServerFault(workload.ActionKill, founder).End()
+	f.RunFor(5 * time.Second)
+	for batch := range founderEntryCount / 1000 {
+		founder.Call(func() {
+			for index := range 1000 {
+				founder.Node.Directory.RecordAudit(audit.Entry{Target: fmt.Sprint(batch, index), Detail: strings.Repeat("x", 2000)})
+			}
+		})
+		f.RunFor(time.Second)
+	}
+	founderID := founder.Node.Overlay.SelfID()
+	for site := 0; slices.Contains(founder.Node.Overlay.PlaceRange(0), founderID); site++ {
+		f.AddServer(site % 3)
+		f.RunFor(100 * time.Millisecond)
+	}
+	require.True(t, f.WaitUntil(func() bool { return founder.Node.Host.GetRange(0) == nil }, time.Minute))
+	return f, founder
+}
+
 func TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady(t *testing.T) {
-	const entryCount = 10_000
 	for _, restartsServers := range []bool{false, true} {
-		cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 1, RangeCount: 1, Acceleration: sim.Acceleration{StubsCryptography: true}})
-		require.NoError(t, err)
-		f, founder := auditFixture{cluster, t}, cluster.Servers[0]
-		founder.AuditDisk = storage.NewMemoryDisk()
-		f.InjectServerFault(workload.ActionKill, founder).End()
-		f.RunFor(5 * time.Second)
-		for batch := range entryCount / 1000 {
-			founder.Call(func() {
-				for index := range 1000 {
-					founder.Node.Directory.RecordAudit(audit.Entry{Target: fmt.Sprint(batch, index), Detail: strings.Repeat("x", 2000)})
-				}
-			})
-			f.RunFor(time.Second)
-		}
-		founderID := founder.Node.Overlay.SelfID()
-		for site := 0; slices.Contains(founder.Node.Overlay.PlaceRange(0), founderID); site++ {
-			f.AddServer(site % 3)
-			f.RunFor(100 * time.Millisecond)
-		}
-		require.True(t, f.WaitUntil(func() bool { return founder.Node.Host.GetRange(0) == nil }, time.Minute))
+		f, founder := replaceFounder(t)
 		if restartsServers {
 			f.InjectServerFault(workload.ActionKill, f.Servers...).End()
 		}
@@ -66,6 +74,44 @@ func TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady(t *testing.T) {
 		founder.AuditDisk = nil
 		f.InjectServerFault(workload.ActionWipe, founder).End()
 		f.RunFor(10 * time.Second)
-		assert.Equal(t, entryCount, len(f.listDetails(audit.Filter{})))
+		assert.Equal(t, founderEntryCount, len(f.listDetails(audit.Filter{})))
+	}
+}
+
+// fetchReadError returns the error of a read of the audit log through the newest server.
+func (f auditFixture) fetchReadError() (readErr error) {
+	server, isDone := f.Servers[len(f.Servers)-1], false
+	server.Call(func() {
+		server.Node.Operations.FetchAuditPage(audit.Filter{Limit: 1}, func(_ audit.Page, err error) { readErr, isDone = err, true })
+	})
+	require.True(f.t, f.WaitUntil(func() bool { return isDone }, time.Minute))
+	return readErr
+}
+
+func TestAuditLogIsPartialWhileAnUnfinishedPredecessorIsDown(t *testing.T) {
+	f, founder := replaceFounder(t)
+	crash := f.InjectServerFault(workload.ActionKill, founder)
+	f.RunFor(30 * time.Second)
+	require.ErrorIs(t, f.fetchReadError(), operations.ErrPartialView)
+	crash.End()
+	f.RunFor(time.Minute)
+	f.InjectServerFault(workload.ActionKill, founder)
+	f.RunFor(10 * time.Second)
+	assert.NoError(t, f.fetchReadError())
+}
+
+func TestAuditLogStaysCompleteAfterADrainBesideAFailedStore(t *testing.T) {
+	for delay := time.Duration(0); delay < 5*time.Second; delay += time.Second {
+		cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 4, RangeCount: 1})
+		require.NoError(t, err)
+		f := auditFixture{cluster, t}
+		archivists := slices.DeleteFunc(slices.Clone(f.Servers), func(server *sim.Server) bool { return server.Node.Host.GetRange(0) == nil })
+		archivists[1].AuditDisk = storage.NewMemoryDisk()
+		f.InjectServerFault(workload.ActionKill, archivists[1]).End()
+		f.RunFor(10*time.Second + delay)
+		archivists[1].AuditDisk.SetFull(true)
+		require.True(t, f.WaitUntil(f.DrainServer(archivists[0]).IsEnded, time.Minute))
+		f.RunFor(30 * time.Second)
+		assert.NoError(t, f.fetchReadError(), "delay %s", delay)
 	}
 }
