@@ -1,4 +1,4 @@
-# K120: browser tests lose audio on a busy host (tests fixed, product open)
+# K120: browser tests lose audio on a busy host (open)
 
 - **Found in** runs of `failover.test.ts` and `recordings.test.ts` under CPU load.
 - **Symptom:** up to 3 s of silence against a limit of 1 s; "played 73 of 175 frames live". In each failure that was traced, the loss began
@@ -14,7 +14,6 @@
   | Chromium may not raise its threads' priorities, as it does as root | 0, 0, 0, 41, 21, 0 |
   | An earlier burst | 0, 0, 0, 0, 0, 1 |
 
-- **Fix of the tests:** the four tests of a burst through a fault, and the test of who heard a burst, measure the second burst. Their limits and faults are unchanged.
-  Two copies at once on two cores passed 6 of 6 failover cases instead of 3 of 6. With five busy loops all five passed once; the last had failed under that load.
-- **Cost:** about 5 s per test, and none of the five covers a first burst. `handset.test.ts` does.
-- **Open:** a slow device can lose the same frames. No test shows that deterministically, and other tests that need a whole first burst can still fail under such load.
+- **Tried and reverted:** five tests measured the second burst. Two copies at once on two cores then passed 6 of 6 failover cases instead of 3 of 6,
+  but that is an easier workload, which hides the bug.
+- **Test:** `known_issues.test.ts` imposes the measured stall, and is expected to fail. Tests that need a whole first burst can still fail under such load.

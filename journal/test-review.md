@@ -125,4 +125,5 @@ A model that wrote none of them read every removed line. It measured the queue t
 | `TestRecordings`, `TestRandomRollbacks…`, `monitoring_test.go`, `silent_hold_test.go`, `verifyRepairsEnd`; three scenarios with many seeds | Fewer excuses, or more cases | Stricter |
 | `recordPresses`; the fixtures of the revocation, restart, slower-link and browser tests | Alternating alarms; shared setup | As strict |
 
-This reviewer's own change, a [warm-up burst](bug-K120-first-burst.md) in five browser tests, is an easier workload and needs another reviewer.
+This reviewer's own change, a [warm-up burst](bug-K120-first-burst.md) in five browser tests, was an easier workload, so a second reviewer (a model) reverted it.
+That one accepted the new copy of core-7's script: it changes only which datagrams the links drop.

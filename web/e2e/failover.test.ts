@@ -2,7 +2,6 @@ import { expect, onTestFinished, test } from "vitest";
 import { FRAME_DURATION_MS } from "../src/core/protocol";
 import { Fixture } from "./fixture";
 import { computeSimilarity, MIN_SIMILARITY, trimSilence, WINDOW_MS } from "./speech";
-import type { User } from "./user";
 
 const MAX_FAILURE_LOSS_MS = 1000;
 const MAX_PLANNED_LOSS_MS = 200;
@@ -13,11 +12,13 @@ const fixture = new Fixture(5);
 const { cluster } = fixture;
 
 /** A page keeps whichever gateway first serves its group. That is usually the one that it was loaded from. */
-async function attachToServer(user: User, server: string) {
+async function signInAt(server: string, name: string) {
+  const user = await fixture.signIn(name, { server });
   while ((await user.findPrimaryServer()) !== server) {
     await user.page.reload();
     await user.waitUntilReady();
   }
+  return user;
 }
 
 /** Signs in a talker and a listener, both attached to the server that controls their group. */
@@ -25,14 +26,10 @@ async function startCall(group: string) {
   await cluster.runCommand("group", "create", group, `${group} talker`, `${group} listener`);
   const server = (await cluster.showGroup(group)).controller;
   const [talker, listener] = await Promise.all([
-    fixture.signIn(`${group} talker`, { server }),
-    fixture.signIn(`${group} listener`, { server }),
+    signInAt(server, `${group} talker`),
+    signInAt(server, `${group} listener`),
   ]);
-  // A page that stalls during its first burst changes its gateway.
-  do {
-    await Promise.all([attachToServer(talker, server), attachToServer(listener, server)]);
-    await talker.sendWarmUpBurst(listener);
-  } while ((await talker.findPrimaryServer()) !== server || (await listener.findPrimaryServer()) !== server);
+  expect([await talker.findPrimaryServer(), await listener.findPrimaryServer()]).toEqual([server, server]);
   await talker.pressTalkKey();
   await talker.keepTalking(50);
   return { server, talker, listener };

@@ -5,6 +5,8 @@ import { expect, test } from "vitest";
 import { FRAME_DURATION_MS } from "../src/core/protocol";
 import { Fixture } from "./fixture";
 
+const MAX_GAP_MS = 200;
+
 const fixture = new Fixture(3);
 const { cluster } = fixture;
 
@@ -41,7 +43,6 @@ test("a cached page whose own server is gone is updated by the others", async ()
 test("the frames behind a lost packet still play", async () => {
   /** TCP delivers nothing for this long if a segment and its retransmission are lost, at a round trip of 60 ms. */
   const STALL_MS = 780;
-  const MAX_GAP_MS = 200;
 
   const [talker, listener] = await fixture.signInPair("South", "Truck 2", "Truck 3");
   await talker.pressTalkKey();
@@ -53,4 +54,20 @@ test("the frames behind a lost packet still play", async () => {
   const sequences = (await listener.readProbe()).frames.map(({ sequence }) => sequence);
   const lostMs = (Math.max(...sequences) - Math.min(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
   expectFailure("K85", () => expect(lostMs).toBeLessThanOrEqual(MAX_GAP_MS));
+});
+
+test("speech goes out live although the page's main thread stalls in its first burst", async () => {
+  /** The longest stall that was measured in a first burst on a busy processor. */
+  const STALL_MS = 1100;
+
+  const [talker, listener] = await fixture.signInPair("West", "Truck 4", "Truck 5");
+  await talker.pressTalkKey();
+  await talker.page.evaluate((durationMs) => {
+    const endMs = performance.now() + durationMs;
+    while (performance.now() < endMs);
+  }, STALL_MS);
+  await talker.keepTalking(150);
+  const sequences = (await listener.readProbe()).frames.map(({ sequence }) => sequence);
+  const lostMs = (Math.max(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
+  expectFailure("K120", () => expect(lostMs).toBeLessThanOrEqual(MAX_GAP_MS));
 });

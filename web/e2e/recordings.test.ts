@@ -96,7 +96,6 @@ test("a dispatcher searches, plays and exports recordings, and sees who heard on
     fixture.signIn("Dispatch 1", { role: "dispatcher" }),
   ]);
   await cluster.runCommand("member", "add", "Switching", "Truck 99");
-  await talker.sendWarmUpBurst(listener);
   await cluster.runCommand("handset", "set", "Truck 5", "--display-name=Ann");
   await talker.talkAndStore(150);
   await cluster.runCommand("handset", "set", "Truck 5", "--display-name=Bob");
@@ -104,23 +103,24 @@ test("a dispatcher searches, plays and exports recordings, and sees who heard on
   await dispatcher.selectTab("Recordings");
   await dispatcher.clickButton("Talker");
   await dispatcher.clickButton("Truck 5");
-  const cards = dispatcher.page.locator("[aria-label=Recordings] .card");
-  await expect.poll(() => cards.count()).toBe(2);
-  const clickCardButton = (name: string) =>
-    cards.filter({ hasText: "Ann (Truck 5)" }).getByRole("button", { name, exact: true }).click();
-  await clickCardButton("Play the recording");
+  await expect.poll(() => dispatcher.page.locator("[aria-label=Recordings] .card").count()).toBe(1);
+  await dispatcher.waitForText("[aria-label=Recordings] .card", "Ann (Truck 5)");
+  await dispatcher.clickButton("Play the recording");
   await expectReplayedSpeech(dispatcher);
   await checkLayout(dispatcher.page, "console-recordings");
 
-  for (const [startDownload, signature] of [
-    [() => clickCardButton("Download the recording"), "OggS"],
-    [() => dispatcher.clickButton("Export all"), "PK"],
+  for (const [button, signature] of [
+    ["Download the recording", "OggS"],
+    ["Export all", "PK"],
   ] as const) {
-    const [download] = await Promise.all([dispatcher.page.waitForEvent("download"), startDownload()]);
+    const [download] = await Promise.all([
+      dispatcher.page.waitForEvent("download"),
+      dispatcher.clickButton(button),
+    ]);
     expect(fs.readFileSync(await download.path(), "latin1").slice(0, signature.length)).toBe(signature);
   }
 
-  await clickCardButton("Who heard this?");
+  await dispatcher.clickButton("Who heard this?");
   // The answer is "unknown" until the listener's receipt has arrived.
   const checkDelivery = async () => {
     await dispatcher.clickButton("Check again");

@@ -1,11 +1,9 @@
 import type { Page } from "playwright-core";
 import { expect } from "vitest";
 import type { Probe } from "./probe";
-import { WINDOW_MS } from "./speech";
 
 /** Longer than the frame lifetime, in 10 ms windows. */
 const END_OF_BURST_WINDOWS = 50;
-const WARM_UP_FRAMES = 150;
 
 /** One signed-in page. */
 export class User {
@@ -98,14 +96,6 @@ export class User {
     await expect
       .poll(async () => (await this.page.locator(".display").allTextContents()).join())
       .toMatch(/Your burst( did not all go out live\. It)? is stored/);
-  }
-
-  /** Sends a page's first burst, during which the browser compiles the audio code. On a busy host that costs frames. */
-  async sendWarmUpBurst(listener: User): Promise<void> {
-    await this.talkAndStore(WARM_UP_FRAMES);
-    await listener.waitForText(".display", "Floor is free");
-    await listener.page.waitForTimeout(END_OF_BURST_WINDOWS * WINDOW_MS);
-    await Promise.all([this.resetProbe(), listener.resetProbe()]);
   }
 
   /** Raises one alarm in each of groups at once, as a page does that returns from a dead zone. */
