@@ -151,7 +151,7 @@ func (h *Handset) MarkAlarmShown(shown Alarm) error {
 }
 
 // AcknowledgeAlarm acknowledges the presses of a watched alarm up to displayed.Sequence, and no later
-// one. It is repeated until the change arrives.
+// one. It is repeated until the change arrives, or the servers refuse the handset's certificate or role.
 func (h *Handset) AcknowledgeAlarm(displayed Alarm) error {
 	return h.callInline(func() error { return h.inline.AcknowledgeAlarm(displayed) })
 }

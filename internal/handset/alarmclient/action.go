@@ -21,6 +21,8 @@ var actionPolicy = exchange.Policy{
 // ErrUnknownAlarm means that the console has not received the alarm, or not that press of it.
 var ErrUnknownAlarm = errors.New("the console has not received the alarm")
 
+var errConsoleRefused = errors.New("the servers refuse the console's certificate or role")
+
 type actionKey struct {
 	alarm.Key
 	isAcknowledgement bool
@@ -64,6 +66,9 @@ func (c *Console) addAction(action *wire.AlarmAction) error {
 		return fmt.Errorf("%w: handset %q, ID %q, sequence %d",
 			ErrUnknownAlarm, action.Handset, action.Id, action.Sequence)
 	}
+	if action.IsAcknowledgement && c.isRefused() {
+		return errConsoleRefused
+	}
 	pending := c.actions[getActionKey(action)]
 	if pending == nil {
 		pending = &pendingAction{}
@@ -84,11 +89,15 @@ func (c *Console) isApplied(action *pendingAction) bool {
 	return record == nil || isShown || alarm.FindAcknowledgement(record, action.Sequence) != nil
 }
 
+func (c *Console) removeAction(action *pendingAction) {
+	action.exchange.Stop()
+	delete(c.actions, getActionKey(action.AlarmAction))
+}
+
 // sendAction sends action to one server, and to the next at each repetition, until it has had its effect.
 func (c *Console) sendAction(action *pendingAction) {
 	if c.isApplied(action) {
-		action.exchange.Stop()
-		delete(c.actions, getActionKey(action.AlarmAction))
+		c.removeAction(action)
 		return
 	}
 	var session *transport.Session

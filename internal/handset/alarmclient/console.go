@@ -41,6 +41,8 @@ type Console struct {
 	// searchCount counts the attempts to find a server, while none answers.
 	searchCount int
 	status      WatchStatus
+	// isCertificateRejected means that a server has rejected the certificate since the latest status from any.
+	isCertificateRejected bool
 
 	records map[alarm.Key]*wire.AlarmRecord
 	// changed has the alarms that TakeChanges has not returned. isNotified means that onChange has run since.
@@ -66,6 +68,7 @@ func NewConsole(
 	c.timer = env.Scheduler.AfterFunc(0, c.refreshSubscriptions)
 	transport.HandleProto(endpoint, wire.KindAlarmUpdate, transport.FromServers, c.handleUpdate)
 	transport.HandleProto(endpoint, wire.KindAlarmWatchStatus, transport.FromServers, c.handleStatus)
+	endpoint.OnRejected(c.handleRejection)
 	endpoint.OnEstablished(func(session *transport.Session) {
 		if c.timer.IsArmed() && (c.searchCount > 0 || c.findServer(session.Peer().ID) != nil) {
 			c.sendWatch(session)

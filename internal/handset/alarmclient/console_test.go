@@ -1,6 +1,7 @@
 package alarmclient
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
@@ -109,4 +111,31 @@ func TestListsThatExceedTheLimitDoNotCauseARefreshEach(t *testing.T) {
 	NewConsole(f.env, f.endpoint, f.pool, f.exchanges, func() {})
 	f.RunFor(5 * time.Second)
 	assert.Less(t, watchCount, 2*maxWatchedHubCount)
+}
+
+func TestAcknowledgementWithoutAccessIsNotRepeatedAfterReadmission(t *testing.T) {
+	for name, refuse := range map[string]func(*consoleFixture){
+		"demoted": func(f *consoleFixture) {
+			f.console.handleStatus(f.console.servers[0].session, &wire.AlarmWatchStatus{IsRefused: true})
+		},
+		"revoked": func(f *consoleFixture) {
+			f.console.handleRejection(f.console.servers[0].session, errors.Join(transport.ErrRejectedByPeer, identity.ErrRevoked))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newConsoleFixture(t)
+			f.sendUpdate(1)
+			require.NoError(t, f.console.Acknowledge(testAlarmKey, 1))
+			refuse(f)
+			assert.ErrorIs(t, f.console.Acknowledge(testAlarmKey, 1), errConsoleRefused)
+			_, status := f.console.TakeChanges()
+			assert.NotEqual(t, WatchCurrent, status)
+			f.RunFor(5 * time.Second)
+			assert.Zero(t, f.actionCount)
+
+			require.NoError(t, f.console.Acknowledge(testAlarmKey, 1))
+			f.RunFor(time.Second)
+			assert.NotZero(t, f.actionCount)
+		})
+	}
 }

@@ -2,12 +2,14 @@ package alarmclient
 
 import (
 	"cmp"
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
 
 	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/network/transport"
 )
@@ -162,6 +164,31 @@ func (c *Console) updateStatus() {
 		c.status = status
 		c.notifyChange()
 	}
+	// A server dates an action by its arrival, so one that outlasted a refusal would count as made with access.
+	if c.isRefused() {
+		for _, action := range c.actions {
+			if action.IsAcknowledgement {
+				c.removeAction(action)
+			}
+		}
+	}
+}
+
+// isRefused reports whether a server refuses the console's role or certificate, and no other is current.
+func (c *Console) isRefused() bool {
+	return c.status == WatchRefused || c.status == WatchConnecting && c.isCertificateRejected
+}
+
+func (c *Console) handleRejection(session *transport.Session, err error) {
+	isInvalid := errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrExpired)
+	if !isInvalid || !errors.Is(err, transport.ErrRejectedByPeer) || !c.timer.IsArmed() {
+		return
+	}
+	if server := c.findServer(session.Peer().ID); server != nil {
+		server.status = nil
+	}
+	c.isCertificateRejected = true
+	c.updateStatus()
 }
 
 func (c *Console) handleStatus(session *transport.Session, status *wire.AlarmWatchStatus) {
@@ -172,6 +199,7 @@ func (c *Console) handleStatus(session *transport.Session, status *wire.AlarmWat
 	if server == nil {
 		return
 	}
+	c.isCertificateRejected = false
 	server.status, server.answeredAt, c.searchCount = status, c.env.Scheduler.Now(), 0
 	if server.unansweredSince = 0; c.timer.IsArmed() {
 		c.hubs = c.addHubs(c.hubs, status.Alternates, maxWatchedHubCount)
