@@ -265,10 +265,12 @@ func (x *MemberRecord) GetVersionAge() uint64 {
 
 // The groups and tags that brought a handset into an incident.
 type MemberSelection struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Version       uint64                   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Of the incident's range, when the selection was stored.
-	Groups        []*MemberSelection_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	Tags          []string                 `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
+	state   protoimpl.MessageState   `protogen:"open.v1"`
+	Version uint64                   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Of the incident's range, when the selection was stored.
+	Groups  []*MemberSelection_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Tags    []string                 `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The selection extended an open incident, so it may lack groups that the incident had selected earlier.
+	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *MemberSelection) GetTags() []string {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *MemberSelection) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 type FormerMember struct {
@@ -4235,11 +4244,13 @@ const file_directory_proto_rawDesc = "" +
 	"\bis_named\x18\n" +
 	" \x01(\bR\aisNamed\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
-	"versionAge\"\xaf\x01\n" +
+	"versionAge\"\xce\x01\n" +
 	"\x0fMemberSelection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1f.ringtalk.MemberSelection.GroupR\x06groups\x12\x12\n" +
-	"\x04tags\x18\x03 \x03(\tR\x04tags\x1a5\n" +
+	"\x04tags\x18\x03 \x03(\tR\x04tags\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial\x1a5\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +

@@ -50,6 +50,7 @@ func (t *transaction) planIncidentMember(
 		member.selection = added
 	case added != nil && (!isMember || known != nil):
 		member.selection = mergeSelections(known, added, t.version)
+		member.selection.IsPartial = storesRestrictions && len(incident.sources.GetGroups()) > 0
 	case isLowered || storesRestrictions && !change.IsDerived && requestsRestriction(record) && !isRaised:
 		// Restricting a selected member does not count as adding it by name.
 		member.selection = known
@@ -168,7 +169,8 @@ func (t *transaction) sendLapses(record *wire.HandsetRecord, haveChanged bool) {
 		if areTagsUnknown {
 			lapse.Tags = selection.Tags
 		}
-		if haveChanged || hasLostTag || slices.ContainsFunc(selection.Groups, isOutdated) ||
+		isPartial := selection.IsPartial && assignment.RemovedAtMs == 0
+		if haveChanged || hasLostTag || isPartial || slices.ContainsFunc(selection.Groups, isOutdated) ||
 			t.minorVersion >= accessMinorVersion && exceedsSources(assignment, lapse) {
 			t.outbox.add(wire.GroupID(assignment.Group).Range(t.rangeCount), outboxEntry{lapse: lapse})
 		}
