@@ -18,6 +18,15 @@
 
 - **Cost.** A console keeps dialing up to 8 failed servers. `Close` takes its full second after an alarm that no console has shown.
 - **Rejected.** Watching every server: a console would need 1,000 sessions in the largest ring.
-- **Still open.** The failure detector needs over 1 s. A page watches only its own gateways, and more than 8 cut-off servers are not named. Then only the sender can carry the alarm.
+- **Still open.** The failure detector needs over 1 s. More than 8 cut-off servers are not named. Then only the sender can carry the alarm.
 - **Wrong turn.** Each newly named server made the console refresh at once. In a large ring the lists differed and displaced each other, so it refreshed without end (seed 120).
   An entry that displaces another now waits for the next refresh: `TestListsThatExceedTheLimitDoNotCauseARefreshEach`.
+
+## A console in a page
+
+- **Cause.** A page watched only its two gateways, so it waited for the whole partition.
+- **Fix.** Gateways name the same unreachable servers to their consoles. A page opens up to four further WebSockets to them, which carry only alarms and acknowledgements.
+- **Test.** `web/e2e/cut_off_server.test.ts`, with real processes. Its first version passed without the fix, because the sender's handset reported to the hubs itself.
+- **Cost.** The message `unreachable_servers`, which older pages ignore. A console sends one HTTP request per second to each of up to 8 failed servers.
+  It dials only one that answers, because browsers delay all WebSockets after many have failed.
+- **Rejected.** Putting these connections into the pool would let a server without a majority become the primary gateway.

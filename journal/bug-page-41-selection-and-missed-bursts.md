@@ -10,3 +10,5 @@
 - **Test:** `web/e2e/catch_up.test.ts`; all four cases failed before.
 - **Cost:** In (c) the bursts between the change and the reconnection are listed too. (d) costs one listing per slow join, depends on the
   device's wall clock, and is lost by a reload before the reconnection.
+- **Gap in (c), found by its test under load:** A gateway's first report of a floor is cached, so the last bursts were not listed. After a change of gateway
+  the page also lists the group's recordings once (`monitored_tokens.test.ts`). A new read for each new watcher was rejected, because it would load the ranges in a mass reconnection.

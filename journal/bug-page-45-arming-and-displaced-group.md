@@ -7,4 +7,5 @@
 - **Fix:** (a) Such a hold raises its alarm without a press. (b) The page sends the group's last token when a refused group is joined.
 - **Test:** `web/e2e/interruptions.test.ts`, `web/e2e/group_limit.test.ts`.
 - **Cost:** None.
-- **Not investigated:** In runs of rapid leaves and joins, the Go client's `PlayedFrameCount` was one too low seven times.
+- **Refuted:** In runs of rapid leaves and joins, the Go client's `PlayedFrameCount` seemed one too low. In all 312 events of two real runs it equaled the frames
+  delivered until then. In 8 of them a later join played one more frame of the burst.

@@ -69,6 +69,22 @@ test("a page lists what it missed since it selected a group offline, and nothing
   await listener.waitForText(".notice", "You missed 2 bursts.");
 });
 
+test("a slow wall clock adds no earlier burst to those of a group that was selected offline", async () => {
+  const [talker, listener] = await signInUsers("Clock", "B");
+  await talker.talkAndStore(15);
+  await listener.page.evaluate(() => {
+    const readWallClock = Date.now.bind(Date);
+    Date.now = () => readWallClock() - 60_000;
+  });
+  await listener.talkAndStore(50);
+  await listener.enterDeadZone();
+  await selectGroup(listener, "Clock B");
+  await sendTwoBursts(talker);
+  await expectTwoMissedBursts(listener);
+  await listener.talkAndStore(15);
+  await listener.waitForText(".notice", "You missed 2 bursts.");
+});
+
 test("a tab in another group does not erase a missed burst", async () => {
   const [talker, listener] = await signInUsers("Tabs", "A");
   const otherTab = await fixture.openTab(listener, cluster.getUrl());
@@ -83,6 +99,30 @@ test("a tab in another group does not erase a missed burst", async () => {
   await otherTab.page.goto(`${cluster.getUrl()}/healthz`);
   await listener.page.reload();
   await listener.waitForText(".notice", "You missed 2 bursts.");
+});
+
+test("a page lists what it missed in a group that it left offline before a reload", async () => {
+  const [talker, listener] = await signInUsers("Reloaded", "A");
+  await listener.enterDeadZone();
+  await sendTwoBursts(talker);
+  await selectGroup(listener, "Reloaded B");
+  await listener.page.reload();
+  await expectTwoMissedBursts(listener);
+});
+
+test("a reload lists no burst of a group that only a closed tab monitored", async () => {
+  const [talker, listener] = await signInUsers("Closed", "B");
+  const otherTab = await fixture.openTab(listener, cluster.getUrl());
+  await otherTab.waitUntilReady();
+  await selectGroup(otherTab, "Closed B");
+  await otherTab.talkAndStore(15);
+  await otherTab.page.goto(`${cluster.getUrl()}/healthz`);
+  await sendTwoBursts(talker);
+  await listener.page.reload();
+  await listener.waitUntilReady();
+  await listener.talkAndStore(200);
+  await sendTwoBursts(listener);
+  expect((await listener.page.locator(".notice").allTextContents()).join()).not.toContain("You missed");
 });
 
 test("a replay that ends offline is reported, also after a reload", async () => {

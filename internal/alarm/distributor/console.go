@@ -103,17 +103,25 @@ func (t *consoleTable) handleWatch(session *transport.Session, watch *wire.Alarm
 // selectServersToWatch returns a status that has only its two lists of servers.
 func (s *Service) selectServersToWatch() *wire.AlarmWatchStatus {
 	status := &wire.AlarmWatchStatus{Alternates: s.listAlternates(s.ring.IsAlive)}
+	for _, member := range s.ListUnreachableServers() {
+		status.UnreachableServers = append(status.UnreachableServers, describeServer(member))
+	}
+	return status
+}
+
+// ListUnreachableServers returns the peers whose alarms a console must get directly.
+func (s *Service) ListUnreachableServers() (members []overlay.Member) {
 	peers := s.ring.ListPeers()
 	unreachable := slices.DeleteFunc(slices.Clone(peers), s.ring.IsAlive)
 	// A server that has lost most of its peers is cut off itself.
 	if len(unreachable) <= min(alarm.MaxUnreachableServerCount, len(peers)/2) {
 		for _, id := range unreachable {
 			if member, _ := s.ring.GetMember(id); member.State == overlay.StateActive {
-				status.UnreachableServers = append(status.UnreachableServers, describeServer(member))
+				members = append(members, member)
 			}
 		}
 	}
-	return status
+	return members
 }
 
 func describeServer(member overlay.Member) *wire.AlarmServer {

@@ -47,6 +47,8 @@ type console struct {
 	// While the page reads a large update, it has the state wasCurrent and gets previews of the changes after previewIndex.
 	isReading, wasCurrent bool
 	previewIndex          uint64
+	// unreachableServers are those that the page was last told to watch itself.
+	unreachableServers []Server
 }
 
 func (c *console) getStartIndex() uint64 {
@@ -158,7 +160,13 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]ident
 	for _, watcher := range consoles {
 		watcher.isReading = watcher.session.hasUnreadAlarmUpdate()
 	}
+	unreachableServers := []Server{}
 	err := config.CallNode(func() {
+		for _, member := range config.Alarms.ListUnreachableServers() {
+			if member.URL != "" {
+				unreachableServers = append(unreachableServers, Server{Name: member.Name, Site: member.Site, URL: member.URL})
+			}
+		}
 		for action, dispatcher := range actions {
 			b.applyAction(action, dispatcher)
 		}
@@ -170,6 +178,7 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]ident
 		}
 	})
 	for _, watcher := range consoles {
+		watcher.sendUnreachableServers(unreachableServers)
 		switch update, isAuthorized := updates[watcher.getStartIndex()], watcher.dispatcher.Load() != nil; {
 		case watcher.isReading:
 			if isAuthorized && update != nil {
@@ -214,6 +223,13 @@ func (c *console) authorize(node Node) bool {
 	}
 	c.dispatcher.Store(dispatcher)
 	return dispatcher != nil
+}
+
+func (c *console) sendUnreachableServers(servers []Server) {
+	if c.dispatcher.Load() != nil && !slices.Equal(servers, c.unreachableServers) {
+		c.unreachableServers = servers
+		c.session.page.sendMessage(gatewayMessage{"type": "unreachable_servers", "servers": servers})
+	}
 }
 
 func (u *alarmUpdate) isLast() bool { return len(u.alarms) < maxAlarmsPerRound }

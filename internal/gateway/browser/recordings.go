@@ -72,6 +72,7 @@ func (s *session) listRecordings(ctx context.Context, group string, beforeToken 
 	}
 	return map[string]any{
 		"recordings": recordings, "nextToken": strconv.FormatUint(page.NextToken, 10), "isPartial": page.IsPartial,
+		"listedAt": time.Now(),
 	}, explainRecordingError(err)
 }
 

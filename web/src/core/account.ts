@@ -41,6 +41,8 @@ export interface Account {
   groupNotice?: string;
   /** For each monitored group, the token up to which only openRanges has not been accounted for. */
   lastTokens?: [group: string, token: string][];
+  /** The groups of lastTokens that the user has left, until a floor says at which token. */
+  departedGroups?: string[];
   /** Oldest first. */
   openRanges?: OpenRange[];
   /** How many frames have been played of the bursts that have not been accounted for, by getBurstKey. */
@@ -88,6 +90,12 @@ export function saveAccount(account: Account): void {
     savedCopies.set(account, structuredClone(account));
   writeStoredValue(sessionStorage, SELECTION_KEY_PREFIX + account.id, account.selection ?? null);
   if (account.servers.length > 0) writeStoredValue(localStorage, SERVERS_KEY, account.servers);
+}
+
+/** Removes the last tokens of groups from this tab's copy of account. They stay stored for other tabs. */
+export function ignoreLastTokens(account: Account, groups: string[]): void {
+  for (const copy of [account, savedCopies.get(account) ?? account])
+    copy.lastTokens &&= copy.lastTokens.filter(([group]) => !groups.includes(group));
 }
 
 export function loadKnownServers(): Server[] {

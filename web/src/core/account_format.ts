@@ -29,6 +29,7 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   talkGroupChange: checkObject({ previousGroup: isString, cause: isString }),
   groupNotice: isString,
   lastTokens: checkList(checkTuple(isString, isToken)),
+  departedGroups: checkList(isString),
   openRanges: checkList(checkTuple(isString, isToken, isToken)),
   playedCounts: checkList(checkTuple((key) => /^\d+ /.test(String(key)), isNumber)),
   missedBursts: checkList(checkObject({ ...BURST_FIELDS, talker: isString, frameCount: isNumber })),

@@ -19,8 +19,13 @@ export function mergeChanges(stored: Account, previous: Account, current: Accoun
     ...Object.fromEntries(
       BURST_FIELDS.map((field) => [field, mergeBursts(stored[field], previous[field], current[field])]),
     ),
+    departedGroups: mergeMaps(indexDepartures(stored), indexDepartures(previous), indexDepartures(current)),
     ...mergeTokenStates(stored, previous, current),
   };
+}
+
+function indexDepartures({ departedGroups = [] }: Account) {
+  return new Map(departedGroups.map((group) => [group, group]));
 }
 
 function mergeMaps<Value>(

@@ -23,7 +23,9 @@ export class AlarmCenter {
   ) {
     const broadcast = (message: PageMessage) => pool.broadcast(message);
     this.own = new OwnAlarms(handset, broadcast, () => listener.notifyChange(), signal);
-    this.board = new AlarmBoard(broadcast);
+    this.board = new AlarmBoard((message) =>
+      pool.alarmConnections.forEach((connection) => connection.send(message)),
+    );
     signal.addEventListener("abort", () => {
       this.locator.stop();
       updateTitle(0);
@@ -43,7 +45,7 @@ export class AlarmCenter {
   /** Applies the alarms of which a gateway has a new report. isWatched is false for the page's own. */
   applyReports(alarms: Alarm[], isWatched: boolean): void {
     const latestReports = alarms.flatMap((alarm) => {
-      const reports = this.pool.connections.flatMap(
+      const reports = this.pool.alarmConnections.flatMap(
         (connection) => connection.alarms.get(getAlarmKey(alarm)) ?? [],
       );
       return selectLatestReport(reports) ?? [];
@@ -62,7 +64,7 @@ export class AlarmCenter {
 
   /** Runs on the worker's tick, which a background tab does not throttle. */
   handleTick(isButtonDown: boolean, isDispatcher: boolean, hasLostAccess: boolean): void {
-    const { connections } = this.pool;
+    const connections = this.pool.alarmConnections;
     if (isDispatcher) connections.forEach((connection) => connection.watchAlarms());
     if (this.isBoardCurrent)
       this.board.removeUnlistedAlarms((key) => connections.some(({ alarms }) => alarms.has(key)));

@@ -88,6 +88,7 @@ export class Connection {
   receivedAt = readClock();
   mode: Mode = "standby";
   isAlarmWatchCurrent = false;
+  unreachableServers: Server[] = [];
   /** Whether the gateway's handset has a session with a server. */
   isAttached = false;
   isResponsive = true;
@@ -98,7 +99,7 @@ export class Connection {
   /** Smoothed, in milliseconds. Zero until the first pong. */
   roundTripTime = 0;
   isClosed = false;
-  /** Whether a profile has answered the latest selection, so that floors is no older than that selection. */
+  /** Whether a profile has answered the latest selection. */
   hasConfirmedSelection = false;
   /** The upload whose fragments are being sent. No other upload may start meanwhile. */
   unsentUpload: { group: string; token: string } | undefined;
@@ -348,6 +349,9 @@ export class Connection {
       case "alarms":
         this.isAlarmWatchCurrent = message.isCurrent;
         for (const alarm of message.alarms) this.alarms.set(getAlarmKey(alarm), alarm);
+        break;
+      case "unreachable_servers":
+        this.unreachableServers = message.servers;
         break;
       case "draining":
         this.isDraining = true;

@@ -1,5 +1,6 @@
 import { readClock } from "./clock";
 import { CallError, Connection, type ConnectionListener } from "./connection";
+import { CutOffServers } from "./cut_off_servers";
 import type { Press } from "./press";
 import type { Call, PageMessage, Server } from "./protocol";
 import { RejectionError } from "./rejection";
@@ -35,6 +36,7 @@ export class ConnectionPool {
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly lastDialedAt = new Map<string, number>();
   private readonly standbyPolicy = new StandbyPolicy();
+  private readonly cutOffServers: CutOffServers;
   private lastTickAt = readClock();
   private nextDialAt = 0;
   private nextSpareDialAt = 0;
@@ -44,7 +46,14 @@ export class ConnectionPool {
     private origin: Server,
     private servers: Server[],
     private readonly listener: ConnectionListener,
-  ) {}
+  ) {
+    this.cutOffServers = new CutOffServers(listener);
+  }
+
+  /** All connections that can report alarms to a console. */
+  get alarmConnections(): Connection[] {
+    return [...this.connections, ...this.cutOffServers.connections];
+  }
 
   /** Detects failures and replaces connections. press is the latest one. */
   maintainConnections(press: Press | undefined): void {
@@ -61,6 +70,10 @@ export class ConnectionPool {
       if (!carriesPress(connection) && (isDegraded || this.isReplaced(connection))) connection.close();
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
+    const unreachableServers = this.connections
+      .flatMap((connection) => connection.unreachableServers)
+      .filter((server) => this.canDial(server));
+    this.cutOffServers.maintainConnections(unreachableServers, this.connections, elapsedTime);
     // A gateway that has gone silent is replaced before it is closed, in case the other one fails too.
     const isAvailable = (connection: Connection) =>
       !connection.isLeaving && (connection.isResponsive || !connection.isAttached);
@@ -142,7 +155,12 @@ export class ConnectionPool {
   }
 
   close(): void {
-    this.connections.forEach((connection) => connection.close());
+    this.alarmConnections.forEach((connection) => connection.close());
+  }
+
+  /** A page that was loaded over HTTPS may not open an unencrypted WebSocket. */
+  private canDial(server: Server): boolean {
+    return server.url.startsWith("https:") || this.origin.url.startsWith("http:");
   }
 
   private selectPingInterval(connection: Connection, press: Press | undefined): number {
@@ -176,8 +194,7 @@ export class ConnectionPool {
       Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
     const [server] = [this.origin, ...this.servers]
       .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
-      // A page that was loaded over HTTPS may not open an unencrypted WebSocket.
-      .filter((candidate) => candidate.url.startsWith("https:") || this.origin.url.startsWith("http:"))
+      .filter((candidate) => this.canDial(candidate))
       .sort(
         (a, b) => getDialTime(a) - getDialTime(b) || Number(isUsed(a, "site")) - Number(isUsed(b, "site")),
       );

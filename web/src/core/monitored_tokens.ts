@@ -1,3 +1,4 @@
+import { ignoreLastTokens, type Account } from "./account";
 import { readClock } from "./clock";
 import type { Connection } from "./connection";
 import type { Membership } from "./membership";
@@ -10,7 +11,7 @@ const SLOW_JOIN_MS = 700;
 const RETRY_INTERVAL_MS = 3000;
 
 interface PendingJoin {
-  /** Both are Date.now() values, because they are compared with the dates of recordings. */
+  /** Both are readClock() values. */
   selectedAt: number;
   leftAt?: number;
   retryAt: number;
@@ -22,12 +23,18 @@ interface PendingJoin {
  */
 export class MonitoredTokens {
   private readonly pendingJoins = new Map<string, PendingJoin>();
+  /** The latest primary gateway that had each group in its selection. It reports the bursts that it missed itself. */
+  private readonly monitoringGateways = new Map<string, Connection>();
   private isListing = false;
 
   constructor(
+    private readonly account: Account,
     private readonly tokens: OpenTokens,
     private readonly membership: Membership,
-  ) {}
+  ) {
+    const belongsToOtherTab = (group: string) => !account.departedGroups?.includes(group);
+    ignoreLastTokens(account, this.listDepartedGroups().filter(belongsToOtherTab));
+  }
 
   /** The groups that are no longer monitored, and whose floor must still say up to which token they were. */
   listDepartedGroups(): string[] {
@@ -38,22 +45,25 @@ export class MonitoredTokens {
   handleSelectionChange(isLocal: boolean): void {
     const { groups } = this.membership;
     this.tokens.retainGroups((group) => groups.includes(group) || this.membership.isMonitored(group));
+    this.account.departedGroups = this.listDepartedGroups();
     for (const group of isLocal ? groups : []) {
       const isNew = this.membership.isMonitored(group) && this.tokens.getLastToken(group) === undefined;
       if (isNew && !this.pendingJoins.has(group))
-        this.pendingJoins.set(group, { selectedAt: Date.now(), retryAt: 0 });
+        this.pendingJoins.set(group, { selectedAt: readClock(), retryAt: 0 });
     }
     for (const [group, join] of this.pendingJoins)
-      join.leftAt = this.membership.isMonitored(group) ? undefined : (join.leftAt ?? Date.now());
+      join.leftAt = this.membership.isMonitored(group) ? undefined : (join.leftAt ?? readClock());
   }
 
   applyFloors(primary: Connection): void {
     if (!primary.isUsable || !primary.hasConfirmedSelection) return;
-    for (const group of this.listDepartedGroups()) {
+    for (const group of this.tokens.listGroups()) {
       const floor = primary.floors.get(group);
-      if (!floor?.isAvailable) continue;
-      this.openRange(primary, group, BigInt(this.tokens.getLastToken(group) ?? 0), BigInt(floor.token));
-      this.tokens.retainGroups((other) => other !== group);
+      if (this.membership.isMonitored(group)) this.monitoringGateways.set(group, primary);
+      else if (!floor?.isAvailable) continue;
+      else if (this.monitoringGateways.get(group) === primary)
+        this.endGroup(primary, group, BigInt(floor.token));
+      else if (!this.isListing) void this.endGroupAfterOutage(primary, group, BigInt(floor.token));
     }
     for (const [group, join] of this.pendingJoins) {
       if (this.membership.isMonitored(group)) {
@@ -61,7 +71,7 @@ export class MonitoredTokens {
         if (!floor?.isAvailable) continue;
         this.handleFloor(floor);
       }
-      if ((join.leftAt ?? Date.now()) - join.selectedAt <= SLOW_JOIN_MS) this.pendingJoins.delete(group);
+      if ((join.leftAt ?? readClock()) - join.selectedAt <= SLOW_JOIN_MS) this.pendingJoins.delete(group);
       else if (!this.isListing && readClock() >= join.retryAt) void this.openSlowJoin(primary, group, join);
     }
   }
@@ -73,6 +83,27 @@ export class MonitoredTokens {
 
   startGroup(group: string, lastToken: bigint): void {
     if (this.membership.isMonitored(group)) this.tokens.startGroup(group, lastToken);
+  }
+
+  private endGroup(primary: Connection, group: string, lastToken: bigint): void {
+    this.openRange(primary, group, BigInt(this.tokens.getLastToken(group) ?? lastToken), lastToken);
+    this.tokens.retainGroups((other) => other !== group);
+    this.monitoringGateways.delete(group);
+    this.account.departedGroups = this.listDepartedGroups();
+  }
+
+  /** A gateway's first report of a floor can be seconds old, so a recording may have a later token. */
+  private async endGroupAfterOutage(primary: Connection, group: string, floorToken: bigint): Promise<void> {
+    this.isListing = true;
+    const listing = primary.sendCall({
+      type: "list_recordings",
+      group,
+      token: "0",
+    }) as Promise<RecordingPage>;
+    const recordedToken = BigInt((await listing.catch(() => undefined))?.recordings[0]?.token ?? 0);
+    this.isListing = false;
+    if (!primary.isClosed && !this.membership.isMonitored(group))
+      this.endGroup(primary, group, recordedToken > floorToken ? recordedToken : floorToken);
   }
 
   /** Opens the tokens of the bursts that started between the selection of group and its first floor. */
@@ -108,10 +139,12 @@ async function listTokensDuring(
   for (let token = "0"; ;) {
     const page = (await connection.sendCall({ type: "list_recordings", group, token })) as RecordingPage;
     if (page.isPartial) throw new Error(`the list of recordings of group ${group} is partial`);
-    const recent = page.recordings.filter(({ startedAt }) => Date.parse(startedAt) >= selectedAt);
+    const clockOffset = (page.listedAt ? Date.parse(page.listedAt) : Date.now()) - readClock();
+    const convertToLocal = (date: string) => Date.parse(date) - clockOffset;
+    const recent = page.recordings.filter(({ startedAt }) => convertToLocal(startedAt) >= selectedAt);
     tokens.push(
       ...recent
-        .filter(({ startedAt }) => Date.parse(startedAt) <= leftAt)
+        .filter(({ startedAt }) => convertToLocal(startedAt) <= leftAt)
         .map((recording) => BigInt(recording.token)),
     );
     token = page.nextToken;

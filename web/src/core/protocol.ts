@@ -170,6 +170,8 @@ export type GatewayMessage =
   | { type: "busy"; isBusy: boolean }
   | { type: "floor"; floor: Floor }
   | { type: "alarms"; alarms: Alarm[]; isCurrent: boolean }
+  /** The gateway gets no alarms from these servers, so a console watches them itself. */
+  | { type: "unreachable_servers"; servers: Server[] }
   | ({ type: "reply"; id: number } & Reply)
   /** "read_reply" with id returns the fragments of a message. */
   | { type: "large_message"; id: number }

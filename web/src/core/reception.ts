@@ -28,7 +28,7 @@ export class Reception {
   ) {
     this.catchUp = new CatchUp(account);
     this.reports = new PlayoutReports(account, this.catchUp);
-    this.monitoredTokens = new MonitoredTokens(this.catchUp.tokens, membership);
+    this.monitoredTokens = new MonitoredTokens(account, this.catchUp.tokens, membership);
     speaker.onFramePlayed = ({ group, token }) =>
       this.catchUp.countPlayedFrames({ group, token: String(token) }, 1);
   }

@@ -33,7 +33,7 @@ function createConsole(...years: string[]) {
     alarms: new Map(alarms.map((alarm) => [getAlarmKey(alarm), alarm])),
     watchAlarms: vi.fn(),
   };
-  const pool = { connections: [connection] } as unknown as ConnectionPool;
+  const pool = { connections: [connection], alarmConnections: [connection] } as unknown as ConnectionPool;
   const playTone = vi.fn();
   const center = new AlarmCenter(
     "dispatch",
