@@ -21,6 +21,9 @@ const (
 	datagramsPerSource = 40
 )
 
+// minReportedGrowth is the number of new subscribers whose cost is negligible.
+const minReportedGrowth = 12
+
 // EstimateBurstCosts implements admission.Topology.
 func (s *Service) EstimateBurstCosts(group, talker wire.ID) (costs []admission.Cost) {
 	t := s.getOrCreateStream(group)
@@ -62,9 +65,12 @@ func (t *stream) countListenersByServer() map[wire.ID]int {
 	return counts
 }
 
+// countDirectListeners includes the children of relays on a limited link, where a short queue makes all of them send
+// NACKs and so receive directly.
 func (t *stream) countDirectListeners() (count int) {
+	isLinkLimited := t.service.isLinkLimited()
 	for _, child := range t.subscribers {
-		if !child.isServer && child.requestedMode == subscription.ModeAll && child.relay == nil {
+		if !child.isServer && child.requestedMode == subscription.ModeAll && (child.relay == nil || isLinkLimited) {
 			count++
 		}
 	}
@@ -80,6 +86,17 @@ func (t *stream) refreshListenerCount() {
 		}
 	}
 }
+
+// reportSubscriberGrowth keeps the replicas' count within an eighth during a mass join, since a limited link has no
+// slack for the error that refreshListenerCount permits.
+func (t *stream) reportSubscriberGrowth() {
+	if t.upstream != nil && len(t.layout.fanoutServers) > 0 && t.service.isLinkLimited() &&
+		len(t.subscribers) > t.reportedSubscriberCount*9/8+minReportedGrowth {
+		t.upstream.Refresh()
+	}
+}
+
+func (s *Service) isLinkLimited() bool { return s.load.GetLinkInterval() > 0 }
 
 // estimateDatagramRate returns what the subscriber adds to the cost of a burst at the replica that forwards it.
 func (c *subscriber) estimateDatagramRate() float64 {

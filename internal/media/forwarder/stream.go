@@ -43,8 +43,8 @@ type stream struct {
 	// upstream is the subscription to the replicas or to fan-out servers, or nil if no subscriber needs one.
 	upstream         *subscription.Receiver
 	upstreamNeededAt clock.Time
-	// reportedListenerCount is that of the latest Subscribe to a parent.
-	reportedListenerCount int
+	// reportedListenerCount and reportedSubscriberCount are those at the latest Subscribe to a parent.
+	reportedListenerCount, reportedSubscriberCount int
 	// requiresReplicas keeps upstream from using fan-out servers.
 	requiresReplicas bool
 	checks           membershipChecks

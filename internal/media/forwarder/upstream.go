@@ -111,7 +111,7 @@ func (t *stream) updateUpstream() {
 			Discover: func(int) { t.subscribeToReplicas() },
 			CompleteRequest: func(_ wire.ID, request *wire.Subscribe) {
 				request.Site, request.IsEntry = t.service.ring.Self().Site, t.usesFanoutServers()
-				t.reportedListenerCount = t.countDirectListeners()
+				t.reportedListenerCount, t.reportedSubscriberCount = t.countDirectListeners(), len(t.subscribers)
 				request.ListenerCount = new(uint32(t.reportedListenerCount))
 			},
 			OnChange: t.admitSubscribers, GetBridging: t.getBridging,

@@ -29,6 +29,8 @@ const (
 	// cookie also tells the dialer to retransmit slowly.
 	cookieThreshold = 256
 	cookieLifetime  = 2 * time.Minute
+	// backlogShare is the share of cookieThreshold from which a queue counts as a backlog.
+	backlogShare = 0.25
 )
 
 // handleInitiation queues an initiation for admission, without any public-key operation.
@@ -84,7 +86,13 @@ func (e *Endpoint) SetHandshakeRate(rate float64) {
 }
 
 // HasHandshakeBacklog reports whether a further handshake that is not urgent would wait for more than about 60 ms.
-func (e *Endpoint) HasHandshakeBacklog() bool { return e.hasHandshakeBacklog(0.25) }
+func (e *Endpoint) HasHandshakeBacklog() bool { return e.hasHandshakeBacklog(backlogShare) }
+
+// HasWaitingPeers reports whether peers of any protocol version wait in a handshake backlog, or are yet to be told of
+// their lost sessions.
+func (e *Endpoint) HasWaitingPeers() bool {
+	return e.hasPendingHints || e.HasHandshakeBacklog() || e.acceptor != nil && len(e.acceptor.unmarked) >= backlogShare*cookieThreshold
+}
 
 // hasHandshakeBacklog reports whether the ordinary queue has reached that share of its cookie threshold.
 func (e *Endpoint) hasHandshakeBacklog(share float64) bool {

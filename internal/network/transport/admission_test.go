@@ -65,3 +65,37 @@ func TestUrgentHandshakeOvertakesThoseOfAVersionWithoutUrgency(t *testing.T) {
 	f.handset.host.Call(f.handset.ExpediteHandshakes)
 	require.True(t, f.RunUntil(f.dialServer().IsEstablished, 10*time.Millisecond))
 }
+
+func TestHandsetsOfAVersionWithoutUrgencyCountAsWaiting(t *testing.T) {
+	const sessionCount = 1000
+	f := newFixture(t, 1)
+	f.handset.config.ProtocolVersion = wire.ProtocolVersion2
+	requireWaitUntilConnected := func() {
+		f.RunFor(100 * time.Millisecond)
+		require.True(t, f.server.HasWaitingPeers())
+		f.waitUntil(func() bool { return f.server.Stats().HandshakesCompleted == sessionCount })
+		require.False(t, f.server.HasWaitingPeers())
+	}
+	for range sessionCount {
+		f.dialServer()
+	}
+	requireWaitUntilConnected()
+	f.RunFor(5 * time.Second)
+	sessionList := f.server.ExportHandsetSessions()
+	f.server.restart()
+	require.NoError(t, f.server.ReportLostSessions(sessionList))
+	requireWaitUntilConnected()
+}
+
+func TestDatagramsOfAServerOutageDoNotCountAsMissing(t *testing.T) {
+	f := newFixture(t, 1)
+	f.handset = f.addNode(simnet.HostConfig{Name: "peer"}, identity.KindServer)
+	f.connectHandset()
+	for _, lostCount := range []int{10, 100} {
+		f.Filter = func(simnet.Packet) bool { return false }
+		f.exchangeTexts(lostCount)
+		f.Filter = nil
+		f.exchangeTexts(1)
+		require.InDelta(t, 10, f.server.Stats().ServerDatagramsMissing, 1)
+	}
+}

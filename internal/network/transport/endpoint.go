@@ -53,6 +53,9 @@ type Endpoint struct {
 	stamp       Stamp
 	hasRevision func(*Session, Stamp) bool
 
+	// hasPendingHints is true until ReportLostSessions has told all of its peers.
+	hasPendingHints bool
+
 	lastReceived   clock.Time
 	leastRoundTrip roundTripRecord
 	// sessions maps every open session to its creation order.

@@ -2,9 +2,13 @@ package transport
 
 import (
 	"net/netip"
+	"time"
 
 	"ringtalk/internal/base/machine"
 )
+
+// minOutageDuration is the silence between two servers after which missing datagrams say nothing about the current loss rate.
+const minOutageDuration = time.Second
 
 // handleData authenticates a data packet and delivers its messages. No session state changes
 // before the authentication tag and the replay window have accepted the packet.
@@ -26,6 +30,9 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 		return
 	}
 	s := keys.session
+	if skippedCount > 0 && s.peer.IsServer() && e.config.Credentials.IsServer() && e.now().Sub(s.lastReceived) >= minOutageDuration {
+		skippedCount = 0
+	}
 	e.stats.countAccepted(s.peer.IsServer(), skippedCount)
 	s.lastReceived, e.lastReceived = e.now(), e.now()
 	if parsePacketType(datagram) == packetDataWithClock {

@@ -42,6 +42,7 @@ func (e *Endpoint) ReportLostSessions(list []byte) error {
 }
 
 func (e *Endpoint) sendHints(entries []byte) {
+	e.hasPendingHints = true
 	size := min(len(entries), hintsPerRound*sessionListEntrySize)
 	e.env.Scheduler.AfterFunc(hintInterval, func() {
 		if e.HasHandshakeBacklog() {
@@ -52,7 +53,7 @@ func (e *Endpoint) sendHints(entries []byte) {
 				binary.BigEndian.Uint16(entry[16:]))
 			e.sendDatagram(address, appendPrefix(nil, packetUnknownSession, binary.BigEndian.Uint32(entry[18:])))
 		}
-		if size < len(entries) {
+		if e.hasPendingHints = size < len(entries); e.hasPendingHints {
 			e.sendHints(entries[size:])
 		}
 	})

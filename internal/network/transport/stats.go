@@ -50,6 +50,7 @@ type Stats struct {
 	DatagramsSent       uint64
 	DatagramsReceived   uint64
 	// DatagramsMissing counts those that peers have sent before a received one, and that have not arrived.
+	// A server omits those of another server that was silent for minOutageDuration.
 	DatagramsMissing int64
 	// ServerDatagrams and ServerDatagramsMissing count those of the sessions with servers.
 	ServerDatagrams        uint64

@@ -11,6 +11,7 @@ import (
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/simnet"
 )
 
 func TestOfflineMembersCauseNoOverloadRefusal(t *testing.T) {
@@ -48,5 +49,24 @@ func TestSteadyLossCausesNoLastingOverloadRefusal(t *testing.T) {
 	f.runPresses(10 * time.Second)
 	clear(f.refusalCounts)
 	f.runPresses(5 * time.Second)
+	assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded])
+}
+
+// In a large cluster, the sessions of a server that was isolated resume over several load samples.
+func TestEndOfAnIsolationCausesNoOverloadRefusal(t *testing.T) {
+	f := startRefusalFixture(t, sim.Config{ServerCount: 9, RangeCount: 16}, 60, 36)
+	isolated, restoredAt := f.Servers[0].Host, map[*simnet.Host]time.Time{}
+	for index, peer := range f.Servers[1:] {
+		restoredAt[peer.Host] = f.WallClock().Add(1200*time.Millisecond + time.Duration(index)*170*time.Millisecond)
+	}
+	var peakLoad float64
+	f.Filter = func(packet simnet.Packet) bool {
+		peakLoad = max(peakLoad, f.Servers[0].Node.Admission.Stats().Load)
+		return packet.Destination != isolated || f.WallClock().After(restoredAt[packet.Source])
+	}
+	f.runPresses(time.Second)
+	f.AddHandsets(3000, handset.RelayConfig{})
+	f.runPresses(5 * time.Second)
+	assert.Zero(t, peakLoad, "neither the link nor the processor has a limit")
 	assert.Zero(t, f.refusalCounts[handset.ReasonOverloaded])
 }

@@ -55,10 +55,7 @@ func TestRollingRestartOnNearlyFullLinksBreaksNoPromise(t *testing.T) {
 	knownissue.ExpectFailure(t, "media-2", func(t knownissue.T) { assert.Zero(t, report.CountViolations()) })
 }
 
-func TestBurstsOfALargeIncidentOnLimitedLinksCostOnlyNewPresses(t *testing.T) {
-	report := runOnLimitedLinks(t, `"seed": 3, "duration_s": 35, "handsets": 1200, "relay_fraction": 0.2,
-		"groups": {"count": 300, "size_zipf": 0.6, "min_size": 3, "max_size": 30, "per_handset": 2},
-		"talk": {"requests_per_s": 6, "burst_ms_median": 3000, "burst_ms_p99": 8000, "cancel_after_ms": 10000},
-		"incidents": [{"at_s": 12, "members": 300, "join_window_s": 5, "requests_per_s": 0.5}]`, "")
+func TestIncidentThatNearlyFillsLimitedLinksBreaksNoPromise(t *testing.T) {
+	report := runIncidentOnLimitedLinks(t, 450, 1)
 	knownissue.ExpectFailure(t, "core-52", func(t knownissue.T) { assert.Zero(t, report.CountViolations()) })
 }
