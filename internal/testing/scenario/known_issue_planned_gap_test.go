@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 )
@@ -40,4 +42,38 @@ func TestBurstJustAfterThePathOfARelayBecameTooSlowLosesNoFrame(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	lostCount := f.checkHistory().LostFrames
 	knownissue.ExpectFailure(t, "media-1", func(t knownissue.T) { assert.Zero(t, lostCount) })
+}
+
+// Only the other replicas' hint, 250 ms after the burst's start, shows that the talker's replica is unreachable.
+func TestBurstThatStartsAtAnUnreachableReplicaLosesNoFrame(t *testing.T) {
+	lostCounts := measureSeeds(t, 6, func(t *testing.T, seed uint64) int {
+		f := startGroupOnLinks(t, sim.Config{ServerCount: 3, HandsetLink: netem.Profile{Delay: 40 * time.Millisecond}, SiteDelay: 15 * time.Millisecond}, 3)
+		f.RunFor(time.Duration(seed) * time.Second) // A refresh just after the cut would reveal it in time.
+		replicas := f.ListReplicas(f.group)
+		f.CutAccess(replicas[0], []*sim.Handset{f.findMemberInSite(replicas[1].Site())})
+		f.RunFor(1500 * time.Millisecond)
+		f.startTalking(f.findMemberInSite(replicas[0].Site()))
+		f.RunFor(2 * time.Second)
+		return int(f.checkHistory().LostFrames)
+	})
+	knownissue.ExpectFailure(t, "K75", func(t knownissue.T) { assert.Zero(t, slices.Max(lostCounts)) })
+}
+
+// With the round trip of the latest Subscribe, the NACKs on the faster link seem to have crossed their frame.
+func TestLostFrameOnALinkThatBecameFasterIsRepairedPromptly(t *testing.T) {
+	longestGaps := measureSeeds(t, 12, func(t *testing.T, seed uint64) float64 {
+		f := startGroupOnLinks(t, sim.Config{ServerCount: 1, FramesPerDatagram: 1, HandsetLink: netem.Profile{Delay: 110 * time.Millisecond}}, 2)
+		f.RunFor(time.Duration(seed) * time.Second) // A refresh after the change would correct the round trip.
+		for _, member := range f.members {
+			member.SetLink(lowDelayLink)
+		}
+		f.startTalking(f.members[0])
+		f.RunFor(3 * time.Second)
+		f.members[1].Downlink.Blocked = true
+		f.RunFor(wire.FrameDuration)
+		f.members[1].Downlink.Blocked = false
+		f.RunFor(time.Second)
+		return f.checkHistory().MaxGap.NoFault
+	})
+	knownissue.ExpectFailure(t, "media-6", func(t knownissue.T) { assert.LessOrEqual(t, slices.Max(longestGaps), 100.0) })
 }
