@@ -57,6 +57,7 @@ func (h *Handset) SendFrameCapturedAt(group string, payload []byte, age time.Dur
 //
 // If a hold with a declared backlog, even an empty one, ends while its frames lag, EventFloorEnded has IsBurstOpen.
 // SetBacklog then still records frames, up to the hold's duration, until Release, Press or Leave completes the burst.
+// Declare an empty backlog in each FrameDuration without input, so that a pause does not count as lag.
 func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte) error {
 	if slices.ContainsFunc(frames, func(payload []byte) bool { return len(payload) > wire.MaxFramePayloadSize }) {
 		return ErrFrameTooLarge

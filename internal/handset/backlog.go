@@ -26,7 +26,8 @@ type openBurst struct {
 
 // SetBacklog declares the captured frames of the hold in group from firstSequence on, and retains frames. If the
 // hold ends before SendFrame has taken them all, the others are added to its recording. After an event with
-// IsBurstOpen it adds those that fit the hold's duration, until Release.
+// IsBurstOpen it adds those that fit the hold's duration, until Release. Empty frames report a frame interval
+// without input.
 func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte) {
 	c, err := h.findJoinedCall(group)
 	if err != nil {
@@ -36,6 +37,9 @@ func (h *Handset) SetBacklog(group string, firstSequence uint32, frames [][]byte
 	if open := c.getOpenPress(); open != nil {
 		if open.backlog != nil {
 			declared.readUntil = open.backlog.readUntil
+		}
+		if len(frames) == 0 {
+			declared.observeFrame(c.getTime())
 		}
 		open.backlog = declared
 	} else if burst := c.openBurst; burst != nil {

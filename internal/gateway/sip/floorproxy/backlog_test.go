@@ -53,3 +53,12 @@ func TestCallerThatReleasedInAStallIsToldThatItsHoldEnded(t *testing.T) {
 		f.requireSent(t, mcptt.FloorGranted, mcptt.FloorRevoke, mcptt.FloorIdle)
 	}
 }
+
+func TestEachTickBeforeTheFirstAudioDeclaresAnEmptyBacklog(t *testing.T) {
+	const tickCount = 75
+	f := newFixture(consoleSession)
+	f.acquireFloor()
+	f.emptyBacklogCount = 0
+	f.advanceTime(tickCount * client.FrameDuration)
+	require.Equal(t, tickCount, f.emptyBacklogCount)
+}

@@ -156,13 +156,15 @@ func (p *Proxy) Tick() {
 	if p.state != stateHolding && p.state != stateDraining {
 		return
 	}
-	for _, frame := range p.uplink.PopFrames() {
+	frames := p.uplink.PopFrames()
+	for _, frame := range frames {
 		if !p.sendFrame(frame) {
 			p.refusedFrameCount++
 			p.refusedFrames = append(p.refusedFrames, frame)
 		}
 	}
-	if p.state == stateDraining || p.uplink.HasBacklog() {
+	isInputIdle := len(frames) == 0 && p.uplink.IsEmpty() // The empty backlog distinguishes a pause from a stall.
+	if p.state == stateDraining || p.uplink.HasBacklog() || isInputIdle {
 		p.declareBacklog(p.uplink.ConvertBacklog())
 	}
 	switch {

@@ -29,6 +29,7 @@ type fixture struct {
 	releaseCount                int
 	alarmCount, withdrawalCount int
 	frameCount                  int
+	emptyBacklogCount           int
 	sent                        []mcptt.Message
 	tones                       []media.Tone
 	sequence                    uint16
@@ -57,7 +58,12 @@ func (f *fixture) SendFrame(string, []byte) error {
 	return nil
 }
 
-func (*fixture) SetBacklog(string, uint32, [][]byte) error { return nil }
+func (f *fixture) SetBacklog(_ string, _ uint32, frames [][]byte) error {
+	if len(frames) == 0 {
+		f.emptyBacklogCount++
+	}
+	return nil
+}
 
 func (f *fixture) receiveMessage(messageType mcptt.MessageType, fields ...mcptt.Field) {
 	f.HandleMessage(mcptt.Message{Type: messageType, Fields: fields})
