@@ -72,7 +72,8 @@ func (o *Overlay) initializeJoin() {
 	isOwn := func(address netip.AddrPort) bool { return address == o.self.Address }
 	o.config.Bootstrap = slices.DeleteFunc(slices.Clone(o.config.Bootstrap), isOwn)
 	o.bootstrapSessions = make([]*transport.Session, len(o.config.Bootstrap))
-	o.isJoined = !o.hasInitialMembers && len(o.bootstrapSessions) == 0
+	// Only a server that has joined stores other members. If they have all left, it is the whole ring.
+	o.isJoined = !o.hasInitialMembers && (len(o.bootstrapSessions) == 0 || len(o.ring) > 1)
 	o.nextJoinWarningAt = o.env.Scheduler.Now().Add(joinWarningInterval)
 	o.admitWithoutTableAt = o.nextJoinWarningAt
 }
