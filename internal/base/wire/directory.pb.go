@@ -270,7 +270,9 @@ type MemberSelection struct {
 	Groups  []*MemberSelection_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	Tags    []string                 `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
 	// The selection extended an open incident, so it may lack groups that the incident had selected earlier.
-	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// It is also set if a restriction may hide what the groups and tags give.
+	IsPartial     bool          `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	Granted       *MemberRecord `protobuf:"bytes,5,opt,name=granted,proto3" json:"granted,omitempty"` // From minor version 3: what the groups and tags give, before the restriction. May be absent.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *MemberSelection) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+func (x *MemberSelection) GetGranted() *MemberRecord {
+	if x != nil {
+		return x.Granted
+	}
+	return nil
 }
 
 type FormerMember struct {
@@ -1443,7 +1452,7 @@ type SelectionLapse struct {
 	Tags           []string      `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
 	Role           string        `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`
 	IsProvisional  bool          `protobuf:"varint,30,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"` // The record may be outdated by a Rollback, so the lapse adds no access.
-	IsDeletion     bool          `protobuf:"varint,31,opt,name=is_deletion,json=isDeletion,proto3" json:"is_deletion,omitempty"`          // The handset was deleted, so its exclusion from the incident ends.
+	IsDeletion     bool          `protobuf:"varint,31,opt,name=is_deletion,json=isDeletion,proto3" json:"is_deletion,omitempty"`          // The handset was deleted, so its exclusion and restriction in the incident end.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4244,13 +4253,14 @@ const file_directory_proto_rawDesc = "" +
 	"\bis_named\x18\n" +
 	" \x01(\bR\aisNamed\x12\x1f\n" +
 	"\vversion_age\x18\x19 \x01(\x04R\n" +
-	"versionAge\"\xce\x01\n" +
+	"versionAge\"\x80\x02\n" +
 	"\x0fMemberSelection\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\x06groups\x18\x02 \x03(\v2\x1f.ringtalk.MemberSelection.GroupR\x06groups\x12\x12\n" +
 	"\x04tags\x18\x03 \x03(\tR\x04tags\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x04 \x01(\bR\tisPartial\x1a5\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial\x120\n" +
+	"\agranted\x18\x05 \x01(\v2\x16.ringtalk.MemberRecordR\agranted\x1a5\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +
@@ -4709,87 +4719,88 @@ var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
 	2,  // 1: ringtalk.MemberRecord.restriction:type_name -> ringtalk.MemberRecord
 	46, // 2: ringtalk.MemberSelection.groups:type_name -> ringtalk.MemberSelection.Group
-	2,  // 3: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
-	4,  // 4: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
-	3,  // 5: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
-	2,  // 6: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
-	3,  // 7: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
-	6,  // 8: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
-	8,  // 9: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
-	10, // 10: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
-	9,  // 11: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
-	10, // 12: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
-	47, // 13: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
-	48, // 14: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
-	0,  // 15: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
-	5,  // 16: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
-	50, // 17: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
-	1,  // 18: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
-	6,  // 19: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
-	6,  // 20: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
-	12, // 21: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
-	13, // 22: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
-	14, // 23: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
-	10, // 24: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
-	16, // 25: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
-	17, // 26: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
-	15, // 27: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
-	18, // 28: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
-	19, // 29: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
-	10, // 30: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
-	9,  // 31: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
-	34, // 32: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
-	11, // 33: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
-	22, // 34: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
-	23, // 35: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
-	10, // 36: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
-	26, // 37: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
-	2,  // 38: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
-	2,  // 39: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
-	2,  // 40: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
-	51, // 41: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
-	52, // 42: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	31, // 43: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	29, // 44: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	53, // 45: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 46: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 47: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 48: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	32, // 49: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	54, // 50: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	30, // 51: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	11, // 52: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	14, // 53: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	14, // 54: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	32, // 55: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 56: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 57: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 58: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	18, // 59: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	25, // 60: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	24, // 61: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 62: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	21, // 63: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 64: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	11, // 65: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	34, // 66: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	36, // 67: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	37, // 68: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	37, // 69: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	34, // 70: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 71: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	39, // 72: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	40, // 73: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	34, // 74: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	34, // 75: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 76: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 77: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	49, // 78: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	2,  // 3: ringtalk.MemberSelection.granted:type_name -> ringtalk.MemberRecord
+	2,  // 4: ringtalk.GroupRecord.members:type_name -> ringtalk.MemberRecord
+	4,  // 5: ringtalk.GroupRecord.former_members:type_name -> ringtalk.FormerMember
+	3,  // 6: ringtalk.GroupRecord.sources:type_name -> ringtalk.MemberSelection
+	2,  // 7: ringtalk.GroupRecord.restrictions:type_name -> ringtalk.MemberRecord
+	3,  // 8: ringtalk.Assignment.selection:type_name -> ringtalk.MemberSelection
+	6,  // 9: ringtalk.HandsetRecord.assignments:type_name -> ringtalk.Assignment
+	8,  // 10: ringtalk.HandsetRecord.former_names:type_name -> ringtalk.FormerName
+	10, // 11: ringtalk.HandsetRecord.former_access:type_name -> ringtalk.Revocation
+	9,  // 12: ringtalk.Revocation.default_retention:type_name -> ringtalk.DefaultRetention
+	10, // 13: ringtalk.Revocation.former_access:type_name -> ringtalk.Revocation
+	47, // 14: ringtalk.Rollback.corrections:type_name -> ringtalk.Rollback.Correction
+	48, // 15: ringtalk.Rollback.enrollments:type_name -> ringtalk.Rollback.Enrollment
+	0,  // 16: ringtalk.GroupChange.mode:type_name -> ringtalk.GroupChange.Mode
+	5,  // 17: ringtalk.GroupChange.group:type_name -> ringtalk.GroupRecord
+	50, // 18: ringtalk.GroupChange.rejoined_members:type_name -> ringtalk.GroupChange.RejoinedMembersEntry
+	1,  // 19: ringtalk.HandsetChange.mode:type_name -> ringtalk.HandsetChange.Mode
+	6,  // 20: ringtalk.AssignmentChange.assignment:type_name -> ringtalk.Assignment
+	6,  // 21: ringtalk.SelectionLapse.standing_groups:type_name -> ringtalk.Assignment
+	12, // 22: ringtalk.DirectoryChange.group:type_name -> ringtalk.GroupChange
+	13, // 23: ringtalk.DirectoryChange.handset:type_name -> ringtalk.HandsetChange
+	14, // 24: ringtalk.DirectoryChange.assignment:type_name -> ringtalk.AssignmentChange
+	10, // 25: ringtalk.DirectoryChange.revocation:type_name -> ringtalk.Revocation
+	16, // 26: ringtalk.DirectoryChange.redemption:type_name -> ringtalk.CodeRedemption
+	17, // 27: ringtalk.DirectoryChange.renewal:type_name -> ringtalk.CertificateRenewal
+	15, // 28: ringtalk.DirectoryChange.lapse:type_name -> ringtalk.SelectionLapse
+	18, // 29: ringtalk.DirectoryCommand.changes:type_name -> ringtalk.DirectoryChange
+	19, // 30: ringtalk.DirectoryCommand.receipts:type_name -> ringtalk.OutboxReceipt
+	10, // 31: ringtalk.DirectoryCommand.known_revocations:type_name -> ringtalk.Revocation
+	9,  // 32: ringtalk.DirectoryCommand.default_retention:type_name -> ringtalk.DefaultRetention
+	34, // 33: ringtalk.DirectoryCommand.base:type_name -> ringtalk.DirectoryRevision
+	11, // 34: ringtalk.DirectoryCommand.repair:type_name -> ringtalk.Rollback
+	22, // 35: ringtalk.DirectoryResult.failures:type_name -> ringtalk.ChangeFailure
+	23, // 36: ringtalk.DirectoryResult.approval:type_name -> ringtalk.CertificateApproval
+	10, // 37: ringtalk.DirectoryResult.revocations:type_name -> ringtalk.Revocation
+	26, // 38: ringtalk.AuditRecord.members:type_name -> ringtalk.MemberChanges
+	2,  // 39: ringtalk.MemberChanges.added:type_name -> ringtalk.MemberRecord
+	2,  // 40: ringtalk.MemberChanges.modified:type_name -> ringtalk.MemberRecord
+	2,  // 41: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
+	51, // 42: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
+	52, // 43: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
+	31, // 44: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	29, // 45: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	53, // 46: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 47: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 48: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 49: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	32, // 50: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	54, // 51: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	30, // 52: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	11, // 53: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	14, // 54: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	14, // 55: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	32, // 56: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 57: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 58: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 59: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	18, // 60: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	25, // 61: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	24, // 62: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 63: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	21, // 64: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 65: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	11, // 66: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	34, // 67: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	36, // 68: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	37, // 69: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	37, // 70: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	34, // 71: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 72: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	39, // 73: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	40, // 74: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	34, // 75: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	34, // 76: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 77: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 78: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	49, // 79: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

@@ -181,3 +181,75 @@ func TestRestoreKeepsASelectedMemberThatWasLaterAddedByName(t *testing.T) {
 	s.RunFor(30 * time.Second)
 	assert.Contains(t, s.fetchStormRestrictions(), "bob")
 }
+
+func TestIncidentKeepsANamedPermissionThatExceedsTheGroups(t *testing.T) {
+	newTalker := func(priority int) directory.MemberSpec {
+		return directory.MemberSpec{Name: "ann", MaxPriority: priority}
+	}
+	newListener := func(priority int) directory.MemberSpec {
+		return directory.MemberSpec{Name: "ann", ReceiveOnly: true, MaxPriority: priority}
+	}
+	type step struct {
+		group  string
+		member directory.MemberSpec
+	}
+	for name, steps := range map[string][]step{
+		"equal priority":     {{"north", newTalker(1)}, {"storm", newTalker(1)}, {"storm", newTalker(2)}},
+		"group lowered last": {{"storm", newTalker(1)}, {"north", newTalker(1)}, {"storm", newTalker(2)}},
+		"lower priority":     {{"north", newListener(2)}, {"storm", newListener(1)}, {"storm", newListener(3)}},
+		"both receive-only":  {{"north", newListener(3)}, {"storm", newListener(1)}, {"storm", newTalker(1)}},
+		"raised and lowered": {{"north", newListener(3)}, {"storm", newTalker(1)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startStormIncident(t)
+			for _, step := range steps {
+				s.putGroup(step.group, step.member)
+				s.RunFor(5 * time.Second)
+				require.Contains(t, s.fetchMembers("storm"), step.member)
+			}
+			s.removeGroupMember("north", "ann")
+			assert.Contains(t, s.fetchStormRestrictions(), "ann")
+		})
+	}
+}
+
+func TestRelaxedInheritedRestrictionIsComparedWithTheGroups(t *testing.T) {
+	s := startStormIncident(t)
+	s.putGroup("north", directory.MemberSpec{Name: "bob", MaxPriority: 1})
+	s.putGroup("storm", directory.MemberSpec{Name: "ann", MaxPriority: 1}, directory.MemberSpec{Name: "bob", MaxPriority: 1})
+	s.RunFor(5 * time.Second)
+	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "flood", Groups: []string{"storm"}}))
+	s.RunFor(5 * time.Second)
+	for _, name := range []string{"ann", "bob"} {
+		s.putGroup("flood", directory.MemberSpec{Name: name, MaxPriority: 2})
+		s.removeGroupMember("north", name)
+	}
+	s.RunFor(5 * time.Second)
+	assert.Equal(t, []directory.MemberSpec{{Name: "bob", MaxPriority: 2}, {Name: "cy", MaxPriority: 3}}, s.fetchMembers("flood"))
+}
+
+func TestDeletionEndsTheRestrictionOfAFormerIncidentMember(t *testing.T) {
+	s := startStormIncident(t)
+	s.putGroup("storm", directory.MemberSpec{Name: "ann", ReceiveOnly: true})
+	s.removeGroupMember("north", "ann")
+	require.NotContains(t, s.fetchStormRestrictions(), "ann")
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeDelete, Name: "ann"}))
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: "ann"}))
+	s.putGroup("north", directory.NewMembers("ann")...)
+	s.RunFor(5 * time.Second)
+	s.addStormSources("north")
+	assert.Equal(t, map[string]bool{"ann": false, "bob": false, "cy": false}, s.fetchStormRestrictions())
+}
+
+// A restore repeats lost permissions with a derived change.
+func TestDerivedChangeReplacesThePermissionsOfACrewWithoutGroups(t *testing.T) {
+	s := startSimulation(t, 1, 0)
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: "ann", Tags: []string{"line"}}))
+	require.NoError(t, s.openIncident(directory.IncidentSpec{Name: "storm", Tags: []string{"line"}}))
+	s.changeGroups(directory.GroupChange{
+		Name: "storm", IsDerived: true, Members: []directory.MemberSpec{{Name: "ann", ReceiveOnly: true}},
+	})
+	s.RunFor(time.Second)
+	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: "ann", Tags: []string{"line", "other"}}))
+	assert.Equal(t, map[string]bool{"ann": true}, s.fetchStormRestrictions())
+}

@@ -57,6 +57,21 @@ func (g *Group) getRestriction(handset string) restriction {
 	return noRestriction
 }
 
+// getGrantedPermissions returns what the groups and tags of the incident g give a handset, before its restriction.
+// If the selection does not have that, a permission that equals the restriction counts as the default.
+func (g *Group) getGrantedPermissions(handset string) *wire.MemberRecord {
+	id := wire.HandsetID(handset)
+	if granted := g.selections[id].GetGranted(); granted != nil {
+		return granted
+	}
+	member, limit := g.members[id], g.getRestriction(handset)
+	member.ReceiveOnly = member.ReceiveOnly && !limit.isReceiveOnly
+	if member.MaxPriority == limit.maxPriority {
+		member.MaxPriority = DefaultMaxPriority
+	}
+	return member.encodeForAudit()
+}
+
 func (g *Group) setRestriction(handset string, limit restriction) {
 	if limit == noRestriction {
 		delete(g.restrictions, handset)

@@ -41,21 +41,29 @@ func (t *transaction) planIncidentMember(
 	known := incident.selections[member.id]
 	isLowered := member.ReceiveOnly && !previous.ReceiveOnly ||
 		member.MaxPriority < cmp.Or(previous.MaxPriority, DefaultMaxPriority)
-	// Relaxing a restriction raises nothing above what the member's groups and tags give.
-	limit := incident.getRestriction(member.Name)
-	isRaised := previous.ReceiveOnly && !member.ReceiveOnly && !limit.isReceiveOnly ||
-		min(member.MaxPriority, limit.maxPriority) > previous.MaxPriority
+	var granted *wire.MemberRecord // A derived change outdates the stored value.
+	isRestriction := isLowered
+	if storesRestrictions && !change.IsDerived {
+		granted = incident.getGrantedPermissions(member.Name)
+		isRestriction = requestsRestriction(record) &&
+			!permitsMore(describeMember(member.encodeForAudit()), describeMember(granted))
+	}
 	switch {
 	case t.actor == lapseActor:
-		member.selection = added
+		member.selection, granted = added, member.encodeForAudit()
 	case added != nil && (!isMember || known != nil):
 		member.selection = mergeSelections(known, added, t.version)
-		member.selection.IsPartial = storesRestrictions && len(incident.sources.GetGroups()) > 0
-	case isLowered || storesRestrictions && !change.IsDerived && requestsRestriction(record) && !isRaised:
+		mayBeRestricted := len(change.Group.Restrictions) > 0 || incident.getRestriction(member.Name) != noRestriction
+		member.selection.IsPartial = storesRestrictions && (len(incident.sources.GetGroups()) > 0 || mayBeRestricted)
+	case isRestriction:
 		// Restricting a selected member does not count as adding it by name.
 		member.selection = known
 	}
 	if storesRestrictions {
+		if member.selection != nil && member.selection.Granted != granted {
+			member.selection = proto.CloneOf(member.selection)
+			member.selection.Granted = granted
+		}
 		planRestriction(incident, member, change, record)
 		return
 	}
@@ -213,6 +221,9 @@ func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 	incident, id := t.groups[wire.GroupID(lapse.Incident)], wire.HandsetID(lapse.Handset)
 	if incident != nil && lapse.IsDeletion {
 		delete(incident.isExcluded, lapse.Handset)
+		if _, isMember := incident.members[id]; !isMember {
+			incident.setRestriction(lapse.Handset, noRestriction)
+		}
 		return nil
 	}
 	if incident == nil || incident.isExcluded[lapse.Handset] || lapse.SelectionVersion < incident.sources.GetVersion() {
@@ -227,7 +238,11 @@ func (t *transaction) applyLapse(lapse *wire.SelectionLapse) *Error {
 	selection = incident.filterSources(selection)
 	change := GroupChange{Mode: ModeUpdate, Name: lapse.Incident, IsIncident: true, IsDerived: true}
 	previous, isMember := incident.members[id]
-	derived := derivePermissions(lapse, selection, previous)
+	unrestricted := previous
+	if t.minorVersion >= accessMinorVersion {
+		unrestricted = decodeMember(incident.getGrantedPermissions(lapse.Handset))
+	}
+	derived := derivePermissions(lapse, selection, unrestricted)
 	if t.minorVersion >= accessMinorVersion && len(selection.Groups) == 0 && hasDispatcherRole(lapse) {
 		derived = MemberSpec{Name: lapse.Handset, MaxPriority: DefaultMaxPriority}
 	}
