@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/storage"
 	"ringtalk/internal/server/operations"
@@ -39,13 +40,16 @@ func TestAuditLogSurvivesTheReplacementOfEachDiskAsSoonAsAllServersAreReady(t *t
 const founderEntryCount = 10_000
 
 // replaceFounder adds servers until the sole founder has no replica. The copy of its audit log is then in progress.
-func replaceFounder(t *testing.T) (auditFixture, *sim.Server) {
+func replaceFounder(t *testing.T, founderVersion wire.ProtocolVersion) (auditFixture, *sim.Server) {
 	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 1, RangeCount: 1, Acceleration: sim.Acceleration{StubsCryptography: true}})
 	require.NoError(t, err)
 	f, founder := auditFixture{cluster, t}, cluster.Servers[0]
-	founder.AuditDisk = storage.NewMemoryDisk()
+	founder.AuditDisk, founder.ProtocolVersion = storage.NewMemoryDisk(), founderVersion
 	f.InjectServerFault(workload.ActionKill, founder).End()
 	f.RunFor(5 * time.Second)
+	if founderVersion < wire.ProtocolVersion3 {
+		founder.Call(founder.Node.Operations.RemoveAuditArrivalMethod)
+	}
 	for batch := range founderEntryCount / 1000 {
 		founder.Call(func() {
 			for index := range 1000 {
@@ -65,7 +69,7 @@ func replaceFounder(t *testing.T) (auditFixture, *sim.Server) {
 
 func TestAuditLogIsOnItsNewArchivistsAsSoonAsAllServersAreReady(t *testing.T) {
 	for _, restartsServers := range []bool{false, true} {
-		f, founder := replaceFounder(t)
+		f, founder := replaceFounder(t, wire.CurrentProtocolVersion)
 		if restartsServers {
 			f.InjectServerFault(workload.ActionKill, f.Servers...).End()
 		}
@@ -89,7 +93,7 @@ func (f auditFixture) fetchReadError() (readErr error) {
 }
 
 func TestAuditLogIsPartialWhileAnUnfinishedPredecessorIsDown(t *testing.T) {
-	f, founder := replaceFounder(t)
+	f, founder := replaceFounder(t, wire.CurrentProtocolVersion)
 	crash := f.InjectServerFault(workload.ActionKill, founder)
 	f.RunFor(30 * time.Second)
 	require.ErrorIs(t, f.fetchReadError(), operations.ErrPartialView)
