@@ -1,0 +1,67 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/handset"
+	"ringtalk/internal/testing/knownissue"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+func startGroupOnThreeServers(t *testing.T, seed uint64) (f *fixture, leader, follower *sim.Server) {
+	f = startConfiguredCluster(t, sim.Config{Seed: seed, ServerCount: 3})
+	f.createGroup(false, f.AddHandsets(3, handset.RelayConfig{}))
+	leader = f.FindController(f.group)
+	return f, leader, f.Servers[(slices.Index(f.Servers, leader)+1)%len(f.Servers)]
+}
+
+// A server that receives nothing from its peers misses the revocation, and the leader trusts the requests that it forwards.
+func TestRequestForwardedForARevokedHandsetPreemptsNobody(t *testing.T) {
+	endReasons := measureSeeds(t, 4, func(t *testing.T, seed uint64) handset.Reason {
+		f, leader, follower := startGroupOnThreeServers(t, seed)
+		revoked := f.findMemberInSite(follower.Site())
+		f.InjectServerFault(sim.ActionIsolateInbound, follower)
+		f.RunFor(2 * time.Second)
+		f.revokeAtController(revoked.Name())
+		f.RunFor(6 * time.Second)
+		hold := f.startTalking(f.findMemberInSite(leader.Site()))
+		revoked.PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency})
+		f.RunFor(3 * time.Second)
+		return hold.Reason
+	})
+	knownissue.ExpectFailure(t, "seeds-3", func(t knownissue.T) { assert.NotContains(t, endReasons, handset.ReasonPreempted) })
+}
+
+// A refusal leaves no outcome in the log, so the copy that a paused server forwards later counts as a new request.
+func TestDelayedCopyOfARefusedEmergencyPreemptsNobody(t *testing.T) {
+	endReasons := measureSeeds(t, 4, func(t *testing.T, seed uint64) handset.Reason {
+		f, leader, follower := startGroupOnThreeServers(t, seed)
+		requester := f.findMemberInSite(follower.Site())
+		setReceiveOnly := func(isReceiveOnly bool) {
+			members := directory.NewMembers(requester.Name())
+			members[0].ReceiveOnly = isReceiveOnly
+			f.changeGroupAt(leader, directory.GroupChange{Members: members})
+		}
+		setReceiveOnly(true)
+		pause := f.InjectServerFault(workload.ActionPause, follower)
+		emergency := requester.PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency})
+		f.RunFor(2 * time.Second)
+		require.Equal(t, handset.ReasonReceiveOnly, emergency.Reason)
+		emergency.ReleaseButton()
+		setReceiveOnly(false)
+		hold := f.startTalking(f.findMemberInSite(leader.Site()))
+		f.RunFor(3 * time.Second)
+		require.Empty(t, hold.Reason)
+		pause.End()
+		f.RunFor(2 * time.Second)
+		return hold.Reason
+	})
+	knownissue.ExpectFailure(t, "seeds-3", func(t knownissue.T) { assert.NotContains(t, endReasons, handset.ReasonPreempted) })
+}
