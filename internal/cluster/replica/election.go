@@ -234,8 +234,7 @@ func (r *Range) handlePreVote(message *raftpb.Message) {
 	if message.GetTerm() > r.Term() {
 		r.forgetLeader(message.GetFrom())
 		// On a lossy link a leader alternates between up and down, and two followers rarely agree.
-		isRecent := r.host.env.Scheduler.Since(r.election.failedAt) < detectionLifetime
-		if r.leaderID != raft.None && r.election.failedTerm == r.Term() && isRecent {
+		if r.leaderID != raft.None && r.hasRecentLeaderFailure() {
 			r.forgetLeader(r.leaderID)
 		}
 	}
@@ -256,9 +255,15 @@ func (r *Range) handlePreVote(message *raftpb.Message) {
 
 // isReplacingFailedLeader reports whether this replica awaits the answers to a pre-vote that follows its failure
 // detection of the leader's failure. On a lossy link, one stray message of that leader would
-// otherwise end the campaign.
+// otherwise end the campaign. The detection must expire, because a live leader's answer to a pre-vote
+// always arrives during that wait.
 func (r *Range) isReplacingFailedLeader() bool {
-	return r.election.failedTerm == r.Term() && r.isAwaitingPreVotes()
+	return r.hasRecentLeaderFailure() && r.isAwaitingPreVotes()
+}
+
+// hasRecentLeaderFailure reports whether this term's leader was found to be down within detectionLifetime.
+func (r *Range) hasRecentLeaderFailure() bool {
+	return r.election.failedTerm == r.Term() && r.host.env.Scheduler.Since(r.election.failedAt) < detectionLifetime
 }
 
 func (r *Range) isAwaitingPreVotes() bool {

@@ -196,3 +196,18 @@ func TestEquallySlowDisksKeepTheLeader(t *testing.T) {
 	electionCount := int(leader.GetRange(0).Term() - initialTerm)
 	assert.LessOrEqual(t, electionCount, len(c.servers))
 }
+
+// The leader of a quiescent range answers each pre-vote with one heartbeat, which arrives during the campaign.
+func TestFollowerRecognizesTheLeaderAfterFalseFailureDetection(t *testing.T) {
+	c, leader, first, second := startRange(t)
+	c.network.RunFor(3 * time.Second)
+	initialTerm, follower := c.sumTerms(), second.GetRange(0)
+	leader.computer.Pause()
+	first.computer.Pause()
+	second.computer.Call(func() { second.overlay.Suspect(leader.id) })
+	c.waitUntil(time.Second, func() bool { return follower.leaderID == raft.None })
+	leader.computer.Resume()
+	first.computer.Resume()
+	t.Log("convergence:", c.waitForConvergence(2*detectionLifetime))
+	require.Equal(t, initialTerm, c.sumTerms())
+}
