@@ -396,6 +396,12 @@ type FloorRequest struct {
 	SoleForwarder []byte `protobuf:"bytes,12,opt,name=sole_forwarder,json=soleForwarder,proto3" json:"sole_forwarder,omitempty"`
 	ReleasedToken uint64 `protobuf:"varint,13,opt,name=released_token,json=releasedToken,proto3" json:"released_token,omitempty"`
 	MaxSavingMs   uint32 `protobuf:"varint,14,opt,name=max_saving_ms,json=maxSavingMs,proto3" json:"max_saving_ms,omitempty"`
+	// Set by a server that forwards the request: the issue date of the handset's certificate, in Unix milliseconds.
+	IssuedAtMs int64 `protobuf:"varint,15,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
+	// Set by a server that forwards a new request: the latest time, on its clock, at which the handset may have sent it.
+	// It is valid only if sent_at_hop_count equals hop_count, because servers of protocol version 2 do not convert it.
+	SentAt         int64  `protobuf:"varint,16,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	SentAtHopCount uint32 `protobuf:"varint,17,opt,name=sent_at_hop_count,json=sentAtHopCount,proto3" json:"sent_at_hop_count,omitempty"`
 	// A copy that is not overdue, sent to another server than the first copy was.
 	IsRedundant   bool `protobuf:"varint,30,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -526,6 +532,27 @@ func (x *FloorRequest) GetReleasedToken() uint64 {
 func (x *FloorRequest) GetMaxSavingMs() uint32 {
 	if x != nil {
 		return x.MaxSavingMs
+	}
+	return 0
+}
+
+func (x *FloorRequest) GetIssuedAtMs() int64 {
+	if x != nil {
+		return x.IssuedAtMs
+	}
+	return 0
+}
+
+func (x *FloorRequest) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+func (x *FloorRequest) GetSentAtHopCount() uint32 {
+	if x != nil {
+		return x.SentAtHopCount
 	}
 	return 0
 }
@@ -1124,7 +1151,7 @@ const file_floor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe6\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcc\x04\n" +
 	"\fFloorRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +
 	"\x05entry\x18\x02 \x01(\v2\x14.ringtalk.FloorEntryR\x05entry\x12\x14\n" +
@@ -1141,7 +1168,11 @@ const file_floor_proto_rawDesc = "" +
 	"silence_ms\x18\v \x01(\rR\tsilenceMs\x12%\n" +
 	"\x0esole_forwarder\x18\f \x01(\fR\rsoleForwarder\x12%\n" +
 	"\x0ereleased_token\x18\r \x01(\x04R\rreleasedToken\x12\"\n" +
-	"\rmax_saving_ms\x18\x0e \x01(\rR\vmaxSavingMs\x12!\n" +
+	"\rmax_saving_ms\x18\x0e \x01(\rR\vmaxSavingMs\x12 \n" +
+	"\fissued_at_ms\x18\x0f \x01(\x03R\n" +
+	"issuedAtMs\x12\x17\n" +
+	"\asent_at\x18\x10 \x01(\x03R\x06sentAt\x12)\n" +
+	"\x11sent_at_hop_count\x18\x11 \x01(\rR\x0esentAtHopCount\x12!\n" +
 	"\fis_redundant\x18\x1e \x01(\bR\visRedundant\"\xb9\x03\n" +
 	"\vFloorStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12*\n" +

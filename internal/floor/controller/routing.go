@@ -45,12 +45,21 @@ func (s *Service) handleRequest(session *transport.Session, request *wire.FloorR
 	s.stats.RequestsReceived++
 	if peer := session.Peer(); !peer.IsServer() {
 		request.Entry.Handset, request.Proxy, request.HopCount = peer.Name, nil, 0
+		request.IssuedAtMs, request.SentAt, request.SentAtHopCount = peer.IssuedAt.UnixMilli(), request.Nonce, 0
 		// The entry goes into the log, which must not store whatever a handset appends to it.
 		request.Entry.ProtoReflect().SetUnknown(nil)
 		request.ProtoReflect().SetUnknown(nil)
 		s.shortenTurnover(group, session, request)
 	}
 	s.raiseMissingAlarm(group, request.Entry)
+	if s.isForwardedForRevokedHandset(request) {
+		s.endpoint.CountDrop(transport.DropUnauthorized)
+		return
+	}
+	if convertSendTime(session, request); s.isExpired(request) {
+		s.endpoint.CountDrop(transport.DropReplayed)
+		return
+	}
 	if floors := s.ranges[s.getRangeID(group)]; floors != nil && floors.syncLeadership() {
 		floors.handleRequest(group, transmission{request, session})
 	} else {
