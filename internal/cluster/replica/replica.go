@@ -24,6 +24,12 @@ type StateMachine interface {
 	Close()
 }
 
+// TimedStateMachine is a StateMachine whose leader measures timeouts that each new leader must restart.
+type TimedStateMachine interface {
+	// HasPendingTimeout postpones the transfer of a leadership that this replica can keep.
+	HasPendingTimeout() bool
+}
+
 // The errors of proposals, reads and routed requests. After any of them, a command may or may not
 // be applied later.
 var (

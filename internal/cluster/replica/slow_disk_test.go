@@ -42,3 +42,24 @@ func TestSlowLeaderHandsOverOnlyToAMajorityOfFastDisks(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowLeaderHandsOverAfterBriefFollowerStall(t *testing.T) {
+	isLeaderReplaced := func(followerLatency time.Duration) bool {
+		c, leader, first, second := startRange(t)
+		storeCommands := func(count int) {
+			for range count {
+				second.computer.Call(func() { second.Store(0, testModule, c.history.createCommand(), func([]byte, error) {}) })
+				c.network.RunFor(300 * time.Millisecond)
+			}
+		}
+		first.diskLatency = followerLatency
+		storeCommands(4)
+		first.diskLatency = testDiskLatency
+		storeCommands(3)
+		leader.diskLatency = 700 * time.Millisecond
+		storeCommands(10)
+		return first.GetRange(0).IsLeader() || second.GetRange(0).IsLeader()
+	}
+	require.True(t, isLeaderReplaced(testDiskLatency))
+	assert.True(t, isLeaderReplaced(600*time.Millisecond))
+}

@@ -26,7 +26,7 @@ func (r *Range) transferIfPreferred(minWarmUp time.Duration) {
 	if !r.configuration.hasQuorum(r.canAcknowledge) {
 		return
 	}
-	if r.canKeepLeading() && r.mayElectionNeedSlowDisk() {
+	if r.canKeepLeading() && (r.mayElectionNeedSlowDisk() || !r.host.writer.isStalled && r.hasPendingTimeout()) {
 		r.scheduleHandoffStep(handoffPollInterval)
 		return
 	}
@@ -64,8 +64,22 @@ func (r *Range) mayElectionNeedSlowDisk() bool {
 	if slowSince != 0 && r.host.env.Scheduler.Since(slowSince) < stallReportDelay+r.estimateRoundTrip() {
 		return true
 	}
-	return !r.configuration.hasQuorum(func(m member) bool {
-		return r.canAcknowledge(m) && !r.host.overlay.HasStallEndedWithin(m.server, slowDiskPeriod)
+	return !r.configuration.hasQuorum(func(m member) bool { return r.canAcknowledge(m) && !r.isDiskSlow(m) })
+}
+
+// isDiskSlow reports whether m had a recent stall, unless it has since stored an entry that the leader is still writing.
+func (r *Range) isDiskSlow(m member) bool {
+	period, writer := slowDiskPeriod, r.host.writer
+	if writer.isStalled && r.getProgress(m.id).Match > r.getProgress(r.replicaID).Match {
+		period = min(period, r.host.env.Scheduler.Since(writer.active.openedAt))
+	}
+	return r.host.overlay.HasStallEndedWithin(m.server, period)
+}
+
+func (r *Range) hasPendingTimeout() bool {
+	return slices.ContainsFunc(r.stateMachines, func(stateMachine StateMachine) bool {
+		timed, isTimed := stateMachine.(TimedStateMachine)
+		return isTimed && timed.HasPendingTimeout()
 	})
 }
 

@@ -26,6 +26,7 @@ type writeGroup struct {
 	batch     storage.Batch
 	callbacks []func()
 	isDone    bool
+	openedAt  clock.Time
 }
 
 // diskWriter keeps one writeGroup in progress and collects the next.
@@ -59,7 +60,7 @@ func newDiskWriter(env machine.Environment, disk storage.Disk, onStallChange fun
 // openGroup returns the group to which the caller adds changes before it returns to the event loop.
 func (w *diskWriter) openGroup() *writeGroup {
 	if w.waiting == nil {
-		w.waiting, w.spareBatch = &writeGroup{batch: w.spareBatch}, storage.Batch{}
+		w.waiting, w.spareBatch = &writeGroup{batch: w.spareBatch, openedAt: w.env.Scheduler.Now()}, storage.Batch{}
 		if w.active == nil {
 			w.scheduleWrite()
 		}

@@ -231,8 +231,7 @@ func (a *arbiter) selectHolderCommand(state *wire.FloorState) *wire.FloorCommand
 	if mutation.IsRemoved(mutation.LeaseWait) {
 		leaseDuration /= 3
 	}
-	// The previous leader may have renewed the lease at any time before this epoch.
-	if a.checkOrArmDeadline(addWithDrift(max(a.renewedAt, a.grantedAt, a.floors.leaderSince), leaseDuration)) {
+	if a.checkOrArmDeadline(addWithDrift(a.getLatestLeaseStart(), leaseDuration)) {
 		if a.markHoldEnding() {
 			a.floors.service.stats.LeaseExpiries++
 		}

@@ -19,6 +19,8 @@ const (
 	revocationGrace = time.Second
 	// maxOverduePollCount is how many overdue polls a queued handset sends in about one lease.
 	maxOverduePollCount = 10
+	// overdueRenewalAge exceeds the interval of a holder's renewals.
+	overdueRenewalAge = floor.LeaseDuration / 3
 )
 
 // notice is the grant or revocation that the leader is pushing to the holder.
@@ -39,6 +41,15 @@ func (a *arbiter) getHeadTransmission() transmission {
 		}
 	}
 	return transmission{}
+}
+
+// getLatestLeaseStart includes the start of the epoch, until which the previous leader may have renewed the lease.
+func (a *arbiter) getLatestLeaseStart() clock.Time {
+	return max(a.renewedAt, a.grantedAt, a.floors.leaderSince)
+}
+
+func (a *arbiter) isBlockedBySilentHolder() bool {
+	return a.heldToken != 0 && len(a.getState().Queue) > 0 && a.getTime().Sub(a.getLatestLeaseStart()) > overdueRenewalAge
 }
 
 // isRenewable reports whether request belongs to a hold that is neither revoked nor ending. A hold

@@ -93,6 +93,16 @@ func (f *rangeFloors) Restore(encoded []byte) error {
 // HandleStatusChange implements replica.StateMachine.
 func (f *rangeFloors) HandleStatusChange() { f.syncLeadership() }
 
+// HasPendingTimeout implements replica.TimedStateMachine. A new leader would wait a whole lease for a silent holder.
+func (f *rangeFloors) HasPendingTimeout() bool {
+	for _, a := range f.arbiters {
+		if a.isBlockedBySilentHolder() {
+			return true
+		}
+	}
+	return false
+}
+
 // syncLeadership starts or ends the epoch if required, and reports whether this server is the controller.
 func (f *rangeFloors) syncLeadership() bool {
 	isLeader := f.replica.IsLeader()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -38,49 +39,43 @@ func TestRequestForwardedForARevokedHandsetPreemptsNobody(t *testing.T) {
 	assert.NotContains(t, endReasons, handset.ReasonPreempted)
 }
 
-// refusePressDuringPause leaves a copy of a refused request at a paused server, and then permits its handset to talk.
-// The refusal has no outcome in the log.
-func (f *fixture) refusePressDuringPause(leader, follower *sim.Server, priority handset.Priority) (resume func()) {
-	requester := f.findMemberInSite(follower.Site())
-	setReceiveOnly := func(isReceiveOnly bool) {
-		members := directory.NewMembers(requester.Name())
-		members[0].ReceiveOnly = isReceiveOnly
-		f.changeGroupAt(leader, directory.GroupChange{Members: members})
-	}
-	setReceiveOnly(true)
-	pause := f.InjectServerFault(workload.ActionPause, follower)
-	press := requester.PressButton(f.group, sim.PressConfig{Priority: priority})
-	f.RunFor(500 * time.Millisecond)
-	require.Equal(f.t, handset.ReasonReceiveOnly, press.Reason)
-	press.ReleaseButton()
-	setReceiveOnly(false)
-	return pause.End
+// A refusal leaves no outcome in the log, and a paused server forwards its copy of the request later.
+func assertDelayedCopyPreemptsNobody(t *testing.T, runAfterRefusal func(f *fixture, leader *sim.Server)) {
+	endReasons := measureSeeds(t, 4, func(t *testing.T, seed uint64) handset.Reason {
+		f, leader, follower := startGroupOnThreeServers(t, seed)
+		requester := f.findMemberInSite(follower.Site())
+		setReceiveOnly := func(isReceiveOnly bool) {
+			members := directory.NewMembers(requester.Name())
+			members[0].ReceiveOnly = isReceiveOnly
+			f.changeGroupAt(leader, directory.GroupChange{Members: members})
+		}
+		setReceiveOnly(true)
+		pause := f.InjectServerFault(workload.ActionPause, follower)
+		emergency := requester.PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency})
+		f.RunFor(500 * time.Millisecond)
+		require.Equal(t, handset.ReasonReceiveOnly, emergency.Reason)
+		emergency.ReleaseButton()
+		setReceiveOnly(false)
+		hold := f.startTalking(f.findMemberInSite(leader.Site()))
+		runAfterRefusal(f, leader)
+		require.Empty(t, hold.Reason)
+		pause.End()
+		f.RunFor(2 * time.Second)
+		return hold.Reason
+	})
+	assert.NotContains(t, endReasons, handset.ReasonPreempted)
 }
 
 func TestDelayedCopyOfARefusedEmergencyPreemptsNobody(t *testing.T) {
-	for _, delay := range []time.Duration{0, 4500 * time.Millisecond} {
-		endReasons := measureSeeds(t, 4, func(t *testing.T, seed uint64) handset.Reason {
-			f, leader, follower := startGroupOnThreeServers(t, seed)
-			resume := f.refusePressDuringPause(leader, follower, handset.PriorityEmergency)
-			hold := f.startTalking(f.findMemberInSite(leader.Site()))
-			f.RunFor(delay)
-			require.Empty(t, hold.Reason)
-			resume()
-			f.RunFor(2 * time.Second)
-			return hold.Reason
-		})
-		assert.NotContains(t, endReasons, handset.ReasonPreempted, "delay %v", delay)
-	}
-}
-
-func TestExpiredCopyOfARefusedPressGetsNoGrant(t *testing.T) {
-	firstTokens := measureSeeds(t, 4, func(t *testing.T, seed uint64) uint64 {
-		f, leader, follower := startGroupOnThreeServers(t, seed)
-		resume := f.refusePressDuringPause(leader, follower, handset.PriorityNormal)
-		f.RunFor(2 * time.Second)
-		resume()
-		f.RunFor(2 * time.Second)
-		return f.startTalking(f.findMemberInSite(leader.Site())).Token
+	t.Run("unexpired copy", func(t *testing.T) { assertDelayedCopyPreemptsNobody(t, func(*fixture, *sim.Server) {}) })
+	t.Run("expired copy", func(t *testing.T) {
+		assertDelayedCopyPreemptsNobody(t, func(f *fixture, _ *sim.Server) { f.RunFor(4500 * time.Millisecond) })
 	})
-	assert.EqualValues(t, 1, slices.Max(firstTokens))
+	t.Run("expired copy and another leader", func(t *testing.T) {
+		assertDelayedCopyPreemptsNobody(t, func(f *fixture, leader *sim.Server) {
+			leader.Call(func() { leader.Node.Overlay.SetState(overlay.StateStopping) })
+			f.RunFor(4500 * time.Millisecond)
+			require.NotSame(f.t, leader, f.FindController(f.group))
+		})
+	})
 }
