@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"errors"
 	"time"
 
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/mutation"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
@@ -202,6 +204,9 @@ func (a *arbiter) selectCommand() *wire.FloorCommand {
 	silentSince := a.floors.leaderSince
 	if head := a.contacts[getRequester(state.Queue[0])]; head != nil {
 		silentSince = head.receivedAt
+		if errors.Is(a.floors.service.authorizeRequester(head.latest.FloorRequest), identity.ErrRevoked) {
+			reason = wire.Reason_REASON_LEASE_EXPIRED // No server would deliver the grant.
+		}
 	}
 	if a.lastRequestAt.Sub(silentSince) > floor.LeaseDuration {
 		// Others have reached this server for a whole lease in which the head has not.

@@ -23,13 +23,18 @@ type refusedRequest struct {
 
 // isForwardedForRevokedHandset exempts a release, which frees the floor sooner than the expiry of its lease.
 func (s *Service) isForwardedForRevokedHandset(request *wire.FloorRequest) bool {
-	if request.HopCount == 0 || request.IssuedAtMs == 0 || request.Release {
-		return false
+	return request.HopCount > 0 && !request.Release && s.authorizeRequester(request) != nil
+}
+
+// authorizeRequester accepts a request from a server of protocol version 2, which forwards no issue date.
+func (s *Service) authorizeRequester(request *wire.FloorRequest) error {
+	if request.IssuedAtMs == 0 {
+		return nil
 	}
 	name := request.Entry.Handset
 	return s.directory.Authorize(identity.Identity{
 		ID: wire.HandsetID(name), Name: name, Kind: identity.KindHandset, IssuedAt: time.UnixMilli(request.IssuedAtMs),
-	}) != nil
+	})
 }
 
 // convertSendTime converts request.SentAt to the local clock, or clears it if it is invalid or the request cannot

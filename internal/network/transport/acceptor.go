@@ -209,8 +209,9 @@ func (a *acceptor) establishSession(h *inboundHandshake, keys *sessionKeys, peer
 	// The confirmation proves that the response reached the source of the initiation.
 	s.address, s.candidate, s.handshakeNumber = h.remote.address, nil, handshakeNumber
 	s.installKeys(keys)
+	s.setPeer(peer, h.peerVersion)
 	s.beginDatagram()
-	s.completeHandshake(peer, h.peerVersion)
+	s.completeHandshake()
 }
 
 // rejectPeer sends the reason under keys, which authenticates it, and keeps no state.

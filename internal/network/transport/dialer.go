@@ -256,7 +256,8 @@ func (d *dialer) handleResponse(message []byte) {
 	d.installKeys(e.newSessionKeys(d.localIndex, acceptorIndex, send, receive))
 	d.reset()
 	d.enterPhase(phaseConfirming, confirmation)
-	s.completeHandshake(peer, peerVersion)
+	s.setPeer(peer, peerVersion)
+	s.completeHandshake()
 }
 
 func (d *dialer) verifyAcceptor(certificate []byte) (identity.Identity, error) {

@@ -146,11 +146,15 @@ func (s *Session) terminate() {
 	}
 }
 
+// setPeer must precede the first datagram, whose Stamp depends on the peer.
+func (s *Session) setPeer(peer identity.Identity, peerVersion wire.ProtocolVersion) {
+	s.peer, s.protocolVersion, s.isPeerServer = peer, min(peerVersion, s.endpoint.ProtocolVersion()), peer.IsServer()
+}
+
 // completeHandshake records a successful handshake and runs the OnEstablished observers.
-func (s *Session) completeHandshake(peer identity.Identity, peerVersion wire.ProtocolVersion) {
+func (s *Session) completeHandshake() {
 	e := s.endpoint
-	s.peer, s.lastReceived = peer, e.now()
-	s.protocolVersion, s.isPeerServer = min(peerVersion, e.ProtocolVersion()), peer.IsServer()
+	s.lastReceived = e.now()
 	s.expiryTimer.ResetAfter(IdleTimeout)
 	e.stats.HandshakesCompleted++
 	for _, observer := range e.establishedObservers {

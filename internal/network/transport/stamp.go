@@ -21,7 +21,10 @@ func (s Stamp) isAfter(other Stamp) bool { return bytes.Compare(s[:], other[:]) 
 // RaiseStamp sets the stamp of later datagrams, unless the current one is greater.
 func (e *Endpoint) RaiseStamp(stamp Stamp) {
 	if stamp.isAfter(e.stamp) {
-		e.flushSessions() // The datagrams under construction have the previous stamp.
+		// The datagrams under construction have the previous stamp.
+		for _, session := range e.listSessions(func(s *Session) bool { return s.isPeerServer && s.buffer != nil }) {
+			session.Flush()
+		}
 		e.stamp = stamp
 	}
 }

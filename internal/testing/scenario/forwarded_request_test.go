@@ -39,6 +39,17 @@ func TestRequestForwardedForARevokedHandsetPreemptsNobody(t *testing.T) {
 	assert.NotContains(t, endReasons, handset.ReasonPreempted)
 }
 
+func TestQueuedRequestOfARevokedHandsetGetsNoGrant(t *testing.T) {
+	f, _, _ := startGroupOnThreeServers(t, *defaultSeed)
+	hold := f.startTalking(f.members[0])
+	f.enqueuePress(f.members[1])
+	next := f.enqueuePress(f.members[2])
+	f.revokeAtController(f.members[1].Name())
+	hold.ReleaseButton()
+	f.requireWithin(time.Second, next.IsGranted)
+	assert.Equal(t, hold.Token+1, next.Token)
+}
+
 // A refusal leaves no outcome in the log, and a paused server forwards its copy of the request later.
 func assertDelayedCopyPreemptsNobody(t *testing.T, runAfterRefusal func(f *fixture, leader *sim.Server)) {
 	endReasons := measureSeeds(t, 4, func(t *testing.T, seed uint64) handset.Reason {
