@@ -25,8 +25,21 @@ type contact struct {
 	receivedAt clock.Time
 	// overduePollCount counts the consecutive transmissions that say that no answer has arrived.
 	overduePollCount int
-	// isProposing suppresses duplicate log entries for retransmissions.
-	isProposing bool
+	// proposed is the latest request with a proposal in progress, or nil.
+	proposed *wire.FloorEntry
+	// pendingEnqueueCount counts the requests that are about to enter the queue, where each replaces the one before.
+	pendingEnqueueCount int
+}
+
+// isProposing suppresses duplicate log entries for retransmissions. A later request does not wait for the commit.
+func (c *contact) isProposing(request *wire.FloorEntry) bool {
+	return c.proposed != nil && request.Request <= c.proposed.Request
+}
+
+func (c *contact) completeProposal(request *wire.FloorEntry) {
+	if c.proposed == request {
+		c.proposed = nil
+	}
 }
 
 // permission is what a group's definition allows one member.
@@ -109,7 +122,7 @@ func (a *arbiter) handleOpenRequest(
 	switch {
 	case sender == nil:
 		a.floors.service.endpoint.CountDrop(transport.DropOverloaded)
-	case sender.isProposing:
+	case sender.isProposing(request.Entry):
 	case request.Release:
 		a.handleRelease(sender, request, isHolder)
 	case isHolder && request.DeclinedToken == a.heldToken:
@@ -171,7 +184,7 @@ func (a *arbiter) recordContact(request transmission) *contact {
 func (a *arbiter) removeEndedContacts() {
 	maps.DeleteFunc(a.contacts, func(_ requester, candidate *contact) bool {
 		phase := floor.GetStatus(a.getState(), candidate.latest.Entry).Phase
-		return !candidate.isProposing &&
+		return candidate.proposed == nil &&
 			(phase == wire.FloorPhase_FLOOR_PHASE_ENDED || phase == wire.FloorPhase_FLOOR_PHASE_UNKNOWN)
 	})
 }
@@ -189,9 +202,9 @@ func (a *arbiter) proposeRequeue(sender *contact, request transmission) {
 }
 
 func (a *arbiter) proposeAndAnswer(sender *contact, request transmission, command *wire.FloorCommand) {
-	sender.isProposing, command.Group = true, request.Group
+	sender.proposed, command.Group = request.Entry, request.Group
 	a.floors.propose(command, func(isCommitted bool) {
-		sender.isProposing = false
+		sender.completeProposal(request.Entry)
 		a.timer.ResetAfter(0)
 		if isCommitted {
 			a.sendStatusUnlessGranted(request)
@@ -211,7 +224,7 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	requestedPriority := request.Entry.Priority
 	request.Entry.Priority = min(max(request.Entry.Priority, 1), allowed.maxPriority)
 	// Counting the proposals in progress keeps a flood of presses out of the log.
-	waitingCount := floor.CountOtherQueued(state, request.Entry) + a.pendingQueueCount
+	waitingCount := floor.CountOtherQueued(state, request.Entry) + a.pendingQueueCount - min(sender.pendingEnqueueCount, 1)
 	if a.pendingGrantCount > 0 && !state.GetHeld() {
 		waitingCount--
 	}
@@ -236,13 +249,17 @@ func (a *arbiter) proposeEnqueue(sender *contact, request transmission, allowed 
 	if !a.tryAdmitPress(request, requestedPriority, grantCount > 0) {
 		return
 	}
-	sender.isProposing = true
-	a.pendingQueueCount++
+	sender.proposed = request.Entry
+	if sender.pendingEnqueueCount++; sender.pendingEnqueueCount == 1 {
+		a.pendingQueueCount++
+	}
 	a.pendingGrantCount += grantCount
 	a.pendingEmergencyCount += emergencyCount
 	a.floors.propose(command, func(isCommitted bool) {
-		sender.isProposing = false
-		a.pendingQueueCount--
+		sender.completeProposal(request.Entry)
+		if sender.pendingEnqueueCount--; sender.pendingEnqueueCount == 0 {
+			a.pendingQueueCount--
+		}
 		a.pendingGrantCount -= grantCount
 		a.pendingEmergencyCount -= emergencyCount
 		a.timer.ResetAfter(0)

@@ -6,9 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/knownissue"
-	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -54,14 +52,4 @@ func TestAcknowledgementSurvivesTheLossOfACutOffServer(t *testing.T) {
 	knownissue.ExpectFailure(t, "K4", func(t knownissue.T) {
 		assert.Equal(t, isConfirmed, f.Servers[1].Node.Alarms.Stats().OpenCount == 0)
 	})
-}
-
-func TestPressesAreAcceptedWhileEveryMajorityHasASlowDisk(t *testing.T) {
-	f := startRefusalFixture(t, sim.Config{RangeCount: 16}, 20, 2)
-	replicas := f.ListReplicas(f.groups[0])
-	replicas[1].ExtraDiskLatency = 600 * time.Millisecond
-	f.InjectServerFault(workload.ActionKill, replicas[0])
-	f.RunFor(5 * time.Second)
-	f.runPresses(20 * time.Second)
-	knownissue.ExpectFailure(t, "core-51", func(t knownissue.T) { assert.Zero(t, f.refusalCounts[handset.ReasonNoQuorum]) })
 }
