@@ -16,6 +16,12 @@
 | 400 ms on one, and another server is killed | 11, of which one hold | 7 refusals; 4 in a traced run |
 | 600 ms on one, and another server stops | 3 refusals | 8 refusals; 4 and 13 in traced runs |
 
-**core-51 stays open.** The elections were not its whole cause: two traced groups kept one leader through 10 s of refusals.
-Every commit needs the slow disk, and waits for the write in progress and its own, up to 1.2 s. The press probably also waits for the commit that ends the previous one,
-and so misses its deadline of 2 s. `TestPressesAreAcceptedWhileEveryMajorityHasASlowDisk` is expected to fail.
+**core-51 had a second cause:** two traced groups kept one leader through 10 s of refusals. Every commit needs the slow disk, and waits for the write in progress
+and its own, up to 1.2 s. The leader also ignored a press until the proposal for the same handset's previous request had committed, so the press missed its deadline.
+A later request is now proposed at once, and a handset's uncommitted presses count as one position in the queue.
+`TestPressesAreAcceptedWhileEveryMajorityHasASlowDisk` had 27 refusals, and has none in 20 seeds. Without the counting rule,
+`TestUncommittedPressesOfOneHandsetTakeOnePositionInTheQueue` fails.
+
+**Still open: presses during the election itself.** The original script (400 ms) still has 5 refusals or ended holds in each of two runs.
+The vote, the new leader's first entry and the press each wait for the slow disk, one after the other.
+`TestPressesAreAcceptedDuringAnElectionThatNeedsASlowDisk` is expected to fail.
