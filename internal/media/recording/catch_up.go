@@ -176,8 +176,12 @@ func (s *Service) askPeer(peer wire.ID, finish func()) {
 		handleResult(&wire.ArchiveResult{KnowsEarlierRun: true})
 		return
 	}
+	s.call(peer, s.newCatchUpCall(), handleResult)
+}
+
+func (s *Service) newCatchUpCall() *wire.ArchiveCall {
 	request := &wire.ArchiveCall_CatchUp{BootId: s.layers.Overlay.Self().BootID}
-	s.call(peer, &wire.ArchiveCall{Method: &wire.ArchiveCall_CatchUp_{CatchUp: request}}, handleResult)
+	return &wire.ArchiveCall{Method: &wire.ArchiveCall_CatchUp_{CatchUp: request}}
 }
 
 func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp) *wire.ArchiveResult {
@@ -195,7 +199,7 @@ func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp
 	case s.repair.unverified[caller] != 0:
 		result.Refusal = unavailable
 		s.scheduleRepair(caller, 0)
-	case (isLeaving(member) || s.mayTakeSecondCopy(caller)) && s.expediteReplacements():
+	case (isLeaving(member) || s.mayTakeSecondCopy(caller) || s.getRecentRefusal(caller) == storeFailed) && s.expediteReplacements():
 		result.Refusal = unavailable
 	}
 	return result

@@ -5,6 +5,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/rpc"
 )
 
 // lostServers has the servers that were removed without a drain. Any peer may have the only copy of their records,
@@ -14,11 +15,16 @@ type lostServers struct {
 	numbers      map[wire.ID]uint64
 	latestNumber uint64
 	timer        *clock.Timer
+	// hasReplacedCopies has the peers that have confirmed, before this store has opened, that none of their records depends on it.
+	hasReplacedCopies map[wire.ID]bool
 }
 
 // initializeLostServers must follow initializeRepair, so that the pass for a lost server is due when its loss is recorded.
 func (s *Service) initializeLostServers() {
-	s.lost = lostServers{numbers: map[wire.ID]uint64{}, timer: s.env.Scheduler.NewTimer(s.announceRepairedLosses)}
+	s.lost = lostServers{
+		numbers: map[wire.ID]uint64{}, hasReplacedCopies: map[wire.ID]bool{},
+		timer: s.env.Scheduler.NewTimer(s.announceRepairedLosses),
+	}
 	for _, member := range s.layers.Overlay.Members() {
 		s.recordLoss(member.ID)
 	}
@@ -35,8 +41,33 @@ func (s *Service) recordLoss(server wire.ID) {
 	s.lost.timer.ResetAfter(repairDelay)
 }
 
+// pollReplacedCopies follows each failed attempt to open the store, which cannot repair a later loss itself.
+func (s *Service) pollReplacedCopies() {
+	ring := s.layers.Overlay
+	peers := slices.DeleteFunc(ring.ListPeers(), func(peer wire.ID) bool { return s.lost.hasReplacedCopies[peer] })
+	rpc.VisitWithLimit(maxCatchUpCalls, peers, func(peer wire.ID, finish func()) {
+		s.call(peer, s.newCatchUpCall(), func(result *wire.ArchiveResult) {
+			if result.Refusal == accepted {
+				s.lost.hasReplacedCopies[peer] = true
+			}
+			finish()
+		})
+	}, func() {})
+}
+
+// hasRepairedLosses reports whether this store is known not to have the only copy of a lost server's record.
+func (s *Service) hasRepairedLosses() bool {
+	if s.writer.isOpen {
+		return s.writer.isMigrated && s.repair.countPasses() == 0
+	}
+	self := s.layers.Overlay.Self()
+	return !slices.ContainsFunc(wire.SortedIDs(s.lost.numbers), func(lost wire.ID) bool {
+		return lost != self.ID && s.lost.numbers[lost] > self.RepairedLossNumber && !s.lost.hasReplacedCopies[lost]
+	})
+}
+
 func (s *Service) announceRepairedLosses() {
-	if s.writer.isMigrated && s.repair.countPasses() == 0 {
+	if s.hasRepairedLosses() {
 		s.layers.Overlay.AnnounceRepairedLoss(s.lost.latestNumber)
 	} else {
 		s.lost.timer.ResetAfter(repairDelay)

@@ -59,9 +59,7 @@ func (s *Service) requestReplacement(drain *unreadableDrain, peer wire.ID, finis
 			finish()
 			return
 		}
-		request, results = &wire.ArchiveCall{Method: &wire.ArchiveCall_CatchUp_{
-			CatchUp: &wire.ArchiveCall_CatchUp{BootId: s.layers.Overlay.Self().BootID},
-		}}, drain.isConfirmed
+		request, results = s.newCatchUpCall(), drain.isConfirmed
 	}
 	s.call(peer, request, func(result *wire.ArchiveResult) {
 		results[peer] = result.Refusal == accepted

@@ -146,6 +146,11 @@ func (s *Service) finishCommit(result commitResult) {
 		s.beginCatchUp(len(result.intervals) > 0)
 	}
 	w.isOpen, w.isMigrated = result.openErr == nil, result.isMigrated
+	if w.isOpen {
+		clear(s.lost.hasReplacedCopies)
+	} else {
+		s.pollReplacedCopies()
+	}
 	err := cmp.Or(result.openErr, result.writeErr)
 	isRefusedAsFull := func(write *archive.Write) bool { return errors.Is(write.Err, archive.ErrFull) }
 	s.setDiskFull(errors.Is(err, archive.ErrFull) || w.isOpen && w.freeBytes == 0 ||

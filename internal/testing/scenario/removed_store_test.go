@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -74,4 +75,21 @@ func TestDrainedStoreIsNotUnreachable(t *testing.T) {
 	f.RunFor(5 * time.Second) // The other servers learn that it has left.
 	f.removeMember(drained)
 	f.requireUnreachable(drained, false)
+}
+
+func TestRemovedStoreIsUnreachableOnlyIfItDependedOnAFailedStore(t *testing.T) {
+	for name, isReplaced := range map[string]bool{"replaced": true, "not replaced": false} {
+		t.Run(name, func(t *testing.T) {
+			f, _, removed, partner := startWithStoredBurst(t)
+			crash := f.InjectServerFault(workload.ActionKill, partner)
+			partner.Recordings.SetFailure(errors.New("input/output error"))
+			if crash.End(); isReplaced {
+				f.RunFor(20 * time.Second)
+			}
+			f.InjectServerFault(workload.ActionKill, removed)
+			f.RunFor(5 * time.Second)
+			f.removeMember(removed)
+			f.requireUnreachable(removed, !isReplaced)
+		})
+	}
 }
