@@ -1,32 +1,17 @@
 package scenario
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/media/recording"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/workload"
 )
-
-func TestSearchIsCompleteAfterARemovalBesideAFailedStore(t *testing.T) {
-	f, press, failed, removed := startWithStoredBurst(t)
-	outage := f.InjectServerFault(workload.ActionKill, failed)
-	failed.Recordings.SetFailure(errors.New("input/output error"))
-	outage.End()
-	f.RunFor(time.Minute)
-	f.InjectServerFault(workload.ActionKill, removed)
-	f.removeMember(removed)
-	require.True(t, f.isInTwoSites(press))
-
-	page, err := f.search(recording.Query{})
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "fix-72", func(t knownissue.T) { assert.NotContains(t, page.UnreachableServers, removed.Name()) })
-}
 
 func TestStoreWithoutItsAudioDeniesNoBurstWhileItsPartnerIsDown(t *testing.T) {
 	f, press, emptied, partner := startWithStoredBurst(t)
@@ -39,4 +24,16 @@ func TestStoreWithoutItsAudioDeniesNoBurstWhileItsPartnerIsDown(t *testing.T) {
 	_, err := f.fetch(emptied, press.Token)
 	require.Error(t, err)
 	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.ErrorContains(t, err, "do not answer") })
+}
+
+func TestStoreRemovedDuringAnUpgradeIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
+	f, _, removed, partner := startWithStoredBurst(t)
+	partner.ProtocolVersion = wire.ProtocolVersion2
+	f.InjectServerFault(workload.ActionKill, partner).End()
+	f.RunFor(10 * time.Second)
+	f.InjectServerFault(workload.ActionKill, removed, partner)
+	f.removeMember(removed)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "operator-42", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, removed.Name()) })
 }

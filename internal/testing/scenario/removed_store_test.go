@@ -93,3 +93,18 @@ func TestRemovedStoreIsUnreachableOnlyIfItDependedOnAFailedStore(t *testing.T) {
 		})
 	}
 }
+
+func TestSearchIsCompleteAfterARemovalBesideAFailedStore(t *testing.T) {
+	f, press, failed, removed := startWithStoredBurst(t)
+	outage := f.InjectServerFault(workload.ActionKill, failed)
+	failed.Recordings.SetFailure(errors.New("input/output error"))
+	outage.End()
+	f.RunFor(time.Minute)
+	f.InjectServerFault(workload.ActionKill, removed)
+	f.removeMember(removed)
+	require.True(t, f.isInTwoSites(press))
+
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.NotContains(t, page.UnreachableServers, removed.Name())
+}
