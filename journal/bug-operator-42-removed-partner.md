@@ -12,4 +12,12 @@
 - **Tests.** `removed_store_test.go`; the first two fail without the fix.
 - **Cost.** One more membership record per server and loss. Exports fail until the server that is down returns or is removed too,
   even if it shared no burst with the removed one.
-- **Limit.** A removal gets no number while any server has a protocol version before 3, which would forward records without the new fields.
+
+## During a rolling upgrade
+
+- **Cause.** A removal got no number while any server ran `f440436`, which forwards records without the new fields.
+- **Fix.** It always gets one. While such a server is a member, an upgraded one numbers each departure itself unless it has seen the drain, and sends the numbered records
+  to each server that is upgraded. After the last upgrade, all republish their numbers, and the highest wins.
+- **Rejected.** Refusing the removal: the released documents permit it. Adopting the repaired numbers of peers: a server could announce a loss that it has not seen.
+- **Test.** `TestStoreRemovedDuringAnUpgradeIsUnreachableWhileItsPartnerIsDown`, in which servers of version 2 discard the fields.
+- **Cost.** From such a removal until the end of the upgrade, exports can fail while any one server is down. A server that runs `f440436` answers as before.

@@ -9,5 +9,14 @@
   filters: one expired burst would fail every later backup.
 - **Tests.** `incomplete_export_test.go`; all three fail without the fix.
 - **Cost.** One more search per failed filter, and a checksum of its files, until it succeeds. Overlapping periods are merged.
-- **Limit.** A burst that no search listed, and that expires before its servers return, leaves no row. An interrupted export is not
-  repeated, because the user may have canceled a wrong filter.
+- **Limit.** An interrupted export is not repeated, because the user may have canceled a wrong filter.
+
+## A burst that expires during the outage
+
+- **Cause.** A successful repetition removed the error of the search, although it no longer listed that burst.
+- **Fix.** Each page has `latest_expiry`. If that follows the failed search, the index permanently says that recordings of that filter may be absent.
+  A store derives it from the expired records that it still has, and from the latest start and expiry of those that it has removed (key `e`, which earlier releases ignore).
+- **Rejected.** A row per burst: its description would have to outlast its retention. Keeping every error: most outages lose nothing.
+- **Tests.** `TestIndexKeepsTheErrorOfASearchWhoseBurstsExpiredDuringTheOutage`, whose source now reports the expiry, and `TestSearchReportsABurstThatExpiredWhileItsStoresWereDown`.
+  `TestIndexKeepsTheErrorOfABurstThatExpiredBeforeItsExport` now requires this row as well.
+- **Cost.** The row also appears if the expired bursts had been exported before, were removed ones of another group, or if a store runs `f440436`.

@@ -4,4 +4,4 @@
 - **Cause.** One silent server was taken to hide nothing, although the other copy's store had restarted empty.
 - **Fix.** Such a store names the peers that have not restored it. If one of them is silent, both count as unreachable, in searches, fetches and `heard`.
 - **Test.** `TestWipedStoreWhosePartnerIsDownDeniesNoBurst`.
-- **Limit.** An old disk, or a second restart with new records, cannot be told from a complete store while the partner is down.
+- **Limit.** It covered neither an old disk nor a second restart; see [fix-71](bug-fix-71-forgotten-lost-copies.md).

@@ -56,7 +56,7 @@ func (s *server) loadOverlayConfig(ctx context.Context) (config overlay.Config, 
 		config.Members[index] = overlay.Member{
 			Name: member.Name, Site: member.Site, URL: member.URL, BootID: member.BootID,
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
-			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber,
+			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
 		}
 		if member.Address != "" {
 			resolveInto(&config.Members[index].Address, member.Address)
@@ -121,7 +121,7 @@ func encodeMembers(members []overlay.Member) []byte {
 		stored[index] = datadirectory.Member{
 			Name: member.Name, Site: member.Site, URL: member.URL, BootID: member.BootID,
 			State: member.State, Version: member.Version, IsFailed: member.IsFailed,
-			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber,
+			LossNumber: member.LossNumber, RepairedLossNumber: member.RepairedLossNumber, AwaitsCopies: member.AwaitsCopies,
 		}
 		if member.Address.IsValid() {
 			stored[index].Address = member.Address.String()

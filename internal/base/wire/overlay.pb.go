@@ -40,6 +40,7 @@ type OverlayMember struct {
 	// The fields of overlay.Member, since protocol version 3.
 	LossNumber         uint64 `protobuf:"varint,9,opt,name=loss_number,json=lossNumber,proto3" json:"loss_number,omitempty"`
 	RepairedLossNumber uint64 `protobuf:"varint,10,opt,name=repaired_loss_number,json=repairedLossNumber,proto3" json:"repaired_loss_number,omitempty"`
+	AwaitsCopies       bool   `protobuf:"varint,11,opt,name=awaits_copies,json=awaitsCopies,proto3" json:"awaits_copies,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -142,6 +143,13 @@ func (x *OverlayMember) GetRepairedLossNumber() uint64 {
 		return x.RepairedLossNumber
 	}
 	return 0
+}
+
+func (x *OverlayMember) GetAwaitsCopies() bool {
+	if x != nil {
+		return x.AwaitsCopies
+	}
+	return false
 }
 
 // OverlayRange says where the replicas of one range are.
@@ -576,7 +584,7 @@ var File_overlay_proto protoreflect.FileDescriptor
 
 const file_overlay_proto_rawDesc = "" +
 	"\n" +
-	"\roverlay.proto\x12\bringtalk\"\xad\x02\n" +
+	"\roverlay.proto\x12\bringtalk\"\xd2\x02\n" +
 	"\rOverlayMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -589,7 +597,8 @@ const file_overlay_proto_rawDesc = "" +
 	"\vloss_number\x18\t \x01(\x04R\n" +
 	"lossNumber\x120\n" +
 	"\x14repaired_loss_number\x18\n" +
-	" \x01(\x04R\x12repairedLossNumber\"\xe2\x01\n" +
+	" \x01(\x04R\x12repairedLossNumber\x12#\n" +
+	"\rawaits_copies\x18\v \x01(\bR\fawaitsCopies\"\xe2\x01\n" +
 	"\fOverlayRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\rR\arangeId\x12\x1e\n" +
 	"\n" +

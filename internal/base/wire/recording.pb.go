@@ -1516,10 +1516,12 @@ type ArchiveResult struct {
 	FillRatio float32 `protobuf:"fixed32,9,opt,name=fill_ratio,json=fillRatio,proto3" json:"fill_ratio,omitempty"`
 	// Of CatchUp: the callee has known an earlier run of the caller.
 	KnowsEarlierRun bool `protobuf:"varint,10,opt,name=knows_earlier_run,json=knowsEarlierRun,proto3" json:"knows_earlier_run,omitempty"`
-	// The callee has restarted with an empty store, and these servers have not restored it. A zero ID stands for any.
-	AwaitedPeers  [][]byte `protobuf:"bytes,11,rep,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The callee has lost copies, and these servers have not replaced them. A zero ID stands for any.
+	AwaitedPeers [][]byte `protobuf:"bytes,11,rep,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
+	// Of Search: the latest expiry of the expired bursts that may have matched, or zero.
+	LatestExpiryMs int64 `protobuf:"varint,12,opt,name=latest_expiry_ms,json=latestExpiryMs,proto3" json:"latest_expiry_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveResult) Reset() {
@@ -1627,6 +1629,13 @@ func (x *ArchiveResult) GetAwaitedPeers() [][]byte {
 		return x.AwaitedPeers
 	}
 	return nil
+}
+
+func (x *ArchiveResult) GetLatestExpiryMs() int64 {
+	if x != nil {
+		return x.LatestExpiryMs
+	}
+	return 0
 }
 
 // StoreInterval says that server may have records of a group, and bursts from first_token to last_token.
@@ -2958,7 +2967,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
 	"\aCatchUp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB\b\n" +
-	"\x06method\"\xea\x03\n" +
+	"\x06method\"\x94\x04\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -2973,7 +2982,8 @@ const file_recording_proto_rawDesc = "" +
 	"fill_ratio\x18\t \x01(\x02R\tfillRatio\x12*\n" +
 	"\x11knows_earlier_run\x18\n" +
 	" \x01(\bR\x0fknowsEarlierRun\x12#\n" +
-	"\rawaited_peers\x18\v \x03(\fR\fawaitedPeers\x1a:\n" +
+	"\rawaited_peers\x18\v \x03(\fR\fawaitedPeers\x12(\n" +
+	"\x10latest_expiry_ms\x18\f \x01(\x03R\x0elatestExpiryMs\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"g\n" +

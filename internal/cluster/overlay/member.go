@@ -52,6 +52,8 @@ type Member struct {
 	LossNumber uint64
 	// RepairedLossNumber is the latest loss after which the server has had a second copy of all its recordings.
 	RepairedLossNumber uint64
+	// AwaitsCopies says that the server has lost recordings which a peer has not replaced yet.
+	AwaitsCopies bool
 }
 
 // isPlaceable reports whether the member should hold replicas.
@@ -69,7 +71,7 @@ func encodeMember(entry *memberEntry) *wire.OverlayMember {
 	record := &wire.OverlayMember{
 		Name: entry.Name, Site: entry.Site, Url: entry.URL, BootId: entry.BootID,
 		State: uint32(entry.State), Version: entry.Version, IsReportedFailed: entry.isReportedFailed(),
-		LossNumber: entry.LossNumber, RepairedLossNumber: entry.RepairedLossNumber,
+		LossNumber: entry.LossNumber, RepairedLossNumber: entry.RepairedLossNumber, AwaitsCopies: entry.AwaitsCopies,
 	}
 	if entry.Address.IsValid() {
 		record.Address, _ = entry.Address.MarshalBinary() // It never fails.
@@ -81,7 +83,7 @@ func decodeMember(record *wire.OverlayMember) (member Member, isValid bool) {
 	member = Member{
 		ID: wire.ServerID(record.Name), Name: record.Name, Site: record.Site, URL: record.Url,
 		BootID: record.BootId, State: State(record.State), Version: record.Version,
-		LossNumber: record.LossNumber, RepairedLossNumber: record.RepairedLossNumber,
+		LossNumber: record.LossNumber, RepairedLossNumber: record.RepairedLossNumber, AwaitsCopies: record.AwaitsCopies,
 	}
 	if len(record.Address) > 0 && member.Address.UnmarshalBinary(record.Address) != nil {
 		return Member{}, false

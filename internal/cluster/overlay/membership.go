@@ -56,7 +56,7 @@ func (o *Overlay) initializeMembership() {
 		member.ID = wire.ServerID(member.Name)
 		if member.ID == o.self.ID {
 			o.requireVersionAbove(member.Version)
-			o.self.RepairedLossNumber = member.RepairedLossNumber
+			o.self.RepairedLossNumber, o.self.AwaitsCopies = member.RepairedLossNumber, member.AwaitsCopies
 		} else if o.members[member.ID] == nil {
 			o.storeMember(o.insertMember(member.ID), member, member.IsFailed)
 		}
@@ -119,15 +119,6 @@ func (o *Overlay) SetState(state State) {
 	o.queueNotification(o.self.ID)
 }
 
-// AnnounceRepairedLoss raises this server's RepairedLossNumber to lossNumber.
-func (o *Overlay) AnnounceRepairedLoss(lossNumber uint64) {
-	if member := o.self.Member; lossNumber > member.RepairedLossNumber {
-		member.RepairedLossNumber = lossNumber
-		o.announceSelf(member)
-		o.queueNotification(o.self.ID)
-	}
-}
-
 // RemoveMember announces that an unreachable server has left, so that its replicas are replaced
 // without the hold-down period. If the server runs again, it refutes this and rejoins.
 func (o *Overlay) RemoveMember(id wire.ID) error {
@@ -136,11 +127,8 @@ func (o *Overlay) RemoveMember(id wire.ID) error {
 		return fmt.Errorf("overlay: %s is not the Node-ID of another member", id)
 	}
 	member := entry.Member
-	// A server of an earlier version would forward a record without its RepairedLossNumber.
-	if member.State != StateLeft && o.ClusterVersion() >= wire.ProtocolVersion3 {
-		for _, other := range o.ring {
-			member.LossNumber = max(member.LossNumber, other.LossNumber+1, other.RepairedLossNumber+1)
-		}
+	if member.State != StateLeft {
+		member.LossNumber = o.computeNextLossNumber()
 	}
 	member.State, member.Version, member.IsFailed = StateLeft, member.Version+1, false
 	o.queueMember(o.mergeMember(member, false))
@@ -179,6 +167,9 @@ func (o *Overlay) refuteIfRequired() {
 func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry {
 	entry := o.members[member.ID]
 	hash := hashMember(member, isReportedFailed)
+	if o.endpoint.ProtocolVersion() < wire.ProtocolVersion3 {
+		member.LossNumber, member.RepairedLossNumber, member.AwaitsCopies = 0, 0, false
+	}
 	switch {
 	case entry == nil && len(o.ring) >= MaxMemberCount:
 		o.reportIgnoredPeer(transport.DropOverloaded,
@@ -186,22 +177,29 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 		return nil
 	case entry == nil:
 		entry = o.insertMember(member.ID)
-	case entry == o.self && hash != entry.hash:
-		o.requireVersionAbove(member.Version)
+	case entry == o.self:
+		if hash != entry.hash {
+			o.requireVersionAbove(member.Version)
+		}
 		return nil
 	case cmp.Or(
 		cmp.Compare(member.Version, entry.Version),
 		compareBool(isReportedFailed, entry.isReportedFailed()),
 		cmp.Compare(hash, entry.hash),
+		compareLossFields(member, entry.Member),
 	) <= 0:
 		return nil
 	}
 	previous := entry.Member
+	member = o.restoreLossFields(previous, member)
 	o.storeMember(entry, member, isReportedFailed)
 	o.updateLink(previous, entry)
 	previous.Version = member.Version
 	if previous != member {
 		o.queueNotification(member.ID)
+	}
+	if previous.discardsLossFields() && !member.discardsLossFields() {
+		o.env.Scheduler.AfterFunc(0, func() { o.republishLossFields(member.ID) })
 	}
 	return entry
 }

@@ -31,9 +31,11 @@ type catchUp struct {
 	unconfirmed map[wire.ID]bool
 	// wasEmpty says that the store opened without a record. includesAllPeers is false for a server that is new to the ring.
 	wasEmpty, includesAllPeers bool
-	isCheckingAudio            bool
-	timer                      *clock.Timer
-	pollCount                  int
+	// hasWitness says that a peer has answered whether it knows an earlier run.
+	hasWitness      bool
+	isCheckingAudio bool
+	timer           *clock.Timer
+	pollCount       int
 }
 
 // beginCatchUp runs when the store has opened. It may have missed any change.
@@ -50,6 +52,8 @@ func (s *Service) beginCatchUp(hasRecords bool) {
 		c.wasEmpty, c.isCheckingAudio = !hasRecords, hasRecords
 		if c.timer.ResetAfter(0); hasRecords {
 			s.discardLostAudio(nil)
+		} else {
+			s.awaitCopiesSinceStart(wire.ID{})
 		}
 	}
 }
@@ -92,27 +96,13 @@ func (s *Service) listUnconfirmedPeers() []wire.ID {
 	})
 }
 
-// listAwaitedPeers returns the value of ArchiveResult.awaited_peers.
-func (s *Service) listAwaitedPeers() (peers [][]byte) {
-	const maxListedCount = 16
-	switch c := &s.catchUp; {
-	case !c.wasEmpty || c.unconfirmed != nil && !c.includesAllPeers:
-		return nil
-	case c.unconfirmed == nil || len(c.unconfirmed) > maxListedCount:
-		return [][]byte{nil}
-	}
-	for _, peer := range wire.SortedIDs(s.catchUp.unconfirmed) {
-		peers = append(peers, peer.Bytes())
-	}
-	return peers
-}
-
 func (s *Service) includeAllPeers() {
 	if c := &s.catchUp; !c.includesAllPeers {
 		c.includesAllPeers = true
 		for _, peer := range s.layers.Overlay.ListPeers() {
 			c.unconfirmed[peer] = true
 		}
+		s.resolveAwaitedPeers(s.layers.Overlay.ListPeers())
 	}
 }
 
@@ -149,6 +139,9 @@ func (s *Service) pollCatchUp() {
 		}
 	}
 	rpc.VisitWithLimit(maxCatchUpCalls, s.listUnconfirmedPeers(), s.askPeer, func() {
+		if len(c.unconfirmed) == 0 || c.hasWitness && len(s.listUnconfirmedPeers()) == 0 {
+			s.resolveAwaitedPeers(nil)
+		}
 		if len(c.unconfirmed) > 0 {
 			c.timer.ResetAfter(s.env.ComputeBackoff(minCatchUpInterval, maxCatchUpInterval, c.pollCount/4))
 			c.pollCount++
@@ -166,17 +159,25 @@ func (s *Service) askPeer(peer wire.ID, finish func()) {
 		isVerified := s.repair.unverified[peer] == 0
 		if result.Refusal == storeFailed || result.Refusal == accepted && wasVerified && isVerified {
 			delete(s.catchUp.unconfirmed, peer)
+			s.catchUp.hasWitness = true
 		} else if !isVerified {
 			s.scheduleRepair(peer, 0)
 		}
 		finish()
 	}
 	// An earlier release restores the copies too, but does not say when it has finished.
-	if member, _ := s.layers.Overlay.GetMember(peer); member.BootID != 0 && member.ProtocolVersion() < wire.ProtocolVersion3 {
+	if s.isEarlierRelease(peer) {
 		handleResult(&wire.ArchiveResult{KnowsEarlierRun: true})
 		return
 	}
-	s.call(peer, s.newCatchUpCall(), handleResult)
+	request := s.awaited.requests[peer]
+	wasNotified := request == nil || request.isNotified
+	s.call(peer, s.newCatchUpCall(), func(result *wire.ArchiveResult) {
+		isConfirmed := result.Refusal == accepted && wasNotified && s.awaited.requests[peer] == request
+		if handleResult(result); isConfirmed {
+			s.removeAwaitedPeer(peer, s.awaited.requests[peer]) // handleResult may have added it.
+		}
+	})
 }
 
 func (s *Service) newCatchUpCall() *wire.ArchiveCall {

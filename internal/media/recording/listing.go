@@ -3,6 +3,7 @@ package recording
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,10 @@ type listingKey struct {
 	isExhaustive bool
 }
 
+// isOpenEnded reports whether k selects future bursts too. A listing that began before a request may lack one that was
+// confirmed as stored since, and no notice invalidates it.
+func (k listingKey) isOpenEnded() bool { return k.lastToken >= math.MaxUint64-1 }
+
 func newBurstKey(id wire.ID, token uint64, scope scope) listingKey {
 	return listingKey{group: id, afterToken: token - 1, lastToken: token, scope: scope}
 }
@@ -41,6 +46,8 @@ type listing struct {
 	sources               map[uint64][]source
 	waiters               []func(*listing)
 	startedAt, finishedAt clock.Time
+	// nextWaiters arrived while an open-ended listing was running. They share the next one.
+	nextWaiters []func(*listing)
 	// isStale says that a burst has changed since the servers were asked.
 	isStale bool
 	// bursts has the best description of the newest bursts, newest first.
@@ -85,17 +92,23 @@ func (s *Service) listBursts(key listingKey, done func(*listing)) {
 		info := s.addTiming(key.group, b.archived)
 		sources := map[uint64][]source{b.token: {{s.layers.Overlay.SelfID(), info}}}
 		done(&listing{listingKey: key, bursts: []*wire.BurstInfo{info}, sources: sources})
-	case isRunning && len(l.waiters) < maxWaiterCount:
+	case isRunning && key.isOpenEnded() && len(l.nextWaiters) < maxWaiterCount:
+		l.nextWaiters = append(l.nextWaiters, done)
+	case isRunning && !key.isOpenEnded() && len(l.waiters) < maxWaiterCount:
 		l.waiters = append(l.waiters, done)
-	case l != nil && !isRunning && !l.isOutdated(s.getTime()):
+	case l != nil && !isRunning && !key.isOpenEnded() && !l.isOutdated(s.getTime()):
 		done(l)
 	case isRunning, len(s.listings) >= maxListingCount:
 		done(&listing{coverage: coverage{isPartial: true, mayLackConfirmed: true}})
 	default:
-		s.useGroup(key.group)
-		s.listings[key] = &listing{listingKey: key, waiters: []func(*listing){done}}
-		s.runListing(s.listings[key])
+		s.startListing(key, done)
 	}
+}
+
+func (s *Service) startListing(key listingKey, waiters ...func(*listing)) {
+	s.useGroup(key.group)
+	s.listings[key] = &listing{listingKey: key, waiters: waiters}
+	s.runListing(s.listings[key])
 }
 
 func (s *Service) runListing(l *listing) {
@@ -115,10 +128,13 @@ func (s *Service) runListing(l *listing) {
 			return
 		}
 		l.finishedAt, l.coverage = s.getTime(), coverage{s.mayHideRecords(silent), s.mayHideBothCopies(silent)}
+		if len(l.nextWaiters) > 0 {
+			s.startListing(l.listingKey, l.nextWaiters...)
+		}
 		for _, done := range l.waiters {
 			done(l)
 		}
-		l.waiters = nil
+		l.waiters, l.nextWaiters = nil, nil
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/rpc"
 )
 
@@ -15,14 +16,17 @@ type lostServers struct {
 	numbers      map[wire.ID]uint64
 	latestNumber uint64
 	timer        *clock.Timer
-	// hasReplacedCopies has the peers that have confirmed, before this store has opened, that none of their records depends on it.
-	hasReplacedCopies map[wire.ID]bool
+	// requests ask the peers, while this store is not open, to confirm that none of their records depends on it.
+	requests replacementRequests
+	// unindexed has the stores that every query asks, because the store that would name them in the index has lost its records:
+	// those that await copies, and those that failed before they repaired a loss.
+	unindexed map[wire.ID]bool
 }
 
 // initializeLostServers must follow initializeRepair, so that the pass for a lost server is due when its loss is recorded.
 func (s *Service) initializeLostServers() {
 	s.lost = lostServers{
-		numbers: map[wire.ID]uint64{}, hasReplacedCopies: map[wire.ID]bool{},
+		numbers: map[wire.ID]uint64{}, requests: replacementRequests{}, unindexed: map[wire.ID]bool{},
 		timer: s.env.Scheduler.NewTimer(s.announceRepairedLosses),
 	}
 	for _, member := range s.layers.Overlay.Members() {
@@ -33,25 +37,32 @@ func (s *Service) initializeLostServers() {
 
 func (s *Service) recordLoss(server wire.ID) {
 	member, _ := s.layers.Overlay.GetMember(server)
-	if member.LossNumber == 0 {
+	if s.updateUnindexed(member); member.LossNumber == 0 {
 		delete(s.lost.numbers, server)
 		return
 	}
 	s.lost.numbers[server], s.lost.latestNumber = member.LossNumber, max(s.lost.latestNumber, member.LossNumber)
 	s.lost.timer.ResetAfter(repairDelay)
+	for _, other := range s.layers.Overlay.Members() {
+		s.updateUnindexed(other)
+	}
+}
+
+func (s *Service) updateUnindexed(member overlay.Member) {
+	if member.AwaitsCopies && member.State != overlay.StateLeft || member.IsFailed && member.RepairedLossNumber < s.lost.latestNumber {
+		s.lost.unindexed[member.ID] = true
+	} else {
+		delete(s.lost.unindexed, member.ID)
+	}
 }
 
 // pollReplacedCopies follows each failed attempt to open the store, which cannot repair a later loss itself.
 func (s *Service) pollReplacedCopies() {
-	ring := s.layers.Overlay
-	peers := slices.DeleteFunc(ring.ListPeers(), func(peer wire.ID) bool { return s.lost.hasReplacedCopies[peer] })
+	peers := slices.DeleteFunc(s.layers.Overlay.ListPeers(), func(peer wire.ID) bool {
+		return s.lost.requests.isConfirmed(peer) || s.isEarlierRelease(peer)
+	})
 	rpc.VisitWithLimit(maxCatchUpCalls, peers, func(peer wire.ID, finish func()) {
-		s.call(peer, s.newCatchUpCall(), func(result *wire.ArchiveResult) {
-			if result.Refusal == accepted {
-				s.lost.hasReplacedCopies[peer] = true
-			}
-			finish()
-		})
+		s.requestReplacement(peer, s.lost.requests.getOrAddRequest(peer), finish)
 	}, func() {})
 }
 
@@ -62,7 +73,7 @@ func (s *Service) hasRepairedLosses() bool {
 	}
 	self := s.layers.Overlay.Self()
 	return !slices.ContainsFunc(wire.SortedIDs(s.lost.numbers), func(lost wire.ID) bool {
-		return lost != self.ID && s.lost.numbers[lost] > self.RepairedLossNumber && !s.lost.hasReplacedCopies[lost]
+		return lost != self.ID && s.lost.numbers[lost] > self.RepairedLossNumber && !s.lost.requests.isConfirmed(lost)
 	})
 }
 

@@ -10,6 +10,9 @@ import (
 // maxBroadcastCount bounds the queries that ask every server at one time. Handsets can take half of them.
 const maxBroadcastCount = 64
 
+// maxUnindexedCount bounds the lostServers.unindexed that a query asks. One with a silent partner makes the answer partial.
+const maxUnindexedCount = 16
+
 // scope says which servers a storeQuery asks.
 type scope uint8
 
@@ -60,6 +63,8 @@ func (s *Service) askStores(q storeQuery, done func(silent []wire.ID)) {
 			Group: q.group.Bytes(), AfterToken: q.afterToken, LastToken: q.lastToken,
 		}
 		q.askServers(append(s.listReplicas(q.group), s.layers.Overlay.SelfID()))
+		unindexed := wire.SortedIDs(s.lost.unindexed)
+		q.askServers(unindexed[:min(len(unindexed), maxUnindexedCount)])
 	}
 	q.advance()
 }
@@ -98,10 +103,25 @@ func (q *storeQuery) handleResult(server wire.ID, result *wire.ArchiveResult) {
 	if result.IsLocated {
 		q.locatedCount++
 	}
+	if q.request.Locate != nil {
+		q.askAwaitedPeers(q.awaitedPeers[server])
+	}
 	for _, store := range result.Stores {
 		q.askServers([]wire.ID{wire.ParseID(store)})
 	}
 	q.advance()
+}
+
+// askAwaitedPeers covers a replica that failed before the index named it. Of unlisted peers it asks those that are down.
+func (q *storeQuery) askAwaitedPeers(awaitedPeers [][]byte) {
+	ring := q.service.layers.Overlay
+	for _, encoded := range awaitedPeers {
+		if peer := wire.ParseID(encoded); peer.IsZero() {
+			q.askServers(slices.DeleteFunc(ring.ListPeers(), ring.IsAlive))
+		} else {
+			q.askServers([]wire.ID{peer})
+		}
+	}
 }
 
 // advance finishes or widens the query once every call has ended.

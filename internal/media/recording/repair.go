@@ -48,8 +48,8 @@ type repair struct {
 
 // memberStatus has the properties of a server whose change starts a pass.
 type memberStatus struct {
-	bootID             uint64
-	isGone, isDraining bool
+	bootID                      uint64
+	isGone, isDraining, hasLeft bool
 }
 
 func (r *repair) countPasses() int {
@@ -100,8 +100,8 @@ func (s *Service) countPendingBytes() (byteCount int64) {
 }
 
 func getMemberStatus(member overlay.Member) memberStatus {
-	isGone := member.IsFailed || member.State == overlay.StateLeft
-	return memberStatus{member.BootID, isGone, member.State == overlay.StateDraining}
+	hasLeft := member.State == overlay.StateLeft
+	return memberStatus{member.BootID, member.IsFailed || hasLeft, member.State == overlay.StateDraining, hasLeft}
 }
 
 func (s *Service) initializeRepair() {
@@ -194,7 +194,12 @@ func (s *Service) IsDrained() bool {
 	case s.writer.state == storeStateFailed && !s.writer.isOpen:
 		return s.pollUnreadableDrain(s.layers.Overlay.ListPeers())
 	}
-	return s.repair.countPasses() == 0 && s.pollUnreadableDrain(wire.SortedIDs(s.repair.lacksCopyFrom))
+	if s.repair.countPasses() > 0 || s.awaited.requests[wire.ID{}] != nil {
+		return false
+	}
+	partners := slices.Concat(wire.SortedIDs(s.repair.lacksCopyFrom), wire.SortedIDs(s.awaited.requests))
+	slices.SortFunc(partners, wire.ID.Compare)
+	return s.pollUnreadableDrain(slices.Compact(partners))
 }
 
 func (s *Service) scheduleRepair(partner wire.ID, delay time.Duration) {

@@ -84,7 +84,11 @@ func (p *repairPass) compareDigests(hour int64) {
 	request := &wire.ArchiveCall_Digests{HourAtMs: hour, LacksCopy: s.repair.lacksCopyFrom[p.partner]}
 	delete(s.repair.lacksCopyFrom, p.partner)
 	call := &wire.ArchiveCall{Method: &wire.ArchiveCall_Digests_{Digests: request}}
+	awaited := s.awaited.requests[p.partner]
 	s.call(p.partner, call, func(other *wire.ArchiveResult) {
+		if awaited != nil && request.LacksCopy && other.Refusal == accepted {
+			awaited.isNotified = true
+		}
 		s.readDigests(p.partner, hour, func(own *wire.ArchiveResult) {
 			switch {
 			case other.Refusal == storeFailed:

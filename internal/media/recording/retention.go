@@ -320,7 +320,7 @@ func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()
 				b.extendExpiry(archive.GetExpiry(record))
 			}
 		} else if archive.GetExpiry(record) < p.removesBefore {
-			writes = append(writes, &archive.Write{Action: archive.ActionRemove, Record: record})
+			writes = append(writes, &archive.Write{Action: archive.ActionExpire, Record: record})
 		}
 	}
 	if len(writes) == 0 {

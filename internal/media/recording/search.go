@@ -58,6 +58,8 @@ type Page struct {
 	// UnreachableServers did not answer, or have lost copies that one which did not has yet to replace.
 	// A recording is absent only if both of its servers are listed.
 	UnreachableServers []string `json:"unreachable_servers"`
+	// LatestExpiry is the latest time at which a recording that may have matched has expired, or zero.
+	LatestExpiry time.Time `json:"latest_expiry,omitzero"`
 }
 
 // Recording is an Entry with its frames. A missing frame is nil.
@@ -140,6 +142,7 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 		info     *wire.BurstInfo
 	}
 	var found []positioned
+	var latestExpiryMillis int64
 	limit := int(search.Limit)
 	search.Limit++ // The extra burst shows whether another page follows.
 	keepNewest := func() {
@@ -153,7 +156,11 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 		found = found[:min(len(found), limit+1)]
 	}
 	request := &wire.ArchiveCall{Method: &wire.ArchiveCall_Search_{Search: search}}
-	s.askStores(newDispatcherQuery(query.Group, request, func(_ wire.ID, result *wire.ArchiveResult) {
+	s.askStores(newDispatcherQuery(query.Group, request, func(server wire.ID, result *wire.ArchiveResult) {
+		if result.Refusal == accepted && s.isEarlierRelease(server) { // It does not report expired bursts.
+			result.LatestExpiryMs = s.getWallMillis()
+		}
+		latestExpiryMillis = max(latestExpiryMillis, result.LatestExpiryMs)
 		for _, info := range result.Bursts {
 			found = append(found, positioned{archive.GetPosition(info), info})
 		}
@@ -164,6 +171,9 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 		unreachable, err := s.nameServers(silent)
 		keepNewest()
 		page := Page{Recordings: []Entry{}, UnreachableServers: unreachable}
+		if latestExpiryMillis != 0 {
+			page.LatestExpiry = time.UnixMilli(latestExpiryMillis).UTC()
+		}
 		if len(found) > limit {
 			page.NextCursor = hex.EncodeToString(found[limit-1].position)
 		}
@@ -177,7 +187,7 @@ func (s *Service) Search(query Query, done func(Page, error)) {
 func (s *Service) serveSearch(search *wire.ArchiveCall_Search, reply replyFunc) {
 	search.Limit = min(search.Limit, MaxSearchLimit+1)
 	s.readUnexpired(func(result *wire.ArchiveResult, now int64) (err error) {
-		result.Bursts, err = s.archive.Search(search, now)
+		result.Bursts, result.LatestExpiryMs, err = s.archive.Search(search, now)
 		return err
 	}, reply)
 }

@@ -113,6 +113,7 @@ type Service struct {
 	repair      repair
 	catchUp     catchUp
 	lost        lostServers
+	awaited     awaitedCopies
 	chunkBudget *rate.Limiter
 	expiry      expiry
 	reports     reportQueue
@@ -145,6 +146,7 @@ func New(env machine.Environment, layers Layers, config Config) *Service {
 	s.initializeWriter()
 	s.initializeRepair()
 	s.initializeLostServers()
+	s.initializeAwaitedCopies()
 	env.Scheduler.AfterFunc(firstScrubDelay, s.runScrub)
 	s.catchUp.timer = env.Scheduler.NewTimer(s.pollCatchUp)
 	layers.Host.OnRangeChange(s.handleRangeChange)

@@ -141,10 +141,16 @@ func (s *Service) readStoredBurst(id wire.ID, token uint64, done replyFunc) {
 
 // discardDamaged deletes records, and asks their partners to replace them.
 func (s *Service) discardDamaged(records ...*wire.ArchiveRecord) {
-	for _, record := range records {
+	peers := s.listPossiblePartners(records)
+	s.awaitDiscardedCopies(peers)
+	for index, record := range records {
+		partner := wire.ParseID(record.Partner)
 		s.writeArchive([]*archive.Write{{Action: archive.ActionRemove, Record: record}}, true, func(error) {
-			s.repair.lacksCopyFrom[wire.ParseID(record.Partner)] = true
-			s.verifyPartner(wire.ParseID(record.Partner), repairDelay)
+			if index == len(records)-1 {
+				s.awaitDiscardedCopies(peers) // A comparison before this commit still counted the records.
+			}
+			s.repair.lacksCopyFrom[partner] = true
+			s.verifyPartner(partner, repairDelay)
 		})
 	}
 }

@@ -76,8 +76,9 @@ type commitResult struct {
 	openErr, writeErr error
 	isMigrated        bool
 	freeBytes         int64
-	// intervals is set by the commit that opened the archive.
-	intervals map[wire.ID]*wire.StoreInterval
+	// intervals and awaitedPeers are set by the commit that opened the archive.
+	awaitedPeers []wire.ID
+	intervals    map[wire.ID]*wire.StoreInterval
 }
 
 func (s *Service) initializeWriter() {
@@ -118,6 +119,7 @@ func (s *Service) commit() {
 	if w.isDue = w.isCommitting; w.isCommitting {
 		return
 	}
+	s.addAwaitedPeersWrite(&w.pending)
 	w.committing, w.pending, w.isCommitting, w.commitStartedAt = w.pending, writeBatch{}, true, s.getTime()
 	w.stallTimer.ResetAfter(min(max(2*w.commitDuration, minStallTimeout), maxStallTimeout))
 	writes, wasOpen, now := w.committing.writes, w.isOpen, s.getWallMillis()
@@ -125,6 +127,9 @@ func (s *Service) commit() {
 	s.volume.RunWrite(func() {
 		if result.openErr = s.volume.Open(); result.openErr == nil && !wasOpen {
 			result.intervals, result.openErr = s.archive.ListIntervals()
+		}
+		if result.openErr == nil && !wasOpen {
+			result.awaitedPeers, result.openErr = s.archive.ListAwaitedPeers()
 		}
 		if result.openErr != nil {
 			return
@@ -142,12 +147,16 @@ func (s *Service) finishCommit(result commitResult) {
 	w.committing, w.isCommitting, w.commitDuration = writeBatch{}, false, s.env.Scheduler.Since(w.commitStartedAt)
 	w.usedBytes, w.freeBytes = w.usedBytes+int64(batch.byteCount), result.freeBytes
 	s.locations.AddIntervals(result.intervals)
+	if result.openErr == nil && !w.isOpen {
+		s.awaited.storedPeers = result.awaitedPeers
+		s.awaitCopiesSinceStart(result.awaitedPeers...)
+	}
 	if result.openErr == nil && !w.isOpen || result.isMigrated && !w.isMigrated {
 		s.beginCatchUp(len(result.intervals) > 0)
 	}
 	w.isOpen, w.isMigrated = result.openErr == nil, result.isMigrated
 	if w.isOpen {
-		clear(s.lost.hasReplacedCopies)
+		clear(s.lost.requests)
 	} else {
 		s.pollReplacedCopies()
 	}
@@ -160,6 +169,7 @@ func (s *Service) finishCommit(result commitResult) {
 	} else {
 		s.setStoreState(storeStateWorking, nil)
 	}
+	s.finishAwaitedPeersWrite(batch)
 	for _, waiter := range batch.waiters {
 		outcome := result.openErr
 		for _, write := range waiter.writes {

@@ -35,6 +35,7 @@ type Member struct {
 	// Earlier releases ignore these.
 	LossNumber         uint64 `json:"loss_number,omitempty"`
 	RepairedLossNumber uint64 `json:"repaired_loss_number,omitempty"`
+	AwaitsCopies       bool   `json:"awaits_copies,omitempty"`
 }
 
 type membersFile struct {

@@ -127,3 +127,26 @@ func TestBurstIsNotDeniedByStoresThatWereDownDuringARaise(t *testing.T) {
 		})
 	}
 }
+
+func TestSearchReportsABurstThatExpiredWhileItsStoresWereDown(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})
+	retention := directory.NewRetention(time.Minute)
+	f.changeGroup(directory.GroupChange{Mode: directory.ModeUpdate, Retention: &retention})
+	stores := f.listStorageServers(f.storeBurst(f.members[0]))
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Zero(t, page.LatestExpiry)
+	entry := page.Recordings[0]
+	f.InjectHandsetFault(workload.ActionKill, f.members...)
+	f.InjectServerFault(workload.ActionKill, stores...).EndAfter(70 * time.Second)
+	for _, delay := range []time.Duration{90 * time.Second, time.Hour + 2*time.Minute} {
+		f.RunFor(delay)
+		for from, expected := range map[time.Time]time.Time{entry.StartedAt: entry.ExpiresAt, entry.StartedAt.Add(time.Second): {}} {
+			page, err = f.search(recording.Query{From: from})
+			require.NoError(t, err)
+			require.Empty(t, page.Recordings)
+			require.Equal(t, expected, page.LatestExpiry)
+		}
+	}
+	require.True(t, stores[0].Recordings.HasNoAudio())
+}

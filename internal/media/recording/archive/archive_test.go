@@ -195,7 +195,7 @@ func TestExtendedBurstOutlivesItsSegment(t *testing.T) {
 	requireWrite(t, archive, append(expiring, extension)...)
 
 	now := startMillis + 3*HourMillis
-	found, err := archive.Search(newSearch("", "", 10), now)
+	found, _, err := archive.Search(newSearch("", "", 10), now)
 	require.NoError(t, err)
 	assert.Len(t, found, 1, "an expired burst is hidden before it is removed")
 	require.NoError(t, archive.RemoveSegments(now))
@@ -321,7 +321,7 @@ func BenchmarkSearch(b *testing.B) {
 				search := newSearch(fmt.Sprint("group-", zipf.Uint64()), "", limit)
 				search.Before = EncodePosition(startMillis+burstCount/2+random.Int64N(burstCount/2), wire.ID{}, 0)
 				start := time.Now()
-				found, err := archive.Search(search, startMillis)
+				found, _, err := archive.Search(search, startMillis)
 				slowest = max(slowest, time.Since(start))
 				require.NoError(b, err)
 				require.NotEmpty(b, found)

@@ -27,6 +27,9 @@ const (
 	expiryPrefix = 'x' // time record key -> partner fingerprint
 	digestPrefix = 'd' // partner hour -> digest
 	pinPrefix    = 'g' // hour segment -> digest without fingerprints
+	// Earlier releases ignore these keys.
+	awaitedPrefix = 'a' // -> server IDs
+	expiredPrefix = 'e' // -> expiredBounds
 )
 
 const (

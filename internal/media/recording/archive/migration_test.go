@@ -26,7 +26,7 @@ func TestFormat1OpensWhole(t *testing.T) {
 			require.Equal(t, appendValue(nil, expected.Record.Info), appendValue(nil, record.Info))
 			requireWrite(t, reference, expected)
 		}
-		found, err := archive.Search(newSearch("north", "ada", 100), startMillis)
+		found, _, err := archive.Search(newSearch("north", "ada", 100), startMillis)
 		require.NoError(t, err)
 		require.Len(t, found, 20)
 		holds, err := archive.Lookup(

@@ -84,8 +84,12 @@ func (a *Archive) Read(group wire.ID, token uint64, now int64) (*wire.ArchiveRec
 }
 
 // Search returns the bursts with audio that match query, newest first. Its cost depends only on
-// query.Limit.
-func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*wire.BurstInfo, err error) {
+// query.Limit. latestExpiry is the value of ArchiveResult.latest_expiry_ms.
+func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*wire.BurstInfo, latestExpiry int64, err error) {
+	removed, boundsErr := readExpiredBounds(a.volume)
+	if removed.StartedAtMs >= query.FromMs {
+		latestExpiry = removed.ExpiresAtMs
+	}
 	scope := buildScope(query.Group, query.Talker)
 	lower := buildKey(searchPrefix, scope[:], encodeNumber(max(query.FromMs, 0)))
 	upper := buildKey(searchPrefix, scope[:], query.Before)
@@ -94,10 +98,12 @@ func (a *Archive) Search(query *wire.ArchiveCall_Search, now int64) (bursts []*w
 		record, err = readRecord(a.volume, buildKey(burstPrefix, key[len(key)-burstIDSize:]))
 		if GetExpiry(record) > now {
 			bursts = append(bursts, record.Info)
+		} else {
+			latestExpiry = max(latestExpiry, GetExpiry(record))
 		}
 		return err == nil && len(bursts) < int(query.Limit)
 	})
-	return bursts, cmp.Or(err, scanErr)
+	return bursts, latestExpiry, cmp.Or(boundsErr, err, scanErr)
 }
 
 // Selection selects records, expired or not.

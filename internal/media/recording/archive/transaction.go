@@ -26,6 +26,7 @@ type transaction struct {
 	pinDeltas    map[pinKey]digest
 	// trimmedSegments has the segments whose records have not changed since RemoveSegments selected them.
 	trimmedSegments map[string]bool
+	expired         expiredBounds
 	changes         []Change
 	receipts        [][]byte
 	arena           []byte
@@ -46,6 +47,7 @@ func (a *Archive) beginTransaction() *transaction {
 	clear(t.newAudio)
 	clear(t.digestDeltas)
 	clear(t.pinDeltas)
+	t.expired = expiredBounds{}
 	t.freeBytes, t.changes, t.arena = a.volume.MeasureFreeBytes(), t.changes[:0], t.arena[:0]
 	return t
 }
@@ -106,7 +108,7 @@ func (t *transaction) commit() error {
 		}
 		t.replaceRecord(key, t.stored[key], t.changed[key])
 	}
-	if err := cmp.Or(t.updateDigests(), t.updatePins()); err != nil || len(t.changes) == 0 {
+	if err := cmp.Or(t.updateDigests(), t.updatePins(), t.updateExpiredBounds()); err != nil || len(t.changes) == 0 {
 		return err
 	}
 	return t.volume.Commit(t.changes)

@@ -43,6 +43,10 @@ const (
 	ActionExtend
 	// ActionRemove deletes the stored version if it has not changed since the record was read.
 	ActionRemove
+	// ActionExpire is ActionRemove for a record whose retention has ended.
+	ActionExpire
+	// ActionSetAwaitedPeers has no record. It replaces the list of the servers that must restore lost copies.
+	ActionSetAwaitedPeers
 )
 
 // Write is one change of the archive, and its outcome. The archive does not modify Record or Audio.
@@ -51,6 +55,8 @@ type Write struct {
 	// Record needs only Partner, and Info or Report, unless it was read from the archive.
 	Record *wire.ArchiveRecord
 	Audio  []byte
+	// AwaitedPeers is the argument of ActionSetAwaitedPeers.
+	AwaitedPeers []wire.ID
 
 	Err error
 	// HasChangedPartner says that the stored version named another partner.
@@ -80,6 +86,10 @@ func (a *Archive) Apply(writes []*Write) error {
 }
 
 func (t *transaction) applyWrite(write *Write) error {
+	if write.Action == ActionSetAwaitedPeers {
+		t.setAwaitedPeers(write.AwaitedPeers)
+		return nil
+	}
 	key := getRecordKey(write.Record)
 	current, err := t.getCurrent(key)
 	if err != nil {
@@ -95,7 +105,9 @@ func (t *transaction) applyWrite(write *Write) error {
 	case write.Action == ActionExtend:
 		next = t.extendRecord(current, GetExpiry(write.Record))
 	case computeFingerprint(key, current) == computeFingerprint(key, write.Record):
-		next = nil
+		if next = nil; write.Action == ActionExpire {
+			t.addExpired(current)
+		}
 	}
 	if err == nil && next != current {
 		t.changed[key] = next

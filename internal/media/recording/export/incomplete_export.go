@@ -8,14 +8,19 @@ import (
 	"ringtalk/internal/media/recording"
 )
 
-// maxClockOffset is how far the servers' clocks, which date the bursts, may be ahead of the local one.
+// maxClockOffset is how far the servers' clocks, which date the bursts, may be from the local one.
 const maxClockOffset = 5 * time.Minute
+
+// expiredFailure is the SearchFailure that no repetition can resolve.
+const expiredFailure = "recordings may be absent, because some expired while their servers did not answer"
 
 // incompleteExport is an export that had failures. Later exports into its directory repeat it until it has none.
 type incompleteExport struct {
 	Filter Filter `json:"filter"`
 	// SearchFailure is empty if the search listed every recording.
 	SearchFailure string `json:"search_error,omitempty"`
+	// FailedAt is the time of the first of the consecutive searches with a SearchFailure.
+	FailedAt time.Time `json:"failed_at,omitzero"`
 
 	// entries is the result of the current run's search, unless that returned an error and isUnverified is set.
 	entries      []recording.Entry
@@ -26,22 +31,35 @@ type incompleteExport struct {
 func newIncompleteExport(selection Selection) incompleteExport {
 	export := incompleteExport{Filter: selection.filter, entries: selection.Entries}
 	if export.Filter.To.IsZero() {
-		export.Filter.To = slices.MaxFunc([]time.Time{export.Filter.From, time.Now()}, time.Time.Compare).Add(maxClockOffset)
+		export.Filter.To = selectLaterTime(export.Filter.From, time.Now()).Add(maxClockOffset)
 	}
 	if len(selection.UnreachableServers) > 1 {
+		export.FailedAt = time.Now().UTC()
 		export.SearchFailure = "recordings may be absent, because these servers did not answer: " +
 			strings.Join(selection.UnreachableServers, " ")
 	}
 	return export
 }
 
-// repeatSearch returns e with a new search result. If the search returns an error, the earlier failure remains.
-func (e incompleteExport) repeatSearch(source Source) incompleteExport {
+// repeatSearch returns e with a new search result. If the search returns an error, the earlier failure remains. If a recording that
+// the failed search omitted may have expired since, a second element has expiredFailure.
+func (e incompleteExport) repeatSearch(source Source) []incompleteExport {
+	if e.SearchFailure == expiredFailure {
+		return []incompleteExport{e}
+	}
 	selection, err := selectRecordings(source, e.Filter, true)
 	if e.isUnverified = err != nil; e.isUnverified {
-		return e
+		return []incompleteExport{e}
 	}
-	return newIncompleteExport(selection)
+	repeated := newIncompleteExport(selection)
+	switch {
+	case e.SearchFailure == "":
+	case repeated.SearchFailure != "":
+		repeated.FailedAt = e.FailedAt
+	case !selection.latestExpiry.IsZero() && selection.latestExpiry.After(e.FailedAt.Add(-maxClockOffset)):
+		return []incompleteExport{repeated, {Filter: e.Filter, SearchFailure: expiredFailure}}
+	}
+	return []incompleteExport{repeated}
 }
 
 // appendIncompleteExport merges overlapping periods, so that periodic exports during an outage leave one to repeat.
@@ -52,6 +70,9 @@ func appendIncompleteExport(exports []incompleteExport, added incompleteExport) 
 			!a.From.After(b.To) && !b.From.After(a.To) && exports[index].SearchFailure == added.SearchFailure {
 			bounds := []time.Time{a.From, a.To, b.From, b.To}
 			a.From, a.To = slices.MinFunc(bounds, time.Time.Compare), slices.MaxFunc(bounds, time.Time.Compare)
+			if added.FailedAt.Before(exports[index].FailedAt) {
+				exports[index].FailedAt = added.FailedAt
+			}
 			return exports
 		}
 	}

@@ -90,7 +90,9 @@ func TestIndexKeepsTheErrorOfABurstThatExpiredBeforeItsExport(t *testing.T) {
 	source.linesPage, source.linesErr = recording.Page{}, httpapi.NewError(http.StatusNotFound, "group does not exist")
 	failureCount, indexErrors := source.exportFilter(t, outputDirectory, depotFilter)
 	assert.Zero(t, failureCount)
-	assert.Equal(t, []string{"not exported: its servers do not answer"}, indexErrors)
+	assert.Equal(t, []string{"not exported: its servers do not answer"}, indexErrors[:1])
+	require.Len(t, indexErrors, 2)
+	assert.Contains(t, indexErrors[1], expiredFailure)
 }
 
 func TestPeriodicExportsDuringAnOutageShareOneError(t *testing.T) {
@@ -102,5 +104,19 @@ func TestPeriodicExportsDuringAnOutageShareOneError(t *testing.T) {
 		assert.Equal(t, 1, failureCount)
 		require.Len(t, indexErrors, 1)
 		assert.Contains(t, indexErrors[0], "from 2020-01-02T00:00:00.000Z")
+	}
+}
+
+func TestIndexKeepsTheErrorOfASearchWhoseBurstsExpiredDuringTheOutage(t *testing.T) {
+	for expiryAge, expectedErrorCount := range map[time.Duration]int{0: 1, time.Hour: 0} {
+		source, outputDirectory := newOutageSource(), t.TempDir()
+		source.linesPage = unreachablePage
+		_, indexErrors := source.exportFilter(t, outputDirectory, linesFilter)
+		require.Len(t, indexErrors, 1)
+		for _, source.linesPage = range []recording.Page{{LatestExpiry: time.Now().Add(-expiryAge)}, {}} {
+			failureCount, indexErrors := source.exportFilter(t, outputDirectory, depotFilter)
+			assert.Zero(t, failureCount)
+			assert.Len(t, indexErrors, expectedErrorCount)
+		}
 	}
 }

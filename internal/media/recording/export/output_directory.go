@@ -80,7 +80,7 @@ func (s Selection) WriteDirectory(
 	defer d.manifest.Close()
 	exports := []incompleteExport{newIncompleteExport(s)}
 	for _, earlier := range d.incompleteExports {
-		exports = append(exports, earlier.repeatSearch(source))
+		exports = append(exports, earlier.repeatSearch(source)...)
 	}
 	var entries []recording.Entry
 	for _, export := range exports {

@@ -71,6 +71,10 @@ func (f Filter) listQueries() (queries []recording.Query) {
 
 func sortUnique(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 
+func selectLaterTime(a, b time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare)
+}
+
 func getPosition(entry recording.Entry) []byte {
 	return archive.EncodePosition(entry.StartedAt.UnixMilli(), wire.GroupID(entry.Group), entry.Token)
 }
@@ -97,6 +101,7 @@ func SearchPage(source Source, filter Filter, limit int, cursor string) (recordi
 		hasMore = hasMore || page.NextCursor != "" || len(entries) > query.Limit
 		merged.Recordings = entries[:min(len(entries), query.Limit)]
 		merged.UnreachableServers = append(merged.UnreachableServers, page.UnreachableServers...)
+		merged.LatestExpiry = selectLaterTime(merged.LatestExpiry, page.LatestExpiry)
 	}
 	slices.Sort(merged.UnreachableServers)
 	merged.UnreachableServers = slices.Compact(merged.UnreachableServers)
@@ -113,7 +118,8 @@ type Selection struct {
 	// UnreachableServers did not answer some search. If there are two or more, Entries may be incomplete.
 	UnreachableServers []string
 
-	filter Filter
+	filter       Filter
+	latestExpiry time.Time
 }
 
 // Select returns every recording that matches filter.
@@ -130,6 +136,7 @@ func selectRecordings(source Source, filter Filter, isRepetition bool) (Selectio
 			query.Limit = recording.MaxSearchLimit
 			page, err := source.Search(query)
 			if isRepetition && httpapi.GetStatus(err) == http.StatusNotFound {
+				selection.latestExpiry = time.Now() // The answer does not say when the name's last recording expired.
 				break
 			}
 			if err != nil {
@@ -141,6 +148,7 @@ func selectRecordings(source Source, filter Filter, isRepetition bool) (Selectio
 				return Selection{}, &directory.Error{Code: directory.CodeInvalid, Message: message}
 			}
 			selection.UnreachableServers = sortUnique(append(selection.UnreachableServers, page.UnreachableServers...))
+			selection.latestExpiry = selectLaterTime(selection.latestExpiry, page.LatestExpiry)
 			query.Cursor, isLastPage = page.NextCursor, page.NextCursor == ""
 		}
 	}

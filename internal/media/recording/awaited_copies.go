@@ -1,0 +1,147 @@
+package recording
+
+import (
+	"slices"
+
+	"ringtalk/internal/base/clock"
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/cluster/overlay"
+	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/media/recording/archive"
+)
+
+// awaitedCopies has the peers that may have the only copy of a record which this store has lost. While one of them is silent,
+// the absence of a record here proves nothing. A peer is removed only when it confirms the replacement or leaves the ring.
+type awaitedCopies struct {
+	// requests has the zero ID while a store that opened empty does not know whether it has run before.
+	requests replacementRequests
+	// storedPeers has the keys of requests that are in the index.
+	storedPeers []wire.ID
+	timer       *clock.Timer
+	isPolling   bool
+}
+
+func (s *Service) initializeAwaitedCopies() {
+	s.awaited = awaitedCopies{requests: replacementRequests{}, timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers)}
+	if s.layers.Overlay.Self().AwaitsCopies {
+		s.awaited.timer.ResetAfter(maxCatchUpInterval)
+	}
+}
+
+// awaitCopiesSinceStart adds peers for a loss that precedes this run, whose boot ID notifies them.
+func (s *Service) awaitCopiesSinceStart(peers ...wire.ID) {
+	for _, peer := range peers {
+		if s.awaited.requests[peer] == nil {
+			s.awaited.requests[peer] = &replacementRequest{isNotified: true}
+		}
+		if !peer.IsZero() {
+			s.awaited.timer.ResetIfEarlier(s.getTime().Add(maxCatchUpInterval))
+		}
+	}
+}
+
+// awaitDiscardedCopies invalidates each confirmation of peers that is in transit.
+func (s *Service) awaitDiscardedCopies(peers []wire.ID) {
+	for _, peer := range peers {
+		s.awaited.requests[peer] = &replacementRequest{}
+		s.awaited.timer.ResetIfEarlier(s.getTime().Add(maxCatchUpInterval))
+	}
+}
+
+// listPossiblePartners returns the peers that may have the other copies of records. A pass changes the
+// partner of a record before it reads the audio, and to the zero ID if there is no candidate.
+func (s *Service) listPossiblePartners(records []*wire.ArchiveRecord) []wire.ID {
+	isPartner := map[wire.ID]bool{}
+	for _, record := range records {
+		isPartner[wire.ParseID(record.Partner)] = true
+	}
+	if len(s.repair.queue) > 0 {
+		isPartner[s.repair.queue[0]] = true
+	}
+	if isPartner[wire.ID{}] {
+		return s.layers.Overlay.ListPeers()
+	}
+	return wire.SortedIDs(isPartner)
+}
+
+// resolveAwaitedPeers replaces the zero ID by peers.
+func (s *Service) resolveAwaitedPeers(peers []wire.ID) {
+	if s.awaited.requests[wire.ID{}] != nil {
+		delete(s.awaited.requests, wire.ID{})
+		s.awaitCopiesSinceStart(peers...)
+		s.scheduleAwaitedPeersWrite()
+	}
+}
+
+// removeAwaitedPeer does nothing if a later loss has replaced request.
+func (s *Service) removeAwaitedPeer(peer wire.ID, request *replacementRequest) {
+	if s.awaited.requests[peer] == request {
+		delete(s.awaited.requests, peer)
+		s.scheduleAwaitedPeersWrite()
+	}
+}
+
+func (s *Service) pollAwaitedPeers() {
+	a, ring := &s.awaited, s.layers.Overlay
+	if len(a.requests) > 0 || ring.Self().AwaitsCopies {
+		a.timer.ResetAfter(maxCatchUpInterval)
+	}
+	if a.isPolling || !ring.IsJoined() || !s.writer.isOpen {
+		return
+	}
+	a.isPolling = true
+	rpc.VisitWithLimit(maxCatchUpCalls, wire.SortedIDs(a.requests), func(peer wire.ID, finish func()) {
+		request := a.requests[peer]
+		switch member, isKnown := ring.GetMember(peer); {
+		case request == nil || peer.IsZero():
+			finish()
+		case member.State == overlay.StateLeft || !isKnown && ring.KnowsRing():
+			s.removeAwaitedPeer(peer, request)
+			finish()
+		default:
+			s.requestReplacement(peer, request, func() {
+				if request.isConfirmed {
+					s.removeAwaitedPeer(peer, request)
+				}
+				finish()
+			})
+		}
+	}, func() {
+		a.isPolling = false
+		ring.AnnounceAwaitsCopies(len(a.requests) > 0 && (a.requests[wire.ID{}] == nil || ring.Self().AwaitsCopies))
+	})
+}
+
+// listAwaitedPeers returns the value of ArchiveResult.awaited_peers.
+func (s *Service) listAwaitedPeers() (peers [][]byte) {
+	const maxListedCount = 16
+	if len(s.awaited.requests) > maxListedCount {
+		return [][]byte{nil}
+	}
+	for _, peer := range wire.SortedIDs(s.awaited.requests) {
+		peers = append(peers, peer.Bytes())
+	}
+	return peers
+}
+
+func (s *Service) scheduleAwaitedPeersWrite() {
+	if !slices.Equal(wire.SortedIDs(s.awaited.requests), s.awaited.storedPeers) {
+		s.writer.timer.ResetIfEarlier(s.getTime())
+	}
+}
+
+// addAwaitedPeersWrite makes the index have the awaited peers no later than the other changes of batch.
+func (s *Service) addAwaitedPeersWrite(batch *writeBatch) {
+	if peers := wire.SortedIDs(s.awaited.requests); !slices.Equal(peers, s.awaited.storedPeers) {
+		batch.writes = append(batch.writes, &archive.Write{Action: archive.ActionSetAwaitedPeers, AwaitedPeers: peers})
+	}
+}
+
+func (s *Service) finishAwaitedPeersWrite(batch writeBatch) {
+	for _, write := range batch.writes {
+		if write.Action == archive.ActionSetAwaitedPeers && write.Err == nil && s.writer.isOpen {
+			s.awaited.storedPeers = write.AwaitedPeers
+			s.scheduleAwaitedPeersWrite()
+		}
+	}
+}

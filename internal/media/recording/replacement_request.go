@@ -1,0 +1,57 @@
+package recording
+
+import (
+	"slices"
+
+	"ringtalk/internal/base/wire"
+)
+
+// replacementRequest asks one peer to replace the copies that this store has lost or cannot read.
+type replacementRequest struct {
+	// isNotified says that the peer has scheduled its pass, and isConfirmed that the pass has succeeded.
+	isNotified, isConfirmed bool
+}
+
+// requestReplacement sends the next call of request.
+func (s *Service) requestReplacement(peer wire.ID, request *replacementRequest, finish func()) {
+	// An earlier release replaces the copies too, but does not say when it has finished.
+	if isEarlier := s.isEarlierRelease(peer); isEarlier || !request.isNotified {
+		notification := &wire.ArchiveCall_Digests_{Digests: &wire.ArchiveCall_Digests{LacksCopy: true}}
+		s.call(peer, &wire.ArchiveCall{Method: notification}, func(result *wire.ArchiveResult) {
+			if result.Refusal == accepted {
+				request.isNotified, request.isConfirmed = true, isEarlier && request.isNotified
+			}
+			finish()
+		})
+		return
+	}
+	s.call(peer, s.newCatchUpCall(), func(result *wire.ArchiveResult) {
+		// A peer that has lost its own copies cannot replace the unreadable ones here.
+		dependsOnThisStore := !s.writer.isOpen && slices.ContainsFunc(result.AwaitedPeers, func(encoded []byte) bool {
+			awaited := wire.ParseID(encoded)
+			return awaited.IsZero() || awaited == s.layers.Overlay.SelfID()
+		})
+		request.isConfirmed = result.Refusal == accepted && !dependsOnThisStore
+		finish()
+	})
+}
+
+// isEarlierRelease reports whether server is known to lack the methods of protocol version 3.
+func (s *Service) isEarlierRelease(server wire.ID) bool {
+	member, _ := s.layers.Overlay.GetMember(server)
+	return member.BootID != 0 && member.ProtocolVersion() < wire.ProtocolVersion3
+}
+
+// replacementRequests has the requests of one loss, by peer.
+type replacementRequests map[wire.ID]*replacementRequest
+
+func (r replacementRequests) getOrAddRequest(peer wire.ID) *replacementRequest {
+	if r[peer] == nil {
+		r[peer] = &replacementRequest{}
+	}
+	return r[peer]
+}
+
+func (r replacementRequests) isConfirmed(peer wire.ID) bool {
+	return r[peer] != nil && r[peer].isConfirmed
+}

@@ -1,0 +1,136 @@
+package scenario
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/base/wire"
+	"ringtalk/internal/media/recording"
+	"ringtalk/internal/media/recording/archive"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// copyLosses has the ways in which a stopped server loses its recordings.
+var copyLosses = map[string]func(*testing.T, *sim.Server){
+	"empty store": func(_ *testing.T, server *sim.Server) { server.Recordings = archive.NewMemoryVolume() },
+	"deleted audio": func(t *testing.T, server *sim.Server) {
+		require.NoError(t, server.Recordings.RemoveSegmentsBefore("z"))
+	},
+	"damaged audio": func(_ *testing.T, server *sim.Server) { server.Recordings.DamageSegments() },
+}
+
+func (f *recordingFixture) restartWithLoss(server *sim.Server, loseCopies func(*testing.T, *sim.Server)) {
+	crash := f.InjectServerFault(workload.ActionKill, server)
+	loseCopies(f.t, server)
+	crash.End()
+	f.RunFor(20 * time.Second)
+}
+
+// requireUnavailable requires that no server denies press, and that searches name both of its stores.
+func (f *recordingFixture) requireUnavailable(press *sim.Press, first, second *sim.Server) {
+	f.t.Helper()
+	for _, server := range f.Servers {
+		if server.IsRunning() {
+			_, err := f.fetch(server, press.Token)
+			require.ErrorContains(f.t, err, "do not answer", "through %s", server.Name())
+			f.RunFor(time.Second)
+		}
+	}
+	for _, query := range []recording.Query{{}, {Group: f.group.Name}} {
+		page, err := f.search(query)
+		require.NoError(f.t, err)
+		require.ElementsMatch(f.t, []string{first.Name(), second.Name()}, page.UnreachableServers)
+	}
+}
+
+func TestStoreRemembersItsLostCopiesAfterARestart(t *testing.T) {
+	for name, loseCopies := range copyLosses {
+		t.Run(name, func(t *testing.T) {
+			f, press, store, partner := startWithStoredBurst(t)
+			outage := f.InjectServerFault(workload.ActionKill, partner)
+			f.restartWithLoss(store, loseCopies)
+			f.requireUnavailable(press, store, partner)
+			f.InjectServerFault(workload.ActionKill, store).End()
+			f.RunFor(20 * time.Second)
+			f.requireUnavailable(press, store, partner)
+
+			outage.End()
+			f.RunFor(30 * time.Second)
+			require.True(t, f.isInTwoSites(press))
+			f.InjectServerFault(workload.ActionKill, partner)
+			f.InjectServerFault(workload.ActionKill, store).End()
+			f.RunFor(20 * time.Second)
+			page, err := f.search(recording.Query{})
+			require.NoError(t, err)
+			require.Len(t, page.Recordings, 1)
+			require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
+		})
+	}
+}
+
+func TestEmptiedStoreRemembersItsLostCopiesAfterItGotNewRecords(t *testing.T) {
+	f, press, store, partner := startWithStoredBurst(t)
+	f.InjectServerFault(workload.ActionKill, partner)
+	f.restartWithLoss(store, copyLosses["empty store"])
+	crash := f.InjectServerFault(workload.ActionKill, store)
+	info := &wire.BurstInfo{Group: "other", Token: 1, ExpiresAtMs: math.MaxInt64 / 2}
+	require.NoError(t, archive.New(store.Recordings).Apply([]*archive.Write{{Record: &wire.ArchiveRecord{Info: info}}}))
+	crash.End()
+	f.RunFor(20 * time.Second)
+	f.requireUnavailable(press, store, partner)
+}
+
+func TestDrainWaitsForThePartnerOfLostCopies(t *testing.T) {
+	for name, loseCopies := range copyLosses {
+		t.Run(name, func(t *testing.T) {
+			f, press, store, partner := startWithStoredBurst(t)
+			outage := f.InjectServerFault(workload.ActionKill, partner)
+			f.restartWithLoss(store, loseCopies)
+			drain := f.DrainServer(store)
+			require.False(t, f.WaitUntil(drain.IsEnded, time.Minute))
+			f.requireUnavailable(press, store, partner)
+			outage.End()
+			f.requireWithin(time.Minute, drain.IsEnded)
+			require.True(t, f.isInTwoSites(press))
+		})
+	}
+}
+
+func TestDrainEndsOnceThePartnerOfLostCopiesIsRemoved(t *testing.T) {
+	f, _, store, partner := startWithStoredBurst(t)
+	f.InjectServerFault(workload.ActionKill, partner)
+	f.restartWithLoss(store, copyLosses["empty store"])
+	drain := f.DrainServer(store)
+	f.removeMember(partner)
+	f.requireWithin(time.Minute, drain.IsEnded)
+}
+
+func TestEmptiedStoreDeniesNoBurstOfAFailedStore(t *testing.T) {
+	f, press, store, partner := startWithStoredBurst(t)
+	crash := f.InjectServerFault(workload.ActionKill, store, partner)
+	partner.Recordings.SetFailure(errors.New("input/output error"))
+	store.Recordings = archive.NewMemoryVolume()
+	crash.End()
+	f.RunFor(time.Minute)
+	f.requireUnavailable(press, store, partner)
+	f.InjectServerFault(workload.ActionKill, store)
+	f.removeMember(store)
+	f.requireUnavailable(press, store, partner)
+}
+
+func TestStoreThatFailsWhileRunningHasItsCopiesReplaced(t *testing.T) {
+	f, _, removed, failed := startWithStoredBurst(t)
+	failed.Recordings.SetFailure(errors.New("input/output error"))
+	f.RunFor(2 * time.Minute)
+	f.InjectServerFault(workload.ActionKill, removed)
+	f.removeMember(removed)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 1)
+	require.Equal(t, []string{failed.Name()}, page.UnreachableServers)
+}

@@ -1,0 +1,16 @@
+# fix-71: a store forgot that it lacked the copies of a server that was down
+
+- **Found by** an independent tester (a model) of the stores' fixes.
+- **Symptom.** About 30 of 69 stored bursts got 404, and exports omitted them and succeeded, until their other server returned.
+- **Cause.** The awaited peers of an empty store were only in memory, a drain ignored them, and they excluded the partners of discarded
+  records. A partner with a failed store counted as having confirmed.
+- **Fix.** One set in the index has the peers that may hold the only copy of a lost record. It is committed together with the first record of an empty store,
+  or with the removal of a damaged one. Only a peer's confirmation or departure removes it. Each answer carries the set, and a drain waits for it.
+- **Wrong turns.** The set alone failed two tests. Replicas publish their intervals after 5 minutes, so once the range had moved, the location index named
+  neither store and no query saw the set. Such a store now announces `AwaitsCopies`, and every query asks it and its awaited peers.
+  And a pass changes a record's partner before it finds the audio damaged, so the pass's partner is awaited too.
+- **Rejected.** A `LossNumber` for a running store: each damaged record would cost a membership record per server, and the number names no partner.
+- **Tests.** `lost_copies_test.go`. The tester's three variants now give 503, and their exports fail.
+- **Cost.** A drain of such a store waits until its partner returns or is removed. Meanwhile each query asks two more servers, and exports of all groups fail,
+  also if the store was empty only because it had no records. The index has the key `a`, which earlier releases ignore.
+- **Limit.** A partner that runs `f440436` does not say when it has finished, and counts as finished about 2 s after it has answered.
