@@ -18,3 +18,24 @@
 - **Fix:** Meanwhile it sends each round's open alarms at once if they fit into 8 kB, and repeats them afterwards. The protocol is unchanged.
 - **Test:** `TestAlarmOvertakesALargeUpdateThatTheConsoleIsReading`, which failed before.
 - **Limit:** More than about 30 alarms within 20 ms are a large update themselves, and take several round trips.
+
+## The surge itself
+
+- **Cause:** An alarm is about 250 bytes of JSON, which each of the two gateways sends, and a large update took several round trips.
+- **Fix:** The gateway compresses each update once for all pages whose hello has `readsCompressed`. It sends one at once that then fits into 8 kB.
+  The next large update still waits for the page, so a long surge does not fill the link.
+- **Result:** The time from the raise of a surge to its count on a console, with a round trip of 200 ms. Each figure is one run in Chromium on a loaded host.
+
+  | Alarms | Link | Before | After |
+  |---|---|---|---|
+  | 200 | Unlimited | 1.7 s | 0.6 s |
+  | 200 | 1 Mbit/s | 2.4 s | 0.3 s |
+  | 200 | 256 kbit/s | 6.9 s | 0.7 s |
+  | 200 | 128 kbit/s | 10.5 s | 1.04 s |
+  | 500 | 1 Mbit/s | 4.7 s | 1.1 s |
+
+- **Test:** `TestSurgeReachesAConsoleWithoutARoundTrip`.
+- **Cost:** The page depends on `fflate`, because the browser's own decompression is asynchronous and would reorder messages.
+- **Rejected by reading:** The WebSocket extension for compression, with which a browser also compresses every frame of audio.
+- **Open:** A surge that exceeds what the link carries in 1 s. The random IDs of 300 alarms alone take 1.2 s at 32 kbit/s.
+  `web/e2e/known_issues.test.ts` shows it, and is expected to fail.

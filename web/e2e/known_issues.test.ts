@@ -71,3 +71,38 @@ test("speech goes out live although the page's main thread stalls in its first b
   const lostMs = (Math.max(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
   expectFailure("K120", () => expect(lostMs).toBeLessThanOrEqual(MAX_GAP_MS));
 });
+
+test("a console on a slow link has a surge of alarms within 1 s", async () => {
+  const [SENDER_COUNT, ALARMS_PER_SENDER] = [6, 50];
+
+  const dispatcher = await fixture.signIn("Dispatch 1", { role: "dispatcher" });
+  await dispatcher.setCoverage(false);
+  const groups = Array.from({ length: ALARMS_PER_SENDER }, (_, index) => `Group ${index}`);
+  for (let count = 1; count <= SENDER_COUNT; count++) {
+    const sender = await fixture.signIn(`Crew ${count}`);
+    await sender.raiseStoredAlarms(`Crew ${count}`, groups);
+    await expect.poll(() => cluster.runCommand("alarm", "list")).toHaveLength(count * ALARMS_PER_SENDER);
+    await sender.page.context().close();
+  }
+  await dispatcher.waitForText(".connection", "Offline");
+  const timing = await dispatcher.page.evaluateHandle(
+    (expectedText) => {
+      const result = { connectedAt: 0, completedAt: 0 };
+      new MutationObserver(() => {
+        if (document.querySelector(".connection:not([data-status=offline])"))
+          result.connectedAt ||= performance.now();
+        if (document.querySelector(".alarms h2")?.textContent.includes(expectedText))
+          result.completedAt ||= performance.now();
+      }).observe(document.body, { subtree: true, childList: true, characterData: true });
+      window.setBandwidth(32_000);
+      window.setCoverage(true);
+      return result;
+    },
+    `${SENDER_COUNT * ALARMS_PER_SENDER} open alarms`,
+  );
+  await expect
+    .poll(async () => (await timing.jsonValue()).completedAt, { timeout: 60_000 })
+    .toBeGreaterThan(0);
+  const { connectedAt, completedAt } = await timing.jsonValue();
+  expectFailure("fix-60", () => expect(completedAt - connectedAt).toBeLessThanOrEqual(1000));
+});

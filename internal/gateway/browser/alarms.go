@@ -1,7 +1,6 @@
 package browser
 
 import (
-	"encoding/json"
 	"maps"
 	"slices"
 	"sync"
@@ -68,7 +67,7 @@ type alarmAction struct {
 type alarmUpdate struct {
 	alarms    []alarm.Info
 	lastIndex uint64
-	encoded   []byte
+	encoded   *compressibleMessage
 }
 
 func (b *alarmBoard) requestRound() {
@@ -239,17 +238,18 @@ func (c *console) sendPreview(update *alarmUpdate) {
 	c.previewIndex = update.lastIndex
 	isAcknowledged := func(info alarm.Info) bool { return info.State == alarm.StateAcknowledged }
 	open := slices.DeleteFunc(slices.Clone(update.alarms), isAcknowledged)
-	if encoded, err := encodeAlarms(open, c.wasCurrent); err == nil && len(open) > 0 && len(encoded) <= maxWholeUpdateBytes {
+	encoded, err := encodeAlarms(open, c.wasCurrent)
+	if err == nil && len(open) > 0 && len(encoded.plain) <= maxWholeUpdateBytes {
 		c.session.sendAlarmUpdate(encoded)
 	}
 }
 
-func encodeAlarms(infos []alarm.Info, isCurrent bool) ([]byte, error) {
+func encodeAlarms(infos []alarm.Info, isCurrent bool) (*compressibleMessage, error) {
 	alarms := make([]client.Alarm, 0, len(infos))
 	for _, info := range infos {
 		alarms = append(alarms, describeAlarm(info))
 	}
-	return json.Marshal(gatewayMessage{"type": "alarms", "alarms": alarms, "isCurrent": isCurrent})
+	return encodeCompressibleMessage(gatewayMessage{"type": "alarms", "alarms": alarms, "isCurrent": isCurrent})
 }
 
 func (c *console) sendUpdate(update *alarmUpdate) {

@@ -1,6 +1,9 @@
 package browser_test
 
 import (
+	"bytes"
+	"compress/flate"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -80,21 +83,44 @@ func connectSenders(t testing.TB, cluster *localcluster.Cluster, count int) (rai
 	}
 }
 
-func TestAlarmOvertakesALargeUpdateThatTheConsoleIsReading(t *testing.T) {
-	const surgeCount = 100
+const surgeCount = 100
+
+// watchSurge returns a console that has shown surgeCount alarms, and one that has only asked for them.
+func watchSurge(t *testing.T, readsCompressed bool) (observer, console testPage) {
 	cluster, _, _ := startCall(t)
 	url := cluster.ListURLs()[0]
-	observer := attachConsole(t, cluster, url, "observer")
+	observer = attachConsole(t, cluster, url, "observer")
 	require.NoError(t, connectSenders(t, cluster, surgeCount)())
 	require.NoError(t, observer.showAlarms(surgeCount))
 
-	console := dialGateway(t, url)
+	console = dialGateway(t, url)
 	require.NoError(t, wsjson.Write(console.ctx, console.socket, map[string]any{
-		"type": "hello", "version": 2, "instance": "1", "readsFragments": true,
+		"type": "hello", "version": 2, "instance": "1", "readsFragments": true, "readsCompressed": readsCompressed,
 		"delegation": console.signDelegation(issueHandset(t, cluster, "console", identity.RoleDispatcher)),
 	}))
 	go console.sendPings()
 	console.sendText(`{"type":"watch_alarms"}`)
+	return observer, console
+}
+
+func TestSurgeReachesAConsoleWithoutARoundTrip(t *testing.T) {
+	_, console := watchSurge(t, true)
+	var message struct {
+		Type    string
+		Content []byte
+		Alarms  []client.Alarm
+	}
+	for message.Type != "compressed" {
+		require.NoError(t, wsjson.Read(console.ctx, console.socket, &message))
+		require.NotEqual(t, "large_message", message.Type)
+	}
+	require.NoError(t, json.NewDecoder(flate.NewReader(bytes.NewReader(message.Content))).Decode(&message))
+	require.Len(t, message.Alarms, surgeCount)
+	console.readUntil(`"large_message"`) // The next large update waits for the page.
+}
+
+func TestAlarmOvertakesALargeUpdateThatTheConsoleIsReading(t *testing.T) {
+	observer, console := watchSurge(t, false)
 	console.readUntil(`"large_message"`)
 	observer.sendText(`{"type":"alarm","alarm":{"id":"later","sequence":1,"pressCount":1,"raisedAt":"2030-01-01T00:00:00Z"}}`)
 	require.Contains(t, console.readUntil(`"later"`), `"isCurrent":false`)

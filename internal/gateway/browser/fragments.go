@@ -112,9 +112,19 @@ func (s *session) hasUnreadAlarmUpdate() bool {
 	return s.replies.hasReply(alarmUpdateID)
 }
 
-// sendAlarmUpdate does not modify content. The caller sends no further large update while this one is unread.
-func (s *session) sendAlarmUpdate(content []byte) {
-	if s.page.readsFragments && len(content) > maxWholeUpdateBytes && s.replies.addReply(alarmUpdateID, content) == nil {
+// sendAlarmUpdate does not modify update. The caller sends no further large update while this one is unread.
+func (s *session) sendAlarmUpdate(update *compressibleMessage) {
+	content := update.plain
+	if s.page.readsCompressed {
+		content = update.compressed
+	}
+	isLarge := s.page.readsFragments && len(update.plain) > maxWholeUpdateBytes
+	if isLarge && len(content) <= maxWholeUpdateBytes {
+		// The page reads a message without effect instead, so that a surge still sends one update per round trip.
+		s.page.socket.Queue(websocket.MessageText, content)
+		content = keepaliveMessage
+	}
+	if isLarge && s.replies.addReply(alarmUpdateID, content) == nil {
 		s.page.sendMessage(gatewayMessage{"type": "large_message", "id": alarmUpdateID})
 	} else {
 		s.page.socket.Send(websocket.MessageText, content)

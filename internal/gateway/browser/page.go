@@ -29,8 +29,8 @@ type page struct {
 	socket        *wsconn.Socket
 	remoteAddress string
 	// version and the flags are set by the hello.
-	isConsole, readsFragments, confirmsIncidents bool
-	version                                      int
+	isConsole, readsFragments, readsCompressed, confirmsIncidents bool
+	version                                                       int
 	// receivedAt is the client.Time of the page's latest message.
 	receivedAt atomic.Int64
 	// linkDelay is the time.Duration that getLinkDelay returns.
@@ -79,6 +79,7 @@ func (p *page) receiveHello() (*session, error) {
 	p.sendPong(hello.SentAt)
 	p.version, p.isConsole = hello.Version, credentials.Role != identity.RoleCrew
 	p.readsFragments, p.confirmsIncidents = hello.ReadsFragments, hello.ConfirmsIncidents
+	p.readsCompressed = hello.ReadsCompressed
 	return startSession(p, credentials, hello)
 }
 

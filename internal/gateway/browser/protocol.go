@@ -67,6 +67,8 @@ type helloFields struct {
 	Instance uint64 `json:"instance,string"`
 	// ReadsFragments says that the page understands "large_message".
 	ReadsFragments bool `json:"readsFragments"`
+	// ReadsCompressed says that it understands "compressed".
+	ReadsCompressed bool `json:"readsCompressed"`
 	// ConfirmsIncidents says that it answers "selection_request".
 	ConfirmsIncidents bool `json:"confirmsIncidents"`
 	// LastTokens has (group, token) pairs. A "mode" has it too.

@@ -386,6 +386,7 @@ export class Connection {
         sentAt: readClock(),
         delegation,
         readsFragments: true,
+        readsCompressed: true,
         confirmsIncidents: true,
         ...this.listener.getHello(),
       });

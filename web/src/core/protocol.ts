@@ -1,5 +1,7 @@
 // Messages between a page and a gateway. The Go side is internal/gateway/browser/protocol.go.
 // Times are in milliseconds. Tokens are decimal strings in JSON because they exceed 2^53.
+import { inflateSync } from "fflate";
+import { decodeBase64 } from "./bytes";
 
 export const PROTOCOL_VERSION = 3;
 /** That of the previous release, whose gateways name no version, have no modes and always send audio. */
@@ -180,6 +182,12 @@ export type GatewayMessage =
   | { type: "draining" }
   | { type: "rejected"; rejection?: Rejection };
 
+/** content is the JSON text of a GatewayMessage, compressed with raw DEFLATE, in base64. */
+interface CompressedMessage {
+  type: "compressed";
+  content: string;
+}
+
 export interface Reply {
   body?: unknown;
   error?: string;
@@ -227,6 +235,7 @@ export type PageMessage =
       sentAt: number;
       delegation: Delegation;
       readsFragments: boolean;
+      readsCompressed: boolean;
       confirmsIncidents: boolean;
     } & Hello)
   | { type: "delegation"; delegation: Delegation }
@@ -252,7 +261,11 @@ const NUMERIC_TOKEN = /"token":(\d+)/g;
 const QUOTED_TOKEN = /"token":"(\d+)"/g;
 
 export function parseMessage(text: string): GatewayMessage {
-  return JSON.parse(text.replace(NUMERIC_TOKEN, '"token":"$1"')) as GatewayMessage;
+  const message = JSON.parse(text.replace(NUMERIC_TOKEN, '"token":"$1"')) as
+    GatewayMessage | CompressedMessage;
+  if (message.type !== "compressed") return message;
+  // DecompressionStream is asynchronous, so later messages would overtake this one.
+  return parseMessage(new TextDecoder().decode(inflateSync(decodeBase64(message.content))));
 }
 
 export function formatMessage(message: PageMessage): string {
