@@ -1,4 +1,4 @@
-# K120: browser tests lose audio on a busy host (open)
+# K120: browser tests lose audio on a busy host (partly fixed)
 
 - **Found in** runs of `failover.test.ts` and `recordings.test.ts` under CPU load.
 - **Symptom:** up to 3 s of silence against a limit of 1 s; "played 73 of 175 frames live". In each failure that was traced, the loss began
@@ -16,4 +16,21 @@
 
 - **Tried and reverted:** five tests measured the second burst. Two copies at once on two cores then passed 6 of 6 failover cases instead of 3 of 6,
   but that is an easier workload, which hides the bug.
-- **Test:** `known_issues.test.ts` imposes the measured stall, and is expected to fail. Tests that need a whole first burst can still fail under such load.
+
+## The two causes
+
+A trace of a first burst of 3 s showed what later bursts lack.
+
+| Cause | CPU time of both pages' browser, first burst | Later burst | First burst after the change |
+|---|---|---|---|
+| V8 optimizes libopus (the renderers' thread pools) | 604 and 623 ms | 187 and 216 ms | 104 and 107 ms |
+| Chromium animates its own microphone indicator (browser and GPU processes) | 992 and 1,030 ms | 442 and 458 ms | 475 and 514 ms |
+
+- **Fix in the page:** It runs 300 synthetic frames through an encoder and a decoder when it loads. The encoder's complexity is 5 instead of 10,
+  and the level meter is drawn less often while its timer is late.
+- **Fix in the tests:** `--use-fake-ui-for-media-stream` removes the animation. The tests' Chromium has no GPU, and as root it ran the animation
+  at a higher priority than the pages. No limit or workload of a test changed. Reduced motion, kiosk mode and an animation scale of zero had no effect.
+- **Reproduction:** With the kernel's `sched_autogroup_enabled`, busy loops compete with Chromium only if each has its own process session.
+- **Cost:** Every page load pays for the compilation, also that of a listener. The lower complexity may cost speech quality, which was not measured.
+- **Open:** The lease check and the sockets are on the main thread, so speech is not live while that stalls. It is [stored](bug-web-2-speech-before-a-release.md).
+  A cure needs the session in a worker. `known_issues.test.ts` imposes a stall, and is expected to fail.

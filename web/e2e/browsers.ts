@@ -21,6 +21,8 @@ export function getChromiumOptions(cluster: Cluster, speechPath: string): Launch
     args: [
       "--use-fake-device-for-media-stream",
       `--use-file-for-fake-audio-capture=${speechPath}`,
+      // Otherwise Chromium animates the tab's microphone icon at 60 Hz, without a GPU and at a raised priority.
+      "--use-fake-ui-for-media-stream",
       "--disable-gpu",
       "--disable-quic",
     ],

@@ -1,4 +1,4 @@
-import { createOpusEncoder } from "./codec";
+import { createOpusEncoder, warmUpCodec } from "./codec";
 import { SAMPLE_RATE } from "./format";
 import { Microphone } from "./microphone";
 import { Speaker } from "./speaker";
@@ -20,6 +20,7 @@ export async function createAudioDevices(): Promise<AudioDevices> {
       "This browser lacks WebAssembly or Web Audio. Update it, or exempt this site from Lockdown Mode.",
     );
   }
+  void warmUpCodec();
   const context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
   await context.audioWorklet.addModule("/assets/worklet.js");
   for (const gesture of ["pointerdown", "pointerup", "keydown"]) {
