@@ -7,6 +7,8 @@ export interface Probe {
   /** The frames that reached the jitter buffer. */
   frames: { group: string; token: string; sequence: number }[];
   encodedFrameCount: number;
+  /** Date.now() at the last sample of each of those frames. */
+  captureTimes: number[];
   /** Date.now() of the first encoder input and of the first voice output. */
   firstCaptureAt?: number;
   firstOutputAt?: number;
@@ -24,6 +26,7 @@ declare global {
     resetProbe(): void;
     /** Imposes the limits of a background tab. An automated browser keeps all of its tabs in the foreground. */
     setBackground(isHidden: boolean): void;
+    audioContext?: AudioContext;
     microphoneTrack?: MediaStreamTrack;
   }
 }
@@ -41,6 +44,7 @@ export function installProbe(): void {
       replayLevels: [],
       frames: [],
       encodedFrameCount: 0,
+      captureTimes: [],
       notes: [],
       notifications: [],
       microphoneOpenCount: 0,
@@ -84,10 +88,16 @@ export function installProbe(): void {
     constructor(context: BaseAudioContext, name: string, options?: AudioWorkletNodeOptions) {
       super(context, name, options);
       if (name === "capture") {
-        this.port.addEventListener("message", () => {
-          window.probe.firstCaptureAt ??= Date.now();
-          window.probe.encodedFrameCount++;
-        });
+        window.audioContext = context as AudioContext;
+        this.port.addEventListener(
+          "message",
+          ({ data }: MessageEvent<{ wallTime: number } | number | false>) => {
+            if (typeof data !== "object") return;
+            window.probe.captureTimes.push(data.wallTime);
+            window.probe.firstCaptureAt ??= Date.now();
+            window.probe.encodedFrameCount++;
+          },
+        );
         return;
       }
       if ("MediaStreamTrackProcessor" in window) recordOutput(this);

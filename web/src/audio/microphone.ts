@@ -22,6 +22,8 @@ export class Microphone {
   private source: MediaStreamAudioSourceNode | undefined;
   private onFailure: (() => void) | undefined;
   private idleTimer: number | undefined;
+  private readonly flushCallbacks: (() => void)[] = [];
+  private flushId = 0;
 
   constructor(
     private readonly context: AudioContext,
@@ -41,17 +43,27 @@ export class Microphone {
 
   /** Passes each 20 ms Opus packet to onPacket, with the readClock() time of its first sample. */
   startCapture(onPacket: (packet: Uint8Array, capturedAt: number) => void): void {
-    this.capture.port.onmessage = ({ data }: MessageEvent<CapturedSamples>) => {
+    this.capture.port.onmessage = ({ data }: MessageEvent<CapturedSamples | false | number>) => {
+      if (data === this.flushId && this.flushCallbacks.length > 0) this.pauseCapture();
+      // The system mutes a track that it has given to another application, which then yields only zeros.
+      if (typeof data !== "object" || this.track?.muted) return;
       const capturedAt = readClock() - Math.max(0, Date.now() - data.wallTime) - FRAME_DURATION_MS;
       onPacket(this.encoder.encodeFloat(data.samples), capturedAt);
     };
     this.setEnabled(true);
   }
 
+  /** Disables the track, and calls onFlushed when onPacket has had every frame, or capture has been paused. */
+  flushCapture(onFlushed: () => void): void {
+    if (!this.capture.port.onmessage) onFlushed();
+    else if (this.flushCallbacks.push(onFlushed) === 1) this.setEnabled(false, ++this.flushId);
+  }
+
   /** Disables the track, and keeps the device for a further startCapture. */
   pauseCapture(): void {
     this.setEnabled(false);
     this.capture.port.onmessage = null;
+    this.flushCallbacks.splice(0).forEach((onFlushed) => queueMicrotask(onFlushed));
   }
 
   stopCapture(): void {
@@ -76,9 +88,9 @@ export class Microphone {
     this.source.connect(this.analyser);
   }
 
-  private setEnabled(isEnabled: boolean): void {
+  private setEnabled(isEnabled: boolean, flushId?: number): void {
     if (this.track) this.track.enabled = isEnabled;
-    this.capture.port.postMessage(isEnabled);
+    this.capture.port.postMessage(flushId ?? isEnabled);
   }
 
   private handleFailure(): void {

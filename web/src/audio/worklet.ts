@@ -11,7 +11,7 @@ declare function registerProcessor(name: string, processor: new () => AudioWorkl
 
 const REPORT_INTERVAL_SAMPLES = 4 * FRAME_SAMPLES;
 
-/** Cuts its input into frames. A boolean message starts or stops it. */
+/** Cuts its input into frames. The message true starts it. Any other stops it, and is echoed after the last frame. */
 class CaptureProcessor extends AudioWorkletProcessor {
   private readonly samples = new Float32Array(FRAME_SAMPLES);
   private sampleCount = 0;
@@ -19,9 +19,10 @@ class CaptureProcessor extends AudioWorkletProcessor {
 
   constructor() {
     super();
-    this.port.onmessage = (event: MessageEvent<boolean>) => {
-      this.isCapturing = event.data;
+    this.port.onmessage = (event: MessageEvent<boolean | number>) => {
+      this.isCapturing = event.data === true;
       this.sampleCount = 0;
+      if (!this.isCapturing) this.port.postMessage(event.data);
     };
   }
 

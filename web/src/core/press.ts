@@ -65,6 +65,8 @@ export class Press {
   ticket: string | undefined;
   /** All frames of the hold, by sequence. */
   readonly frames: CapturedFrame[] = [];
+  /** The readClock() at which the user released the last control. */
+  releasedAt = Infinity;
   /** The group may limit the member to less than the requested priority. */
   grantedPriority: Priority | undefined;
   private readonly lease = new Lease();

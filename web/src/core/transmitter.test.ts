@@ -44,6 +44,7 @@ class RecordingGateway {
 const microphone = {
   acquireDevice: vi.fn<(onFailure: () => void) => Promise<void>>(() => Promise.resolve()),
   startCapture: vi.fn<(onPacket: (packet: Uint8Array, capturedAt: number) => void) => void>(),
+  flushCapture: vi.fn((onFlushed: () => void) => onFlushed()),
   pauseCapture: vi.fn(),
   stopCapture: vi.fn(),
 };

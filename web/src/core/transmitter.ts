@@ -1,6 +1,6 @@
 import type { Microphone } from "../audio/microphone";
 import type { Tone } from "../audio/tones";
-import { readClock, readUptime } from "./clock";
+import { hasJumpedSince, readClock, readUptime } from "./clock";
 import { OwnBursts } from "./own_bursts";
 import { Press, type PressConnection } from "./press";
 import type { HandsetEvent, Priority } from "./protocol";
@@ -10,6 +10,8 @@ const FAILURE_DISPLAY_MS = 4000;
 const MICROPHONE_TIMEOUT_MS = 3000;
 /** A shorter loss of the gateway is a failover, whose frames are sent again. */
 const MAX_UNREACHABLE_MS = 400;
+/** Exceeds the buffer of any audio device. A longer time without a frame means that speech is missing. */
+const MAX_CAPTURE_INTERVAL_MS = 500;
 
 /** Connects the talk controls to presses, the microphone and the floor tones. */
 export class Transmitter {
@@ -28,7 +30,7 @@ export class Transmitter {
   constructor(
     private readonly microphone: Pick<
       Microphone,
-      "acquireDevice" | "startCapture" | "pauseCapture" | "stopCapture"
+      "acquireDevice" | "startCapture" | "flushCapture" | "pauseCapture" | "stopCapture"
     >,
     private readonly playTone: (tone: Tone) => void,
     private readonly onChange: (press: Press) => void,
@@ -49,21 +51,22 @@ export class Transmitter {
     const wasButtonDown = this.isButtonDown;
     this.heldControls.add(control);
     if (wasButtonDown && this.press && priority <= this.press.priority) return;
-    this.press?.end();
-    const deviceReady = this.microphone.acquireDevice(() => press.end("no_microphone"));
-    const press: Press = new Press(group, ++this.lastRequest, priority, () => {
-      if (press.phase === "holding") void deviceReady.then(() => this.startCapture(press));
-      this.handlePhaseChange(press);
-    });
-    this.press = press;
-    this.onChange(press);
+    this.microphone.flushCapture(() => this.startPress(group, priority));
   }
 
-  /** Releases control, or every control if it is undefined. */
-  releaseButton(control?: string): void {
+  /** Releases control, or every control if it is undefined. eventTime is the readUptime() of the input. */
+  releaseButton(control?: string, eventTime = readUptime()): void {
     if (control === undefined) this.heldControls.clear();
     else this.heldControls.delete(control);
-    if (!this.isButtonDown) this.press?.release();
+    if (this.isButtonDown || !this.press) return;
+    const releasedAt = readClock() - (readUptime() - eventTime);
+    this.press.releasedAt = Math.min(this.press.releasedAt, releasedAt);
+    // A browser delivers input before the frames that have queued during a stall.
+    this.microphone.flushCapture(() => {
+      const { press } = this;
+      if (press?.isOpen && hasCaptureGap(press, releasedAt)) this.bursts.pauseCapture(press);
+      press?.release();
+    });
   }
 
   handleEvent(connection: PressConnection, event: HandsetEvent): void {
@@ -77,7 +80,7 @@ export class Transmitter {
     press?.checkDeadlines();
     if (press?.phase !== "holding") return;
     if (now - this.lastCaptureAt > MICROPHONE_TIMEOUT_MS) {
-      press.end("microphone_timeout");
+      press.end(press.frames.length > 0 ? "no_microphone" : "microphone_timeout");
       return;
     }
     if (press.hasTimelyRoute) this.lastReachableAt = now;
@@ -87,6 +90,17 @@ export class Transmitter {
     this.isLive = isLive;
   }
 
+  private startPress(group: string, priority: Priority): void {
+    this.press?.end();
+    const deviceReady = this.microphone.acquireDevice(() => press.end("no_microphone"));
+    const press: Press = new Press(group, ++this.lastRequest, priority, () => {
+      if (press.phase === "holding") void deviceReady.then(() => this.startCapture(press));
+      this.handlePhaseChange(press);
+    });
+    this.press = press;
+    this.onChange(press);
+  }
+
   private startCapture(press: Press): void {
     press.checkDeadlines();
     if (press.phase !== "holding") return;
@@ -94,6 +108,8 @@ export class Transmitter {
     this.bursts.resumeCapture(press);
     this.microphone.startCapture((payload, capturedAt) => {
       this.lastCaptureAt = readUptime();
+      if (capturedAt > press.releasedAt) return;
+      if (hasCaptureGap(press, capturedAt)) this.bursts.resumeCapture(press);
       press.sendFrame(payload, capturedAt);
       if (press.phase !== "holding") return;
       this.bursts.addFrame(press, payload);
@@ -122,4 +138,10 @@ export class Transmitter {
     }
     this.onChange(press);
   }
+}
+
+/** Returns whether the microphone has omitted speech between the last frame of press and time. */
+function hasCaptureGap(press: Press, time: number): boolean {
+  const capturedAt = press.frames.at(-1)?.capturedAt ?? time;
+  return time - capturedAt > MAX_CAPTURE_INTERVAL_MS && !hasJumpedSince(capturedAt);
 }

@@ -1,5 +1,6 @@
 import { Mic, MicOff, RotateCcw, Siren, Square } from "lucide-preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { readUptime } from "../core/clock";
 import { replayLatestRecording } from "../core/recordings";
 import type { Session } from "../core/session";
 import { loadTalkKey } from "../core/talk_key";
@@ -27,40 +28,44 @@ export function TalkControls({ session }: { session: Session }) {
   );
 }
 
-/** Returns the handlers of a button that a pointer or a key holds. Each of them is a control of its own. */
+/**
+ * Returns the handlers of a button that a pointer or a key holds. Each of them is a control of its own.
+ * eventTime is the readUptime() of the input, which a stalled page handles much later.
+ */
 function useHoldHandlers(
   name: string,
   keys: string[],
-  onPress: (control: string) => void,
-  onRelease: (control: string) => void,
+  onPress: (control: string, eventTime: number) => void,
+  onRelease: (control: string, eventTime: number) => void,
 ) {
   const [heldControls] = useState(() => new Set<string>());
-  const pressControl = (control: string) => {
+  const pressControl = (control: string, eventTime: number) => {
     heldControls.add(control);
-    onPress(control);
+    onPress(control, eventTime);
   };
-  const releaseControl = (control: string) => {
+  const releaseControl = (control: string, eventTime: number) => {
     heldControls.delete(control);
-    onRelease(control);
+    onRelease(control, eventTime);
   };
   // A button that is removed, as by a change of role, gets no release event.
-  useLayoutEffect(() => () => heldControls.forEach(releaseControl), []);
-  const releasePointer = (event: PointerEvent) => releaseControl(`${name} pointer ${event.pointerId}`);
-  const releaseKey = () => releaseControl(`${name} key`);
+  useLayoutEffect(() => () => heldControls.forEach((control) => releaseControl(control, readUptime())), []);
+  const releasePointer = (event: PointerEvent) =>
+    releaseControl(`${name} pointer ${event.pointerId}`, event.timeStamp);
+  const releaseKey = (event: Event) => releaseControl(`${name} key`, event.timeStamp);
   return {
     onPointerDown: (event: PointerEvent & { currentTarget: HTMLElement }) => {
       if (event.button !== 0) return;
       event.currentTarget.setPointerCapture(event.pointerId);
-      pressControl(`${name} pointer ${event.pointerId}`);
+      pressControl(`${name} pointer ${event.pointerId}`, event.timeStamp);
     },
     onPointerUp: releasePointer,
     onPointerCancel: releasePointer,
     onContextMenu: (event: Event) => event.preventDefault(),
     onKeyDown: (event: KeyboardEvent) => {
-      if (keys.includes(event.key) && !event.repeat) pressControl(`${name} key`);
+      if (keys.includes(event.key) && !event.repeat) pressControl(`${name} key`, event.timeStamp);
     },
     onKeyUp: (event: KeyboardEvent) => {
-      if (keys.includes(event.key)) releaseKey();
+      if (keys.includes(event.key)) releaseKey(event);
     },
     onBlur: releaseKey,
   };
@@ -86,7 +91,7 @@ function TalkButton({ session }: { session: Session }) {
         "talk",
         ["Enter"],
         (control) => session.pressTalk(control),
-        (control) => session.transmitter.releaseButton(control),
+        (control, eventTime) => session.transmitter.releaseButton(control, eventTime),
       )}
     >
       {press?.phase === "queued" && view?.state === "waiting" ? (
@@ -106,27 +111,37 @@ function TalkButton({ session }: { session: Session }) {
 
 function EmergencyButton({ session }: { session: Session }) {
   const [phase, setPhase] = useState<"idle" | "arming" | "hint">("idle");
-  const hold = useRef<{ control: string; timer: number; hasLostFocus?: boolean }>(undefined);
-  const cancelHold = () => {
+  const hold = useRef<{ control: string; startedAt: number; timer: number; hasLostFocus?: boolean }>(
+    undefined,
+  );
+  const raiseAlarm = (heldControl: string | undefined) => {
+    hold.current = undefined;
+    setPhase("idle");
+    session.pressEmergency(heldControl);
+  };
+  const stopArming = (eventTime: number) => {
     if (!hold.current) return;
     clearTimeout(hold.current.timer);
+    // After a stall, a browser delivers input before the timers that are overdue.
+    if (eventTime - hold.current.startedAt >= EMERGENCY_HOLD_MS) {
+      raiseAlarm(undefined);
+      return;
+    }
     hold.current = undefined;
     setPhase("hint");
   };
-  const startHold = (control: string) => {
+  const startHold = (control: string, startedAt: number) => {
     if (hold.current) return;
-    const raiseAlarm = () => {
-      const mayBeReleased = hold.current?.hasLostFocus;
-      hold.current = undefined;
-      setPhase("idle");
-      session.pressEmergency(mayBeReleased ? undefined : control);
-    };
-    hold.current = { control, timer: window.setTimeout(raiseAlarm, EMERGENCY_HOLD_MS) };
+    const timer = window.setTimeout(
+      () => raiseAlarm(hold.current?.hasLostFocus ? undefined : control),
+      EMERGENCY_HOLD_MS,
+    );
+    hold.current = { control, startedAt, timer };
     setPhase("arming");
   };
-  const endHold = (control: string) => {
-    if (hold.current?.control === control) cancelHold();
-    session.transmitter.releaseButton(control);
+  const endHold = (control: string, eventTime: number) => {
+    if (hold.current?.control === control) stopArming(eventTime);
+    session.transmitter.releaseButton(control, eventTime);
   };
   useEffect(() => {
     if (phase !== "hint") return;
@@ -154,9 +169,9 @@ function EmergencyButton({ session }: { session: Session }) {
         origin.current = { x: event.clientX, y: event.clientY };
         handlers.onPointerDown(event);
       }}
-      onPointerMove={({ clientX, clientY, pointerId }) => {
+      onPointerMove={({ clientX, clientY, pointerId, timeStamp }) => {
         const hasSlid = Math.hypot(clientX - origin.current.x, clientY - origin.current.y) > MAX_SLIDE_PIXELS;
-        if (hasSlid && hold.current?.control.endsWith(`pointer ${pointerId}`)) cancelHold();
+        if (hasSlid && hold.current?.control.endsWith(`pointer ${pointerId}`)) stopArming(timeStamp);
       }}
     >
       <Siren /> {{ idle: "Emergency", arming: "Keep holding", hint: "Hold for alarm" }[phase]}

@@ -14,7 +14,11 @@ export function useTalkKeys(session: Session): void {
       if (!event.repeat) session.pressTalk(identifyKey(event));
     };
     addEventListener("keydown", handleKeyDown, options);
-    addEventListener("keyup", (event) => session.transmitter.releaseButton(identifyKey(event)), options);
+    addEventListener(
+      "keyup",
+      (event) => session.transmitter.releaseButton(identifyKey(event), event.timeStamp),
+      options,
+    );
     addEventListener("mousedown", preventButtonFocus, options);
     watchFocusLoss(releaseAll, listeners.signal);
     addEventListener("pagehide", () => session.transmitter.press?.end(), options);
