@@ -46,3 +46,15 @@ test("an unsent alarm survives a crash of the browser", async () => {
   await restarted.waitForText(".notice", "Alarm sent");
   expect(JSON.stringify(await cluster.runCommand("alarm", "list"))).toContain("Truck 1");
 });
+
+test("a sign-in and its unsent alarm survive an immediate crash of the browser", async () => {
+  const sender = await startBrowser(`${cluster.getUrl()}/#code=${await cluster.addHandset("Truck 2")}`);
+  await sender.setCoverage(false);
+  await sender.raiseAlarm();
+  await sender.waitForDurableWrites();
+  await killBrowser(sender);
+  await startBrowser(cluster.getUrl());
+  await expect
+    .poll(async () => JSON.stringify(await cluster.runCommand("alarm", "list")))
+    .toContain("Truck 2");
+});

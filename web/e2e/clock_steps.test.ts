@@ -25,9 +25,12 @@ function installClockErrors(): void {
       super(context, name, options);
       const postMessage = this.port.postMessage.bind(this.port);
       if (name === "capture") {
-        this.port.addEventListener("message", ({ data }: MessageEvent<{ wallTime: number }>) => {
-          data.wallTime += errors.step;
-        });
+        this.port.addEventListener(
+          "message",
+          ({ data }: MessageEvent<{ wallTime: number } | number | false>) => {
+            if (typeof data === "object") data.wallTime += errors.step;
+          },
+        );
       } else {
         this.port.postMessage = (frame: { expiryWallTime: number }) =>
           postMessage({ ...frame, expiryWallTime: frame.expiryWallTime - errors.step });

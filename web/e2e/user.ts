@@ -114,6 +114,19 @@ export class User {
     await this.page.goto(new URL("/", this.page.url()).href);
   }
 
+  /** A transaction completes only after the page's earlier ones. */
+  waitForDurableWrites(): Promise<void> {
+    return this.page.evaluate(
+      () =>
+        new Promise<void>((resolve) => {
+          const request = indexedDB.open("ringtalk.durable.v1");
+          request.onsuccess = () => {
+            request.result.transaction("values").objectStore("values").count().onsuccess = () => resolve();
+          };
+        }),
+    );
+  }
+
   async selectTab(name: string): Promise<void> {
     await this.page.getByRole("tab", { name }).last().click();
   }

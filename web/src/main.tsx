@@ -1,5 +1,6 @@
 import { render } from "preact";
 import { createAudioDevices } from "./audio/devices";
+import { restoreSignIn } from "./core/sign_in_backup";
 import { App } from "./ui/App";
 import { installServiceWorker } from "./ui/installation";
 import { Unsupported } from "./ui/SignIn";
@@ -8,7 +9,8 @@ import { describeError } from "./view/text";
 installServiceWorker();
 const root = document.getElementById("root") ?? document.body;
 try {
-  render(<App devices={await createAudioDevices()} />, root);
+  const [devices] = await Promise.all([createAudioDevices(), restoreSignIn()]);
+  render(<App devices={devices} />, root);
 } catch (error) {
   render(<Unsupported reason={describeError(error)} />, root);
 }

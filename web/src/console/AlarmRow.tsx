@@ -4,6 +4,7 @@ import type { Alarm, AlarmLocation } from "../core/protocol";
 import { ErrorBoundary } from "../ui/ErrorBoundary";
 import { useSettled } from "../ui/settling";
 import { useReportOutcome } from "../ui/Toast";
+import { getRejection } from "../view/page_view";
 import { formatTime } from "../view/text";
 import type { ConsoleContext } from "./context";
 
@@ -76,7 +77,7 @@ export function AlarmRow({ session, api, alarm }: ConsoleContext & { alarm: Alar
       <button
         ref={acknowledgeButton}
         class="button"
-        disabled={!isSettled || isAcknowledging}
+        disabled={!isSettled || isAcknowledging || getRejection(session) !== undefined}
         onClick={() => board.acknowledgeAlarm(alarm)}
       >
         {isAcknowledging ? "Acknowledging…" : "Acknowledge"}

@@ -47,6 +47,8 @@ export interface Account {
   openRanges?: OpenRange[];
   /** How many frames have been played of the bursts that have not been accounted for, by getBurstKey. */
   playedCounts?: [burstKey: string, frameCount: number][];
+  /** The Date.now() up to which playedCounts is complete. */
+  playedCountsSavedAt?: number;
   missedBursts?: MissedEntry[];
   burstOutcomes?: BurstOutcome[];
   /** The finished replays that no gateway has had the time to pass on. */

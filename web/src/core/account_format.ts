@@ -32,6 +32,7 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   departedGroups: checkList(isString),
   openRanges: checkList(checkTuple(isString, isToken, isToken)),
   playedCounts: checkList(checkTuple((key) => /^\d+ /.test(String(key)), isNumber)),
+  playedCountsSavedAt: isNumber,
   missedBursts: checkList(checkObject({ ...BURST_FIELDS, talker: isString, frameCount: isNumber })),
   burstOutcomes: checkList(checkObject({ ...BURST_FIELDS, storage: isString })),
   unreportedReplays: checkList(checkObject({ group: isString, token: isToken, frameCount: isNumber })),

@@ -59,6 +59,11 @@ export class AlarmBoard {
     this.broadcast({ type: "acknowledge_alarm", alarm });
   }
 
+  /** An acknowledgement that may have been made without access must not apply when the access returns. */
+  discardAcknowledgements(): void {
+    this.acknowledgements.clear();
+  }
+
   /** Call it only while the row of alarm is on the screen. */
   markShown(alarm: Alarm): void {
     this.broadcast({ type: "alarm_shown", alarm });

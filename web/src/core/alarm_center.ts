@@ -70,7 +70,9 @@ export class AlarmCenter {
       this.board.removeUnlistedAlarms((key) => connections.some(({ alarms }) => alarms.has(key)));
     this.locator.followAlarm(this.own.activeAlarms.length > 0, isButtonDown);
     // A page that has lost its role or access can neither acknowledge an alarm nor learn that another has.
-    const openCount = isDispatcher && !hasLostAccess ? this.board.openCount : 0;
+    const hasAccess = isDispatcher && !hasLostAccess;
+    if (!hasAccess) this.board.discardAcknowledgements();
+    const openCount = hasAccess ? this.board.openCount : 0;
     updateTitle(openCount);
     if (openCount === 0 || isButtonDown || readClock() < this.nextToneAt) return;
     this.nextToneAt = readClock() + ALARM_TONE_INTERVAL_MS;

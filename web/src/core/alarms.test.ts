@@ -1,7 +1,7 @@
 import { beforeEach, expect, test, vi } from "vitest";
 import { AlarmBoard } from "./alarm_board";
 import { OwnAlarms, selectLatestReport } from "./alarms";
-import { readDurableValue } from "./durable_storage";
+import { readDurableValue, writeDurableValue } from "./durable_storage";
 import type { Alarm, PageMessage } from "./protocol";
 
 vi.mock("./durable_storage");
@@ -23,6 +23,7 @@ const loadOwnAlarms = () => new OwnAlarms("truck", broadcast, vi.fn(), new Abort
 beforeEach(() => {
   messages = [];
   vi.mocked(readDurableValue).mockResolvedValue(undefined);
+  vi.mocked(writeDurableValue).mockResolvedValue(undefined);
   const items = new Map<string, string>();
   vi.stubGlobal("localStorage", { getItem: items.get.bind(items), setItem: items.set.bind(items) });
   vi.stubGlobal("addEventListener", vi.fn());

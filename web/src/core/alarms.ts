@@ -60,13 +60,14 @@ function compareReports(a: Alarm, b: Alarm): number {
   );
 }
 
-/** Orders two saved copies of one alarm by what the user did, and then by what the servers reported. */
+/** Orders two saved copies of one alarm by what the user did. */
+function compareActions(a: Alarm, b: Alarm): number {
+  return a.sequence - b.sequence || Number(a.isWithdrawn ?? false) - Number(b.isWithdrawn ?? false);
+}
+
+/** Orders them by that, and then by what the servers reported. */
 function compareCopies(a: Alarm, b: Alarm): number {
-  return (
-    a.sequence - b.sequence ||
-    Number(a.isWithdrawn ?? false) - Number(b.isWithdrawn ?? false) ||
-    compareReports(a, b)
-  );
+  return compareActions(a, b) || compareReports(a, b);
 }
 
 /** The alarms that this handset has raised. They are stored, and repeated to each gateway until acknowledged. */
@@ -78,24 +79,27 @@ export class OwnAlarms {
   private readonly storageKey: string;
   /** The alarms that the user has raised or withdrawn in this page load. No saved copy is newer. */
   private readonly changedIds = new Set<string>();
+  /** The sequence of each acknowledged alarm that this page load has removed, by ID. */
+  private readonly removedSequences = new Map<string, number>();
 
   constructor(
     private readonly handset: string,
     private readonly broadcast: Broadcast,
     private readonly onChange: () => void,
-    signal: AbortSignal,
+    private readonly signal: AbortSignal,
   ) {
     this.storageKey = STORAGE_KEY_PREFIX + handset;
     this.loadAlarms();
     const adoptChanges = () => {
+      const previousAlarms = this.alarms;
       this.loadAlarms();
+      // A tab that was suspended saves a list from before its suspension.
+      this.restoreAlarms(previousAlarms, (copy, known) => compareActions(copy, known) > 0);
       this.listMessages().forEach(broadcast);
       onChange();
     };
     watchStoredValue(this.storageKey, adoptChanges, signal);
-    void readDurableValue(this.storageKey).then((value) => {
-      if (!signal.aborted) this.restoreAlarms(filterList(value, isAlarm));
-    });
+    void readDurableValue(this.storageKey).then((value) => this.restoreDurableAlarms(value, compareCopies));
   }
 
   /** The alarms for which the user still wants help. */
@@ -114,7 +118,7 @@ export class OwnAlarms {
 
   /** A further press in group joins its open alarm, whichever tab or page load raised that. */
   raiseAlarm(group: string): void {
-    this.alarms = this.alarms.filter(isOpen);
+    this.alarms.forEach((alarm) => this.removeIfAcknowledged(alarm));
     let alarm = this.alarms.findLast((candidate) => candidate.group === group);
     if (this.alarms.length >= MAX_OWN_ALARMS) alarm ??= this.alarms.at(-1);
     if (!alarm) {
@@ -153,7 +157,7 @@ export class OwnAlarms {
   }
 
   dismissAlarm(alarm: Alarm): void {
-    this.alarms = this.alarms.filter((candidate) => candidate !== alarm || isOpen(candidate));
+    this.removeIfAcknowledged(alarm);
     this.saveAlarms();
   }
 
@@ -180,6 +184,12 @@ export class OwnAlarms {
     return previousState === "not_sent" ? "alarmSent" : undefined;
   }
 
+  private removeIfAcknowledged(alarm: Alarm): void {
+    if (isOpen(alarm)) return;
+    this.alarms = this.alarms.filter((candidate) => candidate !== alarm);
+    this.removedSequences.set(alarm.id, alarm.sequence);
+  }
+
   private sendChange(alarm: Alarm, change: Partial<Alarm>): void {
     Object.assign(alarm, change);
     this.saveAlarms();
@@ -190,11 +200,19 @@ export class OwnAlarms {
     this.alarms = filterList(readStoredValue(localStorage, this.storageKey), isAlarm);
   }
 
-  /** Adopts those of durableAlarms that localStorage has lost, or has an earlier state of, after a crash. */
-  private restoreAlarms(durableAlarms: Alarm[]): void {
-    const restored = durableAlarms.filter((durable) => {
-      const known = this.alarms.find(({ id }) => id === durable.id);
-      return known ? !this.changedIds.has(known.id) && compareCopies(durable, known) > 0 : isOpen(durable);
+  private restoreDurableAlarms(value: unknown, compare: typeof compareCopies): void {
+    if (this.signal.aborted) return;
+    const isNewer = (copy: Alarm, known: Alarm) => !this.changedIds.has(known.id) && compare(copy, known) > 0;
+    this.restoreAlarms(filterList(value, isAlarm), isNewer);
+  }
+
+  /** Adopts those of copies that localStorage has lost, or has an earlier state of, after a crash or an outdated save. */
+  private restoreAlarms(copies: Alarm[], isNewer: (copy: Alarm, known: Alarm) => boolean): void {
+    const restored = copies.filter((copy) => {
+      const known = this.alarms.find(({ id }) => id === copy.id);
+      return known
+        ? isNewer(copy, known)
+        : isOpen(copy) && copy.sequence > (this.removedSequences.get(copy.id) ?? 0);
     });
     if (restored.length === 0) return;
     this.alarms = [...new Map([...this.alarms, ...restored].map((alarm) => [alarm.id, alarm])).values()];
@@ -203,7 +221,10 @@ export class OwnAlarms {
   }
 
   private saveAlarms(): void {
-    void writeDurableValue(this.storageKey, this.alarms);
+    // The tab whose alarm this overwrites may have been closed.
+    void writeDurableValue(this.storageKey, this.alarms).then((previous) =>
+      this.restoreDurableAlarms(previous, compareActions),
+    );
     this.isSaved = writeStoredValue(localStorage, this.storageKey, this.alarms);
     this.onChange();
   }

@@ -19,6 +19,8 @@ export interface BurstChunk {
 type BurstName = Pick<BurstChunk, "group" | "token">;
 type ChunkKey = [burstKey: string, firstSequence: number];
 
+const SCAN_INTERVAL_MS = 5000;
+
 const openStore = () => createStore("ringtalk.bursts.v1", "chunks");
 
 /** Resolves to whether IndexedDB has a burst of ownerId. */
@@ -52,15 +54,18 @@ export class BurstStore {
     const burstKey = this.getBurstKey(burst);
     this.listChunkKeys(burstKey)
       .then((chunkKeys) => delMany(chunkKeys, this.store))
-      .finally(() => {
-        this.releaseLocks.get(burstKey)?.();
-        this.releaseLocks.delete(burstKey);
-      })
+      .finally(() => this.releaseLock(burstKey))
       .catch(logFailure);
   }
 
-  /** Passes each burst that an earlier page load left to onBurst, as one chunk. */
+  /** Passes each burst that an earlier page load has left, or that a closed tab leaves later, to onBurst as one chunk. */
   restoreBursts(onBurst: (burst: BurstChunk) => void): void {
+    const timer = setInterval(() => this.scanBursts(onBurst), SCAN_INTERVAL_MS);
+    this.signal.addEventListener("abort", () => clearInterval(timer));
+    this.scanBursts(onBurst);
+  }
+
+  private scanBursts(onBurst: (burst: BurstChunk) => void): void {
     const restoreBurst = async (burstKey: string) => {
       const chunkKeys = await this.listChunkKeys(burstKey);
       const chunks = await getMany<BurstChunk>(chunkKeys, this.store);
@@ -69,6 +74,7 @@ export class BurstStore {
         chunkKeys.map(([, firstSequence]) => firstSequence),
       );
       if (burst && !this.signal.aborted) onBurst(burst);
+      else this.releaseLock(burstKey);
     };
     keys<ChunkKey>(this.store)
       .then((chunkKeys) => {
@@ -86,6 +92,11 @@ export class BurstStore {
 
   private async listChunkKeys(burstKey: string): Promise<ChunkKey[]> {
     return (await keys<ChunkKey>(this.store)).filter(([candidate]) => candidate === burstKey);
+  }
+
+  private releaseLock(burstKey: string): void {
+    this.releaseLocks.get(burstKey)?.();
+    this.releaseLocks.delete(burstKey);
   }
 
   private holdLock(burstKey: string, onAcquired: () => Promise<void>): void {

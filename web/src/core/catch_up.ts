@@ -1,11 +1,13 @@
 import { CATCH_UP_FIELDS, saveAccount, type Account } from "./account";
 import { OpenTokens } from "./open_tokens";
-import type { MissedBurst, RecordingInfo } from "./protocol";
+import { FRAME_DURATION_MS, type MissedBurst, type RecordingInfo } from "./protocol";
 
 /** Older entries remain in the group's history. */
 const MAX_MISSED_BURSTS = 500;
 const MAX_REMEMBERED_BURSTS = 5000;
 const MIN_SAVE_INTERVAL_MS = 1000;
+/** Covers the start of the talker's microphone and the lifetime of a frame. */
+const MAX_PLAYOUT_DELAY_MS = 3500;
 
 type BurstName = Pick<RecordingInfo, "group" | "token">;
 
@@ -31,10 +33,12 @@ export class CatchUp {
   private hasNewCounts = false;
   private saved: Partial<Account> = {};
   private nextSaveAt = 0;
+  private readonly previousSaveTime: number;
 
   constructor(private readonly account: Account) {
     this.tokens = new OpenTokens(account);
     this.playedCounts = new Map(account.playedCounts);
+    this.previousSaveTime = account.playedCountsSavedAt ?? 0;
     this.openKeys = new Set(this.playedCounts.keys());
     this.setMissedBursts(this.missedBursts); // Those of several tabs are in no order.
   }
@@ -61,6 +65,7 @@ export class CatchUp {
       if (!isOpen(key) || !Number.isFinite(this.playedCounts.get(key))) this.openKeys.delete(key);
     }
     this.account.playedCounts = [...this.openKeys].map((key) => [key, this.playedCounts.get(key) ?? 0]);
+    this.account.playedCountsSavedAt = Date.now();
     [this.saved, this.hasNewCounts] = [{ ...this.account }, false];
     saveAccount(this.account);
   }
@@ -76,6 +81,13 @@ export class CatchUp {
     this.account.missedBursts = this.missedBursts.map((missed) =>
       getBurstKey(missed) === getBurstKey(burst) ? { ...missed, ...result } : missed,
     );
+  }
+
+  /** Returns false if an earlier page load may have played recording after its last save. */
+  isPlayedCountKnown({ startedAt, frameCount }: RecordingInfo): boolean {
+    const startTime = Date.parse(startedAt);
+    const endTime = startTime + frameCount * FRAME_DURATION_MS + MAX_PLAYOUT_DELAY_MS;
+    return startTime > performance.timeOrigin || endTime < this.previousSaveTime;
   }
 
   getPlayedCount(burst: BurstName): number {

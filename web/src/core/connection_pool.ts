@@ -4,6 +4,7 @@ import { CutOffServers } from "./cut_off_servers";
 import type { Press } from "./press";
 import type { Call, PageMessage, Server } from "./protocol";
 import { RejectionError } from "./rejection";
+import { isServerReachable } from "./server_probe";
 import { StandbyPolicy } from "./standby";
 
 /** A primary gateway, and a standby that takes over before the frames of a failed one expire. */
@@ -27,6 +28,10 @@ const MIN_SPARE_DIAL_DELAY_MS = 500;
 const SPARE_DIAL_SPREAD_MS = 3000;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
+/** After this many unanswered attempts, a server is dialed only when it has answered a probe. */
+const MAX_UNPROBED_ATTEMPTS = 3;
+/** One in this many attempts dials nevertheless, in case a proxy blocks only the probes. */
+const UNPROBED_ATTEMPT_INTERVAL = 50;
 
 /** Keeps connections to two gateways, in different sites if possible, and chooses the primary one. */
 export class ConnectionPool {
@@ -35,6 +40,10 @@ export class ConnectionPool {
   primary: Connection | undefined;
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly lastDialedAt = new Map<string, number>();
+  /** The dials and probes since each URL last answered on a WebSocket. */
+  private readonly attemptCounts = new Map<string, number>();
+  /** Has answered a probe, and is dialed next. */
+  private probedUrl: string | undefined;
   private readonly standbyPolicy = new StandbyPolicy();
   private readonly cutOffServers: CutOffServers;
   private lastTickAt = readClock();
@@ -65,6 +74,7 @@ export class ConnectionPool {
       connection.checkLiveness(elapsedTime, this.selectPingInterval(connection, press));
       if (press?.isStalledAt(connection)) connection.stalledUntil = now + DEGRADED_TIMEOUT_MS;
       if (connection.server.url === this.origin.url) this.origin = connection.server;
+      if (connection.roundTripTime > 0) this.attemptCounts.delete(connection.server.url);
       if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
       const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
       if (!carriesPress(connection) && (isDegraded || this.isReplaced(connection))) connection.close();
@@ -192,13 +202,37 @@ export class ConnectionPool {
       this.connections.some((connection) => connection.server[key] === server[key]);
     const getDialTime = (server: Server) =>
       Math.max(this.lastDialedAt.get(server.url) ?? -Infinity, now - REDIAL_WINDOW_MS);
-    const [server] = [this.origin, ...this.servers]
+    const candidates = [this.origin, ...this.servers]
       .filter((candidate) => !isUsed(candidate, "name") && !isUsed(candidate, "url"))
       .filter((candidate) => this.canDial(candidate))
       .sort(
         (a, b) => getDialTime(a) - getDialTime(b) || Number(isUsed(a, "site")) - Number(isUsed(b, "site")),
       );
+    const probedServer = candidates.find(({ url }) => url === this.probedUrl);
+    const server = probedServer ?? candidates[0];
     if (!server) return;
+    this.probedUrl = undefined;
+    this.lastDialedAt.set(server.url, now);
+    this.nextDialAt = now + this.backoff * (0.5 + Math.random());
+    this.backoff = Math.min(this.backoff * 1.5, MAX_BACKOFF_MS);
+    const attemptCount = (this.attemptCounts.get(server.url) ?? 0) + 1;
+    this.attemptCounts.set(server.url, attemptCount);
+    if (
+      probedServer ||
+      attemptCount <= MAX_UNPROBED_ATTEMPTS ||
+      attemptCount % UNPROBED_ATTEMPT_INTERVAL === 0
+    )
+      this.openConnection(server, isSpare, now);
+    else void this.probeServer(server.url);
+  }
+
+  private async probeServer(url: string): Promise<void> {
+    if (!(await isServerReachable(url))) return;
+    this.probedUrl = url;
+    this.nextDialAt = 0;
+  }
+
+  private openConnection(server: Server, isSpare: boolean, now: number): void {
     const stayingCount = this.connections.filter(
       ({ isUsable, isDraining }) => isUsable && !isDraining,
     ).length;
@@ -206,9 +240,6 @@ export class ConnectionPool {
     const connection = new Connection(server, this.listener, isSpare ? spareQuery : "");
     this.connections.push(connection);
     this.lastHealthyAt.set(connection, now);
-    this.lastDialedAt.set(server.url, now);
-    this.nextDialAt = now + this.backoff * (0.5 + Math.random());
-    this.backoff = Math.min(this.backoff * 1.5, MAX_BACKOFF_MS);
   }
 }
 

@@ -1,6 +1,7 @@
 import { readClock } from "./clock";
 import { Connection, type ConnectionListener } from "./connection";
 import type { Server } from "./protocol";
+import { isServerReachable } from "./server_probe";
 
 /** The directory tracks eight handsets per identity, and the pool has up to four. */
 const MAX_CONNECTION_COUNT = 4;
@@ -8,7 +9,6 @@ const MAX_CONNECTION_COUNT = 4;
 const WATCH_LIFETIME_MS = 10_000;
 const PING_INTERVAL_MS = 4000;
 const PROBE_INTERVAL_MS = 1000;
-const PROBE_TIMEOUT_MS = 5000;
 const MAX_DIAL_BACKOFF_MS = 16_000;
 
 interface Watch {
@@ -80,11 +80,6 @@ export class CutOffServers {
 async function probeServer(watch: Watch): Promise<void> {
   watch.nextProbeAt = Infinity;
   watch.hasAnsweredProbe = false;
-  const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
-  const request = fetch(watch.server.url, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
-  watch.hasAnsweredProbe = await request.then(
-    () => true,
-    () => false,
-  );
+  watch.hasAnsweredProbe = await isServerReachable(watch.server.url);
   watch.nextProbeAt = readClock() + PROBE_INTERVAL_MS;
 }

@@ -16,17 +16,19 @@ export async function readDurableValue(key: string): Promise<unknown> {
   }
 }
 
-/** Resolves when value is synced to disk, or the failure is logged. */
-export async function writeDurableValue(key: string, value: unknown): Promise<void> {
+/** Resolves to the value that it replaced, when value is synced to disk. A failure is logged. */
+export async function writeDurableValue(key: string, value: unknown): Promise<unknown> {
   try {
     // idb-keyval cannot set the durability, so its transaction only supplies the database.
-    await openStore()("readonly", ({ transaction: { db } }) => {
+    return await openStore()("readonly", ({ transaction: { db } }) => {
       const transaction = db.transaction(STORE_NAME, "readwrite", { durability: "strict" });
+      const previous = transaction.objectStore(STORE_NAME).get(key);
       transaction.objectStore(STORE_NAME).put(value, key);
       transaction.commit();
-      return promisifyRequest(transaction);
+      return promisifyRequest(transaction).then((): unknown => previous.result);
     });
   } catch (error) {
     console.warn(`Writing ${key} to IndexedDB failed:`, error);
+    return undefined;
   }
 }

@@ -1,5 +1,6 @@
-import { addAccount, loadKnownServers, type Account } from "./account";
+import { loadKnownServers, type Account } from "./account";
 import { createIdentity, parseCertificate, type CertificateResponse } from "./identity";
+import { saveSignIn } from "./sign_in_backup";
 
 const CODE_PATTERN = /(?<![0-9A-Z])(?:[0-9A-Z]{4}[\p{Pd}\u2212\s]*){4}[0-9A-Z]{4}(?![0-9A-Z])/u;
 const DASHED_CODE_PATTERN = /(?<![0-9A-Z])(?:[0-9A-Z]{4}\s*[\p{Pd}\u2212]\s*){4}[0-9A-Z]{4}(?![0-9A-Z])/u;
@@ -47,7 +48,7 @@ export async function enrollAccount(text: string): Promise<Account> {
   const { certificate } = await createIdentity(id, code, (publicKey) => postEnrollment(code, publicKey));
   const { name, role } = parseCertificate(certificate);
   const account = { id, name, role, servers: loadKnownServers() };
-  addAccount(account);
+  await saveSignIn(account);
   return account;
 }
 

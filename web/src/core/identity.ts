@@ -63,6 +63,11 @@ export async function createIdentity(
   return response;
 }
 
+/** Resolves to false if the keys are unreadable. */
+export function hasIdentity(account: Account): Promise<boolean> {
+  return get(account.id, store).then(Boolean, () => false);
+}
+
 export function deleteIdentity(account: Account): Promise<void> {
   return del(account.id, store);
 }

@@ -100,8 +100,7 @@ export class Reception {
   private handleMissedBurst(recording: RecordingInfo, reason: string): void {
     this.monitoredTokens.startGroup(recording.group, BigInt(recording.token) - 1n);
     this.catchUp.applyReport(recording, reason);
-    // An earlier page load may have played a burst that precedes this one.
-    if (recording.talker !== this.account.name && Date.parse(recording.startedAt) > performance.timeOrigin)
+    if (recording.talker !== this.account.name && this.catchUp.isPlayedCountKnown(recording))
       this.reports.scheduleFirstReport(recording);
   }
 }

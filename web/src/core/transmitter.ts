@@ -59,7 +59,7 @@ export class Transmitter {
     if (control === undefined) this.heldControls.clear();
     else this.heldControls.delete(control);
     if (this.isButtonDown || !this.press) return;
-    const releasedAt = readClock() - (readUptime() - eventTime);
+    const releasedAt = readClock() - Math.max(0, readUptime() - eventTime);
     this.press.releasedAt = Math.min(this.press.releasedAt, releasedAt);
     // A browser delivers input before the frames that have queued during a stall.
     this.microphone.flushCapture(() => {
