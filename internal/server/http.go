@@ -90,7 +90,7 @@ func restrictToLoopback(handler http.HandlerFunc) http.HandlerFunc {
 func (s *server) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	httpServer := &http.Server{
 		Handler: handler, ReadHeaderTimeout: readHeaderTimeout,
-		IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes, ConnContext: admin.WithConnection,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo),
 	}
 	listener = wsconn.NewListener(listener, maxHTTPConnections)

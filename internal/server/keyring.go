@@ -162,6 +162,7 @@ func (s *server) installKeys(ctx context.Context) (authority *identity.Authority
 		isReplaced = !bytes.Equal(s.node.Endpoint.Credentials().Marshal(), s.keys.credentials.Marshal())
 		if isReplaced {
 			s.node.Endpoint.SetCredentials(s.keys.credentials)
+			s.node.Endpoint.CloseUntrustedSessions()
 		}
 		s.node.Operations.SetAuthority(s.keys.authority, s.keys.share)
 		s.node.Operations.FetchAuthority(func(authority *identity.Authority, _ error) { fetched <- authority })

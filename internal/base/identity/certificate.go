@@ -34,8 +34,7 @@ type Certificate struct {
 	Identity
 	PublicKey PublicKey
 
-	issuerPrefix [issuerPrefixSize]byte
-	encoded      []byte
+	encoded []byte
 	// delegator is the handset's own certificate if IsDelegated.
 	delegator *Certificate
 }
@@ -82,11 +81,13 @@ func parseIssuedCertificate(encoded []byte) (Certificate, error) {
 		Serial:    header.Serial,
 		IssuedAt:  time.UnixMilli(header.IssuedAtMillis).UTC(),
 		ExpiresAt: time.UnixMilli(header.ExpiresAtMillis).UTC(),
+
+		issuerPrefix: header.IssuerPrefix,
 	}
 	if err := subject.validate(); err != nil {
 		return Certificate{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return Certificate{subject, header.PublicKey, header.IssuerPrefix, bytes.Clone(encoded), nil}, nil
+	return Certificate{subject, header.PublicKey, bytes.Clone(encoded), nil}, nil
 }
 
 // Marshal returns the encoding that ParseCertificate accepts.
@@ -96,6 +97,10 @@ func (c Certificate) Marshal() []byte { return bytes.Clone(c.encoded) }
 // subject of the certificate. It does not verify the certificate itself.
 func (c Certificate) VerifySignature(message, signature []byte) bool {
 	return ed25519.Verify(c.PublicKey[keySize:], message, signature)
+}
+
+func (i Identity) namesIssuer(key ed25519.PublicKey) bool {
+	return bytes.HasPrefix(key, i.issuerPrefix[:])
 }
 
 func signCertificate(header certificateHeader, name string, key ed25519.PrivateKey) (Certificate, error) {
@@ -115,7 +120,7 @@ func (c Certificate) verifyIssuer(authorityKeys []ed25519.PublicKey) error {
 	}
 	signedSize := len(c.encoded) - ed25519.SignatureSize
 	for _, key := range authorityKeys {
-		if signedSize > 0 && bytes.HasPrefix(key, c.issuerPrefix[:]) &&
+		if signedSize > 0 && c.namesIssuer(key) &&
 			ed25519.Verify(key, c.encoded[:signedSize], c.encoded[signedSize:]) {
 			return nil
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -102,6 +103,11 @@ func (c *Credentials) VerifyPeer(peer Certificate, now time.Time) error {
 			ErrUntrusted, peer.Name, peer.ExpiresAt.Format(time.RFC3339), maxDelegationLifetime)
 	}
 	return peer.CheckExpiry(now)
+}
+
+// TrustsIssuer reports whether the key that VerifyPeer once accepted for peer is still trusted.
+func (c *Credentials) TrustsIssuer(peer Identity) bool {
+	return slices.ContainsFunc(c.AuthorityKeys, peer.namesIssuer)
 }
 
 // Sign returns the node's Ed25519 signature of message.

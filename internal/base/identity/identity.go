@@ -82,6 +82,8 @@ type Identity struct {
 	ExpiresAt time.Time
 	// IsDelegated means that the key is a gateway's, which the handset has authorized until ExpiresAt.
 	IsDelegated bool
+
+	issuerPrefix [issuerPrefixSize]byte
 }
 
 // IsServer reports whether the node is a server.

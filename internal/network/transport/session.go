@@ -164,9 +164,21 @@ func (s *Session) completeHandshake() {
 	}
 }
 
+func (s *Session) isIssuerUntrusted() bool {
+	return !s.endpoint.config.Credentials.TrustsIssuer(s.peer)
+}
+
+// CloseUntrustedSessions closes the inbound sessions whose CA key SetCredentials has removed, without waiting for
+// their periodic check.
+func (e *Endpoint) CloseUntrustedSessions() {
+	for _, session := range e.listSessions(func(s *Session) bool { return !s.IsDialed() && s.isIssuerUntrusted() }) {
+		session.Close()
+	}
+}
+
 func (s *Session) checkExpiry() {
 	e := s.endpoint
-	isCertificateExpired := s.peer.CheckExpiry(e.env.WallClock()) != nil
+	isCertificateExpired := s.peer.CheckExpiry(e.env.WallClock()) != nil || s.isIssuerUntrusted()
 	if s.sendKeys == s.newestKeys {
 		s.discardPreviousKeys()
 	}

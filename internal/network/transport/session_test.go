@@ -98,6 +98,33 @@ func TestAuthorityRotationKeepsTheSession(t *testing.T) {
 	require.Empty(t, f.handset.rejections)
 }
 
+func TestAuthorityRotationEndsTheSessionsOfTheOldKey(t *testing.T) {
+	rotateAuthority := func(f *fixture, node *testNode) {
+		f.connectHandset()
+		for range 3 {
+			f.requireConnectivity()
+			f.authority = mustSucceed(f.authority.AdvanceRotation(f.NewEntropy()))
+			f.renewCredentials(node, 0)
+		}
+	}
+	t.Run("inbound", func(t *testing.T) {
+		f := newFixture(t, 1)
+		rotateAuthority(f, f.server)
+		f.server.CloseUntrustedSessions()
+		require.Equal(t, 1, f.server.closedCount)
+	})
+	t.Run("dialed", func(t *testing.T) {
+		f := newFixture(t, 1)
+		session := f.connectHandset()
+		for range 3 {
+			f.authority = mustSucceed(f.authority.AdvanceRotation(f.NewEntropy()))
+		}
+		f.renewCredentials(f.handset, 0)
+		f.exchangeTexts(int(2*IdleTimeout/(20*time.Millisecond)) + 1)
+		require.False(t, session.IsEstablished())
+	})
+}
+
 func TestServerRenewalIsFetchedWhenTheOldCertificateExpires(t *testing.T) {
 	f := newFixture(t, 1)
 	f.renewCredentials(f.server, 30*time.Second)

@@ -3,7 +3,6 @@ package wsconn
 import (
 	"bufio"
 	"container/list"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -187,13 +186,9 @@ func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	underlying := connection
-	if encrypted, usesTLS := connection.(*tls.Conn); usesTLS {
-		underlying = encrypted.NetConn()
-	}
-	stream, isStream := underlying.(*Stream)
+	stream, isStream := findStream(connection)
 	if !isStream {
-		err := fmt.Errorf("the connection is a %T, expected a Stream", underlying)
+		err := fmt.Errorf("the connection is a %T, expected a Stream", connection)
 		return nil, nil, errors.Join(err, connection.Close())
 	}
 	stream.SetNonBlocking()

@@ -4,6 +4,7 @@ package wsconn
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +30,8 @@ type Stream struct {
 	net.Conn
 	raw           syscall.RawConn
 	isNonBlocking atomic.Bool
+	// isFirstByteSent says that ConfirmPeer has sent the first byte of the next Write.
+	isFirstByteSent atomic.Bool
 	// releaseSlot returns the connection's slot to its listener. It is idempotent.
 	releaseSlot func()
 
@@ -55,6 +58,15 @@ func NewStream(connection net.Conn) (*Stream, error) {
 	return s, err
 }
 
+// findStream returns the Stream that connection is, or that it encrypts.
+func findStream(connection net.Conn) (stream *Stream, isFound bool) {
+	if encrypted, usesTLS := connection.(*tls.Conn); usesTLS {
+		connection = encrypted.NetConn()
+	}
+	stream, isFound = connection.(*Stream)
+	return stream, isFound
+}
+
 // SetNonBlocking makes each later Write queue what the kernel does not accept at once.
 func (s *Stream) SetNonBlocking() { s.isNonBlocking.Store(true) }
 
@@ -75,6 +87,10 @@ func (s *Stream) Read(buffer []byte) (count int, err error) {
 
 // Write implements net.Conn. If a non-blocking write fails later, the connection is closed.
 func (s *Stream) Write(content []byte) (int, error) {
+	if len(content) > 0 && s.isFirstByteSent.CompareAndSwap(true, false) {
+		count, err := s.Write(content[1:])
+		return count + 1, err
+	}
 	if !s.isNonBlocking.Load() || len(content) == 0 {
 		return s.Conn.Write(content)
 	}

@@ -13,3 +13,5 @@ func writeAvailable(descriptor uintptr, content []byte) int {
 func readAvailable(descriptor uintptr, buffer []byte) (int, error) {
 	return unix.Read(int(descriptor), buffer)
 }
+
+func checkDelivery(uintptr) (isDelivered bool, err error) { return true, nil }

@@ -23,3 +23,15 @@ func readAvailable(descriptor uintptr, buffer []byte) (int, error) {
 	}
 	return int(count), nil
 }
+
+// checkDelivery reports whether the peer has acknowledged all data. It fails unless the connection is established.
+func checkDelivery(descriptor uintptr) (isDelivered bool, err error) {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return false, err
+	}
+	if info.State != unix.BPF_TCP_ESTABLISHED {
+		return false, unix.ECONNRESET
+	}
+	return info.Unacked == 0 && info.Notsent_bytes == 0, nil
+}

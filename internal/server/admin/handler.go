@@ -128,6 +128,7 @@ func (h *Handler) addEndpoint(pattern string, serve serveFunc) {
 		defer cancel()
 		r := &request{Request: httpRequest.WithContext(ctx), handler: h, writer: writer, arrivedAt: time.Now()}
 		response, err := serve(r)
+		r.markConnectionIdle()
 		status := http.StatusOK
 		if file, isFile := response.(attachment); isFile && err == nil {
 			h.logRequest(r, status, file.send(writer))
@@ -156,6 +157,9 @@ func (l requestLimit) admit(r *request, serve serveFunc) (any, error) {
 			"%d requests are in progress; retry later", cap(l.slots))
 	}
 	if err := cmp.Or(r.readBody(l.maxBodySize), r.checkRepeatedParameters()); err != nil {
+		return nil, err
+	}
+	if err := r.confirmClient(); err != nil {
 		return nil, err
 	}
 	return serve(r)
