@@ -154,13 +154,13 @@ func (p *Pool) refreshBootstrapAddresses() bool {
 	return true
 }
 
-// adoptBootstrapSession keeps the first bootstrap session that is established, and closes the rest.
+// adoptBootstrapSession keeps the first dial of either search that is established, and closes the rest.
 func (p *Pool) adoptBootstrapSession(session *transport.Session) {
-	if !slices.Contains(p.bootstrapDials, session) {
+	if !slices.Contains(p.bootstrapDials, session) && !slices.Contains(p.formerSearch.dials, session) {
 		return
 	}
-	dials, existing := p.bootstrapDials, p.findEntry(session.Peer().ID)
-	p.bootstrapDials = nil
+	dials, existing := slices.Concat(p.bootstrapDials, p.formerSearch.dials), p.findEntry(session.Peer().ID)
+	p.bootstrapDials, p.formerSearch.dials = nil, nil
 	p.bootstrapTimer.Stop()
 	for _, dial := range dials {
 		if dial == session && existing == nil {

@@ -57,6 +57,7 @@ type Pool struct {
 	owners     map[*transport.Session]*pooledSession
 	closeTimer *clock.Timer
 	bootstrapState
+	formerSearch formerServerSearch
 }
 
 // New returns a pool that dials the bootstrap addresses in turn from a random index.
@@ -68,6 +69,7 @@ func New(env machine.Environment, endpoint *transport.Endpoint, config Config) *
 	p.closeTimer = env.Scheduler.NewTimer(p.closeUnused)
 	p.bootstrapTimer = env.Scheduler.NewTimer(p.dialBootstrap)
 	p.addressPollTimer = env.Scheduler.NewTimer(p.pollBootstrapAddresses)
+	p.formerSearch.timer = env.Scheduler.NewTimer(p.dialFormerAddress)
 	endpoint.OnEstablished(p.adoptBootstrapSession)
 	return p
 }
@@ -144,6 +146,7 @@ func (p *Pool) closeUnused() {
 			p.closeTimer.ResetIfEarlier(closeAt)
 			return false
 		}
+		p.formerSearch.addAddress(entry.session.RemoteAddress())
 		entry.session.Close()
 		maps.DeleteFunc(p.owners, func(_ *transport.Session, owner *pooledSession) bool { return owner == entry })
 		return true
@@ -173,7 +176,7 @@ func (p *Pool) IsAcceptedAfter(instant clock.Time) bool {
 }
 
 // PickEntry returns a session to the server that is the most likely to answer soon, or nil if none
-// has answered recently. After attempt 0, or without such a server, it also dials bootstrap addresses.
+// has answered recently. After attempt 0, or without such a server, it also dials bootstrap and former addresses.
 func (p *Pool) PickEntry(attempt int) *transport.Session {
 	now := p.env.Scheduler.Now()
 	candidates := slices.DeleteFunc(slices.Clone(p.entries), func(entry *pooledSession) bool {
@@ -181,6 +184,7 @@ func (p *Pool) PickEntry(attempt int) *transport.Session {
 	})
 	if attempt > 0 || len(candidates) == 0 {
 		p.startBootstrapSeries()
+		p.startFormerSearch()
 	}
 	if len(candidates) == 0 {
 		return nil

@@ -10,12 +10,11 @@ import (
 
 	"ringtalk/internal/handset"
 	"ringtalk/internal/network/transport"
-	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
 )
 
-// A handset discards a server's address with its session, and searches only among its bootstrap addresses.
+// The only running server is not among the handset's bootstrap addresses.
 func TestAlarmReachesAServerWhoseSessionWasClosed(t *testing.T) {
 	const noClosedSession = -1
 	alarmCounts := measureSeeds(t, 8, func(t *testing.T, seed uint64) int {
@@ -43,7 +42,7 @@ func TestAlarmReachesAServerWhoseSessionWasClosed(t *testing.T) {
 		crash := f.InjectServerFault(workload.ActionKill, bootstrapServers...)
 		f.RunFor(5 * time.Second)
 		members[slices.IndexFunc(members, hasClosedSession)].RaiseAlarm(f.group.Name)
-		f.RunFor(20 * time.Second)
+		f.RunFor(2 * time.Second)
 		alarmCount := countOpenAlarms(console)
 
 		// The running server delivers the alarm of a handset that has its address.
@@ -57,5 +56,5 @@ func TestAlarmReachesAServerWhoseSessionWasClosed(t *testing.T) {
 		return alarmCount
 	})
 	require.Greater(t, slices.Max(alarmCounts), noClosedSession)
-	knownissue.ExpectFailure(t, "seeds-3", func(t knownissue.T) { assert.NotContains(t, alarmCounts, 0) })
+	assert.NotContains(t, alarmCounts, 0)
 }
