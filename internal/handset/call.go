@@ -27,10 +27,11 @@ type call struct {
 	subscription  *subscription.Subscription
 	reportedState subscription.State
 
-	receiver  *subscription.Receiver
-	buffer    subscription.Buffer
-	player    *playout.Player
-	relayLink relayLink
+	receiver   *subscription.Receiver
+	buffer     subscription.Buffer
+	player     *playout.Player
+	relayLink  relayLink
+	ageLimiter ageLimiter
 
 	uplink subscription.Uplink
 	// presses has the open press, if any, and those whose release is not yet confirmed.

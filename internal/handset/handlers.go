@@ -108,6 +108,7 @@ func (h *Handset) receiveParentBatch(session *transport.Session, batch *wire.Fra
 	c := h.findCall(batch.Group)
 	if c != nil {
 		h.addOutputDelay(batch)
+		c.ageLimiter.limitAge(c.getTime(), batch, session.GetAssumedReceiveBias())
 		c.receiveBatch(session, batch, subscription.FromParent)
 	}
 	return c != nil

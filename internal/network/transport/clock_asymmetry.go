@@ -12,6 +12,9 @@ const maxSiteRoundTrip = 60 * time.Millisecond
 // for batching and jitter.
 const maxSuspectedDelay = 130 * time.Millisecond
 
+// maxAssumedUplinkDelay leaves time for a batch of two frames to reach a listener with maxSuspectedDelay in another site.
+const maxAssumedUplinkDelay = 200 * time.Millisecond
+
 // The midpoint of ConvertPeerTime is wrong by half the difference between the two directions' delays,
 // which no exchange of messages can measure. On a slow session the wall clocks therefore serve as
 // evidence. They can only make frames count as older, and expiry does not depend on them.
@@ -21,6 +24,8 @@ type asymmetry struct {
 	sendBias, receiveBias time.Duration
 	// isMeasured says that the wall clocks have been compared since the latest handshake, and may be right.
 	isMeasured bool
+	// isWallClockWrong says that the latest comparison contradicted the session's clock bounds.
+	isWallClockWrong bool
 }
 
 // OfferWallClock returns the argument of the peer's ObserveWallClock, or zero if the session needs none.
@@ -45,23 +50,44 @@ func (s *Session) ObserveWallClock(peerOffset time.Duration) {
 	midpoint, uncertainty := s.ConvertPeerTime(peerTime)
 	midpointError := peerTime.Add(peerOffset - s.endpoint.getWallClockOffset()).Sub(midpoint)
 	if midpointError.Abs() <= uncertainty {
-		s.asymmetry = asymmetry{max(midpointError, 0), max(-midpointError, 0), true}
+		s.asymmetry = asymmetry{sendBias: max(midpointError, 0), receiveBias: max(-midpointError, 0), isMeasured: true}
 		return
 	}
 	// A wall clock is wrong, so either direction may be the slow one.
-	s.asymmetry = asymmetry{uncertainty, uncertainty, false}
+	s.asymmetry = asymmetry{sendBias: uncertainty, receiveBias: uncertainty, isWallClockWrong: true}
 }
 
 // EstimateSendBias returns by how much the peer may underestimate the age of a local time. The peer converts with
 // its own bounds. They lack the sample of the initiation, so its midpoint can be later than the local one.
 func (s *Session) EstimateSendBias() time.Duration {
 	midpointDifference := max(s.peerClock.peerBoundExcess-roundTripTolerance, 0) / 2
-	return s.combineBiases(s.asymmetry.sendBias) + midpointDifference
+	bias := s.combineBiases(s.asymmetry.sendBias)
+	if s.isBiasAssumed() {
+		bias = min(bias, maxAssumedUplinkDelay-s.estimateOwnRoundTrip()/2)
+	}
+	return bias + midpointDifference
 }
 
 // EstimateReceiveBias returns by how much ConvertPeerTime may underestimate the age of a peer's time.
 func (s *Session) EstimateReceiveBias() time.Duration {
+	if !s.peerClock.hasEcho && !s.isPeerServer && !s.IsDialed() {
+		// Without a clock record from this end, the peer's EstimateSendBias lacks the difference of the midpoints.
+		return s.MinRoundTripTime() / 2
+	}
 	return s.combineBiases(s.asymmetry.receiveBias)
+}
+
+// GetAssumedReceiveBias returns EstimateReceiveBias if it must not silence the link, and otherwise zero.
+func (s *Session) GetAssumedReceiveBias() time.Duration {
+	if !s.isBiasAssumed() {
+		return 0
+	}
+	return s.EstimateReceiveBias()
+}
+
+// isBiasAssumed reports whether a wall clock is wrong, on a link that is fast enough for live audio.
+func (s *Session) isBiasAssumed() bool {
+	return s.asymmetry.isWallClockWrong && s.estimateOwnRoundTrip() <= MaxLiveRoundTrip
 }
 
 // combineBiases returns the bias of a direction for which the wall clocks show wallClockBias. A round trip that has
@@ -83,7 +109,11 @@ func (s *Session) limitBias(bias time.Duration) time.Duration {
 	if bias == 0 {
 		return 0
 	}
+	return max(min(bias, s.MinRoundTripTime()/2, s.estimateOwnRoundTrip()-2*maxSymmetricUncertainty), 0)
+}
+
+// estimateOwnRoundTrip returns MinRoundTripTime without the part between sites.
+func (s *Session) estimateOwnRoundTrip() time.Duration {
 	roundTrip := s.MinRoundTripTime()
-	ownRoundTrip := min(max(s.endpoint.leastRoundTrip.value, roundTrip-maxSiteRoundTrip), roundTrip)
-	return max(min(bias, roundTrip/2, ownRoundTrip-2*maxSymmetricUncertainty), 0)
+	return min(max(s.endpoint.leastRoundTrip.value, roundTrip-maxSiteRoundTrip), roundTrip)
 }

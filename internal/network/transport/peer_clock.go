@@ -49,6 +49,8 @@ type peerClock struct {
 	lower, upper         clockBound
 	// isAnswerExpected says that nothing has arrived since the latest record was sent.
 	isAnswerExpected bool
+	// hasEcho says that the peer has shown that it received a record.
+	hasEcho bool
 	// peerBoundExcess is by how much the peer's upper bound, in its latest record, was looser than the mirrored lower.
 	peerBoundExcess time.Duration
 	// latest holds the send and arrival times of the peer's latest record; zero before the first.
@@ -140,6 +142,7 @@ func (c *peerClock) handleRecord(record []byte, now clock.Time) {
 	}
 	if echo := parseTime(record[2*timeSize:]); echo > 0 {
 		sample := max(now.Sub(echo), 0)
+		c.hasEcho = true
 		c.addRoundTripSample(sample)
 		c.step.addSample(now, sample, c.upper.projectUpper(sentAt).Sub(c.lower.projectLower(sentAt)))
 	} else {

@@ -13,7 +13,6 @@ import (
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/knownissue"
 	"ringtalk/internal/testing/sim"
-	"ringtalk/internal/testing/simnet"
 	"ringtalk/internal/testing/workload"
 )
 
@@ -82,47 +81,4 @@ func TestMemberWithoutCoverageForFiveSecondsIsNotReached(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	unreached := f.fetchUnreachedMembers()
 	knownissue.ExpectFailure(t, "K26", func(t knownissue.T) { assert.Contains(t, unreached, f.members[0].Name()) })
-}
-
-// The talker's clock bounds are those of its fast initiation, and the replica's those of the delayed datagrams after it.
-// Until the replica's first clock record arrives, the talker cannot add that difference to the age of its frames.
-func TestUplinkThatBecomesSlowDuringAHandshakePlaysNoLateFrame(t *testing.T) {
-	const handshakeResponseType = 2
-	maxDelays := measureSeeds(t, 8, func(t *testing.T, seed uint64) float64 {
-		f := startGroupOnLinks(t, sim.Config{ServerCount: 2, FramesPerDatagram: 1, HandsetLink: lowDelayLink}, 6)
-		replica := f.ListReplicas(f.group)[1]
-		talker := f.findMemberInSite(replica.Site())
-		cut := f.CutAccess(replica, []*sim.Handset{talker})
-		f.InjectServerFault(workload.ActionKill, replica).EndAfter(time.Second)
-		f.RunFor(20 * time.Second)
-		f.startTalking(talker)
-		f.RunFor(time.Second)
-		cut.End()
-		isAnswered := false
-		f.Filter = func(packet simnet.Packet) bool {
-			talker.Uplink.Profile = lowDelayLink
-			if isAnswered && packet.Destination == replica.Host {
-				talker.Uplink.Profile.Delay = time.Duration(350+10*seed) * time.Millisecond
-			}
-			if packet.Source != replica.Host || packet.Destination != talker.Host {
-				return true
-			}
-			isDelivered := !isAnswered
-			isAnswered = isAnswered || packet.Datagram[0] == handshakeResponseType
-			return isDelivered
-		}
-		f.requireWithin(20*time.Second, func() bool { return isAnswered })
-		// Short cuts make the talker use the new session, and the answers between them refill its repair budget.
-		for range 10 {
-			for _, other := range f.Servers {
-				if other != replica {
-					f.CutAccess(other, []*sim.Handset{talker}).EndAfter(450 * time.Millisecond)
-				}
-			}
-			f.RunFor(700 * time.Millisecond)
-		}
-		f.RunFor(3 * time.Second)
-		return f.checkHistory().FrameDelay.Max
-	})
-	knownissue.ExpectFailure(t, "media-5", func(t knownissue.T) { assert.LessOrEqual(t, slices.Max(maxDelays), 400.0) })
 }
