@@ -160,9 +160,12 @@ func (t *consoleTable) handleAction(session *transport.Session, action *wire.Ala
 	if !t.isDispatcher(session) || !s.HasPress(key, action.Sequence) {
 		return
 	}
-	if !action.IsAcknowledgement {
+	switch {
+	case !action.IsAcknowledgement:
 		s.MarkShown(key, action.Sequence)
-	} else if !target.isAcknowledging {
+	case s.precedesReadmission(session, action):
+		session.SendProto(wire.KindAlarmAction, action)
+	case !target.isAcknowledging:
 		target.isAcknowledging = true
 		s.AcknowledgeAlarm(session.Peer(), key, action.Sequence, func(alarm.Info, error) {
 			target.isAcknowledging = false

@@ -6,8 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/base/wire"
+	"ringtalk/internal/network/transport"
 )
 
 // listVoidAcknowledgements returns, marked as void, the acknowledgements of record that were made after
@@ -27,6 +29,16 @@ func (s *Service) listVoidAcknowledgements(record *wire.AlarmRecord) (voided []*
 		}
 	}
 	return voided
+}
+
+// precedesReadmission reports whether the peer of session made action during a restriction that has ended since.
+// If the local wall clock is behind, and the restriction seems to last, every action counts as made after it.
+func (s *Service) precedesReadmission(session *transport.Session, action *wire.AlarmAction) bool {
+	madeAt, _ := session.ConvertPeerTime(clock.Time(action.MadeAt))
+	wasRefused := func(age time.Duration) bool {
+		return s.directory.WasRefusedAsDispatcher(session.Peer(), s.getWallMillis()-age.Milliseconds(), 0)
+	}
+	return action.MadeAt != 0 && wasRefused(s.env.Scheduler.Since(madeAt)) && !wasRefused(0)
 }
 
 // applyRevocations opens the alarms whose acknowledgements the revocation list makes void.

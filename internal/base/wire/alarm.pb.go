@@ -675,8 +675,10 @@ type AlarmAction struct {
 	Id                string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Sequence          uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	IsAcknowledgement bool                   `protobuf:"varint,4,opt,name=is_acknowledgement,json=isAcknowledgement,proto3" json:"is_acknowledgement,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The console's monotonic time of an acknowledgement, or zero. A server returns one that was made without access.
+	MadeAt        int64 `protobuf:"varint,5,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlarmAction) Reset() {
@@ -735,6 +737,13 @@ func (x *AlarmAction) GetIsAcknowledgement() bool {
 		return x.IsAcknowledgement
 	}
 	return false
+}
+
+func (x *AlarmAction) GetMadeAt() int64 {
+	if x != nil {
+		return x.MadeAt
+	}
+	return 0
 }
 
 // AlarmWatch starts or refreshes a console's subscription.
@@ -1062,12 +1071,13 @@ const file_alarm_proto_rawDesc = "" +
 	"\x16SUBSCRIPTION_IMMEDIATE\x10\x02\"B\n" +
 	"\fAlarmReceipt\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1b\n" +
-	"\tupdate_id\x18\x02 \x01(\x04R\bupdateId\"\x82\x01\n" +
+	"\tupdate_id\x18\x02 \x01(\x04R\bupdateId\"\x9b\x01\n" +
 	"\vAlarmAction\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12-\n" +
-	"\x12is_acknowledgement\x18\x04 \x01(\bR\x11isAcknowledgement\"V\n" +
+	"\x12is_acknowledgement\x18\x04 \x01(\bR\x11isAcknowledgement\x12\x17\n" +
+	"\amade_at\x18\x05 \x01(\x03R\x06madeAt\"V\n" +
 	"\n" +
 	"AlarmWatch\x12)\n" +
 	"\x10needs_alternates\x18\x01 \x01(\bR\x0fneedsAlternates\x12\x1d\n" +

@@ -74,8 +74,13 @@ func (c *Console) addAction(action *wire.AlarmAction) error {
 		pending = &pendingAction{}
 		pending.exchange = c.exchanges.NewExchange(func() { c.sendAction(pending) })
 	}
-	if action.Sequence > pending.GetSequence() && c.timer.IsArmed() {
-		now := c.env.Scheduler.Now()
+	now := c.env.Scheduler.Now()
+	if action.IsAcknowledgement {
+		action.MadeAt = int64(now)
+	}
+	if action.Sequence == pending.GetSequence() {
+		pending.AlarmAction = action
+	} else if action.Sequence > pending.GetSequence() && c.timer.IsArmed() {
 		pending.AlarmAction, c.actions[getActionKey(action)] = action, pending
 		pending.exchange.Start(max(c.nextActionAt.Sub(now), 0))
 		c.nextActionAt = max(c.nextActionAt, now).Add(actionSpacing)
@@ -92,6 +97,13 @@ func (c *Console) isApplied(action *pendingAction) bool {
 func (c *Console) removeAction(action *pendingAction) {
 	action.exchange.Stop()
 	delete(c.actions, getActionKey(action.AlarmAction))
+}
+
+// handleRefusedAction discards an acknowledgement that was made without access, unless the dispatcher has repeated it.
+func (c *Console) handleRefusedAction(_ *transport.Session, refused *wire.AlarmAction) {
+	if pending := c.actions[getActionKey(refused)]; pending != nil && pending.MadeAt == refused.MadeAt {
+		c.removeAction(pending)
+	}
 }
 
 // sendAction sends action to one server, and to the next at each repetition, until it has had its effect.

@@ -68,6 +68,7 @@ func NewConsole(
 	c.timer = env.Scheduler.AfterFunc(0, c.refreshSubscriptions)
 	transport.HandleProto(endpoint, wire.KindAlarmUpdate, transport.FromServers, c.handleUpdate)
 	transport.HandleProto(endpoint, wire.KindAlarmWatchStatus, transport.FromServers, c.handleStatus)
+	transport.HandleProto(endpoint, wire.KindAlarmAction, transport.FromServers, c.handleRefusedAction)
 	endpoint.OnRejected(c.handleRejection)
 	endpoint.OnEstablished(func(session *transport.Session) {
 		if c.timer.IsArmed() && (c.searchCount > 0 || c.findServer(session.Peer().ID) != nil) {

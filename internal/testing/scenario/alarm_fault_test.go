@@ -193,16 +193,7 @@ func TestAcknowledgementAfterRevocationIsVoid(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startSmallGroup(t)
-			changeConsole := func(change directory.HandsetChange) {
-				isDone := false
-				f.Servers[1].Call(func() {
-					f.Servers[1].Node.Directory.ChangeHandsets("test", []directory.HandsetChange{change}, func(outcomes []directory.Outcome) {
-						require.NoError(t, directory.FindError(outcomes))
-						isDone = true
-					})
-				})
-				f.requireWithin(5*time.Second, func() bool { return isDone })
-			}
+			changeConsole := func(change directory.HandsetChange) { f.changeHandsetAt(f.Servers[1], change) }
 			changeConsole(directory.HandsetChange{Name: "console", Role: "dispatcher"})
 			console, isolated := f.addConsole(0), f.Servers[0]
 			for _, sender := range f.members[:2] {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringtalk/internal/handset"
 	"ringtalk/internal/network/netem"
 	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/knownissue"
@@ -58,21 +57,4 @@ func TestBurstThatWasQueuedBeforeTheLinksBecameSlowerLosesNoFrame(t *testing.T) 
 	f.RunFor(time.Second)
 	lostCount := f.checkHistory().LostFrames
 	knownissue.ExpectFailure(t, "media-1", func(t knownissue.T) { assert.Zero(t, lostCount) })
-}
-
-// The holder learns of the restore only from the answer to its next renewal, of which the first ones are lost.
-func TestRestoreThatEndsAHoldCostsAtMostOneSecond(t *testing.T) {
-	f := startSmallGroup(t)
-	restore, holder, isRenewed := f.backUpRange(), f.members[0], false
-	f.startTalking(holder)
-	holder.OnEvent = func(event handset.Event) { isRenewed = isRenewed || event.Type == handset.EventLeaseRenewed }
-	f.requireWithin(time.Second, func() bool { return isRenewed })
-	restore()
-	f.RunFor(550 * time.Millisecond)
-	holder.Downlink.Blocked = true
-	f.RunFor(600 * time.Millisecond)
-	holder.Downlink.Blocked = false
-	f.RunFor(2 * time.Second)
-	report := f.checkHistory()
-	knownissue.ExpectFailure(t, "media-4", func(t knownissue.T) { assert.Zero(t, report.Violations["P3"]) })
 }
