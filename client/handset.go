@@ -124,8 +124,21 @@ func (h *Handset) Press(group string, priority Priority) (request RequestID, err
 	if priority == PriorityEmergency {
 		defer h.finishAlarmChange()
 	}
+	return h.startPress(group, func() (RequestID, error) { return h.inline.Press(group, priority) })
+}
+
+// PressForAlarm is Press with PriorityEmergency after RaiseAlarm. It raises an alarm only if none is open.
+func (h *Handset) PressForAlarm(group string) (RequestID, error) {
+	defer h.finishAlarmChange()
+	return h.startPress(group, func() (RequestID, error) {
+		request, err := h.inline.core.PressForAlarm(group)
+		return RequestID(request), err
+	})
+}
+
+func (h *Handset) startPress(group string, press func() (RequestID, error)) (request RequestID, err error) {
 	err = h.callInline(func() (err error) {
-		request, err = h.inline.Press(group, priority)
+		request, err = press()
 		if err == nil {
 			h.scanner.setPressOpen(group, true)
 		}

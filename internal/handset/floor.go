@@ -10,6 +10,18 @@ import (
 // Press requests the floor of a joined group. Events with the returned ID report the outcome.
 func (h *Handset) Press(group string, priority Priority) (RequestID, error) {
 	h.raiseAlarmForPress(group, priority)
+	return h.requestFloor(group, priority)
+}
+
+// PressForAlarm is Press with PriorityEmergency, but raises an alarm only if none is open.
+func (h *Handset) PressForAlarm(group string) (RequestID, error) {
+	if !h.alarms.HasOpenAlarm() {
+		h.raiseAlarmForPress(group, PriorityEmergency)
+	}
+	return h.requestFloor(group, PriorityEmergency)
+}
+
+func (h *Handset) requestFloor(group string, priority Priority) (RequestID, error) {
 	if _, err := h.startPress(group, h.lastRequest+1, priority); err != nil {
 		return 0, err
 	}

@@ -232,6 +232,9 @@ func (s *Sender) ListAlarms() (alarms []alarm.Info) {
 	return alarms
 }
 
+// HasOpenAlarm reports whether any alarm is unacknowledged.
+func (s *Sender) HasOpenAlarm() bool { return s.countOpenAlarms() > 0 }
+
 // HasResumedAlarm reports whether a gateway's user raises its alarms by itself.
 func (s *Sender) HasResumedAlarm() bool {
 	return slices.ContainsFunc(s.alarms, func(own *ownAlarm) bool { return own.origin == originResumed })

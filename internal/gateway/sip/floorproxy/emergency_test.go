@@ -2,6 +2,7 @@ package floorproxy
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,5 +24,47 @@ func TestFurtherEmergencyDuringPressRaisesAlarm(t *testing.T) {
 		f.HandleEvent(event)
 		f.receiveMessage(mcptt.FloorRequest, emergencyIndicator)
 		require.Equal(t, 2, f.alarmCount, name)
+	}
+}
+
+func TestEmergencyReplacesOwnHoldAndKeepsItsAudio(t *testing.T) {
+	for _, outcome := range []client.EventType{client.EventGranted, client.EventRefused} {
+		session := phoneSession
+		session.CallerReceives = true
+		f := newFixture(session)
+		f.acquireFloor()
+		f.receiveAudio(3)
+		f.HandleKey('9')
+		for range 30 {
+			f.receiveAudio(1)
+			f.Tick()
+		}
+		require.Equal(t, 1, f.releaseCount)
+		f.HandleEvent(client.Event{Type: client.EventFloorEnded, Request: 1, Reason: client.ReasonReleased, FrameCount: f.frameCount})
+		require.Equal(t, []client.Priority{client.PriorityNormal, client.PriorityEmergency}, f.presses)
+		require.Equal(t, 1, f.alarmCount)
+		require.Equal(t, 1, f.pressForAlarmCount)
+		f.reportPress(outcome, "")
+		f.HandleKey('#')
+		f.advanceTime(2 * time.Second)
+		if outcome == client.EventGranted {
+			require.Equal(t, 33, f.frameCount)
+			require.NotContains(t, f.tones, notStoredTone)
+		} else {
+			require.Contains(t, f.tones, notStoredTone)
+		}
+	}
+}
+
+func TestEmergencyThatMayNotPreemptKeepsTheOpenPress(t *testing.T) {
+	for _, state := range []client.EventType{client.EventQueued, client.EventGranted} {
+		f := newFixture(phoneSession)
+		f.priorityLimit = int(client.PriorityNormal)
+		f.HandleKey('*')
+		f.reportPress(state, "")
+		f.HandleKey('9')
+		f.advanceTime(time.Second)
+		require.Zero(t, f.releaseCount, state)
+		require.Equal(t, 1, f.alarmCount, state)
 	}
 }

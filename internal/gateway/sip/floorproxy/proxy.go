@@ -4,6 +4,7 @@
 package floorproxy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,9 @@ const (
 // Handset is the part of client.Handset that a Proxy uses. Its methods must not call the Proxy.
 type Handset interface {
 	Press(group string, priority client.Priority) (client.RequestID, error)
+	PressForAlarm(group string) (client.RequestID, error)
 	Release(group string)
+	Profile() client.Profile
 	RaiseAlarm(group string) (client.Alarm, error)
 	WithdrawAlarms() error
 	SendFrame(group string, payload []byte) error
@@ -92,6 +95,8 @@ type Proxy struct {
 	// queuePosition is zero unless the press is queued.
 	queuePosition int
 	uplink        *media.Uplink
+	// nextUplink, unless it is nil, queues the audio between a hold and the emergency hold that replaces it.
+	nextUplink *media.Uplink
 	// sentFrameCount counts the frames of the hold that the handset has accepted, and refusedFrameCount the others.
 	sentFrameCount, refusedFrameCount int
 	// refusedFrames has those since the latest accepted frame.
@@ -114,6 +119,9 @@ func (p *Proxy) SetSession(session media.Session) {
 		session.UplinkPayloadType != p.session.UplinkPayloadType
 	if session.Codec != p.session.Codec || hasNewPayloadType {
 		p.uplink = p.uplink.ChangeSession(session)
+		if p.nextUplink != nil {
+			p.nextUplink = p.nextUplink.ChangeSession(session)
+		}
 	}
 	p.session, p.notifier, p.messages.sendMessage = session, toneNotifier(p.playTone), p.SendMessage
 	if session.FloorAddress.IsValid() {
@@ -137,7 +145,19 @@ func (p *Proxy) HandleAudio(packet *rtp.Packet) {
 	}
 	if p.state == stateHolding || (p.hasOpenBurst() && p.now < p.deadline) {
 		p.uplink.PushPacket(packet)
+	} else if p.nextUplink != nil {
+		if p.nextUplink.PushPacket(packet); p.nextUplink.HasOverflowed() {
+			p.discardNextUplink()
+		}
 	}
+}
+
+// discardNextUplink tells the caller that its speech after an emergency request is not stored.
+func (p *Proxy) discardNextUplink() {
+	if p.nextUplink != nil && !p.nextUplink.IsEmpty() {
+		p.reportFinalFailure()
+	}
+	p.nextUplink = nil
 }
 
 func (p *Proxy) hasOpenBurst() bool {
@@ -229,7 +249,8 @@ func (p *Proxy) HandleEvent(event client.Event) {
 		p.notifyQueuePosition()
 		p.refuseUnsupportedQueueing()
 	case event.Type == client.EventGranted && p.state == stateRequested:
-		p.state, p.queuePosition, p.burst, p.uplink = stateHolding, 0, client.Event{}, media.NewUplink(p.session)
+		p.state, p.queuePosition, p.burst = stateHolding, 0, client.Event{}
+		p.uplink, p.nextUplink = cmp.Or(p.nextUplink, media.NewUplink(p.session)), nil
 		p.deadline, p.maxBurstEnd = p.now+mediaTimeout, p.now+event.MaxBurst
 		p.permittedPriority = event.Priority
 		p.declareBacklog(nil) // A stall can precede the first backlog.
@@ -261,16 +282,19 @@ func (p *Proxy) finishRecording() {
 }
 
 // requestFloor answers a repeated request with the state of the open press. A request with a
-// higher priority replaces a press that is still waiting.
+// higher permitted priority replaces a press that is still waiting, and an emergency also replaces a hold.
 func (p *Proxy) requestFloor(priority client.Priority) {
 	switch {
 	case !p.session.CallerSends:
 		p.notifier.notifyRefused(client.ReasonReceiveOnly)
 	case p.state == stateIdle:
-		p.startPress(priority)
+		p.startPress(priority, false)
+	case p.state == stateHolding && p.priority < priority && p.limitPriority(priority) == client.PriorityEmergency:
+		p.releaseFloor()
+		p.nextPriority, p.nextUplink = priority, media.NewUplink(p.session)
 	case p.state == stateHolding:
 		p.notifier.notifyGranted(p.permittedPriority, p.maxBurstEnd-p.now)
-	case p.state == stateRequested && priority <= p.priority:
+	case p.state == stateRequested && p.limitPriority(priority) <= p.priority:
 		p.notifyQueuePosition()
 	case p.state == stateRequested:
 		p.releasePress()
@@ -280,8 +304,20 @@ func (p *Proxy) requestFloor(priority client.Priority) {
 	}
 }
 
+// limitPriority returns the priority that the membership permits for a request of priority.
+func (p *Proxy) limitPriority(priority client.Priority) client.Priority {
+	profile := p.Handset.Profile()
+	for _, membership := range slices.Concat(profile.Groups, profile.Incidents) {
+		if membership.Name == p.Group && membership.PriorityLimit != 0 {
+			return min(priority, client.Priority(membership.PriorityLimit))
+		}
+	}
+	return priority
+}
+
 func (p *Proxy) releaseFloor() {
 	p.nextPriority = 0
+	p.discardNextUplink()
 	switch p.state {
 	case stateRequested:
 		p.releasePress()
@@ -290,8 +326,15 @@ func (p *Proxy) releaseFloor() {
 	}
 }
 
-func (p *Proxy) startPress(priority client.Priority) {
-	request, err := p.Handset.Press(p.Group, priority)
+// startPress takes isDeferred for a request that has waited for an earlier press, and has raised any alarm already.
+func (p *Proxy) startPress(priority client.Priority, isDeferred bool) {
+	var request client.RequestID
+	var err error
+	if isDeferred && priority == client.PriorityEmergency {
+		request, err = p.Handset.PressForAlarm(p.Group)
+	} else {
+		request, err = p.Handset.Press(p.Group, priority)
+	}
 	if err != nil {
 		p.notifier.notifyRefused(client.ReasonOffline)
 		return
@@ -318,7 +361,10 @@ func (p *Proxy) finishPress(reason client.Reason) {
 	nextPriority := p.nextPriority
 	p.state, p.queuePosition, p.nextPriority = stateIdle, 0, 0
 	if nextPriority != 0 {
-		p.startPress(nextPriority)
+		p.startPress(nextPriority, true)
+	}
+	if p.state == stateIdle {
+		p.discardNextUplink()
 	}
 	p.AnnounceFloor()
 }

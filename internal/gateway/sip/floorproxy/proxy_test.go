@@ -25,14 +25,15 @@ var (
 // fixture is a proxy with a record of everything that it does to its handset and its caller.
 type fixture struct {
 	*Proxy
-	presses                     []client.Priority
-	releaseCount                int
-	alarmCount, withdrawalCount int
-	frameCount                  int
-	emptyBacklogCount           int
-	sent                        []mcptt.Message
-	tones                       []media.Tone
-	sequence                    uint16
+	presses                           []client.Priority
+	releaseCount                      int
+	alarmCount, withdrawalCount       int
+	frameCount                        int
+	emptyBacklogCount                 int
+	sent                              []mcptt.Message
+	tones                             []media.Tone
+	sequence                          uint16
+	priorityLimit, pressForAlarmCount int
 }
 
 func newFixture(session media.Session) *fixture {
@@ -49,6 +50,15 @@ func newFixture(session media.Session) *fixture {
 func (f *fixture) Press(_ string, priority client.Priority) (client.RequestID, error) {
 	f.presses = append(f.presses, priority)
 	return client.RequestID(len(f.presses)), nil
+}
+
+func (f *fixture) PressForAlarm(group string) (client.RequestID, error) {
+	f.pressForAlarmCount++
+	return f.Press(group, client.PriorityEmergency)
+}
+
+func (f *fixture) Profile() client.Profile {
+	return client.Profile{Groups: []client.Membership{{Name: f.Group, PriorityLimit: f.priorityLimit}}}
 }
 
 func (f *fixture) Release(string) { f.releaseCount++ }
