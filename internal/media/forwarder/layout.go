@@ -246,10 +246,22 @@ func selectServer(
 	return selected, isFound
 }
 
+// getRouteEpoch returns the epoch of a route. A delegated one names no replicas, so it need not wait for the
+// descriptor of a restore that the upstream subscription has reported.
+func (t *stream) getRouteEpoch(isDelegated bool) (generation, term uint64) {
+	if isDelegated && t.upstream != nil {
+		if epoch := t.upstream.Route().GetEpoch(); epoch.GetGeneration() > t.layout.descriptor.Generation {
+			return epoch.Generation, epoch.Term
+		}
+	}
+	return t.layout.descriptor.Generation, t.layout.descriptor.Term
+}
+
 func (t *stream) buildRoute(parents []overlay.Member, isDelegated bool) *wire.Route {
 	descriptor := t.layout.descriptor
+	generation, term := t.getRouteEpoch(isDelegated)
 	route := &wire.Route{
-		Epoch:       &wire.FloorEpoch{Generation: descriptor.Generation, Term: descriptor.Term},
+		Epoch:       &wire.FloorEpoch{Generation: generation, Term: term},
 		ConfigIndex: descriptor.ConfigIndex, Delegated: isDelegated, UsesRelays: isDelegated && t.layout.usesRelays,
 	}
 	for _, member := range parents {
