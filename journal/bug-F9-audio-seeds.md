@@ -45,15 +45,13 @@ Traced with a scratch build that logs each message on arrival. Only 700645 and 1
 |---|---|---|---|
 | 323244 | The listener's new session had an uncertainty of 542 ms and no bias, so frames seemed 80 ms younger than from its other parents | Passes with [K90's partial fix](bug-K90-estimated-capture-time.md) alone | `TestJoinDuringABurstOnASlowDownlinkPlaysNoLateFrame` |
 | 323319 | The same at the talker, after a handshake on a degraded link | The same | None for this direction |
-| 315527 | The talker sent on a new session before any message of the replica. It added 133 ms to the ages by its own clock bounds, but the replica's uncertainty was 171 ms | **Open**, media-5 | `TestUplinkThatBecomesSlowDuringAHandshakePlaysNoLateFrame`: up to 464 ms |
+| 315527 | The talker sent on a new session before any message of the replica. It added 133 ms to the ages by its own clock bounds, but the replica's uncertainty was 171 ms | Fixed as [media-5](bug-media-5-frames-before-the-clock-record.md) | `TestUplinkThatBecomesSlowDuringAHandshakePlaysNoLateFrame`: up to 464 ms |
 | 700645, 313055 | A burst started while `cut_access` separated the listener from a server: the talker's replica in 700645. Another parent sent only the first frames, and the rest came about 300 ms later, by NACK. In 313055 the first NACKs got no answer, presumably by loss | **Open**, K75 | `TestBurstThatStartsAtAnUnreachableReplicaLosesNoFrame`: 4 frames lost |
 | 323034 | The listener was cut from the talker's replica, and got every batch by NACK from another server, so no silence made it probe. That server then unsubscribed from the replica | **Open**, K75 | K75's tests have the cut, but not the repairs that hide it |
-| 1000400542 | The server kept the round trip of the latest Subscribe, 201 ms, while the session's least was 6 ms. It took three NACKs for ones that had crossed their frame, and ignored them | **Open**, media-6 | `TestLostFrameOnALinkThatBecameFasterIsRepairedPromptly`: about 170 ms, against the seed's 207 ms |
+| 1000400542 | The server kept the round trip of the latest Subscribe, 201 ms, while the session's least was 6 ms. It took three NACKs for ones that had crossed their frame, and ignored them | Fixed as [media-6](bug-media-6-outdated-round-trip.md) | `TestLostFrameOnALinkThatBecameFasterIsRepairedPromptly`: about 170 ms, against the seed's 207 ms |
 | 1000301866 | Passes at both commits, with and without `--stub-cryptography`, so it could not be traced | | |
 
 **Attempt for media-6.** `child.roundTrip = min(child.roundTrip, path.GetRoundTrip(session))` in `handleNack` makes the seed pass, and cuts the scripted gap to at most 76 ms.
 The scenario, budget and forwarder tests pass with it. Of 1,000 seeds each from 700,000 and 1,000,400,000, two fail: 700645, and 1000400539, which passes without it. There, the server
-lacked the last frame of a talker whose link had become slower 1.8 s earlier, which fits media-1 and not this change. It is not applied, because `delay_spikes`,
+lacked the last frame of a talker whose link had become slower 1.8 s earlier, which fits media-1 and not this change. It was not applied at first, because `delay_spikes`,
 `busy_stalls` and the LTE trace were not compared, and it answers more NACKs after a stall.
-
-**No fix was tried for media-5.** A talker could withhold frames from a session until the peer's first clock record, at the cost of a round trip after each handshake.

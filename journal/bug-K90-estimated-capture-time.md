@@ -5,8 +5,9 @@
 - **Cause:** The age of a frame is estimated from the round trip and the wall clocks. That link and clock look exactly like a
   symmetric link and a right clock.
 - **Fix:** **Open.** No exchange of messages measures a one-way delay. The only safe rule assumes that the whole round trip
-  lies in one direction; media.md says that this leaves no time for live audio above a round trip of about 250 ms. It was not
-  built. The callback queue was examined too, and already drops a frame that it has made late.
+  lies in one direction; it silences two symmetric links of 200 ms, which is [audio-2](bug-audio-2-slower-link.md).
+  No fix is possible: with 210 ms each way and a right clock, every node reads the same clocks and messages as in the symptom, and the
+  promise requires those frames to play. The callback queue was examined too, and already drops a frame that it has made late.
 - **Test:** `TestWallClockErrorThatHidesAnAsymmetricDelayPlaysNoLateFrame`, expected to fail.
 
 ## Late frames with right wall clocks

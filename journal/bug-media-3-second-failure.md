@@ -9,8 +9,6 @@ Found by random simulations at `ebc35d6`.
 
 **Cost.** An unreachable child of a relay costs its server as much as any other listener.
 
-**Open, as media-4.** In seed 312983 a restore ended a hold. The talker learned that from its next renewal, which was answered late, so it talked unheard for 1.04 s.
-It had `EventLiveLost` after 0.5 s. A renewal at that event would add requests to every stalled uplink, and was not built.
-`TestRestoreThatEndsAHoldCostsAtMostOneSecond` is expected to fail.
+Seed 312983 is [media-4](bug-media-4-hold-ended-by-a-restore.md). A renewal at `EventLiveLost` would add requests to every stalled uplink, and was not built.
 
 Seed 313055, a gap of 211 ms during a drain and a `cut_access`, was not traced. Its faults fit K75.
