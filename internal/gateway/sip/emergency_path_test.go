@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/media/subscription"
 	"ringtalk/internal/testing/clustertest"
 )
 
@@ -104,4 +105,23 @@ func TestEachEmergencyKeyRaisesOnePress(t *testing.T) {
 	phone.writeRequest(sip.BYE, "")
 	receiveMatch(t, phone.signalling.datagrams, func(datagram []byte) bool { return bytes.Contains(datagram, []byte("200 INFO")) })
 	require.Equal(t, []int{1 + keyCount + 2}, listPressCounts(t, gateway))
+}
+
+func TestEmergencyCallAboveTheAccountsLimitIsRejectedAfterItsAlarm(t *testing.T) {
+	t.Parallel()
+	gateway, _ := startGateway(t, issueCredentials(t), []string{clustertest.ReserveAddress(t)})
+	account := gateway.handsets[testUser]
+	for index := range subscription.MaxGroupsPerHandset {
+		listener := &groupListener{group: fmt.Sprint("group-", index), onEvent: func(client.Event) {}, cancel: func(error) {}}
+		_, err := account.attachListener(listener)
+		require.NoError(t, err)
+		t.Cleanup(func() { account.detachListener(listener) })
+	}
+	phone := newCaller(t, gateway, "*9north")
+	require.Equal(t, sip.StatusServiceUnavailable, phone.sendAuthenticated(sip.INVITE, phone.buildOffer()).StatusCode)
+	connectCaller(t, gateway, "*9")
+	require.NoError(t, account.useHandset(func(handset *client.Handset) error {
+		require.Equal(t, "north", handset.OwnAlarms()[0].Group)
+		return nil
+	}))
 }

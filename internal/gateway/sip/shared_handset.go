@@ -10,6 +10,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/clock"
+	"ringtalk/internal/media/subscription"
 )
 
 // usageCheckInterval is how often the gateway checks whether a handset without calls is still needed.
@@ -81,6 +82,10 @@ func (s *sharedHandset) attachListener(listener *groupListener) (*client.Handset
 	}
 	if s.connection.refusal != nil && !listener.isEmergency {
 		return nil, s.connection.refusal
+	}
+	// An emergency call needs no membership, so nothing else keeps one account from taking every media port.
+	if len(s.connection.listeners) >= subscription.MaxGroupsPerHandset && listener.group != "" {
+		return nil, client.ErrTooManyGroups
 	}
 	listener.connection, listener.detached = s.connection, make(chan struct{})
 	s.connection.listeners[listener.group] = listener

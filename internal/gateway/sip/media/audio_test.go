@@ -155,7 +155,7 @@ func TestEachKeyIsDetectedOnce(t *testing.T) {
 }
 
 func TestParseDTMFRelay(t *testing.T) {
-	for body, expected := range map[string]byte{"Signal=*\r\nDuration=160\r\n": '*', "signal= 11\n": '#', "Signal=9": '9', "Signal=16": 0, "": 0} {
+	for body, expected := range map[string]byte{"Signal=*\r\nDuration=160\r\n": '*', "signal= 11\n": '#', "Signal=9": '9', "9\r\n": '9', "Duration=\n9": 0, "Signal=16": 0, "": 0} {
 		key, isValid := ParseDTMFRelay([]byte(body))
 		require.Equal(t, expected, key, body)
 		require.Equal(t, expected != 0, isValid, body)

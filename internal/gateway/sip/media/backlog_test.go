@@ -51,3 +51,14 @@ func TestUplinkRecoversFromAStallWithAnyPacketLength(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedStreamKeepsTheQueuedAudio(t *testing.T) {
+	for _, restarted := range []rtp.Header{{SSRC: 2, SequenceNumber: 9000}, {SSRC: 1, SequenceNumber: 5}} {
+		uplink, payload := NewUplink(Session{Codec: PCMU}), bytes.Repeat([]byte{0x10, 0x90}, 80)
+		for _, sequence := range []uint16{1000, 1001, 1002, 1004, 1006} {
+			uplink.PushPacket(&rtp.Packet{Header: rtp.Header{SSRC: 1, SequenceNumber: sequence}, Payload: payload})
+		}
+		uplink.PushPacket(&rtp.Packet{Header: restarted, Payload: payload})
+		require.Len(t, uplink.ConvertBacklog(), 6)
+	}
+}

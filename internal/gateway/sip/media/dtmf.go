@@ -11,7 +11,7 @@ import (
 // keysByEvent maps the event codes of RFC 4733 to keys.
 const keysByEvent = "0123456789*#"
 
-var signalPattern = regexp.MustCompile(`(?im)^\s*Signal\s*=\s*([0-9]+|[*#])\s*$`)
+var signalPattern = regexp.MustCompile(`(?im)(?:^\s*Signal\s*=|\A)\s*([0-9]+|[*#])\s*$`)
 
 // KeyDetector reports each telephone event once, although it is sent in several packets. The zero
 // value is ready for use.
@@ -60,7 +60,7 @@ func (d *KeyDetector) DetectKey(packet *rtp.Packet) (key byte, isNew bool) {
 	return event.id.key, true
 }
 
-// ParseDTMFRelay returns the key in an application/dtmf-relay body, which gives a key or an event code.
+// ParseDTMFRelay returns the key in an application/dtmf-relay or application/dtmf body, which gives a key or an event code.
 func ParseDTMFRelay(body []byte) (key byte, isValid bool) {
 	match := signalPattern.FindSubmatch(body)
 	if match == nil {

@@ -81,7 +81,11 @@ func (u *Uplink) ChangeSession(session Session) *Uplink {
 // only occupies its sequence number.
 func (u *Uplink) PushPacket(packet *rtp.Packet) {
 	if !u.hasSource || packet.SSRC != u.source || int16(packet.SequenceNumber-u.nextSequence) < -maxMisorder {
-		u.hasSource, u.source, u.nextSequence, u.packets = true, packet.SSRC, packet.SequenceNumber, nil
+		for len(u.packets) > 0 { // No missing packet of the previous stream is awaited.
+			u.nextSequence = u.packets[0].sequence
+			u.ConvertBacklog()
+		}
+		u.hasSource, u.source, u.nextSequence = true, packet.SSRC, packet.SequenceNumber
 	}
 	compareSequence := func(queued queuedPacket, sequence uint16) int { return int(int16(queued.sequence - sequence)) }
 	index, isDuplicate := slices.BinarySearchFunc(u.packets, packet.SequenceNumber, compareSequence)
