@@ -72,7 +72,8 @@ func (s *Session) EstimateSendBias() time.Duration {
 func (s *Session) EstimateReceiveBias() time.Duration {
 	if !s.peerClock.hasEcho && !s.isPeerServer && !s.IsDialed() {
 		// Without a clock record from this end, the peer's EstimateSendBias lacks the difference of the midpoints.
-		return s.MinRoundTripTime() / 2
+		roundTrip := s.MinRoundTripTime()
+		return max(min(roundTrip/2, roundTrip-2*maxSymmetricUncertainty), 0)
 	}
 	return s.combineBiases(s.asymmetry.receiveBias)
 }
