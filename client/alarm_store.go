@@ -11,7 +11,7 @@ import (
 	"ringtalk/internal/base/identity"
 )
 
-// AlarmStore keeps a handset's unacknowledged alarms across restarts. Calls do not overlap.
+// AlarmStore keeps a handset's open and recently acknowledged alarms across restarts. Calls do not overlap.
 type AlarmStore interface {
 	// Load returns the latest argument of Save, or nil if there was none. After an error it is repeated
 	// every second, and Save is not called while the store may have a state.

@@ -5,3 +5,14 @@
 - **Fix.** Each NACK lowers that round trip to the session's present one.
 - **Test.** `TestLostFrameOnALinkThatBecameFasterIsRepairedPromptly`.
 - **Cost.** A server answers more NACKs after a stall that coincided with a Subscribe.
+
+Simulations before and after this fix, media-5 and audio-2:
+
+| Run | Before | After |
+|---|---|---|
+| `delay_spikes`, seeds 2 and 3 | No violation; 4 and 11 frames lost | No violation; 5 and 7 |
+| `busy_stalls`, seeds 2 and 3 | No violation; 19.9% and 13.1% of bursts missed | No violation; 18.5% and 16.2% |
+| An LTE trace, seeds 2 and 3 | 32 and 39 violations of P3 | 32 and 39 |
+| 1,200 seeds from 1,000,500,000, with `--stub-cryptography` | Five fail, among them 1000500016 | Five fail, with 1000501084 in its place |
+
+Those five were not traced. Seed 1000400539 fails only with this fix, as in the first attempt.

@@ -956,8 +956,10 @@ type SavedAlarms struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	LastSequence  uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	Records       []*AlarmRecord         `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The alarms that need no report, but can still be withdrawn or open again. Earlier releases ignore them.
+	AcknowledgedRecords []*AlarmRecord `protobuf:"bytes,4,rep,name=acknowledged_records,json=acknowledgedRecords,proto3" json:"acknowledged_records,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SavedAlarms) Reset() {
@@ -1007,6 +1009,13 @@ func (x *SavedAlarms) GetLastSequence() uint64 {
 func (x *SavedAlarms) GetRecords() []*AlarmRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *SavedAlarms) GetAcknowledgedRecords() []*AlarmRecord {
+	if x != nil {
+		return x.AcknowledgedRecords
 	}
 	return nil
 }
@@ -1098,11 +1107,12 @@ const file_alarm_proto_rawDesc = "" +
 	"\n" +
 	"is_leaving\x18\x04 \x01(\bR\tisLeaving\x12\x12\n" +
 	"\x04site\x18\x05 \x01(\tR\x04site\x12F\n" +
-	"\x13unreachable_servers\x18\x06 \x03(\v2\x15.ringtalk.AlarmServerR\x12unreachableServers\"\x8a\x01\n" +
+	"\x13unreachable_servers\x18\x06 \x03(\v2\x15.ringtalk.AlarmServerR\x12unreachableServers\"\xd4\x01\n" +
 	"\vSavedAlarms\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12/\n" +
-	"\arecords\x18\x03 \x03(\v2\x15.ringtalk.AlarmRecordR\arecordsB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
+	"\arecords\x18\x03 \x03(\v2\x15.ringtalk.AlarmRecordR\arecords\x12H\n" +
+	"\x14acknowledged_records\x18\x04 \x03(\v2\x15.ringtalk.AlarmRecordR\x13acknowledgedRecordsB\x1dZ\x1bringtalk/internal/base/wireb\x06proto3"
 
 var (
 	file_alarm_proto_rawDescOnce sync.Once
@@ -1146,11 +1156,12 @@ var file_alarm_proto_depIdxs = []int32{
 	11, // 8: ringtalk.AlarmWatchStatus.alternates:type_name -> ringtalk.AlarmServer
 	11, // 9: ringtalk.AlarmWatchStatus.unreachable_servers:type_name -> ringtalk.AlarmServer
 	5,  // 10: ringtalk.SavedAlarms.records:type_name -> ringtalk.AlarmRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 11: ringtalk.SavedAlarms.acknowledged_records:type_name -> ringtalk.AlarmRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_alarm_proto_init() }

@@ -2,6 +2,7 @@ package alarmclient
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"ringtalk/internal/alarm"
@@ -87,7 +88,7 @@ func (a *ownAlarm) announceChange() {
 func (a *ownAlarm) adoptAcknowledgement(resumed alarm.Info) {
 	a.record = alarm.ExtractReport(a.sender.config.Handset, resumed.EncodeReport())
 	acknowledgement := &wire.AlarmAcknowledgement{
-		Dispatcher: resumed.AcknowledgedBy, Sequence: resumed.Sequence,
+		Dispatcher: strings.ToValidUTF8(resumed.AcknowledgedBy, ""), Sequence: resumed.Sequence,
 		TimeMs: max(resumed.AcknowledgedAt.UnixMilli(), 0),
 	}
 	a.record.Acknowledgements = []*wire.AlarmAcknowledgement{acknowledgement}

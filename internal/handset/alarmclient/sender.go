@@ -81,6 +81,9 @@ func (s *Sender) RestoreAlarms(state []byte) error {
 			saved.FormatVersion, savedFormatVersion)
 	}
 	s.lastSequence = max(s.lastSequence, saved.LastSequence)
+	for _, record := range saved.AcknowledgedRecords {
+		s.restoreAcknowledgedAlarm(record)
+	}
 	for _, record := range saved.Records {
 		if err := alarm.Validate(record); err != nil {
 			failure = err
@@ -96,6 +99,21 @@ func (s *Sender) RestoreAlarms(state []byte) error {
 	return nil
 }
 
+// restoreAcknowledgedAlarm follows record for the rest of followDuration. Its user already knows of the acknowledgement.
+func (s *Sender) restoreAcknowledgedAlarm(record *wire.AlarmRecord) {
+	if alarm.Validate(record) != nil || alarm.IsOpen(record) || s.findAlarm(record.Id) != nil {
+		return
+	}
+	age := s.env.WallClock().Sub(time.UnixMilli(alarm.GetAcknowledgementTime(record)))
+	if age.Abs() > followDuration {
+		return
+	}
+	own := s.addAlarm(originSaved)
+	own.record, own.confirmed, own.changedAt = record, record, s.env.Scheduler.Now().Add(-max(age, 0))
+	own.info = own.describe()
+	own.exchange.Start(0)
+}
+
 // SaveAlarms passes the current state to SenderConfig.Save.
 func (s *Sender) SaveAlarms() {
 	if s.config.Save == nil {
@@ -103,11 +121,15 @@ func (s *Sender) SaveAlarms() {
 	}
 	saved := &wire.SavedAlarms{FormatVersion: savedFormatVersion, LastSequence: s.lastSequence}
 	for _, own := range s.alarms {
-		if own.origin != originResumed && (alarm.IsOpen(own.record) || own.isUnconfirmed()) {
+		switch {
+		case own.origin == originResumed:
+		case alarm.IsOpen(own.record) || own.isUnconfirmed():
 			saved.Records = append(saved.Records, alarm.ExtractReport(s.config.Handset, own.record))
+		default:
+			saved.AcknowledgedRecords = append(saved.AcknowledgedRecords, own.record)
 		}
 	}
-	encoded, _ := proto.Marshal(saved) // ExtractReport leaves only valid UTF-8.
+	encoded, _ := proto.Marshal(saved) // A record has only valid UTF-8.
 	s.config.Save(encoded)
 }
 

@@ -124,6 +124,28 @@ func TestAcknowledgedAlarmIsNotRepeatedAfterARestart(t *testing.T) {
 	assert.Empty(t, f.sender.ListAlarms())
 }
 
+func TestRecentlyAcknowledgedAlarmCanBeWithdrawnAfterARestart(t *testing.T) {
+	f := newSenderFixture(t)
+	raised := f.sender.RaiseAlarm("north")
+	f.answer = func(report *wire.AlarmRecord) *wire.AlarmStatus {
+		status := acknowledgeUpTo(raised.Sequence)(report)
+		status.Record.Acknowledgements[0].TimeMs = f.WallClock().UnixMilli()
+		return status
+	}
+	f.RunFor(2 * time.Second)
+	f.reportCount, f.states = 0, nil
+	require.NoError(t, f.restartHandset())
+	f.RunFor(time.Minute)
+	assert.Zero(t, f.reportCount)
+	assert.Empty(t, f.states)
+
+	f.sender.WithdrawAlarms()
+	f.RunFor(2 * time.Second)
+	require.Len(t, f.sender.ListAlarms(), 1)
+	assert.True(t, f.sender.ListAlarms()[0].IsWithdrawalStored)
+	assert.NotEqual(t, raised.ID, f.sender.RaiseAlarm("north").ID)
+}
+
 func TestDamagedStateDoesNotPreventANewAlarm(t *testing.T) {
 	f := newSenderFixture(t)
 	f.saved, f.answer = []byte("damaged"), confirmStored

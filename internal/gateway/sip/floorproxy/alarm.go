@@ -80,7 +80,7 @@ func (p *Proxy) handleAlarm(changed client.Alarm) {
 
 func (p *Proxy) announceAlarm() {
 	a := &p.alarm
-	if a.tone == nil || p.now < a.dueAt {
+	if a.tone == nil || p.now < a.dueAt || !p.session.CallerReceives {
 		return
 	}
 	p.playTone(a.tone)

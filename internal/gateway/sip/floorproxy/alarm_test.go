@@ -44,7 +44,7 @@ func TestRetransmittedEmergencyRequestIsOnePress(t *testing.T) {
 }
 
 func TestCallerHearsStateOfAlarm(t *testing.T) {
-	f := newFixture(media.Session{Codec: media.Opus})
+	f := newFixture(media.Session{Codec: media.Opus, CallerReceives: true})
 	for _, step := range []struct {
 		state     client.AlarmState
 		toneCount int
@@ -60,10 +60,20 @@ func TestCallerHearsStateOfAlarm(t *testing.T) {
 }
 
 func TestCallerHearsNoStateOfAnotherGroupsAlarm(t *testing.T) {
-	f := newFixture(media.Session{Codec: media.Opus})
+	f := newFixture(media.Session{Codec: media.Opus, CallerReceives: true})
 	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &client.Alarm{ID: "a", Sequence: 1, State: client.AlarmStored}})
 	other := client.Alarm{ID: "b", Group: "south", Sequence: 2, State: client.AlarmAcknowledged}
 	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &other})
 	f.advanceTime(10 * time.Second)
 	require.Equal(t, []media.Tone{alarmTones[client.AlarmStored], alarmTones[client.AlarmStored]}, f.tones)
+}
+
+func TestAcknowledgementDuringCallHoldIsAnnouncedAfterIt(t *testing.T) {
+	f := newFixture(media.Session{Codec: media.Opus})
+	f.HandleEvent(client.Event{Type: client.EventAlarmChanged, Alarm: &client.Alarm{Sequence: 1, State: client.AlarmAcknowledged}})
+	f.advanceTime(10 * time.Second)
+	f.tones = nil
+	f.SetSession(media.Session{Codec: media.Opus, CallerReceives: true})
+	f.advanceTime(10 * time.Second)
+	require.Equal(t, []media.Tone{alarmTones[client.AlarmAcknowledged]}, f.tones)
 }
