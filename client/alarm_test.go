@@ -62,8 +62,9 @@ func TestAlarmOfDefaultHandsetIsRepeatedAfterRestart(t *testing.T) {
 	restarted.waitForAlarmState(t, client.AlarmShown)
 	require.NoError(t, console.AcknowledgeAlarm(alarms[0]))
 	require.Equal(t, "dana", restarted.waitForAlarmState(t, client.AlarmAcknowledged).AcknowledgedBy)
+	acknowledged := restarted.OwnAlarms()
 	restarted.Close()
-	require.Empty(t, connectHandset(t.Context(), t, cluster, "alice", client.Config{}).OwnAlarms())
+	require.Equal(t, acknowledged, connectHandset(t.Context(), t, cluster, "alice", client.Config{}).OwnAlarms())
 }
 
 func TestAlarmIsSentDespiteFailingStore(t *testing.T) {

@@ -62,3 +62,12 @@ func TestEachTickBeforeTheFirstAudioDeclaresAnEmptyBacklog(t *testing.T) {
 	f.advanceTime(tickCount * client.FrameDuration)
 	require.Equal(t, tickCount, f.emptyBacklogCount)
 }
+
+// The hold can end between any two calls of the handset.
+func TestBacklogIsDeclaredBeforeItsFirstFrameIsSent(t *testing.T) {
+	f := newFixture(consoleSession)
+	f.acquireFloor()
+	f.receiveAudio(100)
+	f.Tick()
+	require.Equal(t, 100, f.backlogAtFirstFrame)
+}

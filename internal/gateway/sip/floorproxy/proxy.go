@@ -177,6 +177,9 @@ func (p *Proxy) Tick() {
 		return
 	}
 	frames := p.uplink.PopFrames()
+	if p.uplink.HasBacklog() { // The hold can end while frames are sent.
+		p.declareBacklog(slices.Concat(frames, p.uplink.ConvertBacklog()))
+	}
 	for _, frame := range frames {
 		if !p.sendFrame(frame) {
 			p.refusedFrameCount++

@@ -25,15 +25,16 @@ var (
 // fixture is a proxy with a record of everything that it does to its handset and its caller.
 type fixture struct {
 	*Proxy
-	presses                           []client.Priority
-	releaseCount                      int
-	alarmCount, withdrawalCount       int
-	frameCount                        int
-	emptyBacklogCount                 int
-	sent                              []mcptt.Message
-	tones                             []media.Tone
-	sequence                          uint16
-	priorityLimit, pressForAlarmCount int
+	presses                            []client.Priority
+	releaseCount                       int
+	alarmCount, withdrawalCount        int
+	frameCount                         int
+	emptyBacklogCount                  int
+	sent                               []mcptt.Message
+	tones                              []media.Tone
+	sequence                           uint16
+	backlogLength, backlogAtFirstFrame int
+	priorityLimit, pressForAlarmCount  int
 }
 
 func newFixture(session media.Session) *fixture {
@@ -64,12 +65,14 @@ func (f *fixture) Profile() client.Profile {
 func (f *fixture) Release(string) { f.releaseCount++ }
 
 func (f *fixture) SendFrame(string, []byte) error {
-	f.frameCount++
+	if f.frameCount++; f.frameCount == 1 {
+		f.backlogAtFirstFrame = f.backlogLength
+	}
 	return nil
 }
 
 func (f *fixture) SetBacklog(_ string, _ uint32, frames [][]byte) error {
-	if len(frames) == 0 {
+	if f.backlogLength = len(frames); len(frames) == 0 {
 		f.emptyBacklogCount++
 	}
 	return nil
