@@ -2,11 +2,12 @@
 
 - **Found by** the simulator, in [seed 1000400542](bug-F9-audio-seeds.md).
 - **Cause.** By the round trip of the listener's latest Subscribe, its NACKs seemed to have crossed their frame.
-- **Fix.** Each NACK lowers that round trip to the session's present one.
+- **Fix.** A NACK replaces that round trip with the session's present one, if that is below a quarter of it.
 - **Test.** `TestLostFrameOnALinkThatBecameFasterIsRepairedPromptly`.
-- **Cost.** A server answers more NACKs after a stall that coincided with a Subscribe.
+- **Cost.** A smaller improvement still waits for the next Subscribe.
+- **Failed attempt.** Taking any lower value failed `TestFullLinksRecoverDuringASurge` and `TestRollingRestartOfBusyServersBreaksNoPromise`, presumably by answering more NACKs on full links.
 
-Simulations before and after this fix, media-5 and audio-2:
+Simulations before and after that attempt, media-5 and audio-2:
 
 | Run | Before | After |
 |---|---|---|
@@ -15,4 +16,4 @@ Simulations before and after this fix, media-5 and audio-2:
 | An LTE trace, seeds 2 and 3 | 32 and 39 violations of P3 | 32 and 39 |
 | 1,200 seeds from 1,000,500,000, with `--stub-cryptography` | Five fail, among them 1000500016 | Five fail, with 1000501084 in its place |
 
-Those five were not traced. Seed 1000400539 fails only with this fix, as in the first attempt.
+Those five were not traced. Seed 1000400539 fails only with that attempt.
