@@ -43,8 +43,8 @@ type auditQuery struct {
 
 type auditAnswer struct {
 	audit.Page
-	// Awaited is the result of auditCatchUp.listAwaited.
-	Awaited []wire.ID `json:"awaited,omitempty"`
+	// LostBootIDs is auditReplication.lostBootIDs.
+	LostBootIDs []uint64 `json:"lost_boot_ids,omitempty"`
 }
 
 type auditReplication struct {
@@ -54,6 +54,8 @@ type auditReplication struct {
 	auditCopyTimer *clock.Timer
 	auditBypass    *auditBypass
 	auditCatchUp   *auditCatchUp
+	// lostBootIDs identifies the servers that a forced recovery has declared lost, until they start again.
+	lostBootIDs []uint64
 }
 
 // auditCopy is the progress of copying the local archive to one run of an archivist.
@@ -82,14 +84,14 @@ func (s *Service) OpenArchive(config audit.Config) (err error) {
 	s.Directory.OnAudit(s.auditBypass.appendRecord)
 	s.Directory.SetAuditWriter(newAuditCommitter(s).commitRecord)
 	s.Directory.SetAuditReader(s.FetchAuditPage)
-	registerArchiveMethod(s, auditTransferMethod, s.Archive.AcceptTransfer)
+	registerArchiveMethod(s, auditTransferMethod, s.auditCatchUp.acceptTransfer)
 	registerArchiveMethod(s, auditPageMethod, func(query auditQuery, done func(auditAnswer, error)) {
 		if len(query.Archivists) > 0 && s.isArchiveCopied(query.Archivists) {
-			done(auditAnswer{}, nil)
+			done(auditAnswer{LostBootIDs: s.lostBootIDs}, nil)
 			return
 		}
 		s.Archive.ReadPage(query.Filter, func(page audit.Page, err error) {
-			done(auditAnswer{page, s.auditCatchUp.listAwaited()}, err)
+			done(auditAnswer{page, s.lostBootIDs}, err)
 		})
 	})
 	return nil
@@ -221,32 +223,47 @@ func (s *Service) FetchAuditPage(filter audit.Filter, done func(audit.Page, erro
 
 // checkAuditAnswers returns ErrPartialView unless answers, which include archivistAnswers, have every stored entry.
 func (s *Service) checkAuditAnswers(archivistAnswers, answers map[wire.ID]auditAnswer) error {
-	wholeCount, missingNames := 0, map[string]bool{}
-	for _, answer := range archivistAnswers {
-		if !answer.IsPartial {
+	wholeCount := 0
+	for server, answer := range answers {
+		s.addLostBootIDs(answer.LostBootIDs...)
+		if _, isArchivist := archivistAnswers[server]; isArchivist && !answer.IsPartial {
 			wholeCount++
 		}
-		for _, server := range answer.Awaited {
-			if _, hasAnswered := answers[server]; !hasAnswered {
-				member, _ := s.Overlay.GetMember(server)
-				missingNames[member.Name] = true
-			}
-		}
 	}
+	missing := slices.DeleteFunc(s.listArchiveHolders(), func(server wire.ID) bool {
+		_, hasAnswered := answers[server]
+		return hasAnswered
+	})
 	switch {
-	case s.isAuditReadQuorum(len(archivistAnswers), wholeCount, len(missingNames)):
+	case s.isAuditReadQuorum(len(archivistAnswers), wholeCount, len(missing)):
 		return nil
-	case len(missingNames) > 0:
-		return fmt.Errorf("%w: the servers %q have not handed over the audit log; start or remove them",
-			ErrPartialView, slices.Sorted(maps.Keys(missingNames)))
+	case s.isAuditReadQuorum(len(archivistAnswers), wholeCount, 0):
+		return fmt.Errorf("%w: the servers %q may hold a part of the audit log; start or remove them",
+			ErrPartialView, s.listServerNames(missing, nil))
 	default:
 		return fmt.Errorf("%w: the audit log is on the replicas of range %d, and only %d of them can be read and have caught up",
 			ErrPartialView, archivistRange, wholeCount)
 	}
 }
 
-// isAuditReadQuorum reports whether answerCount archivists, of which wholeCount are not partial, have every stored entry,
-// while the partial ones lack the archives of missingCount servers.
+// listArchiveHolders returns the servers whose archives may have entries that no archivist has.
+// A server with a zero boot ID has never announced itself.
+func (s *Service) listArchiveHolders() (holders []wire.ID) {
+	for _, member := range s.Overlay.ListCurrentMembers() {
+		if member.BootID != 0 && !slices.Contains(s.lostBootIDs, member.BootID) {
+			holders = append(holders, member.ID)
+		}
+	}
+	return holders
+}
+
+func (s *Service) addLostBootIDs(bootIDs ...uint64) {
+	s.lostBootIDs = slices.Compact(slices.Sorted(slices.Values(append(s.lostBootIDs, bootIDs...))))
+}
+
+// isAuditReadQuorum reports whether a set of archives has every stored entry: it has either the whole archives of a
+// majority of the archivists, or the archive of every server. The set has those of answerCount archivists and
+// wholeCount whole ones, and lacks missingCount of listArchiveHolders.
 func (s *Service) isAuditReadQuorum(answerCount, wholeCount, missingCount int) bool {
 	voterCount := len(s.Overlay.LocateRange(archivistRange).ListVoters())
 	return s.Overlay.KnowsRing() && (s.isArchivistMajority(wholeCount) || answerCount >= voterCount && missingCount == 0)

@@ -2,13 +2,13 @@ package operations
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/cluster/replica"
 	"ringtalk/internal/cluster/rpc"
 )
@@ -18,12 +18,18 @@ const (
 	auditArrivalMethod method[struct{}, auditArrival] = "audit_arrival"
 
 	auditCatchUpInterval = 50 * time.Millisecond
+	// unknownArrival is the auditArrival.Number of a peer of protocol version 2 until its copy has ended.
+	unknownArrival = math.MaxUint64
 )
 
 // auditArrival is the state of an archive.
 type auditArrival struct {
 	Number    uint64 `json:"number"`
 	IsPartial bool   `json:"is_partial,omitempty"`
+	// LostBootIDs is auditReplication.lostBootIDs.
+	LostBootIDs []uint64 `json:"lost_boot_ids,omitempty"`
+	// bootID is that of the answering server.
+	bootID uint64
 	// isCopied means that the asking server has the records up to Number.
 	isCopied bool
 }
@@ -33,7 +39,7 @@ type auditArrival struct {
 // It is done with the records of the live ones. The archive stays partial until it has those of a read quorum.
 type auditCatchUp struct {
 	service *Service
-	// arrivals has the first answer of each archivist, or its first that was not partial.
+	// arrivals has the first answer of each peer, or its first that was not partial. Only an archivist's counts as whole.
 	arrivals           map[wire.ID]*auditArrival
 	isDone, isChecking bool
 	// handoverArrival is the last arrival number that this server had as an archivist, or zero once its successors have it.
@@ -44,7 +50,7 @@ type auditCatchUp struct {
 func newAuditCatchUp(s *Service) *auditCatchUp {
 	registerArchiveMethod(s, auditArrivalMethod, func(_ struct{}, done func(auditArrival, error)) {
 		s.auditCopyTimer.ResetAfter(0)
-		done(auditArrival{Number: s.Archive.LastArrival(), IsPartial: s.Archive.IsPartial()}, nil)
+		done(auditArrival{Number: s.Archive.LastArrival(), IsPartial: s.Archive.IsPartial(), LostBootIDs: s.lostBootIDs}, nil)
 	})
 	c := &auditCatchUp{service: s, arrivals: map[wire.ID]*auditArrival{}, handoverArrival: s.Archive.LastArrival()}
 	s.env.Scheduler.AfterFunc(auditCatchUpInterval, c.checkCopies)
@@ -95,24 +101,22 @@ func (c *auditCatchUp) updateHandover() {
 	}
 }
 
-// listSources returns peers and the archivists that have been replaced since their first answer.
-func (c *auditCatchUp) listSources(peers []wire.ID) []wire.ID {
+// listUncopied returns the peers among servers whose archives this server has not received.
+func (c *auditCatchUp) listUncopied(servers []wire.ID) []wire.ID {
+	return slices.DeleteFunc(servers, func(server wire.ID) bool {
+		return server == c.service.Overlay.SelfID() || c.arrivals[server] != nil && c.arrivals[server].isCopied
+	})
+}
+
+// listSources returns peers and the working servers among others whose archives this server has not received.
+func (c *auditCatchUp) listSources(peers, others []wire.ID) []wire.ID {
 	ring, sources := c.service.Overlay, slices.Clone(peers)
-	for _, peer := range wire.SortedIDs(c.arrivals) {
-		if ring.IsAlive(peer) && !ring.IsDiskStalled(peer) && !slices.Contains(sources, peer) {
+	for _, peer := range c.listUncopied(others) {
+		if ring.IsAlive(peer) && !ring.IsDiskStalled(peer) && !slices.Contains(peers, peer) {
 			sources = append(sources, peer)
 		}
 	}
 	return sources
-}
-
-// listAwaited returns the servers, except removed ones, whose whole archive this partial one has not received.
-func (c *auditCatchUp) listAwaited() []wire.ID {
-	return slices.DeleteFunc(wire.SortedIDs(c.arrivals), func(peer wire.ID) bool {
-		member, isKnown := c.service.Overlay.GetMember(peer)
-		return !c.service.Archive.IsPartial() || c.arrivals[peer].IsPartial || c.arrivals[peer].isCopied ||
-			!isKnown || member.State == overlay.StateLeft
-	})
 }
 
 // countWholeCopies includes the archivists that have been replaced.
@@ -142,21 +146,32 @@ func (c *auditCatchUp) checkCopies() {
 	isComplete, copyCount := s.Overlay.IsJoined(), 0
 	archivists := s.listArchivists()
 	peers := slices.DeleteFunc(slices.Clone(archivists), func(id wire.ID) bool { return id == s.Overlay.SelfID() })
-	rpc.VisitAll(c.listSources(peers), func(peer wire.ID, finish func()) {
-		c.checkCopy(peer, func(hasCopy, isRefused bool) {
-			if isComplete = isComplete && (hasCopy || isRefused); hasCopy && slices.Contains(peers, peer) {
+	checkSource := func(peer wire.ID, finish func()) {
+		isArchivist := slices.Contains(peers, peer)
+		c.checkCopy(peer, isArchivist, func(hasCopy, isRefused bool) {
+			if isComplete = isComplete && (hasCopy || isRefused); hasCopy && isArchivist {
 				copyCount++
 			}
 			finish()
 		})
-	}, func() {
+	}
+	isQuorum := func(missingCount int) bool {
 		selfCount := len(archivists) - len(peers)
-		if isComplete && s.Archive.IsPartial() &&
-			s.isAuditReadQuorum(selfCount+copyCount, c.countWholeCopies(), len(c.listAwaited())) {
-			s.Archive.SetPartial(false, func(error) { c.finishCheck(true) })
-		} else {
-			c.finishCheck(isComplete)
+		return isComplete && s.Archive.IsPartial() && s.isAuditReadQuorum(selfCount+copyCount, c.countWholeCopies(), missingCount)
+	}
+	// The earlier answers include those of the archivists that have been replaced since.
+	rpc.VisitAll(c.listSources(peers, wire.SortedIDs(c.arrivals)), checkSource, func() {
+		var remaining []wire.ID
+		if missing := c.listUncopied(s.listArchiveHolders()); !isQuorum(len(missing)) && isQuorum(0) {
+			remaining = c.listSources(nil, missing)
 		}
+		rpc.VisitAll(remaining, checkSource, func() {
+			if isQuorum(len(c.listUncopied(s.listArchiveHolders()))) {
+				s.Archive.SetPartial(false, func(error) { c.finishCheck(true) })
+			} else {
+				c.finishCheck(isComplete)
+			}
+		})
 	})
 }
 
@@ -170,23 +185,49 @@ func (c *auditCatchUp) finishCheck(isComplete bool) {
 	})
 }
 
-func (c *auditCatchUp) checkCopy(peer wire.ID, done func(hasCopy, isRefused bool)) {
+// acceptTransfer takes the last arrival number of a peer of protocol version 2 from the end of its copy.
+func (c *auditCatchUp) acceptTransfer(transfer audit.Transfer, done func(cursor uint64, err error)) {
+	if arrival := c.arrivals[transfer.Source]; arrival != nil && arrival.Number == unknownArrival && transfer.IsLast() {
+		arrival.Number = transfer.Through
+	}
+	c.service.Archive.AcceptTransfer(transfer, done)
+}
+
+// fetchArrival calls auditArrivalMethod. A peer of protocol version 2 refuses that, but returns an empty page if this
+// server has all its records.
+func (c *auditCatchUp) fetchArrival(peer wire.ID, done func(auditArrival, error)) {
 	s := c.service
 	auditArrivalMethod.call(s, peer, struct{}{}, func(answer auditArrival, err error) {
-		if err != nil {
-			// A peer with a failed store refuses. So does one of protocol version 2, which copies but cannot confirm it.
-			_, isRefused := errors.AsType[*directory.Error](err)
-			member, _ := s.Overlay.GetMember(peer)
-			isCopied := isRefused && member.ProtocolVersion() < wire.ProtocolVersion3
-			if isCopied {
-				c.arrivals[peer] = &auditArrival{isCopied: true}
-			}
-			done(isCopied, isRefused)
+		_, isRefused := errors.AsType[*directory.Error](err)
+		if member, _ := s.Overlay.GetMember(peer); !isRefused || member.ProtocolVersion() >= wire.ProtocolVersion3 {
+			done(answer, err)
 			return
 		}
+		query := auditQuery{audit.Filter{Limit: 1}, []wire.ID{s.Overlay.SelfID()}}
+		auditPageMethod.call(s, peer, query, func(page auditAnswer, err error) {
+			if len(page.Entries) > 0 {
+				answer.Number = unknownArrival
+			}
+			done(answer, err)
+		})
+	})
+}
+
+func (c *auditCatchUp) checkCopy(peer wire.ID, isArchivist bool, done func(hasCopy, isRefused bool)) {
+	s := c.service
+	c.fetchArrival(peer, func(answer auditArrival, err error) {
+		if err != nil {
+			_, isRefused := errors.AsType[*directory.Error](err) // A peer with a failed store refuses.
+			done(false, isRefused)
+			return
+		}
+		s.addLostBootIDs(answer.LostBootIDs...)
+		member, _ := s.Overlay.GetMember(peer)
+		answer.bootID, answer.IsPartial = member.BootID, answer.IsPartial || !isArchivist
 		arrival := c.arrivals[peer]
-		// A lower number means that the peer has lost its disk.
-		if arrival == nil || answer.Number < arrival.Number || arrival.IsPartial && !answer.IsPartial {
+		// A lower number means that the peer has lost its disk, and after a restart it may have.
+		if arrival == nil || answer.Number < arrival.Number || !arrival.isCopied && answer.bootID != arrival.bootID ||
+			arrival.IsPartial && !answer.IsPartial {
 			arrival, c.arrivals[peer] = &answer, &answer
 		}
 		s.Archive.AcceptTransfer(audit.Transfer{Source: peer}, func(cursor uint64, err error) {

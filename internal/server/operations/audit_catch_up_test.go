@@ -93,15 +93,58 @@ func (f auditFixture) fetchReadError() (readErr error) {
 }
 
 func TestAuditLogIsPartialWhileAnUnfinishedPredecessorIsDown(t *testing.T) {
-	f, founder := replaceFounder(t, wire.CurrentProtocolVersion)
-	crash := f.InjectServerFault(workload.ActionKill, founder)
-	f.RunFor(30 * time.Second)
-	require.ErrorIs(t, f.fetchReadError(), operations.ErrPartialView)
-	crash.End()
-	f.RunFor(time.Minute)
+	for _, version := range []wire.ProtocolVersion{wire.ProtocolVersion2, wire.CurrentProtocolVersion} {
+		for _, restartsSuccessors := range []bool{false, true} {
+			t.Run(fmt.Sprintf("version %d, restart %t", version, restartsSuccessors), func(t *testing.T) {
+				f, founder := replaceFounder(t, version)
+				crash := f.InjectServerFault(workload.ActionKill, founder)
+				if restartsSuccessors {
+					f.InjectServerFault(workload.ActionKill, f.Servers[1:]...).End()
+				}
+				f.RunFor(30 * time.Second)
+				require.ErrorIs(t, f.fetchReadError(), operations.ErrPartialView)
+				crash.End()
+				f.RunFor(time.Minute)
+				f.InjectServerFault(workload.ActionKill, founder)
+				f.RunFor(10 * time.Second)
+				assert.Equal(t, founderEntryCount, len(f.listDetails(audit.Filter{})))
+			})
+		}
+	}
+}
+
+func TestReadinessAwaitsTheAuditLogOfABusyPredecessorOfVersion2(t *testing.T) {
+	f, founder := replaceFounder(t, wire.ProtocolVersion2)
+	isUnready := func(server *sim.Server) bool { return !server.Node.IsReady() }
+	for index := 0; slices.ContainsFunc(f.Servers[1:], isUnready); index++ {
+		require.Less(t, index, 3000, "the successors are unready after a minute")
+		founder.Call(func() { founder.Node.Directory.RecordAudit(audit.Entry{Target: fmt.Sprint(index)}) })
+		f.RunFor(20 * time.Millisecond)
+	}
 	f.InjectServerFault(workload.ActionKill, founder)
 	f.RunFor(10 * time.Second)
-	assert.NoError(t, f.fetchReadError())
+	details := slices.DeleteFunc(f.listDetails(audit.Filter{}), func(detail string) bool { return detail == "" })
+	assert.Equal(t, founderEntryCount, len(details))
+}
+
+func TestAuditLogDoesNotAwaitTheServersLostInAForcedRecovery(t *testing.T) {
+	for _, lostCount := range []int{2, 3} {
+		f := startAuditFixture(t)
+		archivists, others := f.splitServers()
+		f.InjectServerFault(workload.ActionKill, archivists[:lostCount]...)
+		executor, isRecovered := others[len(others)-1], false
+		executor.Call(func() {
+			executor.Node.Operations.RecoverRange(0, false, func(_ operations.RangeRecovery, err error) { isRecovered = err == nil })
+		})
+		require.True(t, f.WaitUntil(func() bool { return isRecovered }, time.Minute))
+		for range 20 {
+			f.RunFor(time.Second)
+			f.listDetails(audit.Filter{})
+		}
+		for _, server := range others {
+			assert.Equal(t, server.Node.Host.GetRange(0) == nil, server.Node.Operations.Archive.IsPartial())
+		}
+	}
 }
 
 func TestAuditLogStaysCompleteAfterADrainBesideAFailedStore(t *testing.T) {

@@ -14,6 +14,12 @@ func (s *Service) RecoverRange(rangeID wire.RangeID, isDryRun bool, done func(Ra
 		if errors.Is(err, replica.ErrRangeAvailable) {
 			err = newRefusal(directory.CodeConflict, "range %d has a majority and needs no recovery", rangeID)
 		}
+		for _, server := range result.Lost {
+			// A server that has lost only its replica still has an archive.
+			if member, _ := s.Overlay.GetMember(server); err == nil && !isDryRun && !s.Overlay.IsAlive(server) {
+				s.addLostBootIDs(member.BootID)
+			}
+		}
 		done(RangeRecovery{
 			ID: rangeID, Survivor: s.getServerName(result.Survivor), LastIndex: result.LastIndex,
 			Lost: s.listServerNames(result.Lost, nil),
