@@ -33,6 +33,7 @@ type follower struct {
 	heartbeatSentAt clock.Time
 	// awaitedSince is when the oldest unanswered message was sent, or zero.
 	awaitedSince clock.Time
+	answeredAt   clock.Time
 	// caughtUpSince is when the follower caught up after its last failure, or zero.
 	caughtUpSince    clock.Time
 	snapshotDeadline clock.Time
@@ -115,6 +116,7 @@ func (r *Range) recordTransmission(message *raftpb.Message) {
 func (r *Range) recordResponse(response *raftpb.Message) {
 	state := r.getFollower(response.GetFrom())
 	state.awaitedSince, state.commit = 0, max(state.commit, response.GetCommit())
+	state.answeredAt = r.host.env.Scheduler.Now()
 	isCaughtUp := state.commit >= r.configuration.entry.index && state.commit+maxCaughtUpLag >= r.hardState.Commit
 	if state.caughtUpSince == 0 && isCaughtUp {
 		state.caughtUpSince = r.host.env.Scheduler.Now()

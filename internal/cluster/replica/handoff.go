@@ -19,6 +19,8 @@ const (
 	handoffPollInterval = 50 * time.Millisecond
 	// maxVoterWait limits how long a step waits for a voter that is alive and does not answer.
 	maxVoterWait = time.Second
+	// maxAnswerAge is how long an answer shows that a replica can acknowledge the next configuration.
+	maxAnswerAge = 2 * handoffPollInterval
 	// shrinkDelay lets gossip announce a new server before a range gives up a voter for lack of one.
 	shrinkDelay = 2 * time.Second
 	// A server adds one learner per plannedHandoffInterval to the ranges that it leads, or one per
@@ -142,9 +144,23 @@ func (r *Range) planConfiguration() (next configuration, isChanged bool) {
 	}
 	if voters := r.selectVoters(placement); !slices.Equal(voters, current.listVoters()) {
 		next = current.enterJoint(voters)
-		return next, next.hasQuorum(r.canAcknowledge)
+		return next, next.hasQuorum(r.canAcknowledge) && r.confirmQuorum(next)
 	}
 	return current, false
+}
+
+// confirmQuorum reports whether a quorum of next has just answered, and otherwise requests answers. The failure
+// detector misses a failure for over a second, and a range cannot leave a configuration that has no quorum.
+func (r *Range) confirmQuorum(next configuration) bool {
+	isConfirmed := next.hasQuorum(func(m member) bool {
+		answeredAt := r.getFollower(m.id).answeredAt
+		return m.id == r.replicaID || answeredAt != 0 && r.host.env.Scheduler.Since(answeredAt) <= maxAnswerAge
+	})
+	if !isConfirmed {
+		r.sendHeartbeats()
+		r.scheduleHandoffStep(handoffPollInterval)
+	}
+	return isConfirmed
 }
 
 // selectVoters adds the learners that are ready to the voters, and drops the voters that they

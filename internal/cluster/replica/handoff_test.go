@@ -184,3 +184,17 @@ func TestPlannedHandoffsAreSpreadOverTime(t *testing.T) {
 	creationTimes := slices.Collect(maps.Values(createdAt))
 	require.Greater(t, slices.Max(creationTimes)-slices.Min(creationTimes), maxHandoffJitter/2)
 }
+
+func TestRangeKeepsItsMajorityIfALearnerAndAVoterFailJustBeforeThePromotion(t *testing.T) {
+	for remaining := 200 * time.Millisecond; remaining <= time.Second; remaining += 200 * time.Millisecond {
+		c, leader, draining, voter := startRange(t)
+		learner := c.addServer()
+		draining.setState(overlay.StateDraining)
+		r := leader.GetRange(0)
+		isNearPromotion := func(m member) bool { return m.isLearner() && r.hasBeenCaughtUp(m, warmUpPeriod-remaining) }
+		c.waitUntil(10*time.Second, func() bool { return slices.ContainsFunc(r.configuration.members, isNearPromotion) })
+		c.killServers(learner, voter)
+		c.network.RunFor(5 * time.Second)
+		c.mustStore(leader, 0)
+	}
+}
