@@ -2460,6 +2460,7 @@ type DirectoryQuery struct {
 	//	*DirectoryQuery_Handsets_
 	//	*DirectoryQuery_CodeHash
 	//	*DirectoryQuery_Revocation
+	//	*DirectoryQuery_Outbox_
 	//	*DirectoryQuery_RecordingAccess
 	//	*DirectoryQuery_Rollback
 	//	*DirectoryQuery_Search
@@ -2541,6 +2542,15 @@ func (x *DirectoryQuery) GetRevocation() string {
 	return ""
 }
 
+func (x *DirectoryQuery) GetOutbox() *DirectoryQuery_Outbox {
+	if x != nil {
+		if x, ok := x.Query.(*DirectoryQuery_Outbox_); ok {
+			return x.Outbox
+		}
+	}
+	return nil
+}
+
 func (x *DirectoryQuery) GetRecordingAccess() *RecordingAccessQuery {
 	if x != nil {
 		if x, ok := x.Query.(*DirectoryQuery_RecordingAccess); ok {
@@ -2588,6 +2598,10 @@ type DirectoryQuery_Revocation struct {
 	Revocation string `protobuf:"bytes,5,opt,name=revocation,proto3,oneof"` // Selects this entry of the revocation list, as the leader knows it.
 }
 
+type DirectoryQuery_Outbox_ struct {
+	Outbox *DirectoryQuery_Outbox `protobuf:"bytes,6,opt,name=outbox,proto3,oneof"`
+}
+
 type DirectoryQuery_RecordingAccess struct {
 	RecordingAccess *RecordingAccessQuery `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3,oneof"`
 }
@@ -2608,6 +2622,8 @@ func (*DirectoryQuery_CodeHash) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_Revocation) isDirectoryQuery_Query() {}
 
+func (*DirectoryQuery_Outbox_) isDirectoryQuery_Query() {}
+
 func (*DirectoryQuery_RecordingAccess) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_Rollback) isDirectoryQuery_Query() {}
@@ -2615,17 +2631,18 @@ func (*DirectoryQuery_Rollback) isDirectoryQuery_Query() {}
 func (*DirectoryQuery_Search) isDirectoryQuery_Query() {}
 
 type DirectoryAnswer struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Groups          []*GroupRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	Handsets        []*HandsetRecord       `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
-	Generation      uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // Of the range.
-	Revocations     []*Revocation          `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	Version         uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"` // Of the range.
-	RecordingAccess *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
-	Search          *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
-	Rollback        *RollbackAnswer        `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Groups             []*GroupRecord         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	Handsets           []*HandsetRecord       `protobuf:"bytes,2,rep,name=handsets,proto3" json:"handsets,omitempty"`
+	Generation         uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // Of the range.
+	Revocations        []*Revocation          `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Version            uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                                 // Of the range.
+	UndeliveredVersion uint64                 `protobuf:"varint,7,opt,name=undelivered_version,json=undeliveredVersion,proto3" json:"undelivered_version,omitempty"` // Of the oldest entry for the destinations of an Outbox query, or zero.
+	RecordingAccess    *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
+	Search             *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
+	Rollback           *RollbackAnswer        `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DirectoryAnswer) Reset() {
@@ -2689,6 +2706,13 @@ func (x *DirectoryAnswer) GetRevocations() []*Revocation {
 func (x *DirectoryAnswer) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *DirectoryAnswer) GetUndeliveredVersion() uint64 {
+	if x != nil {
+		return x.UndeliveredVersion
 	}
 	return 0
 }
@@ -4235,6 +4259,50 @@ func (x *DirectoryQuery_Handsets) GetWithDeleted() bool {
 	return false
 }
 
+type DirectoryQuery_Outbox struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Destinations  []uint32               `protobuf:"varint,1,rep,packed,name=destinations,proto3" json:"destinations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryQuery_Outbox) Reset() {
+	*x = DirectoryQuery_Outbox{}
+	mi := &file_directory_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryQuery_Outbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryQuery_Outbox) ProtoMessage() {}
+
+func (x *DirectoryQuery_Outbox) ProtoReflect() protoreflect.Message {
+	mi := &file_directory_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryQuery_Outbox.ProtoReflect.Descriptor instead.
+func (*DirectoryQuery_Outbox) Descriptor() ([]byte, []int) {
+	return file_directory_proto_rawDescGZIP(), []int{25, 2}
+}
+
+func (x *DirectoryQuery_Outbox) GetDestinations() []uint32 {
+	if x != nil {
+		return x.Destinations
+	}
+	return nil
+}
+
 var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
@@ -4508,14 +4576,15 @@ const file_directory_proto_rawDesc = "" +
 	"\rMemberChanges\x12,\n" +
 	"\x05added\x18\x01 \x03(\v2\x16.ringtalk.MemberRecordR\x05added\x122\n" +
 	"\bmodified\x18\x02 \x03(\v2\x16.ringtalk.MemberRecordR\bmodified\x120\n" +
-	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xf5\x04\n" +
+	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xde\x05\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x12\x1d\n" +
 	"\tcode_hash\x18\x04 \x01(\fH\x00R\bcodeHash\x12 \n" +
 	"\n" +
 	"revocation\x18\x05 \x01(\tH\x00R\n" +
-	"revocation\x12K\n" +
+	"revocation\x129\n" +
+	"\x06outbox\x18\x06 \x01(\v2\x1f.ringtalk.DirectoryQuery.OutboxH\x00R\x06outbox\x12K\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x125\n" +
 	"\brollback\x18\x1e \x01(\v2\x17.ringtalk.RollbackQueryH\x00R\brollback\x12/\n" +
 	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a\x88\x01\n" +
@@ -4527,8 +4596,10 @@ const file_directory_proto_rawDesc = "" +
 	"\bHandsets\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\x12!\n" +
-	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeletedB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\x9f\x03\n" +
+	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeleted\x1a,\n" +
+	"\x06Outbox\x12\"\n" +
+	"\fdestinations\x18\x01 \x03(\rR\fdestinationsB\a\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\xd0\x03\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
@@ -4536,7 +4607,8 @@ const file_directory_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x126\n" +
 	"\vrevocations\x18\x05 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\x12J\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
+	"\x13undelivered_version\x18\a \x01(\x04R\x12undeliveredVersion\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
 	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\x124\n" +
 	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollbackJ\x04\b\x03\x10\x04\"'\n" +
@@ -4657,7 +4729,7 @@ func file_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_directory_proto_goTypes = []any{
 	(GroupChange_Mode)(0),           // 0: ringtalk.GroupChange.Mode
 	(HandsetChange_Mode)(0),         // 1: ringtalk.HandsetChange.Mode
@@ -4712,8 +4784,9 @@ var file_directory_proto_goTypes = []any{
 	nil,                             // 50: ringtalk.GroupChange.RejoinedMembersEntry
 	(*DirectoryQuery_Groups)(nil),   // 51: ringtalk.DirectoryQuery.Groups
 	(*DirectoryQuery_Handsets)(nil), // 52: ringtalk.DirectoryQuery.Handsets
-	(*SearchQuery)(nil),             // 53: ringtalk.SearchQuery
-	(*SearchAnswer)(nil),            // 54: ringtalk.SearchAnswer
+	(*DirectoryQuery_Outbox)(nil),   // 53: ringtalk.DirectoryQuery.Outbox
+	(*SearchQuery)(nil),             // 54: ringtalk.SearchQuery
+	(*SearchAnswer)(nil),            // 55: ringtalk.SearchAnswer
 }
 var file_directory_proto_depIdxs = []int32{
 	3,  // 0: ringtalk.MemberRecord.selection:type_name -> ringtalk.MemberSelection
@@ -4760,47 +4833,48 @@ var file_directory_proto_depIdxs = []int32{
 	2,  // 41: ringtalk.MemberChanges.removed:type_name -> ringtalk.MemberRecord
 	51, // 42: ringtalk.DirectoryQuery.groups:type_name -> ringtalk.DirectoryQuery.Groups
 	52, // 43: ringtalk.DirectoryQuery.handsets:type_name -> ringtalk.DirectoryQuery.Handsets
-	31, // 44: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
-	29, // 45: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
-	53, // 46: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
-	5,  // 47: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
-	7,  // 48: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 49: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
-	32, // 50: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
-	54, // 51: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
-	30, // 52: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
-	11, // 53: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
-	14, // 54: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
-	14, // 55: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
-	32, // 56: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
-	5,  // 57: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
-	7,  // 58: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
-	10, // 59: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
-	18, // 60: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
-	25, // 61: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
-	24, // 62: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
-	5,  // 63: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
-	21, // 64: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
-	5,  // 65: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
-	11, // 66: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
-	34, // 67: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
-	36, // 68: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
-	37, // 69: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
-	37, // 70: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
-	34, // 71: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
-	6,  // 72: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	39, // 73: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	40, // 74: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	34, // 75: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	34, // 76: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 77: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 78: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	49, // 79: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	53, // 44: ringtalk.DirectoryQuery.outbox:type_name -> ringtalk.DirectoryQuery.Outbox
+	31, // 45: ringtalk.DirectoryQuery.recording_access:type_name -> ringtalk.RecordingAccessQuery
+	29, // 46: ringtalk.DirectoryQuery.rollback:type_name -> ringtalk.RollbackQuery
+	54, // 47: ringtalk.DirectoryQuery.search:type_name -> ringtalk.SearchQuery
+	5,  // 48: ringtalk.DirectoryAnswer.groups:type_name -> ringtalk.GroupRecord
+	7,  // 49: ringtalk.DirectoryAnswer.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 50: ringtalk.DirectoryAnswer.revocations:type_name -> ringtalk.Revocation
+	32, // 51: ringtalk.DirectoryAnswer.recording_access:type_name -> ringtalk.RecordingAccessAnswer
+	55, // 52: ringtalk.DirectoryAnswer.search:type_name -> ringtalk.SearchAnswer
+	30, // 53: ringtalk.DirectoryAnswer.rollback:type_name -> ringtalk.RollbackAnswer
+	11, // 54: ringtalk.RollbackAnswer.rollback:type_name -> ringtalk.Rollback
+	14, // 55: ringtalk.RollbackAnswer.expected:type_name -> ringtalk.AssignmentChange
+	14, // 56: ringtalk.RollbackAnswer.stored:type_name -> ringtalk.AssignmentChange
+	32, // 57: ringtalk.RecordingAccessAnswer.earlier:type_name -> ringtalk.RecordingAccessAnswer
+	5,  // 58: ringtalk.DirectorySnapshot.groups:type_name -> ringtalk.GroupRecord
+	7,  // 59: ringtalk.DirectorySnapshot.handsets:type_name -> ringtalk.HandsetRecord
+	10, // 60: ringtalk.DirectorySnapshot.revocations:type_name -> ringtalk.Revocation
+	18, // 61: ringtalk.DirectorySnapshot.outbox:type_name -> ringtalk.DirectoryChange
+	25, // 62: ringtalk.DirectorySnapshot.audit:type_name -> ringtalk.AuditRecord
+	24, // 63: ringtalk.DirectorySnapshot.results:type_name -> ringtalk.DirectoryResult
+	5,  // 64: ringtalk.DirectorySnapshot.deleted_groups:type_name -> ringtalk.GroupRecord
+	21, // 65: ringtalk.DirectorySnapshot.writes:type_name -> ringtalk.DirectoryWrite
+	5,  // 66: ringtalk.DirectorySnapshot.closed_incidents:type_name -> ringtalk.GroupRecord
+	11, // 67: ringtalk.DirectorySnapshot.rollback:type_name -> ringtalk.Rollback
+	34, // 68: ringtalk.RegistrationRequest.profile_revision:type_name -> ringtalk.DirectoryRevision
+	36, // 69: ringtalk.RegistrationRequest.quality:type_name -> ringtalk.QualityReport
+	37, // 70: ringtalk.QualityReport.intervals:type_name -> ringtalk.QualityInterval
+	37, // 71: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
+	34, // 72: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
+	6,  // 73: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
+	39, // 74: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	40, // 75: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	34, // 76: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	34, // 77: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 78: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 79: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	49, // 80: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }
@@ -4825,6 +4899,7 @@ func file_directory_proto_init() {
 		(*DirectoryQuery_Handsets_)(nil),
 		(*DirectoryQuery_CodeHash)(nil),
 		(*DirectoryQuery_Revocation)(nil),
+		(*DirectoryQuery_Outbox_)(nil),
 		(*DirectoryQuery_RecordingAccess)(nil),
 		(*DirectoryQuery_Rollback)(nil),
 		(*DirectoryQuery_Search)(nil),
@@ -4835,7 +4910,7 @@ func file_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_directory_proto_rawDesc), len(file_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

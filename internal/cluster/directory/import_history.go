@@ -34,12 +34,23 @@ func (s *state) keepMembershipHistory(previous *state) {
 		}
 		if later := previous.groups[id]; isSameIncarnation(later, group) {
 			group.keepLaterMemberships(later)
+			group.keepNamedMembers(later)
 		}
 		s.version = max(s.version, group.Version)
 	}
 }
 
 func isSameIncarnation(a, b *Group) bool { return a != nil && a.createdAtMillis == b.createdAtMillis }
+
+// keepNamedMembers ends the selections of the members that later has by name. Before accessMinorVersion, the audit
+// log does not show such an addition.
+func (g *Group) keepNamedMembers(later *Group) {
+	for id := range g.selections {
+		if _, isMember := later.members[id]; isMember && later.selections[id] == nil {
+			delete(g.selections, id)
+		}
+	}
+}
 
 // excludeAbsences moves the start of each membership behind the versions at which later did not have it.
 func (g *Group) excludeAbsences(later *Group) {

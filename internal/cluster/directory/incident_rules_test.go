@@ -1,6 +1,8 @@
 package directory_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
 )
 
 // startStormIncident opens the incident storm for the groups north (ann and bob) and south (cy).
@@ -252,4 +256,69 @@ func TestDerivedChangeReplacesThePermissionsOfACrewWithoutGroups(t *testing.T) {
 	s.RunFor(time.Second)
 	require.NoError(t, s.changeHandsets(directory.HandsetChange{Name: "ann", Tags: []string{"line", "other"}}))
 	assert.Equal(t, map[string]bool{"ann": true}, s.fetchStormRestrictions())
+}
+
+func TestAdditionByNameFollowsAConfirmedChangeOfTheMembersGroups(t *testing.T) {
+	for name, change := range map[string]directory.GroupChange{
+		"lowered": {Name: "north", Members: []directory.MemberSpec{{Name: "ann", MaxPriority: 1}}},
+		"removed": {Name: "north", RemovedMembers: []string{"ann"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, added := startStormIncident(t), directory.MemberSpec{Name: "ann", MaxPriority: 2}
+			require.NoError(t, directory.FindError(callDirectory(s, func(d *directory.Service, done func([]directory.Outcome)) {
+				d.ChangeGroups("olivia", []directory.GroupChange{change}, done)
+			})))
+			s.putGroup("storm", added)
+			s.RunFor(5 * time.Second)
+			assert.Contains(t, s.fetchMembers("storm"), added)
+		})
+	}
+}
+
+func TestIncidentMemberCanBeRestrictedWhileItsRecordHasNoMajority(t *testing.T) {
+	s := startStormIncident(t)
+	incidentReplicas, _ := s.listReplicas(getGroupRange("storm"))
+	sourceReplicas, _ := s.listReplicas(getGroupRange("north"))
+	var name string
+	var stopped []*sim.Server
+	for index := 0; len(stopped) < 2; index++ {
+		name = fmt.Sprint("crew-", index)
+		stopped, _ = s.listReplicas(wire.HandsetID(name).Range(simulatedRangeCount))
+		stopped = slices.DeleteFunc(stopped, func(server *sim.Server) bool {
+			return slices.Contains(incidentReplicas, server) || slices.Contains(sourceReplicas, server)
+		})
+		require.Less(t, index, 1000)
+	}
+	s.putGroup("north", directory.NewMembers(name)...)
+	s.addStormSources("north")
+	s.RunFor(time.Second)
+	s.InjectServerFault(workload.ActionKill, stopped...)
+	s.putGroup("north", directory.MemberSpec{Name: name, MaxPriority: 1})
+	s.putGroup("storm", directory.MemberSpec{Name: name, ReceiveOnly: true})
+	assert.True(t, s.fetchStormRestrictions()[name])
+}
+
+func TestRestoreKeepsAMemberThatWasAddedByNameDuringAnUpgrade(t *testing.T) {
+	for _, restoreVersion := range []wire.ProtocolVersion{wire.ProtocolVersion2, wire.ProtocolVersion3} {
+		s := startStormIncident(t)
+		setClusterVersion := func(version wire.ProtocolVersion) {
+			server := s.Servers[len(s.Servers)-1]
+			server.ProtocolVersion = version
+			s.InjectServerFault(workload.ActionKill, server).End()
+			s.RunFor(10 * time.Second)
+			require.Equal(t, version, s.Servers[0].Node.Overlay.ClusterVersion())
+		}
+		setClusterVersion(wire.ProtocolVersion2)
+		restoreIncident, restoreSource := s.backUpGroup("storm"), s.backUpGroup("north")
+		restoreRange := s.backUpRanges()
+		s.putGroup("storm", directory.NewMembers("bob")...)
+		s.removeGroupMember("north", "bob")
+		s.removeGroupMember("north", "ann")
+		setClusterVersion(restoreVersion)
+		restoreRange(wire.HandsetID("bob").Range(simulatedRangeCount))
+		restoreIncident(true)
+		restoreSource(true)
+		s.RunFor(30 * time.Second)
+		assert.Equal(t, map[string]bool{"bob": false, "cy": false}, s.fetchStormRestrictions(), "version %d", restoreVersion)
+	}
 }

@@ -102,6 +102,20 @@ func (o outbox) countEntries() (count int) {
 	return count
 }
 
+// findUndeliveredVersion returns the lowest version among the undelivered entries for destinations, or zero.
+func (o outbox) findUndeliveredVersion(destinations []uint32) (lowest uint64) {
+	for _, destination := range destinations {
+		if queue := o[wire.RangeID(destination)]; queue.hasUndeliveredEntries() {
+			isUndelivered := func(entry outboxEntry) bool { return entry.getVersion() > queue.deliveredVersion }
+			if index := slices.IndexFunc(queue.entries, isUndelivered); index >= 0 {
+				version := queue.entries[index].getVersion()
+				lowest = min(cmp.Or(lowest, version), version)
+			}
+		}
+	}
+	return lowest
+}
+
 // listReceipts returns the receipts that this server should add to the log.
 func (o outbox) listReceipts() (receipts []*wire.OutboxReceipt) {
 	for destination, queue := range o {

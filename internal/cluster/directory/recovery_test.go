@@ -291,3 +291,26 @@ func TestServerThatMissedAnEnrollmentDoesNotReportItsCertificateAsRevoked(t *tes
 	s.RunFor(5 * time.Second)
 	assert.ErrorIs(t, isolated.Node.Directory.Authorize(enrolled), identity.ErrRevoked)
 }
+
+func TestOneWrongClockDoesNotMakeAMissedEnrollmentCountAsRevoked(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		for _, isIssuerWrong := range []bool{false, true} {
+			s := startSimulation(t, 1, 0)
+			isolated := s.Servers[len(s.Servers)-1]
+			if isIssuerWrong {
+				s.Servers[0].StepWallClock(step)
+			} else {
+				isolated.StepWallClock(step)
+			}
+			s.enrollHandset("alice", "")
+			require.NoError(t, s.changeHandsets(directory.HandsetChange{Mode: directory.ModeRevoke, Name: "alice"}))
+			s.requireRevoked("alice", time.Second)
+			s.InjectServerFault(workload.ActionIsolate, isolated)
+			enrolled := s.enrollHandset("alice", "")
+			for range 30 {
+				require.NotErrorIs(t, isolated.Node.Directory.Authorize(enrolled), identity.ErrRevoked)
+				s.RunFor(time.Second)
+			}
+		}
+	}
+}

@@ -26,6 +26,8 @@ func (s *state) answerQuery(
 		answer.RecordingAccess = s.answerRecordingAccess(query.RecordingAccess)
 	case *wire.DirectoryQuery_Rollback:
 		answer.Rollback = s.answerRollback(query.Rollback, generation)
+	case *wire.DirectoryQuery_Outbox_:
+		answer.UndeliveredVersion = s.outbox.findUndeliveredVersion(query.Outbox.Destinations)
 	case *wire.DirectoryQuery_Search:
 		answer.Search = s.search(query.Search)
 	case *wire.DirectoryQuery_Revocation:

@@ -19,15 +19,17 @@ const maxRangeRequests = 64
 // one Outcome for each. Changes of the same group apply in order.
 func (s *Service) ChangeGroups(actor string, changes []GroupChange, done func([]Outcome)) {
 	b := s.newBatch(actor, len(changes))
+	var validChanges []GroupChange
 	for index, change := range changes {
 		if b.outcomes[index].Err = change.Validate(); b.outcomes[index].Err == nil {
+			validChanges = append(validChanges, change)
 			b.add(index, s.findRange(wire.GroupID(change.Name)), change.encodeForActor(actor))
 			for _, observer := range s.submitObservers {
 				observer(change)
 			}
 		}
 	}
-	b.submit(done)
+	s.awaitLapses(validChanges, func() { b.submit(done) })
 }
 
 // ChangeHandsets is like ChangeGroups for handsets. A handset is deleted only after it has been removed
