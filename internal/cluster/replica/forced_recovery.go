@@ -39,8 +39,16 @@ type RecoveryReport struct {
 // The caller must know that the lost servers are stopped: a majority that is merely partitioned
 // keeps serving until it hears of the new generation.
 func (h *Host) ForceRecovery(rangeID wire.RangeID, isDryRun bool, done func(RecoveryReport, error)) {
+	h.ForceRecoveryUnlessAbandoned(rangeID, isDryRun, func() bool { return false }, done)
+}
+
+// ForceRecoveryUnlessAbandoned is ForceRecovery, but orders no rebuild once isAbandoned returns true.
+func (h *Host) ForceRecoveryUnlessAbandoned(
+	rangeID wire.RangeID, isDryRun bool, isAbandoned func() bool, done func(RecoveryReport, error),
+) {
 	operation := &forcedRecovery{
-		host: h, rangeID: rangeID, isDryRun: isDryRun, done: done, reports: map[wire.ID]*wire.RangeLogReport{},
+		host: h, rangeID: rangeID, isDryRun: isDryRun, isAbandoned: isAbandoned, done: done,
+		reports: map[wire.ID]*wire.RangeLogReport{},
 	}
 	ping := newRequest(rangeID, wire.RangeOperation_RANGE_OPERATION_PING, 0, nil)
 	h.callLeader(ping, availabilityTimeout, func(_ []byte, err error) {
@@ -59,6 +67,7 @@ type forcedRecovery struct {
 	host         *Host
 	rangeID      wire.RangeID
 	isDryRun     bool
+	isAbandoned  func() bool
 	done         func(RecoveryReport, error)
 	inspected    []wire.ID
 	pendingCount int
@@ -111,6 +120,10 @@ func (f *forcedRecovery) orderRebuild() {
 	}
 	if f.isDryRun {
 		f.done(summary, nil)
+		return
+	}
+	if f.isAbandoned() {
+		f.done(summary, errDeadlinePassed)
 		return
 	}
 	generation = f.host.computeNextGeneration(generation)

@@ -49,6 +49,27 @@ func (h *Handler) recordAudit(r *request, action, target, detail string) error {
 	return awaitError(r, func(done func(error)) { h.config.Directory.CommitAudit(entry, done) })
 }
 
+// awaitOperation is await for an audited action. It does not start for an abandoned request. If it succeeds, the
+// entry from describe is stored even if the request has ended.
+func awaitOperation[T any](r *request, start func(done func(T, error)), describe func(T) audit.Entry) (T, error) {
+	return await(r, func(done func(T, error)) {
+		if r.isAbandoned() {
+			var none T
+			done(none, context.DeadlineExceeded)
+			return
+		}
+		start(func(value T, err error) {
+			if err != nil {
+				done(value, err)
+				return
+			}
+			entry := describe(value)
+			entry.Actor = r.caller.Name
+			r.handler.config.Directory.CommitAudit(entry, func(err error) { done(value, err) })
+		})
+	})
+}
+
 func (h *Handler) listAudit(r *request) (any, error) {
 	limit, limitErr := parseParameter(r, "limit", strconv.Atoi)
 	since, sinceErr := parseParameter(r, "since", func(text string) (time.Time, error) {

@@ -65,14 +65,15 @@ func (h *Handler) importRange(r *request, rangeID wire.RangeID) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = awaitError(r, func(done func(error)) { r.getDirectory().ImportRange(rangeID, snapshot, done) })
+	_, err = awaitOperation(r, func(done func(noContent, error)) {
+		r.getDirectory().ImportRange(rangeID, snapshot, func(err error) { done(noContent{}, err) })
+	}, func(noContent) directory.AuditEntry {
+		return directory.AuditEntry{Action: "range.restore", Target: fmt.Sprint("range ", rangeID)}
+	})
 	if errors.Is(err, replica.ErrInvalidRequest) {
 		return nil, httpapi.NewError(http.StatusBadRequest, "snapshot of range %d: %v", rangeID, err)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return noContent{}, h.recordAudit(r, "range.restore", fmt.Sprint("range ", rangeID), "")
+	return noContent{}, err
 }
 
 func (h *Handler) keepFirstOperator(r *request, snapshot []byte) ([]byte, error) {
@@ -111,14 +112,17 @@ func (h *Handler) correctSnapshot(r *request, rangeID wire.RangeID, snapshot []b
 
 func (h *Handler) recoverRange(r *request, rangeID wire.RangeID) (any, error) {
 	isDryRun := r.Method != http.MethodPost
-	recovery, err := await(r, func(done func(operations.RangeRecovery, error)) {
-		h.config.Operations.RecoverRange(rangeID, isDryRun, done)
-	})
-	if err != nil || isDryRun {
-		return recovery, err
+	start := func(done func(operations.RangeRecovery, error)) {
+		h.config.Operations.RecoverRange(rangeID, isDryRun, r.isAbandoned, done)
 	}
-	return recovery, h.recordAudit(r, "range.recover",
-		fmt.Sprint("range ", rangeID), "lost "+strings.Join(recovery.Lost, ", "))
+	if isDryRun {
+		return await(r, start)
+	}
+	return awaitOperation(r, start, func(recovery operations.RangeRecovery) directory.AuditEntry {
+		return directory.AuditEntry{
+			Action: "range.recover", Target: fmt.Sprint("range ", rangeID), Detail: "lost " + strings.Join(recovery.Lost, ", "),
+		}
+	})
 }
 
 func formatRangePath(rangeID wire.RangeID, resource string) string {

@@ -16,17 +16,8 @@ import (
 func awaitAudited[T any](
 	r *request, entry directory.AuditEntry, start func(*recording.Service, func(T, error)),
 ) (T, error) {
-	operations := r.handler.config.Operations
-	return await(r, func(done func(T, error)) {
-		start(operations.Recordings, func(value T, err error) {
-			if err != nil {
-				done(value, err)
-				return
-			}
-			entry.Actor = r.caller.Name
-			operations.Directory.CommitAudit(entry, func(err error) { done(value, err) })
-		})
-	})
+	return awaitOperation(r, func(done func(T, error)) { start(r.handler.config.Operations.Recordings, done) },
+		func(T) directory.AuditEntry { return entry })
 }
 
 // recordingSource implements export.Source on behalf of a request's caller.

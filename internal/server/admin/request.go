@@ -114,17 +114,21 @@ func parseParameter[T any](r *request, name string, parse func(string) (T, error
 	return value, nil
 }
 
+// isAbandoned reports whether the client has stopped waiting.
+func (r *request) isAbandoned() bool {
+	// After a pause of the process, the event loop may run before the context's timer.
+	deadline, hasDeadline := r.Context().Deadline()
+	return r.Context().Err() != nil || hasDeadline && time.Now().After(deadline)
+}
+
 // getDirectory returns the directory for the changes of this request.
 func (r *request) getDirectory() *directory.Service {
 	if r.directory != nil {
 		return r.directory
 	}
-	ctx := r.Context()
-	deadline, _ := ctx.Deadline()
 	r.directory = r.handler.config.Directory.WithOrigin(directory.Origin{
 		OperationID: r.Header.Get(httpapi.OperationIDHeader),
-		// After a pause of the process, the event loop may run before the context's timer.
-		IsAbandoned: func() bool { return ctx.Err() != nil || time.Now().After(deadline) },
+		IsAbandoned: r.isAbandoned,
 		GetAge:      func() time.Duration { return time.Since(r.arrivedAt) },
 	})
 	return r.directory

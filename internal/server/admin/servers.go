@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/audit"
 	"ringtalk/internal/cluster/overlay"
 	"ringtalk/internal/network/httpapi"
 	"ringtalk/internal/server/operations"
@@ -65,29 +66,23 @@ func (h *Handler) removeServer(r *request) (any, error) {
 	if err := serverconfig.ValidateLabel("name", r.PathValue("name")); err != nil {
 		return nil, httpapi.NewError(http.StatusBadRequest, "%v", err)
 	}
-	validFrom, err := await(r, func(done func(time.Time, error)) {
-		h.config.Operations.RemoveServer(r.PathValue("name"), isForced, done)
+	validFrom, err := awaitOperation(r, func(done func(time.Time, error)) {
+		h.config.Operations.RemoveServer(r.PathValue("name"), isForced, r.isAbandoned, done)
+	}, func(time.Time) audit.Entry {
+		return audit.Entry{Action: "server.remove", Target: r.PathValue("name"), Detail: "certificates revoked"}
 	})
-	if err != nil {
-		return nil, err
-	}
-	return revocationResponse{validFrom.UTC()},
-		h.recordAudit(r, "server.remove", r.PathValue("name"), "certificates revoked")
+	return revocationResponse{validFrom.UTC()}, err
 }
 
 func (h *Handler) setDraining(r *request) (any, error) {
 	name, isDraining := r.PathValue("name"), r.Method == http.MethodPut
-	status, err := await(r, func(done func(operations.ServerStatus, error)) {
-		h.config.Operations.SetDraining(name, isDraining, done)
-	})
-	if err != nil {
-		return nil, err
-	}
 	action := "server.cancel_drain"
 	if isDraining {
 		action = "server.drain"
 	}
-	return status, h.recordAudit(r, action, name, "")
+	return awaitOperation(r, func(done func(operations.ServerStatus, error)) {
+		h.config.Operations.SetDraining(name, isDraining, done)
+	}, func(operations.ServerStatus) audit.Entry { return audit.Entry{Action: action, Target: name} })
 }
 
 func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {

@@ -134,7 +134,7 @@ func TestAuditLogDoesNotAwaitTheServersLostInAForcedRecovery(t *testing.T) {
 		f.InjectServerFault(workload.ActionKill, archivists[:lostCount]...)
 		executor, isRecovered := others[len(others)-1], false
 		executor.Call(func() {
-			executor.Node.Operations.RecoverRange(0, false, func(_ operations.RangeRecovery, err error) { isRecovered = err == nil })
+			executor.Node.Operations.RecoverRange(0, false, isNeverAbandoned, func(_ operations.RangeRecovery, err error) { isRecovered = err == nil })
 		})
 		require.True(t, f.WaitUntil(func() bool { return isRecovered }, time.Minute))
 		for range 20 {

@@ -9,8 +9,9 @@ import (
 )
 
 // RecoverRange rebuilds a range whose majority is permanently lost, or only says how it would.
-func (s *Service) RecoverRange(rangeID wire.RangeID, isDryRun bool, done func(RangeRecovery, error)) {
-	s.Host.ForceRecovery(rangeID, isDryRun, func(result replica.RecoveryReport, err error) {
+// It changes nothing once isAbandoned returns true.
+func (s *Service) RecoverRange(rangeID wire.RangeID, isDryRun bool, isAbandoned func() bool, done func(RangeRecovery, error)) {
+	s.Host.ForceRecoveryUnlessAbandoned(rangeID, isDryRun, isAbandoned, func(result replica.RecoveryReport, err error) {
 		if errors.Is(err, replica.ErrRangeAvailable) {
 			err = newRefusal(directory.CodeConflict, "range %d has a majority and needs no recovery", rangeID)
 		}

@@ -14,9 +14,10 @@ const serverStatusMethod method[string, ServerStatus] = "server_status"
 
 // RemoveServer revokes a server's certificates and removes it from the ring. It passes the earliest valid
 // issue date of a new one to done. Unless isForced, it refuses a server that is in service or unknown.
-func (s *Service) RemoveServer(name string, isForced bool, done func(validFrom time.Time, err error)) {
+// It changes nothing once isAbandoned returns true, since the server may have new certificates by then.
+func (s *Service) RemoveServer(name string, isForced bool, isAbandoned func() bool, done func(validFrom time.Time, err error)) {
 	member, err := s.findServer(name)
-	if err != nil && isForced {
+	if err != nil && isForced && !isAbandoned() {
 		s.revokeServer(name, func() error { return nil }, done)
 		return
 	} else if err != nil {
@@ -27,6 +28,8 @@ func (s *Service) RemoveServer(name string, isForced bool, done func(validFrom t
 		switch {
 		case err != nil:
 			done(time.Time{}, err)
+		case isAbandoned():
+			done(time.Time{}, fmt.Errorf("the request for the removal of server %s has ended", name))
 		case member.ID == s.Overlay.SelfID():
 			// This is no refusal, so that the client tries its next server.
 			done(time.Time{}, fmt.Errorf("server %s cannot remove itself; send the request to another server", name))

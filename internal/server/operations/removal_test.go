@@ -13,10 +13,12 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
+func isNeverAbandoned() bool { return false }
+
 func (f auditFixture) removeServer(through, target *sim.Server) (result error) {
 	isDone := false
 	through.Call(func() {
-		through.Node.Operations.RemoveServer(target.Name(), false, func(_ time.Time, err error) { isDone, result = true, err })
+		through.Node.Operations.RemoveServer(target.Name(), false, isNeverAbandoned, func(_ time.Time, err error) { isDone, result = true, err })
 	})
 	require.True(f.t, f.RunUntil(func() bool { return isDone }, time.Minute))
 	return result
@@ -41,4 +43,23 @@ func TestDrainedServerRemovesNoOther(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	assert.ErrorContains(t, f.removeServer(drained, stopped), "is drained")
 	assert.NoError(t, f.removeServer(f.Servers[2], stopped))
+}
+
+func TestRemovalAndRecoveryChangeNothingOnceTheyAreAbandoned(t *testing.T) {
+	f := startAuditFixture(t)
+	archivists, others := f.splitServers()
+	f.InjectServerFault(workload.ActionKill, archivists[:2]...)
+	service, hasEnded := others[0].Node.Operations, false
+	isAbandoned := func() bool { return hasEnded }
+	var removalErr, recoveryErr error
+	others[0].Call(func() {
+		service.RemoveServer(archivists[0].Name(), false, isAbandoned, func(_ time.Time, err error) { removalErr = err })
+		service.RecoverRange(0, false, isAbandoned, func(_ operations.RangeRecovery, err error) { recoveryErr = err })
+		hasEnded = true
+	})
+	f.RunFor(10 * time.Second)
+	assert.ErrorContains(t, removalErr, "has ended")
+	assert.Empty(t, service.Directory.ListServerRevocations())
+	assert.Error(t, recoveryErr)
+	assert.Zero(t, f.LocateRange(0).Generation)
 }
