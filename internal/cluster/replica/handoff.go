@@ -77,7 +77,8 @@ func (r *Range) advanceHandoff() {
 	case r.host.overlay.IsJoined():
 		if next, isChanged := r.planConfiguration(); !isChanged {
 			r.transferIfPreferred(warmUpPeriod)
-		} else if len(next.members) > len(r.configuration.members) || !r.isAwaitingVoters() {
+		} else if len(next.members) > len(r.configuration.members) ||
+			!r.isAwaitingVoters() && (!next.isJoint() || r.confirmQuorum(next)) {
 			r.proposeConfiguration(next)
 		}
 	}
@@ -144,7 +145,7 @@ func (r *Range) planConfiguration() (next configuration, isChanged bool) {
 	}
 	if voters := r.selectVoters(placement); !slices.Equal(voters, current.listVoters()) {
 		next = current.enterJoint(voters)
-		return next, next.hasQuorum(r.canAcknowledge) && r.confirmQuorum(next)
+		return next, next.hasQuorum(r.canAcknowledge)
 	}
 	return current, false
 }
