@@ -70,7 +70,7 @@ func (s *Service) checkRemovable(member overlay.Member, isForced bool, done func
 	}
 	witnesses := append(s.Overlay.ListPeers(), s.Overlay.SelfID())
 	serverStatusMethod.callAll(s, witnesses, member.Name, func(views map[wire.ID]ServerStatus) {
-		hasLeft := member.State == overlay.StateLeft
+		hasLeft := false // member.State may predate the cancellation of a drain.
 		for _, view := range views {
 			if view.IsInService() {
 				done(NewRunningServerError(member.Name))
@@ -82,11 +82,13 @@ func (s *Service) checkRemovable(member overlay.Member, isForced bool, done func
 			done(nil)
 			return
 		}
-		// A peer of an earlier release answers without a view, so it does not count.
 		tally := s.newMajorityTally()
-		for witness := range views {
-			if witness != s.Overlay.SelfID() {
-				tally.addServer(witness)
+		for _, witness := range s.Overlay.ListCurrentMembers() {
+			// A peer of an earlier release answers without a view, so it can only show that member.State is current.
+			confirmsState := witness.ProtocolVersion() < wire.ProtocolVersion3 && s.Overlay.IsAlive(witness.ID)
+			_, hasView := views[witness.ID]
+			if witness.ID != s.Overlay.SelfID() && (hasView || confirmsState && member.State == overlay.StateLeft) {
+				tally.addServer(witness.ID)
 			}
 		}
 		done(tally.checkMajority())

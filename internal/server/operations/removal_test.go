@@ -63,3 +63,19 @@ func TestRemovalAndRecoveryChangeNothingOnceTheyAreAbandoned(t *testing.T) {
 	assert.Error(t, recoveryErr)
 	assert.Zero(t, f.LocateRange(0).Generation)
 }
+
+func TestServerThatMissedACancelledDrainDoesNotRemoveTheActiveServer(t *testing.T) {
+	f := startAuditFixture(t)
+	isolated, target := f.Servers[0], f.Servers[1]
+	target.Call(func() { require.NoError(t, target.Node.Operations.BeginDrain()) })
+	require.True(t, f.WaitUntil(func() bool {
+		member, _ := isolated.Node.Overlay.GetMember(target.ID)
+		return member.State == overlay.StateLeft
+	}, time.Minute))
+	f.InjectServerFault(workload.ActionIsolate, isolated)
+	target.Call(func() {
+		target.Node.Operations.SetDraining(target.Name(), false, func(_ operations.ServerStatus, err error) { require.NoError(t, err) })
+	})
+	f.RunFor(10 * time.Second)
+	assert.ErrorIs(t, f.removeServer(isolated, target), operations.ErrPartialView)
+}
