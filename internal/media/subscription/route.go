@@ -92,10 +92,24 @@ func (s *Subscription) considerRoute(sender *parent, route *wire.Route) {
 		if primary.unansweredCount == 0 {
 			primary.nextSend = now
 		}
+		if s.needsStandby() {
+			s.addEntryFromRoute(route)
+		}
 	case now.Sub(s.routeChangedAt) < minRouteInterval && !removesOnlyReplicas(route, s.route):
 		sender.nextSend = s.routeChangedAt.Add(minRouteInterval)
 	default:
 		s.adoptRoute(route)
+	}
+}
+
+// addEntryFromRoute subscribes through the first server of route that is no parent yet.
+func (s *Subscription) addEntryFromRoute(route *wire.Route) {
+	for _, named := range route.Parents {
+		id := wire.ParseID(named.Id)
+		if address, err := netip.ParseAddrPort(named.Address); err == nil && s.findParent(id) == nil {
+			s.AddEntry(id, address)
+			return
+		}
 	}
 }
 
