@@ -7,4 +7,4 @@
   reads are partial until each has arrived, answers, or is removed. The error names the servers.
 - **Tests:** `TestAuditLogStaysCompleteAfterADrainBesideAFailedStore` and `TestAuditLogIsPartialWhileAnUnfinishedPredecessorIsDown` failed on the old code. The tester's scripts pass.
 - **Cost:** two fields between servers. A server that is lost during such a handover must be removed before reads are complete.
-- **Limit:** the awaited servers are not stored. By the code, fix-73 returns if every new replica also restarts while the founder is down.
+- **Limit:** the awaited servers are not stored. [fix-93](bug-fix-93-released-archivist.md) replaced that list.

@@ -15,3 +15,13 @@
   make the member permanent.
 - **Failed attempt:** the first version kept `granted` across a restore's derived change, so the next lapse let a receive-only crew
   without groups talk (`TestDerivedChangeReplacesThePermissionsOfACrewWithoutGroups`).
+
+## A change of the member's groups in transit
+
+- **Symptom:** `member add storm X --max-priority 2`, right after X was lowered in or removed from its group, was undone by that earlier change.
+- **Cause:** a confirmed change reaches the incident through two outboxes, and the addition overtook it.
+- **Fix:** a change that restricts an incident's member by name first waits for both outboxes (`awaitLapses`).
+- **Rejected, not built:** comparing the lapse's version with the addition's. They come from two ranges, so a wrong order could make a member permanent.
+- **Tests:** `TestAdditionByNameFollowsAConfirmedChangeOfTheMembersGroups` failed on the old code. Also `TestIncidentMemberCanBeRestrictedWhileItsRecordHasNoMajority`.
+- **Cost:** one read before a change with restricted members. For an incident, also one of every range.
+- **Limit:** the wait ends after 3 s, so that no other range can block a restriction. The delayed change then applies last, and can only lower or remove the member.

@@ -19,3 +19,11 @@ Each ran once on real processes on loopback, at `e5d3472` or with the fixes that
 | Noise | Read the three calls of `ReadMessage` against the library's source, and the send counter | Nothing found: no handshake state is used after a failure, and `send.go` stops at the last counter |
 | Pebble | Read `pebble.go`, `lineage.go` and `guarded_fs.go`, but not the library | Nothing found: a failed fsync halts the store and is never repeated |
 | raft | Read `node.go`, `raft_message.go` and `election.go`, but not the library | Nothing found beyond [core-50 and core-51](bug-core-50-51-slow-disks.md) |
+
+## Three leads, tried in the simulator
+
+| Lead | Result |
+|---|---|
+| The grace period of an enrollment with wrong clocks | No bug with one clock wrong by an hour, on the issuer or the cut-off server: both use the ring's time (`TestOneWrongClockDoesNotMakeAMissedEnrollmentCountAsRevoked`) |
+| Readiness when every audit store has failed | Archivists stay ready. Another server that restarts is unready, since it cannot confirm a second copy of its entries. It is ready within 0.25 s of one store's repair |
+| Two servers restart during a cut between two sites | With 3, 6 and 9 servers, one with recovering replicas stays unready during the cut (40 s observed), so that no further one is stopped. All are ready within 2.75 s of its end |

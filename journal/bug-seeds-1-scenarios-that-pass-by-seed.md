@@ -21,7 +21,7 @@ so any change of the product can fail a test that it does not concern. `-seed` n
 These also failed, too rarely or too slowly for that search, and were not traced:
 
 - `TestSlowLinkOfOneServerCausesNoRefusal/jitter_and_loss` (3 of 20): a false `no_quorum`, as in K14.
-- `TestJoinThroughSiteThatWasIsolated…` (2 of 20): a join takes over 1 s.
+- `TestJoinThroughSiteThatWasIsolated…` (2 of 20): a join takes over 1 s. [Since fixed](bug-seeds-1-join-ignores-standby.md).
 - `TestRepairAfterRelayDeparture…` (5 of 20): 482 to 487 datagrams, against 480.
 - `TestCutOffSiteIsLeftOut…` (2 of 5), `TestFanoutServerFaultLosesNoFrame` and `TestDownlinkLossDuringTakeover…` (1 of 5): 15 frames lost, a gap of 207 ms, and 3 frames lost.
 - `TestSenderReportsAlarmPastPartition…` (2 of 60), `TestSlowPathsGetSmallerBatches` and `TestLargeGroupIsRefusedForTheLoad…` (1 of 60).

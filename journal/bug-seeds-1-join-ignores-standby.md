@@ -1,0 +1,7 @@
+# seeds-1: a join through a cut-off site took 1.3 s
+
+- **Found by** `TestJoinThroughSiteThatWasIsolatedDuringHandoffHearsTheBurst`, with 2 of 20 seeds, and with its own after an unrelated change.
+- **Cause.** Both parents were cut off. The standby named servers of other sites after 0.3 s, but only the primary may change a route. The search tried a third cut-off server first.
+- **Fix.** While it searches, a listener also enters through a server that an ignored route names.
+- **Measured.** In the case that failed, the slowest join of 20 seeds takes 890 ms.
+- **Cost:** one more subscription during such a partition.
