@@ -179,6 +179,9 @@ func (o *Overlay) handleUpdate(session *transport.Session, update *wire.OverlayU
 		} else if entry := o.mergeMember(member, record.IsReportedFailed); entry != nil && !update.IsJoinReply {
 			o.queueMember(entry)
 		}
+		if sender := o.members[session.Peer().ID]; sender != nil && sender.previousDrain != nil && record.Name == sender.Name {
+			o.sendMember(session, sender.previousDrain)
+		}
 	}
 	for _, record := range update.Ranges {
 		if descriptor, isValid := DecodeDescriptor(record); !isValid {

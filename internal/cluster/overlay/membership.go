@@ -21,6 +21,8 @@ type memberEntry struct {
 	failureReportedAt clock.Time
 	hash              uint64
 	isQueued          bool
+	// previousDrain is nil unless the previous process of this active server was drained.
+	previousDrain *memberEntry
 }
 
 func (e *memberEntry) isReportedFailed() bool { return e.failureReportedAt != 0 }
@@ -37,6 +39,8 @@ type membership struct {
 	notificationTimer    *clock.Timer
 	conflictingVersion   uint64
 	isRefutationRequired bool
+	// storedVersion is that of this server's stored record, or zero once this process has set its state.
+	storedVersion uint64
 	// clusterVersion caches ClusterVersion. Zero means that it must be computed.
 	clusterVersion wire.ProtocolVersion
 }
@@ -56,6 +60,7 @@ func (o *Overlay) initializeMembership() {
 		member.ID = wire.ServerID(member.Name)
 		if member.ID == o.self.ID {
 			o.requireVersionAbove(member.Version)
+			o.storedVersion = member.Version
 			o.self.RepairedLossNumber, o.self.AwaitsCopies = member.RepairedLossNumber, member.AwaitsCopies
 		} else if o.members[member.ID] == nil {
 			o.storeMember(o.insertMember(member.ID), member, member.IsFailed)
@@ -114,7 +119,7 @@ func (o *Overlay) SetState(state State) {
 		return
 	}
 	member := o.self.Member
-	member.State = state
+	member.State, o.storedVersion = state, 0
 	o.announceSelf(member)
 	o.queueNotification(o.self.ID)
 }
@@ -180,6 +185,7 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	case entry == o.self:
 		if hash != entry.hash {
 			o.requireVersionAbove(member.Version)
+			o.resumeDrain(member)
 		}
 		return nil
 	case cmp.Or(
@@ -193,6 +199,7 @@ func (o *Overlay) mergeMember(member Member, isReportedFailed bool) *memberEntry
 	previous := entry.Member
 	member = o.restoreLossFields(previous, member)
 	o.storeMember(entry, member, isReportedFailed)
+	entry.trackDrain(previous)
 	o.updateLink(previous, entry)
 	previous.Version = member.Version
 	if previous != member {

@@ -9,6 +9,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/overlay"
 )
 
@@ -47,6 +48,12 @@ func (s *Service) initializeHandover() {
 	s.isGatewayIdle = func() bool { return true }
 	s.handoverTimer = s.env.Scheduler.AfterFunc(handoverPollInterval, s.pollHandover)
 	s.probeTimer = s.env.Scheduler.NewTimer(func() { s.finishProbe(s.BeginDrain()) })
+	s.Overlay.OnMemberChange(func(id wire.ID) {
+		// The overlay resumes a drain that only the peers have stored.
+		if id == s.Overlay.SelfID() && s.isLeaving() && !s.handoverTimer.IsArmed() {
+			s.restartHandover()
+		}
+	})
 }
 
 // SetGatewayCheck makes every handover also wait until isIdle returns true.
