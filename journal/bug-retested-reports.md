@@ -27,3 +27,6 @@ Each ran once on real processes on loopback, at `e5d3472` or with the fixes that
 | The grace period of an enrollment with wrong clocks | No bug with one clock wrong by an hour, on the issuer or the cut-off server: both use the ring's time (`TestOneWrongClockDoesNotMakeAMissedEnrollmentCountAsRevoked`) |
 | Readiness when every audit store has failed | Archivists stay ready. Another server that restarts is unready, since it cannot confirm a second copy of its entries. It is ready within 0.25 s of one store's repair |
 | Two servers restart during a cut between two sites | With 3, 6 and 9 servers, one with recovering replicas stays unready during the cut (40 s observed), so that no further one is stopped. All are ready within 2.75 s of its end |
+
+K93 does not show in the simulator: 18 runs of 60 restarts, with 2.5% loss at each host, had gaps of at most 190 ms
+(`TestRollingRestartWithLossOnEveryLinkCausesNoLongGap` is a shorter one). They lack the earlier release and a busy host, so it stays open, without a failing test.
