@@ -30,6 +30,14 @@ A trace of a first burst of 3 s showed what later bursts lack.
   and the level meter is drawn less often while its timer is late.
 - **Fix in the tests:** `--use-fake-ui-for-media-stream` removes the animation. The tests' Chromium has no GPU, and as root it ran the animation
   at a higher priority than the pages. No limit or workload of a test changed. Reduced motion, kiosk mode and an animation scale of zero had no effect.
+- **Result:** Frames of a first burst that did not arrive, of 160 to 380, on two shared cores with two more busy loops. The versions alternated.
+
+  | Version | Each run |
+  |---|---|
+  | Before | 205, 173, 144, 209, 143, 205 |
+  | The page's fix | 26, 8, 0, 63, 117, 0 |
+  | Also without the animation | 45, 5, 2, 0, 0, 1 |
+
 - **Reproduction:** With the kernel's `sched_autogroup_enabled`, busy loops compete with Chromium only if each has its own process session.
 - **Cost:** Every page load pays for the compilation, also that of a listener. The lower complexity may cost speech quality, which was not measured.
 - **Open:** The lease check and the sockets are on the main thread, so speech is not live while that stalls. It is [stored](bug-web-2-speech-before-a-release.md).

@@ -1,2 +1,2 @@
-// Package nat tests relays behind the NAT of Linux, in network namespaces that the test creates.
+// Package nat tests the system behind the NAT and the packet queues of Linux, in network namespaces that the test creates.
 package nat

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,9 +71,10 @@ func newIsolatedCommand(arguments ...string) *exec.Cmd {
 	return exec.Command("unshare", append([]string{"--user", "--map-root-user", "--net", "--mount"}, arguments...)...)
 }
 
-// runIsolated repeats the test in new namespaces, or skips it if they cannot have a NAT.
-func runIsolated(t *testing.T) {
-	probe := newIsolatedCommand("sh", "-ec", publicScript+routerScript, "sh", "probe", "2", "")
+// runIsolated repeats the test in new namespaces, or skips it if they cannot have a NAT or run requiredScripts.
+func runIsolated(t *testing.T, requiredScripts ...string) {
+	script := publicScript + routerScript + strings.Join(requiredScripts, "")
+	probe := newIsolatedCommand("sh", "-ec", script, "sh", "probe", "2", "")
 	if output, err := probe.CombinedOutput(); err != nil {
 		t.Skipf("the test requires user namespaces, veth, iproute2 and nftables: %v: %s", err, output)
 	}
