@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
+	"sync/atomic"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/media/subscription"
 )
 
@@ -30,6 +32,8 @@ type callbackQueue struct {
 	onReplayFrame func(ReplayFrame)
 	// deliveredAt is when the latest callback started.
 	deliveredAt Time
+	// latestQueuedAt is the queuedAt of that callback.
+	latestQueuedAt atomic.Int64
 }
 
 func newCallbackQueue(config Config) *callbackQueue {
@@ -69,10 +73,16 @@ func (q *callbackQueue) pushAudio(callback *pendingCallback) bool {
 	return hasCapacity
 }
 
+// isPending reports whether a callback from before queuedBy may still be in the queue.
+func (q *callbackQueue) isPending(queuedBy clock.Time) bool {
+	return len(q.pending) > 0 && q.latestQueuedAt.Load() <= int64(queuedBy)
+}
+
 // deliver runs one callback. Time spent in the queue counts against leases and frame lifetimes.
 // A frame that has become late is dropped, as is an expired one, whose token may have been superseded.
 func (q *callbackQueue) deliver(now Time, callback *pendingCallback) (isDropped bool) {
 	q.deliveredAt = now
+	q.latestQueuedAt.Store(int64(callback.queuedAt))
 	queueDelay := q.deliveredAt.Sub(callback.queuedAt)
 	if event := callback.event; event != nil {
 		event.Lease = max(0, event.Lease-queueDelay)

@@ -55,12 +55,13 @@ type Config struct {
 	FrameSink FrameSink
 	// OnReplayFrame is like OnFrame for the frames of Handset.Replay, which are never live audio.
 	OnReplayFrame func(ReplayFrame)
-	// AlarmStore keeps unacknowledged alarms, which the next run repeats. Nil selects a file in
+	// AlarmStore keeps the alarms, of which the next run repeats the open ones. Nil selects a file in
 	// $STATE_DIRECTORY, or else in the directory ringtalk of os.UserConfigDir.
 	AlarmStore AlarmStore
 	// DefersAlarmWrites makes Press, RaiseAlarm and WithdrawAlarms return before the write to AlarmStore. It is off
 	// because a crash just then loses an unsent alarm. Turn it on for a gateway, whose audio must not wait for a
 	// disk. See Handset.FlushAlarms and journal/bug-clients-32-slow-gateway-disk.md.
+	// Connect then also leaves a stalled read of a file to the background.
 	DefersAlarmWrites bool
 	// BurstStore keeps the speech that no server has confirmed, which the next run uploads. Nil selects a file
 	// beside that of the alarms, or none if AlarmStore is not an AlarmFile.

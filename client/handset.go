@@ -62,6 +62,7 @@ func connectOnLoop(share *loopShare, config Config) (*Handset, error) {
 			return err
 		}
 		h.scanner.subscriber, h.scanner.certificateRole = h.inline, config.Credentials.Role.String()
+		h.inline.core.Recordings().SetOutputQueue(h.callbacks.isPending)
 		if config.FrameSink != nil {
 			share.loop.sharing.AddHandset(h.inline.core, h.inline.port.Activate)
 		}

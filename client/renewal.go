@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,8 +38,20 @@ func (c *Config) applyDefaultRenewal() {
 	if c.Renewal == nil && !c.Credentials.IsDelegated {
 		path := c.Credentials.Path
 		c.Renewal = &RenewalConfig{Save: func(renewed *Credentials) error { return saveRenewed(renewed, path) }}
-		c.Credentials = loadRenewed(c.Credentials)
+		c.Credentials = c.selectRenewed()
 	}
+}
+
+// selectRenewed returns the result of loadRenewed, or c.Credentials if that read times out and they are unexpired.
+func (c *Config) selectRenewed() *Credentials {
+	ctx, cancel := c.createReadContext()
+	defer cancel()
+	configured := c.Credentials
+	if configured.CheckExpiry(time.Now()) != nil {
+		return loadRenewed(configured)
+	}
+	renewed, _ := clock.RunUntilDone(ctx, func() (*Credentials, error) { return loadRenewed(configured), nil })
+	return cmp.Or(renewed, configured)
 }
 
 func (c *RenewalConfig) validate() (err error) {

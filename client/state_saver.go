@@ -11,7 +11,11 @@ import (
 	"ringtalk/internal/base/clock"
 )
 
-const saveRetryInterval = time.Second
+const (
+	saveRetryInterval = time.Second
+	// gatewayReadTimeout is how long Connect waits for the state files with Config.DefersAlarmWrites.
+	gatewayReadTimeout = 400 * time.Millisecond
+)
 
 // stateSaver writes the latest state to a store without blocking the loop, and repeats a write that failed.
 type stateSaver struct {
@@ -57,14 +61,24 @@ func (l *Loop) loadStates(config Config) stateSavers {
 	if config.AlarmStore == nil {
 		config.AlarmStore = getDefaultAlarmFile(config.Credentials)
 	}
+	ctx, cancel := config.createReadContext()
+	defer cancel()
 	return stateSavers{
-		loadState(config.AlarmStore, "alarms"), loadState(selectBurstStore(config, config.AlarmStore), "bursts"),
+		loadState(ctx, config.AlarmStore, "alarms"), loadState(ctx, selectBurstStore(config, config.AlarmStore), "bursts"),
 	}
 }
 
+// createReadContext returns a context that ends when Connect stops waiting for a file.
+func (c *Config) createReadContext() (context.Context, context.CancelFunc) {
+	if c.DefersAlarmWrites {
+		return context.WithTimeout(context.Background(), gatewayReadTimeout)
+	}
+	return context.WithCancel(context.Background())
+}
+
 // loadState returns the saver of store. If that is nil, the saver must not be given a state.
-func loadState(store AlarmStore, content string) *stateSaver {
-	return &stateSaver{slots: loadSlots(store), content: content}
+func loadState(ctx context.Context, store AlarmStore, content string) *stateSaver {
+	return &stateSaver{slots: loadSlots(ctx, store), content: content}
 }
 
 // start makes the saver report errors as events of type failure. post runs a function on the handset's goroutine.
@@ -85,7 +99,7 @@ func (s *stateSaver) restoreStates(restore func(state []byte, isChange bool), po
 	for index, slot := range s.slots {
 		if slot.loadErr == nil {
 			s.restoredSlots[index] = true
-			restore(slot.loaded, index == spareSlot && slot.loaded != nil)
+			restore(slot.loaded, index != mainSlot && slot.loaded != nil)
 			slot.loaded = nil
 			continue
 		}

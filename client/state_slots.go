@@ -1,23 +1,25 @@
 package client
 
 import (
+	"cmp"
+	"context"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
+
+	"ringtalk/internal/base/clock"
 )
 
-// The indexes of stateSlots. Only an AlarmFile has a spare, which takes the writes while the file cannot be read.
-const (
-	mainSlot = iota
-	spareSlot
-	maxSlotCount
+const mainSlot = 0
 
-	spareSuffix = ".new"
-)
+// slotSuffixes names the slots of an AlarmFile. A spare takes the writes while the earlier files cannot be read, or
+// belong to other instances of the handset.
+var slotSuffixes = [...]AlarmFile{"", ".new", ".new2", ".new3", ".new4", ".new5", ".new6", ".new7"}
 
 var errUnreadState = errors.New("the store has a state of an earlier run that is not read yet")
 
-type slotSet [maxSlotCount]bool
+type slotSet [len(slotSuffixes)]bool
 
 // handsetState is one argument of Save.
 type handsetState struct {
@@ -31,52 +33,78 @@ type stateSlot struct {
 	// loaded and loadErr are the result of the first read.
 	loaded  []byte
 	loadErr error
+	// digest and isEmpty describe the content that was last loaded or saved.
+	digest  [sha256.Size]byte
 	isEmpty bool
 }
 
 // stateSlots writes a state without replacing one that the handset has not read. Its calls must not overlap.
 type stateSlots []*stateSlot
 
-func loadSlots(store AlarmStore) (slots stateSlots) {
-	if store != nil {
-		slots = append(slots, &stateSlot{store: store})
-	}
+// loadSlots waits for an AlarmFile only until ctx ends. The calls of other stores must not overlap.
+func loadSlots(ctx context.Context, store AlarmStore) (slots stateSlots) {
 	if file, isFile := store.(AlarmFile); isFile {
-		slots = append(slots, &stateSlot{store: file + spareSuffix})
-	}
-	for _, slot := range slots {
+		for _, suffix := range slotSuffixes {
+			slot := &stateSlot{store: file + suffix}
+			slot.loaded, slot.loadErr = slot.observeContent(clock.RunUntilDone(ctx, slot.store.Load))
+			slots = append(slots, slot)
+		}
+	} else if store != nil {
+		slot := &stateSlot{store: store}
 		slot.loaded, slot.loadErr = slot.load()
+		slots = append(slots, slot)
 	}
 	return slots
 }
 
-func (s *stateSlot) load() ([]byte, error) {
-	state, err := s.store.Load()
-	s.isEmpty = err == nil && state == nil
+func (s *stateSlot) load() ([]byte, error) { return s.observeContent(s.store.Load()) }
+
+func (s *stateSlot) observeContent(state []byte, err error) ([]byte, error) {
+	if err == nil {
+		s.digest, s.isEmpty = sha256.Sum256(state), state == nil
+	}
 	return state, err
 }
 
-func (s *stateSlot) save(state []byte) error {
-	s.isEmpty = false
-	return s.store.Save(state)
+// checkReplaceable returns nil if the slot is empty, or has the content that this instance has restored or written.
+// Another instance of the handset may have replaced a file.
+func (s *stateSlot) checkReplaceable(isRestored bool) error {
+	if _, isFile := s.store.(AlarmFile); isRestored && !isFile {
+		return nil
+	}
+	state, err := s.store.Load()
+	if err == nil && state == nil || isRestored && (err != nil || sha256.Sum256(state) == s.digest) {
+		return nil
+	}
+	return errors.Join(errUnreadState, err)
 }
 
-func (s stateSlots) saveState(state *handsetState) error {
-	main := s[mainSlot]
-	if !state.restoredSlots[mainSlot] {
-		if state.restoredSlots[spareSlot] {
-			return s[spareSlot].save(state.encoded)
+// saveState writes to the first replaceable slot.
+func (s stateSlots) saveState(state *handsetState) (firstErr error) {
+	for index, slot := range s {
+		if err := slot.checkReplaceable(state.restoredSlots[index]); err != nil {
+			firstErr = cmp.Or(firstErr, err)
+			continue
 		}
-		if _, err := main.load(); !main.isEmpty {
-			return errors.Join(errUnreadState, err)
+		if _, err := slot.observeContent(state.encoded, slot.store.Save(state.encoded)); err != nil {
+			return err
 		}
+		return s.removeSpares(index+1, state)
 	}
-	if err := main.save(state.encoded); err != nil || !state.restoredSlots[spareSlot] || s[spareSlot].isEmpty {
-		return err
+	return firstErr
+}
+
+// removeSpares removes the files from firstIndex on whose content state includes.
+func (s stateSlots) removeSpares(firstIndex int, state *handsetState) error {
+	for index := firstIndex; index < len(s); index++ {
+		spare := s[index]
+		if spare.isEmpty || !state.restoredSlots[index] || spare.checkReplaceable(true) != nil {
+			continue
+		}
+		if err := os.Remove(string(spare.store.(AlarmFile))); !errors.Is(err, fs.ErrNotExist) && err != nil {
+			return err
+		}
+		spare.isEmpty = true
 	}
-	if err := os.Remove(string(s[spareSlot].store.(AlarmFile))); !errors.Is(err, fs.ErrNotExist) && err != nil {
-		return err
-	}
-	s[spareSlot].isEmpty = true
 	return nil
 }

@@ -92,3 +92,29 @@ func TestWithdrawalOfAnEarlierRunsAlarmIsSaved(t *testing.T) {
 	handset.Close()
 	require.Equal(t, []string{"north"}, listSavedGroups(t, config))
 }
+
+func TestInstancesThatShareAFileKeepEachOthersAlarms(t *testing.T) {
+	t.Parallel()
+	config, directory := createOfflineConfig(t), t.TempDir()
+	config.AlarmStore = client.AlarmFile(filepath.Join(directory, "alarms"))
+	var instances []*client.Handset
+	for range 3 {
+		instance, err := client.Connect(config)
+		require.NoError(t, err)
+		instances = append(instances, instance)
+	}
+	groups := []string{"a", "b", "c", "d", "e"}
+	for index, group := range groups {
+		_, err := instances[index%len(instances)].RaiseAlarm(group)
+		require.NoError(t, err)
+	}
+	for _, instance := range instances {
+		instance.Close()
+	}
+	for range 2 {
+		require.ElementsMatch(t, groups, listSavedGroups(t, config))
+	}
+	files, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+}

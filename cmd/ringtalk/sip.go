@@ -1,11 +1,11 @@
 package main
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
 	"ringtalk/internal/gateway/sip"
+	"ringtalk/internal/server"
+	"ringtalk/internal/server/serverconfig"
 )
 
 func init() {
@@ -16,7 +16,8 @@ func init() {
 		if err != nil {
 			return err
 		}
-		logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+		logger, closeLogger := server.NewLogger(serverconfig.Options{}, command.ErrOrStderr())
+		defer closeLogger()
 		gateway, err := sip.Listen(config, logger)
 		if err != nil {
 			return err

@@ -1842,6 +1842,8 @@ type SavedUpload struct {
 	Frames        [][]byte `protobuf:"bytes,5,rep,name=frames,proto3" json:"frames,omitempty"`
 	IsFinal       bool     `protobuf:"varint,6,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	IsTruncated   bool     `protobuf:"varint,7,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// The CRC-32 of the other fields' encoding. Earlier releases omit and ignore it.
+	Checksum      *uint32 `protobuf:"fixed32,8,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1923,6 +1925,13 @@ func (x *SavedUpload) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *SavedUpload) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
 }
 
 type SavedUploads struct {
@@ -3001,7 +3010,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x0famended_version\x18\x05 \x01(\x06R\x0eamendedVersion\"c\n" +
 	"\tLocations\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
-	"\x06groups\x18\x02 \x03(\v2\x17.ringtalk.GroupLocationR\x06groups\"\xce\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x17.ringtalk.GroupLocationR\x06groups\"\xfc\x01\n" +
 	"\vSavedUpload\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -3009,7 +3018,9 @@ const file_recording_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x04 \x01(\rR\rfirstSequence\x12\x16\n" +
 	"\x06frames\x18\x05 \x03(\fR\x06frames\x12\x19\n" +
 	"\bis_final\x18\x06 \x01(\bR\aisFinal\x12!\n" +
-	"\fis_truncated\x18\a \x01(\bR\visTruncated\"f\n" +
+	"\fis_truncated\x18\a \x01(\bR\visTruncated\x12\x1f\n" +
+	"\bchecksum\x18\b \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
+	"\t_checksum\"f\n" +
 	"\fSavedUploads\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\auploads\x18\x02 \x03(\v2\x15.ringtalk.SavedUploadR\auploads\"\xc0\x01\n" +
@@ -3163,6 +3174,7 @@ func file_recording_proto_init() {
 		(*ArchiveCall_Extend_)(nil),
 		(*ArchiveCall_CatchUp_)(nil),
 	}
+	file_recording_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -16,6 +16,9 @@ import (
 // usageCheckInterval is how often the gateway checks whether a handset without calls is still needed.
 const usageCheckInterval = time.Second
 
+// credentialsReadTimeout keeps a stalled disk from withholding an alarm.
+const credentialsReadTimeout = 400 * time.Millisecond
+
 var errReplaced = errors.New("replaced by a newer call of the same account to the same group")
 
 // groupListener receives the events and frames of one group. Its functions may run concurrently.
@@ -132,8 +135,13 @@ func (s *sharedHandset) resumeSavedState() {
 // reloadCredentials reads the credentials file, so that a new certificate needs no restart. A connected handset
 // is not replaced for it, because it may have the only copy of an alarm or a burst. It requires s.mutex.
 func (s *sharedHandset) reloadCredentials() error {
-	loaded, err := client.LoadCredentials(s.credentialsFile)
-	if err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), credentialsReadTimeout)
+	defer cancel()
+	loaded, err := clock.RunUntilDone(ctx, func() (*client.Credentials, error) { return client.LoadCredentials(s.credentialsFile) })
+	if errors.Is(err, context.DeadlineExceeded) {
+		s.logger.Warn("reading the credentials timed out, so the previous ones are used", "timeout", credentialsReadTimeout)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	switch {

@@ -86,6 +86,8 @@ type Client struct {
 	config    Config
 	name      string
 	startedAt clock.Time
+	// isOutputPending may be nil. See SetOutputQueue.
+	isOutputPending func(queuedBy clock.Time) bool
 
 	groups   map[wire.ID]*groupState
 	requests map[uint64]*request

@@ -3,6 +3,7 @@ package recordingclient
 import (
 	"time"
 
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/floor"
 )
@@ -129,6 +130,12 @@ func (c *Client) flushPlayouts() {
 		}
 		counter.frameCount = 0
 	}
+}
+
+// SetOutputQueue delays the receipt for a live burst while isPending reports that frames from before queuedBy may
+// still wait for the application.
+func (c *Client) SetOutputQueue(isPending func(queuedBy clock.Time) bool) {
+	c.isOutputPending = isPending
 }
 
 // ReportUnheard says that the user did not hear one frame that was handed to the application. With

@@ -2,6 +2,7 @@ package recordingclient
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -89,16 +90,40 @@ func (u *upload) encode() *wire.SavedUpload {
 	for sequence := u.firstSequence; sequence < u.getEndSequence(); sequence++ {
 		saved.Frames = append(saved.Frames, u.getFrame(sequence))
 	}
+	saved.Checksum = new(computeChecksum(saved))
 	return saved
+}
+
+// computeChecksum requires that saved.Checksum is nil.
+func computeChecksum(saved *wire.SavedUpload) uint32 {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(saved) // It has no string.
+	return crc32.ChecksumIEEE(encoded)
+}
+
+// decodeUploads returns the intact records of state, also with an error.
+func decodeUploads(state []byte) (intact []*wire.SavedUpload, err error) {
+	saved := &wire.SavedUploads{}
+	decodeErr := proto.Unmarshal(state, saved)
+	if saved.FormatVersion > savedFormatVersion {
+		return nil, fmt.Errorf("the saved bursts of %d bytes are not in format version %d", len(state), savedFormatVersion)
+	}
+	for index, record := range saved.Uploads {
+		checksum, mayBePartial := record.Checksum, decodeErr != nil && index == len(saved.Uploads)-1
+		record.Checksum = nil
+		if checksum == nil && !mayBePartial || checksum != nil && *checksum == computeChecksum(record) {
+			intact = append(intact, record)
+		}
+	}
+	if decodeErr != nil || len(intact) < len(saved.Uploads) {
+		err = fmt.Errorf("the saved bursts of %d bytes are damaged; %d of them are intact", len(state), len(intact))
+	}
+	return intact, err
 }
 
 // RestoreUploads resumes the uploads in the latest argument of Config.Save of an earlier run.
 func (c *Client) RestoreUploads(state []byte) error {
-	saved := &wire.SavedUploads{}
-	if err := proto.Unmarshal(state, saved); err != nil || saved.FormatVersion > savedFormatVersion {
-		return fmt.Errorf("the saved bursts of %d bytes are not in format version %d", len(state), savedFormatVersion)
-	}
-	for _, record := range saved.Uploads {
+	records, err := decodeUploads(state)
+	for _, record := range records {
 		isKnown := func(u *upload) bool {
 			hasAllFrames := u.firstSequence <= record.FirstSequence &&
 				u.getEndSequence() >= record.FirstSequence+uint32(len(record.Frames))
@@ -114,5 +139,5 @@ func (c *Client) RestoreUploads(state []byte) error {
 		c.savedVersions = append(c.savedVersions, savedVersion{restored, len(restored.frameEnds), restored.isFinal})
 		restored.start()
 	}
-	return nil
+	return err
 }

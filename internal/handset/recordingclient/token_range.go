@@ -168,6 +168,10 @@ func (r *tokenRange) buildQuery() *wire.ListRequest {
 }
 
 func (r *tokenRange) resolveAsLive() {
+	if isPending := r.group.client.isOutputPending; isPending != nil && isPending(r.getPlayoutEnd()) {
+		r.request.Start(correctionTimeout) // ReportUnheard can still follow.
+		return
+	}
 	r.reportOutcome(r.frameCount)
 	r.group.addReceipt(&wire.Receipt{
 		Type: wire.ReceiptType_RECEIPT_TYPE_LIVE, Token: r.lastToken, PlayedFrameCount: r.getPlayedCount(),
