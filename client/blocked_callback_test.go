@@ -25,6 +25,7 @@ func TestBurstBehindABlockedCallbackIsNotReportedAsHeard(t *testing.T) {
 	}})
 	listener.events = events
 	listener.waitForEvent(t, client.EventJoined)
+	time.Sleep(2 * time.Second) // An earlier run may have played a burst that directly follows the start.
 	talker := connectHandset(t.Context(), t, cluster, "talker", client.Config{})
 	_, err := talker.Press(testGroup, client.PriorityNormal)
 	require.NoError(t, err)
