@@ -6,3 +6,5 @@
 - **Fix.** The queued packets are converted to frames first.
 - **Test.** `TestRestartedStreamKeepsTheQueuedAudio`.
 - **Cost.** None.
+
+An independent tester (a model) found it too, as clients-76, with a key that has its own SSRC. That script passes.

@@ -6,3 +6,5 @@
 - **Fix.** An account has at most 256 calls, and one to a bare `*9`. A rejected emergency still raises its alarm.
 - **Test.** `TestEmergencyCallAboveTheAccountsLimitIsRejectedAfterItsAlarm`.
 - **Cost.** The 257th call gets 503 instead of 404. With fewer than 258 port pairs, against the default 8,192, one account can still take all.
+
+An independent tester (a model) found it too, as clients-77. That script passes.
