@@ -74,7 +74,7 @@ func (s *stateSlot) checkReplaceable(isRestored bool) error {
 	}
 	state, err := s.store.Load()
 	if err == nil && state == nil || isRestored && (err != nil || sha256.Sum256(state) == s.digest) {
-		return nil
+		return nil //nolint:nilerr // A failed comparison must not prevent the write of a restored file.
 	}
 	return errors.Join(errUnreadState, err)
 }

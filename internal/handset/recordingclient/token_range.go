@@ -156,7 +156,7 @@ func (r *tokenRange) buildQuery() *wire.ListRequest {
 	c := r.group.client
 	query := &wire.ListRequest{
 		Id: r.request.id, Group: r.group.id.Bytes(), AfterToken: r.afterToken, LastToken: r.lastToken,
-		IncludesEarlierMemberships: !r.mayPrecedeAssignment,
+		IncludesEarlierMemberships: !r.mayPrecedeAssignment || r.getPlayedCount()+r.unheardCount > 0,
 	}
 	if r.notBefore != 0 && r.lastArrival == 0 {
 		query.MaxAgeMs = encodeAge(c.env.Scheduler.Since(r.notBefore))
@@ -244,6 +244,7 @@ func (r *tokenRange) split(reply *wire.ListReply) {
 // applyInfo resolves a range of one token, or selects what it waits for.
 func (r *tokenRange) applyInfo(info *wire.BurstInfo, isPartial bool) {
 	c := r.group.client
+	r.mayPrecedeAssignment = false // A later membership must not hide a burst that was listed.
 	age := time.Duration(info.AgeMs) * time.Millisecond
 	r.precedesRun = r.precedesRun || age > c.env.Scheduler.Since(c.startedAt) && !r.group.knowsEarlierRuns
 	if info.HasEnded && r.endedAt == 0 {
