@@ -67,8 +67,8 @@ func (s *shard) Restore(snapshot []byte) error {
 		restored.keepLaterGroups(s.state)
 		s.correctedGeneration = descriptor.Generation
 	}
-	s.restoredGeneration, restored.isImport = descriptor.Generation, false
 	restored.keepLaterAccess(s.state)
+	s.restoredGeneration, restored.isImport = descriptor.Generation, false
 	affectedGroups := s.groups
 	maps.Copy(affectedGroups, restored.groups)
 	s.state = restored

@@ -23,6 +23,9 @@ func (s *state) keepLaterAccess(previous *state) {
 		merged.LastIssuedAtS = max(restored.LastIssuedAtS, later.LastIssuedAtS)
 		if later.AccessVersion > restored.AccessVersion {
 			copyAccess(merged, later)
+			if s.isImport {
+				merged.AccessVersion = later.AccessVersion
+			}
 		}
 		if proto.Equal(merged, restored) {
 			continue
@@ -30,7 +33,11 @@ func (s *state) keepLaterAccess(previous *state) {
 		delete(s.handsetsByCode, string(restored.CodeHash))
 		s.handsets[id], s.version = merged, max(s.version, previous.version)+1
 		s.indexCode(merged)
-		merged.AccessVersion, merged.ProfileVersion = s.version, s.version
+		merged.ProfileVersion = s.version
+		// Unchanged access keeps its AccessVersion, by which a later import tells whether its own code is still valid.
+		if !s.isImport || !proto.Equal(newRevocation(merged), newRevocation(later)) {
+			merged.AccessVersion = s.version
+		}
 		// The previous outbox is gone, and may have held the handset's revocation.
 		isRoleChanged := restored.Role != "" && merged.Role != restored.Role
 		if isRoleChanged || merged.IsRevoked || merged.MinIssuedAtS+merged.ExpiresAtMs+restored.ExpiresAtMs != 0 {
