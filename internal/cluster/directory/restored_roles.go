@@ -32,7 +32,7 @@ func (s *Service) listMissingRolesEntry(rangeID wire.RangeID) []*wire.Revocation
 
 // getUnlistedRole returns the role of a peer for which the revocation list has none.
 func (s *Service) getUnlistedRole(peer identity.Identity) identity.Role {
-	if s.serversValidFrom.IsZero() || peer.IsServer() || peer.Role <= identity.RoleCrew || peer.Name == firstOperatorName {
+	if s.serversValidFrom.IsZero() || peer.IsServer() || peer.Role <= identity.RoleCrew || peer.Name == FirstOperatorName {
 		return peer.Role
 	}
 	entry := s.revocations.entries[wire.HandsetID(formatRolesEntryName(s.findRange(peer.ID)))]
@@ -51,7 +51,7 @@ func (s *Service) FindAccessEntry(peer identity.Identity) *wire.Revocation {
 // certificate from after the backup's deletion, demotion or expiry of that name. The certificate counts as a new
 // enrollment, and revokes the earlier ones. current is the result of FindAccessEntry, and keeps its expiry.
 func KeepFirstOperator(exported []byte, caller identity.Identity, current *wire.Revocation, now time.Time) ([]byte, error) {
-	if caller.Name != firstOperatorName {
+	if caller.Name != FirstOperatorName {
 		return exported, nil
 	}
 	restored, encode, err := decodeExported(exported)

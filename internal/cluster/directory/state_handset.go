@@ -17,15 +17,15 @@ import (
 const tombstoneLifetime = 24 * time.Hour
 
 const (
-	// firstOperatorName is the handset whose certificates the CA issues directly, without its record's knowledge.
-	firstOperatorName = "operator"
+	// FirstOperatorName is the handset whose certificates the CA issues directly, without its record's knowledge.
+	FirstOperatorName = "operator"
 	// accessMinorVersion is that of the commands that take hasValidCertificate into account.
 	accessMinorVersion = 3
 )
 
 // hasValidCertificate reports whether the handset can have access even if its record is undefined.
 func hasValidCertificate(record *wire.HandsetRecord) bool {
-	return !record.IsRevoked && (record.IsEnrolled || record.LastIssuedAtS != 0 || record.Name == firstOperatorName)
+	return !record.IsRevoked && (record.IsEnrolled || record.LastIssuedAtS != 0 || record.Name == FirstOperatorName)
 }
 
 func (t *transaction) isCertified(name string) bool {
@@ -110,7 +110,7 @@ func (t *transaction) setDisplayName(record *wire.HandsetRecord, displayName str
 // changePrivileges applies the role and the expiry of change, and returns audit details.
 func (t *transaction) changePrivileges(record *wire.HandsetRecord, change *wire.HandsetChange) (details []string) {
 	isCertified, defaultRole := t.isCertified(record.Name), identity.RoleCrew.String()
-	if isCertified && (record.Name == firstOperatorName || record.Name == t.actor) {
+	if isCertified && (record.Name == FirstOperatorName || record.Name == t.actor) {
 		defaultRole = identity.RoleOperator.String()
 	}
 	if !record.IsDefined && !isCertified {

@@ -74,6 +74,9 @@ func (c HandsetChange) Validate() error {
 	if (c.Mode == ModeRevoke || c.Mode == ModeDelete) && setsFields {
 		return newError(CodeInvalid, "mode %q excludes role, tags, display_name, expires_at and issue_code", c.Mode)
 	}
+	if c.Mode == ModeCreate && c.Name == FirstOperatorName && c.Role == "" {
+		return newError(CodeInvalid, "handset name %q belongs to the first operator; choose another, or give a role to replace it", c.Name)
+	}
 	hasExpiry := c.ExpiresAt != nil && !c.ExpiresAt.IsZero()
 	if hasExpiry && (c.ExpiresAt.Year() < minExpiryYear || c.ExpiresAt.Year() > maxExpiryYear) {
 		return newError(CodeInvalid, "expires_at is %s, expected a year from %d to %d",

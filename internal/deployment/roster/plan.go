@@ -64,8 +64,13 @@ func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool
 		promotions: []string{}, addedGroups: map[string][]string{},
 	}
 	var failures []error
-	spellings := newGroupSpellings(current)
+	spellings, unlistedNumbers := newGroupSpellings(current), indexUnlistedNumbers(rows, current)
 	for _, row := range rows {
+		if !isDefined(current.handsets[row.Name]) {
+			if err := checkNewHandset(row, unlistedNumbers); err != nil {
+				failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
+			}
+		}
 		for _, group := range slices.Concat(row.Groups, row.ReceiveOnlyGroups) {
 			if current.groups[group].IsIncident {
 				failures = append(failures, fmt.Errorf("line %d: group %q is an open incident", row.Line, group))
@@ -92,6 +97,14 @@ func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool
 		plan.Groups = append(plan.Groups, *p.groups[id])
 	}
 	return plan, nil
+}
+
+// checkNewHandset refuses a row without a record that would replace or duplicate an existing handset.
+func checkNewHandset(row Row, unlistedNumbers numericNames) error {
+	if row.Name == directory.FirstOperatorName && row.Role != identity.RoleOperator.String() {
+		return fmt.Errorf("handset name %q belongs to the first operator; choose another", row.Name)
+	}
+	return unlistedNumbers.checkNewName("handset", row.Name, "handset add")
 }
 
 func (p *planner) planHandset(row Row, needsCode func(string) bool) {

@@ -85,3 +85,32 @@ func TestCodeFileRefusesOtherContent(t *testing.T) {
 	_, err := codes.ReadCodes()
 	assert.ErrorContains(t, err, "pass another path")
 }
+
+func TestPlanRefusesANewRowWithTheNameOfTheFirstOperator(t *testing.T) {
+	for _, content := range []string{"name\noperator", "name,role\noperator,crew"} {
+		_, err := planImport(t, content, false)
+		assert.ErrorContains(t, err, "first operator", content)
+	}
+	plan, err := planImport(t, "name,role\noperator,operator", false)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"operator: role operator"}, plan.Promotions)
+	assert.ErrorContains(t, directory.HandsetChange{Mode: directory.ModeCreate, Name: "operator"}.Validate(), "first operator")
+}
+
+func TestPlanRefusesNumbersThatASpreadsheetHasReformatted(t *testing.T) {
+	var handsets []admin.Handset
+	for _, name := range []string{"30001", "00123", "7.0"} {
+		handsets = append(handsets, admin.Handset{HandsetInfo: directory.HandsetInfo{Name: name, Role: "crew"}})
+	}
+	current := newSnapshot(handsets, []directory.GroupInfo{{Name: "04"}, {Name: "154.0"}})
+	for rows, isRefused := range map[string]bool{
+		"30001.0,": true, "555.00,": true, "30.001,": true, "30 001,": true, "30'001,": true, "123,": true,
+		"ann,4": true, "ann,12.0": true,
+		"30001,04": false, "7.0,154.0": false, "1.1,2.5\n11,25": false, "123,\n00123,": false, "101.001,": false,
+	} {
+		parsed, err := Parse([]byte("name,groups\n"+rows), "", nil)
+		require.NoError(t, err)
+		_, err = BuildPlan(parsed.Rows, current, nil)
+		assert.Equal(t, isRefused, err != nil, "%q: %v", rows, err)
+	}
+}

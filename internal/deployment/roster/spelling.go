@@ -15,10 +15,11 @@ import (
 type groupSpellings struct {
 	isKnown map[string]bool
 	byFold  map[string]string
+	numbers numericNames
 }
 
 func newGroupSpellings(current Snapshot) groupSpellings {
-	s := groupSpellings{isKnown: map[string]bool{}, byFold: map[string]string{}}
+	s := groupSpellings{isKnown: map[string]bool{}, byFold: map[string]string{}, numbers: indexNumbers(current.groups)}
 	for _, name := range slices.Sorted(maps.Keys(current.groups)) {
 		s.isKnown[name], s.byFold[foldName(name)] = true, name
 	}
@@ -36,6 +37,9 @@ func (s groupSpellings) add(name string) error {
 	}
 	if similar, isPresent := s.byFold[foldName(name)]; isPresent {
 		return fmt.Errorf("new group %q looks like %q; correct it, or first run 'ringtalk group create' for it", name, similar)
+	}
+	if err := s.numbers.checkNewName("group", name, "group create"); err != nil {
+		return err
 	}
 	s.isKnown[name], s.byFold[foldName(name)] = true, name
 	return nil
