@@ -40,6 +40,11 @@ func init() {
 		Use:   "remove-server SERVER|HOST...",
 		Short: "Remove lost or drained servers, revoke their keys and replace their replicas now", Args: cobra.MinimumNArgs(1),
 	}, func(s *adminSession, names []string) error {
+		defer func() {
+			if status, err := s.client.GetStatus(s.ctx); err == nil {
+				warnOfMissingShare(s.command.ErrOrStderr(), status)
+			}
+		}()
 		return changeServers(s, names, "is removed, and its keys are revoked", func(name string) error {
 			_, err := s.client.GetServerStatus(s.ctx, name)
 			if isForced && httpapi.GetStatus(err) == http.StatusNotFound {

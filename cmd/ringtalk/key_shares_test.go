@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -106,4 +107,25 @@ func TestReplaceServerAcceptsAHostName(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, deployment.ServerSpec{Name: name, Site: "site-1", Address: address}, server)
 	}
+}
+
+func TestRemovalOfTheLastOtherSiteNamesARemedyForTheCAKey(t *testing.T) {
+	const warning = "no second share"
+	s := startOperatorShell(t)
+	servers := s.cluster.Servers()
+	s.enrollHandset("alice", "")
+	for index, server := range servers[1:] {
+		assert.NotContains(t, s.runCommand(0, "status"), warning)
+		require.NoError(t, server.Drain(t.Context()))
+		assert.Equal(t, index == 1, strings.Contains(s.runCommand(0, "remove-server "+server.Name), warning))
+	}
+	require.NoError(t, servers[0].Stop(t.Context()))
+	require.NoError(t, servers[0].Start())
+	s.waitUntil("status names the missing share", func() bool {
+		output, _ := s.newCommand("status").CombinedOutput()
+		return strings.Contains(string(output), warning)
+	})
+	require.NoError(t, s.cluster.Deployment.Authority.Save(filepath.Join(filepath.Dir(servers[0].ConfigPath), "authority.key")))
+	s.waitUntil("renewal succeeds", func() bool { return s.newCommand(renewal).Run() == nil })
+	assert.NotContains(t, s.runCommand(0, "status"), warning)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"time"
@@ -71,4 +72,21 @@ func isRemoved(overlay *deployment.Deployment, status operations.ClusterStatus, 
 	}
 	credentials, err := identity.LoadCredentials(overlay.GetCredentialsPath(name))
 	return err != nil || credentials.IssuedAt.Before(validFrom)
+}
+
+// warnOfMissingShare says so if the disks of the remaining servers no longer give the CA key.
+func warnOfMissingShare(w io.Writer, status operations.ClusterStatus) {
+	isOnlyShare := false
+	for _, server := range status.Servers {
+		if server.KeyShare != nil {
+			isOnlyShare = isOnlyShare || server.KeyShare.IsOnlyShare
+		} else if server.IsReachable {
+			return // Among servers with shares, it has the whole key.
+		}
+	}
+	if isOnlyShare {
+		fmt.Fprintln(w, "\nwarning: the remaining servers have no second share of the CA key, so enrollment and renewal stop once all have restarted.\n"+
+			"Add a server in another site with 'ringtalk enroll-server' or 'ringtalk replace-server',\n"+
+			"or copy the overlay directory's authority.key, which is the whole key, over that of one server.")
+	}
 }

@@ -53,6 +53,7 @@ func printClusterStatus(w io.Writer, status operations.ClusterStatus) {
 	printSection(w, "Under-replicated ranges", status.UnderReplicated, formatRange)
 	printSection(w, "Handoffs", status.Handoffs, formatRange)
 	printQuality(w, status.Quality)
+	warnOfMissingShare(w, status)
 }
 
 func listStoreFaults(servers []operations.ServerStatus) (faults []string) {

@@ -22,7 +22,7 @@ var (
 	ErrNoAuthority = errors.New("this server has no CA key and issues no certificates; use an enrollment server")
 
 	errNoSecondShare = errors.New("this server cannot issue certificates yet: since its start no server of another site " +
-		"has supplied a matching share of the CA key, which also needs a majority of range 0")
+		"has supplied a matching share of the CA key, which also needs a majority of range 0; see 'ringtalk status'")
 )
 
 type shareRequest struct {

@@ -113,5 +113,8 @@ func (s *Service) describeShare() *KeyShareStatus {
 	if s.share == nil {
 		return nil
 	}
-	return &KeyShareStatus{Epoch: s.share.Epoch, LatestEpoch: s.Directory.GetServerRevocationVersion()}
+	return &KeyShareStatus{
+		Epoch: s.share.Epoch, LatestEpoch: s.Directory.GetServerRevocationVersion(),
+		IsOnlyShare: s.Overlay.IsJoined() && len(s.listOtherHolders()) == 0,
+	}
 }

@@ -85,6 +85,8 @@ type KeyShareStatus struct {
 	// Epoch is that of the stored share, which moves to LatestEpoch once the server has obtained the key.
 	Epoch       uint64 `json:"epoch"`
 	LatestEpoch uint64 `json:"latest_epoch"`
+	// IsOnlyShare means that every member of the overlay is in the site of this share, or that this server is the only one.
+	IsOnlyShare bool `json:"is_only_share,omitempty"`
 }
 
 // RangeStatus describes one range by the names of its servers.
