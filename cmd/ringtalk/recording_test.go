@@ -14,6 +14,7 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
 	"ringtalk/internal/media/recording"
 )
 
@@ -212,4 +213,28 @@ func TestRetentionAndSearchIncludeAnIncidentUnderASubstituteName(t *testing.T) {
 	s.requireStoredRetention("storm~2", 200*time.Hour)
 	assert.Len(t, runForJSON[recording.Page](s, "recording list --group storm --group storm~2").Recordings, 2)
 	assert.Contains(t, s.runCommand(0, "recording export case --group storm"), "2 recordings exported")
+}
+
+func TestEveryRetentionChangeReachesASubstitute(t *testing.T) {
+	s := startOperatorShell(t)
+	operator, err := s.cluster.NewAdminClient()
+	require.NoError(t, err)
+	s.runCommand(0, "group create north alice")
+	assert.NotNil(t, runForJSON[recording.Page](s, "recording list --group north").Recordings)
+	s.runCommand(0, "incident open --wait 0s storm~2 --group north --retention 100h")
+	s.storeBursts("storm~2")
+	s.runCommand(0, "incident close storm~2")
+	for index, mode := range []directory.Mode{directory.ModeUpdate, "", directory.ModeReplace} {
+		retention := time.Duration(200+index) * time.Hour
+		change := directory.GroupChange{Mode: mode, Name: "storm", Retention: new(directory.NewRetention(retention))}
+		if mode == "" { // This creates a standing group.
+			require.NoError(t, operator.ChangeGroup(t.Context(), change))
+		} else {
+			require.NoError(t, operator.PutGroups(t.Context(), []directory.GroupChange{{Name: "north"}, change}))
+		}
+		s.requireStoredRetention("storm", retention)
+	}
+	s.runCommand(0, "group set storm --retention 1h")
+	s.requireStoredRetention("storm", 202*time.Hour)
+	assert.Contains(t, s.runCommand(0, "recording export case --group storm"), "1 recording")
 }

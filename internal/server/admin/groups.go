@@ -5,12 +5,10 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"reflect"
 	"strconv"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
-	"ringtalk/internal/network/httpapi"
 )
 
 const (
@@ -28,7 +26,7 @@ func (h *Handler) addGroupRoutes() {
 	})
 	h.routeWrite("POST "+groupChangesPath, role,
 		withBody(func(r *request, changes []directory.GroupChange) (any, error) {
-			return h.changeGroups(r, changes)
+			return h.changeGroupsAndSubstitutes(r, changes)
 		}))
 }
 
@@ -64,16 +62,7 @@ func (h *Handler) fetchGroup(r *request, name string, withMembers bool) (directo
 
 func (h *Handler) changeGroup(r *request, change directory.GroupChange) (any, error) {
 	change.Name = r.PathValue("name")
-	result, err := takeResult(h.changeGroups(r, []directory.GroupChange{change}))
-	if err != nil && httpapi.GetStatus(err) != http.StatusNotFound {
-		return result, err
-	}
-	isOnlyTarget, raiseErr := h.raiseSubstitutes(r, change)
-	isRetentionAlone := reflect.DeepEqual(change, directory.GroupChange{Mode: change.Mode, Name: change.Name, Retention: change.Retention})
-	if raiseErr != nil || isOnlyTarget && isRetentionAlone {
-		return ChangeResult{}, raiseErr
-	}
-	return result, err
+	return takeResult(h.changeGroupsAndSubstitutes(r, []directory.GroupChange{change}))
 }
 
 // ListGroups returns all groups, incident groups included, sorted by name and without members.

@@ -32,6 +32,10 @@ func (s recordingSource) Search(query recording.Query) (recording.Page, error) {
 		return exactSource{s}.Search(query)
 	}
 	substitutes, err := s.request.fetchSubstitutes(query.Group)
+	if err == nil && substitutes.IsNameStanding {
+		// The outage of an unrelated range must not make each export of a standing group incomplete.
+		substitutes.Unreadable, err = s.request.listGroupsWithRecordings(substitutes.Unreadable, query)
+	}
 	if err != nil {
 		return recording.Page{}, err
 	}

@@ -2,9 +2,13 @@ package admin
 
 import (
 	"net/http"
+	"reflect"
 	"time"
 
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/cluster/rpc"
+	"ringtalk/internal/media/recording"
 	"ringtalk/internal/network/httpapi"
 )
 
@@ -13,19 +17,71 @@ func (r *request) fetchSubstitutes(name string) (directory.Substitutes, error) {
 	return awaitValue(r, func(done func(directory.Substitutes)) { service.FetchSubstitutes(name, done) })
 }
 
+// listGroupsWithRecordings returns those of groups for which a reachable store has a recording that matches query.
+func (r *request) listGroupsWithRecordings(groups []string, query recording.Query) ([]string, error) {
+	return awaitValue(r, func(done func([]string)) {
+		var found []string
+		rpc.VisitAll(groups, func(group string, finish func()) {
+			query.Group, query.Limit, query.Cursor = group, 1, ""
+			r.handler.config.Operations.Recordings.Search(query, func(page recording.Page, _ error) {
+				if len(page.Recordings) > 0 {
+					found = append(found, group)
+				}
+				finish()
+			})
+		}, func() { done(found) })
+	})
+}
+
+// changeGroupsAndSubstitutes is changeGroups, and then applies each changed retention to the name's substitutes.
+func (h *Handler) changeGroupsAndSubstitutes(r *request, changes []directory.GroupChange) ([]ChangeResult, error) {
+	results, err := h.changeGroups(r, changes)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	var indexes []int
+	for index, change := range changes {
+		setsRetention := change.Retention != nil && change.Mode != directory.ModeCreate && change.Mode != directory.ModeDelete
+		if failure := results[index].Failure; setsRetention && (failure == nil || failure.Status == http.StatusNotFound) {
+			names, indexes = append(names, change.Name), append(indexes, index)
+		}
+	}
+	if len(names) == 0 {
+		return results, nil
+	}
+	substitutes, err := awaitValue(r, func(done func(map[string]directory.Substitutes)) {
+		h.config.Directory.FetchSubstitutesByName(names, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range indexes {
+		change := changes[index]
+		isOnlyTarget, err := h.raiseSubstitutes(r, change, substitutes[change.Name])
+		isRetentionAlone := reflect.DeepEqual(change, directory.GroupChange{Mode: change.Mode, Name: change.Name, Retention: change.Retention})
+		if err != nil || isOnlyTarget && isRetentionAlone {
+			results[index] = newChangeResult(directory.Outcome{Err: err})
+		}
+	}
+	return results, nil
+}
+
 // raiseSubstitutes gives the retention of change to the incidents that opened under a substitute of its name, if
 // one is the current incident or has a shorter one. It reports whether only they have had the name.
-func (h *Handler) raiseSubstitutes(r *request, change directory.GroupChange) (isOnlyTarget bool, err error) {
-	if change.Retention == nil || change.Mode != directory.ModeUpdate {
-		return false, nil
+func (h *Handler) raiseSubstitutes(
+	r *request, change directory.GroupChange, substitutes directory.Substitutes,
+) (isOnlyTarget bool, err error) {
+	var own directory.RecordingAccess
+	var retention time.Duration
+	if len(substitutes.Incidents) > 0 {
+		own, err = await(r, func(done func(directory.RecordingAccess, error)) {
+			retention = h.config.Directory.ResolveRetention(*change.Retention)
+			h.config.Directory.FetchAccessHistory(wire.GroupID(change.Name), nil, done)
+		})
 	}
-	substitutes, err := r.fetchSubstitutes(change.Name)
-	if err != nil {
-		return false, err
-	}
-	retention, err := awaitValue(r, func(done func(time.Duration)) { done(h.config.Directory.ResolveRetention(*change.Retention)) })
 	for _, incident := range substitutes.Incidents {
-		if err == nil && (incident.IsCurrent || incident.Retention < retention) {
+		if err == nil && (incident.IsOpen && !own.IsOpen || incident.Retention < retention) {
 			raise := directory.GroupChange{Mode: directory.ModeUpdate, Name: incident.Name, Retention: change.Retention}
 			_, err = takeResult(h.changeGroups(r, []directory.GroupChange{raise}))
 		}
@@ -34,5 +90,5 @@ func (h *Handler) raiseSubstitutes(r *request, change directory.GroupChange) (is
 		err = httpapi.NewError(http.StatusServiceUnavailable,
 			"the range of %q, which may be an incident of this name, has no majority; repeat the change", substitutes.Unreadable[0])
 	}
-	return substitutes.IsNameUnknown && len(substitutes.Incidents) > 0, err
+	return own.IsUnknownGroup, err
 }

@@ -95,7 +95,7 @@ func SearchPage(source Source, filter Filter, limit int, cursor string) (recordi
 		if err != nil {
 			return recording.Page{}, err
 		}
-		entries := slices.Concat(merged.Recordings, page.Recordings)
+		entries := append(slices.Clip(merged.Recordings), page.Recordings...) // Not nil, which is null in JSON.
 		slices.SortFunc(entries, func(a, b recording.Entry) int { return compareEntries(b, a) })
 		entries = slices.CompactFunc(entries, func(a, b recording.Entry) bool { return compareEntries(a, b) == 0 })
 		hasMore = hasMore || page.NextCursor != "" || len(entries) > query.Limit
