@@ -42,3 +42,4 @@ A trace of a first burst of 3 s showed what later bursts lack.
 - **Cost:** Every page load pays for the compilation, also that of a listener. The lower complexity may cost speech quality, which was not measured.
 - **Open:** The lease check and the sockets are on the main thread, so speech is not live while that stalls. It is [stored](bug-web-2-speech-before-a-release.md).
   A cure needs the session in a worker. `known_issues.test.ts` imposes a stall, and is expected to fail.
+  On two shared cores each, at a load average of about 95, the tests of failover and recordings passed. With two more busy loops at 115, 5 of those 13 still failed.
