@@ -70,6 +70,10 @@ func newMutualAidStartCommand() *cobra.Command {
 func endMutualAid(s *adminSession, args []string) error {
 	result, err := s.client.EndMutualAid(s.ctx, args[0])
 	return s.printResponse(err, result, func(w io.Writer) {
+		if result.IsRepeated {
+			fmt.Fprintln(w, "an earlier attempt has ended the mutual aid; `ringtalk audit` lists the deleted handsets")
+			return
+		}
 		fmt.Fprintf(w, "%d handsets are revoked, deleted and removed from their groups\n", len(result.Deleted))
 		if len(result.Kept) > 0 {
 			fmt.Fprintln(w, "kept, because they have no expiry date:", strings.Join(result.Kept, ", "))

@@ -2217,13 +2217,16 @@ func (x *CertificateApproval) GetIssuedAtS() int64 {
 }
 
 type DirectoryResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   uint64                 `protobuf:"fixed64,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Failures      []*ChangeFailure       `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
-	Approval      *CertificateApproval   `protobuf:"bytes,3,opt,name=approval,proto3" json:"approval,omitempty"`
-	Revocations   []*Revocation          `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`                        // Those that the command added to the outbox.
-	TimeMs        int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                   // Of the command.
-	IsSuperseded  bool                   `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"` // Nothing was applied, because of a write since the command's base.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	OperationId  uint64                 `protobuf:"fixed64,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Failures     []*ChangeFailure       `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	Approval     *CertificateApproval   `protobuf:"bytes,3,opt,name=approval,proto3" json:"approval,omitempty"`
+	Revocations  []*Revocation          `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`                        // Those that the command added to the outbox.
+	TimeMs       int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`                   // Of the command.
+	IsSuperseded bool                   `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"` // Nothing was applied, because of a write since the command's base.
+	// Of a command with a request ID: that ID, and the range's version after it.
+	RequestId     uint64 `protobuf:"fixed64,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Version       uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2298,6 +2301,20 @@ func (x *DirectoryResult) GetIsSuperseded() bool {
 		return x.IsSuperseded
 	}
 	return false
+}
+
+func (x *DirectoryResult) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DirectoryResult) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type AuditRecord struct {
@@ -2461,6 +2478,7 @@ type DirectoryQuery struct {
 	//	*DirectoryQuery_CodeHash
 	//	*DirectoryQuery_Revocation
 	//	*DirectoryQuery_Outbox_
+	//	*DirectoryQuery_OperationId
 	//	*DirectoryQuery_RecordingAccess
 	//	*DirectoryQuery_Rollback
 	//	*DirectoryQuery_Search
@@ -2551,6 +2569,15 @@ func (x *DirectoryQuery) GetOutbox() *DirectoryQuery_Outbox {
 	return nil
 }
 
+func (x *DirectoryQuery) GetOperationId() uint64 {
+	if x != nil {
+		if x, ok := x.Query.(*DirectoryQuery_OperationId); ok {
+			return x.OperationId
+		}
+	}
+	return 0
+}
+
 func (x *DirectoryQuery) GetRecordingAccess() *RecordingAccessQuery {
 	if x != nil {
 		if x, ok := x.Query.(*DirectoryQuery_RecordingAccess); ok {
@@ -2602,6 +2629,10 @@ type DirectoryQuery_Outbox_ struct {
 	Outbox *DirectoryQuery_Outbox `protobuf:"bytes,6,opt,name=outbox,proto3,oneof"`
 }
 
+type DirectoryQuery_OperationId struct {
+	OperationId uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3,oneof"` // Asks whether the range has the result of this operation.
+}
+
 type DirectoryQuery_RecordingAccess struct {
 	RecordingAccess *RecordingAccessQuery `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3,oneof"`
 }
@@ -2624,6 +2655,8 @@ func (*DirectoryQuery_Revocation) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_Outbox_) isDirectoryQuery_Query() {}
 
+func (*DirectoryQuery_OperationId) isDirectoryQuery_Query() {}
+
 func (*DirectoryQuery_RecordingAccess) isDirectoryQuery_Query() {}
 
 func (*DirectoryQuery_Rollback) isDirectoryQuery_Query() {}
@@ -2638,6 +2671,7 @@ type DirectoryAnswer struct {
 	Revocations        []*Revocation          `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	Version            uint64                 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                                                 // Of the range.
 	UndeliveredVersion uint64                 `protobuf:"varint,7,opt,name=undelivered_version,json=undeliveredVersion,proto3" json:"undelivered_version,omitempty"` // Of the oldest entry for the destinations of an Outbox query, or zero.
+	HasResult          bool                   `protobuf:"varint,8,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
 	RecordingAccess    *RecordingAccessAnswer `protobuf:"bytes,25,opt,name=recording_access,json=recordingAccess,proto3" json:"recording_access,omitempty"`
 	Search             *SearchAnswer          `protobuf:"bytes,50,opt,name=search,proto3" json:"search,omitempty"`
 	Rollback           *RollbackAnswer        `protobuf:"bytes,30,opt,name=rollback,proto3" json:"rollback,omitempty"`
@@ -2715,6 +2749,13 @@ func (x *DirectoryAnswer) GetUndeliveredVersion() uint64 {
 		return x.UndeliveredVersion
 	}
 	return 0
+}
+
+func (x *DirectoryAnswer) GetHasResult() bool {
+	if x != nil {
+		return x.HasResult
+	}
+	return false
 }
 
 func (x *DirectoryAnswer) GetRecordingAccess() *RecordingAccessAnswer {
@@ -4557,14 +4598,17 @@ const file_directory_proto_rawDesc = "" +
 	"\x13CertificateApproval\x12\x18\n" +
 	"\ahandset\x18\x01 \x01(\tR\ahandset\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1e\n" +
-	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\x9a\x02\n" +
+	"\vissued_at_s\x18\x03 \x01(\x03R\tissuedAtS\"\xd3\x02\n" +
 	"\x0fDirectoryResult\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\x06R\voperationId\x123\n" +
 	"\bfailures\x18\x02 \x03(\v2\x17.ringtalk.ChangeFailureR\bfailures\x129\n" +
 	"\bapproval\x18\x03 \x01(\v2\x1d.ringtalk.CertificateApprovalR\bapproval\x126\n" +
 	"\vrevocations\x18\x04 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12#\n" +
-	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\"\xd3\x01\n" +
+	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\x06R\trequestId\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\"\xd3\x01\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
@@ -4576,7 +4620,7 @@ const file_directory_proto_rawDesc = "" +
 	"\rMemberChanges\x12,\n" +
 	"\x05added\x18\x01 \x03(\v2\x16.ringtalk.MemberRecordR\x05added\x122\n" +
 	"\bmodified\x18\x02 \x03(\v2\x16.ringtalk.MemberRecordR\bmodified\x120\n" +
-	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\xde\x05\n" +
+	"\aremoved\x18\x03 \x03(\v2\x16.ringtalk.MemberRecordR\aremoved\"\x83\x06\n" +
 	"\x0eDirectoryQuery\x129\n" +
 	"\x06groups\x18\x01 \x01(\v2\x1f.ringtalk.DirectoryQuery.GroupsH\x00R\x06groups\x12?\n" +
 	"\bhandsets\x18\x02 \x01(\v2!.ringtalk.DirectoryQuery.HandsetsH\x00R\bhandsets\x12\x1d\n" +
@@ -4584,7 +4628,8 @@ const file_directory_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x05 \x01(\tH\x00R\n" +
 	"revocation\x129\n" +
-	"\x06outbox\x18\x06 \x01(\v2\x1f.ringtalk.DirectoryQuery.OutboxH\x00R\x06outbox\x12K\n" +
+	"\x06outbox\x18\x06 \x01(\v2\x1f.ringtalk.DirectoryQuery.OutboxH\x00R\x06outbox\x12#\n" +
+	"\foperation_id\x18\a \x01(\x06H\x00R\voperationId\x12K\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1e.ringtalk.RecordingAccessQueryH\x00R\x0frecordingAccess\x125\n" +
 	"\brollback\x18\x1e \x01(\v2\x17.ringtalk.RollbackQueryH\x00R\brollback\x12/\n" +
 	"\x06search\x182 \x01(\v2\x15.ringtalk.SearchQueryH\x00R\x06search\x1a\x88\x01\n" +
@@ -4599,7 +4644,7 @@ const file_directory_proto_rawDesc = "" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeleted\x1a,\n" +
 	"\x06Outbox\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\rR\fdestinationsB\a\n" +
-	"\x05queryJ\x04\b\x03\x10\x04\"\xd0\x03\n" +
+	"\x05queryJ\x04\b\x03\x10\x04\"\xef\x03\n" +
 	"\x0fDirectoryAnswer\x12-\n" +
 	"\x06groups\x18\x01 \x03(\v2\x15.ringtalk.GroupRecordR\x06groups\x123\n" +
 	"\bhandsets\x18\x02 \x03(\v2\x17.ringtalk.HandsetRecordR\bhandsets\x12\x1e\n" +
@@ -4608,7 +4653,9 @@ const file_directory_proto_rawDesc = "" +
 	"generation\x126\n" +
 	"\vrevocations\x18\x05 \x03(\v2\x14.ringtalk.RevocationR\vrevocations\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
-	"\x13undelivered_version\x18\a \x01(\x04R\x12undeliveredVersion\x12J\n" +
+	"\x13undelivered_version\x18\a \x01(\x04R\x12undeliveredVersion\x12\x1d\n" +
+	"\n" +
+	"has_result\x18\b \x01(\bR\thasResult\x12J\n" +
 	"\x10recording_access\x18\x19 \x01(\v2\x1f.ringtalk.RecordingAccessAnswerR\x0frecordingAccess\x12.\n" +
 	"\x06search\x182 \x01(\v2\x16.ringtalk.SearchAnswerR\x06search\x124\n" +
 	"\brollback\x18\x1e \x01(\v2\x18.ringtalk.RollbackAnswerR\brollbackJ\x04\b\x03\x10\x04\"'\n" +
@@ -4900,6 +4947,7 @@ func file_directory_proto_init() {
 		(*DirectoryQuery_CodeHash)(nil),
 		(*DirectoryQuery_Revocation)(nil),
 		(*DirectoryQuery_Outbox_)(nil),
+		(*DirectoryQuery_OperationId)(nil),
 		(*DirectoryQuery_RecordingAccess)(nil),
 		(*DirectoryQuery_Rollback)(nil),
 		(*DirectoryQuery_Search)(nil),

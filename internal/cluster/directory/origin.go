@@ -55,7 +55,7 @@ func (s *Service) chooseOperationID(actor string, changes []*wire.DirectoryChang
 	if s.origin.OperationID == "" {
 		return s.env.Random.Uint64() | 1
 	}
-	content := string(computeHash(marshal(&wire.DirectoryCommand{Actor: actor, Changes: changes})))
+	content := string(computeHash(marshal(&wire.DirectoryCommand{Actor: actor, Changes: s.omitCodes(changes)})))
 	s.origin.commandCounts[content]++
 	key := fmt.Appendf(nil, "%s %d %s", content, s.origin.commandCounts[content], s.origin.OperationID)
 	return binary.BigEndian.Uint64(computeHash(key)) | 1

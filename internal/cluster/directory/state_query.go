@@ -28,6 +28,8 @@ func (s *state) answerQuery(
 		answer.Rollback = s.answerRollback(query.Rollback, generation)
 	case *wire.DirectoryQuery_Outbox_:
 		answer.UndeliveredVersion = s.outbox.findUndeliveredVersion(query.Outbox.Destinations)
+	case *wire.DirectoryQuery_OperationId:
+		answer.HasResult = s.findResult(query.OperationId) != nil
 	case *wire.DirectoryQuery_Search:
 		answer.Search = s.search(query.Search)
 	case *wire.DirectoryQuery_Revocation:

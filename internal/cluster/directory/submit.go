@@ -186,7 +186,7 @@ func (b *batch) submitPart(rangeID wire.RangeID, done func()) {
 				*part.outcomes[failure.Index] = Outcome{Err: refusal}
 			}
 		}
-		b.confirmRevocations(part, result.Revocations, done)
+		b.replaceLostCodes(rangeID, command, result, func() { b.confirmRevocations(part, result.Revocations, done) })
 	})
 }
 

@@ -113,7 +113,7 @@ func (t *transaction) recordWrite(command *wire.DirectoryCommand) {
 	if command.RequestId != 0 {
 		t.advanceVersion()
 		write := &wire.DirectoryWrite{Version: t.version, RequestId: command.RequestId, Keys: listKeys(command, false)}
-		t.writes = append(t.writes, write)
+		t.writes, t.result.RequestId, t.result.Version = append(t.writes, write), write.RequestId, write.Version
 	}
 	isExpired := func(write *wire.DirectoryWrite) bool {
 		return write.Version+uint64(writeLifetime.Microseconds()) < t.version

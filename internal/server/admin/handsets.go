@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"ringtalk/internal/base/identity"
 	"ringtalk/internal/cluster/directory"
@@ -109,7 +110,17 @@ func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) 
 	if err := CheckOwnAccess(r.caller.Name, changes); err != nil {
 		return nil, err
 	}
-	return applyChanges(r, r.getDirectory().ChangeHandsets, changes)
+	isDeletion := func(change directory.HandsetChange) bool { return change.Mode == directory.ModeDelete }
+	issuesCode := func(change directory.HandsetChange) bool { return change.IssueCode }
+	if !slices.ContainsFunc(changes, isDeletion) || slices.ContainsFunc(changes, issuesCode) {
+		return applyChanges(r, r.getDirectory().ChangeHandsets, changes)
+	}
+	results := make([]ChangeResult, len(changes))
+	err := r.runOnce(func() (isComplete bool, err error) {
+		results, err = applyChanges(r, r.getDirectory().ChangeHandsets, changes)
+		return FindFailure(results) == nil, err
+	})
+	return results, err
 }
 
 func (h *Handler) listDisplayNames(r *request) (any, error) {

@@ -19,10 +19,21 @@ type MutualAidEnd struct {
 	Deleted []string `json:"deleted"`
 	// Kept lists those without an expiry date, which are no contractors.
 	Kept []string `json:"kept"`
+	// IsRepeated means that an earlier attempt has ended the aid. The lists are then empty.
+	IsRepeated bool `json:"is_repeated,omitempty"`
 }
 
 func (h *Handler) addMutualAidRoutes() {
-	h.routeWrite("DELETE "+mutualAidPath+"/{tag}", identity.RoleOperator, h.endMutualAid)
+	h.routeWrite("DELETE "+mutualAidPath+"/{tag}", identity.RoleOperator, h.endMutualAidOnce)
+}
+
+func (h *Handler) endMutualAidOnce(r *request) (any, error) {
+	var result any = MutualAidEnd{Deleted: []string{}, Kept: []string{}, IsRepeated: true}
+	err := r.runOnce(func() (isComplete bool, err error) {
+		result, err = h.endMutualAid(r)
+		return true, err
+	})
+	return result, err
 }
 
 // endMutualAid ends the access of the contractors that it finds, even if some ranges do not answer.
@@ -48,7 +59,7 @@ func (h *Handler) endMutualAid(r *request) (any, error) {
 		return nil, err
 	}
 	for batch := range slices.Chunk(deletions, MaxBatchSize) {
-		results, batchErr := h.changeHandsets(r, batch)
+		results, batchErr := applyChanges(r, r.getDirectory().ChangeHandsets, batch)
 		err = cmp.Or(err, batchErr, FindFailure(results))
 	}
 	if err != nil {

@@ -31,8 +31,10 @@ func (h *Handler) setDefaultRetention(r *request, setting RetentionSetting) (any
 	if setting.Retention == directory.RetentionDefault {
 		return nil, httpapi.NewError(http.StatusBadRequest, "retention is absent or default, expected off or a duration")
 	}
-	err := awaitError(r, func(done func(error)) {
-		r.getDirectory().SetDefaultRetention(r.caller.Name, setting.Retention, done)
+	err := r.runOnce(func() (isComplete bool, err error) {
+		return true, awaitError(r, func(done func(error)) {
+			r.getDirectory().SetDefaultRetention(r.caller.Name, setting.Retention, done)
+		})
 	})
 	if err == nil {
 		err = h.extendRetention(r, "")

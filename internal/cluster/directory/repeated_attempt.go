@@ -1,0 +1,85 @@
+package directory
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"ringtalk/internal/base/wire"
+)
+
+// A range applies only the first of a client's equal commands. This file covers the attempts whose commands differ:
+// by their random enrollment codes, or by what the server has read before.
+
+// omitCodes returns changes without their codes, unless results cannot yet tell which attempt was applied.
+func (s *Service) omitCodes(changes []*wire.DirectoryChange) []*wire.DirectoryChange {
+	return convertAll(changes, func(change *wire.DirectoryChange) *wire.DirectoryChange {
+		if len(change.GetHandset().GetCodeHash()) == 0 || s.overlay.ClusterVersion() < wire.ProtocolVersion3 {
+			return change
+		}
+		change = proto.CloneOf(change)
+		change.GetHandset().CodeHash, change.GetHandset().CodeExpiresAtMs = nil, 0
+		return change
+	})
+}
+
+// replaceLostCodes stores the codes of command if result is that of another attempt, whose response had other codes.
+// It refuses if a handset has been written since that attempt, or since the base of this one.
+func (b *batch) replaceLostCodes(
+	rangeID wire.RangeID, command *wire.DirectoryCommand, result *wire.DirectoryResult, done func(),
+) {
+	replacement := &wire.DirectoryCommand{Actor: b.actor, RequestId: command.RequestId}
+	var outcomes []*Outcome
+	for index, outcome := range b.parts[rangeID].outcomes {
+		if outcome.EnrollmentCode != "" && result.RequestId != command.RequestId {
+			issued := command.Changes[index].GetHandset()
+			change := (&HandsetChange{Mode: ModeUpdate, Name: issued.Name}).encode()
+			change.GetHandset().CodeHash, change.GetHandset().CodeExpiresAtMs = issued.CodeHash, issued.CodeExpiresAtMs
+			replacement.Changes, outcomes = append(replacement.Changes, change), append(outcomes, outcome)
+		}
+	}
+	if len(outcomes) == 0 {
+		done()
+		return
+	}
+	replacement.OperationId = b.service.env.Random.Uint64() | 1
+	replacement.Base = &wire.DirectoryRevision{
+		Generation: command.Base.GetGeneration(), Version: min(command.Base.GetVersion(), result.Version),
+	}
+	b.service.storeCommand(rangeID, replacement, func(stored *wire.DirectoryResult, err error) {
+		if stored.IsSuperseded && replacement.Base.Version < result.Version {
+			err = wrapRangeError(rangeID, ErrSuperseded)
+		} else if stored.IsSuperseded || len(stored.Failures) > 0 {
+			err = newError(CodeConflict, "an earlier attempt applied this change, and other changes have followed it; "+
+				"if its enrollment code is lost, issue a new one")
+		}
+		for _, outcome := range outcomes {
+			if err != nil {
+				*outcome = Outcome{Err: err}
+			}
+		}
+		done()
+	})
+}
+
+func (s *Service) computeCompletionID(request string) uint64 {
+	return binary.BigEndian.Uint64(computeHash(fmt.Appendf(nil, "%q %s", s.origin.OperationID, request))) | 1
+}
+
+// FetchCompletion reports whether an attempt with the Origin's OperationID has called StoreCompletion for request.
+func (s *Service) FetchCompletion(request string, done func(isComplete bool, err error)) {
+	query := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_OperationId{OperationId: s.computeCompletionID(request)}}
+	s.fetchAnswer(revocationRange, query, func(answer *wire.DirectoryAnswer, err error) { done(answer.HasResult, err) })
+}
+
+// StoreCompletion records that all commands of request, which is any text that identifies it, have been applied.
+func (s *Service) StoreCompletion(request string, done func(error)) {
+	command := &wire.DirectoryCommand{OperationId: s.computeCompletionID(request)}
+	s.storeCommand(revocationRange, command, func(_ *wire.DirectoryResult, err error) { done(err) })
+}
+
+// CanTrackCompletion reports whether the Origin has an OperationID, and the range of the completions a majority.
+func (s *Service) CanTrackCompletion() bool {
+	return s.origin.OperationID != "" && s.isMajorityAlive(s.overlay.LocateRange(revocationRange).ListVoters())
+}
