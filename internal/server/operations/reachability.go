@@ -3,6 +3,7 @@ package operations
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/clock"
@@ -14,6 +15,9 @@ import (
 
 // contactTimeout is the silence of all peers, in three heartbeats, that makes a server without replicas unready.
 const contactTimeout = 3 * time.Second
+
+// resumptionDelay covers the messages that waited during a pause of the process, and the news that peers send after it.
+const resumptionDelay = 500 * time.Millisecond
 
 // ErrPartialView means that other servers may know a different answer than this one.
 var ErrPartialView = errors.New("the answer may be incomplete")
@@ -44,6 +48,11 @@ func (s *Service) CheckMembership() error {
 func (s *Service) checkContact() error {
 	if err := s.CheckMembership(); err != nil {
 		return err
+	}
+	resumedAt := s.env.Scheduler.ResumedAt()
+	if resumedAt != 0 && s.Overlay.GetLastContact() < resumedAt.Add(resumptionDelay) &&
+		slices.ContainsFunc(s.Overlay.ListPeers(), s.Overlay.IsAlive) {
+		return errors.New("no other server has answered since a pause of the process")
 	}
 	localRanges := s.Host.ListLocalRanges()
 	for _, local := range localRanges {
