@@ -25,3 +25,4 @@
 - **Tests:** `TestAdditionByNameFollowsAConfirmedChangeOfTheMembersGroups` failed on the old code. Also `TestIncidentMemberCanBeRestrictedWhileItsRecordHasNoMajority`.
 - **Cost:** one read before a change with restricted members. For an incident, also one of every range.
 - **Limit:** the wait ends after 3 s, so that no other range can block a restriction. The delayed change then applies last, and can only lower or remove the member.
+  `TestAdditionByNameFollowsAChangeThatAnOutageDelays` is expected to fail.

@@ -275,11 +275,10 @@ func TestAdditionByNameFollowsAConfirmedChangeOfTheMembersGroups(t *testing.T) {
 	}
 }
 
-func TestIncidentMemberCanBeRestrictedWhileItsRecordHasNoMajority(t *testing.T) {
-	s := startStormIncident(t)
+// lowerMemberDuringOutage limits a member of storm to priority 1 in north, while its record has no majority.
+func (s *simulation) lowerMemberDuringOutage() (name string, outage *sim.Fault) {
 	incidentReplicas, _ := s.listReplicas(getGroupRange("storm"))
 	sourceReplicas, _ := s.listReplicas(getGroupRange("north"))
-	var name string
 	var stopped []*sim.Server
 	for index := 0; len(stopped) < 2; index++ {
 		name = fmt.Sprint("crew-", index)
@@ -287,13 +286,19 @@ func TestIncidentMemberCanBeRestrictedWhileItsRecordHasNoMajority(t *testing.T) 
 		stopped = slices.DeleteFunc(stopped, func(server *sim.Server) bool {
 			return slices.Contains(incidentReplicas, server) || slices.Contains(sourceReplicas, server)
 		})
-		require.Less(t, index, 1000)
+		require.Less(s.t, index, 1000)
 	}
 	s.putGroup("north", directory.NewMembers(name)...)
 	s.addStormSources("north")
 	s.RunFor(time.Second)
-	s.InjectServerFault(workload.ActionKill, stopped...)
+	outage = s.InjectServerFault(workload.ActionKill, stopped...)
 	s.putGroup("north", directory.MemberSpec{Name: name, MaxPriority: 1})
+	return name, outage
+}
+
+func TestIncidentMemberCanBeRestrictedWhileItsRecordHasNoMajority(t *testing.T) {
+	s := startStormIncident(t)
+	name, _ := s.lowerMemberDuringOutage()
 	s.putGroup("storm", directory.MemberSpec{Name: name, ReceiveOnly: true})
 	assert.True(t, s.fetchStormRestrictions()[name])
 }

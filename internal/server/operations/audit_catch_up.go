@@ -15,12 +15,18 @@ import (
 
 const (
 	// auditArrivalMethod returns a server's last arrival number, and makes it copy its archive now.
-	auditArrivalMethod method[struct{}, auditArrival] = "audit_arrival"
+	auditArrivalMethod method[auditArrivalQuery, auditArrival] = "audit_arrival"
 
 	auditCatchUpInterval = 50 * time.Millisecond
 	// unknownArrival is the auditArrival.Number of a peer of protocol version 2 until its copy has ended.
 	unknownArrival = math.MaxUint64
 )
+
+// auditArrivalQuery is empty unless Archivist lacked records at its last check.
+type auditArrivalQuery struct {
+	Archivist wire.ID `json:"archivist,omitzero"`
+	Cursor    uint64  `json:"cursor,omitempty"`
+}
 
 // auditArrival is the state of an archive.
 type auditArrival struct {
@@ -30,6 +36,8 @@ type auditArrival struct {
 	LostBootIDs []uint64 `json:"lost_boot_ids,omitempty"`
 	// bootID is that of the answering server.
 	bootID uint64
+	// cursor is the arrival number up to which the asking server had the records at its last check.
+	cursor uint64
 	// isCopied means that the asking server has the records up to Number.
 	isCopied bool
 }
@@ -48,7 +56,11 @@ type auditCatchUp struct {
 }
 
 func newAuditCatchUp(s *Service) *auditCatchUp {
-	registerArchiveMethod(s, auditArrivalMethod, func(_ struct{}, done func(auditArrival, error)) {
+	registerArchiveMethod(s, auditArrivalMethod, func(query auditArrivalQuery, done func(auditArrival, error)) {
+		// A delayed transfer lowers the archivist's cursor after this server has seen a higher one.
+		if progress := s.findAuditCopy(query.Archivist); progress != nil && !progress.isInProgress {
+			progress.cursor, progress.isCursorKnown = min(progress.cursor, query.Cursor), false
+		}
 		s.auditCopyTimer.ResetAfter(0)
 		done(auditArrival{Number: s.Archive.LastArrival(), IsPartial: s.Archive.IsPartial(), LostBootIDs: s.lostBootIDs}, nil)
 	})
@@ -197,7 +209,11 @@ func (c *auditCatchUp) acceptTransfer(transfer audit.Transfer, done func(cursor 
 // server has all its records.
 func (c *auditCatchUp) fetchArrival(peer wire.ID, done func(auditArrival, error)) {
 	s := c.service
-	auditArrivalMethod.call(s, peer, struct{}{}, func(answer auditArrival, err error) {
+	var arrivalQuery auditArrivalQuery
+	if arrival := c.arrivals[peer]; arrival != nil && !arrival.isCopied {
+		arrivalQuery = auditArrivalQuery{s.Overlay.SelfID(), arrival.cursor}
+	}
+	auditArrivalMethod.call(s, peer, arrivalQuery, func(answer auditArrival, err error) {
 		_, isRefused := errors.AsType[*directory.Error](err)
 		if member, _ := s.Overlay.GetMember(peer); !isRefused || member.ProtocolVersion() >= wire.ProtocolVersion3 {
 			done(answer, err)
@@ -231,7 +247,7 @@ func (c *auditCatchUp) checkCopy(peer wire.ID, isArchivist bool, done func(hasCo
 			arrival, c.arrivals[peer] = &answer, &answer
 		}
 		s.Archive.AcceptTransfer(audit.Transfer{Source: peer}, func(cursor uint64, err error) {
-			arrival.isCopied = err == nil && cursor >= arrival.Number
+			arrival.cursor, arrival.isCopied = cursor, err == nil && cursor >= arrival.Number
 			done(arrival.isCopied, false)
 		})
 	})

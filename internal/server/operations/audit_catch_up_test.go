@@ -162,3 +162,25 @@ func TestAuditLogStaysCompleteAfterADrainBesideAFailedStore(t *testing.T) {
 		assert.NoError(t, f.fetchReadError(), "delay %s", delay)
 	}
 }
+
+func TestRestartedArchivistBecomesReadyAfterADelayedTransfer(t *testing.T) {
+	cluster, err := sim.NewCluster(sim.Config{Seed: 1, ServerCount: 3, RangeCount: 1})
+	require.NoError(t, err)
+	f, source, restarted := auditFixture{cluster, t}, cluster.Servers[0], cluster.Servers[1]
+	source.Call(func() { source.Node.Directory.RecordAudit(audit.Entry{Target: "north"}) })
+	f.RunFor(time.Second)
+	f.InjectServerFault(workload.ActionKill, restarted).End()
+	var cursor uint64
+	acceptTransfer := func(transfer audit.Transfer) {
+		restarted.Call(func() {
+			restarted.Node.Operations.Archive.AcceptTransfer(transfer, func(stored uint64, _ error) { cursor = stored })
+		})
+		f.RunFor(100 * time.Microsecond)
+	}
+	for deadline := f.Now() + 10*time.Second; cursor == 0; {
+		require.Less(t, f.Now(), deadline)
+		acceptTransfer(audit.Transfer{Source: source.ID})
+	}
+	acceptTransfer(audit.Transfer{Source: source.ID, Through: cursor - 1})
+	assert.True(t, f.WaitUntil(restarted.Node.IsReady, 5*time.Second))
+}
