@@ -106,6 +106,10 @@ func (h *Handset) handleProfile(profile registration.Profile) {
 	previousGroups := listGroupNames(h.profile)
 	h.profile = profile
 	currentGroups := listGroupNames(profile)
+	for _, incident := range profile.Incidents {
+		h.recordings.ObserveIncident(incident.Name)
+	}
+	h.recordings.ObserveEndedAssignments(profile.Ended)
 	h.recordings.SetProfileGroups(currentGroups)
 	h.emitEvent(Event{Type: EventProfileChanged})
 	for _, pending := range h.calls {

@@ -3599,12 +3599,14 @@ func (x *RegistrarAddress) GetAddress() string {
 }
 
 type HandsetProfile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      *DirectoryRevision     `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Assignments   []*Assignment          `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revision    *DirectoryRevision     `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Role        string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Assignments []*Assignment          `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	// The latest tombstones, with only group and removed_at_ms. The handset may never have seen their memberships.
+	EndedAssignments []*Assignment `protobuf:"bytes,4,rep,name=ended_assignments,json=endedAssignments,proto3" json:"ended_assignments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HandsetProfile) Reset() {
@@ -3654,6 +3656,13 @@ func (x *HandsetProfile) GetRole() string {
 func (x *HandsetProfile) GetAssignments() []*Assignment {
 	if x != nil {
 		return x.Assignments
+	}
+	return nil
+}
+
+func (x *HandsetProfile) GetEndedAssignments() []*Assignment {
+	if x != nil {
+		return x.EndedAssignments
 	}
 	return nil
 }
@@ -4730,11 +4739,12 @@ const file_directory_proto_rawDesc = "" +
 	"\binterval\x18\x03 \x01(\v2\x19.ringtalk.QualityIntervalR\binterval\"<\n" +
 	"\x10RegistrarAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x95\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd8\x01\n" +
 	"\x0eHandsetProfile\x127\n" +
 	"\brevision\x18\x01 \x01(\v2\x1b.ringtalk.DirectoryRevisionR\brevision\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x126\n" +
-	"\vassignments\x18\x03 \x03(\v2\x14.ringtalk.AssignmentR\vassignments\"\xe2\x01\n" +
+	"\vassignments\x18\x03 \x03(\v2\x14.ringtalk.AssignmentR\vassignments\x12A\n" +
+	"\x11ended_assignments\x18\x04 \x03(\v2\x14.ringtalk.AssignmentR\x10endedAssignments\"\xe2\x01\n" +
 	"\x14RegistrationResponse\x12#\n" +
 	"\ris_registered\x18\x01 \x01(\bR\fisRegistered\x12:\n" +
 	"\n" +
@@ -4910,18 +4920,19 @@ var file_directory_proto_depIdxs = []int32{
 	37, // 71: ringtalk.ForwardedInterval.interval:type_name -> ringtalk.QualityInterval
 	34, // 72: ringtalk.HandsetProfile.revision:type_name -> ringtalk.DirectoryRevision
 	6,  // 73: ringtalk.HandsetProfile.assignments:type_name -> ringtalk.Assignment
-	39, // 74: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
-	40, // 75: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
-	34, // 76: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
-	34, // 77: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
-	10, // 78: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
-	2,  // 79: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
-	49, // 80: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	6,  // 74: ringtalk.HandsetProfile.ended_assignments:type_name -> ringtalk.Assignment
+	39, // 75: ringtalk.RegistrationResponse.registrars:type_name -> ringtalk.RegistrarAddress
+	40, // 76: ringtalk.RegistrationResponse.profile:type_name -> ringtalk.HandsetProfile
+	34, // 77: ringtalk.RevocationStatus.revision:type_name -> ringtalk.DirectoryRevision
+	34, // 78: ringtalk.RevocationList.revision:type_name -> ringtalk.DirectoryRevision
+	10, // 79: ringtalk.RevocationList.revocations:type_name -> ringtalk.Revocation
+	2,  // 80: ringtalk.Rollback.Correction.restricted:type_name -> ringtalk.MemberRecord
+	49, // 81: ringtalk.Rollback.Correction.rejoined:type_name -> ringtalk.Rollback.Correction.RejoinedEntry
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_directory_proto_init() }

@@ -201,11 +201,23 @@ func (r *registrar) findUnacknowledgedProfile(b *binding) *wire.HandsetProfile {
 	if revision == nil || b.hasAcknowledged(revision) {
 		return nil
 	}
-	profile := &wire.HandsetProfile{Revision: revision, Assignments: listMemberships(record)}
+	profile := &wire.HandsetProfile{Revision: revision, Assignments: listMemberships(record), EndedAssignments: listEndedAssignments(record)}
 	if record.GetIsEnrolled() {
 		profile.Role = record.Role
 	}
 	return profile
+}
+
+// listEndedAssignments returns HandsetProfile.ended_assignments.
+func listEndedAssignments(record *wire.HandsetRecord) (ended []*wire.Assignment) {
+	const maxEndedCount = 8
+	for _, assignment := range record.GetAssignments() {
+		if assignment.RemovedAtMs != 0 && !assignment.IsRepair {
+			ended = append(ended, &wire.Assignment{Group: assignment.Group, RemovedAtMs: assignment.RemovedAtMs})
+		}
+	}
+	slices.SortStableFunc(ended, func(a, b *wire.Assignment) int { return cmp.Compare(b.RemovedAtMs, a.RemovedAtMs) })
+	return ended[:min(len(ended), maxEndedCount)]
 }
 
 // findRecord returns the handset's record, which may be nil, and the revision of its profile.

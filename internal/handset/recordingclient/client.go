@@ -106,8 +106,10 @@ type Client struct {
 	lastLiveAudio                clock.Time
 	uploadWindow, downloadWindow window
 	profileGroups                []string
-	hasProfile                   bool
-	stateTimer                   *clock.Timer
+	// latestRemovalMillis is the highest removed_at_ms of any profile.
+	latestRemovalMillis int64
+	hasProfile          bool
+	stateTimer          *clock.Timer
 }
 
 type burstID struct {

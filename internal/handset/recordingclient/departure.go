@@ -36,13 +36,17 @@ func (g *groupState) addDeparture() {
 		return
 	}
 	d := &departure{
-		group: g, afterToken: g.latestToken, lastToken: math.MaxUint64, leftAt: c.getTime(),
+		afterToken: g.latestToken, lastToken: math.MaxUint64, leftAt: c.getTime(),
 		mayPrecedeAssignment: g.assignmentToken == math.MaxUint64 || !g.hasLatestToken,
 	}
 	if !g.hasLatestToken {
 		d.joinedAt = g.joinedAt
 	}
-	d.request, g.departures = newRequest(g, d.sendQuery, d.handleReply), append(g.departures, d)
+	g.startDeparture(d)
+}
+
+func (g *groupState) startDeparture(d *departure) {
+	d.group, d.request, g.departures = g, newRequest(g, d.sendQuery, d.handleReply), append(g.departures, d)
 	d.request.startRound(0)
 }
 

@@ -40,6 +40,8 @@ type listener struct {
 	firstLiveToken uint64
 	// assignedAt is when the group was added to the profile of the running handset, or zero.
 	assignedAt clock.Time
+	// lateProfileAt is when a first profile that took over slowJoinDuration named this incident, or zero.
+	lateProfileAt clock.Time
 	// The tokens up to assignmentToken precede the join that followed it.
 	assignmentToken uint64
 	// The handset had left the group for the tokens with leftToken < token <= rejoinToken.
@@ -264,9 +266,9 @@ func (g *groupState) advanceTo(token, baseline uint64) {
 		}
 		resolvedToken := g.latestToken
 		g.latestToken, g.hasLatestToken, g.firstToken = max(baseline, resolvedToken), true, baseline
-		if baseline > resolvedToken && g.client.env.Scheduler.Since(g.joinedAt) > slowJoinDuration {
+		if start := g.getTrackingStart(); baseline > resolvedToken && g.client.env.Scheduler.Since(start) > slowJoinDuration {
 			duringJoin := g.addTokenRange(resolvedToken, baseline)
-			duringJoin.notBefore, duringJoin.mayPrecedeAssignment = g.joinedAt, true
+			duringJoin.notBefore, duringJoin.mayPrecedeAssignment = start, true
 			duringJoin.queryAfter(0)
 		}
 	}

@@ -17,6 +17,8 @@ type Profile struct {
 	Groups []Membership
 	// Incidents lists the open incidents, oldest first.
 	Incidents []Membership
+	// Ended is HandsetProfile.ended_assignments.
+	Ended []*wire.Assignment
 	// Generation and then Version order the profiles of a handset.
 	Generation, Version uint64
 }
@@ -34,6 +36,7 @@ type Membership struct {
 func decodeProfile(message *wire.HandsetProfile) Profile {
 	profile := Profile{
 		Role: message.Role, Generation: message.Revision.GetGeneration(), Version: message.Revision.GetVersion(),
+		Ended: message.EndedAssignments,
 	}
 	for _, assignment := range message.Assignments {
 		membership := Membership{Name: assignment.Group, ReceiveOnly: assignment.ReceiveOnly}
