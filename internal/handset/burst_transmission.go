@@ -19,6 +19,8 @@ const (
 	ackAllowance = 25 * time.Millisecond
 	// listenerAllowance is the time that frames are assumed to need from a server to the listeners.
 	listenerAllowance = 40 * time.Millisecond
+	// maxBacklogFrameCount frames of a typical codec fit one datagram.
+	maxBacklogFrameCount = 3 * steadyFramesPerDatagram
 )
 
 // selectPaths returns the paths that must carry the frames, and how many suffice if all is well.
@@ -76,6 +78,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 		}
 		if !isOverdue {
 			span.First = min(span.First, s.acknowledgedEnd) // This repeats them without a further datagram.
+		} else if target.HasBacklog() {
+			span.First = min(span.First, max(s.acknowledgedEnd, span.End-min(span.End, maxBacklogFrameCount)))
 		}
 		s.sendFrames(target.Session(), span, flags|spanFlags, transport.SendOptions{IsDeferrable: hasSlack})
 	}
@@ -88,6 +92,8 @@ func (s *burstSender) transmit(now clock.Time, flags wire.BatchFlags) time.Durat
 	case hasSlack:
 		s.repair.Restart()
 		return min(untilOverdue, interval)
+	case best.HasBacklog() && !s.buffer.HasEnded() && (situation.GetTimeUntilFinalPhase() > 0):
+		return min(repeatInterval, situation.GetTimeUntilFinalPhase()) // The next batch repeats the frames.
 	case isNewBatch && !isOverdue:
 		s.repair.Restart()
 		s.repair.NextAttempt = now.Add(repeatInterval)

@@ -18,15 +18,21 @@ type TalkAck struct {
 	Token      uint64
 	First, End uint32
 	Cause      DelayCause
+	// HasBacklog is BatchSenderHasBacklog. It is encoded as probe_count, which protocol version 2 leaves zero and ignores.
+	HasBacklog bool
 }
 
 // Encode returns the encoded acknowledgement.
 func (a TalkAck) Encode() [frameRangeSize]byte {
-	return FrameRange{Group: a.Group, Token: a.Token, First: a.First, End: a.End, CopyCount: uint8(a.Cause)}.Encode()
+	frames := FrameRange{Group: a.Group, Token: a.Token, First: a.First, End: a.End, CopyCount: uint8(a.Cause)}
+	if a.HasBacklog {
+		frames.ProbeCount = 1
+	}
+	return frames.Encode()
 }
 
 // ParseTalkAck decodes a TalkAck.
 func ParseTalkAck(message []byte) (TalkAck, error) {
 	frames, err := ParseFrameRange(message)
-	return TalkAck{frames.Group, frames.Token, frames.First, frames.End, DelayCause(frames.CopyCount)}, err
+	return TalkAck{frames.Group, frames.Token, frames.First, frames.End, DelayCause(frames.CopyCount), frames.ProbeCount != 0}, err
 }

@@ -88,8 +88,12 @@ func (m *registrarMonitor) handOverRegistrations() {
 	var redirectRound func()
 	redirectRound = func() {
 		handsetIDs := r.selectHandsets(func(id wire.ID) bool { return !r.canServe(m.service.findRange(id)) })
-		r.redirectHandsets(handsetIDs[:min(len(handsetIDs), roundSize)])
-		if len(handsetIDs) > roundSize {
+		count := roundSize
+		if m.service.endpoint.HasLinkBacklog() {
+			count = minHintsPerRound // The others register again when this server closes their sessions.
+		}
+		r.redirectHandsets(handsetIDs[:min(len(handsetIDs), count)])
+		if len(handsetIDs) > count {
 			m.service.env.Scheduler.AfterFunc(hintInterval, redirectRound)
 		}
 	}

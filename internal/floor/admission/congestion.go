@@ -17,6 +17,8 @@ const (
 	minMissingCount = 5
 	// minCongestedRate is the least rate at which a link counts as full rather than faulty.
 	minCongestedRate = 2000
+	// minCongestedDelay is the estimated delay of a limited link that counts as a queue before any sample shows one.
+	minCongestedDelay = 10 * time.Millisecond
 )
 
 func isLossy(missingCount int64, receivedCount uint64) bool {

@@ -82,6 +82,8 @@ type gauge struct {
 	measuredStreamRate window
 	// linkCapacity is zero unless the link is known to have a limit.
 	linkCapacity float64
+	// linkInterval is the time that such a link needs per datagram of the current traffic, without any margin.
+	linkInterval time.Duration
 	// A reserved rate is in freshRate until the next sample, and in startingRate until the one after
 	// that, which counts its streams.
 	freshRate, startingRate float64
@@ -139,6 +141,9 @@ func (g *gauge) setLinkLimit(packetRate float64) {
 		packetsPerDatagram = max(packetsPerDatagram, pagePacketsPerDatagram)
 	}
 	g.linkCapacity = usableLinkShare * packetRate / packetsPerDatagram
+	if g.linkInterval = 0; packetRate > 0 {
+		g.linkInterval = time.Duration(float64(time.Second) * g.packetsPerDatagram.median / packetRate)
+	}
 }
 
 func (g *gauge) getCapacity() float64 {
@@ -155,13 +160,18 @@ func (g *gauge) reserveHeadroom(now clock.Time, datagramRate float64) {
 	g.headroomRate, g.headroomUntil = max(g.headroomRate, datagramRate), now.Add(headroomDuration)
 }
 
+// getCommittedRate returns the datagram rate that is in use or reserved.
+func (g *gauge) getCommittedRate() float64 {
+	return g.streamRate + g.overhead.getLevel() + g.freshRate + g.startingRate
+}
+
 func (g *gauge) getLoadEstimate() loadEstimate {
 	capacity := g.getCapacity()
 	if capacity == 0 {
 		return loadEstimate{}
 	}
 	return loadEstimate{
-		load:     (g.streamRate + g.overhead.getLevel() + g.freshRate + g.startingRate) / capacity,
+		load:     g.getCommittedRate() / capacity,
 		capacity: capacity,
 		startup:  g.freshRate / capacity,
 		headroom: g.headroomRate / capacity,

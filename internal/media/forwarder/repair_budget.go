@@ -1,6 +1,8 @@
 package forwarder
 
 import (
+	"time"
+
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/network/transport"
 )
@@ -14,6 +16,8 @@ const (
 	minRepairsPerSecond = 300
 	// maxRepairDebt is how many repairs a server may send ahead of that rate.
 	maxRepairDebt = 640
+	// From maxRepairLinkDelay on, a repair for a handset would displace another datagram.
+	maxRepairLinkDelay = 50 * time.Millisecond
 
 	// maxRepairsPerSecond bounds the repair datagrams to one handset, or to a server in one group.
 	maxRepairsPerSecond = 192
@@ -42,7 +46,8 @@ func (b *repairBudget) tryUse(now clock.Time) bool {
 // tryUseRepair reports whether one more repair datagram may be sent to c, and counts it.
 func (c *subscriber) tryUseRepair(now clock.Time) bool {
 	service := c.stream.service
-	if !c.repairQuota.TryAdd(now, 1, maxRepairsPerSecond) || service.isNearCapacity() && !service.repairBudget.tryUse(now) {
+	isLinkDelayed := !c.isServer && service.endpoint.EstimateLinkDelay(now) >= maxRepairLinkDelay
+	if isLinkDelayed || !c.repairQuota.TryAdd(now, 1, maxRepairsPerSecond) || service.isNearCapacity() && !service.repairBudget.tryUse(now) {
 		service.endpoint.CountDrop(transport.DropOverloaded)
 		return false
 	}

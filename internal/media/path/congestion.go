@@ -21,6 +21,8 @@ const (
 	maxLateDuration   = 2 * minimalLateDuration
 	// fullLinkMemory outlasts the interval to the next refresh, whose reply confirms or ends that state.
 	fullLinkMemory = 20 * time.Second
+	// backlogMemory outlasts a run of lost batches, and leaves time for a failover within 1 s.
+	backlogMemory = 500 * time.Millisecond
 	// FullLinkRetryInterval separates the attempts of a request for which no user waits, in that state.
 	FullLinkRetryInterval = 3 * time.Second
 )
@@ -44,7 +46,7 @@ type congestion struct {
 	// delayedUntil and nearCapacityUntil are congestionMemory after the latest ObserveQueue and ObserveNearCapacity.
 	delayedUntil, nearCapacityUntil clock.Time
 	lateAudio                       lateAudio
-	linkFullUntil                   clock.Time
+	linkFullUntil, backlogUntil     clock.Time
 }
 
 // ObserveQueue records that a batch of frameCount frames was late by excess, which is above MinQueueingDelay.
@@ -70,6 +72,16 @@ func (e *Estimator) ReportLink(isFull bool) {
 	}
 }
 
+// ReportBacklog records whether the peer says that its link has a queue.
+func (e *Estimator) ReportBacklog(hasBacklog bool) {
+	if e.congestion.backlogUntil = 0; hasBacklog {
+		e.congestion.backlogUntil = e.link.scheduler.Now().Add(backlogMemory)
+	}
+}
+
+// HasBacklog reports whether the peer's recent statement explains why its frames or acknowledgements are late.
+func (e *Estimator) HasBacklog() bool { return e.link.scheduler.Now() < e.congestion.backlogUntil }
+
 // HasFullLink reports whether a repeated request to the peer would displace another datagram.
 func (e *Estimator) HasFullLink() bool { return e.link.scheduler.Now() < e.congestion.linkFullUntil }
 
@@ -77,7 +89,7 @@ func (e *Estimator) HasFullLink() bool { return e.link.scheduler.Now() < e.conge
 // to the load that delays them, so sustained lateness lowers it, as do the peer's statement and a local stall.
 func (e *Estimator) GetIntensity() repair.Intensity {
 	switch lateDuration := e.getLateDuration(); {
-	case e.HasFullLink(),
+	case e.HasFullLink(), e.HasBacklog(),
 		lateDuration > minimalLateDuration || e.isNearCapacity() && e.link.scheduler.Now() < e.congestion.delayedUntil:
 		return repair.Minimal
 	case lateDuration > reducedLateDuration || e.isNearCapacity() || e.link.scheduler.HasStalled(stallRecoveryTime):

@@ -72,5 +72,5 @@ func (c Candidate) needsSubstitute(substitute Candidate) bool {
 	if c.link.IsDelayed() && (mayBeStalled || substitute.mayBeCongested()) {
 		now = now.Add(-congestedTimeoutExtension)
 	}
-	return c.IsCutOff || c.IsPartial || now >= c.GetOverdueTime()
+	return c.IsCutOff || c.IsPartial || now >= c.GetOverdueTime() && !c.HasBacklog()
 }

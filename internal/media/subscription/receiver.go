@@ -91,6 +91,7 @@ func (r *Receiver) HandleBatch(session *transport.Session, batch *wire.FrameBatc
 		return insertion
 	}
 	sender.deliveredAt = now
+	sender.ReportBacklog(batch.Flags&wire.BatchSenderHasBacklog != 0)
 	sender.ReportLink(batch.Flags&wire.BatchSenderLinkIsFull != 0)
 	if batch.Flags&wire.BatchSenderIsNearCapacity != 0 {
 		sender.ObserveNearCapacity()
@@ -158,7 +159,7 @@ func (r *Receiver) observeArrival(now clock.Time, source *parent, batch *wire.Fr
 		r.config.Link.GetBudget(path.Downlink).Refill()
 	case origin != FromRelay:
 		source.ObserveQueue(len(frames), excess, batch.Flags&wire.BatchIsDelayed == 0)
-		if r.route.GetDelegated() {
+		if r.route.GetDelegated() && !source.HasBacklog() {
 			r.ProbeParents() // The fan-out server may be the cause.
 		}
 	}

@@ -113,7 +113,7 @@ func (r *Receiver) requestRepair() {
 	}
 	// A busy replica delays all of its listeners at once, and their probes would cost it more than their frames.
 	maxSilence := probeSilence
-	if r.getSourceIntensity() != repair.Full && !r.route.GetDelegated() {
+	if r.getSourceIntensity() != repair.Full && !r.route.GetDelegated() || r.hasSourceBacklog() {
 		maxSilence *= 2
 	}
 	if probeAt := r.buffer.lastArrival.Add(maxSilence); now < probeAt {
@@ -130,6 +130,11 @@ func (r *Receiver) getSourceIntensity() repair.Intensity {
 		return source.GetIntensity()
 	}
 	return repair.Full
+}
+
+func (r *Receiver) hasSourceBacklog() bool {
+	source := r.findParent(r.source)
+	return source != nil && source.HasBacklog()
 }
 
 func (r *Receiver) hasFrameIn(now clock.Time, span Span) bool {
@@ -154,6 +159,9 @@ func (r *Receiver) sendDueNack(now clock.Time, target *parent, missing gap) cloc
 	link, episode, roundTrip := r.config.Link, &target.repair, target.RoundTrip()
 	if target.HasFullLink() && (!missing.hasSuccessor || episode.NextAttempt != 0) {
 		return clock.Never // Each NACK displaces a frame, so a proven loss gets one and a silence none.
+	}
+	if r.hasSourceBacklog() && !missing.hasSuccessor && target.Peer() != r.source {
+		return now.Add(maxRoundTime) // The source's queue explains the silence.
 	}
 	isStandby := target.requestedMode == ModeStandby
 	isSource := target.Peer() == r.source ||

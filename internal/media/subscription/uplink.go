@@ -136,6 +136,7 @@ func (u Uplink) ExpectTalkAck(server wire.ID, end uint32) {
 func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck, batchSize int) {
 	s := u.subscription
 	if parent := s.findParent(server); parent != nil {
+		parent.ReportBacklog(ack.HasBacklog)
 		if ack.Cause == wire.AckNearCapacity {
 			parent.ObserveNearCapacity()
 		}
@@ -147,7 +148,7 @@ func (u Uplink) HandleTalkAck(server wire.ID, ack wire.TalkAck, batchSize int) {
 			parent.ObserveQueue(batchSize, excess, ack.Cause == wire.AckOfOriginal)
 			// The replies show whether another server would be better. The queue in front of one server otherwise
 			// looks like a stall of this node's link for as long as it grows.
-			if ack.Cause != wire.AckOfOriginal || parent.IsPersistentlyLate() {
+			if !ack.HasBacklog && (ack.Cause != wire.AckOfOriginal || parent.IsPersistentlyLate()) {
 				s.ProbeParents()
 			}
 		}

@@ -7,15 +7,20 @@ import "time"
 const (
 	flushInterval = 5 * time.Millisecond
 	flushBurst    = 20
+	// backlogFlushInterval replaces flushInterval while the link has a backlog.
+	backlogFlushInterval = 20 * time.Millisecond
 )
 
-// flushWhenDue ends the current datagram now, or within flushInterval.
+// flushWhenDue ends the current datagram now, or within one interval.
 func (s *Session) flushWhenDue() {
-	now := s.endpoint.now()
+	now, interval := s.endpoint.now(), flushInterval
+	if s.endpoint.HasLinkBacklog() {
+		interval = backlogFlushInterval
+	}
 	switch {
 	case s.buffer == nil:
 	case now >= s.nextFlushAt:
-		s.nextFlushAt = max(s.nextFlushAt, now.Add(-(flushBurst-1)*flushInterval)).Add(flushInterval)
+		s.nextFlushAt = max(s.nextFlushAt, now.Add(-(flushBurst-1)*flushInterval)).Add(interval)
 		s.Flush()
 	case s.flushTimer == nil:
 		s.flushTimer = s.endpoint.env.Scheduler.AfterFunc(s.nextFlushAt.Sub(now), s.flushWhenDue)

@@ -42,6 +42,7 @@ type Endpoint struct {
 	encryptingSender machine.EncryptingSender
 	// instanceID tells peers whether this endpoint, and so its clock, is the one they knew.
 	instanceID [instanceIDSize]byte
+	linkQueue  linkQueue
 	stats      Stats
 
 	handlers             handlerTable
@@ -122,6 +123,7 @@ func NewEndpoint(env machine.Environment, config Config) *Endpoint {
 func (e *Endpoint) HandleDatagram(now clock.Time, source netip.AddrPort, datagram []byte) {
 	e.env.Scheduler.SetTime(now)
 	e.stats.DatagramsReceived++
+	e.linkQueue.addDatagram(now, datagram)
 	e.stats.BytesReceived += uint64(len(datagram))
 	if len(datagram) > machine.MaxDatagramSize {
 		e.CountDrop(DropOversized)
@@ -229,6 +231,7 @@ func (e *Endpoint) readEntropy(secret []byte) {
 
 func (e *Endpoint) sendDatagram(destination netip.AddrPort, datagram []byte) {
 	e.stats.countSent(len(datagram))
+	e.linkQueue.addDatagram(e.now(), datagram)
 	e.env.Sender.SendDatagram(destination, datagram)
 }
 

@@ -67,6 +67,7 @@ func (e *Endpoint) sendEncrypted(destination netip.AddrPort, keys *sessionKeys, 
 		return
 	}
 	e.stats.countSent(len(buffer) + authTagSize)
+	e.linkQueue.addDatagram(e.now(), buffer)
 	e.encryptingSender.SendPlaintext(destination, buffer, &e.encryption)
 }
 

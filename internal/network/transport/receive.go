@@ -39,6 +39,7 @@ func (e *Endpoint) handleData(source netip.AddrPort, index uint32, datagram []by
 		clockOffset := len(records) - clockRecordSize
 		s.peerClock.handleRecord(records[clockOffset:], e.now())
 		e.stats.countTimed(s.isPeerServer, s.peerClock.getExcessDelay())
+		e.linkQueue.addDelaySample(e.now(), s.peerClock.getExcessDelay())
 		e.leastRoundTrip.observe(e.now(), s.MinRoundTripTime())
 		records = records[:clockOffset]
 	}

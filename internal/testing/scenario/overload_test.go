@@ -46,6 +46,7 @@ func (fullLoad) IsCongested() bool                { return true }
 func (fullLoad) IsLinkFull() bool                 { return false }
 func (fullLoad) IsWarmingUp(wire.ID) bool         { return false }
 func (fullLoad) GetNoticeInterval() time.Duration { return 0 }
+func (fullLoad) HasLinkBacklog() bool             { return false }
 func (fullLoad) GetLinkInterval() time.Duration   { return 0 }
 
 // Retransmissions that multiply the load of servers which have fallen behind keep them behind.

@@ -1,0 +1,38 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringtalk/internal/testing/checker"
+	"ringtalk/internal/testing/sim"
+	"ringtalk/internal/testing/workload"
+)
+
+// runFaultDuringSurge returns the report of a surge on limited links with a fault in its middle.
+func runFaultDuringSurge(t *testing.T, seed uint64, injectFault func(*surgeFixture)) *checker.Report {
+	f := startLimitedCluster(t, sim.Config{Seed: seed, ServerLinkPacketsPerSecond: surgePacketRate})
+	f.runSurge(4 * time.Second)
+	injectFault(f)
+	f.runSurge(4 * time.Second)
+	return f.checkHistory()
+}
+
+func TestServerFailureDuringASurgeOnLimitedLinksBreaksNoPromise(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		report := runFaultDuringSurge(t, seed, func(f *surgeFixture) { f.InjectServerFault(workload.ActionKill, f.Servers[1]) })
+		require.Zero(t, report.CountViolations(), report.FormatSummary())
+	})
+}
+
+func TestRollingRestartOnNearlyFullLinksBreaksNoPromise(t *testing.T) {
+	report := runRollingRestart(t, `"server_link_packets_per_s": 6000`)
+	require.Zero(t, report.CountViolations(), report.FormatSummary())
+}
+
+func TestIncidentThatNearlyFillsLimitedLinksBreaksNoPromise(t *testing.T) {
+	report := runIncidentOnLimitedLinks(t, 450, 1)
+	require.Zero(t, report.CountViolations(), report.FormatSummary())
+}
