@@ -68,12 +68,12 @@ func transfer(systemCall uintptr, descriptor int, headers []messageHeader) (coun
 	return int(result)
 }
 
-// receiveFrom replaces the content of the batch with datagrams from s.
-func (b *batch) receiveFrom(s *socket) {
+// receiveFrom replaces the content of the batch with up to maxCount datagrams from s.
+func (b *batch) receiveFrom(s *socket, maxCount int) {
 	for index := range b.count {
 		b.headers[index].resetLengths()
 	}
-	b.count = transfer(unix.SYS_RECVMMSG, s.descriptor, b.headers[:])
+	b.count = transfer(unix.SYS_RECVMMSG, s.descriptor, b.headers[:min(maxCount, batchSize)])
 }
 
 // sendTo empties the batch. A datagram that the kernel refuses is lost, and does not affect the others.

@@ -32,11 +32,11 @@ type poller struct {
 	*waiter
 	*output
 	// primary is the first socket, with its further queues if it has any.
-	primary        queueSockets
-	ordinaryBuffer ordinaryBuffer
-	sockets        map[int32]*socket
-	events         []unix.EpollEvent
-	input          *batch
+	primary         queueSockets
+	sheddingBuffers [machine.QueueCount]sheddingBuffer
+	sockets         map[int32]*socket
+	events          []unix.EpollEvent
+	input           *batch
 }
 
 func newPoller(config Config) (*poller, error) {
@@ -169,7 +169,7 @@ func (p *poller) dispatchDatagrams(isDeferring bool) (result dispatchResult) {
 
 func (p *poller) drainSocket(s *socket, readLimit int) (datagramCount int) {
 	for datagramCount < readLimit {
-		p.input.receiveFrom(s)
+		p.input.receiveFrom(s, readLimit-datagramCount)
 		now := Now()
 		for index := range p.input.count {
 			slot, port := &p.input.slots[index], s.port

@@ -20,6 +20,11 @@ var steeringProgram = [...]unix.SockFilter{
 	{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0},
 	{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: machine.AudioFlag, Jf: 1},
 	{Code: unix.BPF_RET | unix.BPF_K, K: uint32(machine.QueueAudio)},
+	{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: machine.InitiationType, Jf: 4},
+	{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: machine.UrgencyOffset}, // A shorter datagram has the result 0.
+	{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: machine.UrgencyNone, Jf: 1},
+	{Code: unix.BPF_RET | unix.BPF_K, K: uint32(machine.QueueHandshake)},
+	{Code: unix.BPF_RET | unix.BPF_K, K: uint32(machine.QueueOrdinary)},
 	{Code: unix.BPF_ALU | unix.BPF_RSH | unix.BPF_K, K: machine.QueueShift},
 	{Code: unix.BPF_RET | unix.BPF_A},
 }
@@ -95,8 +100,8 @@ func (p *poller) dispatchQueues(isDeferring bool) (result dispatchResult) {
 		}
 		hasBacklog := count >= queue.GetReadLimit()
 		result.hasBacklog = result.hasBacklog || hasBacklog
-		if queue == machine.QueueOrdinary {
-			p.ordinaryBuffer.resize(s, hasBacklog)
+		if queue.IsSheddable() {
+			p.sheddingBuffers[queue].resize(s, hasBacklog)
 		}
 		if queue.IsDeferrable() {
 			result.deferrableCount += count
@@ -107,13 +112,13 @@ func (p *poller) dispatchQueues(isDeferring bool) (result dispatchResult) {
 	return result
 }
 
-// ordinaryBuffer applies a machine.BacklogLimiter to a socket.
-type ordinaryBuffer struct {
+// sheddingBuffer applies a machine.BacklogLimiter to a socket.
+type sheddingBuffer struct {
 	limiter   machine.BacklogLimiter
 	byteCount int
 }
 
-func (b *ordinaryBuffer) resize(s *socket, hasBacklog bool) {
+func (b *sheddingBuffer) resize(s *socket, hasBacklog bool) {
 	if byteCount := b.limiter.UpdateBufferSize(Now(), hasBacklog); byteCount != b.byteCount {
 		b.byteCount = byteCount
 		// Linux doubles the value. After a failure the queue only stays longer.

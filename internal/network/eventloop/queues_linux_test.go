@@ -70,6 +70,22 @@ func TestProtectedDatagramOvertakesAFloodThatTheKernelDrops(t *testing.T) {
 	require.Zero(t, f.Stats().Queues[machine.QueueProtected].DropCount)
 }
 
+func TestOnlyInitiationsThatAreNotUrgentWaitInTheHandshakeQueue(t *testing.T) {
+	const sentCount = 20
+	for urgency, expectedCount := range map[byte]int{0: sentCount, 1: sentCount, machine.UrgencyNone: machine.QueueHandshake.GetReadLimit()} {
+		f := newSplitFixture(t)
+		initiation := []byte{0: machine.InitiationType, machine.UrgencyOffset: urgency}
+		require.Equal(t, urgency == machine.UrgencyNone, machine.SelectQueue(initiation) == machine.QueueHandshake)
+		for range sentCount {
+			f.port.SendDatagram(f.port.Address(), initiation)
+			f.poller.flush()
+		}
+		require.NoError(t, f.poller.waitForEvent(Now(), Now().Add(testTimeout), false))
+		f.poller.dispatchDatagrams(false)
+		require.Len(t, f.firstBytes, expectedCount, "urgency %d", urgency)
+	}
+}
+
 func TestOrdinaryQueueIsShortWhileItHasABacklog(t *testing.T) {
 	f := newSplitFixture(t)
 	getCapacity := func() int { return f.Stats().Queues[machine.QueueOrdinary].CapacityBytes }

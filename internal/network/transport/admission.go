@@ -54,7 +54,7 @@ func (e *Endpoint) handleInitiation(remote remoteIndex, datagram []byte) {
 		e.acceptor = newAcceptor(e)
 	}
 	a := e.acceptor
-	handshake, isUrgent := a.handshakesByRemote[remote], datagram[urgencyOffset] != 0
+	handshake, isUrgent := a.handshakesByRemote[remote], datagram[urgencyOffset] == urgencyHigh
 	if handshake != nil && (!handshake.isQueued || handshake.isUrgent || !isUrgent) {
 		handshake.heardAt = e.now()
 		a.sendResponse(handshake)

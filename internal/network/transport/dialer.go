@@ -12,6 +12,7 @@ import (
 
 	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/machine"
 	"ringtalk/internal/base/wire"
 )
 
@@ -143,7 +144,9 @@ func (d *dialer) enterPhase(phase dialPhase, packet []byte) {
 func (d *dialer) transmit() {
 	e := d.session.endpoint
 	if d.phase == phaseInitiating && e.isUrgent() {
-		d.packet[urgencyOffset] = 1
+		d.packet[urgencyOffset] = urgencyHigh
+	} else if d.phase == phaseInitiating && d.packet[urgencyOffset] == 0 && e.ProtocolVersion() >= wire.ProtocolVersion3 {
+		d.packet[urgencyOffset] = machine.UrgencyNone
 	}
 	limit := maxRetryInterval
 	if d.isWaiting() {
@@ -156,7 +159,7 @@ func (d *dialer) transmit() {
 }
 
 // isWaiting reports whether the initiation is in the ordinary queue of a busy acceptor.
-func (d *dialer) isWaiting() bool { return d.queuedAt != 0 && d.packet[urgencyOffset] == 0 }
+func (d *dialer) isWaiting() bool { return d.queuedAt != 0 && d.packet[urgencyOffset] != urgencyHigh }
 
 // IsReconnecting reports whether the peer seems to have lost the keys, and a handshake is replacing them.
 func (s *Session) IsReconnecting() bool { return s.IsDialed() && s.dialer.areKeysSuspect }
@@ -179,7 +182,7 @@ func (e *Endpoint) ExpediteHandshakes() {
 		return
 	}
 	for _, session := range e.listSessions((*Session).IsDialed) {
-		if d := session.dialer; d.phase == phaseInitiating && d.packet[urgencyOffset] == 0 {
+		if d := session.dialer; d.phase == phaseInitiating && d.packet[urgencyOffset] != urgencyHigh {
 			d.enterPhase(phaseInitiating, d.packet)
 		}
 	}

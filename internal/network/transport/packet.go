@@ -12,7 +12,7 @@ import (
 type packetType uint8
 
 const (
-	packetInitiation packetType = 1 + iota
+	packetInitiation packetType = machine.InitiationType + iota
 	packetResponse
 	packetConfirmation
 	packetData
@@ -46,8 +46,10 @@ const (
 	overlayOffset   = versionOffset + 1
 	cookieOffset    = overlayOffset + wire.IDSize
 	ephemeralOffset = cookieOffset + cookieSize
-	// urgencyOffset is the first byte of the padding. It is nonzero if a user or a range waits for the handshake.
+	// urgencyOffset is the first byte of the padding. It is urgencyHigh if a user or a range waits for the handshake,
+	// and otherwise machine.UrgencyNone. Protocol version 2 leaves it zero.
 	urgencyOffset = ephemeralOffset + publicKeySize
+	urgencyHigh   = 1
 
 	responseFieldsSize     = indexSize + instanceIDSize + timeSize
 	confirmationFieldsSize = dialSecretSize + counterSize + timeSize
@@ -56,6 +58,9 @@ const (
 	// initiationSize is padded to the largest response, so a forged source address amplifies nothing.
 	initiationSize = minResponseSize + identity.MaxCertificateSize
 )
+
+// This compiles only if drivers look for the urgency at urgencyOffset.
+var _ [urgencyOffset]byte = [machine.UrgencyOffset]byte{}
 
 // MaxUnfragmentedSize is the largest payload that travels in a single datagram, in bytes.
 const MaxUnfragmentedSize = maxUnsealedSize - dataHeaderSize - stampRecordSize - maxRecordHeaderSize

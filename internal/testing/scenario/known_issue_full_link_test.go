@@ -2,11 +2,9 @@ package scenario
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
-	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/knownissue"
 )
@@ -23,13 +21,4 @@ func TestFallingLinkLimitDuringASurgeBreaksNoPromise(t *testing.T) {
 
 func expectListenersToWaitForHandshakes(t *testing.T, report *checker.Report) {
 	knownissue.ExpectFailure(t, "K55", func(t knownissue.T) { assert.Zero(t, report.Violations["P3"]) })
-}
-
-func TestMassConnectionToSlowProcessorsCostsOnlyNewPresses(t *testing.T) {
-	f := startSurgeCluster(t)
-	f.runSurge(2 * time.Second)
-	f.AddHandsets(2700, handset.RelayConfig{})
-	f.runSurge(6 * time.Second)
-	report := f.checkHistory()
-	knownissue.ExpectFailure(t, "K53", func(t knownissue.T) { assert.Zero(t, report.CountViolations()) })
 }

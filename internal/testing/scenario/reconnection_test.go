@@ -3,9 +3,11 @@ package scenario
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ringtalk/internal/handset"
 	"ringtalk/internal/testing/checker"
 	"ringtalk/internal/testing/sim"
 	"ringtalk/internal/testing/workload"
@@ -35,6 +37,15 @@ func runWorkload(t *testing.T, definition *workload.Workload, onPhase func(*sim.
 	report, err := sim.RunWorkload(definition, sim.WorkloadOptions{Acceleration: sim.Acceleration{StubsCryptography: true}, OnPhase: onPhase})
 	require.NoError(t, err)
 	return report.Report
+}
+
+func TestMassConnectionToSlowProcessorsCostsOnlyNewPresses(t *testing.T) {
+	f := startSurgeCluster(t)
+	f.runSurge(2 * time.Second)
+	f.AddHandsets(2700, handset.RelayConfig{})
+	f.runSurge(6 * time.Second)
+	report := f.checkHistory()
+	require.Zero(t, report.CountViolations(), report.FormatSummary())
 }
 
 func TestRestartOfOneServerOnLimitedLinksBreaksNoPromise(t *testing.T) {

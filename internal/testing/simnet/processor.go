@@ -19,7 +19,6 @@ type processor struct {
 	datagramCost time.Duration
 	busyUntil    time.Duration
 	queues       [machine.QueueCount]receiveQueue
-	limiter      machine.BacklogLimiter
 	// workTime is the cost of the datagrams since sampledAt. A stall does not count.
 	workTime, sampledAt time.Duration
 	// calls are those that arrived while the host was busy.
@@ -32,6 +31,7 @@ type receiveQueue struct {
 	byteCount int
 	// limitBytes of zero means machine.ReceiveBufferBytes.
 	limitBytes int
+	limiter    machine.BacklogLimiter
 }
 
 // push copies arrival to the queue, and reports false if the queue is full.
@@ -102,9 +102,10 @@ func (h *Host) runIteration() {
 			h.chargeDatagram()
 			h.deliverDatagram(queue.pop())
 		}
+		if name.IsSheddable() {
+			queue.limitBytes = queue.limiter.UpdateBufferSize(h.Now(), len(queue.datagrams) > 0)
+		}
 	}
-	ordinary := &p.queues[machine.QueueOrdinary]
-	ordinary.limitBytes = p.limiter.UpdateBufferSize(h.Now(), len(ordinary.datagrams) > 0)
 	for len(p.calls) > 0 && h.IsRunning() {
 		call := p.calls[0]
 		p.calls = p.calls[1:]
