@@ -1,6 +1,6 @@
 # core-52: an admitted burst of a large incident overloads limited links
 
-Found by an independent tester (a model), area core. **Reduced, and still open.**
+Found by an independent tester (a model), area core. Reduced here; [a later fix](bug-K54-link-backlog.md) closed what this entry leaves open.
 
 - **Symptom.** Three servers with links of 6,000 packets/s, 1,200 handsets and an incident of 300 members, with no fault: 299 to 1,037 violations of P3 per real run, gaps of up to 3.3 s,
   `no_quorum` and ended holds. The simulator had 795, 378 and 760 with seeds 1 to 3; f440436 has 409, 308 and 0.

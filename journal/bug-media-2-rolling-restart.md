@@ -19,7 +19,7 @@ The simulator shows it once processors or links are limited. Frames lost with th
 
 - **Test.** `TestRollingRestartOfBusyServersBreaksNoPromise`: 13 and 26 violations of P4 before.
 - **Cost.** With 2,400 handsets a server is ready after 6 to 15 s instead of 1 s, and never sooner than 0.75 s after its start. A talker sends to two replicas for one round trip longer.
-- **Still open.** On links of 6,000 packets/s, the leadership transfers, the notices of the groups in a call and the moved calls fill the two remaining links for about 2 s, and NACKs and
+- **Open until [a later fix](bug-K54-link-backlog.md).** On links of 6,000 packets/s, the leadership transfers, the notices of the groups in a call and the moved calls fill the two remaining links for about 2 s, and NACKs and
   Raft's repetitions keep them full. Thousands of frames are lost, also without any redirect. `TestRollingRestartOnNearlyFullLinksBreaksNoPromise` is expected to fail.
 
 ## Real runs
