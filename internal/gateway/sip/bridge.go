@@ -70,10 +70,19 @@ func (b *bridge) run(ctx context.Context) {
 		lastTick = now
 	}
 	time.Sleep(time.Until(backlogDeadline)) // After a stall, a BYE can be handled before the audio that preceded it.
+	for b.prepareEnd() {
+		<-ticker.C
+		b.updateState(b.proxy.Tick)
+	}
 	b.updateState(func() {
 		b.proxy.FlushAudio()
 		b.isRunning = false
 	})
+}
+
+func (b *bridge) prepareEnd() (needsTick bool) {
+	b.updateState(func() { needsTick = b.proxy.PrepareEnd() })
+	return needsTick
 }
 
 func (b *bridge) closeSockets() {

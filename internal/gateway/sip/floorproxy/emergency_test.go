@@ -68,3 +68,25 @@ func TestEmergencyThatMayNotPreemptKeepsTheOpenPress(t *testing.T) {
 		require.Equal(t, 1, f.alarmCount, state)
 	}
 }
+
+func TestSpeechAfterAHoldersEmergencyOutlastsAReleaseAndAnOutage(t *testing.T) {
+	for name, beforeGrant := range map[string]func(*fixture){
+		"release": func(f *fixture) { f.HandleKey('#') },
+		"outage":  func(f *fixture) { f.reportPress(client.EventRefused, client.ReasonNoQuorum) },
+		"hang-up": func(f *fixture) { require.True(t, f.PrepareEnd()) },
+	} {
+		f := newFixture(phoneSession)
+		f.acquireFloor()
+		f.HandleKey('9')
+		f.advanceTime(releaseDelay)
+		f.reportPress(client.EventFloorEnded, client.ReasonReleased)
+		f.receiveAudio(20)
+		beforeGrant(f)
+		f.advanceTime(time.Second)
+		f.reportPress(client.EventGranted, "")
+		require.False(t, f.PrepareEnd(), name)
+		f.advanceTime(time.Second)
+		require.GreaterOrEqual(t, f.frameCount, 20, name)
+		require.Equal(t, name == "outage", f.releaseCount == 1, name)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	mediaTimeout = 4 * time.Second
 	// releaseDelay is how long audio that was sent before a release, but arrives after it, is accepted.
 	releaseDelay = 60 * time.Millisecond
+	// nextHoldTimeout is how long audio waits for the emergency hold that replaces its own.
+	nextHoldTimeout = 10 * time.Second
 	// BacklogReadTime is how long the packets that a stall has left in the socket are read before their burst ends.
 	BacklogReadTime = 200 * time.Millisecond
 
@@ -97,6 +99,8 @@ type Proxy struct {
 	uplink        *media.Uplink
 	// nextUplink, unless it is nil, queues the audio between a hold and the emergency hold that replaces it.
 	nextUplink *media.Uplink
+	// nextUplink is discarded at nextDeadline. nextInputEnd is zero until the caller releases.
+	nextDeadline, nextInputEnd time.Duration
 	// sentFrameCount counts the frames of the hold that the handset has accepted, and refusedFrameCount the others.
 	sentFrameCount, refusedFrameCount int
 	// refusedFrames has those since the latest accepted frame.
@@ -145,10 +149,8 @@ func (p *Proxy) HandleAudio(packet *rtp.Packet) {
 	}
 	if p.state == stateHolding || (p.hasOpenBurst() && p.now < p.deadline) {
 		p.uplink.PushPacket(packet)
-	} else if p.nextUplink != nil {
-		if p.nextUplink.PushPacket(packet); p.nextUplink.HasOverflowed() {
-			p.discardNextUplink()
-		}
+	} else if p.nextUplink != nil && (p.nextInputEnd == 0 || p.now < p.nextInputEnd) {
+		p.nextUplink.PushPacket(packet)
 	}
 }
 
@@ -170,6 +172,11 @@ func (p *Proxy) Tick() {
 	p.messages.tick()
 	p.announceAlarm()
 	p.announceBursts()
+	if p.nextUplink != nil && p.now >= p.nextDeadline {
+		if p.discardNextUplink(); p.nextInputEnd != 0 {
+			p.releaseFloor()
+		}
+	}
 	if p.state == stateRecording && p.now >= p.deadline {
 		p.finishRecording()
 	}
@@ -201,6 +208,14 @@ func (p *Proxy) Tick() {
 	case p.uplink.IsEmpty():
 		p.releasePress()
 	}
+}
+
+// PrepareEnd reports whether an ended call needs further ticks, because its audio waits for an emergency hold.
+func (p *Proxy) PrepareEnd() (needsTick bool) {
+	if p.nextUplink != nil {
+		p.releaseFloor()
+	}
+	return p.nextUplink != nil
 }
 
 // FlushAudio passes all queued audio to the handset, at the end of the call. No other method may follow it.
@@ -257,7 +272,11 @@ func (p *Proxy) HandleEvent(event client.Event) {
 		p.deadline, p.maxBurstEnd = p.now+mediaTimeout, p.now+event.MaxBurst
 		p.permittedPriority = event.Priority
 		p.declareBacklog(nil) // A stall can precede the first backlog.
-		p.notifier.notifyGranted(p.permittedPriority, event.MaxBurst)
+		if p.nextInputEnd != 0 {
+			p.state, p.deadline = stateDraining, p.nextInputEnd
+		} else {
+			p.notifier.notifyGranted(p.permittedPriority, event.MaxBurst)
+		}
 	case event.IsBurstOpen && p.hasOpenBurst():
 		p.startRecording(event)
 	case event.Type == client.EventRefused || event.Type == client.EventFloorEnded:
@@ -287,6 +306,9 @@ func (p *Proxy) finishRecording() {
 // requestFloor answers a repeated request with the state of the open press. A request with a
 // higher permitted priority replaces a press that is still waiting, and an emergency also replaces a hold.
 func (p *Proxy) requestFloor(priority client.Priority) {
+	if p.session.CallerSends {
+		p.nextInputEnd = 0
+	}
 	switch {
 	case !p.session.CallerSends:
 		p.notifier.notifyRefused(client.ReasonReceiveOnly)
@@ -294,7 +316,7 @@ func (p *Proxy) requestFloor(priority client.Priority) {
 		p.startPress(priority, false)
 	case p.state == stateHolding && p.priority < priority && p.limitPriority(priority) == client.PriorityEmergency:
 		p.releaseFloor()
-		p.nextPriority, p.nextUplink = priority, media.NewUplink(p.session)
+		p.nextPriority, p.nextUplink, p.nextDeadline = priority, media.NewUplink(p.session), p.now+nextHoldTimeout
 	case p.state == stateHolding:
 		p.notifier.notifyGranted(p.permittedPriority, p.maxBurstEnd-p.now)
 	case p.state == stateRequested && p.limitPriority(priority) <= p.priority:
@@ -319,8 +341,11 @@ func (p *Proxy) limitPriority(priority client.Priority) client.Priority {
 }
 
 func (p *Proxy) releaseFloor() {
-	p.nextPriority = 0
-	p.discardNextUplink()
+	if p.nextUplink != nil && !p.nextUplink.IsEmpty() {
+		p.nextInputEnd = cmp.Or(p.nextInputEnd, p.now+releaseDelay)
+		return
+	}
+	p.nextPriority, p.nextUplink = 0, nil
 	switch p.state {
 	case stateRequested:
 		p.releasePress()
@@ -354,7 +379,11 @@ func (p *Proxy) releasePress() {
 func (p *Proxy) finishPress(reason client.Reason) {
 	switch p.state {
 	case stateRequested:
-		p.notifier.notifyRefused(reason)
+		if p.nextUplink != nil && reason == client.ReasonNoQuorum {
+			p.nextPriority = p.priority
+		} else {
+			p.notifier.notifyRefused(reason)
+		}
 	case stateHolding, stateDraining: // After a stall, a release can be handled before the audio that preceded it.
 		if p.state == stateHolding || reason != client.ReasonReleased {
 			p.notifier.notifyRevoked(reason)
