@@ -27,3 +27,10 @@ K14 and K77 are from the project's own runs. An independent tester (a model) fou
 
 Another execution of `TestSlowLinkOfOneServerCausesNoRefusal` had one `no_quorum` 0.2 s after the controller's answer had arrived. A grant with less than 1.5 s of its lease starts no hold,
 and the press still counted as unanswered. It now counts as queued at position 1 until the next grant. `TestPressWhoseFirstGrantIsLateIsNotRefused` shows it.
+
+## A slow server that noticed it after 16 s
+
+- **Found by** `TestSlowLinkOfOneServerCausesNoRefusal/constant_delay`, after an unrelated change had moved an event by 1 µs. The slow server won an election, and a press got `no_quorum`.
+- **Cause.** A server blames its own link only while each peer has a fast peer. One slow answer among eight denied that, and the healthy peers recorded one now and then at a round trip of 30 ms.
+- **Fix.** A fast link may have one such answer.
+- **Result.** With seeds 1 to 23, the latest detection fell from 15.6 s to 6.4 s, and no press was refused.

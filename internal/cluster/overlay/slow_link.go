@@ -15,6 +15,9 @@ const slowRoundTrip = 200 * time.Millisecond
 // minSlowAnswerCount of the last 8 answers is more than a pause or random loss explains.
 const minSlowAnswerCount = 3
 
+// maxSlowAnswerCountOfFastLink allows for two pings that overlap, whose common answer counts as slow.
+const maxSlowAnswerCountOfFastLink = 1
+
 // slowLinkDelay lets the peers notice a queue that is on their links too.
 const slowLinkDelay = 2 * time.Second
 
@@ -75,7 +78,8 @@ func (o *Overlay) assessOwnLink() {
 		}
 		if counts.peerCount++; o.isSlowThroughOwnLink(link) {
 			counts.slowCount++
-		} else if !link.isDown && link.slowAnswers == 0 && estimateRoundTrip(o.selectSession(link)) < slowRoundTrip/2 {
+		} else if !link.isDown && bits.OnesCount8(link.slowAnswers) <= maxSlowAnswerCountOfFastLink &&
+			estimateRoundTrip(o.selectSession(link)) < slowRoundTrip/2 {
 			counts.fastCount++
 		}
 	}
