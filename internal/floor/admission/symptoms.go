@@ -23,6 +23,9 @@ type symptomEpisode struct {
 // addSample reports whether a sample that measureLink found congested, but not full, has another cause.
 func (e *symptomEpisode) addSample(start, end *transport.Stats, carriedRate float64, isCongested, isFull bool) (isRefuted bool) {
 	if !isCongested {
+		if carriedRate < refutingShare*e.peakRate && hasResidualLoss(start, end) {
+			e.lowRateCount++
+		}
 		if e.healthyCount++; e.healthyCount >= episodeGapCount {
 			*e = symptomEpisode{}
 		}
@@ -42,4 +45,10 @@ func (e *symptomEpisode) addSample(start, end *transport.Stats, carriedRate floa
 	// A queue in this server's link would delay the other servers too.
 	areServersPrompt := end.ServerDatagramsTimed > e.serverTimedCount && !end.IsLatestServerDatagramDelayed
 	return e.lowRateCount >= refutingSampleCount || areServersPrompt && !hasLoss(start, end)
+}
+
+// hasResidualLoss has half the threshold of hasLoss, which a steady loss near minLossShare misses in many samples.
+func hasResidualLoss(start, end *transport.Stats) bool {
+	missingCount := end.DatagramsMissing - start.DatagramsMissing
+	return missingCount >= minMissingCount && computeLossShare(missingCount, end.DatagramsReceived-start.DatagramsReceived) >= minLossShare/2
 }
