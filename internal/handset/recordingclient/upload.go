@@ -94,8 +94,13 @@ func (c *Client) findHold(group wire.ID) *upload {
 }
 
 // ObserveTalkAck takes note of the server that receives the handset's frames.
-func (c *Client) ObserveTalkAck(server, group wire.ID) {
-	if hold := c.findHold(group); hold != nil {
+func (c *Client) ObserveTalkAck(server wire.ID, ack wire.TalkAck) {
+	if hold := c.findHold(ack.Group); hold != nil {
+		// The previous server has the earlier frames only in memory, and its restart would go unnoticed.
+		hasMoved := !hold.request.server.IsZero() && server != hold.request.server
+		if hasMoved && ack.Token == hold.token && ack.First > hold.firstSequence {
+			c.ObserveTalkGap(ack.Group)
+		}
 		hold.request.server, hold.progressAt = server, c.getTime()
 	}
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,6 +21,29 @@ func TestSpeechOfAShortOutageSurvivesACrashOfItsHandset(t *testing.T) {
 	f.RunFor(650 * time.Millisecond)
 	outage.End()
 	f.RunFor(3 * time.Second)
+	f.requireWholeBurstAfterCrash(talker, press)
+}
+
+func TestSpeechBeforeAServerRestartSurvivesACrashOfItsHandset(t *testing.T) {
+	for index := range 3 {
+		t.Run(fmt.Sprint("server ", index), func(t *testing.T) {
+			f := startRecordedGroup(t, sim.Config{ServerCount: 3})
+			press := f.startTalking(f.members[0])
+			f.RunFor(3 * time.Second)
+			require.Nil(t, f.members[0].SavedBursts)
+			for offset := range f.Servers {
+				restart := f.InjectServerFault(sim.ActionRestart, f.Servers[(index+offset)%len(f.Servers)])
+				f.RunFor(3 * time.Second)
+				restart.End()
+				f.RunFor(5 * time.Second)
+			}
+			f.requireWholeBurstAfterCrash(f.members[0], press)
+		})
+	}
+}
+
+func (f *recordingFixture) requireWholeBurstAfterCrash(talker *sim.Handset, press *sim.Press) {
+	t := f.t
 	f.InjectHandsetFault(workload.ActionKill, talker).EndAfter(time.Second)
 	require.NotNil(t, talker.SavedBursts)
 	f.requireWithin(time.Minute, func() bool {
