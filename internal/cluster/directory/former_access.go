@@ -52,8 +52,9 @@ func (s *Service) WasRefusedAsDispatcher(peer identity.Identity, atMillis int64,
 	current := s.findRevocation(peer)
 	refuses := func(entry *wire.Revocation) bool {
 		isRestricted := peer.IssuedAt.Unix() < entry.MinIssuedAtS || entry.Role == identity.RoleCrew.String()
-		return entry.Version > accessVersion && (checkExpiry(peer.Name, entry.ExpiresAtMs, atMillis) != nil ||
-			isRestricted && atMillis >= cmp.Or(entry.RevokedAtMs, int64(entry.Version/1000)))
+		changedAtMillis := int64(entry.Version / 1000) // An expiry in the past takes effect when it is set.
+		isExpired := atMillis >= changedAtMillis && checkExpiry(peer.Name, entry.ExpiresAtMs, atMillis) != nil
+		return entry.Version > accessVersion && (isExpired || isRestricted && atMillis >= cmp.Or(entry.RevokedAtMs, changedAtMillis))
 	}
 	refusedEarlier := func(former *wire.Revocation) bool { return atMillis < former.ReplacedAtMs && refuses(former) }
 	// A list that was just restored may lack a new enrollment.

@@ -1,11 +1,13 @@
 package alarmclient
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"ringtalk/internal/alarm"
+	"ringtalk/internal/base/clock"
 	"ringtalk/internal/base/wire"
 	"ringtalk/internal/handset/exchange"
 	"ringtalk/internal/network/transport"
@@ -13,6 +15,9 @@ import (
 
 // actionSpacing separates the first attempts of actions, so that many of them do not fill a link's queue.
 const actionSpacing = 500 * time.Microsecond
+
+// maxCopyDuration is how long a console repeats an acknowledgement that only one server has reported.
+const maxCopyDuration = 10 * time.Minute
 
 var actionPolicy = exchange.Policy{
 	Backoff: 200 * time.Millisecond, PromptCount: minServerCount, MaxInterval: 2 * time.Second,
@@ -35,6 +40,9 @@ func getActionKey(action *wire.AlarmAction) actionKey {
 type pendingAction struct {
 	*wire.AlarmAction
 	exchange *exchange.Exchange
+	// firstConfirmer is the first server that has reported an acknowledgement. isCopied says that another has too.
+	firstConfirmer wire.ID
+	isCopied       bool
 }
 
 // MarkShown reports that the dispatcher can see the alarm's presses up to sequence.
@@ -85,6 +93,9 @@ func (c *Console) addAction(action *wire.AlarmAction) error {
 		pending.exchange.Start(max(c.nextActionAt.Sub(now), 0))
 		c.nextActionAt = max(c.nextActionAt, now).Add(actionSpacing)
 	}
+	if pending.AlarmAction == action && !c.isApplied(pending) {
+		pending.firstConfirmer, pending.isCopied = wire.ID{}, false
+	}
 	return nil
 }
 
@@ -92,6 +103,24 @@ func (c *Console) isApplied(action *pendingAction) bool {
 	record := c.findRecord(action.AlarmAction)
 	isShown := !action.IsAcknowledgement && record.GetShownSequence() >= action.Sequence
 	return record == nil || isShown || alarm.FindAcknowledgement(record, action.Sequence) != nil
+}
+
+// observeConfirmation counts the servers that have reported the pending acknowledgement of record.
+func (c *Console) observeConfirmation(server wire.ID, record *wire.AlarmRecord) {
+	action := c.actions[actionKey{alarm.GetKey(record), true}]
+	if action != nil && c.isApplied(action) && alarm.FindAcknowledgement(record, action.Sequence) != nil {
+		action.firstConfirmer = cmp.Or(action.firstConfirmer, server)
+		action.isCopied = action.isCopied || server != action.firstConfirmer
+	}
+}
+
+// isFinished is false for an acknowledgement that only one server has, which may be cut off and lose its disk.
+func (c *Console) isFinished(action *pendingAction) bool {
+	if action.firstConfirmer.IsZero() {
+		return c.isApplied(action)
+	}
+	isVoid := !c.isApplied(action)
+	return isVoid || action.isCopied || c.env.Scheduler.Since(clock.Time(action.MadeAt)) > maxCopyDuration
 }
 
 func (c *Console) removeAction(action *pendingAction) {
@@ -106,9 +135,9 @@ func (c *Console) handleRefusedAction(_ *transport.Session, refused *wire.AlarmA
 	}
 }
 
-// sendAction sends action to one server, and to the next at each repetition, until it has had its effect.
+// sendAction sends action to one server, and to the next at each repetition, until it is finished.
 func (c *Console) sendAction(action *pendingAction) {
-	if c.isApplied(action) {
+	if c.isFinished(action) {
 		c.removeAction(action)
 		return
 	}

@@ -139,6 +139,7 @@ func (c *Console) handleUpdate(session *transport.Session, update *wire.AlarmUpd
 		key := alarm.GetKey(record)
 		known := c.records[key]
 		c.records[key], _ = alarm.Merge(known, record)
+		c.observeConfirmation(session.Peer().ID, record)
 		if known == nil || !alarm.Describe(known).Equal(alarm.Describe(c.records[key])) {
 			c.changed[key] = struct{}{}
 			c.notifyChange()
