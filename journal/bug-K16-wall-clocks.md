@@ -16,3 +16,12 @@
 - **Test.** `TestSlowJoinReportsABurstWhileEveryServerClockIsWrong`, which was expected to fail.
 - **Cost.** After a backward step a date is ambiguous. It counts as the later instant, so a slow join can report an earlier burst too.
 - **Still open.** A restart loses the periods. `heard` and access compare two stored dates, for which every record would need its period.
+
+## A restart after the step
+
+- **Fix.** The index of recordings keeps the dates that precede each forward step (key `c`, which earlier releases ignore), and a later run corrects their ages.
+- **Test.** `TestSlowJoinReportsABurstAfterWrongClocksAndALaterRestartOfEveryServer`.
+- **Cost.** One commit per step.
+- **No fix exists** if the clocks are corrected while the servers are down, as in the test that is expected to fail. Compare a burst just after the join, dated an hour early,
+  with one an hour before the join, dated correctly and followed by an outage of an hour. The disks, the clocks after the start and the handset's request are the same, and only the first may be reported.
+- **Not tried.** The same correction for `heard` and access. A date is ambiguous after a backward step, and there the later instant would give a device an earlier burst.

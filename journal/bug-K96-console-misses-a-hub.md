@@ -30,3 +30,8 @@
 - **Cost.** The message `unreachable_servers`, which older pages ignore. A console sends one HTTP request per second to each of up to 8 failed servers.
   It dials only one that answers, because browsers delay all WebSockets after many have failed.
 - **Rejected.** Putting these connections into the pool would let a server without a majority become the primary gateway.
+
+## Failed attempt: watching every server of a small ring
+
+With up to 16 servers, each named all others to its consoles. `TestAlarmOfACutOffServerThatIsNoHubReachesTheConsoleWithoutItsSender` then passed. But a watched server exchanges alarms
+and keepalives like a hub: `TestAlarmTrafficOfServerThatIsNoHubIsBounded` measured 867 against its limit of 2, and larger rings gained nothing. The change was dropped.

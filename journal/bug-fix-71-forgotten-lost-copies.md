@@ -14,3 +14,12 @@
 - **Cost.** A drain of such a store waits until its partner returns or is removed. Meanwhile each query asks two more servers, and exports of all groups fail,
   also if the store was empty only because it had no records. The index has the key `a`, which earlier releases ignore.
 - **Limit.** A partner that runs `f440436` does not say when it has finished, and counts as finished about 2 s after it has answered.
+
+## An old disk
+
+- **Fix.** The index also has the lineage of the ranges' disk. In a new lineage the store awaits every peer, except one that had failed according to that disk and has not returned.
+- **Tests.** `TestStoreWithAnOldDiskDeniesNoBurstWhileItsPartnerIsDown`, `TestRebootedStoreAwaitsNoServerThatHadFailedBefore`.
+- **Cost.** A reboot looks like an old disk. After one within another server's `hold_down`, exports fail and the store's drain waits until that server returns or is removed.
+- **Still open.** An old copy of only the recording directory keeps the lineage, and a copy from `f440436` has none. `TestStoreWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown` is expected to fail.
+- **Failed attempt.** Awaiting every peer after each start passes that test. But then one dead server and any restart make all exports fail, and two tests of searches and drains failed.
+  The index would need a lineage marker of its own.

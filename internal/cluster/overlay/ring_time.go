@@ -17,6 +17,8 @@ const (
 	// Two clocks cannot show which is wrong.
 	minPeerClockCount   = 2
 	maxClockPeriodCount = 16
+	// Another server can date a burst up to clockPeriodMargin outside the period that this one has observed.
+	clockPeriodMargin = heartbeatInterval + maxClockDeviation
 )
 
 // peerClocks has the wall clocks of the peers, each as its offset from the local monotonic clock.
@@ -27,7 +29,13 @@ type peerClocks struct {
 	sortedUntil   clock.Time
 	// clockPeriods has the latest periods between steps of GetRingTime, oldest first.
 	clockPeriods []clockPeriod
+	// earlierCorrections has those of earlier runs. onClockStep may be nil.
+	earlierCorrections []ClockCorrection
+	onClockStep        func()
 }
+
+// ClockCorrection says that GetRingTime has stepped forward by StepMs since it showed the Unix milliseconds from FirstMs to LastMs.
+type ClockCorrection struct{ FirstMs, LastMs, StepMs int64 }
 
 type clockPeriod struct {
 	offset time.Duration
@@ -49,21 +57,48 @@ func (o *Overlay) GetRingTime() time.Time {
 		o.clockPeriods[last].offset, o.clockPeriods[last].lastReadAt = offset, now
 	} else {
 		o.clockPeriods = append(o.clockPeriods[max(last+2-maxClockPeriodCount, 0):], clockPeriod{offset, now, now})
+		if o.onClockStep != nil && last >= 0 {
+			o.env.Scheduler.AfterFunc(0, o.onClockStep)
+		}
 	}
 	return ringTime
 }
 
-// MeasureAge returns the time since GetRingTime last showed date, even if it has stepped during this run.
+// MeasureAge returns the time since GetRingTime last showed date, even if it has stepped since.
 func (o *Overlay) MeasureAge(date time.Time) time.Duration {
-	const margin = heartbeatInterval + maxClockDeviation
 	ringTime := o.GetRingTime()
 	for _, period := range slices.Backward(o.clockPeriods) {
 		shownAt := clock.Time(date.UnixNano()).Add(-period.offset)
-		if period.firstReadAt.Add(-margin) <= shownAt && shownAt <= period.lastReadAt.Add(margin) {
+		if period.firstReadAt.Add(-clockPeriodMargin) <= shownAt && shownAt <= period.lastReadAt.Add(clockPeriodMargin) {
 			return o.env.Scheduler.Since(shownAt)
 		}
 	}
+	for _, correction := range slices.Backward(o.earlierCorrections) {
+		if correction.FirstMs <= date.UnixMilli() && date.UnixMilli() <= correction.LastMs {
+			return ringTime.Sub(date) - time.Duration(correction.StepMs)*time.Millisecond
+		}
+	}
 	return ringTime.Sub(date)
+}
+
+// ListClockCorrections returns what MeasureAge needs in a later run, oldest first.
+func (o *Overlay) ListClockCorrections() []ClockCorrection {
+	corrections := slices.Clone(o.earlierCorrections)
+	for _, period := range o.clockPeriods {
+		if step := o.clockPeriods[len(o.clockPeriods)-1].offset - period.offset; step > maxClockDeviation {
+			corrections = append(corrections, ClockCorrection{
+				FirstMs: time.Duration(period.firstReadAt.Add(period.offset - clockPeriodMargin)).Milliseconds(),
+				LastMs:  time.Duration(period.lastReadAt.Add(period.offset + clockPeriodMargin)).Milliseconds(),
+				StepMs:  step.Milliseconds(),
+			})
+		}
+	}
+	return corrections[max(len(corrections)-maxClockPeriodCount, 0):]
+}
+
+// ResumeClockCorrections takes an earlier run's result of ListClockCorrections. onStep runs whenever that result may have changed.
+func (o *Overlay) ResumeClockCorrections(corrections []ClockCorrection, onStep func()) {
+	o.earlierCorrections, o.onClockStep = corrections, onStep
 }
 
 func (o *Overlay) computeRingTime() time.Time {

@@ -13,18 +13,41 @@ import (
 // awaitedCopies has the peers that may have the only copy of a record which this store has lost. While one of them is silent,
 // the absence of a record here proves nothing. A peer is removed only when it confirms the replacement or leaves the ring.
 type awaitedCopies struct {
-	// requests has the zero ID while a store that opened empty does not know whether it has run before.
+	// requests has the zero ID while a store that opened empty, or in a new lineage, has not determined its peers.
 	requests replacementRequests
 	// storedPeers has the keys of requests that are in the index.
 	storedPeers []wire.ID
 	timer       *clock.Timer
 	isPolling   bool
+	// storedLineage is the lineage that is in the index, or zero.
+	lineage, storedLineage uint64
+	// failedVersions has the record versions of the peers that had failed according to the disk. While such a record is
+	// current, even an old copy of the disk has all that it shares with that peer. It is nil for any other loss.
+	failedVersions map[wire.ID]uint64
 }
 
-func (s *Service) initializeAwaitedCopies() {
+func (s *Service) initializeAwaitedCopies(lineage uint64) {
 	s.awaited = awaitedCopies{requests: replacementRequests{}, timer: s.env.Scheduler.NewTimer(s.pollAwaitedPeers)}
+	s.awaited.lineage, s.awaited.failedVersions = lineage, map[wire.ID]uint64{}
+	for _, member := range s.layers.Overlay.Members() {
+		if member.IsFailed {
+			s.awaited.failedVersions[member.ID] = member.Version
+		}
+	}
 	if s.layers.Overlay.Self().AwaitsCopies {
 		s.awaited.timer.ResetAfter(maxCatchUpInterval)
+	}
+}
+
+// loadAwaitedPeers runs when the store has opened.
+func (s *Service) loadAwaitedPeers(peers []wire.ID, lineage uint64, hasRecords bool) {
+	a := &s.awaited
+	a.storedPeers, a.storedLineage = peers, lineage
+	if s.awaitCopiesSinceStart(peers...); !hasRecords || a.requests[wire.ID{}] != nil {
+		a.failedVersions = nil
+	}
+	if lineage != 0 && lineage != a.lineage && s.catchUp.unconfirmed == nil {
+		s.awaitCopiesSinceStart(wire.ID{})
 	}
 }
 
@@ -68,7 +91,11 @@ func (s *Service) listPossiblePartners(records []*wire.ArchiveRecord) []wire.ID 
 func (s *Service) resolveAwaitedPeers(peers []wire.ID) {
 	if s.awaited.requests[wire.ID{}] != nil {
 		delete(s.awaited.requests, wire.ID{})
-		s.awaitCopiesSinceStart(peers...)
+		s.awaitCopiesSinceStart(slices.DeleteFunc(peers, func(peer wire.ID) bool {
+			member, _ := s.layers.Overlay.GetMember(peer)
+			version, hadFailed := s.awaited.failedVersions[peer]
+			return hadFailed && member.Version == version
+		})...)
 		s.scheduleAwaitedPeersWrite()
 	}
 }
@@ -132,15 +159,16 @@ func (s *Service) scheduleAwaitedPeersWrite() {
 
 // addAwaitedPeersWrite makes the index have the awaited peers no later than the other changes of batch.
 func (s *Service) addAwaitedPeersWrite(batch *writeBatch) {
-	if peers := wire.SortedIDs(s.awaited.requests); !slices.Equal(peers, s.awaited.storedPeers) {
-		batch.writes = append(batch.writes, &archive.Write{Action: archive.ActionSetAwaitedPeers, AwaitedPeers: peers})
+	a := &s.awaited
+	if peers := wire.SortedIDs(a.requests); !slices.Equal(peers, a.storedPeers) || s.writer.isOpen && a.lineage != a.storedLineage {
+		batch.writes = append(batch.writes, &archive.Write{Action: archive.ActionSetAwaitedPeers, AwaitedPeers: peers, Lineage: a.lineage})
 	}
 }
 
 func (s *Service) finishAwaitedPeersWrite(batch writeBatch) {
 	for _, write := range batch.writes {
 		if write.Action == archive.ActionSetAwaitedPeers && write.Err == nil && s.writer.isOpen {
-			s.awaited.storedPeers = write.AwaitedPeers
+			s.awaited.storedPeers, s.awaited.storedLineage = write.AwaitedPeers, write.Lineage
 			s.scheduleAwaitedPeersWrite()
 		}
 	}

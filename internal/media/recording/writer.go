@@ -76,9 +76,19 @@ type commitResult struct {
 	openErr, writeErr error
 	isMigrated        bool
 	freeBytes         int64
-	// intervals and awaitedPeers are set by the commit that opened the archive.
-	awaitedPeers []wire.ID
-	intervals    map[wire.ID]*wire.StoreInterval
+	// These are set by the commit that opened the archive.
+	clockCorrections []byte
+	lineage          uint64
+	awaitedPeers     []wire.ID
+	intervals        map[wire.ID]*wire.StoreInterval
+}
+
+func (r *commitResult) readOpenedArchive(opened *archive.Archive) error {
+	var intervalsErr, peersErr, clockErr error
+	r.intervals, intervalsErr = opened.ListIntervals()
+	r.awaitedPeers, r.lineage, peersErr = opened.ListAwaitedPeers()
+	r.clockCorrections, clockErr = opened.ReadClockCorrections()
+	return cmp.Or(intervalsErr, peersErr, clockErr)
 }
 
 func (s *Service) initializeWriter() {
@@ -126,10 +136,7 @@ func (s *Service) commit() {
 	result := commitResult{isMigrated: w.isMigrated}
 	s.volume.RunWrite(func() {
 		if result.openErr = s.volume.Open(); result.openErr == nil && !wasOpen {
-			result.intervals, result.openErr = s.archive.ListIntervals()
-		}
-		if result.openErr == nil && !wasOpen {
-			result.awaitedPeers, result.openErr = s.archive.ListAwaitedPeers()
+			result.openErr = result.readOpenedArchive(s.archive)
 		}
 		if result.openErr != nil {
 			return
@@ -148,8 +155,8 @@ func (s *Service) finishCommit(result commitResult) {
 	w.usedBytes, w.freeBytes = w.usedBytes+int64(batch.byteCount), result.freeBytes
 	s.locations.AddIntervals(result.intervals)
 	if result.openErr == nil && !w.isOpen {
-		s.awaited.storedPeers = result.awaitedPeers
-		s.awaitCopiesSinceStart(result.awaitedPeers...)
+		s.loadClockCorrections(result.clockCorrections)
+		s.loadAwaitedPeers(result.awaitedPeers, result.lineage, len(result.intervals) > 0)
 	}
 	if result.openErr == nil && !w.isOpen || result.isMigrated && !w.isMigrated {
 		s.beginCatchUp(len(result.intervals) > 0)

@@ -14,7 +14,7 @@ import (
 	"ringtalk/internal/testing/workload"
 )
 
-func TestStoreWithAnOldDiskIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
+func TestStoreWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
 	f.storeBursts(6)
 	snapshots := map[*sim.Server]*archive.MemoryVolume{}

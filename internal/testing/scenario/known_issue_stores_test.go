@@ -25,7 +25,7 @@ func TestAlarmOfACutOffServerThatIsNoHubReachesTheConsoleWithoutItsSender(t *tes
 	knownissue.ExpectFailure(t, "K96", func(t knownissue.T) { assert.Equal(t, len(f.Servers), timelyCount) })
 }
 
-func TestSlowJoinReportsABurstAfterWrongClocksAndARestartOfEveryServer(t *testing.T) {
+func TestSlowJoinReportsABurstIfWrongClocksAreCorrectedWhileEveryServerIsDown(t *testing.T) {
 	events := missBurstWithWrongClocks(t, func(f *recordingFixture) { f.InjectServerFault(workload.ActionKill, f.Servers...).End() })
 	knownissue.ExpectFailure(t, "K16", func(t knownissue.T) { assert.Len(t, events, 1) })
 }

@@ -134,3 +134,32 @@ func TestStoreThatFailsWhileRunningHasItsCopiesReplaced(t *testing.T) {
 	require.Len(t, page.Recordings, 1)
 	require.Equal(t, []string{failed.Name()}, page.UnreachableServers)
 }
+
+func TestStoreWithAnOldDiskDeniesNoBurstWhileItsPartnerIsDown(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
+	f.storeBursts(6)
+	for _, server := range f.Servers {
+		require.False(t, server.Recordings.HasNoAudio())
+		server.SaveDiskCopy()
+	}
+	press := f.storeBurst(f.members[0])
+	f.flushCaches()
+	stores := f.listStorageServers(press)
+	outage := f.InjectServerFault(workload.ActionKill, stores[1])
+	f.InjectServerFault(workload.ActionRollback, stores[0]).End()
+	f.RunFor(20 * time.Second)
+	f.requireUnavailable(press, stores[0], stores[1])
+	outage.End()
+	f.requireWithin(time.Minute, func() bool { return f.isInTwoSites(press) })
+}
+
+func TestRebootedStoreAwaitsNoServerThatHadFailedBefore(t *testing.T) {
+	f, _, store, partner := startWithStoredBurst(t)
+	f.InjectServerFault(workload.ActionKill, partner)
+	f.RunFor(time.Minute)
+	f.InjectServerFault(sim.ActionPowerLoss, store).End()
+	f.RunFor(20 * time.Second)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
+}

@@ -128,3 +128,12 @@ func missBurstWithWrongClocks(t *testing.T, injectFault func(*recordingFixture))
 func TestSlowJoinReportsABurstWhileEveryServerClockIsWrong(t *testing.T) {
 	assert.Len(t, missBurstWithWrongClocks(t, func(*recordingFixture) {}), 1)
 }
+
+func TestSlowJoinReportsABurstAfterWrongClocksAndALaterRestartOfEveryServer(t *testing.T) {
+	assert.Len(t, missBurstWithWrongClocks(t, func(f *recordingFixture) {
+		for range 2 {
+			f.RunFor(3 * time.Second)
+			f.InjectServerFault(sim.ActionPowerLoss, f.Servers...).End()
+		}
+	}), 1)
+}

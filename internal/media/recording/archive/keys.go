@@ -29,6 +29,8 @@ const (
 	pinPrefix    = 'g' // hour segment -> digest without fingerprints
 	// Earlier releases ignore these keys.
 	awaitedPrefix = 'a' // -> server IDs
+	clockPrefix   = 'c' // -> Write.ClockCorrections
+	lineagePrefix = 'l' // -> Write.Lineage
 	expiredPrefix = 'e' // -> expiredBounds
 )
 

@@ -47,6 +47,8 @@ const (
 	ActionExpire
 	// ActionSetAwaitedPeers has no record. It replaces the list of the servers that must restore lost copies.
 	ActionSetAwaitedPeers
+	// ActionSetClockCorrections has no record either.
+	ActionSetClockCorrections
 )
 
 // Write is one change of the archive, and its outcome. The archive does not modify Record or Audio.
@@ -55,8 +57,11 @@ type Write struct {
 	// Record needs only Partner, and Info or Report, unless it was read from the archive.
 	Record *wire.ArchiveRecord
 	Audio  []byte
-	// AwaitedPeers is the argument of ActionSetAwaitedPeers.
+	// AwaitedPeers is the argument of ActionSetAwaitedPeers. It is complete within the disk lineage Lineage.
 	AwaitedPeers []wire.ID
+	Lineage      uint64
+	// ClockCorrections is the opaque argument of ActionSetClockCorrections.
+	ClockCorrections []byte
 
 	Err error
 	// HasChangedPartner says that the stored version named another partner.
@@ -87,7 +92,11 @@ func (a *Archive) Apply(writes []*Write) error {
 
 func (t *transaction) applyWrite(write *Write) error {
 	if write.Action == ActionSetAwaitedPeers {
-		t.setAwaitedPeers(write.AwaitedPeers)
+		t.setAwaitedPeers(write.AwaitedPeers, write.Lineage)
+		return nil
+	}
+	if write.Action == ActionSetClockCorrections {
+		t.changes = append(t.changes, Change{[]byte{clockPrefix}, write.ClockCorrections})
 		return nil
 	}
 	key := getRecordKey(write.Record)
