@@ -63,7 +63,7 @@ func (h *Handset) registerHandlers() {
 		if c := h.findCall(ack.Group); c != nil && c.sender != nil {
 			previousEnd := c.sender.acknowledgedEnd
 			c.sender.handleAck(session.Peer().ID, ack)
-			h.recordings.ObserveTalkAck(session.Peer().ID, ack)
+			h.recordings.ObserveTalkAck(session, ack.Group)
 			if c.sender.acknowledgedEnd > previousEnd && ack.First > previousEnd {
 				h.recordings.ObserveTalkGap(ack.Group)
 			}

@@ -145,7 +145,7 @@ func (c *Console) sendAction(action *pendingAction) {
 	if len(c.servers) > 0 {
 		session = c.pool.GetSession(c.servers[action.exchange.AttemptCount()%len(c.servers)].id)
 	}
-	if action.exchange.BeginAttempt(session, actionPolicy) {
+	if action.exchange.BeginAttempt(session, actionPolicy) && session.Peer().ID != action.firstConfirmer {
 		session.SendProto(wire.KindAlarmAction, action.AlarmAction)
 	}
 }

@@ -40,6 +40,8 @@ type upload struct {
 	isTruncated bool
 	isTooLarge  bool
 
+	// talkSessions has the sessions that have acknowledged live frames.
+	talkSessions []*transport.Session
 	// progressAt is when a server last acknowledged live frames, or first had all frames.
 	progressAt          clock.Time
 	hasReachedServer    bool
@@ -94,14 +96,20 @@ func (c *Client) findHold(group wire.ID) *upload {
 }
 
 // ObserveTalkAck takes note of the server that receives the handset's frames.
-func (c *Client) ObserveTalkAck(server wire.ID, ack wire.TalkAck) {
-	if hold := c.findHold(ack.Group); hold != nil {
-		// The previous server has the earlier frames only in memory, and its restart would go unnoticed.
-		hasMoved := !hold.request.server.IsZero() && server != hold.request.server
-		if hasMoved && ack.Token == hold.token && ack.First > hold.firstSequence {
-			c.ObserveTalkGap(ack.Group)
-		}
-		hold.request.server, hold.progressAt = server, c.getTime()
+// It saves the burst once an earlier server of the hold, which had its frames only in memory, has stopped or is silent.
+func (c *Client) ObserveTalkAck(session *transport.Session, group wire.ID) {
+	hold := c.findHold(group)
+	if hold == nil {
+		return
+	}
+	hold.request.server, hold.progressAt = session.Peer().ID, c.getTime()
+	if !hold.isSaved && !slices.Contains(hold.talkSessions, session) {
+		hold.talkSessions = append(hold.talkSessions, session)
+	}
+	if slices.ContainsFunc(hold.talkSessions, func(earlier *transport.Session) bool {
+		return !earlier.IsEstablished() || c.env.Scheduler.Since(earlier.LastReceived()) > maxUnsavedWait
+	}) {
+		c.ObserveTalkGap(group)
 	}
 }
 
