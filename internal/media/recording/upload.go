@@ -67,7 +67,7 @@ func (s *Service) handleUploadRequest(session *transport.Session, request *wire.
 }
 
 // authorizeUpload refuses a request before it costs memory or a query of the stores, unless this server knows
-// the burst, the ticket is authentic, or the handset is a member. It passes the ticket's definition to done.
+// the burst, the ticket is authentic, or the handset is or was a member. It passes the ticket's definition to done.
 func (s *Service) authorizeUpload(
 	handset wire.ID, request *wire.UploadRequest, done func(*wire.BurstInfo, wire.RecordingRefusal),
 ) {
@@ -85,6 +85,9 @@ func (s *Service) authorizeUpload(
 				done(definition, refusal)
 			} else {
 				s.checkMembership(id, handset, func(_ entitlement, refusal wire.RecordingRefusal) {
+					if refusal == notEntitled && s.useGroup(id).formerMembers[handset] {
+						refusal = accepted // checkUpload requires that it was the talker.
+					}
 					done(nil, refusal)
 				})
 			}

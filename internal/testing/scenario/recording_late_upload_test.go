@@ -65,13 +65,23 @@ func TestLateUploadIsDefinedByItsGrant(t *testing.T) {
 	}
 }
 
-func TestTalkerWithoutATicketUploadsLate(t *testing.T) {
+func TestTalkerWithoutATicketUploadsLate(t *testing.T) { uploadWithoutTicket(t, func(*recordingFixture) {}) }
+
+// A restore invalidates the tickets of a group whose first grant follows the backup.
+func TestRemovedTalkerWithoutATicketUploadsLate(t *testing.T) {
+	uploadWithoutTicket(t, func(f *recordingFixture) {
+		f.changeGroup(directory.GroupChange{RemovedMembers: []string{f.members[0].Name()}})
+	})
+}
+
+func uploadWithoutTicket(t *testing.T, changeMembers func(*recordingFixture)) {
 	f := startRecordedGroup(t, sim.Config{ServerCount: 6})
 	talker := f.members[0]
 	press, deadZone := f.talkIntoDeadZone(talker)
 	outage := f.InjectHandsetFault(workload.ActionKill, talker)
 	talker.SavedBursts = nil
 	f.storeBurst(f.members[2])
+	changeMembers(f)
 	f.RunFor(time.Minute)
 	deadZone.End()
 	outage.End()
