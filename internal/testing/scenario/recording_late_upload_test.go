@@ -65,7 +65,9 @@ func TestLateUploadIsDefinedByItsGrant(t *testing.T) {
 	}
 }
 
-func TestTalkerWithoutATicketUploadsLate(t *testing.T) { uploadWithoutTicket(t, func(*recordingFixture) {}) }
+func TestTalkerWithoutATicketUploadsLate(t *testing.T) {
+	uploadWithoutTicket(t, func(*recordingFixture) {})
+}
 
 // A restore invalidates the tickets of a group whose first grant follows the backup.
 func TestRemovedTalkerWithoutATicketUploadsLate(t *testing.T) {
