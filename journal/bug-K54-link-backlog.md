@@ -16,7 +16,7 @@ Known from the release's own runs, and from an independent tester (a model), are
 | media-2 | 8 of 8 | 0 of 3 |
 | core-52, 450 members | 8 of 8 | 0 of 4 |
 
-The real run `k54-failure-in-surge.sh` passes (one run). `TestFullLinksRecoverDuringASurge` passes with seeds 1 to 8 before and after, so its earlier failures were not traced.
+The real runs `k54-failure-in-surge.sh` and `core-52.sh` pass, once each. `TestFullLinksRecoverDuringASurge` passes with seeds 1 to 8 before and after, so its earlier failures were not traced.
 Its runs now end no hold instead of 4, and have 2 `no_quorum` instead of 118.
 
 **K52 is still open.** When the limit halves, the admitted calls alone offer 3,000 packets/s to 2,500, and the prediction uses the old rate, so only the peers' timestamps show the queue.

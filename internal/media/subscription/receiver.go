@@ -157,6 +157,7 @@ func (r *Receiver) observeArrival(now clock.Time, source *parent, batch *wire.Fr
 	switch excess := age - r.minArrival; {
 	case excess <= path.MinQueueingDelay:
 		r.config.Link.GetBudget(path.Downlink).Refill()
+	case r.env.Scheduler.HasStalled(wire.FrameDuration) && r.env.Scheduler.PeakLateness() >= excess: // The batch waited for this process.
 	case origin != FromRelay:
 		source.ObserveQueue(len(frames), excess, batch.Flags&wire.BatchIsDelayed == 0)
 		if r.route.GetDelegated() && !source.HasBacklog() {
