@@ -39,6 +39,7 @@ type membership struct {
 	notificationTimer    *clock.Timer
 	conflictingVersion   uint64
 	isRefutationRequired bool
+	hasEarlierRun        bool
 	// storedVersion is that of this server's stored record, or zero once this process has set its state.
 	storedVersion uint64
 	// clusterVersion caches ClusterVersion. Zero means that it must be computed.
@@ -61,6 +62,7 @@ func (o *Overlay) initializeMembership() {
 		if member.ID == o.self.ID {
 			o.requireVersionAbove(member.Version)
 			o.storedVersion = member.Version
+			o.hasEarlierRun = member.BootID != 0
 			o.self.RepairedLossNumber, o.self.AwaitsCopies = member.RepairedLossNumber, member.AwaitsCopies
 		} else if o.members[member.ID] == nil {
 			o.storeMember(o.insertMember(member.ID), member, member.IsFailed)
@@ -71,6 +73,9 @@ func (o *Overlay) initializeMembership() {
 
 // Self returns this server's record.
 func (o *Overlay) Self() Member { return o.self.Member }
+
+// HasEarlierRun reports whether the stored table has the record of an earlier run of this server.
+func (o *Overlay) HasEarlierRun() bool { return o.hasEarlierRun }
 
 // SelfID returns this server's Node-ID.
 func (o *Overlay) SelfID() wire.ID { return o.self.ID }

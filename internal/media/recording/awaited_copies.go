@@ -157,6 +157,13 @@ func (s *Service) scheduleAwaitedPeersWrite() {
 	}
 }
 
+// scheduleLineageWrite runs before a stop, so that the next run can tell a store without commits from an emptied one.
+func (s *Service) scheduleLineageWrite() {
+	if s.writer.isOpen && s.awaited.storedLineage != s.awaited.lineage {
+		s.writer.timer.ResetIfEarlier(s.getTime())
+	}
+}
+
 // addAwaitedPeersWrite makes the index have the awaited peers no later than the other changes of batch.
 func (s *Service) addAwaitedPeersWrite(batch *writeBatch) {
 	a := &s.awaited

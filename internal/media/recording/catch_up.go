@@ -52,7 +52,7 @@ func (s *Service) beginCatchUp(hasRecords bool) {
 		c.wasEmpty, c.isCheckingAudio = !hasRecords, hasRecords
 		if c.timer.ResetAfter(0); hasRecords {
 			s.discardLostAudio(nil)
-		} else {
+		} else if s.awaited.storedLineage != s.awaited.lineage {
 			s.awaitCopiesSinceStart(wire.ID{})
 		}
 	}
@@ -140,6 +140,9 @@ func (s *Service) pollCatchUp() {
 	}
 	rpc.VisitWithLimit(maxCatchUpCalls, s.listUnconfirmedPeers(), s.askPeer, func() {
 		if len(c.unconfirmed) == 0 || c.hasWitness && len(s.listUnconfirmedPeers()) == 0 {
+			if s.awaited.requests[wire.ID{}] != nil && s.layers.Overlay.HasEarlierRun() { // The witnesses may have restarted since.
+				s.includeAllPeers()
+			}
 			s.resolveAwaitedPeers(nil)
 		}
 		if len(c.unconfirmed) > 0 {

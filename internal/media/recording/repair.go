@@ -125,6 +125,7 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	if isSelf && member.State != overlay.StateActive {
 		s.scheduleReportFlush()
 		s.auditDownloads()
+		s.scheduleLineageWrite()
 	}
 	// A server that has returned may be what a pass waits for.
 	if s.repair.retryCount > 0 && s.layers.Overlay.IsAlive(server) {

@@ -163,3 +163,35 @@ func TestRebootedStoreAwaitsNoServerThatHadFailedBefore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{partner.Name()}, page.UnreachableServers)
 }
+
+func TestEmptiedStoreDeniesNoBurstAfterItsWitnessesHaveRestarted(t *testing.T) {
+	f, press, store, partner := startWithStoredBurst(t)
+	f.InjectServerFault(workload.ActionKill, partner)
+	f.restartWithLoss(store, func(_ *testing.T, server *sim.Server) {
+		server.Recordings = archive.NewMemoryVolume()
+		server.Recordings.SetFailure(errors.New("input/output error"))
+	})
+	for _, server := range f.Servers {
+		if server != store && server != partner {
+			f.InjectServerFault(workload.ActionKill, server).End()
+		}
+	}
+	f.RunFor(10 * time.Second)
+	store.Recordings.SetFailure(nil)
+	f.RunFor(20 * time.Second)
+	f.requireUnavailable(press, store, partner)
+}
+
+func TestRestartOfAStoreWithoutRecordsIsNoLoss(t *testing.T) {
+	f, _, _, failed := startWithStoredBurst(t)
+	f.restartWithLoss(failed, func(_ *testing.T, server *sim.Server) { server.Recordings.SetFailure(errors.New("input/output error")) })
+	f.RunFor(time.Minute)
+	added, addition := f.AddServer(0)
+	f.requireWithin(time.Minute, addition.IsEnded)
+	f.InjectServerFault(sim.ActionRestart, added).EndAfter(5 * time.Second)
+	f.RunFor(30 * time.Second)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Equal(t, []string{failed.Name()}, page.UnreachableServers)
+	f.requireWithin(time.Minute, f.DrainServer(failed).IsEnded)
+}

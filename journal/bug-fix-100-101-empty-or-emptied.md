@@ -1,0 +1,11 @@
+# fix-100, fix-101: a store confused an unused index with an emptied one
+
+An independent tester (a model) found both in the fix of fix-71.
+
+| | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| fix-100 | After the restart of a server without records, exports failed and a failed store's drain did not end | It awaited the failed store | A graceful stop writes the lineage, and an empty index with the current one has lost nothing | `TestRestartOfAStoreWithoutRecordsIsNoLoss` |
+| fix-101 | 30 of 30 stored bursts got 404 | Only the peers' memory showed an earlier run | The server's own stored record does too | `TestEmptiedStoreDeniesNoBurstAfterItsWitnessesHaveRestarted` |
+
+- **Cost.** One commit at the first stop of an unused store.
+- **Limit.** A wiped store, or an unused one after a crash or reboot, cannot know what it shared with a failed store. That store must then be repaired or removed instead of drained.
