@@ -66,9 +66,13 @@ test("speech goes out live although the page's main thread stalls in its first b
     const endMs = performance.now() + durationMs;
     while (performance.now() < endMs);
   }, STALL_MS);
-  await talker.keepTalking(150);
-  const sequences = (await listener.readProbe()).frames.map(({ sequence }) => sequence);
-  const lostMs = (Math.max(...sequences) + 1 - sequences.length) * FRAME_DURATION_MS;
+  await talker.keepTalking(100);
+  const { encodedFrameCount } = await talker.readProbe();
+  await talker.keepTalking(50);
+  // A fixed range also counts the loss if no frame arrives after the stall.
+  const { frames } = await listener.readProbe();
+  const receivedCount = frames.filter(({ sequence }) => sequence < encodedFrameCount).length;
+  const lostMs = (encodedFrameCount - receivedCount) * FRAME_DURATION_MS;
   expectFailure("K120", () => expect(lostMs).toBeLessThanOrEqual(MAX_GAP_MS));
 });
 

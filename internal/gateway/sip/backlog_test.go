@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
+	"ringtalk/internal/floor"
 )
 
 // deliverBacklog passes frames to the gateway's only call at once, as its socket does after a stall.
@@ -64,6 +65,16 @@ func TestSpeechIsRecordedIfTheHoldEndsDuringAStall(t *testing.T) {
 	for name, endHold := range map[string]func(*testing.T, *network, *call){
 		"hang-up":     func(_ *testing.T, _ *network, stalled *call) { stalled.end(errEndedByCaller) },
 		"pre-emption": func(t *testing.T, n *network, _ *call) { n.native.acquireFloor(t, client.PriorityEmergency) },
+		"lease expiry": func(t *testing.T, n *network, _ *call) {
+			majority := n.cluster.Servers()[1:]
+			for _, server := range majority {
+				require.NoError(t, server.Stop(t.Context()))
+			}
+			time.Sleep(floor.LeaseDuration)
+			for _, server := range majority {
+				require.NoError(t, server.Start())
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := startNetwork(t)

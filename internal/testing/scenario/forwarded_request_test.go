@@ -50,27 +50,33 @@ func TestQueuedRequestOfARevokedHandsetGetsNoGrant(t *testing.T) {
 	assert.Equal(t, hold.Token+1, next.Token)
 }
 
-// A refusal leaves no outcome in the log, and a paused server forwards its copy of the request later.
+// refusePressDuringPause leaves a copy of a refused request at a paused server, and then permits its handset to talk.
+// The refusal has no outcome in the log.
+func (f *fixture) refusePressDuringPause(leader, follower *sim.Server, priority handset.Priority) (resume func()) {
+	requester := f.findMemberInSite(follower.Site())
+	setReceiveOnly := func(isReceiveOnly bool) {
+		members := directory.NewMembers(requester.Name())
+		members[0].ReceiveOnly = isReceiveOnly
+		f.changeGroupAt(leader, directory.GroupChange{Members: members})
+	}
+	setReceiveOnly(true)
+	pause := f.InjectServerFault(workload.ActionPause, follower)
+	press := requester.PressButton(f.group, sim.PressConfig{Priority: priority})
+	f.RunFor(500 * time.Millisecond)
+	require.Equal(f.t, handset.ReasonReceiveOnly, press.Reason)
+	press.ReleaseButton()
+	setReceiveOnly(false)
+	return pause.End
+}
+
 func assertDelayedCopyPreemptsNobody(t *testing.T, runAfterRefusal func(f *fixture, leader *sim.Server)) {
 	endReasons := measureSeeds(t, 4, func(t *testing.T, seed uint64) handset.Reason {
 		f, leader, follower := startGroupOnThreeServers(t, seed)
-		requester := f.findMemberInSite(follower.Site())
-		setReceiveOnly := func(isReceiveOnly bool) {
-			members := directory.NewMembers(requester.Name())
-			members[0].ReceiveOnly = isReceiveOnly
-			f.changeGroupAt(leader, directory.GroupChange{Members: members})
-		}
-		setReceiveOnly(true)
-		pause := f.InjectServerFault(workload.ActionPause, follower)
-		emergency := requester.PressButton(f.group, sim.PressConfig{Priority: handset.PriorityEmergency})
-		f.RunFor(500 * time.Millisecond)
-		require.Equal(t, handset.ReasonReceiveOnly, emergency.Reason)
-		emergency.ReleaseButton()
-		setReceiveOnly(false)
+		resume := f.refusePressDuringPause(leader, follower, handset.PriorityEmergency)
 		hold := f.startTalking(f.findMemberInSite(leader.Site()))
 		runAfterRefusal(f, leader)
 		require.Empty(t, hold.Reason)
-		pause.End()
+		resume()
 		f.RunFor(2 * time.Second)
 		return hold.Reason
 	})
@@ -89,4 +95,16 @@ func TestDelayedCopyOfARefusedEmergencyPreemptsNobody(t *testing.T) {
 			require.NotSame(f.t, leader, f.FindController(f.group))
 		})
 	})
+}
+
+func TestExpiredCopyOfARefusedPressGetsNoGrant(t *testing.T) {
+	firstTokens := measureSeeds(t, 4, func(t *testing.T, seed uint64) uint64 {
+		f, leader, follower := startGroupOnThreeServers(t, seed)
+		resume := f.refusePressDuringPause(leader, follower, handset.PriorityNormal)
+		f.RunFor(2 * time.Second)
+		resume()
+		f.RunFor(2 * time.Second)
+		return f.startTalking(f.findMemberInSite(leader.Site())).Token
+	})
+	assert.EqualValues(t, 1, slices.Max(firstTokens))
 }
