@@ -15,14 +15,15 @@ import (
 // seedDependentTests pass with the default seed and fail with others. Each change of the product selects other
 // failing seeds, so seedCount is at least ten times the measured number of seeds per failure.
 var seedDependentTests = []struct {
-	name      string
-	seedCount int
+	bugID, name string
+	seedCount   int
 }{
-	{"TestOutageThatEndsBeforeTheDeadlineCostsNoFrame/uplink", 60},
-	{"TestAsymmetricDelayPlaysNoLateFrame/listener_downlink_300ms_wall_clock_0s", 150},
-	{"TestPreemptionWaitsForOnlyOneCommit", 200},
-	{"TestLastRepairRoundsReachEveryReplica", 150},
-	{"TestOutageAtTheReleaseCostsNoFrame", 400},
+	{"seeds-1", "TestOutageThatEndsBeforeTheDeadlineCostsNoFrame/uplink", 60},
+	{"seeds-1", "TestAsymmetricDelayPlaysNoLateFrame/listener_downlink_300ms_wall_clock_0s", 150},
+	{"seeds-1", "TestPreemptionWaitsForOnlyOneCommit", 200},
+	{"seeds-1", "TestLastRepairRoundsReachEveryReplica", 150},
+	{"seeds-1", "TestOutageAtTheReleaseCostsNoFrame", 400},
+	{"K53", "TestMassConnectionToSlowProcessorsCostsOnlyNewPresses", 40},
 }
 
 // A failure of a *testing.T cannot be expected within its process, so each seed runs in another.
@@ -40,7 +41,7 @@ func TestScenariosPassWithEverySeed(t *testing.T) {
 					failure = fmt.Sprintf("seed %d: %s", seed, output)
 				}
 			}
-			knownissue.ExpectFailure(t, "seeds-1", func(t knownissue.T) { assert.Empty(t, failure) })
+			knownissue.ExpectFailure(t, test.bugID, func(t knownissue.T) { assert.Empty(t, failure) })
 		})
 	}
 }
