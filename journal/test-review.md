@@ -127,3 +127,26 @@ A model that wrote none of them read every removed line. It measured the queue t
 
 This reviewer's own change, a [warm-up burst](bug-K120-first-burst.md) in five browser tests, was an easier workload, so a second reviewer (a model) reverted it.
 That one accepted the new copy of core-7's script: it changes only which datagrams the links drop.
+
+## Changes from e5d3472 to 164b5e1
+
+A model read each commit's removed lines, so also those of tests that were added in between. The changes of `server_outage` and of the warm-up burst are covered above.
+
+| Test or model | Change | Verdict |
+|---|---|---|
+| `TestExpiredCopyOfARefusedPressGetsNoGrant` | Deleted by f78c7ed without a reason | **Looser.** Restored: it passes, and fails at 37183fc |
+| The expected failure of clients-40 | A real gateway instead of a mock | **Looser:** it had a hang-up and a pre-emption, but not the reported lease expiry. That case is added: it passes, and fails before 0b6b661 |
+| The expected failure of K53 | A normal test | As strict, but seeds 4 and 5 of 1 to 8 still have one `no_quorum`. It is also an expected failure again |
+| The expected failure of K120 | New | It counted no loss after the last received frame, so a busy host could make it pass. It now counts a fixed range |
+| The expected failure of core-52 | 450 members and seed 1, instead of 300 and seed 3 | As strict: both are now normal tests |
+| Those of K54, media-2, media-5, media-6, audio-2, core-51, fix-71, fix-72, fix-93, fix-94, operator-42 and seeds-3 | Normal tests | As strict or stricter. The delayed emergency has other delays, and its old ones pass too |
+| Those of media-4 and operator-48 | The restore is recorded; the source reports an expiry | Accepted: no correct product could pass the old ones |
+| `TestTransferAfterAFailover…` | One seed instead of 24; the preferred leader returns | Accepted: the old one took the dead leader for the elected one. The new one fails at 37183fc |
+| `TestAlarmOfDefaultHandset…`, `TestIndexKeepsTheErrorOfABurst…` | An acknowledged alarm outlasts a restart; one more row | As strict: both are exact, and follow a documented change |
+| `simnet/processor.go` | The handshake queue is shed too | Accepted: the real poller has the same limiter and read limit, and no cost changed |
+| `--use-fake-ui-for-media-stream` | Chromium draws no microphone indicator | Accepted: the tests already granted that permission. It does remove CPU load, but the browser's own, and K120's test imposes the stall |
+| `probe.ts`, `clock_steps.test.ts` | They ignore the worklet's new messages without audio | As strict |
+| `replaceFounder`, `watchSurge` and other shared setup; the names of the tests of K16 and fix-71 | Moved or renamed | As strict |
+
+The Go tests from 37183fc to 9f9cf10 were run on 37183fc, except those that need a new interface. Seven pass there, and guard behavior that a fix could break; the others fail.
+Those of `client`, the CLI, `admin` and the gateways pass three runs on two shared cores, and the browser tests one run.
