@@ -7,3 +7,4 @@
   A dialed session first gets the chance to show a renewed certificate.
 - **Test.** `TestAuthorityRotationEndsTheSessionsOfTheOldKey` fails without the check. The original script passes.
 - **Cost.** Four bytes per identity. A handset that missed a step is disconnected at the third.
+- **Changed test.** `TestCommandsOfOperationsPage` relied on the bug: its handsets talked through the rotation without renewing. They now renew after each step, as the page says. Its limits are unchanged.

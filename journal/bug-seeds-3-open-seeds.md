@@ -1,7 +1,6 @@
 # seeds-3: three failing seeds at `0f73781`
 
-Found by the simulator, and not shown on real processes. All three are open: they were traced at the end of the round, and no fix was tried.
-Each scenario is scripted, runs several seeds and is expected to fail.
+Found by the simulator, and not shown on real processes. These are the traces. The other `bug-seeds-3-*` entries have the fixes.
 
 ## 800594: a revoked handset gets the floor
 

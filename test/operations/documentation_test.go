@@ -119,7 +119,7 @@ func TestCommandsOfOperationsPage(t *testing.T) {
 	book.restoreBackup()
 	assert.IsIncreasing(t, append(tokens, talker.acquireToken()))
 	talker.Close()
-	runDuringBurst(t, book.cluster, book.renewCertificates)
+	runWithHandsetsDuringBurst(t, book.cluster, book.renewCertificates)
 	book.expectSuccess("ringtalk enroll-server north-3,north,n3.example.org:7400-7407", "Enrolled north-3.port7407")
 	for line, isExecuted := range book.isExecuted {
 		assert.True(t, isExecuted, "no step executes %q", line)
@@ -230,7 +230,7 @@ func (b *runbook) restoreBackup() {
 	assert.Equal(b.t, "server.remove", entries[0].Action, "an entry that only the backup's audit pages hold")
 }
 
-func (b *runbook) renewCertificates() {
+func (b *runbook) renewCertificates(handsets []*testHandset) {
 	b.expectSuccess("ringtalk authority renew-server north-1", "Wrote new key files")
 	b.expectSuccess("ringtalk authority renew-operator", "operator.credentials")
 	b.waitForReload()
@@ -241,10 +241,21 @@ func (b *runbook) renewCertificates() {
 	for _, outputPattern := range []string{"Before the next step", "Before the next step", "last step"} {
 		b.expectSuccess("ringtalk authority rotate", outputPattern)
 		b.waitForReload()
+		for _, handset := range handsets {
+			b.renewHandset(handset)
+		}
 	}
 	b.expectSuccess("ringtalk status", "0 under-replicated, 0 without a majority")
 	_, err := b.cluster.Servers()[0].Admin.GetStatus(b.t.Context())
 	assert.ErrorContains(b.t, err, identity.ErrUntrusted.Error(), "credentials of the old CA key")
+}
+
+func (b *runbook) renewHandset(handset *testHandset) {
+	config := client.EnrollmentConfig{URLs: b.cluster.ListURLs(), HTTPClient: b.cluster.HTTPClient}
+	renewed, err := client.Renew(newContext(b.t), config, handset.credentials)
+	require.NoError(b.t, err)
+	handset.credentials = renewed
+	handset.SetCredentials(renewed)
 }
 
 func (b *runbook) waitForReload() {

@@ -69,16 +69,17 @@ func createGroup(t *testing.T, cluster *localcluster.Cluster) {
 // testHandset records what a member of the group receives.
 type testHandset struct {
 	*client.Handset
-	t         *testing.T
-	mutex     sync.Mutex
-	events    []client.Event
-	sequences []uint32
+	credentials *client.Credentials
+	t           *testing.T
+	mutex       sync.Mutex
+	events      []client.Event
+	sequences   []uint32
 }
 
 func connectHandset(t *testing.T, cluster *localcluster.Cluster, name string) *testHandset {
 	credentials, err := cluster.IssueHandset(name, identity.RoleCrew)
 	require.NoError(t, err)
-	handset := &testHandset{t: t}
+	handset := &testHandset{t: t, credentials: credentials}
 	handset.Handset, err = client.Connect(client.Config{
 		Credentials: credentials, Servers: cluster.ListAddressStrings(),
 		OnEvent: func(event client.Event) { handset.runLocked(func() { handset.events = append(handset.events, event) }) },
@@ -149,6 +150,11 @@ func (h *testHandset) waitForSequence(sequence uint32) (played []uint32) {
 // floor and that the listener plays the burst in order without a gap above that of P4.
 func runDuringBurst(t *testing.T, cluster *localcluster.Cluster, change func()) {
 	t.Helper()
+	runWithHandsetsDuringBurst(t, cluster, func([]*testHandset) { change() })
+}
+
+func runWithHandsetsDuringBurst(t *testing.T, cluster *localcluster.Cluster, change func([]*testHandset)) {
+	t.Helper()
 	listener, talker := connectHandset(t, cluster, "listener"), connectHandset(t, cluster, "talker")
 	defer listener.Close()
 	defer talker.Close()
@@ -162,7 +168,7 @@ func runDuringBurst(t *testing.T, cluster *localcluster.Cluster, change func()) 
 		hasLostFloor.Store(true)
 	}()
 	listener.waitForSequence(0)
-	change()
+	change([]*testHandset{listener, talker})
 	require.False(t, hasLostFloor.Load(), "the talker lost the floor")
 	played := listener.waitForSequence(sentCount.Load() + 2*maxPlannedGapFrames)
 	previous := -1
