@@ -47,7 +47,7 @@ func (r *request) markConnectionIdle() {
 // confirmClient fails if the client of a change that may have been delayed has disconnected.
 func (r *request) confirmClient() error {
 	connection := r.findConnection()
-	if connection == nil || r.Method == http.MethodGet || r.arrivedAt.Sub(connection.idleSince) < maxUnconfirmedDelay {
+	if connection == nil || r.Method == http.MethodGet || time.Since(connection.idleSince) < maxUnconfirmedDelay {
 		return nil
 	}
 	if err := wsconn.ConfirmPeer(r.Context(), connection.Conn); err != nil {

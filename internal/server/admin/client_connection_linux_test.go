@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"bufio"
+	"bytes"
 	"net"
 	"net/http"
 	"strings"
@@ -32,19 +33,26 @@ func TestChangeOnAnIdleConnectionNeedsAnOpenSocket(t *testing.T) {
 	f := startDirectoryFixture(t, localcluster.Config{RangeCount: 1})
 	f.changeHandset(directory.HandsetChange{Name: "truck"})
 	token := httpapi.IssueToken((*identity.Credentials)(f.enrollHandset("chief", "operator")), time.Now().Add(time.Hour))
-	for _, isOpen := range []bool{false, true} {
+	for _, test := range []struct{ isHeaderDelayed, isOpen bool }{{true, false}, {false, false}, {true, true}} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
 			f.cluster.ListURLs()[0]+"/v1/handsets/truck", strings.NewReader(`{"role": "dispatcher"}`))
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+token)
 		connection, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", request.URL.Host)
 		require.NoError(t, err)
+		var encoded bytes.Buffer
+		require.NoError(t, request.Write(&encoded))
+		if !test.isHeaderDelayed {
+			_, err = connection.Write(encoded.Next(encoded.Len() - 1))
+			require.NoError(t, err)
+		}
 		time.Sleep(3 * time.Second)
-		if !isOpen {
+		if !test.isOpen {
 			dropIncomingPackets(t, connection)
 		}
-		require.NoError(t, request.Write(connection))
-		if isOpen {
+		_, err = encoded.WriteTo(connection)
+		require.NoError(t, err)
+		if test.isOpen {
 			response, err := http.ReadResponse(bufio.NewReader(connection), request)
 			require.NoError(t, err)
 			assert.Equal(t, http.StatusOK, response.StatusCode)
@@ -55,6 +63,6 @@ func TestChangeOnAnIdleConnectionNeedsAnOpenSocket(t *testing.T) {
 		require.NoError(t, connection.Close())
 		truck, err := f.GetHandset(t.Context(), "truck")
 		require.NoError(t, err)
-		assert.Equal(t, isOpen, truck.Role == "dispatcher")
+		assert.Equal(t, test.isOpen, truck.Role == "dispatcher", "%+v", test)
 	}
 }
