@@ -128,7 +128,7 @@ A model that wrote none of them read every removed line. It measured the queue t
 This reviewer's own change, a [warm-up burst](bug-K120-first-burst.md) in five browser tests, was an easier workload, so a second reviewer (a model) reverted it.
 That one accepted the new copy of core-7's script: it changes only which datagrams the links drop.
 
-## Changes from e5d3472 to 164b5e1
+## Changes from e5d3472 to 86a9fcc
 
 A model read each commit's removed lines, so also those of tests that were added in between. The changes of `server_outage` and of the warm-up burst are covered above.
 
@@ -146,7 +146,10 @@ A model read each commit's removed lines, so also those of tests that were added
 | `simnet/processor.go` | The handshake queue is shed too | Accepted: the real poller has the same limiter and read limit, and no cost changed |
 | `--use-fake-ui-for-media-stream` | Chromium draws no microphone indicator | Accepted: the tests already granted that permission. It does remove CPU load, but the browser's own, and K120's test imposes the stall |
 | `probe.ts`, `clock_steps.test.ts` | They ignore the worklet's new messages without audio | As strict |
+| `TestCommandsOfOperationsPage` | Its handsets renew during the rotation | Accepted: the page of f440436 requires that, and the limits are unchanged |
+| `TestChangeOnAnIdleConnection…` | One more case | Stricter |
 | `replaceFounder`, `watchSurge` and other shared setup; the names of the tests of K16 and fix-71 | Moved or renamed | As strict |
 
-The Go tests from 37183fc to 9f9cf10 were run on 37183fc, except those that need a new interface. Seven pass there, and guard behavior that a fix could break; the others fail.
+The Go tests from 37183fc to ac55663 were run on 37183fc, except those that need a new interface. Seven pass there, and guard behavior that a fix could break; the others fail.
 Those of `client`, the CLI, `admin` and the gateways pass three runs on two shared cores, and the browser tests one run.
+The tests of fix-102, fix-103, fix-111 to fix-113, fix-115 and fix-116 were read before they landed, and not run. They keep every earlier assertion.
