@@ -70,3 +70,15 @@ test("a page stops dialing servers that are down, because browsers delay a WebSo
   await cluster.startServers(...servers);
   await user.waitForText(".notice", "Alarm sent");
 });
+
+test("a page keeps dialing in a dead zone, where a probe would wait for TCP's backoff", async () => {
+  const user = await fixture.signIn("Truck 5");
+  let [socketCount, probeCount] = [0, 0];
+  user.page.on("websocket", () => socketCount++);
+  user.page.on("request", (request) => (probeCount += Number(request.method() === "HEAD")));
+  await user.setCoverage(false);
+  await expect
+    .poll(() => socketCount + probeCount, SLOW_POLLING)
+    .toBeGreaterThan(4 * cluster.listServers().length);
+  expect(probeCount).toBe(0);
+});

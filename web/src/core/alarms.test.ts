@@ -1,4 +1,4 @@
-import { beforeEach, expect, test, vi } from "vitest";
+import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { AlarmBoard } from "./alarm_board";
 import { OwnAlarms, selectLatestReport } from "./alarms";
 import { readDurableValue, writeDurableValue } from "./durable_storage";
@@ -95,4 +95,24 @@ test.each<[string, Partial<Alarm>, Partial<Alarm>]>([
     await new Promise((resolve) => setTimeout(resolve));
     expect(own.listMessages()).toEqual([{ type: "alarm", alarm: later }]);
   }
+});
+
+test.each([
+  ["drops a press that", false, []],
+  ["keeps a later press than the one that", true, [{ sequence: 2, state: "not_sent" }]],
+])("a resumed tab %s another tab saw acknowledged", (_, pressesAgain, expectedAlarms) => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const active = loadOwnAlarms();
+  active.raiseAlarm("north");
+  const frozen = loadOwnAlarms();
+  const handleStorageEvent = vi.mocked(addEventListener).mock.lastCall?.[1] as (event: object) => void;
+  active.raiseAlarm("north");
+  active.applyReport({ ...ALARM, ...active.alarms[0], state: "acknowledged" });
+  active.alarms.forEach((alarm) => active.dismissAlarm(alarm));
+  vi.advanceTimersByTime(1000);
+  if (pressesAgain) frozen.raiseAlarm("north");
+  handleStorageEvent({ key: null });
+  expect(frozen.alarms).toMatchObject(expectedAlarms);
+  expect(loadOwnAlarms().alarms).toMatchObject(expectedAlarms);
 });

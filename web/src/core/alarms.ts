@@ -1,4 +1,5 @@
 import type { Tone } from "../audio/tones";
+import { AlarmTombstones } from "./alarm_tombstones";
 import { readDurableValue, writeDurableValue } from "./durable_storage";
 import type { Alarm, AlarmLocation, AlarmState, PageMessage } from "./protocol";
 import { allowAbsence, checkObject, filterList, isNumber, isString } from "./shapes";
@@ -79,8 +80,7 @@ export class OwnAlarms {
   private readonly storageKey: string;
   /** The alarms that the user has raised or withdrawn in this page load. No saved copy is newer. */
   private readonly changedIds = new Set<string>();
-  /** The sequence of each acknowledged alarm that this page load has removed, by ID. */
-  private readonly removedSequences = new Map<string, number>();
+  private readonly tombstones: AlarmTombstones;
 
   constructor(
     private readonly handset: string,
@@ -89,6 +89,7 @@ export class OwnAlarms {
     private readonly signal: AbortSignal,
   ) {
     this.storageKey = STORAGE_KEY_PREFIX + handset;
+    this.tombstones = new AlarmTombstones(handset);
     this.loadAlarms();
     const adoptChanges = () => {
       const previousAlarms = this.alarms;
@@ -187,7 +188,7 @@ export class OwnAlarms {
   private removeIfAcknowledged(alarm: Alarm): void {
     if (isOpen(alarm)) return;
     this.alarms = this.alarms.filter((candidate) => candidate !== alarm);
-    this.removedSequences.set(alarm.id, alarm.sequence);
+    this.tombstones.addAlarm(alarm);
   }
 
   private sendChange(alarm: Alarm, change: Partial<Alarm>): void {
@@ -197,7 +198,9 @@ export class OwnAlarms {
   }
 
   private loadAlarms(): void {
-    this.alarms = filterList(readStoredValue(localStorage, this.storageKey), isAlarm);
+    this.alarms = filterList<Alarm>(readStoredValue(localStorage, this.storageKey), isAlarm).filter(
+      (alarm) => alarm.state !== "not_sent" || !this.tombstones.coversPress(alarm),
+    );
   }
 
   private restoreDurableAlarms(value: unknown, compare: typeof compareCopies): void {
@@ -210,9 +213,7 @@ export class OwnAlarms {
   private restoreAlarms(copies: Alarm[], isNewer: (copy: Alarm, known: Alarm) => boolean): void {
     const restored = copies.filter((copy) => {
       const known = this.alarms.find(({ id }) => id === copy.id);
-      return known
-        ? isNewer(copy, known)
-        : isOpen(copy) && copy.sequence > (this.removedSequences.get(copy.id) ?? 0);
+      return known ? isNewer(copy, known) : isOpen(copy) && !this.tombstones.coversPress(copy);
     });
     if (restored.length === 0) return;
     this.alarms = [...new Map([...this.alarms, ...restored].map((alarm) => [alarm.id, alarm])).values()];

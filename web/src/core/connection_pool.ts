@@ -4,7 +4,7 @@ import { CutOffServers } from "./cut_off_servers";
 import type { Press } from "./press";
 import type { Call, PageMessage, Server } from "./protocol";
 import { RejectionError } from "./rejection";
-import { isServerReachable } from "./server_probe";
+import { sendProbe } from "./server_probe";
 import { StandbyPolicy } from "./standby";
 
 /** A primary gateway, and a standby that takes over before the frames of a failed one expire. */
@@ -28,7 +28,7 @@ const MIN_SPARE_DIAL_DELAY_MS = 500;
 const SPARE_DIAL_SPREAD_MS = 3000;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
-/** After this many unanswered attempts, a server is dialed only when it has answered a probe. */
+/** After this many refused attempts, a server is dialed only when a probe is not refused. */
 const MAX_UNPROBED_ATTEMPTS = 3;
 /** One in this many attempts dials nevertheless, in case a proxy blocks only the probes. */
 const UNPROBED_ATTEMPT_INTERVAL = 50;
@@ -40,9 +40,9 @@ export class ConnectionPool {
   primary: Connection | undefined;
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly lastDialedAt = new Map<string, number>();
-  /** The dials and probes since each URL last answered on a WebSocket. */
+  /** The dials and probes since a WebSocket to each URL was last answered or timed out. */
   private readonly attemptCounts = new Map<string, number>();
-  /** Has answered a probe, and is dialed next. */
+  /** Has not refused a probe, and is dialed next. */
   private probedUrl: string | undefined;
   private readonly standbyPolicy = new StandbyPolicy();
   private readonly cutOffServers: CutOffServers;
@@ -71,13 +71,15 @@ export class ConnectionPool {
     const elapsedTime = Math.min(now - this.lastTickAt, MAX_TICK_INTERVAL_MS);
     this.lastTickAt = now;
     for (const connection of this.connections) {
+      const wasClosed = connection.isClosed;
       connection.checkLiveness(elapsedTime, this.selectPingInterval(connection, press));
       if (press?.isStalledAt(connection)) connection.stalledUntil = now + DEGRADED_TIMEOUT_MS;
       if (connection.server.url === this.origin.url) this.origin = connection.server;
-      if (connection.roundTripTime > 0) this.attemptCounts.delete(connection.server.url);
       if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
       const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
       if (!carriesPress(connection) && (isDegraded || this.isReplaced(connection))) connection.close();
+      const hasTimedOut = connection.isClosed && !wasClosed;
+      if (connection.roundTripTime > 0 || hasTimedOut) this.attemptCounts.delete(connection.server.url);
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
     const unreachableServers = this.connections
@@ -227,7 +229,7 @@ export class ConnectionPool {
   }
 
   private async probeServer(url: string): Promise<void> {
-    if (!(await isServerReachable(url))) return;
+    if ((await sendProbe(url)) === "refused") return;
     this.probedUrl = url;
     this.nextDialAt = 0;
   }

@@ -1,7 +1,7 @@
 import { readClock } from "./clock";
 import { Connection, type ConnectionListener } from "./connection";
 import type { Server } from "./protocol";
-import { isServerReachable } from "./server_probe";
+import { sendProbe } from "./server_probe";
 
 /** The directory tracks eight handsets per identity, and the pool has up to four. */
 const MAX_CONNECTION_COUNT = 4;
@@ -80,6 +80,6 @@ export class CutOffServers {
 async function probeServer(watch: Watch): Promise<void> {
   watch.nextProbeAt = Infinity;
   watch.hasAnsweredProbe = false;
-  watch.hasAnsweredProbe = await isServerReachable(watch.server.url);
+  watch.hasAnsweredProbe = (await sendProbe(watch.server.url)) === "answered";
   watch.nextProbeAt = readClock() + PROBE_INTERVAL_MS;
 }
