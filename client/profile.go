@@ -15,6 +15,8 @@ type Profile struct {
 	Groups []Membership
 	// Incidents lists the open incidents, oldest first.
 	Incidents []Membership
+	// Ended lists the last eight memberships that have ended, newest first.
+	Ended []EndedMembership
 	// Generation and then Version order the profiles of a handset.
 	Generation, Version uint64
 }
@@ -29,11 +31,22 @@ type Membership struct {
 	PriorityLimit int
 }
 
+// EndedMembership is a group that the handset may no longer join.
+type EndedMembership struct {
+	Name    string
+	EndedAt time.Time
+}
+
 func convertProfile(profile registration.Profile) Profile {
+	var ended []EndedMembership
+	for _, assignment := range profile.Ended {
+		ended = append(ended, EndedMembership{Name: assignment.Group, EndedAt: time.UnixMilli(assignment.RemovedAtMs)})
+	}
 	return Profile{
 		Role:       profile.Role,
 		Groups:     convertMemberships(profile.Groups),
 		Incidents:  convertMemberships(profile.Incidents),
+		Ended:      ended,
 		Generation: profile.Generation,
 		Version:    profile.Version,
 	}

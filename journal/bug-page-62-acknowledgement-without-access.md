@@ -5,5 +5,4 @@
 - **Cause:** The console repeated each unconfirmed acknowledgement, also after a refusal.
 - **Fix:** A loss of the access or the role discards them, and the button is inactive while the servers refuse the page.
 - **Test:** `web/e2e/reconnection.test.ts`, which failed before.
-- **Cost:** The dispatcher acknowledges again. A console that is offline for the whole time without access gets no refusal, so its acknowledgement
-  still applies.
+- **Cost:** The dispatcher acknowledges again. A console that is offline for the whole time without access gets no refusal; fix-111 covers that.

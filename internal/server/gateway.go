@@ -78,7 +78,8 @@ func (n gatewayNode) GetLoad() float64 { return n.Admission.Stats().Load }
 func (n gatewayNode) GetCredentials() *identity.Credentials { return n.Endpoint.Credentials() }
 
 func (n gatewayNode) IsDispatcher(peer identity.Identity) bool {
-	return n.Directory.Authorize(peer) == nil && n.Directory.GetRole(peer) >= identity.RoleDispatcher
+	return n.GetCredentials().TrustsIssuer(peer) &&
+		n.Directory.Authorize(peer) == nil && n.Directory.GetRole(peer) >= identity.RoleDispatcher
 }
 
 func (n gatewayNode) ListServers() []browser.Server {

@@ -69,3 +69,16 @@ test("repeated clicks on Revoke send one request", async () => {
   expect(await isDisabled.jsonValue()).toEqual([true]);
   await dispatcher.waitForText(".toast", "Took the floor from Truck 4");
 });
+
+test("a page is told of the bursts of an incident that opened and closed during its dead zone", async () => {
+  const [talker, listener] = await fixture.signInPair("Valley", "Truck 5", "Truck 6");
+  await listener.setCoverage(false);
+  await listener.waitForText(".connection", "Offline");
+  await cluster.runCommand("incident", "open", "Fire", "--group=Valley", "--wait=0s");
+  await talker.waitForText(".display", "FireIncidentFloor is free");
+  await talker.talkAndStore(15);
+  await cluster.runCommand("incident", "close", "Fire");
+  await talker.waitForText(".display", "ValleyFloor is free");
+  await listener.setCoverage(true);
+  await listener.waitForText(".notice", "You missed 1 burst.");
+});

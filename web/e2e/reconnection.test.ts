@@ -6,36 +6,43 @@ const { cluster } = fixture;
 
 const SLOW_POLLING = { timeout: 60_000, interval: 500 };
 
-test("an acknowledgement that was made after the access expired does not apply when that is extended", async () => {
-  const setExpiry = (delayMs: number) =>
-    cluster.runCommand(
-      "handset",
-      "set",
-      "Dispatch 1",
-      `--expires=${new Date(Date.now() + delayMs).toISOString()}`,
-    );
-  const [sender, dispatcher] = await Promise.all([
-    fixture.signIn("Truck 1"),
-    fixture.signIn("Dispatch 1", { role: "dispatcher" }),
-  ]);
-  await sender.raiseAlarm();
-  await dispatcher.waitForText(".alarm-row", "Truck 1");
-  await dispatcher.setCoverage(false);
-  await setExpiry(5000);
-  await dispatcher.page.waitForTimeout(5000);
-  await dispatcher.clickButton("Acknowledge");
-  await dispatcher.setCoverage(true);
-  await expect
-    .poll(() => dispatcher.page.locator(".talk-button").textContent(), SLOW_POLLING)
-    .toContain("No access");
-  await setExpiry(3600_000);
-  await dispatcher.findPrimaryServer();
-  const button = dispatcher.page.getByRole("button", { name: "Acknowledge", exact: true, disabled: false });
-  await button.waitFor();
-  expect(await cluster.runCommand("alarm", "list")).toHaveLength(1);
-  await button.click();
-  await sender.waitForText(".notice", "acknowledged by");
-});
+test.each([
+  ["Refused", true],
+  ["Offline", false],
+])(
+  "%s console: an acknowledgement that was made after the access expired does not apply when that is extended",
+  async (name, seesRefusal) => {
+    const setExpiry = (delayMs: number) =>
+      cluster.runCommand("handset", "set", name, `--expires=${new Date(Date.now() + delayMs).toISOString()}`);
+    const [sender, dispatcher] = await Promise.all([
+      fixture.signIn(`Truck ${name}`),
+      fixture.signIn(name, { role: "dispatcher" }),
+    ]);
+    await sender.raiseAlarm();
+    await dispatcher.waitForText(".alarm-row", `Truck ${name}`);
+    await dispatcher.setCoverage(false);
+    await setExpiry(5000);
+    await dispatcher.page.waitForTimeout(5000);
+    await dispatcher.clickButton("Acknowledge");
+    if (seesRefusal) {
+      await dispatcher.setCoverage(true);
+      await expect
+        .poll(() => dispatcher.page.locator(".talk-button").textContent(), SLOW_POLLING)
+        .toContain("No access");
+    }
+    await setExpiry(3600_000);
+    if (!seesRefusal) {
+      await dispatcher.page.waitForTimeout(5000); // Every server learns of the extension.
+      await dispatcher.setCoverage(true);
+    }
+    await dispatcher.findPrimaryServer();
+    const button = dispatcher.page.getByRole("button", { name: "Acknowledge", exact: true, disabled: false });
+    await button.waitFor();
+    expect(await cluster.runCommand("alarm", "list")).toHaveLength(1);
+    await button.click();
+    await sender.waitForText(".notice", "acknowledged by");
+  },
+);
 
 test("a burst that was missed before a reload is reported as missed", async () => {
   /** Exceeds the time after a burst in which the page could still have played it. */

@@ -32,13 +32,18 @@ func (s *Service) listVoidAcknowledgements(record *wire.AlarmRecord) (voided []*
 }
 
 // precedesReadmission reports whether the peer of session made action during a restriction that has ended since.
-// If the local wall clock is behind, and the restriction seems to last, every action counts as made after it.
 func (s *Service) precedesReadmission(session *transport.Session, action *wire.AlarmAction) bool {
 	madeAt, _ := session.ConvertPeerTime(clock.Time(action.MadeAt))
+	return action.MadeAt != 0 && s.IsReadmittedSince(session.Peer(), s.env.Scheduler.Since(madeAt))
+}
+
+// IsReadmittedSince reports whether dispatcher had a restriction actionAge ago that has ended since.
+// If the local wall clock is behind, and the restriction seems to last, every action counts as made after it.
+func (s *Service) IsReadmittedSince(dispatcher identity.Identity, actionAge time.Duration) bool {
 	wasRefused := func(age time.Duration) bool {
-		return s.directory.WasRefusedAsDispatcher(session.Peer(), s.getWallMillis()-age.Milliseconds(), 0)
+		return s.directory.WasRefusedAsDispatcher(dispatcher, s.getWallMillis()-age.Milliseconds(), 0)
 	}
-	return action.MadeAt != 0 && wasRefused(s.env.Scheduler.Since(madeAt)) && !wasRefused(0)
+	return wasRefused(actionAge) && !wasRefused(0)
 }
 
 // applyRevocations opens the alarms whose acknowledgements the revocation list makes void.

@@ -31,7 +31,7 @@ type alarmBoard struct {
 
 	mutex     sync.Mutex
 	consoles  map[*session]*console
-	actions   map[alarmAction]identity.Identity
+	actions   map[alarmAction]actionOrigin
 	isRunning bool
 }
 
@@ -58,9 +58,15 @@ func (c *console) getStartIndex() uint64 {
 }
 
 type alarmAction struct {
-	key               alarm.Key
-	sequence          uint64
-	isAcknowledgement bool
+	key      alarm.Key
+	sequence uint64
+	// acknowledger is nil if the action only marks the alarm as shown.
+	acknowledger *session
+}
+
+type actionOrigin struct {
+	dispatcher identity.Identity
+	madeAt     time.Time
 }
 
 // alarmUpdate has the changes after one index.
@@ -97,7 +103,7 @@ func (b *alarmBoard) removeConsole(s *session) {
 }
 
 // addAction ignores a page that does not watch yet. A page repeats an acknowledgement when it is sent the alarm.
-func (b *alarmBoard) addAction(s *session, action alarmAction) {
+func (b *alarmBoard) addAction(s *session, message pageMessage) {
 	b.mutex.Lock()
 	watcher := b.consoles[s]
 	b.mutex.Unlock()
@@ -105,30 +111,35 @@ func (b *alarmBoard) addAction(s *session, action alarmAction) {
 		return
 	}
 	if dispatcher := watcher.dispatcher.Load(); dispatcher != nil {
-		b.queueAction(action, *dispatcher)
+		action := alarmAction{key: alarm.Key{Handset: message.Alarm.Handset, ID: message.Alarm.ID}, sequence: message.Alarm.Sequence}
+		if message.Type == "acknowledge_alarm" {
+			action.acknowledger = s
+		}
+		age := time.Duration(max(message.Age, 0)) * time.Millisecond
+		b.queueAction(action, actionOrigin{*dispatcher, time.Now().Add(-age)})
 		b.requestRound()
 	}
 }
 
-func (b *alarmBoard) queueAction(action alarmAction, dispatcher identity.Identity) {
+func (b *alarmBoard) queueAction(action alarmAction, origin actionOrigin) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(b.actions) < maxPendingActions {
-		b.actions[action] = dispatcher
+		b.actions[action] = origin
 	}
 }
 
 // takeWork returns the consoles and some of the actions. If there is neither, run must end.
-func (b *alarmBoard) takeWork() ([]*console, map[alarmAction]identity.Identity) {
+func (b *alarmBoard) takeWork() ([]*console, map[alarmAction]actionOrigin) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	actions := map[alarmAction]identity.Identity{}
-	for action, dispatcher := range b.actions {
+	actions := map[alarmAction]actionOrigin{}
+	for action, origin := range b.actions {
 		if len(actions) == maxAlarmsPerRound {
 			b.requestRound()
 			break
 		}
-		actions[action] = dispatcher
+		actions[action] = origin
 		delete(b.actions, action)
 	}
 	b.isRunning = len(b.consoles)+len(actions) > 0
@@ -154,7 +165,7 @@ func (b *alarmBoard) run() {
 	_ = config.CallNode(stopWatching) // An error means that the server has stopped.
 }
 
-func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]identity.Identity) error {
+func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]actionOrigin) error {
 	config, updates := b.config, map[uint64]*alarmUpdate{}
 	for _, watcher := range consoles {
 		watcher.isReading = watcher.session.hasUnreadAlarmUpdate()
@@ -166,8 +177,8 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]ident
 				unreachableServers = append(unreachableServers, Server{Name: member.Name, Site: member.Site, URL: member.URL})
 			}
 		}
-		for action, dispatcher := range actions {
-			b.applyAction(action, dispatcher)
+		for action, origin := range actions {
+			b.applyAction(action, origin)
 		}
 		for _, watcher := range consoles {
 			if index := watcher.getStartIndex(); watcher.authorize(config.Node) && updates[index] == nil {
@@ -199,18 +210,21 @@ func (b *alarmBoard) runRound(consoles []*console, actions map[alarmAction]ident
 }
 
 // applyAction runs on the server's event loop.
-func (b *alarmBoard) applyAction(action alarmAction, dispatcher identity.Identity) {
-	config := b.config
+func (b *alarmBoard) applyAction(action alarmAction, origin actionOrigin) {
+	config, dispatcher := b.config, origin.dispatcher
 	switch {
 	case !config.Node.IsDispatcher(dispatcher) || !config.Alarms.HasPress(action.key, action.sequence):
-	case action.isAcknowledgement:
+	case action.acknowledger == nil:
+		config.Alarms.MarkShown(action.key, action.sequence)
+	case config.Alarms.IsReadmittedSince(dispatcher, time.Since(origin.madeAt)):
+		refused := client.Alarm{Handset: action.key.Handset, ID: action.key.ID, Sequence: action.sequence}
+		action.acknowledger.page.sendMessage(gatewayMessage{"type": "acknowledgement_refused", "alarm": refused})
+	default:
 		config.Alarms.AcknowledgeAlarm(dispatcher, action.key, action.sequence, func(_ alarm.Info, err error) {
 			if err != nil {
-				time.AfterFunc(maxAlarmInterval, func() { b.queueAction(action, dispatcher) })
+				time.AfterFunc(maxAlarmInterval, func() { b.queueAction(action, origin) })
 			}
 		})
-	default:
-		config.Alarms.MarkShown(action.key, action.sequence)
 	}
 }
 

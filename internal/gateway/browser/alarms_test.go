@@ -192,3 +192,32 @@ func TestOnlyCurrentDispatchersGetAlarms(t *testing.T) {
 		}
 	}
 }
+
+func TestAuthorityRotationEndsTheWatchesOfTheOldKey(t *testing.T) {
+	cluster, _, _ := startCall(t)
+	url := cluster.ListURLs()[0]
+	console := attachPage(t, url, issueHandset(t, cluster, "listener", identity.RoleDispatcher))
+	console.sendText(`{"type":"watch_alarms"}`)
+	console.readUntil(`"isCurrent":true`)
+	console.sendText(`{"type":"watch","groups":["north"]}`)
+	console.readUntil(`"floor"`)
+	for range 3 {
+		require.NoError(t, cluster.Deployment.AdvanceRotation())
+	}
+	for _, server := range cluster.Servers() {
+		require.NoError(t, cluster.Deployment.RenewServer(server.Name))
+	}
+	for received := ""; !strings.Contains(received, `"isCurrent":false`) || !strings.Contains(received, `"rejection"`); {
+		received += console.readUntil("")
+	}
+
+	talker := attachPage(t, url, issueHandset(t, cluster, "talker", identity.RoleCrew))
+	talker.sendText(`{"type":"watch","groups":["north"]}`)
+	talker.readUntil(`"isAvailable":true`)
+	talker.press(1, client.PriorityNormal)
+	talker.readUntil(`"holder"`)
+	console.sendText(`{"type":"ping","sentAt":1}`)
+	for message := ""; !strings.Contains(message, `"sentAt":1`); message = console.readUntil("") {
+		require.NotContains(t, message, `"holder"`)
+	}
+}

@@ -48,6 +48,12 @@ func (s *session) executeCall(ctx context.Context, call pageMessage) (any, error
 	if call.Method == http.MethodGet && strings.HasPrefix(call.Path, displayNamesPath) {
 		return s.fetchDisplayNames(ctx, call.Path)
 	}
+	// After an outage, TCP delivers a change that the page has abandoned, and the page's close frame only later.
+	if call.Method != http.MethodGet {
+		if err := s.page.socket.Ping(ctx); err != nil {
+			return nil, fmt.Errorf("%s %s was not executed, because the page did not answer a ping: %w", call.Method, call.Path, err)
+		}
+	}
 	return s.admin.callAPI(ctx, call.Method, call.Path, "", call.Body)
 }
 

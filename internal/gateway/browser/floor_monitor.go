@@ -234,6 +234,8 @@ type floorSubscription struct {
 	// A group is permitted if the profile lists it or, since a profile needs a majority, if it is joined.
 	requestedGroups, profileGroups, joinedGroups []string
 	watchedGroups                                []string
+	// isRefused says that the servers refuse the page's credentials, which outdates the permitted groups.
+	isRefused bool
 }
 
 func (s *floorSubscription) request(groups []string) error {
@@ -257,6 +259,8 @@ func (s *floorSubscription) setJoined(group string, isJoined bool) {
 	})
 }
 
+func (s *floorSubscription) setRefused(isRefused bool) { s.update(func() { s.isRefused = isRefused }) }
+
 func (s *floorSubscription) close() { s.update(func() { s.requestedGroups = nil }) }
 
 func (s *floorSubscription) update(change func()) {
@@ -264,7 +268,7 @@ func (s *floorSubscription) update(change func()) {
 	defer s.mutex.Unlock()
 	change()
 	groups := slices.DeleteFunc(slices.Clone(s.requestedGroups), func(group string) bool {
-		return !slices.Contains(s.joinedGroups, group) && !slices.Contains(s.profileGroups, group)
+		return s.isRefused || !slices.Contains(s.joinedGroups, group) && !slices.Contains(s.profileGroups, group)
 	})
 	s.page.gateway.floors.replaceWatches(s.page, s.watchedGroups, groups)
 	s.watchedGroups = groups

@@ -46,7 +46,7 @@ type Node interface {
 	GetLoad() float64
 	// GetCredentials returns the server's own, which say whose certificates the overlay trusts.
 	GetCredentials() *identity.Credentials
-	// IsDispatcher reports whether peer is not revoked, and has the role of a dispatcher or operator.
+	// IsDispatcher reports whether peer has a trusted issuer, is not revoked, and has the role of a dispatcher or operator.
 	IsDispatcher(peer identity.Identity) bool
 }
 
@@ -94,7 +94,7 @@ func New(config Config) *Gateway {
 	g.floors = floorMonitor{config: &g.config, watches: map[string]*floorWatch{}, signals: map[string]bool{}}
 	g.alarms = alarmBoard{
 		config: &g.config, wakeUps: make(chan struct{}, 1),
-		consoles: map[*session]*console{}, actions: map[alarmAction]identity.Identity{},
+		consoles: map[*session]*console{}, actions: map[alarmAction]actionOrigin{},
 	}
 	g.host.procDirectory = "/proc"
 	g.servers.Store(new([]Server))

@@ -40,6 +40,8 @@ type pageMessage struct {
 	Delegation delegationFields `json:"delegation"`
 	// Alarm belongs to "alarm", "alarm_shown" and "acknowledge_alarm".
 	Alarm client.Alarm `json:"alarm"`
+	// Age belongs to "acknowledge_alarm". It is the time since the dispatcher's click.
+	Age float64 `json:"age"`
 	// Token, with Group, names the burst of a message about recordings. Reason belongs to "unheard".
 	Token  uint64        `json:"token,string"`
 	Reason client.Reason `json:"reason"`

@@ -30,9 +30,13 @@ func (s *session) reportEvent(event client.Event) {
 	switch event.Type {
 	case client.EventConnected:
 		s.isConnected.Store(true)
+		s.floors.setRefused(false)
 		s.markAuthenticated()
 	case client.EventDisconnected:
 		s.isConnected.Store(false)
+		if event.Err != nil {
+			s.floors.setRefused(true)
+		}
 	case client.EventGranted:
 		s.handleGrant(event)
 	case client.EventInterrupted, client.EventRefused, client.EventFloorEnded:
@@ -81,10 +85,14 @@ func (s *session) reportProfileLocked() {
 			receiveOnly = append(receiveOnly, membership.Name)
 		}
 	}
+	endedGroups := [][2]any{}
+	for _, ended := range profile.Ended {
+		endedGroups = append(endedGroups, [2]any{ended.Name, ended.EndedAt.UnixMilli()})
+	}
 	s.floors.setProfileGroups(groups)
 	s.page.sendMessage(gatewayMessage{
 		"type": "profile", "role": profile.Role, "groups": groups, "receiveOnly": receiveOnly,
 		"selection": selection, "revision": s.selectionRevision, "priorityLimits": priorityLimits,
-		"version": fmt.Sprintf("%016x%016x", profile.Generation, profile.Version),
+		"version": fmt.Sprintf("%016x%016x", profile.Generation, profile.Version), "endedGroups": endedGroups,
 	})
 }

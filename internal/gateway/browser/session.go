@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringtalk/client"
-	"ringtalk/internal/alarm"
 	"ringtalk/internal/base/identity"
 )
 
@@ -164,9 +163,7 @@ func (s *session) handleMessage(ctx context.Context, message pageMessage) error 
 	case "alarm":
 		s.resumeAlarm(message.Alarm)
 	case "alarm_shown", "acknowledge_alarm":
-		key := alarm.Key{Handset: message.Alarm.Handset, ID: message.Alarm.ID}
-		action := alarmAction{key, message.Alarm.Sequence, message.Type == "acknowledge_alarm"}
-		s.page.gateway.alarms.addAction(s, action)
+		s.page.gateway.alarms.addAction(s, message)
 	case "played":
 		s.handset.ReportPlayed(message.Group, message.Token, message.FrameCount)
 	case "unheard":

@@ -15,7 +15,7 @@ import (
 // maxRetainedBytes is the largest buffer that a Socket keeps between two reads or writes.
 const maxRetainedBytes = 8 << 10
 
-// Socket is the server's end of a WebSocket. One goroutine may use Read, which alone blocks, and any the rest.
+// Socket is the server's end of a WebSocket. One goroutine may use Read, and any the rest. Only Read and Ping block.
 type Socket struct {
 	reader   *websocket.Conn
 	received bytes.Buffer
@@ -94,6 +94,10 @@ func (s *Socket) Send(messageType websocket.MessageType, content []byte) {
 	s.Queue(messageType, content)
 	s.Flush()
 }
+
+// Ping waits until Read has received the pong, which follows everything that the peer has sent so far.
+// It fails if that includes a close frame.
+func (s *Socket) Ping(ctx context.Context) error { return s.reader.Ping(ctx) }
 
 // Abort closes the TCP connection, which makes Read fail.
 func (s *Socket) Abort() { _ = s.stream.Close() } // It may be closed already.

@@ -34,6 +34,8 @@ export interface Account {
   /** The groups of the latest profile, incidents first. */
   knownGroups?: string[];
   receiveOnlyGroups?: string[];
+  /** The first profile of the latest version: its groups, its highest endedAt, and the Date.now() of its arrival. */
+  latestProfile?: { version: string; groups: string[]; endedAt: number; receivedAt: number };
   /** The groups that were selected before the current one, the latest first. */
   recentGroups?: string[];
   talkGroupChange?: TalkGroupChange;

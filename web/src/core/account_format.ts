@@ -25,6 +25,12 @@ const OPTIONAL_FIELDS: Partial<Record<keyof Account, ShapeCheck>> = {
   selection: isSelection,
   knownGroups: checkList(isString),
   receiveOnlyGroups: checkList(isString),
+  latestProfile: checkObject({
+    version: isString,
+    groups: checkList(isString),
+    endedAt: isNumber,
+    receivedAt: isNumber,
+  }),
   recentGroups: checkList(isString),
   talkGroupChange: checkObject({ previousGroup: isString, cause: isString }),
   groupNotice: isString,

@@ -1,4 +1,5 @@
 import { getAlarmKey, getArrivalTime, isOpen, type Broadcast } from "./alarms";
+import { readClock } from "./clock";
 import type { Alarm } from "./protocol";
 
 /** As many as a server keeps. */
@@ -9,7 +10,7 @@ export class AlarmBoard {
   /** In the order in which their latest presses reached this page. The last ones are pinned. */
   private readonly alarms = new Map<string, Alarm>();
   /** The acknowledgements that no server has confirmed, each for the sequence that was displayed. */
-  private readonly acknowledgements = new Map<string, Alarm>();
+  private readonly acknowledgements = new Map<string, Alarm & { clickedAt: number }>();
   /** The keys of the alarms that were not withdrawn when they were acknowledged, oldest first. */
   private readonly acknowledgedKeys = new Set<string>();
   /** Those of them that have been withdrawn since, until the dispatcher dismisses them. */
@@ -55,8 +56,11 @@ export class AlarmBoard {
   }
 
   acknowledgeAlarm(alarm: Alarm): void {
-    this.acknowledgements.set(getAlarmKey(alarm), alarm);
-    this.broadcast({ type: "acknowledge_alarm", alarm });
+    this.sendAcknowledgement(alarm, readClock());
+  }
+
+  discardAcknowledgement(alarm: Alarm): void {
+    if (this.isAcknowledging(alarm)) this.acknowledgements.delete(getAlarmKey(alarm));
   }
 
   /** An acknowledgement that may have been made without access must not apply when the access returns. */
@@ -79,7 +83,8 @@ export class AlarmBoard {
       this.alarms.set(key, report);
       if (report.sequence > knownSequence) this.pinAlarm(report);
       // A gateway can acknowledge only an alarm that it has reported.
-      if (this.isAcknowledging(report)) this.acknowledgeAlarm(report);
+      const pending = this.acknowledgements.get(key);
+      if (pending?.sequence === report.sequence) this.sendAcknowledgement(report, pending.clickedAt);
       return report.sequence > knownSequence;
     }
     this.removeAlarm(key);
@@ -98,6 +103,11 @@ export class AlarmBoard {
 
   dismissWithdrawal(alarm: Alarm): void {
     this.lateWithdrawals = this.lateWithdrawals.filter((other) => getAlarmKey(other) !== getAlarmKey(alarm));
+  }
+
+  private sendAcknowledgement(alarm: Alarm, clickedAt: number): void {
+    this.acknowledgements.set(getAlarmKey(alarm), { ...alarm, clickedAt });
+    this.broadcast({ type: "acknowledge_alarm", alarm, age: readClock() - clickedAt });
   }
 
   private trackWithdrawal(report: Alarm): void {

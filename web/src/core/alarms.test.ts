@@ -68,7 +68,9 @@ test("a console acknowledges only the displayed press, and repeats that for a ne
   board.applyReport({ ...ALARM, state: "acknowledged" });
   board.removeUnlistedAlarms(() => false);
   expect(board.listOpenAlarms()).toMatchObject([{ sequence: 2 }]);
-  expect(messages).toEqual(Array(2).fill({ type: "acknowledge_alarm", alarm: ALARM }));
+  expect(messages).toEqual(
+    Array(2).fill({ type: "acknowledge_alarm", alarm: ALARM, age: expect.any(Number) as number }),
+  );
 });
 
 test("of two gateways' reports, a later press outranks an acknowledgement", () => {

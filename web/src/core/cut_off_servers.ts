@@ -34,7 +34,8 @@ export class CutOffServers {
       listOpenRanges: () => [],
       listGreetings: () => [],
       handleMessage: (connection, message) => {
-        if (message.type === "alarms") page.handleMessage(connection, message);
+        if (message.type === "alarms" || message.type === "acknowledgement_refused")
+          page.handleMessage(connection, message);
       },
       handleFrame: () => undefined,
     };

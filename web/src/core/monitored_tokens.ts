@@ -1,9 +1,9 @@
-import { ignoreLastTokens, type Account } from "./account";
+import { ignoreLastTokens, saveAccount, type Account } from "./account";
 import { readClock } from "./clock";
-import type { Connection } from "./connection";
+import { CallError, type Connection } from "./connection";
 import type { Membership } from "./membership";
 import type { OpenTokens } from "./open_tokens";
-import type { Floor } from "./protocol";
+import type { Floor, Profile } from "./protocol";
 import type { RecordingPage } from "./recordings";
 
 /** Equals slowJoinDuration of the Go client. A burst can start and end unseen during a longer join. */
@@ -15,6 +15,8 @@ interface PendingJoin {
   selectedAt: number;
   leftAt?: number;
   retryAt: number;
+  /** Whether the membership began and ended between two profiles. */
+  isUnseen?: boolean;
 }
 
 /**
@@ -53,6 +55,22 @@ export class MonitoredTokens {
     }
     for (const [group, join] of this.pendingJoins)
       join.leftAt = this.membership.isMonitored(group) ? undefined : (join.leftAt ?? readClock());
+  }
+
+  /** Treats a membership that began and ended between two profiles as a join that lasted from one to the other. */
+  handleProfile({ version, groups, endedGroups = [] }: Profile): void {
+    const previous = this.account.latestProfile;
+    if (previous && version <= previous.version) return;
+    const endedAt = Math.max(previous?.endedAt ?? 0, ...endedGroups.map(([, time]) => time));
+    this.account.latestProfile = { version, groups, endedAt, receivedAt: Date.now() };
+    saveAccount(this.account);
+    if (!previous) return;
+    const leftAt = readClock();
+    const selectedAt = leftAt - (Date.now() - previous.receivedAt);
+    for (const [group, time] of endedGroups) {
+      if (time > previous.endedAt && !previous.groups.includes(group) && !groups.includes(group))
+        this.pendingJoins.set(group, { selectedAt, leftAt, retryAt: 0, isUnseen: true });
+    }
   }
 
   applyFloors(primary: Connection): void {
@@ -110,12 +128,15 @@ export class MonitoredTokens {
   private async openSlowJoin(primary: Connection, group: string, join: PendingJoin): Promise<void> {
     this.isListing = true;
     try {
-      const found = this.membership.groups.includes(group)
-        ? await listTokensDuring(primary, group, join)
-        : [];
+      const found =
+        join.isUnseen || this.membership.groups.includes(group)
+          ? await listTokensDuring(primary, group, join)
+          : [];
       this.openRange(primary, group, (found.at(-1) ?? 1n) - 1n, found[0] ?? 0n);
       this.pendingJoins.delete(group);
-    } catch {
+    } catch (error) {
+      if (join.isUnseen && error instanceof CallError && error.status === 403)
+        this.pendingJoins.delete(group);
       join.retryAt = readClock() + RETRY_INTERVAL_MS;
     }
     this.isListing = false;

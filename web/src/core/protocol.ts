@@ -153,6 +153,8 @@ export interface Profile {
   receiveOnly: string[];
   /** The groups in which the handset cannot pre-empt, with the highest priority that it gets. */
   priorityLimits?: [group: string, limit: Priority][] | null;
+  /** The latest memberships that have ended, with the time in Unix milliseconds. */
+  endedGroups?: [group: string, endedAt: number][];
   /** Of two profiles, the newer one has the greater text. */
   version: string;
   selection: Selection;
@@ -172,6 +174,8 @@ export type GatewayMessage =
   | { type: "busy"; isBusy: boolean }
   | { type: "floor"; floor: Floor }
   | { type: "alarms"; alarms: Alarm[]; isCurrent: boolean }
+  /** The dispatcher had no access at the time of the click. */
+  | { type: "acknowledgement_refused"; alarm: Alarm }
   /** The gateway gets no alarms from these servers, so a console watches them itself. */
   | { type: "unreachable_servers"; servers: Server[] }
   | ({ type: "reply"; id: number } & Reply)
@@ -248,7 +252,9 @@ export type PageMessage =
   | { type: "abandon"; group: string }
   | { type: "watch_alarms" }
   | { type: "watch"; groups: string[] }
-  | { type: "alarm" | "alarm_shown" | "acknowledge_alarm"; alarm: Alarm }
+  | { type: "alarm" | "alarm_shown"; alarm: Alarm }
+  /** age is the time since the dispatcher's click. */
+  | { type: "acknowledge_alarm"; alarm: Alarm; age: number }
   | { type: "unheard"; group: string; token: string; reason: string }
   | { type: "played"; group: string; token: string; frameCount: number }
   | { type: "upload"; group: string; token: string; ticket?: string; nextSequence: number; frames: string[] }

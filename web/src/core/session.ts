@@ -197,6 +197,9 @@ export class Session implements ConnectionListener, MembershipListener {
       case "alarms":
         this.alarms.applyReports(message.alarms, true);
         break;
+      case "acknowledgement_refused":
+        this.alarms.board.discardAcknowledgement(message.alarm);
+        break;
       case "servers":
         this.account.servers = this.pool.addServers(message.servers);
         saveAccount(this.account);
@@ -241,6 +244,7 @@ export class Session implements ConnectionListener, MembershipListener {
     const lastTokens = new Map(this.account.lastTokens);
     const previousIncidents = this.membership.selection.incidents ?? [];
     this.membership.applyProfile(profile);
+    this.reception.monitoredTokens.handleProfile(profile);
     for (const { group } of previousIncidents) {
       const lastToken = lastTokens.get(group);
       if (lastToken === undefined || this.membership.isMonitored(group) || profile.groups.includes(group))
