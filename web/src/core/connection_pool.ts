@@ -30,6 +30,8 @@ const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 3000;
 /** After this many refused attempts, a server is dialed only when a probe is not refused. */
 const MAX_UNPROBED_ATTEMPTS = 3;
+/** A WebSocket that lasts longer was not refused, even if it then times out. */
+const MAX_REFUSAL_DELAY_MS = 4000;
 /** One in this many attempts dials nevertheless, in case a proxy blocks only the probes. */
 const UNPROBED_ATTEMPT_INTERVAL = 50;
 
@@ -40,7 +42,7 @@ export class ConnectionPool {
   primary: Connection | undefined;
   private readonly lastHealthyAt = new WeakMap<Connection, number>();
   private readonly lastDialedAt = new Map<string, number>();
-  /** The dials and probes since a WebSocket to each URL was last answered or timed out. */
+  /** The dials and probes of each URL since its last WebSocket that was not refused. */
   private readonly attemptCounts = new Map<string, number>();
   /** Has not refused a probe, and is dialed next. */
   private probedUrl: string | undefined;
@@ -71,15 +73,15 @@ export class ConnectionPool {
     const elapsedTime = Math.min(now - this.lastTickAt, MAX_TICK_INTERVAL_MS);
     this.lastTickAt = now;
     for (const connection of this.connections) {
-      const wasClosed = connection.isClosed;
       connection.checkLiveness(elapsedTime, this.selectPingInterval(connection, press));
       if (press?.isStalledAt(connection)) connection.stalledUntil = now + DEGRADED_TIMEOUT_MS;
       if (connection.server.url === this.origin.url) this.origin = connection.server;
       if (this.isHealthy(connection)) this.lastHealthyAt.set(connection, now);
       const isDegraded = now - (this.lastHealthyAt.get(connection) ?? now) > DEGRADED_TIMEOUT_MS;
       if (!carriesPress(connection) && (isDegraded || this.isReplaced(connection))) connection.close();
-      const hasTimedOut = connection.isClosed && !wasClosed;
-      if (connection.roundTripTime > 0 || hasTimedOut) this.attemptCounts.delete(connection.server.url);
+      const age = now - (this.lastDialedAt.get(connection.server.url) ?? now);
+      if (connection.roundTripTime > 0 || age > MAX_REFUSAL_DELAY_MS)
+        this.attemptCounts.delete(connection.server.url);
     }
     this.connections = this.connections.filter((connection) => !connection.isClosed);
     const unreachableServers = this.connections
