@@ -2,6 +2,7 @@ package directory
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -69,6 +70,10 @@ func (s *Service) computeCompletionID(request string) uint64 {
 
 // FetchCompletion reports whether an attempt with the Origin's OperationID has called StoreCompletion for request.
 func (s *Service) FetchCompletion(request string, done func(isComplete bool, err error)) {
+	if s.origin.OperationID == "" || !s.isMajorityAlive(s.overlay.LocateRange(revocationRange).ListVoters()) {
+		done(false, errors.New("the request has no operation ID, or range 0 has no majority"))
+		return
+	}
 	query := &wire.DirectoryQuery{Query: &wire.DirectoryQuery_OperationId{OperationId: s.computeCompletionID(request)}}
 	s.fetchAnswer(revocationRange, query, func(answer *wire.DirectoryAnswer, err error) { done(answer.HasResult, err) })
 }
@@ -79,7 +84,8 @@ func (s *Service) StoreCompletion(request string, done func(error)) {
 	s.storeCommand(revocationRange, command, func(_ *wire.DirectoryResult, err error) { done(err) })
 }
 
-// CanTrackCompletion reports whether the Origin has an OperationID, and the range of the completions a majority.
-func (s *Service) CanTrackCompletion() bool {
-	return s.origin.OperationID != "" && s.isMajorityAlive(s.overlay.LocateRange(revocationRange).ListVoters())
+// RepeatHandsetChanges is ChangeHandsets after an attempt that has ended the memberships. The ranges answer with the
+// results of that attempt.
+func (s *Service) RepeatHandsetChanges(actor string, changes []HandsetChange, done func([]Outcome)) {
+	s.submitHandsetChanges(actor, changes, true, done)
 }

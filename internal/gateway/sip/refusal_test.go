@@ -64,6 +64,26 @@ func TestKeptHandsetIsRenewedAfterNewEnrollment(t *testing.T) {
 	}, testTimeout, 50*time.Millisecond)
 }
 
+func TestStandingCallTakesARenewedCertificate(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{ServerCount: 1})
+	require.NoError(t, cluster.PutGroup(t.Context(), testGroup, testUser))
+	credentials, err := cluster.IssueHandset(testUser, identity.RoleCrew)
+	require.NoError(t, err)
+	gateway, _ := startGateway(t, credentials, cluster.ListAddressStrings())
+	connectCaller(t, gateway, testGroup)
+
+	renewed, err := cluster.IssueHandset(testUser, identity.RoleCrew)
+	require.NoError(t, err)
+	account := gateway.handsets[testUser]
+	require.NoError(t, renewed.Save(account.credentialsFile))
+	require.Eventually(t, func() bool {
+		account.mutex.Lock()
+		defer account.mutex.Unlock()
+		return account.credentials.Serial == renewed.Serial
+	}, testTimeout, 50*time.Millisecond)
+}
+
 func TestEarlierRefusalRejectsNoEmergencyCall(t *testing.T) {
 	network := startNetwork(t)
 	emergency := connectCaller(t, network.gateway, "*9")

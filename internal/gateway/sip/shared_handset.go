@@ -160,6 +160,18 @@ func (s *sharedHandset) reloadCredentials() error {
 	return nil
 }
 
+// watchCredentialsFile applies each new certificate until ctx ends. It polls without s.mutex, which an alarm needs.
+func (s *sharedHandset) watchCredentialsFile(ctx context.Context) {
+	for clock.Sleep(ctx, usageCheckInterval) {
+		loaded, err := client.LoadCredentials(s.credentialsFile)
+		s.mutex.Lock()
+		if err == nil && loaded.Serial != s.credentials.Serial {
+			_ = s.reloadCredentials() // The next call reports the error.
+		}
+		s.mutex.Unlock()
+	}
+}
+
 // connectHandset sets s.connection, unless there is one. It requires s.mutex.
 func (s *sharedHandset) connectHandset() (err error) {
 	if s.connection != nil {
@@ -203,12 +215,10 @@ func (s *sharedHandset) connectHandset() (err error) {
 // runHandset delivers the callbacks of connection until its handset is closed, and replaces one that failed.
 func (s *sharedHandset) runHandset(connection *handsetConnection) {
 	ctx, cancel := context.WithCancel(context.Background())
+	go s.watchCredentialsFile(ctx)
 	go func() {
 		for clock.Sleep(ctx, usageCheckInterval) {
 			s.mutex.Lock()
-			if connection.refusal != nil {
-				_ = s.reloadCredentials() // The next call reports the error.
-			}
 			s.closeIfUnused()
 			s.mutex.Unlock()
 		}

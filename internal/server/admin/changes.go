@@ -58,6 +58,8 @@ func applyChanges[Change any](r *request, submit submitFunc[Change], changes []C
 	return results, err
 }
 
+func (r ChangeResult) isUnanswered() bool { return r.Failure != nil && !httpapi.IsRefusal(r.Failure) }
+
 func newChangeResult(outcome directory.Outcome) ChangeResult {
 	result := ChangeResult{EnrollmentCode: outcome.EnrollmentCode, CodeExpiresAt: outcome.CodeExpiresAt}
 	if outcome.Err != nil {
@@ -90,7 +92,7 @@ func postChanges[Change any](
 	var unanswered []Change
 	var unansweredIndexes []int
 	for index, result := range results {
-		if result.Failure != nil && !httpapi.IsRefusal(result.Failure) {
+		if result.isUnanswered() {
 			unanswered, unansweredIndexes = append(unanswered, changes[index]), append(unansweredIndexes, index)
 		}
 	}

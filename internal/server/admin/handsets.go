@@ -111,15 +111,17 @@ func (h *Handler) changeHandsets(r *request, changes []directory.HandsetChange) 
 		return nil, err
 	}
 	isDeletion := func(change directory.HandsetChange) bool { return change.Mode == directory.ModeDelete }
-	issuesCode := func(change directory.HandsetChange) bool { return change.IssueCode }
-	if !slices.ContainsFunc(changes, isDeletion) || slices.ContainsFunc(changes, issuesCode) {
+	if !slices.ContainsFunc(changes, isDeletion) {
 		return applyChanges(r, r.getDirectory().ChangeHandsets, changes)
 	}
-	results := make([]ChangeResult, len(changes))
+	var results []ChangeResult
 	err := r.runOnce(func() (isComplete bool, err error) {
 		results, err = applyChanges(r, r.getDirectory().ChangeHandsets, changes)
-		return FindFailure(results) == nil, err
+		return !slices.ContainsFunc(results, ChangeResult.isUnanswered), err
 	})
+	if err == nil && results == nil {
+		return applyChanges(r, r.getDirectory().RepeatHandsetChanges, changes)
+	}
 	return results, err
 }
 

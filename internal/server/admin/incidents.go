@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -52,15 +53,22 @@ func (h *Handler) changeIncident(
 		return nil, httpapi.NewError(http.StatusBadRequest, "wait is %s, expected 0s to %s", wait, maxIncidentWait)
 	}
 	spec.MayShortenRetention = r.caller.Role >= identity.RoleOperator
-	change, err := await(r, func(done func(directory.IncidentChange, error)) { apply(r.caller.Name, spec, done) })
-	if err == nil && change.IsRetentionChanged {
-		err = h.extendRetention(r, change.Name)
+	change := directory.IncidentChange{
+		Name: spec.Name, Warning: "an earlier attempt applied this change and its response was lost; check the members",
 	}
+	err = r.runOnce(func() (isComplete bool, err error) {
+		change, err = await(r, func(done func(directory.IncidentChange, error)) { apply(r.caller.Name, spec, done) })
+		if err == nil && change.IsRetentionChanged {
+			err = h.extendRetention(r, change.Name)
+		}
+		return true, err
+	})
 	if err != nil {
 		return nil, err
 	}
 	for deadline := time.Now().Add(wait); ; time.Sleep(incidentPollInterval) {
 		incident, err := h.fetchIncident(r, change.Name)
+		change.Name = cmp.Or(incident.Name, change.Name) // A repeated attempt does not know a substitute name.
 		incident.IncidentChange = change
 		if directory.IsRefusal(err) {
 			// A refusal would claim that nothing was changed, and after status 503 a client would open it again.

@@ -2,7 +2,10 @@ package admin_test
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,4 +65,75 @@ func TestSecondAttemptOfAnOperationUndoesNothing(t *testing.T) {
 		require.NoError(t, err)
 		assert.Len(t, group.Members, 1, path)
 	}
+}
+
+func TestSecondAttemptOfAnIncidentOrABatchUndoesNothing(t *testing.T) {
+	f := startDirectoryFixture(t, localcluster.Config{RangeCount: 2})
+	addVan := func() {
+		f.changeHandset(directory.HandsetChange{Name: "van"})
+		require.NoError(t, f.cluster.PutGroup(t.Context(), "lines", "van"))
+	}
+	f.changeHandset(directory.HandsetChange{Name: "van"})
+	ctx := httpapi.WithOperationID(t.Context())
+	deletions := []directory.HandsetChange{{Mode: directory.ModeDelete, Name: "van"}, {Mode: directory.ModeDelete, Name: "absent"}}
+	require.NoError(t, f.Call(ctx, http.MethodPost, "/v1/handset-changes", deletions, nil))
+	addVan()
+	require.NoError(t, f.Call(ctx, http.MethodPost, "/v1/handset-changes", deletions, nil))
+	lines, err := f.GetGroup(t.Context(), "lines")
+	require.NoError(t, err)
+	assert.Len(t, lines.Members, 1)
+
+	spec := directory.IncidentSpec{Name: "storm", Handsets: []string{"van"}}
+	_, err = f.OpenIncident(ctx, spec, 0)
+	require.NoError(t, err)
+	require.NoError(t, f.ChangeGroup(t.Context(), directory.GroupChange{Mode: directory.ModeUpdate, Name: "storm", RemovedMembers: spec.Handsets}))
+	incident, err := f.OpenIncident(ctx, spec, 0)
+	require.NoError(t, err)
+	assert.Equal(t, "storm", incident.Name)
+	assert.Zero(t, incident.MemberCount)
+
+	server := f.cluster.Servers()[0].Name
+	require.NoError(t, f.DrainServer(ctx, server, nil))
+	require.NoError(t, f.CancelDrain(t.Context(), server))
+	assert.ErrorContains(t, f.DrainServer(ctx, server, nil), "was cancelled")
+}
+
+func TestDeletionEndsMembershipsAlthoughRangeZeroDoesNotAnswer(t *testing.T) {
+	f := startDirectoryFixture(t, localcluster.Config{ServerCount: 6, RangeCount: 8})
+	var paused []string
+	votersByGroup := map[string][]string{}
+	for index := range 40 {
+		var tree struct {
+			Range struct {
+				ID     int      `json:"id"`
+				Voters []string `json:"voters"`
+			} `json:"range"`
+		}
+		group := fmt.Sprint("lines-", index)
+		require.NoError(t, f.cluster.PutGroup(t.Context(), group, "stolen"))
+		require.NoError(t, f.Call(t.Context(), http.MethodGet, "/v1/groups/"+group+"/tree", nil, &tree))
+		if votersByGroup[group] = tree.Range.Voters; tree.Range.ID == 0 {
+			paused = tree.Range.Voters[:2]
+		}
+	}
+	isPaused := func(name string) bool { return slices.Contains(paused, name) }
+	maps.DeleteFunc(votersByGroup, func(_ string, voters []string) bool {
+		return len(slices.DeleteFunc(slices.Clone(voters), isPaused)) < 2
+	})
+	require.Len(t, paused, 2)
+	require.NotEmpty(t, votersByGroup)
+	var survivor *admin.Client
+	for _, server := range f.cluster.Servers() {
+		if isPaused(server.Name) {
+			require.NoError(t, server.Pause())
+			t.Cleanup(func() { assert.NoError(t, server.Resume()) })
+		} else {
+			survivor = server.Admin
+		}
+	}
+	require.Error(t, survivor.Call(t.Context(), http.MethodDelete, "/v1/handsets/stolen", nil, nil))
+	assert.True(t, slices.ContainsFunc(slices.Collect(maps.Keys(votersByGroup)), func(name string) bool {
+		group, err := survivor.GetGroup(t.Context(), name)
+		return err == nil && len(group.Members) == 0
+	}))
 }

@@ -80,9 +80,17 @@ func (h *Handler) setDraining(r *request) (any, error) {
 	if isDraining {
 		action = "server.drain"
 	}
-	return awaitOperation(r, func(done func(operations.ServerStatus, error)) {
-		h.config.Operations.SetDraining(name, isDraining, done)
-	}, func(operations.ServerStatus) audit.Entry { return audit.Entry{Action: action, Target: name} })
+	var status any
+	err := r.runOnce(func() (isComplete bool, err error) {
+		status, err = awaitOperation(r, func(done func(operations.ServerStatus, error)) {
+			h.config.Operations.SetDraining(name, isDraining, done)
+		}, func(operations.ServerStatus) audit.Entry { return audit.Entry{Action: action, Target: name} })
+		return true, err
+	})
+	if status == nil {
+		return h.getServerStatus(r)
+	}
+	return status, err
 }
 
 func (h *Handler) setIsolation(r *request, isolation Isolation) (any, error) {
