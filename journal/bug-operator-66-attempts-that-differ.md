@@ -8,4 +8,4 @@
 - **Rejected.** Deriving the code from the ID: a client chooses the ID, so it is no secret.
 - **Test.** `TestSecondAttemptOfAnOperationUndoesNothing` failed before.
 - **Cost.** One read and one write of range 0 for those three requests.
-- **Limits.** An attempt that has not recorded its completion counts as unfinished, so the next one searches again. So does a batch that both deletes and issues codes.
+- **Limits.** An attempt that has not recorded its completion counts as unfinished, so the next one searches again.

@@ -53,15 +53,13 @@ func (h *Handler) changeIncident(
 		return nil, httpapi.NewError(http.StatusBadRequest, "wait is %s, expected 0s to %s", wait, maxIncidentWait)
 	}
 	spec.MayShortenRetention = r.caller.Role >= identity.RoleOperator
-	change := directory.IncidentChange{
-		Name: spec.Name, Warning: "an earlier attempt applied this change and its response was lost; check the members",
-	}
+	change := directory.IncidentChange{Name: spec.Name}
 	err = r.runOnce(func() (isComplete bool, err error) {
 		change, err = await(r, func(done func(directory.IncidentChange, error)) { apply(r.caller.Name, spec, done) })
 		if err == nil && change.IsRetentionChanged {
 			err = h.extendRetention(r, change.Name)
 		}
-		return true, err
+		return change.Warning == "", err
 	})
 	if err != nil {
 		return nil, err

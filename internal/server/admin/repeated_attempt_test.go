@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -83,7 +85,8 @@ func TestSecondAttemptOfAnIncidentOrABatchUndoesNothing(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, lines.Members, 1)
 
-	spec := directory.IncidentSpec{Name: "storm", Handsets: []string{"van"}}
+	f.changeHandset(directory.HandsetChange{Name: "truck"})
+	spec := directory.IncidentSpec{Name: "storm", Handsets: []string{"truck"}}
 	_, err = f.OpenIncident(ctx, spec, 0)
 	require.NoError(t, err)
 	require.NoError(t, f.ChangeGroup(t.Context(), directory.GroupChange{Mode: directory.ModeUpdate, Name: "storm", RemovedMembers: spec.Handsets}))
@@ -100,7 +103,7 @@ func TestSecondAttemptOfAnIncidentOrABatchUndoesNothing(t *testing.T) {
 
 func TestDeletionEndsMembershipsAlthoughRangeZeroDoesNotAnswer(t *testing.T) {
 	f := startDirectoryFixture(t, localcluster.Config{ServerCount: 6, RangeCount: 8})
-	var paused []string
+	var killed []string
 	votersByGroup := map[string][]string{}
 	for index := range 40 {
 		var tree struct {
@@ -113,24 +116,28 @@ func TestDeletionEndsMembershipsAlthoughRangeZeroDoesNotAnswer(t *testing.T) {
 		require.NoError(t, f.cluster.PutGroup(t.Context(), group, "stolen"))
 		require.NoError(t, f.Call(t.Context(), http.MethodGet, "/v1/groups/"+group+"/tree", nil, &tree))
 		if votersByGroup[group] = tree.Range.Voters; tree.Range.ID == 0 {
-			paused = tree.Range.Voters[:2]
+			killed = tree.Range.Voters[:2]
 		}
 	}
-	isPaused := func(name string) bool { return slices.Contains(paused, name) }
+	isKilled := func(name string) bool { return slices.Contains(killed, name) }
 	maps.DeleteFunc(votersByGroup, func(_ string, voters []string) bool {
-		return len(slices.DeleteFunc(slices.Clone(voters), isPaused)) < 2
+		return len(slices.DeleteFunc(slices.Clone(voters), isKilled)) < 2
 	})
-	require.Len(t, paused, 2)
+	require.Len(t, killed, 2)
 	require.NotEmpty(t, votersByGroup)
 	var survivor *admin.Client
 	for _, server := range f.cluster.Servers() {
-		if isPaused(server.Name) {
-			require.NoError(t, server.Pause())
-			t.Cleanup(func() { assert.NoError(t, server.Resume()) })
+		if isKilled(server.Name) {
+			server.Kill()
 		} else {
 			survivor = server.Admin
 		}
 	}
+	// A replica that has rebooted is alive, but does not vote while another is down.
+	rebooted := f.cluster.GetServer(killed[1])
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(rebooted.ConfigPath), "run")))
+	require.NoError(t, rebooted.Start())
+	time.Sleep(5 * time.Second)
 	require.Error(t, survivor.Call(t.Context(), http.MethodDelete, "/v1/handsets/stolen", nil, nil))
 	assert.True(t, slices.ContainsFunc(slices.Collect(maps.Keys(votersByGroup)), func(name string) bool {
 		group, err := survivor.GetGroup(t.Context(), name)
