@@ -12,3 +12,4 @@ Found by an independent tester (a model) of the fix of [operator-66](bug-operato
 - **Cost.** With an operation ID, an incident's change and a drain read and write range 0 once more, and wait up to 1.5 s each time.
 - **Limit.** Without range 0, after an incident that omitted members, or until every server is upgraded, a second attempt can apply again.
 - **Wrong turn.** A warning in the repeated response made the CLI exit with 2 after a successful failover.
+- **The same mistake elsewhere.** The first test then failed now and then: the check of the caller asked four ranges with live voters, which could all lack a majority. It now prefers ranges without a failed voter.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/identity"
@@ -120,14 +121,7 @@ func (s *Service) ConfirmServer(peer identity.Identity, done func(error)) {
 // RefreshRevocation updates a handset's entry of this server's list, which is old just after a restart or
 // a partition, from the leader of any range that has a majority. It fails if none of those asked answers.
 func (s *Service) RefreshRevocation(handset string, done func(error)) {
-	rangeCount := s.overlay.RangeCount()
-	rangeIDs, offset := []wire.RangeID{revocationRange}, s.env.Random.IntN(rangeCount)
-	for index := 0; index < rangeCount && len(rangeIDs) < refreshRangeCount; index++ {
-		rangeID := wire.RangeID((offset + index) % rangeCount)
-		if s.isMajorityAlive(s.overlay.LocateRange(rangeID).ListVoters()) {
-			rangeIDs = append(rangeIDs, rangeID)
-		}
-	}
+	rangeIDs := s.selectRefreshRanges()
 	pendingCount := len(rangeIDs)
 	for _, rangeID := range rangeIDs {
 		s.fetchRevocation(rangeID, handset, func(err error) {
@@ -137,6 +131,25 @@ func (s *Service) RefreshRevocation(handset string, done func(error)) {
 			}
 		})
 	}
+}
+
+// selectRefreshRanges prefers ranges whose voters are all alive, because a live voter that has rebooted may not vote.
+func (s *Service) selectRefreshRanges() []wire.RangeID {
+	rangeCount := s.overlay.RangeCount()
+	rangeIDs, offset := []wire.RangeID{revocationRange}, s.env.Random.IntN(rangeCount)
+	var degraded []wire.RangeID
+	isDown := func(server wire.ID) bool { return !s.overlay.IsAlive(server) }
+	for index := 0; index < rangeCount && len(rangeIDs) < refreshRangeCount; index++ {
+		rangeID := wire.RangeID((offset + index) % rangeCount)
+		switch voters := s.overlay.LocateRange(rangeID).ListVoters(); {
+		case !s.isMajorityAlive(voters):
+		case slices.ContainsFunc(voters, isDown):
+			degraded = append(degraded, rangeID)
+		default:
+			rangeIDs = append(rangeIDs, rangeID)
+		}
+	}
+	return append(rangeIDs, degraded[:min(len(degraded), refreshRangeCount-len(rangeIDs))]...)
 }
 
 func (s *Service) fetchRevocation(rangeID wire.RangeID, name string, done func(error)) {
