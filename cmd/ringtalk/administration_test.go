@@ -28,7 +28,11 @@ type operatorShell struct {
 
 func startOperatorShell(t testing.TB) *operatorShell {
 	t.Helper()
-	cluster := clustertest.Start(t, localcluster.Config{})
+	return newOperatorShell(t, clustertest.Start(t, localcluster.Config{}))
+}
+
+func newOperatorShell(t testing.TB, cluster *localcluster.Cluster) *operatorShell {
+	t.Helper()
 	s := &operatorShell{
 		t: t, cluster: cluster, binary: clustertest.BuildBinary(t), directory: t.TempDir(), urls: cluster.ListURLs(),
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 	_ "time/tzdata"
@@ -14,8 +15,11 @@ import (
 
 	"ringtalk/client"
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/base/wire"
 	"ringtalk/internal/cluster/directory"
+	"ringtalk/internal/deployment/localcluster"
 	"ringtalk/internal/media/recording"
+	"ringtalk/internal/testing/clustertest"
 )
 
 func (s *operatorShell) connectHandset(name string, onEvent func(client.Event)) *client.Handset {
@@ -237,4 +241,43 @@ func TestEveryRetentionChangeReachesASubstitute(t *testing.T) {
 	s.runCommand(0, "group set storm --retention 1h")
 	s.requireStoredRetention("storm", 202*time.Hour)
 	assert.Contains(t, s.runCommand(0, "recording export case --group storm"), "1 recording")
+}
+
+func TestSearchOfAStandingGroupIsPartialWhileTheStoresOfASubstituteAreDown(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Start(t, localcluster.Config{ServerCount: 6}))
+	operator, err := s.cluster.NewAdminClient()
+	require.NoError(t, err)
+	votersByRange := map[wire.RangeID][]string{}
+	for number := range 100 {
+		probe := fmt.Sprint("probe", number)
+		require.NoError(t, operator.ChangeGroup(t.Context(), directory.GroupChange{Name: probe}))
+		group, err := operator.ShowGroupTree(t.Context(), probe)
+		require.NoError(t, err)
+		votersByRange[group.Range.ID] = group.Range.Voters
+	}
+	status, err := operator.GetStatus(t.Context())
+	require.NoError(t, err)
+	listVoters := func(group string) []string { return votersByRange[wire.GroupID(group).Range(status.RangeCount)] }
+	var name string
+	for number := 0; name == ""; number++ {
+		require.Less(t, number, 10_000, "no two ranges have disjoint voters")
+		candidate := fmt.Sprint("storm", number)
+		voters := slices.Concat(listVoters(candidate), listVoters(candidate+"~2"))
+		if slices.Sort(voters); len(slices.Compact(voters)) == 6 {
+			name = candidate
+		}
+	}
+	s.runCommand(0, "group create "+name+" alice")
+	s.runCommand(0, "incident open --wait 0s "+name+"~2 --group "+name)
+	s.storeBursts(name + "~2")
+	require.Len(t, runForJSON[recording.Page](s, "recording list --group "+name).Recordings, 1)
+	for _, voter := range listVoters(name + "~2") {
+		s.cluster.GetServer(voter).Kill()
+	}
+	s.runCommand(2, "recording export case --group "+name)
+	index, err := os.ReadFile(filepath.Join(s.directory, "case", "index.csv"))
+	require.NoError(t, err)
+	for _, voter := range listVoters(name + "~2") {
+		assert.Contains(t, string(index), voter)
+	}
 }

@@ -1520,8 +1520,10 @@ type ArchiveResult struct {
 	AwaitedPeers [][]byte `protobuf:"bytes,11,rep,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`
 	// Of Search: the latest expiry of the expired bursts that may have matched, or zero.
 	LatestExpiryMs int64 `protobuf:"varint,12,opt,name=latest_expiry_ms,json=latestExpiryMs,proto3" json:"latest_expiry_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of CatchUp: since the callee's store failed, a run of the caller has confirmed that their shared copies are replaced.
+	AreCopiesReplaced bool `protobuf:"varint,13,opt,name=are_copies_replaced,json=areCopiesReplaced,proto3" json:"are_copies_replaced,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveResult) Reset() {
@@ -1636,6 +1638,13 @@ func (x *ArchiveResult) GetLatestExpiryMs() int64 {
 		return x.LatestExpiryMs
 	}
 	return 0
+}
+
+func (x *ArchiveResult) GetAreCopiesReplaced() bool {
+	if x != nil {
+		return x.AreCopiesReplaced
+	}
+	return false
 }
 
 // StoreInterval says that server may have records of a group, and bursts from first_token to last_token.
@@ -2976,7 +2985,7 @@ const file_recording_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x1a\"\n" +
 	"\aCatchUp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB\b\n" +
-	"\x06method\"\x94\x04\n" +
+	"\x06method\"\xc4\x04\n" +
 	"\rArchiveResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x1a.ringtalk.RecordingRefusalR\arefusal\x12+\n" +
@@ -2992,7 +3001,8 @@ const file_recording_proto_rawDesc = "" +
 	"\x11knows_earlier_run\x18\n" +
 	" \x01(\bR\x0fknowsEarlierRun\x12#\n" +
 	"\rawaited_peers\x18\v \x03(\fR\fawaitedPeers\x12(\n" +
-	"\x10latest_expiry_ms\x18\f \x01(\x03R\x0elatestExpiryMs\x1a:\n" +
+	"\x10latest_expiry_ms\x18\f \x01(\x03R\x0elatestExpiryMs\x12.\n" +
+	"\x13are_copies_replaced\x18\r \x01(\bR\x11areCopiesReplaced\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"g\n" +

@@ -176,7 +176,7 @@ func (s *Service) askPeer(peer wire.ID, finish func()) {
 	request := s.awaited.requests[peer]
 	wasNotified := request == nil || request.isNotified
 	s.call(peer, s.newCatchUpCall(), func(result *wire.ArchiveResult) {
-		isConfirmed := result.Refusal == accepted && wasNotified && s.awaited.requests[peer] == request
+		isConfirmed := confirmsReplacement(result) && wasNotified && s.awaited.requests[peer] == request
 		if handleResult(result); isConfirmed {
 			s.removeAwaitedPeer(peer, s.awaited.requests[peer]) // handleResult may have added it.
 		}
@@ -197,7 +197,7 @@ func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp
 	member, _ := s.layers.Overlay.GetMember(caller)
 	switch {
 	case s.writer.state == storeStateFailed:
-		result.Refusal = storeFailed
+		result.Refusal, result.AreCopiesReplaced = storeFailed, s.lost.requests.isConfirmed(caller)
 	case !s.writer.isMigrated || s.repair.members[caller].bootID != request.BootId:
 		result.Refusal = unavailable
 	case s.repair.unverified[caller] != 0:

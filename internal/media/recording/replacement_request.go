@@ -31,9 +31,14 @@ func (s *Service) requestReplacement(peer wire.ID, request *replacementRequest, 
 			awaited := wire.ParseID(encoded)
 			return awaited.IsZero() || awaited == s.layers.Overlay.SelfID()
 		})
-		request.isConfirmed = result.Refusal == accepted && !dependsOnThisStore
+		request.isConfirmed = confirmsReplacement(result) && !dependsOnThisStore
 		finish()
 	})
+}
+
+// confirmsReplacement reports whether the callee of CatchUp has no record whose other copy the caller may have lost.
+func confirmsReplacement(result *wire.ArchiveResult) bool {
+	return result.Refusal == accepted || result.AreCopiesReplaced
 }
 
 // isEarlierRelease reports whether server is known to lack the methods of protocol version 3.

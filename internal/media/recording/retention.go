@@ -52,10 +52,16 @@ type expiry struct {
 	mayLackRaise bool
 	// unconfirmedRaises has the groups for which ExtendRetention is being repeated.
 	unconfirmedRaises map[string]*clock.Timer
-	// unwrittenRaises has the retentions that the disk has refused, by group. Reads apply them.
-	unwrittenRaises map[wire.ID]*directory.RecordingAccess
+	// unwrittenRaises has the retentions that the disk has refused, by group. Reads and later passes apply them.
+	unwrittenRaises map[wire.ID][]unwrittenRaise
 	// failedRaiseCount invalidates a pass that began before a raise failed.
 	failedRaiseCount int
+}
+
+// unwrittenRaise is a retention that a group had at the Unix time atMillis. It may have been shortened since.
+type unwrittenRaise struct {
+	access   *directory.RecordingAccess
+	atMillis int64
 }
 
 // retentionPass applies each group's present retention to stored records. It keeps the records of a group
@@ -71,7 +77,7 @@ type retentionPass struct {
 
 func (s *Service) initializeExpiry() {
 	s.expiry = expiry{startedAt: s.getTime(), startedAtMillis: s.getWallMillis(), unconfirmedRaises: map[string]*clock.Timer{}}
-	s.expiry.unwrittenRaises = map[wire.ID]*directory.RecordingAccess{}
+	s.expiry.unwrittenRaises = map[wire.ID][]unwrittenRaise{}
 	s.expiry.timer = s.env.Scheduler.AfterFunc(s.env.AddJitter(expiryInterval), s.runExpiryPass)
 	s.layers.Directory.OnDefaultRetentionRaise(func() {
 		s.expiry.defaultRaisedAt, s.expiry.raiseSettlesAt = s.getTime(), s.getTime().Add(raiseDelay)
@@ -126,9 +132,7 @@ func (s *Service) readUnexpired(read func(result *wire.ArchiveResult, now int64)
 		return read(result, min(now, verifiedUntil))
 	}, func(result *wire.ArchiveResult) {
 		for _, info := range result.Bursts {
-			if access := s.expiry.unwrittenRaises[wire.GroupID(info.Group)]; access != nil {
-				raiseExpiry(&wire.ArchiveRecord{Info: info}, access, 0)
-			}
+			s.applyUnwrittenRaises(&wire.ArchiveRecord{Info: info}, 0)
 		}
 		if slices.ContainsFunc(result.Bursts, s.hasExpired) {
 			result.Bursts, result.Audio, result.Refusal = slices.DeleteFunc(result.Bursts, s.hasExpired), nil, unavailable
@@ -311,12 +315,20 @@ func (p *retentionPass) readRetentions(records []*wire.ArchiveRecord, next func(
 
 func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()) {
 	var writes []*archive.Write
+	newRaises := map[wire.ID]unwrittenRaise{}
 	for _, record := range records {
-		if access := p.retentions[archive.GetGroup(record)]; access == nil {
+		id := archive.GetGroup(record)
+		access := p.retentions[id]
+		if access == nil {
 			continue
-		} else if raiseExpiry(record, access, p.removesBefore) {
+		}
+		isRaised := p.service.applyUnwrittenRaises(record, p.removesBefore)
+		if raiseExpiry(record, access, p.removesBefore) {
+			isRaised, newRaises[id] = true, unwrittenRaise{access, max(newRaises[id].atMillis, p.service.getWallMillis(), getCreationMillis(record))}
+		}
+		if isRaised {
 			writes = append(writes, &archive.Write{Action: archive.ActionExtend, Record: record})
-			if b := p.service.findBurst(archive.GetGroup(record), record.Info.GetToken()); b != nil {
+			if b := p.service.findBurst(id, record.Info.GetToken()); b != nil {
 				b.extendExpiry(archive.GetExpiry(record))
 			}
 		} else if archive.GetExpiry(record) < p.removesBefore {
@@ -329,14 +341,29 @@ func (p *retentionPass) reviseRecords(records []*wire.ArchiveRecord, next func()
 	}
 	p.service.writeArchive(writes, true, func(err error) {
 		p.hasFailed = p.hasFailed || err != nil
-		for _, write := range writes {
-			if id := archive.GetGroup(write.Record); err != nil && write.Action == archive.ActionExtend {
-				p.service.expiry.unwrittenRaises[id], p.service.expiry.mayLackRaise = p.retentions[id], true
-				p.service.handleFailedRaise()
+		isExtension := func(write *archive.Write) bool { return write.Action == archive.ActionExtend }
+		if e := &p.service.expiry; err != nil && slices.ContainsFunc(writes, isExtension) {
+			for id, raise := range newRaises {
+				e.unwrittenRaises[id] = append(e.unwrittenRaises[id], raise)
 			}
+			e.mayLackRaise = true
+			p.service.handleFailedRaise()
 		}
 		p.service.env.Scheduler.AfterFunc(retentionPause, next)
 	})
+}
+
+// applyUnwrittenRaises is raiseExpiry for each unwritten raise that is later than record.
+func (s *Service) applyUnwrittenRaises(record *wire.ArchiveRecord, earliest int64) (isRaised bool) {
+	createdAt := getCreationMillis(record)
+	for _, raise := range s.expiry.unwrittenRaises[archive.GetGroup(record)] {
+		isRaised = createdAt <= raise.atMillis && raiseExpiry(record, raise.access, earliest) || isRaised
+	}
+	return isRaised
+}
+
+func getCreationMillis(record *wire.ArchiveRecord) int64 {
+	return max(record.Info.GetStartedAtMs(), record.Report.GetReportedAtMs())
 }
 
 // raiseExpiry sets the expiry of record to the end of its retention, if that is later and not before earliest.

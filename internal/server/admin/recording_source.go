@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"ringtalk/internal/base/wire"
@@ -32,9 +33,11 @@ func (s recordingSource) Search(query recording.Query) (recording.Page, error) {
 		return exactSource{s}.Search(query)
 	}
 	substitutes, err := s.request.fetchSubstitutes(query.Group)
+	var probe groupProbe
 	if err == nil && substitutes.IsNameStanding {
-		// The outage of an unrelated range must not make each export of a standing group incomplete.
-		substitutes.Unreadable, err = s.request.listGroupsWithRecordings(substitutes.Unreadable, query)
+		// The outage of an unrelated range must not delay each search of a standing group.
+		probe, err = s.request.probeGroups(substitutes.Unreadable, query)
+		substitutes.Unreadable = probe.groupsWithRecordings
 	}
 	if err != nil {
 		return recording.Page{}, err
@@ -46,7 +49,11 @@ func (s recordingSource) Search(query recording.Query) (recording.Page, error) {
 	if !substitutes.IsNameUnknown || len(substitutes.Incidents) == 0 {
 		filter.Groups = append(filter.Groups, query.Group)
 	}
-	return export.SearchPage(exactSource{s}, filter, query.Limit, query.Cursor)
+	page, err := export.SearchPage(exactSource{s}, filter, query.Limit, query.Cursor)
+	page.UnreachableServers = append(page.UnreachableServers, probe.unreachableServers...)
+	slices.Sort(page.UnreachableServers)
+	page.UnreachableServers = slices.Compact(page.UnreachableServers)
+	return page, err
 }
 
 func (s exactSource) Search(query recording.Query) (recording.Page, error) {

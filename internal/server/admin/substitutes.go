@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"reflect"
 	"time"
@@ -17,19 +18,24 @@ func (r *request) fetchSubstitutes(name string) (directory.Substitutes, error) {
 	return awaitValue(r, func(done func(directory.Substitutes)) { service.FetchSubstitutes(name, done) })
 }
 
-// listGroupsWithRecordings returns those of groups for which a reachable store has a recording that matches query.
-func (r *request) listGroupsWithRecordings(groups []string, query recording.Query) ([]string, error) {
-	return awaitValue(r, func(done func([]string)) {
-		var found []string
+// groupProbe is the result of probeGroups.
+type groupProbe struct{ groupsWithRecordings, unreachableServers []string }
+
+// probeGroups finds those of groups for which a reachable store has a recording that matches query. It reads no range.
+func (r *request) probeGroups(groups []string, query recording.Query) (groupProbe, error) {
+	return await(r, func(done func(groupProbe, error)) {
+		var probe groupProbe
+		var firstErr error
 		rpc.VisitAll(groups, func(group string, finish func()) {
 			query.Group, query.Limit, query.Cursor = group, 1, ""
-			r.handler.config.Operations.Recordings.Search(query, func(page recording.Page, _ error) {
+			r.handler.config.Operations.Recordings.Search(query, func(page recording.Page, err error) {
 				if len(page.Recordings) > 0 {
-					found = append(found, group)
+					probe.groupsWithRecordings = append(probe.groupsWithRecordings, group)
 				}
+				probe.unreachableServers, firstErr = append(probe.unreachableServers, page.UnreachableServers...), cmp.Or(firstErr, err)
 				finish()
 			})
-		}, func() { done(found) })
+		}, func() { done(probe, firstErr) })
 	})
 }
 

@@ -30,3 +30,15 @@ func TestStoreWithAnOldRecordingDirectoryIsUnreachableWhileItsPartnerIsDown(t *t
 	require.Len(t, page.Recordings, 6)
 	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, stores[0].Name()) })
 }
+
+func TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne(t *testing.T) {
+	f, _, partner, failed := startWithStoredBurst(t)
+	f.restartWithLoss(failed, failStore)
+	f.RunFor(time.Minute)
+	outage := f.InjectServerFault(workload.ActionKill, failed)
+	f.restartWithLoss(partner, copyLosses["empty store"])
+	outage.End()
+	f.RunFor(30 * time.Second)
+	isDrained := f.WaitUntil(f.DrainServer(failed).IsEnded, time.Minute)
+	knownissue.ExpectFailure(t, "fix-100", func(t knownissue.T) { assert.True(t, isDrained) })
+}

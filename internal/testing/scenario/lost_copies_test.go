@@ -24,6 +24,10 @@ var copyLosses = map[string]func(*testing.T, *sim.Server){
 	"damaged audio": func(_ *testing.T, server *sim.Server) { server.Recordings.DamageSegments() },
 }
 
+func failStore(_ *testing.T, server *sim.Server) {
+	server.Recordings.SetFailure(errors.New("input/output error"))
+}
+
 func (f *recordingFixture) restartWithLoss(server *sim.Server, loseCopies func(*testing.T, *sim.Server)) {
 	crash := f.InjectServerFault(workload.ActionKill, server)
 	loseCopies(f.t, server)
@@ -184,7 +188,7 @@ func TestEmptiedStoreDeniesNoBurstAfterItsWitnessesHaveRestarted(t *testing.T) {
 
 func TestRestartOfAStoreWithoutRecordsIsNoLoss(t *testing.T) {
 	f, _, _, failed := startWithStoredBurst(t)
-	f.restartWithLoss(failed, func(_ *testing.T, server *sim.Server) { server.Recordings.SetFailure(errors.New("input/output error")) })
+	f.restartWithLoss(failed, failStore)
 	f.RunFor(time.Minute)
 	added, addition := f.AddServer(0)
 	f.requireWithin(time.Minute, addition.IsEnded)
@@ -194,4 +198,43 @@ func TestRestartOfAStoreWithoutRecordsIsNoLoss(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{failed.Name()}, page.UnreachableServers)
 	f.requireWithin(time.Minute, f.DrainServer(failed).IsEnded)
+}
+
+func TestLossAfterTheReplacementOfAFailedStoresCopiesDoesNotBlockItsDrain(t *testing.T) {
+	for _, action := range []workload.Action{workload.ActionKill, sim.ActionPowerLoss, workload.ActionWipe} {
+		t.Run(string(action), func(t *testing.T) {
+			f, press, partner, failed := startWithStoredBurst(t)
+			f.restartWithLoss(failed, failStore)
+			added, addition := f.AddServer(0)
+			f.requireWithin(time.Minute, addition.IsEnded)
+			f.RunFor(time.Minute)
+			for _, server := range []*sim.Server{added, partner} {
+				f.InjectServerFault(action, server).End()
+				f.RunFor(30 * time.Second)
+			}
+			page, err := f.search(recording.Query{})
+			require.NoError(t, err)
+			require.Equal(t, []string{failed.Name()}, page.UnreachableServers)
+			f.requireWithin(time.Minute, f.DrainServer(failed).IsEnded)
+			_, err = f.fetch(added, press.Token)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestRebootedStoreAwaitsNoServerOfItsSite(t *testing.T) {
+	f, _, store, _ := startWithStoredBurst(t)
+	var neighbor *sim.Server
+	for _, server := range f.Servers {
+		if server != store && server.Node.Overlay.Self().Site == store.Node.Overlay.Self().Site {
+			neighbor = server
+		}
+	}
+	f.InjectServerFault(sim.ActionPowerLoss, neighbor)
+	f.InjectServerFault(sim.ActionPowerLoss, store).EndAfter(25 * time.Second)
+	f.RunFor(time.Minute)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Equal(t, []string{neighbor.Name()}, page.UnreachableServers)
+	f.requireWithin(time.Minute, f.DrainServer(store).IsEnded)
 }

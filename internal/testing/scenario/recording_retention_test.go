@@ -150,3 +150,38 @@ func TestSearchReportsABurstThatExpiredWhileItsStoresWereDown(t *testing.T) {
 	}
 	require.True(t, stores[0].Recordings.HasNoAudio())
 }
+
+// raiseAndShortenOnFullDisks stores a burst, and then raises and shortens its retention while no store can write.
+func raiseAndShortenOnFullDisks(t *testing.T) *recordingFixture {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, Acceleration: sim.Acceleration{StubsCryptography: true}})
+	f.storeBurst(f.members[0])
+	f.flushCaches()
+	f.setStoresReadOnly(true)
+	f.raiseRetention()
+	f.requireRaisedRetention(1)
+	f.changeGroup(directory.GroupChange{Retention: new(directory.NewRetention(2 * clock.Day))})
+	f.RunFor(2 * time.Minute)
+	return f
+}
+
+func (f *recordingFixture) setStoresReadOnly(isReadOnly bool) {
+	for _, server := range f.Servers {
+		server.Recordings.SetReadOnly(isReadOnly)
+	}
+}
+
+func TestShorteningKeepsARaiseThatFullDisksRefused(t *testing.T) {
+	f := raiseAndShortenOnFullDisks(t)
+	f.requireRaisedRetention(1)
+	f.setStoresReadOnly(false)
+	f.storeBurst(f.members[0])
+	f.RunFor(2 * time.Minute)
+	f.InjectServerFault(workload.ActionKill, f.Servers...).End()
+	f.RunFor(20 * time.Second)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 2)
+	for index, expected := range []time.Duration{2 * clock.Day, raisedRetention} {
+		require.Equal(t, expected, page.Recordings[index].ExpiresAt.Sub(page.Recordings[index].StartedAt))
+	}
+}

@@ -32,6 +32,7 @@ const (
 	clockPrefix   = 'c' // -> Write.ClockCorrections
 	lineagePrefix = 'l' // -> Write.Lineage
 	expiredPrefix = 'e' // -> expiredBounds
+	lengthPrefix  = 'z' // segment -> the length of its file, had it never been truncated
 )
 
 const (

@@ -172,7 +172,7 @@ func (v *MemoryVolume) AppendSegment(name string, parts [][]byte) (offset int64,
 func (v *MemoryVolume) ReadSegment(name string, offset int64, size int) ([]byte, error) {
 	extents := v.segments[name]
 	index, _ := slices.BinarySearchFunc(extents, offset+1, func(e extent, end int64) int { return int(e.offset - end) })
-	if index == 0 {
+	if index == 0 || offset+int64(size) > extents[index-1].offset+int64(len(extents[index-1].data)) {
 		return nil, ErrDamaged
 	}
 	return extents[index-1].data[offset-extents[index-1].offset:][:size], nil

@@ -90,14 +90,8 @@ func (a *Archive) FindLostAudio(now int64) (lost []*wire.ArchiveRecord, err erro
 	usages, err := a.measureSegments()
 	a.mutex.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(usages)) {
-		var size int64
-		for _, byteCount := range usages[name] {
-			size += byteCount
-		}
-		if err != nil || size == 0 {
-			continue
-		}
-		if _, readErr := a.volume.ReadSegment(name, size-1, 1); readErr == nil {
+		length, lengthErr := readSegmentLength(a.volume, name)
+		if err = cmp.Or(err, lengthErr); err != nil || !a.mayLackAudio(name, usages[name], length) {
 			continue
 		}
 		err = a.scanSegment(name, usages[name], func(record *wire.ArchiveRecord) bool {
@@ -106,8 +100,40 @@ func (a *Archive) FindLostAudio(now int64) (lost []*wire.ArchiveRecord, err erro
 			}
 			return len(lost) < maxLostCount
 		})
+		if err == nil && len(lost) == 0 {
+			a.mutex.Lock()
+			a.verifiedLengths[name] = length
+			a.mutex.Unlock()
+		}
 	}
 	return lost, err
+}
+
+// mayLackAudio reports whether a segment in use is shorter than its audio, or than an unverified expectedLength.
+func (a *Archive) mayLackAudio(name string, usage segmentUsage, expectedLength int64) bool {
+	var size int64
+	for _, byteCount := range usage {
+		size += byteCount
+	}
+	if size == 0 {
+		return false
+	}
+	a.mutex.Lock()
+	if a.verifiedLengths[name] != expectedLength {
+		size = max(size, expectedLength)
+	}
+	a.mutex.Unlock()
+	_, err := a.volume.ReadSegment(name, size-1, 1)
+	return err != nil
+}
+
+func buildLengthKey(segment string) []byte { return buildKey(lengthPrefix, []byte(segment)) }
+
+// readSegmentLength returns zero for a segment that only an earlier release has written.
+func readSegmentLength(volume Volume, name string) (length int64, _ error) {
+	value, err := volume.Get(buildLengthKey(name))
+	_, _ = binary.Decode(value, binary.BigEndian, &length) // An absent value is zero.
+	return length, err
 }
 
 // IsDamaged reports whether the audio of record is unreadable or fails its checksum.
@@ -175,6 +201,8 @@ func (a *Archive) discardTail(name string, start int64) (isUnchanged bool, _ err
 	case !a.transaction.trimmedSegments[name]:
 		return false, nil
 	case start == 0:
+		delete(a.verifiedLengths, name)
+		a.transaction.removedSegments = append(a.transaction.removedSegments, name)
 		return true, a.volume.RemoveSegment(name)
 	default:
 		return true, a.volume.DiscardRanges(name, []ByteRange{{start, math.MaxInt64}})

@@ -71,3 +71,34 @@ func TestVolumeWithoutInodesIsFull(t *testing.T) {
 	volume := openVolume(t, DiskConfig{Directory: t.TempDir(), FileSystem: errorfs.Wrap(vfs.Default, refuseSegments)})
 	assert.ErrorIs(t, New(volume).Apply([]*Write{newWrite("north", "ada", 1)}), ErrFull)
 }
+
+func TestTruncationIsFoundAlthoughTheSegmentExceedsItsAudio(t *testing.T) {
+	for name, next := range map[string]*Write{
+		"gap":          {Action: ActionRemove, Record: newWrite("north", "ada", 1).Record},
+		"later append": newWrite("north", "ada", 3),
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			volume := openVolume(t, DiskConfig{Directory: directory})
+			first, last := newWrite("north", "ada", 1), newWrite("north", "ada", 2)
+			requireWrite(t, New(volume), first, last)
+			requireWrite(t, New(volume), &Write{Action: ActionRemove, Record: first.Record})
+			segment := formatSegmentName(last.Record.Info.ExpiresAtMs)
+			require.NoError(t, os.Truncate(filepath.Join(directory, segment), int64(len(first.Audio)+len(last.Audio)-1)))
+			requireWrite(t, New(volume), next)
+
+			archive := New(volume)
+			lost, err := archive.FindLostAudio(startMillis)
+			require.NoError(t, err)
+			require.Len(t, lost, 1)
+			assert.EqualValues(t, 2, lost[0].Info.Token)
+
+			requireWrite(t, archive, &Write{Action: ActionRemove, Record: lost[0]}, &Write{Action: ActionRemove, Record: next.Record})
+			require.NoError(t, archive.RemoveSegments(startMillis+15*HourMillis))
+			requireWrite(t, archive)
+			require.NoError(t, volume.Scan([]byte{0}, []byte{0xff}, Ascending, func(key, _ []byte) bool {
+				return assert.NotContains(t, string(key), segment)
+			}))
+		})
+	}
+}

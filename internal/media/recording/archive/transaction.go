@@ -26,6 +26,8 @@ type transaction struct {
 	pinDeltas    map[pinKey]digest
 	// trimmedSegments has the segments whose records have not changed since RemoveSegments selected them.
 	trimmedSegments map[string]bool
+	// removedSegments has the deleted segments whose length is still in the index.
+	removedSegments []string
 	expired         expiredBounds
 	changes         []Change
 	receipts        [][]byte
@@ -100,6 +102,10 @@ func (t *transaction) appendAudio(record *wire.ArchiveRecord, audio []byte) erro
 
 func (t *transaction) commit() error {
 	keys := slices.SortedFunc(maps.Keys(t.changed), func(a, b recordKey) int { return bytes.Compare(a[:], b[:]) })
+	for _, name := range t.removedSegments {
+		t.changes = append(t.changes, Change{Key: buildLengthKey(name)})
+	}
+	t.removedSegments = nil
 	for index, key := range keys {
 		if record := t.changed[key]; t.newAudio[record] != nil {
 			if err := t.writeSegment(record.Segment, keys[index:]); err != nil {
@@ -124,11 +130,17 @@ func (t *transaction) writeSegment(name string, keys []recordKey) error {
 			delete(t.newAudio, record)
 		}
 	}
+	length, err := readSegmentLength(t.volume, name)
+	if err != nil {
+		return err
+	}
 	offset, err := t.volume.AppendSegment(name, parts)
+	truncatedBytes := max(length-offset, 0)
 	for _, record := range records {
 		record.AudioOffset = offset
 		offset += int64(record.AudioSize)
 	}
+	t.changes = append(t.changes, Change{buildLengthKey(name), encodeNumber(offset + truncatedBytes)})
 	return err
 }
 

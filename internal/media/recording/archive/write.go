@@ -25,11 +25,13 @@ type Archive struct {
 	mutex sync.Mutex
 	// transaction is reused, so that a commit allocates no buffers.
 	transaction transaction
+	// verifiedLengths has the expected lengths at which truncated segments had no damaged record. It requires mutex.
+	verifiedLengths map[string]int64
 }
 
 // New returns an Archive on volume.
 func New(volume Volume) *Archive {
-	return &Archive{volume: volume, transaction: newTransaction(volume)}
+	return &Archive{volume: volume, transaction: newTransaction(volume), verifiedLengths: map[string]int64{}}
 }
 
 // Action is what a Write does to the stored version of its record.
