@@ -42,3 +42,21 @@ func TestRestartResumesADrainThatTheDiskHasNotStored(t *testing.T) {
 		})
 	}
 }
+
+func TestStalePeerDoesNotResumeACancelledDrainOnAnOldDisk(t *testing.T) {
+	ring := startRing(t, newTestNetwork(), 4, 1)
+	stale, server := ring.servers[2], ring.servers[3]
+	server.config.Members = server.ListMembersToStore()
+	server.host.Call(func() { server.SetState(StateLeft) })
+	ring.network.RunFor(2 * time.Second)
+	stale.config.Members = stale.ListMembersToStore()
+	stale.host.Crash()
+	server.host.Call(func() { server.SetState(StateActive) })
+	ring.network.RunFor(2 * time.Second)
+	server.host.Crash()
+	ring.bootServer(server)
+	ring.network.RunFor(5 * time.Second)
+	ring.bootServer(stale)
+	ring.network.RunFor(5 * time.Second)
+	assert.Equal(t, StateActive, server.Self().State)
+}

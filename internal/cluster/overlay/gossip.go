@@ -179,8 +179,8 @@ func (o *Overlay) handleUpdate(session *transport.Session, update *wire.OverlayU
 		} else if entry := o.mergeMember(member, record.IsReportedFailed); entry != nil && !update.IsJoinReply {
 			o.queueMember(entry)
 		}
-		if sender := o.members[session.Peer().ID]; sender != nil && sender.previousDrain != nil && record.Name == sender.Name {
-			o.sendMember(session, sender.previousDrain)
+		if sender := o.members[session.Peer().ID]; sender != nil && record.Name == sender.Name {
+			o.reportEarlierDrain(session, sender)
 		}
 	}
 	for _, record := range update.Ranges {

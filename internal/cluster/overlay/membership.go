@@ -23,6 +23,8 @@ type memberEntry struct {
 	isQueued          bool
 	// previousDrain is nil unless the previous process of this active server was drained.
 	previousDrain *memberEntry
+	// drainCancellation is the latest record with which the server has cancelled a drain, or nil.
+	drainCancellation *memberEntry
 }
 
 func (e *memberEntry) isReportedFailed() bool { return e.failureReportedAt != 0 }
@@ -40,7 +42,8 @@ type membership struct {
 	conflictingVersion   uint64
 	isRefutationRequired bool
 	hasEarlierRun        bool
-	// storedVersion is that of this server's stored record, or zero once this process has set its state.
+	// storedVersion is that of this server's stored record, or of a later active one of an earlier process.
+	// It is zero once this process has set its state.
 	storedVersion uint64
 	// clusterVersion caches ClusterVersion. Zero means that it must be computed.
 	clusterVersion wire.ProtocolVersion

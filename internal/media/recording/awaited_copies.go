@@ -94,7 +94,8 @@ func (s *Service) resolveAwaitedPeers(peers []wire.ID) {
 		s.awaitCopiesSinceStart(slices.DeleteFunc(peers, func(peer wire.ID) bool {
 			member, _ := s.layers.Overlay.GetMember(peer)
 			version, hadFailed := s.awaited.failedVersions[peer]
-			return hadFailed && member.Version == version
+			isNoPartner := s.awaited.failedVersions != nil && !s.areSeparate(s.layers.Overlay.SelfID(), peer)
+			return isNoPartner || hadFailed && member.Version == version
 		})...)
 		s.scheduleAwaitedPeersWrite()
 	}
