@@ -8,4 +8,11 @@ An independent tester (a model) found both in the fix of fix-71.
 | fix-101 | 30 of 30 stored bursts got 404 | Only the peers' memory showed an earlier run | The server's own stored record does too | `TestEmptiedStoreDeniesNoBurstAfterItsWitnessesHaveRestarted` |
 
 - **Cost.** One commit at the first stop of an unused store.
-- **Limit.** A wiped store, or an unused one after a crash or reboot, cannot know what it shared with a failed store. That store must then be repaired or removed instead of drained.
+
+## A wiped store, or an unused one after a reboot
+
+- **Cause.** It cannot know what it shared with a failed store, so it awaited that store, and blocked its drain.
+- **Fix.** A failed store already collects each peer's confirmation that their copies are replaced. It now returns that to the peer's later runs, as `are_copies_replaced`.
+- **Test.** `TestLossAfterTheReplacementOfAFailedStoresCopiesDoesNotBlockItsDrain`.
+- **Still open.** The confirmations are in memory. If the failed store's server restarts before the wiped one has asked, it must be repaired or removed instead of drained.
+  `TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne` is expected to fail.

@@ -43,7 +43,8 @@ func TestRestartResumesADrainThatTheDiskHasNotStored(t *testing.T) {
 	}
 }
 
-func TestStalePeerDoesNotResumeACancelledDrainOnAnOldDisk(t *testing.T) {
+// restartAfterCancelledDrain returns the state of a server with an old disk, after a peer that missed its cancellation has returned.
+func restartAfterCancelledDrain(t *testing.T, restartsWitnesses bool) State {
 	ring := startRing(t, newTestNetwork(), 4, 1)
 	stale, server := ring.servers[2], ring.servers[3]
 	server.config.Members = server.ListMembersToStore()
@@ -54,9 +55,20 @@ func TestStalePeerDoesNotResumeACancelledDrainOnAnOldDisk(t *testing.T) {
 	server.host.Call(func() { server.SetState(StateActive) })
 	ring.network.RunFor(2 * time.Second)
 	server.host.Crash()
+	if restartsWitnesses {
+		for _, witness := range ring.servers[:2] {
+			witness.config.Members = witness.ListMembersToStore()
+			witness.host.Crash()
+			ring.bootServer(witness)
+		}
+	}
 	ring.bootServer(server)
 	ring.network.RunFor(5 * time.Second)
 	ring.bootServer(stale)
 	ring.network.RunFor(5 * time.Second)
-	assert.Equal(t, StateActive, server.Self().State)
+	return server.Self().State
+}
+
+func TestStalePeerDoesNotResumeACancelledDrainOnAnOldDisk(t *testing.T) {
+	assert.Equal(t, StateActive, restartAfterCancelledDrain(t, false))
 }

@@ -42,3 +42,34 @@ func TestFailedStoreDrainsAfterItRestartedTogetherWithAWipedOne(t *testing.T) {
 	isDrained := f.WaitUntil(f.DrainServer(failed).IsEnded, time.Minute)
 	knownissue.ExpectFailure(t, "fix-100", func(t knownissue.T) { assert.True(t, isDrained) })
 }
+
+func TestStoreWithAnOldDiskWithoutALineageIsUnreachableWhileItsPartnerIsDown(t *testing.T) {
+	f := startRecordedGroup(t, sim.Config{ServerCount: 3, HoldDown: 5 * time.Second})
+	f.storeBursts(6)
+	for _, server := range f.Servers { // The next commit leaves the index without a lineage, like one of f440436.
+		require.NoError(t, archive.New(server.Recordings).Apply([]*archive.Write{{Action: archive.ActionSetAwaitedPeers}}))
+	}
+	f.storeBursts(6)
+	for _, server := range f.Servers {
+		server.SaveDiskCopy()
+	}
+	stores := f.listStorageServers(f.storeBurst(f.members[0]))
+	f.InjectServerFault(workload.ActionKill, stores[1])
+	f.InjectServerFault(workload.ActionRollback, stores[0]).End()
+	f.RunFor(20 * time.Second)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 12)
+	knownissue.ExpectFailure(t, "fix-71", func(t knownissue.T) { assert.Contains(t, page.UnreachableServers, stores[0].Name()) })
+}
+
+func TestRebootedStoreAwaitsNoServerThatFailedWhileItWasDown(t *testing.T) {
+	f, _, store, partner := startWithStoredBurst(t)
+	f.InjectServerFault(sim.ActionPowerLoss, partner)
+	f.InjectServerFault(sim.ActionPowerLoss, store).EndAfter(25 * time.Second)
+	f.RunFor(time.Minute)
+	page, err := f.search(recording.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Recordings, 1)
+	knownissue.ExpectFailure(t, "fix-123", func(t knownissue.T) { assert.Equal(t, []string{partner.Name()}, page.UnreachableServers) })
+}
