@@ -101,7 +101,7 @@ func (f *rosterImport) buildPlan(s *adminSession, path string, codes roster.Code
 		return roster.Plan{}, err
 	}
 	needsCode := func(handset string) bool { return f.reissuesCodes && storedCodes[handset].Text == "" }
-	plan, err := roster.BuildPlan(parsed.Rows, current, needsCode)
+	plan, err := roster.BuildPlan(parsed.Rows, current, f.unlisted.ContractorTag, needsCode)
 	if f.unlisted.Importer = s.config.Credentials.Name; err == nil {
 		err = plan.Check(parsed.Rows, current, f.unlisted.Importer)
 	}

@@ -47,7 +47,7 @@ func measureImport(b *testing.B, cluster *localcluster.Cluster, content []byte) 
 		require.NoError(b, err)
 		current, err := FetchSnapshot(b.Context(), client)
 		require.NoError(b, err)
-		plan, err := BuildPlan(parsed.Rows, current, func(string) bool { return false })
+		plan, err := BuildPlan(parsed.Rows, current, "", func(string) bool { return false })
 		require.NoError(b, err)
 		return plan
 	}

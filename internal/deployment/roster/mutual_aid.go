@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringtalk/internal/base/identity"
+	"ringtalk/internal/cluster/directory"
 )
 
 // MutualAid is what all contractors of one file have in common.
@@ -22,7 +23,7 @@ func (a *MutualAid) CompleteRows(rows []Row, current Snapshot) error {
 	for index := range rows {
 		row := &rows[index]
 		existing := current.handsets[row.Name]
-		if isDefined(existing) && (existing.ExpiresAt.IsZero() || !slices.Contains(existing.Tags, a.Tag)) {
+		if isDefined(existing) && !isContractorOf(existing, a.Tag) {
 			failures = append(failures, fmt.Errorf("line %d: handset %q exists and is no contractor of %q",
 				row.Line, row.Name, a.Tag))
 		}
@@ -42,6 +43,10 @@ func (a *MutualAid) CompleteRows(rows []Row, current Snapshot) error {
 		}
 	}
 	return joinRowErrors(failures)
+}
+
+func isContractorOf(handset directory.HandsetInfo, tag string) bool {
+	return !handset.ExpiresAt.IsZero() && slices.Contains(handset.Tags, tag)
 }
 
 // extendList adds names to a row's list, or to the stored list if the file lacks the column.

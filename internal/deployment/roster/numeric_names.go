@@ -39,9 +39,12 @@ func indexNumbers[T any](byName map[string]T) numericNames {
 }
 
 // indexUnlistedNumbers omits the handsets that have a row, since a file with both spellings means two handsets.
-func indexUnlistedNumbers(rows []Row, current Snapshot) numericNames {
+// With a contractorTag it also omits those that the contractors' file cannot list.
+func indexUnlistedNumbers(rows []Row, current Snapshot, contractorTag string) numericNames {
 	unlisted := maps.Clone(current.handsets)
-	maps.DeleteFunc(unlisted, func(_ string, handset directory.HandsetInfo) bool { return !isDefined(handset) })
+	maps.DeleteFunc(unlisted, func(_ string, handset directory.HandsetInfo) bool {
+		return !isDefined(handset) || contractorTag != "" && !isContractorOf(handset, contractorTag)
+	})
 	for _, row := range rows {
 		delete(unlisted, row.Name)
 	}

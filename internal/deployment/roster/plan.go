@@ -58,16 +58,17 @@ type planner struct {
 // BuildPlan compares rows with the directory. Handsets without a row, and columns that the file
 // lacks, are not changed, and nor are the groups that a dispatcher added for itself. A new handset
 // gets an enrollment code; one that is still pending gets another if needsCode returns true.
-func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool) (Plan, error) {
+// contractorTag is as in UnlistedPolicy.
+func BuildPlan(rows []Row, current Snapshot, contractorTag string, needsCode func(handset string) bool) (Plan, error) {
 	p := &planner{
 		current: current, handsets: map[wire.ID]directory.HandsetChange{}, groups: map[wire.ID]*directory.GroupChange{},
 		promotions: []string{}, addedGroups: map[string][]string{},
 	}
 	var failures []error
-	spellings, unlistedNumbers := newGroupSpellings(current), indexUnlistedNumbers(rows, current)
+	spellings, unlistedNumbers := newGroupSpellings(current), indexUnlistedNumbers(rows, current, contractorTag)
 	for _, row := range rows {
 		if !isDefined(current.handsets[row.Name]) {
-			if err := checkNewHandset(row, unlistedNumbers); err != nil {
+			if err := checkNewHandset(row, unlistedNumbers, contractorTag); err != nil {
 				failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
 			}
 		}
@@ -100,11 +101,15 @@ func BuildPlan(rows []Row, current Snapshot, needsCode func(handset string) bool
 }
 
 // checkNewHandset refuses a row without a record that would replace or duplicate an existing handset.
-func checkNewHandset(row Row, unlistedNumbers numericNames) error {
+func checkNewHandset(row Row, unlistedNumbers numericNames, contractorTag string) error {
 	if row.Name == directory.FirstOperatorName && row.Role != identity.RoleOperator.String() {
 		return fmt.Errorf("handset name %q belongs to the first operator; choose another", row.Name)
 	}
-	return unlistedNumbers.checkNewName("handset", row.Name, "handset add")
+	command := "handset add"
+	if contractorTag != "" {
+		command += fmt.Sprintf(" --tag %q --expires DATE", contractorTag)
+	}
+	return unlistedNumbers.checkNewName("handset", row.Name, command)
 }
 
 func (p *planner) planHandset(row Row, needsCode func(string) bool) {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,7 @@ func planImport(t *testing.T, content string, needsCode bool) (Plan, error) {
 	})
 	parsed, err := Parse([]byte(content), "", nil)
 	require.NoError(t, err)
-	return BuildPlan(parsed.Rows, current, func(string) bool { return needsCode })
+	return BuildPlan(parsed.Rows, current, "", func(string) bool { return needsCode })
 }
 
 func TestPlanSummaries(t *testing.T) {
@@ -110,7 +111,20 @@ func TestPlanRefusesNumbersThatASpreadsheetHasReformatted(t *testing.T) {
 	} {
 		parsed, err := Parse([]byte("name,groups\n"+rows), "", nil)
 		require.NoError(t, err)
-		_, err = BuildPlan(parsed.Rows, current, nil)
+		_, err = BuildPlan(parsed.Rows, current, "", nil)
 		assert.Equal(t, isRefused, err != nil, "%q: %v", rows, err)
 	}
+}
+
+func TestPlanComparesAContractorsNumberOnlyWithinItsMutualAid(t *testing.T) {
+	expiresAt := time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
+	current := newSnapshot([]admin.Handset{
+		{HandsetInfo: directory.HandsetInfo{Name: "42", Role: "crew"}},
+		{HandsetInfo: directory.HandsetInfo{Name: "43", Role: "crew", Tags: []string{"other"}, ExpiresAt: expiresAt}},
+		{HandsetInfo: directory.HandsetInfo{Name: "44", Role: "crew", Tags: []string{"acme"}, ExpiresAt: expiresAt}},
+	}, nil)
+	_, err := BuildPlan([]Row{{Name: "0042"}, {Name: "0043"}}, current, "acme", nil)
+	require.NoError(t, err)
+	_, err = BuildPlan([]Row{{Name: "0044"}}, current, "acme", nil)
+	assert.ErrorContains(t, err, `handset add --tag "acme" --expires DATE`)
 }

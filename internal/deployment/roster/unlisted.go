@@ -34,7 +34,7 @@ func (p *Plan) AddUnlisted(rows []Row, current Snapshot, policy UnlistedPolicy) 
 		handset := current.handsets[name]
 		hasAccess := handset.State == directory.StatePending || handset.State == directory.StateEnrolled
 		hasExpiry := !handset.ExpiresAt.IsZero()
-		isContractor := hasExpiry && slices.Contains(handset.Tags, policy.ContractorTag)
+		isContractor := isContractorOf(handset, policy.ContractorTag)
 		switch {
 		case isListed[name] || !hasAccess || policy.ContractorTag != "" && !isContractor:
 		case policy.Revokes && handset.Role != identity.RoleOperator.String() && (isContractor || !hasExpiry):
