@@ -1514,7 +1514,7 @@ type ArchiveResult struct {
 	Stores    [][]byte `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
 	// Of a write: the size of the server's recordings divided by the space that they may take.
 	FillRatio float32 `protobuf:"fixed32,9,opt,name=fill_ratio,json=fillRatio,proto3" json:"fill_ratio,omitempty"`
-	// Of CatchUp: the callee has known an earlier run of the caller.
+	// Of CatchUp: the callee has known an earlier run of the caller, which did not end drained.
 	KnowsEarlierRun bool `protobuf:"varint,10,opt,name=knows_earlier_run,json=knowsEarlierRun,proto3" json:"knows_earlier_run,omitempty"`
 	// The callee has lost copies, and these servers have not replaced them. A zero ID stands for any.
 	AwaitedPeers [][]byte `protobuf:"bytes,11,rep,name=awaited_peers,json=awaitedPeers,proto3" json:"awaited_peers,omitempty"`

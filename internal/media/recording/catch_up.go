@@ -193,7 +193,7 @@ func (s *Service) serveCatchUp(caller wire.ID, request *wire.ArchiveCall_CatchUp
 		s.handleMemberChange(caller)
 	}
 	_, hasRestarted := s.repair.restartedAt[caller]
-	result := &wire.ArchiveResult{KnowsEarlierRun: hasRestarted}
+	result := &wire.ArchiveResult{KnowsEarlierRun: hasRestarted && !s.repair.wasDrained[caller]}
 	member, _ := s.layers.Overlay.GetMember(caller)
 	switch {
 	case s.writer.state == storeStateFailed:

@@ -31,6 +31,8 @@ type repair struct {
 	members    map[wire.ID]memberStatus
 	// restartedAt has the time at which each server's boot ID last changed.
 	restartedAt map[wire.ID]clock.Time
+	// wasDrained has the servers whose previous run ended without a record, after a drain.
+	wasDrained map[wire.ID]bool
 	// lacksCopyFrom has the partners of the copies that were found damaged.
 	lacksCopyFrom map[wire.ID]bool
 	// unverified has the servers that may lack records which name them, each with the value of lossCount at
@@ -48,8 +50,8 @@ type repair struct {
 
 // memberStatus has the properties of a server whose change starts a pass.
 type memberStatus struct {
-	bootID                      uint64
-	isGone, isDraining, hasLeft bool
+	bootID                              uint64
+	isGone, isDraining, hasLeft, isLost bool
 }
 
 func (r *repair) countPasses() int {
@@ -101,13 +103,13 @@ func (s *Service) countPendingBytes() (byteCount int64) {
 
 func getMemberStatus(member overlay.Member) memberStatus {
 	hasLeft := member.State == overlay.StateLeft
-	return memberStatus{member.BootID, member.IsFailed || hasLeft, member.State == overlay.StateDraining, hasLeft}
+	return memberStatus{member.BootID, member.IsFailed || hasLeft, member.State == overlay.StateDraining, hasLeft, member.LossNumber != 0}
 }
 
 func (s *Service) initializeRepair() {
 	s.repair = repair{
 		due: map[wire.ID]clock.Time{}, members: map[wire.ID]memberStatus{}, lacksCopyFrom: map[wire.ID]bool{},
-		restartedAt: map[wire.ID]clock.Time{}, timer: s.env.Scheduler.NewTimer(s.startRound),
+		restartedAt: map[wire.ID]clock.Time{}, wasDrained: map[wire.ID]bool{}, timer: s.env.Scheduler.NewTimer(s.startRound),
 		unverified: map[wire.ID]uint64{}, sharedBytes: map[wire.ID]int64{}, isSuccessor: map[wire.ID]bool{},
 	}
 	// No change is reported for the members that the server has stored.
@@ -142,6 +144,8 @@ func (s *Service) handleMemberChange(server wire.ID) {
 	}
 	if previous.bootID != 0 && current.bootID != previous.bootID {
 		s.repair.restartedAt[server] = s.getTime()
+		// Before protocol version 3, a removal has no LossNumber.
+		s.repair.wasDrained[server] = previous.hasLeft && !previous.isLost && s.layers.Overlay.ClusterVersion() >= wire.ProtocolVersion3
 	}
 	if !isSelf && (current.bootID != previous.bootID || current.isGone) {
 		s.repair.markUnverified(server)

@@ -238,3 +238,21 @@ func TestRebootedStoreAwaitsNoServerOfItsSite(t *testing.T) {
 	require.Equal(t, []string{neighbor.Name()}, page.UnreachableServers)
 	f.requireWithin(time.Minute, f.DrainServer(store).IsEnded)
 }
+
+func TestNewDiskOfADrainedServerIsNoLoss(t *testing.T) {
+	f, _, replaced, failed := startWithStoredBurst(t)
+	f.requireWithin(time.Minute, f.DrainServer(replaced).IsEnded)
+	f.RunFor(5 * time.Second)
+	replacement := f.InjectServerFault(workload.ActionWipe, replaced)
+	f.InjectServerFault(workload.ActionKill, failed)
+	f.RunFor(30 * time.Second)
+	replacement.End()
+	for _, expected := range [][]string{{failed.Name()}, {failed.Name(), replaced.Name()}} {
+		f.RunFor(30 * time.Second)
+		require.True(t, replaced.IsRunning())
+		page, err := f.search(recording.Query{})
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, page.UnreachableServers)
+		f.InjectServerFault(workload.ActionWipe, replaced).End()
+	}
+}
