@@ -79,14 +79,36 @@ func (s *stateSlot) checkReplaceable(isRestored bool) error {
 	return errors.Join(errUnreadState, err)
 }
 
+// lockIfReplaceable keeps the result of checkReplaceable valid until unlock. The first check avoids locking another
+// instance out of its own slot.
+func (s *stateSlot) lockIfReplaceable(isRestored bool) (unlock func(), err error) {
+	if err := s.checkReplaceable(isRestored); err != nil {
+		return nil, err
+	}
+	file, isFile := s.store.(AlarmFile)
+	if !isFile {
+		return func() {}, nil
+	}
+	if unlock, err = file.tryLock(); err != nil {
+		return nil, err
+	}
+	if err := s.checkReplaceable(isRestored); err != nil {
+		unlock()
+		return nil, err
+	}
+	return unlock, nil
+}
+
 // saveState writes to the first replaceable slot.
 func (s stateSlots) saveState(state *handsetState) (firstErr error) {
 	for index, slot := range s {
-		if err := slot.checkReplaceable(state.restoredSlots[index]); err != nil {
+		unlock, err := slot.lockIfReplaceable(state.restoredSlots[index])
+		if err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue
 		}
-		if _, err := slot.observeContent(state.encoded, slot.store.Save(state.encoded)); err != nil {
+		_, err = slot.observeContent(state.encoded, slot.store.Save(state.encoded))
+		if unlock(); err != nil {
 			return err
 		}
 		return s.removeSpares(index+1, state)
@@ -98,10 +120,15 @@ func (s stateSlots) saveState(state *handsetState) (firstErr error) {
 func (s stateSlots) removeSpares(firstIndex int, state *handsetState) error {
 	for index := firstIndex; index < len(s); index++ {
 		spare := s[index]
-		if spare.isEmpty || !state.restoredSlots[index] || spare.checkReplaceable(true) != nil {
+		if spare.isEmpty || !state.restoredSlots[index] {
 			continue
 		}
-		if err := os.Remove(string(spare.store.(AlarmFile))); !errors.Is(err, fs.ErrNotExist) && err != nil {
+		unlock, err := spare.lockIfReplaceable(true)
+		if err != nil {
+			continue
+		}
+		err = os.Remove(string(spare.store.(AlarmFile)))
+		if unlock(); !errors.Is(err, fs.ErrNotExist) && err != nil {
 			return err
 		}
 		spare.isEmpty = true

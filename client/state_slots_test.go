@@ -4,10 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringtalk/client"
@@ -117,4 +119,25 @@ func TestInstancesThatShareAFileKeepEachOthersAlarms(t *testing.T) {
 	files, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, files, 1)
+}
+
+func TestInstancesThatSaveConcurrentlyKeepEachOthersAlarms(t *testing.T) {
+	t.Parallel()
+	config, groups := createOfflineConfig(t), []string{"a", "b", "c", "d", "e", "f", "g", "h"}
+	config.AlarmStore = client.AlarmFile(filepath.Join(t.TempDir(), "state", "alarms"))
+	var writers sync.WaitGroup
+	start := make(chan struct{})
+	for _, group := range groups {
+		instance, err := client.Connect(config)
+		require.NoError(t, err)
+		writers.Go(func() {
+			defer instance.Close()
+			<-start
+			_, err := instance.RaiseAlarm(group)
+			assert.NoError(t, err)
+		})
+	}
+	close(start)
+	writers.Wait()
+	require.ElementsMatch(t, groups, listSavedGroups(t, config))
 }
